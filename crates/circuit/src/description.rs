@@ -1,0 +1,149 @@
+//! What a circuit is.
+//!
+//! A circuit is a list of tensors: flat lists of words, each defined from earlier ones. Every tensor has a masked
+//! word and a mask for each entry, and the entry's value is `word - mask`.
+//!
+//! A tensor is **early** if its masks are known when the tape is made. Only early tensors may be factors.
+//!
+//! Every product is a batch of matrix products. With weights `u[batch, row] * v[col]` on a gate's outputs, the sum of
+//! its products is one inner product of length `batch * inner`, so a proof's cost follows the wires, and not the
+//! product terms.
+
+use std::fmt::Debug;
+use std::sync::Arc;
+
+use qm_primitives::Word;
+
+/// A tensor's place in [`Circuit::tensors`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct TensorId(pub usize);
+
+/// A fixed computation on secret words.
+#[derive(Debug)]
+pub struct Circuit {
+    /// Each refers only to earlier ones.
+    pub tensors: Vec<Tensor>,
+    /// The number of parties that may have inputs and outcomes.
+    pub parties: usize,
+    /// The first `senders` parties each give [`Circuit::input_words`] words.
+    pub senders: usize,
+    /// The words in one packet.
+    pub input_words: usize,
+    /// The number of rounds of openings in one run.
+    pub rounds: usize,
+}
+
+/// A list of secret words.
+#[derive(Debug)]
+pub struct Tensor {
+    /// The number of words.
+    pub len: usize,
+    /// Where they come from.
+    pub source: Source,
+    /// Whether its masks are known when the tape is made.
+    pub early: bool,
+    /// The part of the circuit that it belongs to, for counting costs.
+    pub stage: &'static str,
+}
+
+/// The definition of a tensor.
+#[derive(Debug)]
+pub enum Source {
+    /// Random bits. The word is zero, so the mask is minus the bit.
+    Bits,
+    /// Random words that are not zero. The word is zero.
+    Units,
+    /// The inverses of some [`Source::Units`]. The tape proof multiplies the two, which shows that neither is zero.
+    Inverses(TensorId),
+    /// Every sender's input, in order. The word is the packet, and the mask is its pad. Not early.
+    Input,
+    /// The state that the previous run left: its [`Role::State`] gates, one after another. Not early.
+    Carry,
+    /// A linear function of other tensors. It is never opened or committed, and so is almost free.
+    Sum(Sum),
+    /// A function of degree two, opened under a fresh mask.
+    Gate(Gate),
+}
+
+/// `constant + sum(map(tensor))`. It is early if its tensors are early and its maps are fixed.
+#[derive(Debug)]
+pub struct Sum {
+    /// The tensors, and the map that is applied to each.
+    pub terms: Vec<(TensorId, Arc<dyn Map>)>,
+    /// Public addends. They move the word and not the mask, so they may depend on anything known.
+    pub constants: Vec<Arc<dyn Constant>>,
+}
+
+/// `out[b, i, j] = linear[b, i, j] + sum(left[b, i, k] * right[b, k, j])`, over all its products.
+#[derive(Debug)]
+pub struct Gate {
+    /// The range of `b`.
+    pub batch: usize,
+    /// The range of `i`.
+    pub rows: usize,
+    /// The range of `j`.
+    pub cols: usize,
+    /// May be empty, and then the gate only puts `linear` under a fresh mask.
+    pub products: Vec<Product>,
+    /// A tensor of the gate's own length.
+    pub linear: Option<TensorId>,
+    /// What its mask is.
+    pub role: Role,
+    /// The round that opens it, from 0. Everything that it reads is opened in earlier rounds.
+    pub round: usize,
+}
+
+/// A batch of matrix products. Both factors are early, and laid out with their last index running fastest.
+#[derive(Clone, Copy, Debug)]
+pub struct Product {
+    /// `batch * rows * inner` words.
+    pub left: TensorId,
+    /// `batch * inner * cols` words.
+    pub right: TensorId,
+    /// The range of `k`.
+    pub inner: usize,
+}
+
+/// What a gate's output is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// A secret that later gates use.
+    Wire,
+    /// A secret that the next run carries on from.
+    State,
+    /// The mask is zero, so everybody learns the value. It must be uniform, whatever errors came before it.
+    Open,
+    /// Each of a range of parties can unmask its own words, once the nonces are out. Nothing may read it.
+    Outcome {
+        /// The owner of the first words.
+        first_party: usize,
+        /// The words that each party owns.
+        words_each: usize,
+    },
+}
+
+/// What everybody knows during a run.
+pub trait Known: Sync {
+    /// One of the run's public inputs.
+    fn public(&self, index: usize) -> &[Word];
+    /// The values of a [`Role::Open`] gate of an earlier round.
+    fn opened(&self, gate: TensorId) -> &[Word];
+}
+
+/// A linear map with public coefficients.
+///
+/// The coefficients are words, so a vector over the extension field is mapped one coordinate at a time.
+pub trait Map: Debug + Send + Sync {
+    /// Whether the map is the same in every run. If so it never reads `known`.
+    fn is_fixed(&self) -> bool;
+    /// `out += M * x`.
+    fn add_image(&self, known: &dyn Known, x: &[Word], out: &mut [Word]);
+    /// `out += transpose(M) * weights`.
+    fn add_transposed(&self, known: &dyn Known, weights: &[Word], out: &mut [Word]);
+}
+
+/// A public vector.
+pub trait Constant: Debug + Send + Sync {
+    /// `out += c`.
+    fn add_to(&self, known: &dyn Known, out: &mut [Word]);
+}

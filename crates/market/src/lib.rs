@@ -1,0 +1,1 @@
+//! Orders, rules, outcomes and a plain matcher.

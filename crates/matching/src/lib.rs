@@ -1,0 +1,1 @@
+//! The market, written once as a circuit.

@@ -1,0 +1,1 @@
+//! Keys, shares, tapes and runs.

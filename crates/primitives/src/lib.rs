@@ -1,0 +1,17 @@
+//! What every other crate is made of: field words, hashes, signatures, Merkle trees, time and the names of nodes.
+//!
+//! Everything that is hashed, signed, sent or stored is encoded with Borsh. It has one encoding for each value, and
+//! its integers have a fixed width, so the size of a message never depends on the numbers in it.
+
+mod digest;
+pub mod merkle;
+mod nodes;
+mod signed;
+mod time;
+mod words;
+
+pub use digest::{Digest, encode};
+pub use nodes::{FULL_CREW, NODES, NodeId, NodeSet, SMALL_CREW};
+pub use signed::{BadSignature, Signature, Signed, SigningKey, Statement, VerifyingKey};
+pub use time::Time;
+pub use words::{MODULUS, Word, Words};

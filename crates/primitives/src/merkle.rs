@@ -1,0 +1,82 @@
+//! Binary Merkle trees. All paths in one tree have the same length, so a path's size says nothing about its leaf.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::Digest;
+
+const LEAF_KEY: &[u8; 32] = b"quillmark merkle leaf...........";
+const BRANCH_KEY: &[u8; 32] = b"quillmark merkle branch.........";
+
+/// The hash of a leaf's bytes. It can never be taken for a branch.
+pub fn leaf(bytes: &[u8]) -> Digest {
+    Digest(blake3::keyed_hash(LEAF_KEY, bytes).into())
+}
+
+fn branch(children: [Digest; 2]) -> Digest {
+    Digest(blake3::keyed_hash(BRANCH_KEY, children.map(|child| child.0).as_flattened()).into())
+}
+
+/// A tree over some leaves, filled up to a power of two with all-zero hashes.
+#[derive(Clone, Debug)]
+pub struct Tree {
+    /// The root is at 1, and the children of `i` are at `2i` and `2i + 1`.
+    hashes: Vec<Digest>,
+}
+
+/// The siblings on the way from a leaf up to the root.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Path(pub Vec<Digest>);
+
+impl Tree {
+    /// Builds the tree over hashes made by [`leaf`].
+    pub fn new(leaves: &[Digest]) -> Self {
+        let width = leaves.len().next_power_of_two();
+        let mut hashes = vec![Digest::default(); 2 * width];
+        hashes[width..][..leaves.len()].copy_from_slice(leaves);
+        for i in (1..width).rev() {
+            hashes[i] = branch([hashes[2 * i], hashes[2 * i + 1]]);
+        }
+        Self { hashes }
+    }
+
+    /// The hash that stands for all the leaves.
+    pub fn root(&self) -> Digest {
+        self.hashes[1]
+    }
+
+    /// The path of the leaf at `index`, which must be in the tree.
+    pub fn path(&self, index: usize) -> Path {
+        let width = self.hashes.len() / 2;
+        Path((0..width.ilog2()).map(|level| self.hashes[(width + index) >> level ^ 1]).collect())
+    }
+}
+
+impl Path {
+    /// Whether this path shows `leaf` at `index` under `root`.
+    pub fn shows(&self, root: &Digest, index: usize, leaf: Digest) -> bool {
+        let (top, rest) = self.0.iter().fold((leaf, index), |(hash, at), &sibling| {
+            (branch(if at % 2 == 0 { [hash, sibling] } else { [sibling, hash] }), at / 2)
+        });
+        rest == 0 && top == *root
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_path_shows_its_own_leaf_at_its_own_place_only() {
+        for count in 1..10u8 {
+            let leaves: Vec<_> = (0..count).map(|i| leaf(&[i])).collect();
+            let tree = Tree::new(&leaves);
+            for (i, &hash) in leaves.iter().enumerate() {
+                let path = tree.path(i);
+                assert!(path.shows(&tree.root(), i, hash));
+                assert!(!path.shows(&tree.root(), i, leaf(b"other")));
+                assert!(!path.shows(&tree.root(), i ^ 1, hash));
+                assert!(!path.shows(&tree.root(), i + 16, hash));
+            }
+        }
+    }
+}

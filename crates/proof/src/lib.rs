@@ -1,0 +1,1 @@
+//! Commitments, sumchecks, the prover and the verifier.
