@@ -6,12 +6,14 @@
 mod digest;
 pub mod merkle;
 mod nodes;
+mod pages;
 mod signed;
 mod time;
 mod words;
 
 pub use digest::{Digest, encode};
 pub use nodes::{FULL_CREW, NODES, NodeId, NodeSet, SMALL_CREW};
+pub use pages::{Pages, Paging};
 pub use signed::{BadSignature, Signature, Signed, SigningKey, Statement, VerifyingKey};
 pub use time::Time;
 pub use words::{MODULUS, Word, Words};

@@ -46,19 +46,27 @@ impl Tree {
 
     /// The path of the leaf at `index`, which must be in the tree.
     pub fn path(&self, index: usize) -> Path {
+        Path(self.siblings(index).collect())
+    }
+
+    pub(crate) fn siblings(&self, index: usize) -> impl Iterator<Item = Digest> {
         let width = self.hashes.len() / 2;
-        Path((0..width.ilog2()).map(|level| self.hashes[(width + index) >> level ^ 1]).collect())
+        (0..width.ilog2()).map(move |level| self.hashes[(width + index) >> level ^ 1])
     }
 }
 
 impl Path {
     /// Whether this path shows `leaf` at `index` under `root`.
     pub fn shows(&self, root: &Digest, index: usize, leaf: Digest) -> bool {
-        let (top, rest) = self.0.iter().fold((leaf, index), |(hash, at), &sibling| {
-            (branch(if at % 2 == 0 { [hash, sibling] } else { [sibling, hash] }), at / 2)
-        });
-        rest == 0 && top == *root
+        shows(self.0.iter().copied(), root, index, leaf)
     }
+}
+
+pub(crate) fn shows(siblings: impl Iterator<Item = Digest>, root: &Digest, index: usize, leaf: Digest) -> bool {
+    let (top, rest) = siblings.fold((leaf, index), |(hash, at), sibling| {
+        (branch(if at % 2 == 0 { [hash, sibling] } else { [sibling, hash] }), at / 2)
+    });
+    rest == 0 && top == *root
 }
 
 #[cfg(test)]
