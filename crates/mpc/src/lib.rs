@@ -1,1 +1,24 @@
-//! Keys, shares, tapes and runs.
+//! Computing on secret shares among seven nodes, of which two may be corrupt. This crate knows no market.
+
+/// Gives types that hold secrets a `Debug` that shows nothing.
+macro_rules! opaque_debug {
+    ($($name:ident),+) => {$(
+        impl std::fmt::Debug for $name {
+            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                f.write_str(concat!(stringify!($name), "(..)"))
+            }
+        }
+    )+};
+}
+
+mod engine;
+mod evidence;
+mod keys;
+mod random;
+mod shares;
+
+pub use engine::*;
+pub use evidence::*;
+pub use keys::*;
+pub use random::{Label, Prss, Stream};
+pub use shares::{Shares, interpolate, lagrange, point};

@@ -1,0 +1,5 @@
+//! The exchange engine.
+
+mod message;
+
+pub use message::*;

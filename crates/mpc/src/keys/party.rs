@@ -1,0 +1,150 @@
+//! A party's side of its 21 keys. They are its viewing key: they read its orders and outcomes, and cannot trade.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use curve25519_dalek::RistrettoPoint;
+use curve25519_dalek::ristretto::RistrettoBasepointTable;
+use qm_primitives::{Digest, Word};
+
+use super::curve::{LogProof, batch_weights, weigh};
+use super::{ExchangeSecret, KeyError, PAIRS, Pair, PairKeys, PairSet, Point, Revealed, Scope};
+use crate::Shares;
+use crate::random::{Hook, PartyKey, PartyPurpose, Seat, party_words};
+
+/// The words that hide a party's fingerprint: one element of the extension field.
+pub const BLINDER_WORDS: usize = 4;
+
+/// The keys that one party shares with each pair's holders.
+#[derive(Clone)]
+pub struct PartyKeys {
+    party: usize,
+    keys: Box<[PartyKey; PAIRS]>,
+    pub(crate) hook: Hook,
+}
+
+/// A party's masks on one tape.
+pub struct OutcomeMasks(Shares);
+
+/// A party's keys in a form that anyone can check against its registered exchange key.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ViewingKey {
+    shared: [Point; PAIRS],
+    proof: LogProof,
+}
+
+/// Multiples of an epoch's public keys. They repay their making in a process that holds a hundred parties or more.
+pub struct PairTables {
+    scope: Scope,
+    tables: Vec<RistrettoBasepointTable>,
+}
+
+opaque_debug!(PartyKeys, OutcomeMasks, ViewingKey, PairTables);
+
+/// Hashes Diffie-Hellman points into one party's keys. Doubling them first lets one inversion serve for all.
+pub(super) fn agreed(
+    scope: &Scope,
+    party: usize,
+    pairs: PairSet,
+    shared: &[RistrettoPoint],
+) -> impl Iterator<Item = PartyKey> {
+    let keys = pairs.iter().zip(RistrettoPoint::double_and_compress_batch(shared));
+    keys.map(move |(pair, point)| Digest::of("quillmark party key", &(scope, party as u64, pair, point.0)).0.into())
+}
+
+pub(super) fn public_party_key(pair: Pair) -> PartyKey {
+    Digest::of("quillmark public party key", &pair).0.into()
+}
+
+impl PartyKeys {
+    /// The keys of the party with this number and this exchange key.
+    pub fn new(keys: &PairKeys, party: usize, secret: &ExchangeSecret) -> Result<Self, KeyError> {
+        Ok(Self::from_shared(&keys.scope, party, &shared_points(keys, secret)?))
+    }
+
+    /// The keys of the public party, which is a circuit's last. Anyone can read its outcome, once the nonces are out.
+    pub fn public(party: usize) -> Self {
+        Self { party, keys: Pair::each(public_party_key).into(), hook: Hook::default() }
+    }
+
+    fn from_shared(scope: &Scope, party: usize, shared: &[RistrettoPoint]) -> Self {
+        let mut keys = agreed(scope, party, PairSet::ALL, shared);
+        Self { party, keys: Pair::each(|_| keys.next().unwrap_or_default()).into(), hook: Hook::default() }
+    }
+
+    /// The pad for a slot's packet, which is the order plus the pad. Two different packets under one pad give away
+    /// their difference.
+    pub fn pad(&self, slot: u64, words: usize) -> Shares {
+        self.words(&PartyPurpose::Pad(slot), words)
+    }
+
+    /// The masks of the party's first `words` outcome words, taking its outcome gates in order. An outcome is its
+    /// published word minus its mask.
+    pub fn outcome_masks(&self, nonces: &Revealed, words: usize) -> OutcomeMasks {
+        OutcomeMasks(self.words(&PartyPurpose::Outcome(nonces.purpose, &nonces.values), BLINDER_WORDS + words))
+    }
+
+    fn words(&self, purpose: &PartyPurpose, len: usize) -> Shares {
+        let mut words = Shares::zeros(len);
+        party_words(&Seat::secret(), &self.hook, self.party, &*self.keys, purpose, &mut words);
+        words
+    }
+}
+
+impl OutcomeMasks {
+    /// What hides the party's fingerprint.
+    pub fn blinder(&self) -> [Word; BLINDER_WORDS] {
+        std::array::from_fn(|i| self.0[i])
+    }
+
+    /// One mask for each outcome word.
+    pub fn masks(&self) -> &[Word] {
+        &self.0[BLINDER_WORDS..]
+    }
+
+    /// The outcome behind the party's published words.
+    pub fn unmask(&self, words: &[Word]) -> Shares {
+        words.iter().zip(self.masks()).map(|(&word, &mask)| word - mask).collect()
+    }
+}
+
+impl PairTables {
+    /// Makes the tables.
+    pub fn new(keys: &PairKeys) -> Result<Self, KeyError> {
+        let tables = keys.points.iter().map(|point| Ok(RistrettoBasepointTable::create(&point.decompress()?)));
+        Ok(Self { scope: keys.scope, tables: tables.collect::<Result<_, _>>()? })
+    }
+
+    /// The same as [`PartyKeys::new`].
+    pub fn party_keys(&self, party: usize, secret: &ExchangeSecret) -> PartyKeys {
+        let shared = Vec::from_iter(self.tables.iter().map(|table| table * &*secret.scalar));
+        PartyKeys::from_shared(&self.scope, party, &shared)
+    }
+}
+
+impl ViewingKey {
+    /// Exports an account's keys for one epoch.
+    pub fn new(keys: &PairKeys, secret: &ExchangeSecret) -> Result<Self, KeyError> {
+        let points = shared_points(keys, secret)?;
+        let shared = Pair::each(|pair| points[pair.index()].into());
+        let claim = Self::claim(keys, &secret.public(), &shared);
+        let base = weigh(&batch_weights(&claim, PAIRS), keys.of(PairSet::ALL))?;
+        Ok(Self { shared, proof: LogProof::new(&claim, &secret.scalar, Some(&base)) })
+    }
+
+    /// The keys of the party with this number, if they are those of its registered `exchange` key.
+    pub fn verify(&self, keys: &PairKeys, party: usize, exchange: &Point) -> Result<PartyKeys, KeyError> {
+        let claim = Self::claim(keys, exchange, &self.shared);
+        let weights = batch_weights(&claim, PAIRS);
+        let base_and_image = [weigh(&weights, keys.of(PairSet::ALL))?, weigh(&weights, self.shared.into_iter())?];
+        self.proof.verify(&claim, &exchange.decompress()?, Some(base_and_image))?;
+        let shared = self.shared.iter().map(Point::decompress).collect::<Result<Vec<_>, _>>()?;
+        Ok(PartyKeys::from_shared(&keys.scope, party, &shared))
+    }
+
+    fn claim(keys: &PairKeys, exchange: &Point, shared: &[Point; PAIRS]) -> Digest {
+        Digest::of("quillmark viewing key", &(keys, exchange, shared))
+    }
+}
+
+fn shared_points(keys: &PairKeys, secret: &ExchangeSecret) -> Result<Vec<RistrettoPoint>, KeyError> {
+    keys.points.iter().map(|point| Ok(point.decompress()? * *secret.scalar)).collect()
+}

@@ -1,0 +1,49 @@
+//! The names of pseudorandom streams, and the way in for tests that must force a word. Without the `testing` feature
+//! there is no way in.
+
+use crate::{JobId, Label, Pair};
+
+/// One list of pseudorandom words. Each pair's key gives its own version of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Stream {
+    /// What [`Prss::random`](crate::Prss::random) shares.
+    Random(JobId, Label),
+    /// One of the two lists, 1 and 2, that make [`Prss::zero`](crate::Prss::zero).
+    Zero(JobId, Label, u8),
+    /// A party's pad for a slot.
+    Pad {
+        /// The party's number.
+        party: usize,
+        /// The slot's number.
+        slot: u64,
+    },
+    /// A party's fingerprint blinder on a tape, followed by its outcome masks.
+    Outcome {
+        /// The party's number.
+        party: usize,
+        /// The job that made the tape.
+        tape: JobId,
+    },
+}
+
+/// Takes a pair, a stream, a position in it and the word there, and gives the word to use in its place.
+#[cfg(feature = "testing")]
+pub type Tweak = std::sync::Arc<dyn Fn(Pair, Stream, usize, qm_primitives::Word) -> qm_primitives::Word + Send + Sync>;
+
+#[derive(Clone, Default)]
+pub(crate) struct Hook(#[cfg(feature = "testing")] pub Option<Tweak>);
+
+impl Hook {
+    #[cfg(not(feature = "testing"))]
+    pub fn apply(&self, _: Pair, _: Stream, _start: usize, _words: &mut [u32]) {}
+
+    #[cfg(feature = "testing")]
+    pub fn apply(&self, pair: Pair, stream: Stream, start: usize, words: &mut [u32]) {
+        use p3_field::PrimeField32;
+        if let Some(tweak) = &self.0 {
+            for (index, word) in (start..).zip(words) {
+                *word = tweak(pair, stream, index, qm_primitives::Word::new(*word)).as_canonical_u32();
+            }
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! Secret words, and interpolation. Node `i` holds the value at `i + 1` of a polynomial whose value at 0 is the secret.
+
+use std::ops::{Deref, DerefMut};
+
+use p3_field::{Field, PackedValue, PrimeCharacteristicRing};
+use qm_primitives::{NodeId, Word};
+use rayon::prelude::*;
+
+pub(crate) type Packed = <Word as Field>::Packing;
+
+/// The fewest words that are worth a task of their own.
+pub(crate) const GRAIN_WORDS: usize = 1 << 14;
+
+/// A list of secret words: shares, pads or masks. It is zeroised when dropped.
+#[derive(Clone, Default)]
+pub struct Shares(Vec<Word>);
+
+opaque_debug!(Shares);
+
+impl Shares {
+    /// `len` zeros.
+    pub fn zeros(len: usize) -> Self {
+        Self(Word::zero_vec(len))
+    }
+
+    /// Hands the words over to a caller who will publish or zeroise them.
+    pub fn into_vec(mut self) -> Vec<Word> {
+        std::mem::take(&mut self.0)
+    }
+}
+
+impl From<Vec<Word>> for Shares {
+    fn from(words: Vec<Word>) -> Self {
+        Self(words)
+    }
+}
+
+impl FromIterator<Word> for Shares {
+    fn from_iter<I: IntoIterator<Item = Word>>(words: I) -> Self {
+        Self(Vec::from_iter(words))
+    }
+}
+
+impl Deref for Shares {
+    type Target = [Word];
+
+    fn deref(&self) -> &[Word] {
+        &self.0
+    }
+}
+
+impl DerefMut for Shares {
+    fn deref_mut(&mut self) -> &mut [Word] {
+        &mut self.0
+    }
+}
+
+impl Drop for Shares {
+    fn drop(&mut self) {
+        self.0.fill(Word::ZERO);
+        zeroize::optimization_barrier(self.0.as_slice());
+    }
+}
+
+/// Where a node's share lies.
+pub fn point(node: NodeId) -> Word {
+    Word::from_usize(node.index() + 1)
+}
+
+/// The weights that take the shares of some different `nodes` to their polynomial's value at `x`.
+pub fn lagrange(nodes: &[NodeId], x: Word) -> Vec<Word> {
+    let product = |node: NodeId, at: Word| -> Word {
+        nodes.iter().filter(|&&other| other != node).map(|&other| at - point(other)).product()
+    };
+    nodes.iter().map(|&node| product(node, x) / product(node, point(node))).collect()
+}
+
+/// The values at `x` of the polynomials through some different nodes' shares, which are lists of one length.
+pub fn interpolate(shares: &[(NodeId, &[Word])], x: Word) -> Vec<Word> {
+    let (nodes, lists): (Vec<_>, Vec<_>) = shares.iter().copied().unzip();
+    let weights = lagrange(&nodes, x);
+    let mut out = Word::zero_vec(lists.first().map_or(0, |list| list.len()));
+    out.par_chunks_mut(GRAIN_WORDS).enumerate().for_each(|(i, out)| combine(&weights, &lists, i * GRAIN_WORDS, out));
+    out
+}
+
+/// `out[i] = sum(weights[j] * lists[j][start + i])`.
+pub(crate) fn combine(weights: &[Word], lists: &[&[Word]], start: usize, out: &mut [Word]) {
+    out.fill(Word::ZERO);
+    for (&weight, list) in weights.iter().zip(lists) {
+        let (packed, rest) = Packed::pack_slice_with_suffix(&list[start..][..out.len()]);
+        let (out_packed, out_rest) = Packed::pack_slice_with_suffix_mut(out);
+        out_packed.iter_mut().zip(packed).for_each(|(out, &words)| *out += words * weight);
+        out_rest.iter_mut().zip(rest).for_each(|(out, &word)| *out += word * weight);
+    }
+}
