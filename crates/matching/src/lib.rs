@@ -1,1 +1,5 @@
 //! The market, written once as a circuit.
+
+mod shape;
+
+pub use shape::Shape;

@@ -44,6 +44,22 @@ impl Tree {
         self.hashes[1]
     }
 
+    /// The root that the tree would have with some leaves replaced. Their indices are in the tree, and ascend.
+    pub fn root_after(&self, mut changed: Vec<(usize, Digest)>) -> Digest {
+        let mut width = self.hashes.len() / 2;
+        while width > 1 {
+            let parent = |siblings: &[(usize, Digest)]| {
+                let left = siblings[0].0 & !1;
+                let mut children = [self.hashes[width + left], self.hashes[width + left + 1]];
+                siblings.iter().for_each(|&(index, hash)| children[index % 2] = hash);
+                (left / 2, branch(children))
+            };
+            changed = changed.chunk_by(|a, b| a.0 / 2 == b.0 / 2).map(parent).collect();
+            width /= 2;
+        }
+        changed.first().map_or(self.root(), |&(_, root)| root)
+    }
+
     /// The path of the leaf at `index`, which must be in the tree.
     pub fn path(&self, index: usize) -> Path {
         Path(self.siblings(index).collect())

@@ -1,0 +1,224 @@
+//! The ledger's blocks, and the certificates that show them final.
+//!
+//! Consensus only orders blocks. Each validator then executes the final block, and signs a small [`Header`] that says
+//! what came of it. A quorum of those signatures is the one certificate that everybody checks.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qm_market::Slot;
+use qm_mpc::{Owed, PairKeys};
+use qm_primitives::{Digest, NODES, NodeId, NodeSet, Signature, Statement, Time};
+use qm_proof::SlotCommitments;
+
+use crate::{Epoch, Offence, Operator, Schedule, Transaction, ValidatorId, Venue, Verdict};
+
+/// What consensus orders.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Block {
+    /// The proposer's clock, which the voters found close to their own. The ledger's time never goes back.
+    pub time: Time,
+    /// Applied in order.
+    pub transactions: Vec<Transaction>,
+}
+
+impl Block {
+    /// The hash that its header names.
+    pub fn digest(&self) -> Digest {
+        Digest::of("quillmark block", self)
+    }
+}
+
+/// What came of executing a final block.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Header {
+    /// The first block has height 1.
+    pub height: u64,
+    /// The ledger's time.
+    pub time: Time,
+    /// The hash of the previous header, or of the genesis file.
+    pub parent: Digest,
+    /// The hash of the block.
+    pub block: Digest,
+    /// What a client, who reads no blocks, needs to know.
+    pub bulletins: Vec<Bulletin>,
+    /// Now and then, the hash of a snapshot of the ledger after this block.
+    pub checkpoint: Option<Digest>,
+}
+
+impl Header {
+    /// The hash that the next header names.
+    pub fn digest(&self) -> Digest {
+        Digest::of("quillmark parent header", self)
+    }
+}
+
+impl Statement for Header {
+    const DOMAIN: &'static str = "quillmark header";
+}
+
+/// A fact that the ledger has fixed for good.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Bulletin {
+    /// A committee takes over. It is announced some slots ahead, so that every client has its new pads in time.
+    /// Each header with a checkpoint repeats the committees that are still in use, oldest first.
+    Committee(Arc<Committee>),
+    /// A slot is sealed.
+    Sealed {
+        /// The slot.
+        slot: Slot,
+        /// The nodes whose receipts are in the seal.
+        receipts: NodeSet,
+        /// The Merkle root of the packets that are in the slot.
+        packets: Digest,
+        /// The hash of the rules and references in force.
+        quotes: Digest,
+    },
+    /// A slot has ended. Verdicts come in slot order.
+    Verdict(Slot, Verdict),
+    /// A result is proved.
+    Proved {
+        /// The slot.
+        slot: Slot,
+        /// The hash of the proof.
+        proof: Digest,
+        /// What each party checks its fingerprint against.
+        commitments: SlotCommitments,
+    },
+    /// These nodes are called on to put one of their messages on the ledger.
+    Demanded(Epoch, NodeSet, Owed),
+    /// A node has lost some or all of its bond.
+    Slashed(Slashing),
+}
+
+/// One epoch's nodes and keys.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Committee {
+    /// Its number.
+    pub epoch: Epoch,
+    /// The first slot that it serves.
+    pub first_slot: Slot,
+    /// When slots close.
+    pub schedule: Schedule,
+    /// Who holds each seat.
+    pub nodes: [Operator; NODES],
+    /// The 21 public keys.
+    pub keys: PairKeys,
+}
+
+impl Committee {
+    /// What it takes to check its members' signatures.
+    pub fn signers(&self) -> qm_mpc::Committee {
+        qm_mpc::Committee { venue: self.keys.scope.venue, identities: self.nodes.each_ref().map(|it| it.endpoint.key) }
+    }
+}
+
+/// A penalty.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Slashing {
+    /// The last sealed slot at the time.
+    pub slot: Slot,
+    /// The committee that the offender sat on.
+    pub epoch: Epoch,
+    /// The offender.
+    pub node: NodeId,
+    /// What it did.
+    pub offence: Offence,
+    /// What it lost.
+    pub amount: u64,
+    /// Where the proof of it is.
+    pub ground: Ground,
+}
+
+/// What a penalty rests on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Ground {
+    /// The transaction with this id, in the same block.
+    Evidence(Digest),
+    /// Nothing came from the node for this slot or any since.
+    Gap(Slot),
+    /// Since this slot the node has been absent from more than half the slots.
+    Absences(Slot),
+    /// It did not answer this demand.
+    Unanswered(Owed),
+}
+
+/// A header, signed by more than two thirds of the validators.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Certificate {
+    /// What they signed.
+    pub header: Header,
+    /// In order of validator.
+    pub signatures: Vec<(ValidatorId, Signature)>,
+}
+
+/// Why a certificate shows nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum CertificateError {
+    #[error("it has {found} signatures, and needs {needed}")]
+    TooFew { found: usize, needed: usize },
+    #[error("its signers are not distinct validators of this venue, in order")]
+    Signers,
+    #[error("the signature of validator{} does not verify", .0.0)]
+    Signature(ValidatorId),
+    #[error("it is for something other than what came with it")]
+    Contents,
+}
+
+impl Certificate {
+    /// The header, if a quorum of the venue's validators signed it.
+    pub fn verify(&self, venue: &Venue) -> Result<&Header, CertificateError> {
+        let (found, needed) = (self.signatures.len(), venue.quorum());
+        if found < needed {
+            return Err(CertificateError::TooFew { found, needed });
+        }
+        if !self.signatures.is_sorted_by(|a, b| a.0 < b.0) {
+            return Err(CertificateError::Signers);
+        }
+        for (id, signature) in &self.signatures {
+            let validator = venue.genesis.validators.get(usize::from(id.0)).ok_or(CertificateError::Signers)?;
+            validator.key.verify(&venue.id, &self.header, signature).map_err(|_| CertificateError::Signature(*id))?;
+        }
+        Ok(&self.header)
+    }
+}
+
+/// A block and its certificate.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FinalBlock {
+    /// Shows that the block is final.
+    pub certificate: Certificate,
+    /// The block.
+    pub block: Arc<Block>,
+}
+
+/// The whole state of the ledger at a checkpoint, for a follower that is too far behind to read blocks.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Snapshot {
+    /// Its header holds the hash of `state`.
+    pub certificate: Certificate,
+    /// The encoded state.
+    pub state: Vec<u8>,
+}
+
+impl Snapshot {
+    /// What a header's checkpoint is, for this encoded state.
+    pub fn checkpoint(state: &[u8]) -> Digest {
+        Digest::of("quillmark checkpoint", state)
+    }
+
+    /// The header, if it is certified and names this state.
+    pub fn verify(&self, venue: &Venue) -> Result<&Header, CertificateError> {
+        let header = self.certificate.verify(venue)?;
+        (header.checkpoint == Some(Self::checkpoint(&self.state))).then_some(header).ok_or(CertificateError::Contents)
+    }
+}
+
+impl FinalBlock {
+    /// The header, if it is certified and names this block.
+    pub fn verify(&self, venue: &Venue) -> Result<&Header, CertificateError> {
+        let header = self.certificate.verify(venue)?;
+        (header.block == self.block.digest()).then_some(header).ok_or(CertificateError::Contents)
+    }
+}

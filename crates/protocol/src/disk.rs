@@ -1,0 +1,73 @@
+//! A process's own storage.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+/// Named files, written whole. A disk may come back from a restart old, empty or damaged, so whatever is read from it
+/// is checked against the ledger.
+pub trait Disk: Send + Sync + 'static {
+    /// Replaces a file. Once this returns it survives a power cut, and a cut before that leaves the old file.
+    fn write(&self, name: &str, bytes: &[u8]) -> io::Result<()>;
+    /// A file's contents, or `None` if it is absent or fails its checksum.
+    fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>>;
+    /// Removes a file, if it is there.
+    fn remove(&self, name: &str) -> io::Result<()>;
+    /// The names that start with `prefix`, in order.
+    fn list(&self, prefix: &str) -> io::Result<Vec<String>>;
+}
+
+/// A disk in memory, for tests and the simulator. Clones share their files, so it outlives the core that uses it.
+#[derive(Clone, Debug, Default)]
+pub struct MemoryDisk(Arc<Mutex<Memory>>);
+
+#[derive(Clone, Debug, Default)]
+struct Memory {
+    files: BTreeMap<String, Arc<[u8]>>,
+    full: bool,
+}
+
+impl MemoryDisk {
+    /// A separate disk with the same files, as a backup would be.
+    pub fn copy(&self) -> Self {
+        Self(Arc::new(Mutex::new(self.memory().clone())))
+    }
+
+    /// While it is full, every write fails.
+    pub fn set_full(&self, full: bool) {
+        self.memory().full = full;
+    }
+
+    /// The size of all its files.
+    pub fn used_bytes(&self) -> usize {
+        self.memory().files.values().map(|bytes| bytes.len()).sum()
+    }
+
+    fn memory(&self) -> MutexGuard<'_, Memory> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Disk for MemoryDisk {
+    fn write(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let mut memory = self.memory();
+        if memory.full {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        memory.files.insert(name.to_owned(), bytes.into());
+        Ok(())
+    }
+
+    fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        Ok(self.memory().files.get(name).map(|bytes| bytes.to_vec()))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.memory().files.remove(name);
+        Ok(())
+    }
+
+    fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
+        Ok(self.memory().files.keys().filter(|name| name.starts_with(prefix)).cloned().collect())
+    }
+}

@@ -1,0 +1,135 @@
+//! A whole venue from one seed, for demonstrations, replays and the simulator.
+//!
+//! Whoever has the seed has every key. At a real venue each party makes its own [`Secrets`], and only their public
+//! parts go into the genesis file.
+
+use qm_market::{Balances, Limits};
+use qm_matching::Shape;
+use qm_primitives::NODES;
+use qm_proof::Params;
+use rayon::prelude::*;
+
+use crate::secrets::derive;
+use crate::{AccountKeys, Endpoint, Genesis, Secrets, Terms};
+
+/// A genesis file without its keys.
+#[derive(Clone, Debug)]
+pub struct Blueprint {
+    /// The bounds on orders and rules.
+    pub limits: Limits,
+    /// The capacity for traders and makers, and the lanes.
+    pub shape: Shape,
+    /// The strength of the proofs.
+    pub proof: Params,
+    /// The ledger's deadlines and penalties.
+    pub terms: Terms,
+    /// Where each node listens.
+    pub nodes: [String; NODES],
+    /// Where each validator listens.
+    pub validators: Vec<String>,
+    /// Where each relay listens.
+    pub relays: Vec<String>,
+    /// The first traders' balances.
+    pub traders: Vec<Balances>,
+    /// The first makers' balances.
+    pub makers: Vec<Balances>,
+}
+
+/// Everybody's secrets, each derived from one seed when it is asked for.
+#[derive(Clone, Debug)]
+pub struct Keyring(Secrets);
+
+impl Blueprint {
+    /// A venue with no accounts yet, four validators, two relays, one-second slots, and addresses that are only names.
+    pub fn new(limits: Limits, shape: Shape, proof: Params) -> Self {
+        let names = |role, count| (0..count).map(|i| format!("{role}{i}:1")).collect();
+        Self {
+            limits,
+            shape,
+            proof,
+            terms: Terms::new(1000),
+            nodes: std::array::from_fn(|i| format!("node{i}:1")),
+            validators: names("validator", 4),
+            relays: names("relay", 2),
+            traders: Vec::new(),
+            makers: Vec::new(),
+        }
+    }
+
+    /// The genesis file in which `keyring` holds every key.
+    pub fn found(self, keyring: &Keyring) -> Genesis {
+        let endpoints = |role, addresses: Vec<String>| -> Vec<Endpoint> {
+            addresses.into_iter().enumerate().map(|(i, address)| keyring.of(role, i).endpoint(address)).collect()
+        };
+        let accounts = |role, balances: Vec<Balances>| -> Vec<(AccountKeys, Balances)> {
+            balances.into_par_iter().enumerate().map(|(i, held)| (keyring.of(role, i).account_keys(), held)).collect()
+        };
+        Genesis {
+            name: "Quillmark".to_owned(),
+            symbols: (0..self.limits.assets.into()).map(symbol).collect(),
+            cash_decimals: 2,
+            limits: self.limits,
+            shape: self.shape,
+            proof: self.proof,
+            terms: self.terms,
+            nodes: std::array::from_fn(|i| keyring.node(i).operator(&self.nodes[i])),
+            validators: endpoints("validator", self.validators),
+            relays: endpoints("relay", self.relays),
+            custodian: keyring.custodian().identity.public(),
+            price_source: keyring.price_source().identity.public(),
+            traders: accounts("trader", self.traders),
+            makers: accounts("maker", self.makers),
+        }
+    }
+}
+
+fn symbol(asset: usize) -> String {
+    const SYMBOLS: [&str; 8] = ["ACME", "BOLT", "CORK", "DUNE", "ELMS", "FERN", "GULL", "HALO"];
+    SYMBOLS.get(asset).map_or_else(|| format!("X{asset}"), |&symbol| symbol.to_owned())
+}
+
+impl Keyring {
+    /// The keyring with this seed.
+    pub fn new(seed: &[u8; 32]) -> Self {
+        Self(Secrets::from_seed(seed))
+    }
+
+    /// A node's secrets. Numbers from 7 up serve for replacements.
+    pub fn node(&self, index: usize) -> Secrets {
+        self.of("node", index)
+    }
+
+    /// A validator's secrets.
+    pub fn validator(&self, index: usize) -> Secrets {
+        self.of("validator", index)
+    }
+
+    /// A relay's secrets.
+    pub fn relay(&self, index: usize) -> Secrets {
+        self.of("relay", index)
+    }
+
+    /// A trader's secrets.
+    pub fn trader(&self, index: usize) -> Secrets {
+        self.of("trader", index)
+    }
+
+    /// A maker's secrets.
+    pub fn maker(&self, index: usize) -> Secrets {
+        self.of("maker", index)
+    }
+
+    /// The custodian's secrets.
+    pub fn custodian(&self) -> Secrets {
+        self.of("custodian", 0)
+    }
+
+    /// The price source's secrets.
+    pub fn price_source(&self) -> Secrets {
+        self.of("price source", 0)
+    }
+
+    fn of(&self, role: &str, index: usize) -> Secrets {
+        Secrets::from_seed(&derive(self.0.seed(), &(role, index as u64)))
+    }
+}

@@ -1,0 +1,175 @@
+//! The genesis file: the one thing that everybody trusts. It holds nothing secret.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qm_market::{Balances, Limits, Slot};
+use qm_matching::Shape;
+use qm_mpc::{KeyError, Point, Possession};
+use qm_primitives::{NODES, Time, VerifyingKey};
+use qm_proof::Params;
+use serde::{Deserialize, Serialize};
+
+use crate::json;
+
+/// Everything that is fixed when a venue is set up.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Genesis {
+    /// The venue's name.
+    pub name: String,
+    /// What each asset is called.
+    pub symbols: Vec<String>,
+    /// How many of a price's digits are shown after the point.
+    pub cash_decimals: u8,
+    /// The bounds on orders and rules.
+    pub limits: Limits,
+    /// The capacity for traders and makers, and the lanes.
+    pub shape: Shape,
+    /// The strength of the proofs.
+    pub proof: Params,
+    /// The ledger's deadlines and penalties.
+    pub terms: Terms,
+    /// The first committee.
+    pub nodes: [Operator; NODES],
+    /// Four or more.
+    pub validators: Vec<Endpoint>,
+    /// Two or more.
+    pub relays: Vec<Endpoint>,
+    /// Admits accounts and operators, and signs transfers.
+    #[serde(with = "json::hex")]
+    pub custodian: VerifyingKey,
+    /// Signs reference prices.
+    #[serde(with = "json::hex")]
+    pub price_source: VerifyingKey,
+    /// The first traders, and their opening balances.
+    #[serde(with = "json::accounts")]
+    pub traders: Vec<(AccountKeys, Balances)>,
+    /// The first makers, and their opening balances.
+    #[serde(with = "json::accounts")]
+    pub makers: Vec<(AccountKeys, Balances)>,
+}
+
+/// The numbers that the ledger's rules use.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Terms {
+    /// The length of a slot.
+    pub slot_ms: u32,
+    /// A slot with no result this long after its close is refused.
+    pub deadline_slots: u32,
+    /// How long a node may be silent at no cost.
+    pub tolerance_slots: u32,
+    /// A reference older than this is stale.
+    pub reference_life_slots: u32,
+    /// Slots are refused while more results than this have no proof.
+    pub backlog_slots: u32,
+    /// Slot 0 starts once this many tapes and sheets are in stock.
+    pub opening_stock_slots: u32,
+    /// The stock that nodes keep.
+    pub stock_slots: u32,
+    /// A slot with fewer traders in it is refused, so that nobody can be singled out.
+    pub floor_traders: u32,
+    /// What each operator stands to lose.
+    pub bond: u64,
+}
+
+impl Terms {
+    /// The usual terms, for slots of this length.
+    pub fn new(slot_ms: u32) -> Self {
+        let slots_in = |ms: u32, least: u32| ms.div_ceil(slot_ms.max(1)).max(least);
+        Self {
+            slot_ms,
+            deadline_slots: 5,
+            tolerance_slots: slots_in(10_000, 10),
+            reference_life_slots: slots_in(30_000, 30),
+            backlog_slots: slots_in(30_000, 30),
+            opening_stock_slots: 120,
+            stock_slots: 120,
+            floor_traders: 2,
+            bond: 1_000_000,
+        }
+    }
+
+    /// The length of this many slots.
+    pub fn span(&self, slots: u32) -> Duration {
+        Duration::from_millis(u64::from(slots) * u64::from(self.slot_ms))
+    }
+}
+
+/// Where a process listens, and the key that it proves on every link.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Endpoint {
+    /// Its identity key.
+    #[serde(with = "json::hex")]
+    pub key: VerifyingKey,
+    /// `host:port`.
+    pub address: String,
+}
+
+/// Whoever runs a node.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Operator {
+    /// The node's identity key and address.
+    pub endpoint: Endpoint,
+    /// Traders agree their packet MAC keys with this.
+    #[serde(with = "json::hex")]
+    pub exchange: Point,
+}
+
+/// The public keys of a trader or maker.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AccountKeys {
+    /// Signs rules and withdrawals, and authenticates links.
+    #[serde(with = "json::hex")]
+    pub identity: VerifyingKey,
+    /// Pads, outcome masks and MAC keys are agreed with this.
+    #[serde(with = "json::hex")]
+    pub exchange: Point,
+    /// Shows that the holder of `identity` knows the secret of `exchange`.
+    #[serde(with = "json::hex")]
+    pub possession: Possession,
+}
+
+impl AccountKeys {
+    /// Checks the proof of possession.
+    pub fn verify(&self) -> Result<(), KeyError> {
+        self.possession.verify(&self.exchange, &self.identity)
+    }
+}
+
+/// When slots close. The ledger fixes it once, when the venue opens.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Schedule {
+    /// The moment at which nodes stop taking packets for slot 0.
+    pub first_close: Time,
+    /// The length of a slot.
+    pub slot_ms: u32,
+}
+
+impl Schedule {
+    /// The length of a slot.
+    pub fn slot_length(&self) -> Duration {
+        Duration::from_millis(self.slot_ms.into())
+    }
+
+    /// The moment at which nodes stop taking packets for `slot`.
+    pub fn close(&self, slot: Slot) -> Time {
+        self.first_close + Duration::from_millis(slot.0.saturating_mul(self.slot_ms.into()))
+    }
+
+    /// The first slot that has not closed at `now`.
+    pub fn open_slot(&self, now: Time) -> Slot {
+        if now < self.first_close {
+            return Slot(0);
+        }
+        Slot(now.since(self.first_close).as_millis() as u64 / u64::from(self.slot_ms) + 1)
+    }
+}
+
+/// The number of a committee and its keys.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Epoch(pub u32);

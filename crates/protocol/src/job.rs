@@ -1,0 +1,92 @@
+//! Joint work. The ledger opens every job and never uses a [`JobId`] twice, so it remembers for a node that forgot.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qm_market::Slot;
+use qm_mpc::{Crew, JobId};
+use qm_primitives::{Digest, NodeSet, Time};
+use qm_proof::{Roots, SlotCommitments};
+
+use crate::Epoch;
+
+/// One try at one task, by one crew.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Job {
+    /// Its name. A tape or sheet is named by the job that made it.
+    pub id: JobId,
+    /// The committee whose keys it uses.
+    pub epoch: Epoch,
+    /// What is to be done.
+    pub task: Task,
+    /// Who does it.
+    pub crew: Crew,
+    /// The slot that its traffic is counted under.
+    pub slot: Slot,
+    /// The ledger's time when it was opened.
+    pub opened: Time,
+}
+
+/// How many accounts had been admitted at some moment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Roster {
+    /// Traders numbered below this.
+    pub traders: u32,
+    /// Makers numbered below this.
+    pub makers: u16,
+}
+
+/// What a job does.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Task {
+    /// Make and prove one run's masks.
+    MakeTape(Roster),
+    /// Commit to one slot's pads.
+    MakeSheet(Slot, Roster),
+    /// Let nodes that missed the making of a tape or sheet commit to it.
+    Join(JobId),
+    /// Run a sealed slot on a tape that serves this attempt alone.
+    Run(Slot),
+    /// Open a finished run's words again, because the provers have lost them.
+    Rerun(Slot),
+    /// Prove a run.
+    Prove(Slot),
+    /// Find who spoilt a failed job.
+    Inquire(JobId),
+}
+
+/// What a member of a crew says that the job made. The ledger takes it once enough members say the same.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Product {
+    /// A tape or sheet, made or joined.
+    Stock {
+        /// The hash of a tape's public words.
+        words: Digest,
+        /// Each maker's commitment.
+        roots: Roots,
+        /// The hash of the proof.
+        proof: Digest,
+    },
+    /// A slot proof.
+    Proof {
+        /// The hash of the [`Claim`](crate::Claim) that it proves.
+        claim: Digest,
+        /// What links it to its neighbours, and to each party.
+        commitments: SlotCommitments,
+        /// The hash of the proof.
+        proof: Digest,
+    },
+    /// A rerun or an inquiry has run its course.
+    Nothing,
+}
+
+/// Why a member gave up on a job. It steers the choice of the next crew, and never costs anyone a bond.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Failure {
+    /// These members did not answer.
+    Stalled(NodeSet),
+    /// One of these members sent something wrong.
+    Spoilt(NodeSet),
+    /// No peer could supply the words of the run that is to be proved.
+    WordsLost,
+    /// Nobody's fault, such as a zero square.
+    Unlucky,
+}

@@ -1,0 +1,43 @@
+//! How the genesis file spells keys and accounts.
+
+/// A key or proof, as the hex of its encoding.
+pub mod hex {
+    use borsh::{BorshDeserialize, BorshSerialize};
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(value: &impl BorshSerialize, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&hex::encode(qm_primitives::encode(value)))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>, T: BorshDeserialize>(deserializer: D) -> Result<T, D::Error> {
+        let bytes = hex::decode(<String as Deserialize>::deserialize(deserializer)?).map_err(D::Error::custom)?;
+        borsh::from_slice(&bytes).map_err(|_| D::Error::custom("a key or proof has the wrong length"))
+    }
+}
+
+/// Accounts, one to a line.
+pub mod accounts {
+    use qm_market::Balances;
+    use serde::ser::Error;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+    use serde_json::value::to_raw_value;
+
+    use crate::AccountKeys;
+
+    #[derive(Serialize, Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Line<K, B> {
+        keys: K,
+        balances: B,
+    }
+
+    pub fn serialize<S: Serializer>(accounts: &[(AccountKeys, Balances)], serializer: S) -> Result<S::Ok, S::Error> {
+        let lines = accounts.iter().map(|(keys, balances)| to_raw_value(&Line { keys, balances }));
+        lines.collect::<Result<Vec<_>, _>>().map_err(S::Error::custom)?.serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<(AccountKeys, Balances)>, D::Error> {
+        Ok(Vec::deserialize(deserializer)?.into_iter().map(|Line { keys, balances }| (keys, balances)).collect())
+    }
+}

@@ -1,0 +1,38 @@
+//! What is signed and sent, and what a process must look like for a shell or the simulator to drive it.
+//!
+//! One slot, in these types: a trader's [`Packet`] reaches each node in a [`PacketBatch`]. Each node signs a
+//! [`Receipt`] for its [`PacketTable`]. The ledger records a [`Seal`] and opens a [`Job`] to run it. The crew signs a
+//! [`Claim`], which becomes the [`SlotResult`]. A [`Certificate`] carries the [`Verdict`] to the trader.
+
+mod block;
+mod disk;
+mod evidence;
+mod founding;
+mod genesis;
+mod job;
+mod json;
+mod message;
+mod packet;
+mod process;
+mod result;
+mod seal;
+mod secrets;
+mod table;
+mod transaction;
+mod venue;
+
+pub use block::*;
+pub use disk::*;
+pub use evidence::*;
+pub use founding::*;
+pub use genesis::*;
+pub use job::*;
+pub use message::*;
+pub use packet::*;
+pub use process::*;
+pub use result::*;
+pub use seal::*;
+pub use secrets::*;
+pub use table::*;
+pub use transaction::*;
+pub use venue::*;

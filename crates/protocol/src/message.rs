@@ -1,0 +1,72 @@
+//! Everything that crosses a link. Any message may be lost, doubled, late or hostile.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qm_market::Slot;
+use qm_mpc::{JobId, Reveal};
+use qm_primitives::{Digest, Signature};
+
+use crate::{FinalBlock, FullReceipt, Packet, PacketBatch, SlotResult, Snapshot, Transaction};
+
+/// One frame on a link.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    /// From a trader to a relay.
+    Packet(Packet),
+    /// From a relay to a node.
+    Packets(PacketBatch),
+    /// From a node to the validators and relays, at the close.
+    Receipt(FullReceipt),
+    /// From a node to the other nodes, once the seal is final.
+    Lottery(Slot, Reveal),
+    /// Between the members of a crew. The slot is only what the traffic is counted under.
+    Work(Slot, qm_mpc::Message),
+    /// From a node to the validators: a result with its own signature.
+    Vote(SlotResult),
+    /// From a node to the relays, once the result is final: the tape's nonces.
+    Release(Slot, Reveal),
+    /// From a node to the other nodes, once a making is void: its seeds.
+    Seeds(JobId, Reveal),
+    /// From a prover to the relays: a slot's proof, out of which they cut each party's fingerprint.
+    Proof(Slot, Arc<Vec<u8>>),
+    /// To and from validators.
+    Ledger(LedgerMessage),
+    /// Asks for a state, a tape, a run's words or a proof, by the hash that the ledger has for it.
+    Fetch(Digest),
+    /// The answer to [`Message::Fetch`].
+    Fetched(Digest, Option<Arc<Vec<u8>>>),
+}
+
+/// How the ledger is written and read. Relays answer these too, for callers who cannot reach a validator.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum LedgerMessage {
+    /// Asks for a transaction to be put in a block.
+    Submit(Transaction),
+    /// The transaction with this hash will never be applied, for this reason.
+    Rejected(Digest, String),
+    /// Asks for every block from this height on, and for new ones as they become final.
+    Follow(u64),
+    /// The next block.
+    Block(FinalBlock),
+    /// Sent in place of blocks that are no longer kept.
+    Snapshot(Arc<Snapshot>),
+    /// Between validators: the sender's signature on the header at this height.
+    Attest(u64, Signature),
+}
+
+impl Message {
+    /// The slot that this belongs to and the number of messages that it counts as, unless it is ledger traffic or a
+    /// fetch.
+    pub fn counted_under(&self) -> Option<(Slot, usize)> {
+        match self {
+            Self::Packet(packet) => Some((packet.slot, 1)),
+            Self::Packets(batch) => Some((batch.slot, batch.packets.len())),
+            Self::Receipt(full) => Some((full.receipt.body.slot, 1)),
+            Self::Lottery(slot, _) | Self::Work(slot, _) | Self::Release(slot, _) | Self::Proof(slot, _) => {
+                Some((*slot, 1))
+            }
+            Self::Vote(_) | Self::Seeds(..) | Self::Ledger(_) | Self::Fetch(_) | Self::Fetched(..) => None,
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! From a trader's packet to a node's receipt.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qm_market::{Slot, TraderId};
+use qm_mpc::MacKey;
+pub use qm_mpc::Tag;
+use qm_primitives::{Digest, NODES, NodeId, Signed, SigningKey, Statement};
+
+use crate::{Epoch, PacketTable};
+
+/// An order or cover, plus the slot's pad. Each word is below the modulus.
+pub type PacketWords = [u32; 3];
+
+/// What a trader hands to a relay in every slot: its packet for each of the seven nodes.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Packet {
+    /// The slot that it is for.
+    pub slot: Slot,
+    /// Who sends it.
+    pub trader: TraderId,
+    /// The same for all nodes.
+    pub words: PacketWords,
+    /// Each shows one node that the packet is its trader's, for this slot and epoch.
+    pub tags: [Tag; NODES],
+}
+
+impl Packet {
+    /// The packet with these words, tagged under the trader's key with each node.
+    pub fn new(keys: &[MacKey; NODES], epoch: Epoch, slot: Slot, trader: TraderId, words: PacketWords) -> Self {
+        let tagged = Self::tagged(epoch, slot, trader, words);
+        Self { slot, trader, words, tags: keys.each_ref().map(|key| key.tag(&tagged)) }
+    }
+
+    /// The bytes that a tag covers. A node checks one with [`MacKey::verifies`].
+    pub fn tagged(epoch: Epoch, slot: Slot, trader: TraderId, words: PacketWords) -> [u8; 28] {
+        let [a, b, c] = words;
+        let mut bytes = [0; _];
+        let fields = [epoch.0, slot.0 as u32, (slot.0 >> 32) as u32, trader.0, a, b, c];
+        bytes.copy_from_slice(fields.map(u32::to_le_bytes).as_flattened());
+        bytes
+    }
+}
+
+/// Packets on their way from a relay to one node.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PacketBatch {
+    /// The slot that they are for.
+    pub slot: Slot,
+    /// Each with its tag for that node.
+    pub packets: Vec<(TraderId, PacketWords, Tag)>,
+}
+
+/// A node's word for what it had been sent when a slot closed.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Receipt {
+    /// The committee that the node sits on.
+    pub epoch: Epoch,
+    /// The slot.
+    pub slot: Slot,
+    /// The signer.
+    pub node: NodeId,
+    /// The Merkle root of its [`PacketTable`].
+    pub root: Digest,
+}
+
+impl Statement for Receipt {
+    const DOMAIN: &'static str = "quillmark receipt";
+}
+
+/// A receipt, and the packets behind it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FullReceipt {
+    /// The signed root.
+    pub receipt: Signed<Receipt>,
+    /// What it is the root of.
+    pub table: Arc<PacketTable>,
+}
+
+impl FullReceipt {
+    /// The receipt that `node` gives for `table`.
+    pub fn sign(
+        venue: &Digest,
+        key: &SigningKey,
+        epoch: Epoch,
+        slot: Slot,
+        node: NodeId,
+        table: Arc<PacketTable>,
+    ) -> Self {
+        Self { receipt: key.sign(venue, Receipt { epoch, slot, node, root: table.root() }), table }
+    }
+
+    /// Whether the table is the one under the root, and is for a venue with room for this many traders. The signature
+    /// is not looked at.
+    pub fn is_consistent(&self, traders: usize) -> bool {
+        self.table.is_for(traders) && self.table.root() == self.receipt.body.root
+    }
+}

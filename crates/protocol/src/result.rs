@@ -1,0 +1,111 @@
+//! How a slot ends.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qm_market::Slot;
+use qm_mpc::{JobId, Reveal};
+use qm_primitives::{Digest, NodeId, Pages, Signature, Statement, Words, encode};
+
+use crate::Epoch;
+
+/// What came of one attempt. A node has the new state on disk before it signs this.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Claim {
+    /// The committee that ran it.
+    pub epoch: Epoch,
+    /// The slot.
+    pub slot: Slot,
+    /// The job that ran it.
+    pub attempt: JobId,
+    /// The hash of the masked state that it started from.
+    pub parent: Digest,
+    /// The hash of the masked state that it left.
+    pub state: Digest,
+    /// The Merkle root of the masked outcomes.
+    pub outcomes: Digest,
+    /// What the slot's lotteries were drawn from.
+    pub lottery: Digest,
+    /// The hash of the words that each round opened.
+    pub rounds: Vec<Digest>,
+}
+
+impl Claim {
+    /// The hash that a verdict and a proof name it by.
+    pub fn digest(&self) -> Digest {
+        Digest::of("quillmark claim digest", self)
+    }
+}
+
+impl Statement for Claim {
+    const DOMAIN: &'static str = "quillmark claim";
+}
+
+/// A claim, what it refers to, and who has signed it. A node's vote has one signature, and validators gather the rest.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SlotResult {
+    /// What is claimed.
+    pub claim: Claim,
+    /// In order of node.
+    pub signatures: Vec<(NodeId, Signature)>,
+    /// Every party's masked outcome.
+    pub outcomes: Words,
+    /// The 21 values that draw the lottery.
+    pub lottery: Vec<Reveal>,
+}
+
+/// The size of a leaf in the tree of outcomes. It is a whole number of traders' outcomes.
+pub const OUTCOME_PAGE_BYTES: usize = 192;
+
+/// The Merkle tree of a slot's masked outcomes, whose root is [`Claim::outcomes`]. Word `i` is at byte `4 * i`, in
+/// little-endian order, so a party's opening is that of its own stretch.
+pub fn outcome_pages(outcomes: &Words) -> Pages {
+    Pages::new(encode(outcomes).split_off(size_of::<u32>()), OUTCOME_PAGE_BYTES)
+}
+
+/// The ledger's one word on a slot.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Verdict {
+    /// The slot is settled.
+    Result {
+        /// The hash of the [`Claim`].
+        claim: Digest,
+        /// The committee that ran it.
+        epoch: Epoch,
+        /// The tape, whose nonces unmask the outcomes.
+        tape: JobId,
+        /// The accounts that took part.
+        roster: crate::Roster,
+        /// The Merkle root of the packets that were in the slot.
+        packets: Digest,
+        /// The Merkle root of the masked outcomes.
+        outcomes: Digest,
+    },
+    /// Nothing happened in the slot.
+    Refused(Refusal),
+}
+
+impl Verdict {
+    /// One hash for what became of `slot`, which everybody who saw the verdict agrees on.
+    pub fn digest(&self, slot: Slot) -> Digest {
+        Digest::of("quillmark verdict", &(slot, self))
+    }
+}
+
+/// Why a slot was refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Refusal {
+    /// Fewer than three nodes could work on it.
+    #[error("fewer than three nodes answered")]
+    TooFewNodes,
+    /// Fewer traders than the floor were in it.
+    #[error("too few traders were in the slot to hide among")]
+    BelowFloor,
+    /// No tape or sheet was left that the answering nodes could use.
+    #[error("the stock is used up")]
+    NoStock,
+    /// Proofs had fallen too far behind.
+    #[error("proofs are too far behind")]
+    Backlog,
+    /// No attempt finished in time.
+    #[error("there was no result by the deadline")]
+    Deadline,
+}

@@ -1,0 +1,211 @@
+//! The seal, which fixes a slot's packets.
+//!
+//! A packet is in the slot if three of the sealed receipts list it, so at least one honest node has checked its tag.
+//! If a trader got two packets listed by three each, the one with the lower hash is in.
+//!
+//! A seal carries the slot's table once, and each receipt's table as its difference from that. So seven receipts that
+//! differ by a few late packets cost little more to send, or to check, than one.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qm_market::{Slot, TraderId};
+use qm_primitives::{Digest, MODULUS, NodeId, NodeSet, SMALL_CREW, Signed};
+
+use crate::{FullReceipt, PacketTable, PacketWords, Receipt};
+
+/// Fixes a slot's packets, and with them the rules and references.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Seal {
+    /// The slot.
+    pub slot: Slot,
+    /// The packets that are in it.
+    pub packets: Arc<PacketTable>,
+    /// In order of node.
+    pub receipts: Vec<SealedReceipt>,
+}
+
+/// One node's part in a seal.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SealedReceipt {
+    /// What the node signed.
+    pub receipt: Signed<Receipt>,
+    /// Where its table differs from the slot's, in order of trader.
+    pub differences: Vec<(TraderId, Option<PacketWords>)>,
+}
+
+/// What is wrong with a seal, signatures aside.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum SealError {
+    #[error("its table is not of this venue's size")]
+    Size,
+    #[error("its receipts are not for its slot, one for each node, in order")]
+    Receipts,
+    #[error("the packets given for {0} are not those that it signed for")]
+    Root(NodeId),
+    #[error("its packets are not those that three receipts list")]
+    Merge,
+}
+
+impl Seal {
+    /// Seals `slot` with these receipts, at a venue with room for this many traders. Each must have passed
+    /// [`FullReceipt::is_consistent`]. Of two by one node, the last is used.
+    pub fn new<'a>(slot: Slot, traders: usize, receipts: impl IntoIterator<Item = &'a FullReceipt>) -> Self {
+        let by_node: BTreeMap<_, _> = receipts.into_iter().map(|full| (full.receipt.body.node, full)).collect();
+        let packets = merge(traders, &by_node.values().copied().collect::<Vec<_>>());
+        let sealed = |full: &FullReceipt| SealedReceipt {
+            receipt: full.receipt.clone(),
+            differences: if full.table == packets { Vec::new() } else { packets.changes_to(&full.table) },
+        };
+        Self { slot, receipts: by_node.into_values().map(sealed).collect(), packets }
+    }
+
+    /// The nodes whose receipts it has.
+    pub fn nodes(&self) -> NodeSet {
+        self.receipts.iter().map(|sealed| sealed.receipt.body.node).collect()
+    }
+
+    /// The table behind one node's receipt.
+    pub fn table_of(&self, node: NodeId) -> Option<Arc<PacketTable>> {
+        let sealed = self.receipts.iter().find(|sealed| sealed.receipt.body.node == node)?;
+        let mut table = Arc::clone(&self.packets);
+        for &(trader, packet) in &sealed.differences {
+            Arc::make_mut(&mut table).set(trader, packet);
+        }
+        Some(table)
+    }
+
+    /// Checks all but the receipts' epochs and signatures, for a venue with room for this many traders.
+    pub fn check(&self, traders: usize) -> Result<(), SealError> {
+        if !self.packets.is_for(traders) {
+            return Err(SealError::Size);
+        }
+        let bodies = self.receipts.iter().map(|sealed| &sealed.receipt.body);
+        if bodies.clone().any(|body| body.slot != self.slot) || !bodies.is_sorted_by(|a, b| a.node < b.node) {
+            return Err(SealError::Receipts);
+        }
+        for SealedReceipt { receipt, differences } in &self.receipts {
+            let in_range = |(trader, packet): &(TraderId, Option<PacketWords>)| {
+                (trader.0 as usize) < traders && packet.iter().flatten().all(|&word| word < MODULUS)
+            };
+            let well_formed = differences.is_sorted_by(|a, b| a.0 < b.0) && differences.iter().all(in_range);
+            if !well_formed || self.packets.root_after(differences) != Some(receipt.body.root) {
+                return Err(SealError::Root(receipt.body.node));
+            }
+        }
+        if self.is_merged() { Ok(()) } else { Err(SealError::Merge) }
+    }
+
+    /// Where no receipt differs, all list what the slot holds. So only the differences need be looked at.
+    fn is_merged(&self) -> bool {
+        if self.receipts.len() < SMALL_CREW {
+            return self.packets.count() == 0;
+        }
+        let mut rests: Vec<_> = self.receipts.iter().map(|sealed| sealed.differences.iter().peekable()).collect();
+        let mut listed = Vec::with_capacity(rests.len());
+        while let Some(trader) = rests.iter_mut().filter_map(|rest| Some(rest.peek()?.0)).min() {
+            let held = self.packets.get(trader);
+            listed.clear();
+            listed.extend(rests.iter_mut().map(|rest| rest.next_if(|next| next.0 == trader).map_or(held, |it| it.1)));
+            if winner(&listed) != held {
+                return false;
+            }
+        }
+        true
+    }
+}
+
+/// Starts from the commonest table, which in a healthy slot is the answer, tree and all.
+fn merge(traders: usize, receipts: &[&FullReceipt]) -> Arc<PacketTable> {
+    let copies =
+        |full: &FullReceipt| receipts.iter().filter(|it| it.receipt.body.root == full.receipt.body.root).count();
+    let Some(base) = receipts.iter().max_by_key(|full| copies(full)).filter(|_| receipts.len() >= SMALL_CREW) else {
+        return Arc::new(PacketTable::new(traders));
+    };
+    let others = receipts.iter().filter(|full| full.receipt.body.root != base.receipt.body.root);
+    let disputed: BTreeSet<_> = others.flat_map(|full| base.table.changes_to(&full.table)).map(|it| it.0).collect();
+    let mut merged = Arc::clone(&base.table);
+    for trader in disputed {
+        let packet = winner(&receipts.iter().map(|full| full.table.get(trader)).collect::<Vec<_>>());
+        if packet != merged.get(trader) {
+            Arc::make_mut(&mut merged).set(trader, packet);
+        }
+    }
+    merged
+}
+
+/// Which packet of one trader's is in the slot, given what each receipt lists.
+fn winner(listed: &[Option<PacketWords>]) -> Option<PacketWords> {
+    let packets = listed.iter().flatten();
+    let enough = packets.clone().filter(|&packet| packets.clone().filter(|&it| it == packet).count() >= SMALL_CREW);
+    let hash = |packet: &PacketWords| Digest::of("quillmark packet", packet);
+    enough.copied().reduce(|best, packet| if packet != best && hash(&packet) < hash(&best) { packet } else { best })
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use qm_primitives::{SigningKey, encode};
+
+    use super::*;
+    use crate::Epoch;
+
+    const TRADERS: usize = 40;
+
+    fn receipts(tables: &[Vec<Option<u32>>]) -> Vec<FullReceipt> {
+        let key = SigningKey::from_seed(&[0; 32]);
+        let sign = |(node, packets): (NodeId, &Vec<Option<u32>>)| {
+            let mut table = PacketTable::new(packets.len());
+            for (trader, packet) in (0..).zip(packets) {
+                table.set(TraderId(trader), packet.map(|word| [word; 3]));
+            }
+            FullReceipt::sign(&Digest::default(), &key, Epoch(0), Slot(4), node, Arc::new(table))
+        };
+        NodeId::all().zip(tables).map(sign).collect()
+    }
+
+    proptest! {
+        #[test]
+        fn the_only_table_that_passes_has_the_packets_that_three_receipts_list(
+            tables in prop::collection::vec(prop::collection::vec(prop::option::weighted(0.8, 0..2u32), TRADERS), 0..=7),
+            victim in 0..TRADERS as u32,
+            swapped in prop::option::of(0..3u32),
+        ) {
+            let receipts = receipts(&tables);
+            let seal = Seal::new(Slot(4), TRADERS, &receipts);
+            prop_assert_eq!(seal.check(TRADERS), Ok(()));
+            for trader in 0..TRADERS {
+                let listed = |word: &u32| tables.iter().filter(|table| table[trader] == Some(*word)).count() >= 3;
+                let expected = (0..2).filter(listed).map(|word| [word; 3]).min_by_key(|it| Digest::of("quillmark packet", it));
+                prop_assert_eq!(seal.packets.get(TraderId(trader as u32)), expected);
+            }
+
+            let mut packets = PacketTable::clone(&seal.packets);
+            packets.set(TraderId(victim), swapped.map(|word| [word; 3]));
+            prop_assume!(packets != *seal.packets);
+            let mut forged = Seal { packets: Arc::new(packets), ..seal.clone() };
+            prop_assert!(forged.check(TRADERS).is_err());
+            for (sealed, full) in forged.receipts.iter_mut().zip(&receipts) {
+                prop_assert_eq!(seal.table_of(full.receipt.body.node), Some(full.table.clone()));
+                sealed.differences = forged.packets.changes_to(&full.table);
+            }
+            prop_assert_eq!(forged.check(TRADERS), Err(SealError::Merge));
+        }
+    }
+
+    #[test]
+    fn a_receipt_cannot_be_counted_twice() {
+        let mut seal = Seal::new(Slot(4), 1, &receipts(&vec![vec![Some(1)]; 3]));
+        seal.receipts[1] = seal.receipts[0].clone();
+        assert_eq!(seal.check(1), Err(SealError::Receipts));
+    }
+
+    #[test]
+    fn tables_that_differ_slightly_cost_little_more_than_one() {
+        let tables: Vec<_> = (0..7).map(|node| (0..4000).map(|i| (i != node).then_some(i)).collect()).collect();
+        let seal = Seal::new(Slot(4), 4000, &receipts(&tables));
+        assert!(encode(&seal).len() < encode(&seal.packets).len() + 1000);
+    }
+}

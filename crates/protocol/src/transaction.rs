@@ -1,0 +1,139 @@
+//! What goes on the ledger.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qm_market::{Account, Asset, MakerId, Price, Rule, Slot, Transfer};
+use qm_mpc::{Complaint, Dealing, Demand, JobId, Owed, Pair, Point, Reveal};
+use qm_primitives::{Digest, NodeId, Signature, Signed, Statement};
+
+use crate::{AccountKeys, Epoch, Evidence, Failure, Operator, Product, Receipt, Seal, SlotResult};
+
+/// One entry in a block. Applying an entry that is invalid, or applying one twice, changes nothing.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Transaction {
+    /// Put together by a validator, from nodes' receipts.
+    Seal(Seal),
+    /// Put together by a validator, from nodes' votes.
+    Result(SlotResult),
+    /// A receipt that came too late for the seal.
+    LateReceipt(Signed<Receipt>),
+    /// Anything else that a node says.
+    Notice(Signed<Notice>),
+    /// Signed by the maker.
+    Rules(Signed<Rules>),
+    /// Signed by the price source.
+    References(Signed<References>),
+    /// Signed by the custodian.
+    Instruction {
+        /// What to do.
+        instruction: Signed<Instruction>,
+        /// The owner's signature on a withdrawal, or the newcomer's on an appointment.
+        consent: Option<Signature>,
+    },
+    /// Against a member of this epoch's committee. Anyone may submit it.
+    Evidence(Epoch, Evidence),
+}
+
+impl Transaction {
+    /// Its name, in a pool or a rejection.
+    pub fn id(&self) -> Digest {
+        Digest::of("quillmark transaction", self)
+    }
+}
+
+/// Replaces a maker's rules for some assets.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Rules {
+    /// The signer.
+    pub maker: MakerId,
+    /// Higher than in any of its earlier ones.
+    pub sequence: u64,
+    /// They take effect at the first seal of this slot or a later one.
+    pub from: Slot,
+    /// The new rules, at most one for each asset.
+    pub rules: Vec<Rule>,
+}
+
+/// Reference prices.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct References {
+    /// They take effect at the first seal of this slot or a later one, and their age counts from it.
+    pub from: Slot,
+    /// The new prices.
+    pub prices: Vec<(Asset, Price)>,
+}
+
+/// One of the custodian's instructions.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Instruction {
+    /// Higher than in any earlier one.
+    pub sequence: u64,
+    /// What to do.
+    pub command: Command,
+}
+
+/// What the custodian can do.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Command {
+    /// Opens the next account of its kind.
+    Admit(Account, AccountKeys),
+    /// Moves lots or cash in or out.
+    Transfer(Transfer),
+    /// Starts a new epoch, with new keys. These seats go to new operators, who have posted their bonds.
+    NewEpoch(Vec<(NodeId, Operator)>),
+}
+
+/// Something that a node tells the ledger.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Notice {
+    /// The committee that the signer sits on.
+    pub epoch: Epoch,
+    /// The signer.
+    pub node: NodeId,
+    /// What it says.
+    pub says: Says,
+}
+
+/// The kinds of [`Notice`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Says {
+    /// The key that this epoch's dealings are to be encrypted to.
+    EpochKey(Point),
+    /// It has picked a pair's key.
+    Deal(Pair, Dealing),
+    /// Its part of the dealing with this public key is right.
+    Accept(Pair, Point),
+    /// Its part of a dealing is wrong.
+    Complain(Pair, Complaint),
+    /// It has started afresh, and cannot know what it signed before. This conflicts with nothing, and stands in for
+    /// its receipts up to the next slot to be sealed. The notice may name any epoch, as the node may not know which it
+    /// is. The nonce tells it from those of the node's earlier lives.
+    Away([u8; 16]),
+    /// Its crew has confirmed this transcript, and needs an opening of columns counted.
+    AskPermit(JobId, Digest),
+    /// It has finished a job.
+    Done(JobId, Product),
+    /// It has given up on a job.
+    Failed(JobId, Failure),
+    /// Nonces of the tape of a slot whose result is final.
+    Release(Slot, Reveal),
+    /// It demands other nodes' messages, in a job that has not succeeded.
+    Demand(Demand),
+    /// The message of its own that was demanded, or word that it no longer has it, which counts as an absence.
+    Answer(Owed, Option<Signed<qm_mpc::Header>>),
+}
+
+impl Statement for Rules {
+    const DOMAIN: &'static str = "quillmark rules";
+}
+
+impl Statement for References {
+    const DOMAIN: &'static str = "quillmark references";
+}
+
+impl Statement for Instruction {
+    const DOMAIN: &'static str = "quillmark instruction";
+}
+
+impl Statement for Notice {
+    const DOMAIN: &'static str = "quillmark notice";
+}

@@ -1,0 +1,170 @@
+//! A genesis file that has been checked.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, OnceLock};
+
+use qm_circuit::Circuit;
+use qm_market::{Account, Holding, LimitsError, MakerId, TraderId};
+use qm_primitives::Digest;
+use rayon::prelude::*;
+
+use crate::{AccountKeys, Endpoint, Genesis, Terms};
+
+/// A checked genesis file, and what follows from it.
+#[derive(Debug)]
+pub struct Venue {
+    /// The file.
+    pub genesis: Genesis,
+    /// Its hash, which every signature and key derivation names.
+    pub id: Digest,
+    circuit: OnceLock<Arc<Circuit>>,
+}
+
+/// What must be changed in a genesis file.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum GenesisError {
+    #[error("it is not a genesis file: {0}")]
+    Json(#[from] serde_json::Error),
+    #[error("limits: {0}")]
+    Limits(#[from] LimitsError),
+    #[error("{0}")]
+    Field(&'static str),
+    #[error("the address {0:?} is not host:port")]
+    Address(String),
+    #[error("the key {} is listed twice", hex::encode(.0))]
+    SharedKey([u8; 32]),
+    #[error("the opening balances of {0} must add up to less than {bound}", bound = .0.bound())]
+    Total(Holding),
+    #[error("{0} has not shown that it holds its exchange key")]
+    Possession(Account),
+    #[error("its proof parameters are for tests only: a real venue needs 100 bits of soundness")]
+    Insecure,
+}
+
+impl Genesis {
+    /// Reads the file's text.
+    pub fn from_json(text: &str) -> Result<Self, GenesisError> {
+        Ok(serde_json::from_str(text)?)
+    }
+
+    /// The file's text.
+    pub fn to_json(&self) -> String {
+        serde_json::to_string_pretty(self).expect("every field has a JSON form") + "\n"
+    }
+
+    /// The first accounts, traders first.
+    pub fn accounts(&self) -> impl Iterator<Item = (Account, &(AccountKeys, qm_market::Balances))> {
+        let traders = self.traders.iter().zip(0..).map(|(it, id)| (Account::Trader(TraderId(id)), it));
+        traders.chain(self.makers.iter().zip(0..).map(|(it, id)| (Account::Maker(MakerId(id)), it)))
+    }
+
+    /// The sum of the opening balances of one holding.
+    pub fn total(&self, holding: Holding) -> u64 {
+        self.accounts().map(|(_, (_, balances))| balances.get(holding)).fold(0, u64::saturating_add)
+    }
+
+    fn endpoints(&self) -> impl Iterator<Item = &Endpoint> {
+        self.nodes.iter().map(|node| &node.endpoint).chain(&self.validators).chain(&self.relays)
+    }
+
+    fn check(&self) -> Result<(), GenesisError> {
+        self.limits.validate()?;
+        self.terms.check()?;
+        let assets = usize::from(self.limits.assets);
+        let symbols: BTreeSet<_> = self.symbols.iter().filter(|symbol| !symbol.is_empty()).collect();
+        need(symbols.len() == assets && self.symbols.len() == assets, "symbols: each asset needs one of its own")?;
+        need(self.cash_decimals <= 8, "cash_decimals: at most 8")?;
+        need((4..=255).contains(&self.validators.len()), "validators: there must be from 4 to 255")?;
+        need((2..=0xffff).contains(&self.relays.len()), "relays: there must be from 2 to 65,535")?;
+        need(self.traders.len() <= self.shape.traders as usize, "traders: more than shape.traders has room for")?;
+        need(self.makers.len() <= self.shape.makers as usize, "makers: more than shape.makers has room for")?;
+        need(
+            self.terms.floor_traders as usize <= self.shape.traders as usize,
+            "terms.floor_traders: no slot could reach it",
+        )?;
+        let unlisted = |(_, (_, held)): (_, &(_, qm_market::Balances))| held.lots[assets..].iter().any(|it| it.0 > 0);
+        need(!self.accounts().any(unlisted), "balances: an account holds an asset that is not listed")?;
+        need(self.nodes.iter().all(|node| node.exchange.is_usable()), "nodes: an exchange key is not a point")?;
+        if let Some(holding) = Holding::all(self.limits.assets).find(|&it| self.total(it) >= it.bound()) {
+            return Err(GenesisError::Total(holding));
+        }
+        if let Some(endpoint) = self.endpoints().find(|endpoint| !endpoint.has_port()) {
+            return Err(GenesisError::Address(endpoint.address.clone()));
+        }
+        let accounts = self.accounts().flat_map(|(_, (keys, _))| [keys.identity.0, keys.exchange.0]);
+        let mut keys: Vec<_> = self.endpoints().map(|endpoint| endpoint.key.0).chain(accounts).collect();
+        keys.extend(self.nodes.iter().map(|node| node.exchange.0));
+        keys.sort_unstable();
+        keys.windows(2).find(|two| two[0] == two[1]).map_or(Ok(()), |two| Err(GenesisError::SharedKey(two[0])))
+    }
+}
+
+impl Endpoint {
+    /// Whether its address is of the form `host:port`.
+    pub fn has_port(&self) -> bool {
+        self.address.rsplit_once(':').is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
+    }
+}
+
+impl Terms {
+    fn check(&self) -> Result<(), GenesisError> {
+        need(self.slot_ms > 0, "terms.slot_ms: at least 1")?;
+        need(self.deadline_slots > 0, "terms.deadline_slots: at least 1")?;
+        need(self.tolerance_slots > 0, "terms.tolerance_slots: at least 1")?;
+        need(self.reference_life_slots > 0, "terms.reference_life_slots: at least 1")?;
+        need(self.backlog_slots > 0, "terms.backlog_slots: at least 1")?;
+        need(
+            (1..=self.stock_slots).contains(&self.opening_stock_slots),
+            "terms.opening_stock_slots: from 1 to stock_slots",
+        )?;
+        need(self.bond >= 10, "terms.bond: at least 10, so that a tenth of it is something")
+    }
+}
+
+fn need(holds: bool, otherwise: &'static str) -> Result<(), GenesisError> {
+    if holds { Ok(()) } else { Err(GenesisError::Field(otherwise)) }
+}
+
+impl Venue {
+    /// Checks a genesis file, all but its strength and its accounts' proofs of possession.
+    pub fn new(genesis: Genesis) -> Result<Self, GenesisError> {
+        genesis.check()?;
+        Ok(Self { id: Digest::of("quillmark genesis", &genesis), genesis, circuit: OnceLock::new() })
+    }
+
+    /// Reads a genesis file for a real process, which refuses weak proofs.
+    pub fn from_json(text: &str) -> Result<Self, GenesisError> {
+        let venue = Self::new(Genesis::from_json(text)?)?;
+        venue.check_secure().map(|()| venue)
+    }
+
+    /// Refuses proof parameters that are only for tests.
+    pub fn check_secure(&self) -> Result<(), GenesisError> {
+        if self.genesis.proof.is_secure() { Ok(()) } else { Err(GenesisError::Insecure) }
+    }
+
+    /// Checks every first account's proof of possession. That takes seconds at full size, so only those who agree
+    /// keys with accounts need do it.
+    pub fn check_accounts(&self) -> Result<(), GenesisError> {
+        let accounts: Vec<_> = self.genesis.accounts().collect();
+        let false_one = accounts.par_iter().find_first(|(_, (keys, _))| keys.verify().is_err());
+        false_one.map_or(Ok(()), |&(account, _)| Err(GenesisError::Possession(account)))
+    }
+
+    /// How many validators make a certificate. Any two such sets share an honest validator.
+    pub fn quorum(&self) -> usize {
+        let validators = self.genesis.validators.len();
+        validators - (validators - 1) / 3
+    }
+
+    /// How many traders there is room for, which is the size of every packet table.
+    pub fn trader_capacity(&self) -> usize {
+        self.genesis.shape.traders as usize
+    }
+
+    /// The circuit that every slot runs. It is built on first use, as clients and relays never need it.
+    pub fn circuit(&self) -> &Arc<Circuit> {
+        self.circuit.get_or_init(|| todo!())
+    }
+}
