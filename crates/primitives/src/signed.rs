@@ -58,6 +58,11 @@ impl SigningKey {
         Signature(self.0.sign(&statement.signed_digest(venue).0).to_bytes())
     }
 
+    /// Signs what TLS asks to have signed. `None` if that could pass for a statement's digest, as no handshake can.
+    pub fn sign_handshake(&self, handshake: &[u8]) -> Option<Signature> {
+        (handshake.len() > size_of::<Digest>()).then(|| Signature(self.0.sign(handshake).to_bytes()))
+    }
+
     /// Signs `body`.
     pub fn sign<T: Statement>(&self, venue: &Digest, body: T) -> Signed<T> {
         Signed { signature: self.signature(venue, &body), body }
@@ -65,6 +70,13 @@ impl SigningKey {
 }
 
 impl VerifyingKey {
+    /// Checks a signature on bare bytes, such as a TLS handshake.
+    pub fn verify_bytes(&self, bytes: &[u8], signature: &Signature) -> Result<(), BadSignature> {
+        ed25519_dalek::VerifyingKey::from_bytes(&self.0)
+            .and_then(|key| key.verify_strict(bytes, &ed25519_dalek::Signature::from_bytes(&signature.0)))
+            .map_err(|_| BadSignature)
+    }
+
     /// Checks that `signature` is this key's, on `statement`.
     pub fn verify(
         &self,
@@ -72,10 +84,7 @@ impl VerifyingKey {
         statement: &impl Statement,
         signature: &Signature,
     ) -> Result<(), BadSignature> {
-        let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
-        ed25519_dalek::VerifyingKey::from_bytes(&self.0)
-            .and_then(|key| key.verify_strict(&statement.signed_digest(venue).0, &signature))
-            .map_err(|_| BadSignature)
+        self.verify_bytes(&statement.signed_digest(venue).0, signature)
     }
 }
 

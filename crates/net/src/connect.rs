@@ -1,0 +1,171 @@
+//! Dialling and answering.
+//!
+//! After the TLS handshake the caller sends a [`Hello`], and the listener answers with its number for the link. A
+//! server then makes a second connection, whose hello names that number.
+//!
+//! A silent peer may be paused or cut off, and from here the two look the same. So the caller keeps a doubtful link
+//! and dials beside it. A paused peer wakes and speaks on the old link, which has lost nothing. After a partition a new
+//! call gets through at once, while TCP is still backing off on the old one.
+
+use std::io;
+use std::net::ToSocketAddrs;
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qm_primitives::{Digest, encode};
+use qm_protocol::{Endpoint, Peer};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::runtime::Runtime;
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+use tracing::{debug, warn};
+
+use crate::frame::LinkError;
+use crate::link::Lane;
+use crate::links::{Admitted, Links};
+use crate::tls::Stream;
+
+/// How long a handshake may take.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(4);
+/// Under the second that the kernel waits before it sends a lost SYN again.
+const SYN_PATIENCE: Duration = Duration::from_millis(700);
+const REDIAL: Duration = Duration::from_millis(100);
+const HANDSHAKES_AT_ONCE: usize = 1024;
+const BACKLOG: u32 = 4096;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Hello {
+    venue: Digest,
+    two_lanes: bool,
+    /// Zero, or the listener's number for the link whose second connection this is.
+    joins: u64,
+}
+
+impl Hello {
+    const BYTES: usize = 41;
+}
+
+pub(crate) fn bind(runtime: &Runtime, address: &str) -> io::Result<TcpListener> {
+    let _runtime = runtime.enter();
+    let listen = || {
+        let address = address.to_socket_addrs()?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(BACKLOG)
+    };
+    listen().map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")))
+}
+
+pub(crate) async fn keep_answering(links: Arc<Links>, listener: TcpListener) {
+    let handshakes = Arc::new(Semaphore::new(HANDSHAKES_AT_ONCE));
+    while let Ok(turn) = handshakes.clone().acquire_owned().await {
+        let (socket, from) = match listener.accept().await {
+            Ok(call) => call,
+            Err(error) => {
+                warn!(%error, "cannot take a call");
+                sleep(REDIAL).await;
+                continue;
+            }
+        };
+        let links = links.clone();
+        tokio::spawn(async move {
+            if let Err(error) = within(PATIENCE, answer(&links, socket)).await {
+                links.meter.callers_refused.inc();
+                debug!(%from, %error, "a call came to nothing");
+            }
+            drop(turn);
+        });
+    }
+}
+
+async fn answer(links: &Arc<Links>, socket: TcpStream) -> io::Result<()> {
+    if !links.cable.is_plugged() {
+        return Err(io::ErrorKind::NetworkUnreachable.into());
+    }
+    let (mut stream, key) = links.tls.accept(socket).await?;
+    let mut hello = [0; Hello::BYTES];
+    stream.read_exact(&mut hello).await?;
+    let hello: Hello = borsh::from_slice(&hello)?;
+    if hello.venue != links.venue {
+        return Err(io::Error::other("the caller has another genesis file"));
+    }
+    if hello.joins != 0 {
+        return links.attach_bulk(hello.joins, key, stream);
+    }
+    let Admitted { link, drain } = links.admit(key, false, hello.two_lanes)?;
+    let links = links.clone();
+    tokio::spawn(async move {
+        match within(PATIENCE, send(&mut stream, &link.id)).await {
+            Ok(()) => link.serve(links, Lane::Urgent, stream, drain).await,
+            Err(error) => links.end(&link, &error.into()),
+        }
+    });
+    Ok(())
+}
+
+pub(crate) async fn keep_dialling(links: Arc<Links>, peer: Peer, endpoint: Endpoint) {
+    let mut last_complaint = String::new();
+    loop {
+        if links.cable.is_plugged() && needs_link(&links, peer) {
+            let complaint =
+                dial(&links, peer, &endpoint).await.err().map(|error| error.to_string()).unwrap_or_default();
+            if !complaint.is_empty() && complaint != last_complaint {
+                warn!(%peer, address = endpoint.address, error = complaint, "cannot connect, and will keep trying");
+            }
+            last_complaint = complaint;
+        }
+        sleep(REDIAL).await;
+    }
+}
+
+fn needs_link(links: &Links, peer: Peer) -> bool {
+    links.link_to(peer).is_none_or(|link| link.is_doubtful())
+}
+
+async fn dial(links: &Arc<Links>, peer: Peer, endpoint: &Endpoint) -> io::Result<()> {
+    let mut stream = call(links, endpoint).await?;
+    if links.link_to(peer).is_some() {
+        // The peer is awake. If it was only paused, its heartbeat is on its way.
+        sleep(REDIAL).await;
+        if !needs_link(links, peer) {
+            return Ok(());
+        }
+    }
+    let hello = Hello { venue: links.venue, two_lanes: links.is_server, joins: 0 };
+    send(&mut stream, &hello).await?;
+    let refused = |_| io::Error::other("the call was refused: the peer is full, or has another genesis file");
+    let joins = within(PATIENCE, stream.read_u64_le()).await.map_err(refused)?;
+    let Admitted { link, drain } = links.admit(endpoint.key, true, hello.two_lanes)?;
+    tokio::spawn(link.clone().serve(links.clone(), Lane::Urgent, stream, drain));
+    if !hello.two_lanes {
+        return Ok(());
+    }
+    let second = async {
+        let mut stream = call(links, endpoint).await?;
+        send(&mut stream, &Hello { joins, ..hello }).await?;
+        links.attach_bulk(link.id, endpoint.key, stream)
+    };
+    second.await.inspect_err(|_| links.end(&link, &LinkError::NoBulk))
+}
+
+/// A connection to the holder of the endpoint's key, and to nobody else.
+async fn call(links: &Links, endpoint: &Endpoint) -> io::Result<Stream> {
+    let addresses: Vec<_> = within(PATIENCE, tokio::net::lookup_host(&endpoint.address)).await?.collect();
+    let socket = within(SYN_PATIENCE, TcpStream::connect(&*addresses)).await?;
+    match within(PATIENCE, links.tls.connect(socket)).await? {
+        (stream, key) if key == endpoint.key => Ok(stream),
+        (_, key) => Err(io::Error::other(format!("it proved the key {key:?}, and not {:?}", endpoint.key))),
+    }
+}
+
+async fn send(stream: &mut Stream, value: &impl BorshSerialize) -> io::Result<()> {
+    stream.write_all(&encode(value)).await?;
+    stream.flush().await
+}
+
+async fn within<T>(limit: Duration, step: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    timeout(limit, step).await?
+}

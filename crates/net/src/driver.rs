@@ -1,0 +1,195 @@
+//! Gives the main core and each worker a thread, and carries out their actions.
+//!
+//! Inboxes are bounded at their sources. An event that came from a link or from the embedder holds a [`Ticket`], and so
+//! does each note that it leads to. Its source gets no further until they have all been handled.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
+use std::sync::{Arc, OnceLock};
+use std::thread;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use qm_primitives::Time;
+use qm_protocol::{Action, Core, Event, Message, Urgency, WorkerId};
+use tokio::sync::mpsc;
+use tokio_util::sync::CancellationToken;
+
+use crate::Halted;
+use crate::frame::LinkError;
+use crate::link::{Lane, Ticket};
+use crate::links::{Arrival, Links};
+use crate::threads::lower_priority;
+
+/// A sleeping core reads the clock again this often, in case it has been set.
+const LONGEST_SLEEP: Duration = Duration::from_millis(500);
+
+pub(crate) type Letter<Note> = (Event<Note>, Option<Ticket>);
+
+pub(crate) fn letter<Note>(arrival: Arrival) -> Letter<Note> {
+    match arrival {
+        Arrival::Connected(peer, key) => (Event::Connected { peer, key }, None),
+        Arrival::Disconnected(peer) => (Event::Disconnected(peer), None),
+        Arrival::Message(peer, message, ticket) => (Event::Message(peer, message), Some(ticket)),
+    }
+}
+
+/// What a process's cores share.
+pub(crate) struct Driver<Note> {
+    pub links: Arc<Links>,
+    pub main: Sender<Letter<Note>>,
+    pub reports: mpsc::Sender<Note>,
+    pub workers: Mutex<HashMap<WorkerId, Worker<Note>>>,
+    pub halted: OnceLock<Halted>,
+}
+
+pub(crate) struct Worker<Note> {
+    inbox: Sender<Letter<Note>>,
+    _stops_when_dropped: tokio_util::sync::DropGuard,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Role {
+    Main,
+    Worker(Urgency),
+}
+
+/// One core, on its thread.
+struct Seat<Note: Send + 'static> {
+    driver: Arc<Driver<Note>>,
+    core: Box<dyn Core<Note = Note>>,
+    role: Role,
+    stopped: CancellationToken,
+    now: Time,
+}
+
+impl<Note: Send + 'static> Driver<Note> {
+    /// Calls `started` once the core has handled [`Event::Start`], and so has said whom it knows.
+    pub fn start_main(
+        self: &Arc<Self>,
+        core: Box<dyn Core<Note = Note>>,
+        inbox: Receiver<Letter<Note>>,
+        started: impl FnOnce() + Send + 'static,
+    ) -> io::Result<()> {
+        let stopped = self.links.stopped.clone();
+        let mut seat = Seat { driver: self.clone(), core, role: Role::Main, stopped, now: Time::now() };
+        let run = move || {
+            seat.step((Event::Start, None));
+            started();
+            seat.run(&inbox);
+        };
+        thread::Builder::new().name("core".into()).spawn(run).map(drop)
+    }
+
+    fn start_worker(self: &Arc<Self>, id: WorkerId, urgency: Urgency, core: Box<dyn Core<Note = Note>>) {
+        let ((sender, inbox), stopped) = (channel(), self.links.stopped.child_token());
+        let worker = Worker { inbox: sender, _stops_when_dropped: stopped.clone().drop_guard() };
+        self.with_workers(|workers| workers.insert(id, worker));
+        let mut seat = Seat { driver: self.clone(), core, role: Role::Worker(urgency), stopped, now: Time::now() };
+        let run = move || {
+            if urgency == Urgency::Background {
+                lower_priority();
+            }
+            seat.step((Event::Start, None));
+            seat.run(&inbox);
+        };
+        if let Err(error) = thread::Builder::new().name(format!("worker-{}", id.0)).spawn(run) {
+            self.halt(format!("cannot start a thread: {error}"));
+        }
+    }
+
+    fn with_workers<T>(&self, change: impl FnOnce(&mut HashMap<WorkerId, Worker<Note>>) -> T) {
+        let mut workers = self.workers.lock();
+        change(&mut workers);
+        self.links.meter.workers.set(workers.len() as i64);
+    }
+
+    /// Stops every core and link. The first reason is the one that is kept.
+    pub fn halt(&self, reason: String) {
+        self.halted.get_or_init(|| Halted(reason));
+        self.links.stopped.cancel();
+        self.with_workers(HashMap::clear);
+        // Wakes the main core. It is already gone if this fails.
+        let _ = self.main.send((Event::Tick, None));
+    }
+}
+
+impl<Note: Send + 'static> Seat<Note> {
+    fn run(&mut self, inbox: &Receiver<Letter<Note>>) {
+        while !self.stopped.is_cancelled() {
+            // One letter after each tick, and one tick if it is due after each letter: neither starves the other.
+            if self.core.wake_at().is_some_and(|at| at <= self.clock()) {
+                self.step((Event::Tick, None));
+            }
+            let sleep = self.core.wake_at().map_or(LONGEST_SLEEP, |at| at.since(self.clock()).min(LONGEST_SLEEP));
+            match inbox.recv_timeout(sleep) {
+                Ok(letter) => self.step(letter),
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return,
+            }
+        }
+    }
+
+    /// A core's time never goes back, whatever is done to the machine's clock.
+    fn clock(&mut self) -> Time {
+        self.now = self.now.max(Time::now());
+        self.now
+    }
+
+    fn step(&mut self, (event, ticket): Letter<Note>) {
+        if self.stopped.is_cancelled() {
+            return;
+        }
+        let (now, mut actions) = (self.clock(), Vec::new());
+        let handle = || self.core.handle(now, event, &mut actions);
+        match self.role {
+            Role::Worker(Urgency::Background) => self.driver.links.threads.background.install(handle),
+            Role::Main | Role::Worker(Urgency::Now) => handle(),
+        }
+        for action in actions {
+            if !self.stopped.is_cancelled() {
+                self.act(action, ticket.as_ref());
+            }
+        }
+    }
+
+    /// A note for a core that has stopped, or for an embedder that has gone, is dropped.
+    fn act(&self, action: Action<Note>, ticket: Option<&Ticket>) {
+        let Driver { links, main, reports, workers, .. } = &*self.driver;
+        match action {
+            Action::Send(peers, message) => links.send(&peers, &message, lane(self.role, &message)),
+            Action::Know { peer, endpoint, dial } => links.know(peer, endpoint, dial),
+            Action::Hangup(peer) => links.link_to(peer).iter().for_each(|link| links.end(link, &LinkError::HungUp)),
+            Action::Spawn(id, urgency, core) => self.driver.start_worker(id, urgency, core),
+            Action::Tell(id, note) => {
+                if let Some(worker) = workers.lock().get(&id) {
+                    let _ = worker.inbox.send((Event::Note(note), ticket.cloned()));
+                }
+            }
+            Action::Stop(id) => self.driver.with_workers(|workers| workers.remove(&id)),
+            Action::Report(note) if self.role == Role::Main => drop(reports.blocking_send(note)),
+            Action::Report(note) => drop(main.send((Event::Note(note), ticket.cloned()))),
+            Action::Halt(reason) => self.driver.halt(reason),
+        }
+    }
+}
+
+impl<Note: Send + 'static> Drop for Seat<Note> {
+    /// A process with a dead core must not go on sending heartbeats.
+    fn drop(&mut self) {
+        if thread::panicking() {
+            self.driver.halt(format!("the thread {} panicked", thread::current().name().unwrap_or("of a core")));
+        }
+    }
+}
+
+fn lane(sender: Role, message: &Message) -> Lane {
+    match message {
+        // A follower needs snapshots and blocks in the order in which they were sent.
+        Message::Ledger(_) => Lane::Urgent,
+        Message::Proof(..) | Message::Fetched(..) => Lane::Bulk,
+        _ if sender == Role::Worker(Urgency::Background) => Lane::Bulk,
+        _ => Lane::Urgent,
+    }
+}

@@ -1,0 +1,30 @@
+//! The shell that drives a [`Core`](qm_protocol::Core) with real sockets, threads, clocks and disks.
+//!
+//! A message's way through a process is socket, main core, worker, socket: three hand-offs between threads.
+//!
+//! - `shell` is the handle that a program holds, and `driver` gives each core its thread.
+//! - `links` knows who is who, `connect` dials and answers, and `link` moves the frames of one link.
+//! - `tls` proves identity keys, and `frame` is the format on the wire.
+//!
+//! `docs/network.md` states what a core may rely on.
+
+mod cable;
+mod connect;
+mod disk;
+mod driver;
+mod frame;
+mod link;
+mod links;
+mod meter;
+mod monitor;
+mod shell;
+#[cfg(test)]
+mod tests;
+mod threads;
+mod tls;
+
+pub use cable::Cable;
+pub use disk::{FolderDisk, write_atomically};
+pub use meter::{Meter, SlotTraffic};
+pub use monitor::{Health, serve_monitor};
+pub use shell::{Bounds, Halted, Notes, Settings, Shell};

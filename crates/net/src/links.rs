@@ -1,0 +1,215 @@
+//! The table of who is known and who is connected.
+//!
+//! Every event is passed to the core while the table is locked. So the core sees `Connected`, a link's messages and
+//! `Disconnected` in that order, and never a message of an old link after the start of a new one.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use prometheus_client::metrics::gauge::Gauge;
+use qm_primitives::{Digest, VerifyingKey};
+use qm_protocol::{Endpoint, Message, Peer};
+use tokio::sync::oneshot;
+use tokio_util::sync::CancellationToken;
+use tracing::{debug, error, info, warn};
+
+use crate::connect::{self, PATIENCE};
+use crate::frame::{self, LinkError};
+use crate::link::{Drain, Lane, Link, Pulse, Ticket, queue};
+use crate::threads::Threads;
+use crate::tls::{Stream, Tls};
+use crate::{Bounds, Cable, Meter, Settings};
+
+/// What the links tell the main core.
+pub(crate) enum Arrival {
+    Connected(Peer, VerifyingKey),
+    Disconnected(Peer),
+    Message(Peer, Message, Ticket),
+}
+
+pub(crate) struct Links {
+    pub key: VerifyingKey,
+    pub venue: Digest,
+    /// A process that listens is a server, and its calls have a bulk lane.
+    pub is_server: bool,
+    pub tls: Tls,
+    pub cable: Cable,
+    pub meter: Meter,
+    pub threads: &'static Threads,
+    pub stopped: CancellationToken,
+    bounds: Bounds,
+    to_core: Box<dyn Fn(Arrival) + Send + Sync>,
+    table: RwLock<Table>,
+}
+
+#[derive(Default)]
+struct Table {
+    known: HashMap<Peer, Acquaintance>,
+    up: HashMap<Peer, Arc<Link>>,
+    /// Links whose second connection is still to come.
+    awaiting_bulk: HashMap<(u64, VerifyingKey), oneshot::Sender<Stream>>,
+    links_made: u64,
+}
+
+struct Acquaintance {
+    endpoint: Endpoint,
+    dial: bool,
+    forgotten: CancellationToken,
+}
+
+/// A link that the core has been told of, and that starts to move frames once it is given its connection.
+pub(crate) struct Admitted {
+    pub link: Arc<Link>,
+    pub drain: Drain,
+}
+
+impl Links {
+    pub fn new(settings: Settings, to_core: impl Fn(Arrival) + Send + Sync + 'static) -> io::Result<Arc<Self>> {
+        Ok(Arc::new(Self {
+            key: settings.identity.public(),
+            venue: settings.venue,
+            is_server: settings.listen.is_some(),
+            tls: Tls::new(settings.identity).map_err(io::Error::other)?,
+            cable: settings.cable,
+            meter: settings.meter,
+            threads: Threads::shared()?,
+            stopped: CancellationToken::new(),
+            bounds: settings.bounds,
+            to_core: Box::new(to_core),
+            table: RwLock::default(),
+        }))
+    }
+
+    pub fn link_to(&self, peer: Peer) -> Option<Arc<Link>> {
+        self.table.read().up.get(&peer).cloned()
+    }
+
+    pub fn send(&self, peers: &[Peer], message: &Message, lane: Lane) {
+        let frame = match frame::encode(message) {
+            Ok(frame) => frame,
+            Err(error) => return error!(%error, "a message cannot be encoded"),
+        };
+        for link in peers.iter().filter_map(|&peer| self.link_to(peer)) {
+            match link.push(lane, &frame) {
+                Ok(()) => self.meter.sent(message.counted_under(), frame.len()),
+                Err(error) => self.end(&link, &error),
+            }
+        }
+    }
+
+    pub fn deliver(&self, link: &Link, message: Message, ticket: Ticket) {
+        let table = self.table.read();
+        if table.up.get(&link.peer).is_some_and(|current| current.id == link.id) {
+            (self.to_core)(Arrival::Message(link.peer, message, ticket));
+        }
+    }
+
+    pub fn know(self: &Arc<Self>, peer: Peer, endpoint: Endpoint, dial: bool) {
+        let mut table = self.table.write();
+        if table.known.get(&peer).is_some_and(|old| old.endpoint == endpoint && old.dial == dial) {
+            return;
+        }
+        // The seat's last holder goes, and so does the new holder if it came early, as a guest: it will call again.
+        let misnamed = |link: &&Arc<Link>| (link.peer == peer) != (link.key == endpoint.key);
+        for link in table.up.values().filter(misnamed).cloned().collect::<Vec<_>>() {
+            self.remove(&mut table, &link, &LinkError::Replaced);
+        }
+        table.known.retain(|&name, old| {
+            let stays = name != peer && old.endpoint.key != endpoint.key;
+            if !stays {
+                old.forgotten.cancel();
+            }
+            stays
+        });
+        let forgotten = self.stopped.child_token();
+        if dial && endpoint.key != self.key {
+            let dialling = connect::keep_dialling(self.clone(), peer, endpoint.clone());
+            self.threads.urgent.spawn(forgotten.clone().run_until_cancelled_owned(dialling));
+        }
+        table.known.insert(peer, Acquaintance { endpoint, dial, forgotten });
+    }
+
+    /// Names the holder of `key`, and makes a link to it.
+    pub fn admit(self: &Arc<Self>, key: VerifyingKey, dialled_here: bool, two_lanes: bool) -> io::Result<Admitted> {
+        let mut table = self.table.write();
+        table.links_made += 1;
+        let id = table.links_made;
+        let name = table.known.iter().find(|(_, known)| known.endpoint.key == key).map(|(&peer, _)| peer);
+        if name.is_none() && (dialled_here || self.meter.guests.get() >= self.bounds.guests as i64) {
+            return Err(io::Error::other("there is no room for another guest"));
+        }
+        let peer = name.unwrap_or(Peer::Guest(id));
+        if let Some(old) = table.up.get(&peer).cloned() {
+            // When two peers call each other at once, both keep the call that the lower key made.
+            let old_is_lower_keys = old.dialled_here == (self.key < key);
+            if old.dialled_here != dialled_here && old_is_lower_keys && !old.is_doubtful() {
+                return Err(io::Error::other("there is a link already"));
+            }
+            self.remove(&mut table, &old, &LinkError::Replaced);
+        }
+
+        let (frame_limit, queue_limit) = match name {
+            Some(_) => (self.bounds.frame_bytes, self.bounds.queue_bytes),
+            None => (self.bounds.guest_frame_bytes, self.bounds.guest_queue_bytes),
+        };
+        let (urgent, drain) = queue(queue_limit);
+        let (bulk, bulk_drain) = two_lanes.then(|| queue(queue_limit)).unzip();
+        let (frame_limit, pulse, ended) = (frame_limit as usize, Pulse::default(), self.stopped.child_token());
+        let link = Arc::new(Link { id, peer, key, dialled_here, frame_limit, urgent, bulk, pulse, ended });
+        if let Some(drain) = bulk_drain {
+            let (sender, stream) = oneshot::channel();
+            table.awaiting_bulk.insert((id, key), sender);
+            let (links, link) = (self.clone(), link.clone());
+            self.threads.bulk.spawn(async move {
+                match tokio::time::timeout(2 * PATIENCE, stream).await {
+                    Ok(Ok(stream)) => link.serve(links, Lane::Bulk, stream, drain).await,
+                    _ => links.end(&link, &LinkError::NoBulk),
+                }
+            });
+        }
+        table.up.insert(peer, link.clone());
+        self.gauge(peer).inc();
+        if name.is_some() {
+            info!(%peer, "link up");
+        }
+        (self.to_core)(Arrival::Connected(peer, key));
+        Ok(Admitted { link, drain })
+    }
+
+    /// Gives a link its second connection, on which the peer has proved `key`.
+    pub fn attach_bulk(&self, id: u64, key: VerifyingKey, stream: Stream) -> io::Result<()> {
+        let waiting = self.table.write().awaiting_bulk.remove(&(id, key));
+        waiting
+            .and_then(|link| link.send(stream).ok())
+            .ok_or_else(|| io::Error::other("no link awaits this connection"))
+    }
+
+    pub fn end(&self, link: &Link, why: &LinkError) {
+        self.remove(&mut self.table.write(), link, why);
+    }
+
+    fn remove(&self, table: &mut Table, link: &Link, why: &LinkError) {
+        let peer = link.peer;
+        if table.up.get(&peer).is_none_or(|current| current.id != link.id) {
+            return;
+        }
+        link.ended.cancel();
+        table.up.remove(&peer);
+        table.awaiting_bulk.remove(&(link.id, link.key));
+        self.gauge(peer).dec();
+        self.meter.links_lost.inc();
+        match (peer, why) {
+            (Peer::Guest(_), LinkError::Closed | LinkError::HungUp | LinkError::Io(_)) => {
+                debug!(%peer, %why, "link down")
+            }
+            _ => warn!(%peer, %why, "link down"),
+        }
+        (self.to_core)(Arrival::Disconnected(peer));
+    }
+
+    fn gauge(&self, peer: Peer) -> &Gauge {
+        if matches!(peer, Peer::Guest(_)) { &self.meter.guests } else { &self.meter.peers }
+    }
+}

@@ -1,0 +1,98 @@
+//! What a shell has sent and received.
+
+use std::collections::BTreeMap;
+use std::ops::AddAssign;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
+use prometheus_client::registry::Registry;
+use qm_market::Slot;
+
+/// A peer may name any slot, so the table needs a bound.
+const MOST_SLOTS: usize = 4096;
+
+/// The messages that belong to one slot, by [`Message::counted_under`](qm_protocol::Message::counted_under).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the names say it")]
+pub struct SlotTraffic {
+    pub messages_in: u64,
+    pub bytes_in: u64,
+    pub messages_out: u64,
+    pub bytes_out: u64,
+}
+
+impl AddAssign for SlotTraffic {
+    fn add_assign(&mut self, other: Self) {
+        self.messages_in += other.messages_in;
+        self.bytes_in += other.bytes_in;
+        self.messages_out += other.messages_out;
+        self.bytes_out += other.bytes_out;
+    }
+}
+
+/// Counters, shared by its clones. Bytes are those of frames, before TLS adds about 0.15%.
+#[derive(Clone, Debug, Default)]
+pub struct Meter {
+    sent_bytes: Counter,
+    received_bytes: Counter,
+    pub(crate) peers: Gauge,
+    pub(crate) guests: Gauge,
+    pub(crate) links_lost: Counter,
+    pub(crate) callers_refused: Counter,
+    pub(crate) workers: Gauge,
+    by_slot: Arc<Mutex<BTreeMap<Slot, SlotTraffic>>>,
+}
+
+impl Meter {
+    /// Everything sent so far, whether or not it belongs to a slot.
+    pub fn sent_bytes(&self) -> u64 {
+        self.sent_bytes.get()
+    }
+
+    /// How many links to named peers are up.
+    pub fn peers(&self) -> usize {
+        self.peers.get().try_into().unwrap_or(0)
+    }
+
+    /// The traffic since the last call.
+    pub fn take_traffic(&self) -> BTreeMap<Slot, SlotTraffic> {
+        std::mem::take(&mut self.by_slot.lock())
+    }
+
+    /// Adds the counters to a process's metrics.
+    pub fn register(&self, registry: &mut Registry) {
+        registry.register("sent_bytes", "Bytes of frames sent", self.sent_bytes.clone());
+        registry.register("received_bytes", "Bytes of frames received", self.received_bytes.clone());
+        registry.register("peers", "Links up to nodes, relays and validators", self.peers.clone());
+        registry.register("guests", "Links up to other callers", self.guests.clone());
+        registry.register("links_lost", "Links that have ended", self.links_lost.clone());
+        registry.register("callers_refused", "Calls that did not become links", self.callers_refused.clone());
+        registry.register("workers", "Workers running", self.workers.clone());
+    }
+
+    pub(crate) fn sent(&self, under: Option<(Slot, usize)>, bytes: usize) {
+        self.sent_bytes.inc_by(bytes as u64);
+        if let Some((slot, messages)) = under {
+            self.add(
+                slot,
+                SlotTraffic { messages_out: messages as u64, bytes_out: bytes as u64, ..Default::default() },
+            );
+        }
+    }
+
+    pub(crate) fn received(&self, under: Option<(Slot, usize)>, bytes: usize) {
+        self.received_bytes.inc_by(bytes as u64);
+        if let Some((slot, messages)) = under {
+            self.add(slot, SlotTraffic { messages_in: messages as u64, bytes_in: bytes as u64, ..Default::default() });
+        }
+    }
+
+    fn add(&self, slot: Slot, traffic: SlotTraffic) {
+        let mut by_slot = self.by_slot.lock();
+        *by_slot.entry(slot).or_default() += traffic;
+        if by_slot.len() > MOST_SLOTS {
+            by_slot.pop_first();
+        }
+    }
+}

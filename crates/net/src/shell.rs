@@ -1,0 +1,182 @@
+//! The handle that a program holds on a running core.
+
+use std::io;
+use std::sync::{Arc, mpsc::Sender, mpsc::channel};
+
+use qm_primitives::{Digest, SigningKey};
+use qm_protocol::{Core, Event};
+use tokio::sync::{Semaphore, mpsc};
+
+use crate::connect::{bind, keep_answering};
+use crate::driver::{Driver, Letter, letter};
+use crate::links::Links;
+use crate::{Cable, Meter};
+
+/// How many notes may wait for the core, and how many reports for the embedder, before the sender waits in turn.
+const WAITING_NOTES: usize = 1 << 16;
+
+/// How much a peer can make this process hold.
+#[derive(Clone, Copy, Debug)]
+pub struct Bounds {
+    /// The largest frame from a node, relay or validator, and the most that one connection has waiting for the core.
+    pub frame_bytes: u32,
+    /// A peer with more than this waiting to be sent on one connection loses its link.
+    pub queue_bytes: usize,
+    /// How many guests may be connected.
+    pub guests: usize,
+    /// As `frame_bytes`, for a guest.
+    pub guest_frame_bytes: u32,
+    /// As `queue_bytes`, for a guest.
+    pub guest_queue_bytes: usize,
+}
+
+impl Default for Bounds {
+    fn default() -> Self {
+        Self {
+            frame_bytes: 256 << 20,
+            queue_bytes: 256 << 20,
+            guests: 256,
+            guest_frame_bytes: 4 << 20,
+            guest_queue_bytes: 64 << 20,
+        }
+    }
+}
+
+/// Who a process is on the network.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// The key that it proves on every link.
+    pub identity: SigningKey,
+    /// The hash of the genesis file. Callers with another are turned away.
+    pub venue: Digest,
+    /// The `host:port` at which it takes calls. A client has none.
+    pub listen: Option<String>,
+    /// Its limits.
+    pub bounds: Bounds,
+    /// Keep a clone to cut the process off.
+    pub cable: Cable,
+    /// Keep a clone to read its counters.
+    pub meter: Meter,
+}
+
+impl Settings {
+    /// A process that only makes calls.
+    pub fn new(identity: SigningKey, venue: Digest) -> Self {
+        Self {
+            identity,
+            venue,
+            listen: None,
+            bounds: Bounds::default(),
+            cable: Cable::default(),
+            meter: Meter::default(),
+        }
+    }
+
+    /// Also takes calls.
+    #[must_use]
+    pub fn listen(self, address: impl Into<String>) -> Self {
+        Self { listen: Some(address.into()), ..self }
+    }
+
+    /// Uses this cable.
+    #[must_use]
+    pub fn cable(self, cable: Cable) -> Self {
+        Self { cable, ..self }
+    }
+}
+
+/// The core has stopped for good.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("halted: {0}")]
+pub struct Halted(pub String);
+
+/// A running core. Dropping this stops it, with its workers and links.
+pub struct Shell<Note: Send + 'static> {
+    driver: Arc<Driver<Note>>,
+    reports: mpsc::Receiver<Note>,
+    notes: Notes<Note>,
+}
+
+impl<Note: Send + 'static> Shell<Note> {
+    /// Starts `core` on a thread of its own. The caller needs no runtime.
+    pub fn start(core: impl Core<Note = Note>, settings: Settings) -> io::Result<Self> {
+        let ((main, inbox), (reporter, reports)) = (channel(), mpsc::channel(WAITING_NOTES));
+        let (address, arrivals) = (settings.listen.clone(), main.clone());
+        let links = Links::new(settings, move |arrival| drop(arrivals.send(letter(arrival))))?;
+        let listener = address.map(|address| bind(&links.threads.urgent, &address)).transpose()?;
+        let notes = Notes { main: main.clone(), room: Arc::new(Semaphore::new(WAITING_NOTES)) };
+        let driver = Arc::new(Driver {
+            links: links.clone(),
+            main,
+            reports: reporter,
+            workers: Default::default(),
+            halted: Default::default(),
+        });
+        driver.start_main(Box::new(core), inbox, move || {
+            if let Some(listener) = listener {
+                let answering = keep_answering(links.clone(), listener);
+                links.threads.urgent.spawn(links.stopped.clone().run_until_cancelled_owned(answering));
+            }
+        })?;
+        Ok(Self { driver, reports, notes })
+    }
+
+    /// The way to send the core notes.
+    pub fn notes(&self) -> Notes<Note> {
+        self.notes.clone()
+    }
+
+    /// The core's next report. Call it all the time: a core whose reports pile up is made to wait. It is safe to
+    /// cancel.
+    pub async fn report(&mut self) -> Result<Note, Halted> {
+        tokio::select! {
+            biased;
+            Some(note) = self.reports.recv() => Ok(note),
+            () = self.driver.links.stopped.cancelled() => Err(self.driver.halted.get().cloned().unwrap_or_else(stopped)),
+        }
+    }
+
+    /// Drops the core's reports until it halts.
+    pub async fn halted(&mut self) -> Halted {
+        loop {
+            if let Err(halted) = self.report().await {
+                return halted;
+            }
+        }
+    }
+}
+
+impl<Note: Send + 'static> Drop for Shell<Note> {
+    fn drop(&mut self) {
+        self.driver.halt(stopped().0);
+    }
+}
+
+fn stopped() -> Halted {
+    Halted("the core was stopped".into())
+}
+
+/// Sends notes to a running core.
+pub struct Notes<Note> {
+    main: Sender<Letter<Note>>,
+    room: Arc<Semaphore>,
+}
+
+impl<Note> Clone for Notes<Note> {
+    fn clone(&self) -> Self {
+        Self { main: self.main.clone(), room: self.room.clone() }
+    }
+}
+
+impl<Note> Notes<Note> {
+    /// Waits only if the core is far behind.
+    pub async fn send(&self, note: Note) -> Result<(), Halted> {
+        let ticket = self.room.clone().acquire_owned().await.map_err(|_| stopped())?;
+        self.main.send((Event::Note(note), Some(Arc::new(ticket)))).map_err(|_| stopped())
+    }
+
+    /// The same, for a caller that is not async.
+    pub fn blocking_send(&self, note: Note) -> Result<(), Halted> {
+        futures_executor::block_on(tokio::task::unconstrained(self.send(note)))
+    }
+}

@@ -1,0 +1,249 @@
+//! Real shells on loopback. Nothing here asserts how long a thing takes, only that it happens.
+
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::time::Duration;
+
+use qm_market::Slot;
+use qm_primitives::{Digest, SigningKey, Time, encode};
+use qm_protocol::{Action, Core, Endpoint, Event, Message, Peer, RelayId, Urgency, WorkerId};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::tls::{Stream, Tls};
+use crate::{Bounds, Settings, Shell};
+
+const VENUE: Digest = Digest([7; 32]);
+
+/// Does what it is told, and reports what happens to it.
+struct Puppet(Vec<Action<Note>>);
+
+enum Note {
+    Do(Box<Action<Note>>),
+    Saw(Box<Event<Note>>),
+    Panic,
+}
+
+impl Core for Puppet {
+    type Note = Note;
+
+    fn handle(&mut self, _: Time, event: Event<Note>, out: &mut Vec<Action<Note>>) {
+        match event {
+            Event::Start => out.append(&mut self.0),
+            Event::Note(Note::Do(action)) => out.push(*action),
+            Event::Note(Note::Panic) => panic!("as told"),
+            event => out.push(Action::Report(Note::Saw(Box::new(event)))),
+        }
+    }
+
+    fn wake_at(&self) -> Option<Time> {
+        None
+    }
+}
+
+struct Party {
+    peer: Peer,
+    endpoint: Endpoint,
+    settings: Settings,
+}
+
+impl Party {
+    fn new(number: u8) -> Self {
+        let key = SigningKey::from_seed(&[number; 32]);
+        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+        let endpoint = Endpoint { key: key.public(), address: address.clone() };
+        Self {
+            peer: Peer::Relay(RelayId(number.into())),
+            endpoint,
+            settings: Settings::new(key, VENUE).listen(address),
+        }
+    }
+
+    fn start(&self, knows: &[(&Self, bool)]) -> Shell<Note> {
+        let know =
+            |&(other, dial): &(&Self, bool)| Action::Know { peer: other.peer, endpoint: other.endpoint.clone(), dial };
+        Shell::start(Puppet(knows.iter().map(know).collect()), self.settings.clone()).unwrap()
+    }
+
+    /// A guest's connection to this party, for a test to write anything on.
+    async fn raw_call(&self) -> std::io::Result<Stream> {
+        let tls = Tls::new(SigningKey::from_seed(&[99; 32])).unwrap();
+        let (mut stream, _) = tls.connect(TcpStream::connect(&self.endpoint.address).await?).await?;
+        stream.write_all(&encode(&(VENUE, false, 0u64))).await?;
+        stream.flush().await?;
+        stream.read_u64_le().await.map(|_| stream)
+    }
+}
+
+async fn next(shell: &mut Shell<Note>) -> Event<Note> {
+    match tokio::time::timeout(Duration::from_secs(60), shell.report()).await {
+        Ok(Ok(Note::Saw(event))) => *event,
+        _ => panic!("no event came"),
+    }
+}
+
+async fn connected(shell: &mut Shell<Note>) -> Peer {
+    let Event::Connected { peer, .. } = next(shell).await else { panic!("expected a link") };
+    peer
+}
+
+async fn message(shell: &mut Shell<Note>) -> Message {
+    let Event::Message(_, message) = next(shell).await else { panic!("expected a message") };
+    message
+}
+
+async fn act(shell: &Shell<Note>, action: Action<Note>) {
+    shell.notes().send(Note::Do(Box::new(action))).await.unwrap();
+}
+
+async fn pair() -> ([Party; 2], [Shell<Note>; 2]) {
+    let (a, b) = (Party::new(1), Party::new(2));
+    let mut shells = [a.start(&[(&b, true)]), b.start(&[(&a, false)])];
+    assert_eq!(connected(&mut shells[0]).await, b.peer);
+    assert_eq!(connected(&mut shells[1]).await, a.peer);
+    ([a, b], shells)
+}
+
+fn small(number: u8) -> Message {
+    Message::Fetch(Digest([number; 32]))
+}
+
+fn bulky(bytes: usize) -> Message {
+    Message::Proof(Slot(3), Arc::new(vec![1; bytes]))
+}
+
+#[tokio::test]
+async fn messages_arrive_in_order_and_are_counted_under_their_slot() {
+    let ([a, b], [sender, mut receiver]) = pair().await;
+    for number in 0..=255 {
+        act(&sender, Action::Send(vec![b.peer], small(number))).await;
+    }
+    for number in 0..=255 {
+        assert_eq!(message(&mut receiver).await, small(number));
+    }
+    act(&sender, Action::Send(vec![b.peer, a.peer], bulky(3 << 20))).await;
+    assert_eq!(message(&mut receiver).await, bulky(3 << 20));
+    let received = b.settings.meter.take_traffic()[&Slot(3)];
+    assert_eq!((received.messages_in, received.bytes_in), (1, 4 + encode(&bulky(3 << 20)).len() as u64));
+}
+
+#[tokio::test]
+async fn an_urgent_message_passes_bulk_that_cannot_move() {
+    /// Holds its note, and with it the bulk lane's allowance, until the test is over.
+    struct Busy(std::sync::mpsc::Receiver<()>);
+    /// Hands proofs to the busy worker, and reports the rest.
+    struct Router(Puppet);
+
+    impl Core for Busy {
+        type Note = Note;
+        fn handle(&mut self, _: Time, _: Event<Note>, _: &mut Vec<Action<Note>>) {
+            let _ = self.0.recv();
+        }
+        fn wake_at(&self) -> Option<Time> {
+            None
+        }
+    }
+    impl Core for Router {
+        type Note = Note;
+        fn handle(&mut self, now: Time, event: Event<Note>, out: &mut Vec<Action<Note>>) {
+            match event {
+                Event::Message(_, Message::Proof(..)) => {
+                    out.push(Action::Tell(WorkerId(0), Note::Saw(Box::new(event))))
+                }
+                event => self.0.handle(now, event, out),
+            }
+        }
+        fn wake_at(&self) -> Option<Time> {
+            None
+        }
+    }
+
+    let (a, mut b) = (Party::new(1), Party::new(2));
+    b.settings.bounds.frame_bytes = 2 << 20;
+    let (_over, wait) = std::sync::mpsc::channel();
+    let know = Action::Know { peer: a.peer, endpoint: a.endpoint.clone(), dial: false };
+    let start = vec![know, Action::Spawn(WorkerId(0), Urgency::Now, Box::new(Busy(wait)))];
+    let mut receiver = Shell::start(Router(Puppet(start)), b.settings.clone()).unwrap();
+    let mut sender = a.start(&[(&b, true)]);
+    connected(&mut sender).await;
+    connected(&mut receiver).await;
+    for _ in 0..100 {
+        act(&sender, Action::Send(vec![b.peer], bulky(1 << 20))).await;
+    }
+    act(&sender, Action::Send(vec![b.peer], small(1))).await;
+    assert_eq!(message(&mut receiver).await, small(1));
+    assert!(b.settings.meter.take_traffic().get(&Slot(3)).is_none_or(|traffic| traffic.messages_in <= 1));
+}
+
+#[tokio::test]
+async fn a_bad_frame_ends_its_own_link_and_no_other() {
+    let ([_, b], [sender, mut receiver]) = pair().await;
+    let oversize = (Bounds::default().guest_frame_bytes + 1).to_le_bytes();
+    for (bytes, truncate) in [(&oversize[..], false), (&[1, 0, 0, 0, 0xee], false), (&[9, 0, 0, 0, 1], true)] {
+        let mut stream = b.raw_call().await.unwrap();
+        let guest = connected(&mut receiver).await;
+        assert!(matches!(guest, Peer::Guest(_)));
+        stream.write_all(bytes).await.unwrap();
+        if truncate { stream.shutdown().await } else { stream.flush().await }.unwrap();
+        assert!(matches!(next(&mut receiver).await, Event::Disconnected(peer) if peer == guest));
+        act(&sender, Action::Send(vec![b.peer], small(1))).await;
+        assert_eq!(message(&mut receiver).await, small(1));
+    }
+}
+
+#[tokio::test]
+async fn guests_are_bounded_and_one_that_does_not_read_is_dropped() {
+    let mut host = Party::new(1);
+    host.settings.bounds = Bounds { guests: 1, guest_queue_bytes: 1 << 20, ..Bounds::default() };
+    let mut shell = host.start(&[]);
+    let _deaf = host.raw_call().await.unwrap();
+    let guest = connected(&mut shell).await;
+    assert!(host.raw_call().await.is_err());
+    for _ in 0..100 {
+        act(&shell, Action::Send(vec![guest], bulky(1 << 20))).await;
+    }
+    assert!(matches!(next(&mut shell).await, Event::Disconnected(peer) if peer == guest));
+    assert!(host.raw_call().await.is_ok());
+}
+
+#[tokio::test]
+async fn an_impostor_at_the_right_address_gets_no_link() {
+    let (caller, real) = (Party::new(1), Party::new(2));
+    let mut impostor = Party::new(3);
+    impostor.settings.listen = real.settings.listen.clone();
+    let (mut calling, posing) = (caller.start(&[(&real, true)]), impostor.start(&[(&caller, false)]));
+    while impostor.settings.meter.callers_refused.get() < 2 {
+        assert_eq!(impostor.settings.meter.peers() + caller.settings.meter.peers(), 0);
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    drop(posing);
+    while TcpListener::bind(&real.endpoint.address).is_err() {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    let _answering = real.start(&[(&caller, false)]);
+    assert!(matches!(next(&mut calling).await, Event::Connected { key, .. } if key == real.endpoint.key));
+}
+
+#[tokio::test]
+async fn a_long_partition_ends_the_link_and_it_comes_back() {
+    let ([a, b], [mut sender, mut receiver]) = pair().await;
+    b.settings.cable.set_plugged(false);
+    act(&sender, Action::Send(vec![b.peer], small(1))).await;
+    assert!(matches!(next(&mut sender).await, Event::Disconnected(_)));
+    assert!(matches!(next(&mut receiver).await, Event::Disconnected(_)));
+    b.settings.cable.set_plugged(true);
+    assert_eq!((connected(&mut sender).await, connected(&mut receiver).await), (b.peer, a.peer));
+    act(&sender, Action::Send(vec![b.peer], small(2))).await;
+    assert_eq!(message(&mut receiver).await, small(2));
+}
+
+#[tokio::test]
+async fn a_worker_sends_by_itself_and_its_panic_halts_the_process() {
+    let ([_, b], [mut sender, mut receiver]) = pair().await;
+    let worker = Puppet(vec![Action::Send(vec![b.peer], small(5))]);
+    act(&sender, Action::Spawn(WorkerId(4), Urgency::Background, Box::new(worker))).await;
+    assert_eq!(message(&mut receiver).await, small(5));
+    act(&sender, Action::Tell(WorkerId(4), Note::Panic)).await;
+    assert_eq!(sender.halted().await.0, "the thread worker-4 panicked");
+    assert!(matches!(next(&mut receiver).await, Event::Disconnected(_)));
+}
