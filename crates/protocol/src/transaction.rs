@@ -26,8 +26,8 @@ pub enum Transaction {
     Instruction {
         /// What to do.
         instruction: Signed<Instruction>,
-        /// The owner's signature on a withdrawal, or the newcomer's on an appointment.
-        consent: Option<Signature>,
+        /// On the same instruction: the owner's signature for a withdrawal, or each newcomer's for a new epoch.
+        consents: Vec<Signature>,
     },
     /// Against a member of this epoch's committee. Anyone may submit it.
     Evidence(Epoch, Evidence),
@@ -65,7 +65,7 @@ pub struct References {
 /// One of the custodian's instructions.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Instruction {
-    /// Higher than in any earlier one.
+    /// They are numbered from 0, and applied in that order, so none can be skipped or repeated.
     pub sequence: u64,
     /// What to do.
     pub command: Command,
