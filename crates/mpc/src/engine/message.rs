@@ -162,6 +162,20 @@ impl Message {
     }
 }
 
+impl Payload {
+    pub(super) fn bytes(&self) -> usize {
+        match self {
+            Self::None => 0,
+            Self::Words(words) => 4 * words.len(),
+            Self::Bytes(bytes) => bytes.len(),
+        }
+    }
+
+    pub(super) fn words(&self) -> Option<&Words> {
+        if let Self::Words(words) = self { Some(words) } else { None }
+    }
+}
+
 impl Part {
     /// Signs the header afresh, after a change to it.
     pub fn sign_again(&mut self, venue: &Digest, key: &SigningKey) {

@@ -2,13 +2,15 @@
 
 mod demand;
 mod share;
+mod tape;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use demand::{Demand, Owed};
 use qm_primitives::{NodeId, Signed};
 pub use share::WrongShare;
+pub use tape::{Making, VoidTape, WrongTape};
 
-use crate::{Committee, Crew, Header, JobId, PairKeys, Reveal};
+use crate::{Committee, Header, JobId};
 
 /// Proof of one node's offence. It holds only words that were public anyway.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -19,21 +21,6 @@ pub enum Evidence {
     TwoHeaders(Box<[Signed<Header>; 2]>),
     /// It signed a degree-4 message that differs from the one that the tape's seeds give.
     WrongTape(Box<WrongTape>),
-}
-
-/// A message in the making of a void tape, and all that it takes to work out what it should have been.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct WrongTape {
-    /// The message.
-    pub accused: Signed<Header>,
-    /// The makers.
-    pub crew: Crew,
-    /// The epoch's keys.
-    pub keys: PairKeys,
-    /// The tape's 21 seeds.
-    pub seeds: Vec<Reveal>,
-    /// What the makers announced before the message, round by round and member by member.
-    pub announced: Vec<Vec<u8>>,
 }
 
 /// Why evidence, a demand or an answer was refused.
@@ -74,13 +61,14 @@ impl Evidence {
         self.accused().body.job
     }
 
-    /// Checks the evidence, and names the culprit.
-    pub fn verify(&self, committee: &Committee) -> Result<NodeId, Unproven> {
+    /// Checks the evidence, and names the culprit. Only a wrong tape message calls on `making`, and it costs as much as
+    /// all the makers' work up to that message.
+    pub fn verify(&self, committee: &Committee, making: Making) -> Result<NodeId, Unproven> {
         let accused = signed(committee, self.accused())?;
         match self {
             Self::WrongShare(wrong) => wrong.verify(committee),
             Self::TwoHeaders(both) => conflict(signed(committee, &both[0])?, accused),
-            Self::WrongTape(_) => todo!(),
+            Self::WrongTape(wrong) => wrong.verify(committee, making),
         }?;
         Ok(accused.author)
     }

@@ -1,0 +1,125 @@
+//! Turning what a session has heard into evidence and demands.
+
+use qm_primitives::{FULL_CREW, NodeId, NodeSet, Signed};
+
+use super::exchange::Exchange;
+use super::{Header, Kind, Mode, Part, Payload};
+use crate::{Demand, Evidence, WrongShare};
+
+impl Exchange {
+    /// Checks the signatures of `nodes` in a round, and gives those that are good. A header with a bad one is
+    /// forgotten, so that it can be demanded.
+    fn authenticate(&mut self, number: u32, nodes: NodeSet) -> NodeSet {
+        let Some(round) = self.rounds.get(&number) else { return NodeSet::EMPTY };
+        let is_good = |&node: &NodeId| round.header(node).is_some_and(|header| self.is_signed(header));
+        let good = round.checked | (nodes - round.checked).iter().filter(is_good).collect();
+        let round = self.rounds.entry(number).or_default();
+        round.checked = good;
+        (nodes - good).iter().for_each(|node| round.parts[node.index()] = None);
+        good & nodes
+    }
+
+    fn convict(&mut self, evidence: Evidence) {
+        let culprit = evidence.accused().body.author;
+        self.wrong.insert(culprit);
+        self.convicted.insert(culprit);
+        self.evidence.push(evidence);
+    }
+
+    /// Takes a header that differs from the one held for its round and author, and says whether it is signed.
+    pub fn file_conflict(&mut self, second: Signed<Header>) -> bool {
+        let Header { round: number, author, .. } = second.body;
+        if self.convicted.contains(author) || author == self.setup.me {
+            return true;
+        }
+        if !self.is_signed(&second) {
+            return false;
+        }
+        self.authenticate(number, author.into());
+        match self.rounds.get(&number).and_then(|round| round.header(author)) {
+            Some(first) => self.convict(Evidence::TwoHeaders(Box::new([first.clone(), second]))),
+            None => self.overhear(second),
+        }
+        true
+    }
+
+    /// Holds a round's headers against its polynomial, if that is known.
+    pub fn judge(&mut self, number: u32) {
+        let Some(round) = self.rounds.get_mut(&number) else { return };
+        let Some(truth) = &round.truth else { return };
+        let fitting = round.fitting(truth);
+        let misfits = round.in_step() - fitting;
+        self.wrong = self.wrong | misfits;
+        if (fitting | self.convicted).covers(self.setup.authors()) {
+            round.truth = None;
+        }
+        for accused in self.authenticate(number, misfits - self.convicted).iter() {
+            let witnesses = self.authenticate(number, fitting);
+            if let Some(wrong) = self.wrong_share(number, accused, witnesses) {
+                self.convict(Evidence::WrongShare(Box::new(wrong)));
+            }
+        }
+    }
+
+    fn wrong_share(&self, number: u32, accused: NodeId, witnesses: NodeSet) -> Option<WrongShare> {
+        let round = self.rounds.get(&number)?;
+        let (truth, accused) = (round.truth.as_ref()?, round.header(accused)?.clone());
+        let witnesses = witnesses.iter().filter_map(|node| round.header(node).cloned()).take(FULL_CREW);
+        let witnesses: [_; FULL_CREW] = Vec::from_iter(witnesses).try_into().ok()?;
+        let chunk = truth.wrong_chunk(&accused.body);
+        let shares = std::array::from_fn(|i| truth.chunk(witnesses[i].body.author, chunk));
+        Some(WrongShare { accused, witnesses, chunk: chunk as u32, shares })
+    }
+
+    /// The checked headers from round `first` on, with the announcements that came before any permit.
+    pub fn record(&self, first: u32) -> Vec<Part> {
+        let parts = self
+            .rounds
+            .range(first..)
+            .flat_map(|(_, round)| round.checked.iter().filter_map(|node| round.parts[node.index()].as_ref()));
+        let copy = |Part { header, payload }: &Part| {
+            let keep = matches!(payload, Payload::Bytes(_)) && header.body.round < self.permitted_from;
+            Part { header: header.clone(), payload: if keep { payload.clone() } else { Payload::None } }
+        };
+        parts.map(copy).collect()
+    }
+
+    pub fn demand(&mut self) -> Option<Demand> {
+        if self.setup.inquiry.is_some() {
+            return None;
+        }
+        (0..self.next_round).find_map(|number| self.demand_for(number))
+    }
+
+    fn demand_for(&mut self, number: u32) -> Option<Demand> {
+        let (crew, round) = (self.setup.crew, self.rounds.get(&number)?);
+        let accused = crew.members - round.in_step() - self.convicted;
+        if accused.is_empty() {
+            return None;
+        }
+        let (shown_in, witnesses) = match crew.mode {
+            Mode::Vouched => {
+                let sound = round.in_step() & round.those(|part| part.header.body.kind == Kind::Shares);
+                (number, self.authenticate(number, sound).iter().take(FULL_CREW).collect())
+            }
+            Mode::Whole => (number.checked_sub(1)?, crew.members),
+        };
+        let shown = self.rounds.get(&shown_in)?;
+        let demand =
+            Demand { accused, headers: witnesses.iter().filter_map(|node| shown.header(node).cloned()).collect() };
+        demand.verify(&self.setup.committee, crew).is_ok_and(|owed| owed.round == number).then_some(demand)
+    }
+
+    pub fn answer(&mut self, demand: &Demand) -> Option<Signed<Header>> {
+        let setup = self.setup.clone();
+        let owed = demand.verify(&setup.committee, setup.crew).ok().filter(|owed| owed.job == setup.job)?;
+        demand.headers.iter().for_each(|header| self.overhear(header.clone()));
+        let is_owed = |header: &Header| (header.round, header.transcript) == (owed.round, owed.transcript);
+        let sent = self.rounds.get(&owed.round).and_then(|round| round.header(setup.me));
+        match sent {
+            Some(sent) => Some(sent.clone()).filter(|sent| is_owed(&sent.body)),
+            // The demand shows that all were ready, even if this node never heard so, or has since given up.
+            None => self.promised.clone().filter(is_owed).map(|header| setup.key.sign(&setup.committee.venue, header)),
+        }
+    }
+}

@@ -1,0 +1,186 @@
+//! What a program sees of its crew.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::Poll;
+
+use borsh::BorshSerialize;
+use qm_primitives::{Digest, FULL_CREW, NodeId, SMALL_CREW, Signed, Statement, Word, Words};
+
+use super::exchange::{Exchange, MAX_CHUNKS, MAX_ROUNDS, Shared};
+use super::products::{self, Slices};
+use super::{Committee, Crew, Fault, Header, JobId, Kind, Mode, Opening, Part, Payload, Setup};
+use super::{hash_bytes, hash_chunks};
+
+/// A program's way to its crew. Every member must make the same calls, with lists of the same lengths.
+pub struct Link {
+    shared: Shared,
+    setup: Arc<Setup>,
+}
+
+/// What one member announced.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Announcement {
+    /// Its signature is checked, and it [announces](Header::announces) the bytes.
+    pub header: Signed<Header>,
+    /// Anything at all, if the member is corrupt.
+    pub bytes: Arc<Vec<u8>>,
+}
+
+opaque_debug!(Link);
+
+impl Link {
+    pub(super) fn new(shared: &Shared) -> Self {
+        Self { shared: shared.clone(), setup: shared.lock().setup.clone() }
+    }
+
+    /// This node. In an inquiry it may be outside the crew.
+    pub fn me(&self) -> NodeId {
+        self.setup.me
+    }
+
+    /// The job, or in an inquiry the job that failed.
+    pub fn job(&self) -> JobId {
+        self.setup.place().0
+    }
+
+    /// The crew, or in an inquiry the crew that failed.
+    pub fn crew(&self) -> Crew {
+        self.setup.place().1
+    }
+
+    /// The hash of the genesis file.
+    pub fn venue(&self) -> Digest {
+        self.setup.committee.venue
+    }
+
+    /// The nodes' identities.
+    pub fn committee(&self) -> &Committee {
+        &self.setup.committee
+    }
+
+    /// Whether what this node announces is ignored: in a replay, and in an inquiry.
+    pub fn announcements_are_fixed(&self) -> bool {
+        self.setup.inquiry.is_some() || self.shared.lock().replayed.is_some()
+    }
+
+    /// Signs with this node's identity key.
+    pub fn sign<T: Statement>(&self, statement: T) -> Signed<T> {
+        self.setup.key.sign(&self.venue(), statement)
+    }
+
+    /// The fault of a result that is wrong, when nothing shows who made it so.
+    pub fn spoilt(&self) -> Fault {
+        Fault::Spoilt(self.crew().members - self.me().into())
+    }
+
+    /// The hash of the venue, the job, the crew, and all that has been absorbed, opened or announced.
+    pub fn transcript(&self) -> Digest {
+        self.shared.lock().transcript
+    }
+
+    /// Adds public inputs to the transcript. Absorb all that the next shares depend on: then a node with a wrong input
+    /// is only out of step, and cannot be convicted of a wrong share.
+    pub fn absorb(&mut self, inputs: &impl BorshSerialize) {
+        self.shared.lock().absorb("quillmark inputs", inputs);
+    }
+
+    /// Opens degree-2 shares.
+    pub async fn open(&mut self, shares: Vec<Word>) -> Result<Opening, Fault> {
+        let hashes = hash_chunks(&shares);
+        self.send(Kind::Shares, hashes, Payload::Words(shares.into())).await?;
+        let opening = self.wait(Exchange::try_open).await?;
+        self.shared.lock().absorb("quillmark opened", &opening.digest);
+        Ok(opening)
+    }
+
+    /// Opens degree-4 shares, in a whole crew of five or more. The caller must have added a fresh
+    /// [`Prss::zero`](crate::Prss::zero) to them.
+    pub async fn open_products(&mut self, shares: Vec<Word>) -> Result<Words, Fault> {
+        if self.setup.crew.mode != Mode::Whole || self.setup.crew.members.len() < FULL_CREW {
+            return Err(Fault::Unfit("products need a whole crew of five"));
+        }
+        let (me, slices, hashes) = (self.me(), Slices::new(self.crew().members, shares.len()), hash_chunks(&shares));
+        self.send(Kind::Products, hashes, Payload::Words(shares.into())).await?;
+        let mine = products::open_slice(me, slices, &self.gather().await?)?;
+        if slices.is_undivided() {
+            return Ok(mine.into());
+        }
+        // A slice follows from messages that were already confirmed, and only one member sends it.
+        self.shared.lock().post(Kind::Slice, hash_chunks(&mine), Payload::Words(mine.into()))?;
+        products::join(slices, &self.gather().await?)
+    }
+
+    /// Gives every member's bytes, in the order of their seats, in a whole crew.
+    pub async fn announce(&mut self, bytes: Vec<u8>) -> Result<Vec<Announcement>, Fault> {
+        if self.crew().mode != Mode::Whole {
+            return Err(Fault::Unfit("announcements need a whole crew"));
+        }
+        let bytes = self.shared.lock().replayed.as_mut().map_or(Some(bytes), |replayed| replayed.pop_front());
+        let bytes = bytes.ok_or(Fault::Stopped)?;
+        self.send(Kind::Announce, vec![hash_bytes(&bytes)], Payload::Bytes(bytes.into())).await?;
+        let announcement = |Part { header, payload }| match payload {
+            Payload::Bytes(bytes) => Ok(Announcement { header, bytes }),
+            _ => Err(Fault::Spoilt(header.body.author.into())),
+        };
+        self.gather().await?.into_iter().map(announcement).collect()
+    }
+
+    /// Confirms the transcript, and waits until the ledger has counted an opening of columns for it. An inquiry ends
+    /// here.
+    pub async fn permit(&mut self) -> Result<(), Fault> {
+        self.confirm().await?;
+        if self.announcements_are_fixed() {
+            return Err(Fault::Stopped);
+        }
+        self.shared.lock().ask_permit();
+        self.wait(|exchange| (exchange.permit == exchange.wanted_permit).then_some(Ok(()))).await
+    }
+
+    pub(super) fn check_crew(&self) -> Result<(), Fault> {
+        let Setup { crew, me, inquiry, .. } = &*self.setup;
+        let fewest = if crew.mode == Mode::Vouched { FULL_CREW } else { SMALL_CREW };
+        let modes_fit =
+            inquiry.as_ref().is_none_or(|failed| (failed.crew.mode, crew.mode) == (Mode::Whole, Mode::Vouched));
+        let fits = crew.members.contains(*me) && crew.members.len() >= fewest && modes_fit;
+        if fits { Ok(()) } else { Err(Fault::Unfit("the crew cannot do the job")) }
+    }
+
+    pub(super) async fn confirm(&mut self) -> Result<(), Fault> {
+        self.agree(Kind::Confirm).await
+    }
+
+    /// In a whole crew, has every member sign the transcript.
+    async fn agree(&mut self, kind: Kind) -> Result<(), Fault> {
+        if self.crew().mode == Mode::Whole {
+            self.shared.lock().post(kind, Vec::new(), Payload::None)?;
+            self.wait(Exchange::try_gather).await?;
+        }
+        Ok(())
+    }
+
+    async fn send(&mut self, kind: Kind, hashes: Vec<Digest>, payload: Payload) -> Result<(), Fault> {
+        if hashes.len() > MAX_CHUNKS || self.shared.lock().next_round + 2 >= MAX_ROUNDS {
+            return Err(Fault::Unfit("the job is too large"));
+        }
+        self.shared.lock().promise(kind, &hashes);
+        self.agree(Kind::Ready).await?;
+        self.shared.lock().post(kind, hashes, payload)
+    }
+
+    /// Waits for every member's part in the current round, and makes their headers part of the transcript.
+    async fn gather(&mut self) -> Result<Vec<Part>, Fault> {
+        let parts = self.wait(Exchange::try_gather).await?;
+        self.shared.lock().absorb("quillmark gathered", &Vec::from_iter(parts.iter().map(|part| &part.header.body)));
+        Ok(parts)
+    }
+
+    async fn wait<T>(&mut self, mut step: impl FnMut(&mut Exchange) -> Option<Result<T, Fault>>) -> Result<T, Fault> {
+        poll_fn(|_| {
+            let mut exchange = self.shared.lock();
+            // What was just posted must leave before any more work is done.
+            if exchange.just_posted() { Poll::Pending } else { step(&mut exchange).map_or(Poll::Pending, Poll::Ready) }
+        })
+        .await
+    }
+}

@@ -1,0 +1,122 @@
+//! Deciding a round of degree-2 shares.
+
+use qm_primitives::{FULL_CREW, NodeSet, Words};
+
+use super::chase::Chase;
+use super::exchange::{Exchange, Round};
+use super::polynomial::Polynomial;
+use super::{Fault, Mode, Opening, Setup, Want};
+
+impl Round {
+    /// Those whose headers follow this node's transcript and fit `polynomial`.
+    pub fn fitting(&self, polynomial: &Polynomial) -> NodeSet {
+        self.in_step() & self.those(|part| polynomial.fits(&part.header.body))
+    }
+
+    fn shares(&self, node: qm_primitives::NodeId) -> Option<&Words> {
+        self.parts[node.index()].as_ref()?.payload.words()
+    }
+}
+
+/// Finds a polynomial that `quorum` headers fit, trying each two of the `usable` members with this node.
+fn search(setup: &Setup, round: &Round, chase: &mut Chase, usable: NodeSet, quorum: usize) -> Option<usize> {
+    let is_vouched = |polynomial: &Polynomial| round.fitting(polynomial).len() >= quorum;
+    if let Some(found) = chase.tried.iter().position(is_vouched) {
+        return Some(found);
+    }
+    for two in usable.subsets(2) {
+        if chase.tried.iter().any(|tried| tried.nodes().covers(two)) {
+            continue;
+        }
+        let basis =
+            std::iter::once(setup.me).chain(two.iter()).filter_map(|node| Some((node, round.shares(node)?.clone())));
+        let basis = Vec::from_iter(basis).try_into().ok()?;
+        let polynomial = Polynomial::new(basis, round.expected.as_ref()?, setup.authors() - setup.me.into());
+        let found = is_vouched(&polynomial);
+        chase.tried.push(polynomial);
+        if found {
+            return Some(chase.tried.len() - 1);
+        }
+    }
+    None
+}
+
+impl Exchange {
+    /// Gives the current round's words, if enough has come to use them.
+    pub fn try_open(&mut self) -> Option<Result<Opening, Fault>> {
+        let setup = self.setup.clone();
+        let (members, whole) = (setup.crew.members, setup.crew.mode == Mode::Whole);
+        let round = self.rounds.get(&self.chase.as_ref()?.round)?;
+        if whole && let Some(fault) = self.broken_step(round) {
+            return Some(Err(fault));
+        }
+        let len = round.shares(setup.me)?.len();
+        let usable = round.those(|part| part.payload.words().is_some_and(|words| words.len() == len));
+        self.wrong = self.wrong | (round.supplied() - usable);
+        let (usable, heard) = ((usable & setup.others()) - self.wrong, round.in_step());
+        if whole && heard != members {
+            return None;
+        }
+
+        let chase = self.chase.as_mut()?;
+        let quorum = members.len().min(FULL_CREW);
+        if let Some(found) = search(&setup, round, chase, usable, quorum) {
+            let polynomial = chase.tried.swap_remove(found);
+            return Some(self.settle(polynomial));
+        }
+        let is_hopeless = if members.len() > FULL_CREW { round.supplied() == members } else { !chase.tried.is_empty() };
+        if whole && (is_hopeless || !self.wrong.is_empty()) {
+            let unlike_header = chase.tried.iter().map(|tried| tried.nodes() - round.fitting(tried));
+            let known = unlike_header.fold(self.wrong, |all, more| all | more);
+            return Some(Err(Fault::Spoilt(if known.is_empty() { setup.others() } else { known })));
+        }
+        if (heard - self.wrong).len() >= quorum {
+            if !chase.tried.is_empty() || !(self.sources & self.wrong).is_empty() {
+                self.ask_all_for_shares();
+            } else if !whole {
+                chase.starved_since.get_or_insert(self.now);
+            }
+        }
+        None
+    }
+
+    /// Ends the round on a polynomial that enough members fit.
+    fn settle(&mut self, mut polynomial: Polynomial) -> Result<Opening, Fault> {
+        let chase = self.chase.as_ref().ok_or(Fault::Stopped)?;
+        let (number, whole) = (chase.round, self.setup.crew.mode == Mode::Whole);
+        self.kept_waiting += chase.starved_since.map_or_else(Default::default, |since| self.now.since(since));
+        let round = self.rounds.entry(number).or_default();
+        let (fitting, suppliers) = (round.fitting(&polynomial), polynomial.nodes());
+        let misfits = round.in_step() - fitting;
+        // A source that has supplied shares and is passed over sent wrong ones, whatever its header says.
+        let passed_over = if chase.tried.is_empty() { NodeSet::EMPTY } else { self.sources - suppliers };
+        self.slow = self.slow | passed_over;
+
+        let headers = round.parts.iter().flatten().filter(|_| whole).map(|part| part.header.clone()).collect();
+        let (words, basis) = (std::mem::take(&mut polynomial.words), polynomial.basis.clone());
+        let opening = Opening { words, digest: polynomial.digest, headers, basis };
+        round.truth = Some(polynomial);
+        self.close_round();
+        self.judge(number);
+        if whole {
+            return if misfits.is_empty() { Ok(opening) } else { Err(Fault::Spoilt(misfits)) };
+        }
+        self.replace_sources(suppliers, fitting, number + 1);
+        Ok(opening)
+    }
+
+    /// Replaces a source that was late or wrong: if possible with a member that has just supplied shares.
+    fn replace_sources(&mut self, suppliers: NodeSet, fitting: NodeSet, from_round: u32) {
+        let (others, avoided) = (self.setup.others(), self.slow | self.wrong);
+        if (self.sources & avoided).is_empty() {
+            return;
+        }
+        let mut sources = NodeSet::EMPTY;
+        for choice in [self.sources - avoided, suppliers - avoided, fitting - avoided, suppliers] {
+            sources = sources | ((choice & others) - sources).iter().take(2 - sources.len()).collect();
+        }
+        self.slow = self.slow - sources;
+        self.ask(sources - self.sources, from_round, Want::Follow);
+        self.sources = sources;
+    }
+}
