@@ -1,7 +1,18 @@
-//! The sizes that decide how strong, how long and how costly a proof is.
+//! The sizes that decide how strong, how long and how costly a proof is. `docs/proof.md` has the arithmetic.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use qm_circuit::Circuit;
 use serde::{Deserialize, Serialize};
+
+use crate::code::MAX_LOG_COLUMNS;
+use crate::layout::Layout;
+use crate::sumcheck::{MAX_ARITY, MAX_PADS};
+
+/// The strength that a real venue needs.
+const SECURE_BITS: f64 = 100.0;
+
+/// A little under the logarithm of the number of challenges.
+const CHALLENGE_BITS: f64 = 123.99;
 
 /// The parameters of all of a venue's proofs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -20,6 +31,18 @@ pub struct Params {
 }
 
 impl Params {
+    /// Parameters of at least 100 bits, with the row length that makes `circuit`'s proofs about the shortest.
+    pub fn secure(circuit: &Circuit) -> Self {
+        // Columns shrink as rows grow, and the responses, paths and trees grow. They balance near this ratio.
+        let words = Layout::of(circuit).tape_words().max(1);
+        let log_row = ((words * 32).ilog2() / 2).clamp(12, 15) as u8;
+        let mut params = Self { log_row, log_blowup: 2, log_tile: 10, queries: 1, openings: 8 };
+        while params.soundness_bits() < SECURE_BITS {
+            params.queries += 1;
+        }
+        params
+    }
+
     /// As cheap as can be, and worthless against a real attacker. For unit tests and the simulator only.
     pub fn toy() -> Self {
         Self { log_row: 9, log_blowup: 1, log_tile: 6, queries: 4, openings: 8 }
@@ -27,11 +50,49 @@ impl Params {
 
     /// Whether a real process may use these parameters.
     pub fn is_secure(&self) -> bool {
-        self.log_blowup >= 2 && self.queries >= 150
+        self.log_row.saturating_add(self.log_blowup) <= MAX_LOG_COLUMNS
+            && (4..self.log_row).contains(&self.log_tile)
+            && self.row() >= self.padding() + self.tile() + MAX_PADS
+            && self.soundness_bits() >= SECURE_BITS
+    }
+
+    /// A cheat who computes `h` hashes makes a false proof pass with a chance of at most `h / 2^bits`.
+    pub fn soundness_bits(&self) -> f64 {
+        let (row, columns) = (f64::from(self.log_row).exp2(), (f64::from(self.log_row) + f64::from(self.log_blowup)).exp2());
+        let queries = ((1.0 + (row + 1.0) / columns) / 2.0).powi(self.queries.into());
+        let worst_challenge = MAX_ARITY as f64 * (columns + 2.0) / CHALLENGE_BITS.exp2();
+        -(queries + worst_challenge).log2()
     }
 
     /// How many times the ledger may let one tape or sheet be opened, its own proof included.
     pub fn openings(&self) -> usize {
         self.openings.into()
+    }
+
+    /// The coefficients in a row: its padding, and then its words.
+    pub(crate) fn row(&self) -> usize {
+        1 << self.log_row
+    }
+
+    /// One random coefficient for each column that may ever be opened. [`crate::code`] says why it is odd.
+    pub(crate) fn padding(&self) -> usize {
+        (self.queries() * self.openings()) | 1
+    }
+
+    /// The words in a row.
+    pub(crate) fn width(&self) -> usize {
+        self.row() - self.padding()
+    }
+
+    pub(crate) fn columns(&self) -> usize {
+        self.row() << self.log_blowup
+    }
+
+    pub(crate) fn tile(&self) -> usize {
+        1 << self.log_tile
+    }
+
+    pub(crate) fn queries(&self) -> usize {
+        self.queries.into()
     }
 }

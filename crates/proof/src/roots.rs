@@ -43,8 +43,15 @@ pub struct SlotCommitments {
     pub parent_state: Option<Digest>,
     /// The root of the state words that the run left.
     pub state: Digest,
-    /// The root of the tree of every party's fingerprint.
+    /// The root of the tree of every party's [`Fingerprint`](crate::Fingerprint).
     pub fingerprints: Digest,
     /// The seed of the fingerprints' weights: the hash of the first commitments to the tape and the sheet.
     pub weights: Digest,
+}
+
+impl SlotCommitments {
+    /// Whether the run started from the state that `parent` left, or from the opening balances if there is none.
+    pub fn follows(&self, parent: Option<&Self>) -> bool {
+        self.parent_state == parent.map(|parent| parent.state)
+    }
 }

@@ -1,0 +1,92 @@
+//! Evidence that a node's response differs from its own columns.
+//!
+//! With its columns, each prover signs a **pledge**: that its share of the response is a given combination of the rows
+//! under its roots. One column that says otherwise convicts it, with no other witness, so this works in a small crew.
+//!
+//! It also covers a wrong commitment. A node that commits to wrong shares must either respond for the true ones, which
+//! breaks its pledge, or respond for the wrong ones, which is a wrong share.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use p3_field::PrimeCharacteristicRing;
+use qm_mpc::{Committee, JobId, Unproven, hash_words};
+use qm_primitives::{Digest, NodeId, Signed, Statement, Word, Words};
+
+use crate::Params;
+use crate::commitment::{Opening, Shape, evaluate};
+use crate::vector::{DEGREE, Ext, View, elements};
+
+/// What a prover says of its own share of the response.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Pledge {
+    pub job: JobId,
+    pub author: NodeId,
+    /// Each block that the proof opens, with the author's root for it.
+    pub blocks: Vec<(Shape, Digest)>,
+    /// The hash of the weight of each row.
+    pub row_weights: Digest,
+    /// The hash of the author's share of the response.
+    pub response: Digest,
+}
+
+/// Proof that a node committed to one thing and responded for another. It holds only words that its crew saw anyway.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Evidence {
+    pub(crate) pledge: Signed<Pledge>,
+    pub(crate) row_weights: Words,
+    pub(crate) response: Words,
+    pub(crate) column: u32,
+    /// That one column of each block.
+    pub(crate) openings: Vec<Opening>,
+}
+
+impl Statement for Pledge {
+    const DOMAIN: &'static str = "quillmark response pledge";
+}
+
+impl Evidence {
+    /// The job in which the node lied.
+    pub fn job(&self) -> JobId {
+        self.pledge.body.job
+    }
+
+    /// The node that it accuses.
+    pub fn accused(&self) -> NodeId {
+        self.pledge.body.author
+    }
+
+    /// Checks the evidence, and names the culprit.
+    pub fn verify(&self, params: &Params, committee: &Committee) -> Result<NodeId, Unproven> {
+        let identity = &committee.identities[self.accused().index()];
+        let pledge = self.pledge.verify(&committee.venue, identity).map_err(|_| Unproven::Signature)?;
+        let (column, rows) = ([self.column as usize], pledge.blocks.iter().map(|(shape, _)| shape.rows()));
+        let mut blocks = pledge.blocks.iter().zip(&self.openings);
+        let as_pledged = (hash_words(&self.row_weights), hash_words(&self.response)) == (pledge.row_weights, pledge.response)
+            && (self.row_weights.len(), self.response.len()) == (DEGREE * rows.sum::<usize>(), DEGREE * params.row())
+            && self.openings.len() == pledge.blocks.len()
+            && blocks.all(|((shape, root), opening)| opening.paths.show(params, root, *shape, &column, &opening.columns));
+        if !as_pledged {
+            return Err(Unproven::Words);
+        }
+        let row_weights: Vec<_> = elements(&self.row_weights).collect();
+        match first_difference(params, &row_weights, &self.response, &column, &self.openings) {
+            Some(_) => Ok(pledge.author),
+            None => Err(Unproven::Innocent),
+        }
+    }
+}
+
+/// The first of `queries` at which a node's columns, whose sizes have been checked, do not give its response.
+pub(crate) fn first_difference<'a>(
+    params: &Params,
+    mut row_weights: &[Ext],
+    response: &[Word],
+    queries: &[usize],
+    openings: impl IntoIterator<Item = &'a Opening>,
+) -> Option<usize> {
+    let mut rest = evaluate(params, View::of_planes(response), queries);
+    for opening in openings {
+        let weights = row_weights.split_off(..opening.columns.len() / queries.len()).unwrap_or_default();
+        rest.iter_mut().zip(opening.combine(weights)).for_each(|(rest, column)| *rest -= column);
+    }
+    rest.iter().position(|&rest| rest != Ext::ZERO)
+}

@@ -1,0 +1,107 @@
+//! Where each of a circuit's secrets is in the committed blocks.
+//!
+//! | block | holds |
+//! | --- | --- |
+//! | masks | the mask of each tensor that the tape makes, each gate's product of masks, and the fingerprints' masks |
+//! | state masks | the masks of the state |
+//! | pads | every sender's pads |
+//! | words | the masked words of the [`Role::Wire`] gates |
+//! | state words | the masked words of the state |
+//!
+//! The state has blocks of its own, so that the link to the next slot opens few rows. An open gate's mask is in no
+//! block, and neither is a random tensor's word: the rules take them to be zero, so nobody can choose them.
+
+use std::ops::Range;
+
+use qm_circuit::{Circuit, Gate, Role, Source, TensorId};
+use qm_primitives::Word;
+
+use crate::vector::DEGREE;
+
+/// Where one tensor is.
+#[derive(Clone, Default)]
+pub struct Places {
+    /// Its masks, in the block of masks.
+    pub mask: Option<Range<usize>>,
+    /// Its products of masks, in the block of masks.
+    pub product: Option<Range<usize>>,
+    /// Its words, in the block of words.
+    pub word: Option<Range<usize>>,
+    /// Its masks and words, in the two blocks of the state.
+    pub state: Option<Range<usize>>,
+    /// Its words, among the opened words that a slot proof carries.
+    pub opened: Option<Range<usize>>,
+    /// Its words, among the outcomes that the ledger carries.
+    pub outcome: Option<Range<usize>>,
+}
+
+impl Places {
+    /// The tensor's masks, unless no tape has them.
+    pub fn mask_in<'a>(&self, masks: &'a [Word], state_masks: &'a [Word]) -> Option<&'a [Word]> {
+        self.mask.clone().map(|at| &masks[at]).or_else(|| self.state.clone().map(|at| &state_masks[at]))
+    }
+
+    /// The tensor's words, if they are committed.
+    pub fn word_in<'a>(&self, words: &'a [Word], state_words: &'a [Word]) -> Option<&'a [Word]> {
+        self.word.clone().map(|at| &words[at]).or_else(|| self.state.clone().map(|at| &state_words[at]))
+    }
+}
+
+/// Where every tensor is, and how long each list is.
+#[derive(Default)]
+pub struct Layout {
+    pub places: Vec<Places>,
+    /// In the block of masks: four words for each party.
+    pub fingerprint_masks: Range<usize>,
+    pub masks: usize,
+    pub words: usize,
+    pub state: usize,
+    pub pads: usize,
+    pub opened: usize,
+    pub outcomes: usize,
+}
+
+impl Layout {
+    pub fn of(circuit: &Circuit) -> Self {
+        let mut all = Self { pads: circuit.senders * circuit.input_words, ..Self::default() };
+        for tensor in &circuit.tensors {
+            let take = |list: &mut usize| {
+                *list += tensor.len;
+                Some(*list - tensor.len..*list)
+            };
+            let mut at = Places::default();
+            match &tensor.source {
+                Source::Bits | Source::Units | Source::Inverses(_) | Source::Monomials(..) => at.mask = take(&mut all.masks),
+                Source::Input | Source::Carry | Source::Sum(_) => {}
+                Source::Gate(gate) => {
+                    match gate.role {
+                        Role::Wire => (at.mask, at.word) = (take(&mut all.masks), take(&mut all.words)),
+                        Role::State => at.state = take(&mut all.state),
+                        Role::Open => at.opened = take(&mut all.opened),
+                        Role::Outcome { .. } => (at.mask, at.outcome) = (take(&mut all.masks), take(&mut all.outcomes)),
+                    }
+                    if !gate.products.is_empty() {
+                        at.product = take(&mut all.masks);
+                    }
+                }
+            }
+            all.places.push(at);
+        }
+        all.fingerprint_masks = all.masks..all.masks + DEGREE * circuit.parties;
+        all.masks = all.fingerprint_masks.end;
+        all
+    }
+
+    /// The words that one node commits to for one tape.
+    pub fn tape_words(&self) -> usize {
+        self.masks + self.state
+    }
+}
+
+/// Every gate, in order.
+pub fn gates(circuit: &Circuit) -> impl DoubleEndedIterator<Item = (TensorId, &Gate)> {
+    circuit.tensors.iter().enumerate().filter_map(|(id, tensor)| match &tensor.source {
+        Source::Gate(gate) => Some((TensorId(id), gate)),
+        _ => None,
+    })
+}

@@ -1,0 +1,119 @@
+//! What is proved, as one equation in the committed words.
+//!
+//! Each of a circuit's rules says that some sum of products, plus a linear term, is zero. Summed with random weights
+//! they become `<X, Y> + linear = 0`, where `X`, `Y` and `linear` are all linear in the committed words.
+//!
+//! A gate's output `[b, i, j]` gets the weight `u[b, i] * v[j]`. Its products then sum to one inner product over
+//! `[b, k]`, of the left factor summed over `i` with the right factor summed over `j`. So `X` and `Y` are as long as
+//! the wires, and nothing costs as much as the product terms. Each such pair of vectors is a **segment** of `X` and
+//! `Y`, and starts on a new tile.
+//!
+//! After the sumcheck, each entry of `X` and `Y` has a known weight, and the equation is linear. One pass back through
+//! the circuit, as in reverse-mode differentiation, carries those weights to the committed words.
+
+mod adjoint;
+mod matrix;
+mod slot;
+mod tape;
+mod wires;
+
+use std::ops::Range;
+
+use p3_field::PrimeCharacteristicRing;
+use qm_circuit::TensorId;
+use qm_primitives::Digest;
+pub use slot::{SlotBlocks, SlotRules};
+pub use tape::TapeRules;
+
+use crate::transcript::expand;
+use crate::vector::{Ext, Vector, View};
+
+/// The rules that one proof shows to hold.
+pub trait Rules: Sync {
+    /// Whether `X` is secret. The messages then have degree four, and `X` needs a pad before it is published.
+    const SECRET_LEFT: bool;
+
+    /// The length of each segment.
+    fn segments(&self) -> Vec<usize>;
+
+    /// The linear terms of all the rules, plus `X` and `Y` under the weights of `point`.
+    fn functional(&self, weights: &RuleWeights, point: &Point) -> Functional;
+}
+
+/// A node's shares of one segment of `X` and `Y`.
+pub struct Segment {
+    pub left: Vector,
+    pub right: Vector,
+}
+
+/// `sum(<blocks[i], the words of block i>) + constant`.
+pub struct Functional {
+    pub blocks: Vec<Vector>,
+    pub constant: Ext,
+}
+
+/// The random weights of the rules. Each is a product of at most three challenges, and no two are the same product.
+pub struct RuleWeights {
+    seed: Digest,
+    within_tile: Vector,
+}
+
+impl RuleWeights {
+    pub fn new(seed: Digest, tile: usize) -> Self {
+        Self { seed, within_tile: expand(&seed, tile).into_iter().collect() }
+    }
+
+    /// `u`: a weight for each of a tensor's first `len` rules, or each of a gate's rows.
+    fn rows(&self, tensor: TensorId, len: usize) -> Vector {
+        let tiles = self.expand("rows", tensor, len.div_ceil(self.within_tile.view().len()));
+        matrix::outer(&tiles, self.within_tile.view(), len)
+    }
+
+    /// `v`: a weight for each of a gate's columns. The first is one, so that a gate with one column needs no work.
+    fn columns(&self, gate: TensorId, cols: usize) -> Vector {
+        [Ext::ONE].into_iter().chain(self.expand("columns", gate, cols.saturating_sub(1))).collect()
+    }
+
+    /// A weight for each party's fingerprint.
+    fn parties(&self, parties: usize) -> Vec<Ext> {
+        self.expand("parties", TensorId(0), parties)
+    }
+
+    fn expand(&self, purpose: &str, tensor: TensorId, count: usize) -> Vec<Ext> {
+        expand(&Digest::of("rule weights", &(self.seed, purpose, tensor.0 as u64)), count)
+    }
+}
+
+/// The weights that the sumcheck leaves on `X` and `Y`.
+pub struct Point {
+    /// The tiles of each segment, and its length.
+    pub segments: Vec<(Range<usize>, usize)>,
+    pub left: Side,
+    pub right: Side,
+}
+
+/// Entry `c` of tile `t` has the weight `tiles[t] * within_tile[c]`.
+pub struct Side {
+    pub tiles: Vec<Ext>,
+    pub within_tile: Vector,
+}
+
+impl Point {
+    fn left(&self, segment: usize) -> Vector {
+        self.weights(&self.left, segment)
+    }
+
+    fn right(&self, segment: usize) -> Vector {
+        self.weights(&self.right, segment)
+    }
+
+    fn weights(&self, side: &Side, segment: usize) -> Vector {
+        let (tiles, len) = self.segments[segment].clone();
+        matrix::outer(&side.tiles[tiles], side.within_tile.view(), len)
+    }
+}
+
+/// The sum of a vector's entries.
+fn total(vector: View) -> Ext {
+    crate::vector::element(|c| vector.0[c].iter().copied().sum())
+}

@@ -1,0 +1,218 @@
+//! What each kind of proof is about. All of it is hashed into the first challenge.
+
+use borsh::BorshSerialize;
+use qm_circuit::{Circuit, Role, Source};
+use qm_mpc::{JobId, hash_words};
+use qm_primitives::{Digest, FULL_CREW, NODES, NodeSet, SMALL_CREW, Word};
+
+use crate::commitment::Shape;
+use crate::layout::Layout;
+use crate::rules::SlotBlocks;
+use crate::transcript::Transcript;
+use crate::{Params, Rejected, Roots, SlotCommitments, need};
+
+/// What all of a venue's proofs share.
+#[derive(Clone, Copy, Debug)]
+pub struct Setting<'a> {
+    /// The hash of the genesis file.
+    pub venue: Digest,
+    /// The strength of the proofs.
+    pub params: Params,
+    /// What a slot computes.
+    pub circuit: &'a Circuit,
+}
+
+/// What is made ahead of a slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
+pub enum Stock {
+    /// One run's masks.
+    Tape,
+    /// The pads of the slot with this number.
+    Sheet(u64),
+}
+
+/// What a slot proof shows: that these outcomes, and a new state, follow from these packets and the parent's state.
+/// All of it comes from the ledger.
+#[derive(Clone, Copy, Debug)]
+pub struct SlotStatement<'a> {
+    /// The job that makes the proof.
+    pub job: JobId,
+    /// Its crew: three makers of the tape, of the sheet and of the parent's tape.
+    pub provers: NodeSet,
+    /// The slot's number.
+    pub slot: u64,
+    /// The tape that the run used. A later join makes no difference, here or below.
+    pub tape: &'a Roots,
+    /// The slot's sheet.
+    pub sheet: &'a Roots,
+    /// The state that the run started from.
+    pub parent: Parent<'a>,
+    /// The words of the circuit's input.
+    pub packets: &'a [Word],
+    /// The circuit's public inputs.
+    pub public: &'a [Vec<Word>],
+    /// The masked words of the outcome gates, one gate after another.
+    pub outcomes: &'a [Word],
+}
+
+/// Where a run's state came from.
+#[derive(Clone, Copy, Debug)]
+pub enum Parent<'a> {
+    /// These public words, under no mask.
+    Opening(&'a [Word]),
+    /// The run that used this tape.
+    Run(&'a Roots),
+}
+
+/// A statement, as the routine sees it: blocks, and who answers for them.
+pub(crate) struct Instance {
+    pub params: Params,
+    pub crew: NodeSet,
+    pub blocks: Vec<Held>,
+    /// The hash of the whole statement.
+    pub digest: Digest,
+    pub transcript: Transcript,
+}
+
+/// A block's shape, and each member's root for it. If it is public, these are all the same.
+#[derive(BorshSerialize)]
+pub(crate) struct Held {
+    pub shape: Shape,
+    pub roots: Vec<Digest>,
+}
+
+impl Instance {
+    /// The rows of all the blocks.
+    pub fn rows(&self) -> usize {
+        self.blocks.iter().map(|held| held.shape.rows()).sum()
+    }
+}
+
+impl Stock {
+    /// The words in each of its blocks.
+    pub(crate) fn blocks(self, layout: &Layout) -> Vec<usize> {
+        match self {
+            Self::Tape => vec![layout.masks, layout.state],
+            Self::Sheet(_) => vec![layout.pads],
+        }
+    }
+}
+
+impl Setting<'_> {
+    /// The roots of something that `job` has just made.
+    pub(crate) fn first_roots(&self, stock: Stock, job: JobId, seats: [Vec<Digest>; NODES]) -> Roots {
+        Roots { origin: Digest::of("stock origin", &(self.venue, stock, job, &seats)), seats }
+    }
+
+    pub(crate) fn making(&self, stock: Stock, job: JobId, roots: &Roots) -> Result<Instance, Rejected> {
+        need(*roots == self.first_roots(stock, job, roots.seats.clone()), Rejected::Roots)?;
+        self.stock("making", stock, job, roots.makers(), roots)
+    }
+
+    /// Three earlier makers fix the polynomials, so the proof ties the newcomers to what the making proved.
+    pub(crate) fn join(&self, stock: Stock, job: JobId, crew: NodeSet, earlier: &Roots, roots: &Roots) -> Result<Instance, Rejected> {
+        need((crew & earlier.makers()).len() >= SMALL_CREW, Rejected::Crew)?;
+        need(roots.extends(earlier) && roots.makers() == (crew | earlier.makers()), Rejected::Roots)?;
+        self.stock("join", stock, job, crew, roots)
+    }
+
+    fn stock(&self, kind: &str, stock: Stock, job: JobId, crew: NodeSet, roots: &Roots) -> Result<Instance, Rejected> {
+        need(crew.len() >= FULL_CREW, Rejected::Crew)?;
+        let blocks = self.held(stock, crew, roots)?;
+        Ok(self.instance(kind, job, crew, blocks, &(stock, roots.origin)))
+    }
+
+    /// `words` is the root of the run's words, and `opened` its opened words.
+    pub(crate) fn slot(
+        &self,
+        statement: &SlotStatement,
+        commitments: &SlotCommitments,
+        words: Digest,
+        opened: &[Word],
+    ) -> Result<Instance, Rejected> {
+        let (layout, crew) = (Layout::of(self.circuit), statement.provers);
+        need(crew.len() == SMALL_CREW, Rejected::Crew)?;
+        need(commitments.weights == statement.fingerprint_seed(&self.venue), Rejected::Commitments)?;
+        need((statement.packets.len(), statement.outcomes.len()) == (layout.pads, layout.outcomes), Rejected::Statement)?;
+        need(opened.len() == layout.opened, Rejected::Malformed)?;
+
+        let public = |words, root| Held { shape: Shape::public(&self.params, words), roots: vec![root; crew.len()] };
+        let tape = |roots| <[Held; 2]>::try_from(self.held(Stock::Tape, crew, roots)?).map_err(|_| Rejected::Roots);
+        let (parent, parent_name) = match (statement.parent, commitments.parent_state) {
+            (Parent::Opening(balances), None) => {
+                need(balances.len() == layout.state, Rejected::Statement)?;
+                (None, hash_words(balances))
+            }
+            (Parent::Run(roots), Some(state)) => {
+                let [_, masks] = tape(roots)?;
+                (Some((masks, public(layout.state, state))), roots.origin)
+            }
+            _ => return Err(Rejected::Commitments),
+        };
+        let [masks, state_masks] = tape(statement.tape)?;
+        let blocks = SlotBlocks {
+            masks,
+            state_masks,
+            pads: self.held(Stock::Sheet(statement.slot), crew, statement.sheet)?.remove(0),
+            words: public(layout.words, words),
+            state_words: public(layout.state, commitments.state),
+            parent,
+        };
+        let lists = [statement.packets, statement.outcomes, opened].into_iter();
+        let hashes: Vec<_> = lists.chain(statement.public.iter().map(Vec::as_slice)).map(hash_words).collect();
+        let rest = (statement.slot, commitments, parent_name, hashes);
+        Ok(self.instance("slot", statement.job, crew, blocks.into_list(), &rest))
+    }
+
+    fn held(&self, stock: Stock, crew: NodeSet, roots: &Roots) -> Result<Vec<Held>, Rejected> {
+        let blocks = stock.blocks(&Layout::of(self.circuit));
+        need(roots.makers().covers(crew), Rejected::Crew)?;
+        need(crew.iter().all(|node| roots.of(node).len() == blocks.len()), Rejected::Roots)?;
+        let held = |(block, words)| Held {
+            shape: Shape::secret(&self.params, words),
+            roots: crew.iter().map(|node| roots.of(node)[block]).collect(),
+        };
+        Ok(blocks.into_iter().enumerate().map(held).collect())
+    }
+
+    fn instance(&self, kind: &str, job: JobId, crew: NodeSet, blocks: Vec<Held>, rest: &impl BorshSerialize) -> Instance {
+        let statement = (kind, self.venue, self.params, outline(self.circuit), job, crew, &blocks, rest);
+        let digest = Digest::of("proof statement", &statement);
+        Instance { params: self.params, crew, blocks, digest, transcript: Transcript::new(&self.venue, &digest) }
+    }
+}
+
+impl SlotStatement<'_> {
+    pub(crate) fn fingerprint_seed(&self, venue: &Digest) -> Digest {
+        Transcript::new(venue, &Digest::of("fingerprints", &(self.tape.origin, self.sheet.origin))).seed()
+    }
+}
+
+/// The circuit's tensors and wiring, as numbers. Its maps' coefficients are fixed by the genesis file.
+fn outline(circuit: &Circuit) -> Vec<Vec<u64>> {
+    let tensors = circuit.tensors.iter().map(|tensor| {
+        let source = match &tensor.source {
+            Source::Bits => vec![0],
+            Source::Units => vec![1],
+            Source::Inverses(units) => vec![2, units.0],
+            Source::Monomials(a, b) => vec![3, a.0, b.0],
+            Source::Input => vec![4],
+            Source::Carry => vec![5],
+            Source::Sum(sum) => [6, sum.constants.len()].into_iter().chain(sum.terms.iter().map(|term| term.0.0)).collect(),
+            Source::Gate(gate) => {
+                let role = match gate.role {
+                    Role::Wire => [7, 0, 0],
+                    Role::State => [8, 0, 0],
+                    Role::Open => [9, 0, 0],
+                    Role::Outcome { first_party, words_each } => [10, first_party, words_each],
+                };
+                let shape = [gate.batch, gate.rows, gate.cols, gate.linear.map_or(0, |linear| linear.0 + 1)];
+                let products = gate.products.iter().flat_map(|product| [product.left.0, product.right.0, product.inner]);
+                role.into_iter().chain(shape).chain(products).collect()
+            }
+        };
+        [vec![tensor.len], source].concat()
+    });
+    let lists = [vec![circuit.parties, circuit.senders, circuit.input_words]].into_iter().chain(tensors);
+    lists.map(|list| list.into_iter().map(|number| number as u64).collect()).collect()
+}

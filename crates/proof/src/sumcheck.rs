@@ -1,0 +1,98 @@
+//! The sumcheck: it shortens a claim about an inner product, `<left, right> = sum`.
+//!
+//! Both vectors are lists of tiles. A round takes the tiles `f` at a time. Its message is the cross terms
+//! `C[d] = sum(<left[i], right[j]>)` over `i - j = d`, for each `d` but zero, as `C[0]` is the claim itself. With the
+//! challenge `t`, each `f` tiles fold into one: `sum(t^i * left[i])`, and `sum(t^-j * right[j])`. The new claim is
+//! `sum + sum(t^d * C[d])`. If the old claim was false, the new one is true for at most `2f - 2` challenges.
+//!
+//! A round costs `f - 1` products for each entry. So the first is narrow, and the later ones, on short vectors, are
+//! wide: that saves exchanges.
+
+use p3_field::{Field, PrimeCharacteristicRing};
+use rayon::prelude::*;
+
+use crate::vector::{Ext, STRIPE, Vector, View, add_combination, par_chunks};
+
+/// The most tiles that one round folds into one.
+pub const MAX_ARITY: usize = 16;
+
+/// The most cross terms that two sumchecks send, if each starts from at most 2^32 tiles.
+pub const MAX_PADS: usize = 2 * 9 * (2 * MAX_ARITY - 2);
+
+/// The arity of each round, to fold `tiles` tiles down to at most `until`.
+pub fn arities(mut tiles: usize, until: usize) -> Vec<usize> {
+    let mut arities = Vec::new();
+    while tiles > until {
+        let arity = (4 << arities.len()).min(MAX_ARITY).min(tiles.div_ceil(until));
+        arities.push(arity);
+        tiles = tiles.div_ceil(arity);
+    }
+    arities
+}
+
+/// The length of the message of a round.
+pub fn message_len(arity: usize) -> usize {
+    2 * arity - 2
+}
+
+/// The message of a round: `C[d]`, for `d` from `1 - arity` up to `arity - 1`, without zero.
+pub fn cross_terms(arity: usize, left: &[View], right: &[View]) -> Vec<Ext> {
+    let width = left.iter().map(|tile| tile.len()).max().unwrap_or(0);
+    let stripes = width.div_ceil(STRIPE);
+    let zero = || vec![Ext::ZERO; message_len(arity)];
+    let work = (0..left.len().div_ceil(arity) * stripes).into_par_iter().with_min_len(STRIPE.div_ceil(width.max(1)));
+    let sums = work.fold(zero, |mut terms, task| {
+        let (group, start) = (task / stripes * arity, task % stripes * STRIPE);
+        for (i, left) in left.iter().skip(group).take(arity).enumerate() {
+            for (j, right) in right.iter().skip(group).take(arity).enumerate().filter(|&(j, _)| j != i) {
+                let term = left.slice(start..start + STRIPE).dot(right.slice(start..start + STRIPE));
+                terms[arity - 1 + i - j - usize::from(i > j)] += term;
+            }
+        }
+        terms
+    });
+    sums.reduce(zero, |a, b| a.into_iter().zip(b).map(|(a, b)| a + b).collect())
+}
+
+/// One round, once its challenge is drawn.
+#[derive(Clone)]
+pub struct Round {
+    /// `t^i`, for each `i` below the arity.
+    pub left: Vec<Ext>,
+    /// `t^-j`.
+    pub right: Vec<Ext>,
+}
+
+impl Round {
+    /// `challenge` is not zero.
+    pub fn new(arity: usize, challenge: Ext) -> Self {
+        Self { left: challenge.powers().take(arity).collect(), right: challenge.inverse().powers().take(arity).collect() }
+    }
+
+    /// The weight of each cross term in the new claim.
+    pub fn weights(&self) -> impl Iterator<Item = Ext> {
+        self.right[1..].iter().rev().chain(&self.left[1..]).copied()
+    }
+}
+
+/// Folds each `weights.len()` tiles into one, and gives the new tiles one after another.
+pub fn fold(width: usize, weights: &[Ext], tiles: &[View]) -> Vector {
+    let mut folded = Vector::zero(tiles.len().div_ceil(weights.len()) * width);
+    par_chunks(folded.view_mut(), width).zip(tiles.par_chunks(weights.len())).for_each(|(out, group)| {
+        par_chunks(out, STRIPE).enumerate().for_each(|(i, out)| {
+            let stripes = group.iter().map(|tile| tile.slice(i * STRIPE..(i + 1) * STRIPE));
+            add_combination(out, weights.iter().copied().zip(stripes));
+        });
+    });
+    folded
+}
+
+/// The weight that each of the first `tiles` tiles has in the result of several folds.
+pub fn tile_weights<'a>(tiles: usize, folds: impl DoubleEndedIterator<Item = &'a [Ext]>) -> Vec<Ext> {
+    let spread = |weights: Vec<Ext>, fold: &[Ext]| {
+        weights.into_iter().flat_map(|weight| fold.iter().map(move |&factor| weight * factor)).take(tiles).collect()
+    };
+    let mut weights = folds.rev().fold(vec![Ext::ONE], spread);
+    weights.truncate(tiles);
+    weights
+}

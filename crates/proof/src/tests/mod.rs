@@ -1,0 +1,3 @@
+//! Tests of whole proofs.
+
+pub mod algebra;

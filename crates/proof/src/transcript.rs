@@ -1,0 +1,80 @@
+//! All the hashing into challenges.
+//!
+//! A challenge depends on the venue, the whole statement and every earlier message.
+
+use borsh::BorshSerialize;
+use qm_primitives::{Digest, MODULUS, Word};
+
+use crate::vector::{Ext, element};
+
+/// A proof so far.
+#[derive(Clone)]
+pub struct Transcript {
+    state: Digest,
+    #[cfg(test)]
+    frozen: bool,
+}
+
+/// The privacy test compares two worlds under the same challenges, so at this venue nothing is hashed into them.
+#[cfg(test)]
+pub const FROZEN_VENUE: Digest = Digest(*b"where the challenges stand still");
+
+impl Transcript {
+    /// Starts a proof of the statement with this hash.
+    pub fn new(venue: &Digest, statement: &Digest) -> Self {
+        let mut transcript = Self {
+            state: Digest::of("proof transcript", venue),
+            #[cfg(test)]
+            frozen: *venue == FROZEN_VENUE,
+        };
+        transcript.absorb(statement);
+        transcript
+    }
+
+    /// Makes every later challenge depend on `message`.
+    pub fn absorb(&mut self, message: &(impl BorshSerialize + ?Sized)) {
+        #[cfg(test)]
+        if self.frozen {
+            return;
+        }
+        self.state = Digest::of("proof message", &(self.state, message));
+    }
+
+    /// A seed for [`expand`].
+    pub fn seed(&mut self) -> Digest {
+        self.state = Digest::of("proof challenge", &self.state);
+        self.state
+    }
+
+    /// A uniform element other than zero.
+    pub fn challenge(&mut self) -> Ext {
+        self.challenges(1)[0]
+    }
+
+    /// Independent challenges.
+    pub fn challenges(&mut self, count: usize) -> Vec<Ext> {
+        expand(&self.seed(), count)
+    }
+
+    /// Independent uniform numbers below `columns`, which is a power of two.
+    pub fn queries(&mut self, count: usize, columns: usize) -> Vec<usize> {
+        numbers(&self.seed()).take(count).map(|number| number as usize % columns).collect()
+    }
+}
+
+/// Stretches a seed into independent uniform elements other than zero.
+pub fn expand(seed: &Digest, count: usize) -> Vec<Ext> {
+    let mut words = numbers(seed).map(|number| number & MODULUS).filter_map(|n| (n < MODULUS).then(|| Word::new(n)));
+    let elements = std::iter::repeat_with(|| element(|_| words.next().unwrap_or_default()));
+    elements.filter(|&x| x != Ext::default()).take(count).collect()
+}
+
+fn numbers(seed: &Digest) -> impl Iterator<Item = u32> + use<> {
+    let mut stream = blake3::Hasher::new_keyed(&seed.0).finalize_xof();
+    let blocks = std::iter::repeat_with(move || {
+        let mut block = [[0; 4]; 64];
+        stream.fill(block.as_flattened_mut());
+        block
+    });
+    blocks.flatten().map(u32::from_le_bytes)
+}

@@ -1,0 +1,276 @@
+//! Vectors over the extension field.
+//!
+//! A vector is kept as four planes of words, one for each coordinate. Every operation is then a few dot products or
+//! linear combinations of words, which the processor does many at a time. A plane may be short, or empty: the rest of
+//! it is zero. So a vector of plain words is just one plane, and costs a quarter as much.
+
+use std::array;
+use std::ops::Range;
+
+use p3_field::{BasedVectorSpace, Field, PackedField, PackedValue, PrimeCharacteristicRing};
+use qm_primitives::{Word, Words};
+use rayon::prelude::*;
+
+/// The field of the challenges, which has about 2^124 elements.
+pub type Ext = p3_mersenne_31::QM31;
+
+/// As many words as one instruction works on.
+pub type Lanes = <Word as Field>::Packing;
+
+/// The words in one element of [`Ext`].
+pub const DEGREE: usize = 4;
+
+/// Work is cut into stripes of this many entries, so that its operands stay in the cache.
+pub const STRIPE: usize = 2048;
+
+/// A borrowed vector.
+#[derive(Clone, Copy, Default)]
+pub struct View<'a>(pub [&'a [Word]; DEGREE]);
+
+/// A part of a vector that can be written to. Its planes are equally long.
+pub type ViewMut<'a> = [&'a mut [Word]; DEGREE];
+
+/// An owned vector.
+#[derive(Clone, Default)]
+pub struct Vector(pub [Vec<Word>; DEGREE]);
+
+/// The coordinates of `x`.
+pub fn coordinates(x: Ext) -> [Word; DEGREE] {
+    array::from_fn(|c| x.as_basis_coefficients_slice()[c])
+}
+
+/// The element with these coordinates.
+pub fn element(coordinate: impl FnMut(usize) -> Word) -> Ext {
+    Ext::from_basis_coefficients_fn(coordinate)
+}
+
+/// The element whose coordinate `c` is one, and whose others are zero.
+pub fn basis(c: usize) -> Ext {
+    element(|i| Word::from_bool(i == c))
+}
+
+/// Writes elements out as words, one element after another.
+pub fn flatten(elements: impl IntoIterator<Item = Ext>) -> Vec<Word> {
+    elements.into_iter().flat_map(coordinates).collect()
+}
+
+/// The reverse of [`flatten`].
+pub fn elements(words: &[Word]) -> impl ExactSizeIterator<Item = Ext> {
+    words.as_chunks::<DEGREE>().0.iter().map(|x| element(|c| x[c]))
+}
+
+impl<'a> From<&'a [Word]> for View<'a> {
+    fn from(words: &'a [Word]) -> Self {
+        Self([words, &[], &[], &[]])
+    }
+}
+
+impl<'a> View<'a> {
+    /// Reads `words` as four equal planes, one after another.
+    pub fn of_planes(words: &'a [Word]) -> Self {
+        let len = words.len() / DEGREE;
+        Self(array::from_fn(|c| &words[c * len..][..len]))
+    }
+
+    /// The length of the longest plane.
+    pub fn len(self) -> usize {
+        self.0.iter().map(|plane| plane.len()).max().unwrap_or(0)
+    }
+
+    /// The entry at `index`.
+    pub fn get(self, index: usize) -> Ext {
+        element(|c| self.0[c].get(index).copied().unwrap_or_default())
+    }
+
+    /// The entries in `range`.
+    pub fn slice(self, range: Range<usize>) -> Self {
+        Self(self.0.map(|plane| &plane[range.start.min(plane.len())..range.end.min(plane.len())]))
+    }
+
+    /// Cuts the vector into tiles of `width` entries.
+    pub fn tiles(self, width: usize) -> impl Iterator<Item = Self> {
+        (0..self.len()).step_by(width).map(move |start| self.slice(start..start + width))
+    }
+
+    /// The inner product, on one thread.
+    pub fn dot(self, other: View) -> Ext {
+        let used = self.0.iter().enumerate().filter(|(_, plane)| !plane.is_empty());
+        used.map(|(c, plane)| basis(c) * element(|d| dot(plane, other.0[d]))).sum()
+    }
+
+    /// The inner product, on many threads.
+    pub fn par_dot(self, other: View) -> Ext {
+        let stripes = (0..self.len().min(other.len()).div_ceil(STRIPE)).into_par_iter().with_min_len(8);
+        stripes.map(|i| i * STRIPE..(i + 1) * STRIPE).map(|at| self.slice(at.clone()).dot(other.slice(at))).sum()
+    }
+}
+
+impl From<Vec<Word>> for Vector {
+    fn from(words: Vec<Word>) -> Self {
+        Self([words, Vec::new(), Vec::new(), Vec::new()])
+    }
+}
+
+impl FromIterator<Ext> for Vector {
+    fn from_iter<I: IntoIterator<Item = Ext>>(entries: I) -> Self {
+        let mut vector = Self::default();
+        for entry in entries {
+            vector.0.iter_mut().zip(coordinates(entry)).for_each(|(plane, word)| plane.push(word));
+        }
+        vector
+    }
+}
+
+impl Vector {
+    /// `len` zeros.
+    pub fn zero(len: usize) -> Self {
+        Self(array::from_fn(|_| Word::zero_vec(len)))
+    }
+
+    /// Borrows it.
+    pub fn view(&self) -> View<'_> {
+        View(self.0.each_ref().map(Vec::as_slice))
+    }
+
+    /// Adds `other` to the entries from `start` on.
+    pub fn add(&mut self, start: usize, other: View) {
+        self.update(start, other, |a, b| a + b);
+    }
+
+    /// Subtracts `other` from the entries from `start` on.
+    pub fn subtract(&mut self, start: usize, other: View) {
+        self.update(start, other, |a, b| a - b);
+    }
+
+    fn update(&mut self, start: usize, other: View, with: impl Fn(Word, Word) -> Word + Sync) {
+        let entries = self.0.each_mut().map(|plane| &mut plane[start..][..other.len()]);
+        par_chunks(entries, 4 * STRIPE).enumerate().for_each(|(i, planes)| {
+            for (plane, other) in planes.into_iter().zip(other.slice(i * 4 * STRIPE..usize::MAX).0) {
+                plane.iter_mut().zip(other).for_each(|(a, &b)| *a = with(*a, b));
+            }
+        });
+    }
+
+    /// Borrows all of it, to write to it.
+    pub fn view_mut(&mut self) -> ViewMut<'_> {
+        self.0.each_mut().map(Vec::as_mut_slice)
+    }
+
+    /// The planes one after another, as [`View::of_planes`] reads them.
+    pub fn to_words(&self) -> Words {
+        self.0.concat().into()
+    }
+
+    /// `sum(weights[i] * vectors[i])`, which has `len` entries.
+    pub fn combination(len: usize, weights: &[Ext], vectors: &[View]) -> Self {
+        let mut sum = Self::zero(len);
+        par_chunks(sum.view_mut(), STRIPE).enumerate().for_each(|(i, out)| {
+            let stripes = vectors.iter().map(|vector| vector.slice(i * STRIPE..(i + 1) * STRIPE));
+            add_combination(out, weights.iter().copied().zip(stripes));
+        });
+        sum
+    }
+}
+
+/// Cuts `out` into chunks of `size` entries, for many threads to fill.
+pub fn par_chunks(out: ViewMut<'_>, size: usize) -> impl IndexedParallelIterator<Item = ViewMut<'_>> {
+    let [a, b, c, d] = out.map(|plane| plane.par_chunks_mut(size));
+    (a, b, c, d).into_par_iter().map(Into::into).with_min_len((STRIPE / size).max(1))
+}
+
+/// The inner product of two lists of words, as far as the shorter goes.
+pub fn dot(a: &[Word], b: &[Word]) -> Word {
+    /// Products that are summed before the sum is reduced.
+    const RUN: usize = 8;
+    let len = a.len().min(b.len());
+    if len == 0 {
+        return Word::ZERO;
+    }
+    let ((a, a_rest), (b, b_rest)) =
+        (Lanes::pack_slice_with_suffix(&a[..len]), Lanes::pack_slice_with_suffix(&b[..len]));
+    let ((a_runs, a), (b_runs, b)) = (a.as_chunks::<RUN>(), b.as_chunks::<RUN>());
+    let runs = a_runs.iter().zip(b_runs).fold(Lanes::ZERO, |sum, (a, b)| sum + Lanes::dot_product(a, b));
+    let lanes = a.iter().zip(b).fold(runs, |sum, (&a, &b)| sum + a * b);
+    lanes.as_slice().iter().copied().sum::<Word>() + a_rest.iter().zip(b_rest).map(|(&a, &b)| a * b).sum::<Word>()
+}
+
+/// `out += sum(weight * vector)`. No vector may be longer than `out`.
+pub fn add_combination<'a>(mut out: ViewMut, terms: impl IntoIterator<Item = (Ext, View<'a>)>) {
+    let len = out[0].len();
+    let (mut group, mut waiting) = ([(Ext::ZERO, &[][..]); 4], 0);
+    for (weight, vector) in terms {
+        for (c, plane) in vector.0.into_iter().enumerate().filter(|(_, plane)| !plane.is_empty()) {
+            let term = (if c == 0 { weight } else { weight * basis(c) }, plane);
+            if plane.len() < len {
+                add_planes(&mut out, [term]);
+                continue;
+            }
+            group[waiting] = term;
+            waiting = (waiting + 1) % group.len();
+            if waiting == 0 {
+                add_planes(&mut out, group);
+            }
+        }
+    }
+    group[..waiting].iter().for_each(|&term| add_planes(&mut out, [term]));
+}
+
+/// `out += sum(weight * plane)`, for planes of one length.
+fn add_planes<const N: usize>(out: &mut ViewMut, terms: [(Ext, &[Word]); N]) {
+    fn add<P: PackedField<Scalar = Word>, const N: usize>(out: &mut [P], weights: [Word; N], planes: [&[P]; N]) {
+        let (weights, planes) = (weights.map(P::from), planes.map(|plane| &plane[..out.len()]));
+        for (i, out) in out.iter_mut().enumerate() {
+            *out += P::dot_product(&weights, &array::from_fn(|n| planes[n][i]));
+        }
+    }
+    let planes = terms.map(|(_, plane)| Lanes::pack_slice_with_suffix(plane));
+    for (c, out) in out.iter_mut().enumerate() {
+        let weights = terms.map(|(weight, _)| coordinates(weight)[c]);
+        let (lanes, rest) = Lanes::pack_slice_with_suffix_mut(&mut out[..terms[0].1.len()]);
+        add(lanes, weights, planes.map(|plane| plane.0));
+        add(rest, weights, planes.map(|plane| plane.1));
+    }
+}
+
+/// `out[i] += a[i] * b[i]`. All twelve planes are equally long.
+pub fn add_products(out: ViewMut, a: View, b: View) {
+    fn add<P: PackedField<Scalar = Word>>(out: [&mut [P]; DEGREE], a: [&[P]; DEGREE], b: [&[P]; DEGREE]) {
+        // The basis is 1, i, u, iu, where i^2 = -1 and u^2 = 2 + i.
+        for at in 0..out[0].len() {
+            let (a, [b0, b1, b2, b3]) = (a.map(|plane| plane[at]), b.map(|plane| plane[at]));
+            let (re, im) = (b2.double() - b3, b2 + b3.double());
+            out[0][at] += P::dot_product(&a, &[b0, -b1, re, -im]);
+            out[1][at] += P::dot_product(&a, &[b1, b0, im, re]);
+            out[2][at] += P::dot_product(&a, &[b2, -b3, b0, -b1]);
+            out[3][at] += P::dot_product(&a, &[b3, b2, b1, b0]);
+        }
+    }
+    let (a, b) = (a.0.map(Lanes::pack_slice_with_suffix), b.0.map(Lanes::pack_slice_with_suffix));
+    let [p, q, r, s] = out.map(Lanes::pack_slice_with_suffix_mut);
+    add([p.0, q.0, r.0, s.0], a.map(|plane| plane.0), b.map(|plane| plane.0));
+    add([p.1, q.1, r.1, s.1], a.map(|plane| plane.1), b.map(|plane| plane.1));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::transcript::Transcript;
+
+    #[test]
+    fn planes_compute_what_the_field_does() {
+        let mut coins = Transcript::new(&Default::default(), &Default::default());
+        for len in [0, 1, 17, 200, STRIPE + 33] {
+            let (a, b, weights) = (coins.challenges(len), coins.challenges(len), coins.challenges(3));
+            let (x, y): (Vector, Vector) = (a.iter().copied().collect(), b.iter().copied().collect());
+            assert_eq!(x.view().par_dot(y.view()), a.iter().zip(&b).map(|(&a, &b)| a * b).sum());
+
+            let short = View::from(&y.0[2][..len / 2]);
+            let mut sum = Vector::combination(len, &weights, &[x.view(), short, y.view()]);
+            add_products(sum.view_mut(), x.view(), y.view());
+            for i in 0..len {
+                let expected = weights[0] * a[i] + weights[1] * short.get(i) + weights[2] * b[i] + a[i] * b[i];
+                assert_eq!(sum.view().get(i), expected);
+            }
+        }
+    }
+}
