@@ -55,6 +55,11 @@ pub enum Source {
     Units,
     /// The inverses of some [`Source::Units`]. The tape proof multiplies the two, which shows that neither is zero.
     Inverses(TensorId),
+    /// The product, entry by entry, of two tensors whose words are zero: bits, units, inverses, other monomials, or
+    /// fixed sums of those with no constants. Its word is zero too, so its mask is minus the product of their masks.
+    ///
+    /// It is made and proved with the tape. So it costs a run nothing, and no liar in a run can add an error to it.
+    Monomials(TensorId, TensorId),
     /// Every sender's input, in order. The word is the packet, and the mask is its pad. Not early.
     Input,
     /// The state that the previous run left: its [`Role::State`] gates, one after another. Not early.

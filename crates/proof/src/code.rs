@@ -106,8 +106,11 @@ mod tests {
     /// Basis function `index` at each column, straight from its definition.
     fn basis_function(bits: usize, index: usize) -> Vec<Word> {
         let points = even_points(bits).into_iter().flat_map(|point| [point, point.conjugate()]);
-        let factor = |point: Complex<Word>, bit| if bit == 0 { point.imag() } else { point.exp_power_of_2(bit - 1).real() };
-        points.map(|point| (0..bits).filter(|bit| index >> bit & 1 == 1).map(|bit| factor(point, bit)).product()).collect()
+        let factor =
+            |point: Complex<Word>, bit| if bit == 0 { point.imag() } else { point.exp_power_of_2(bit - 1).real() };
+        points
+            .map(|point| (0..bits).filter(|bit| index >> bit & 1 == 1).map(|bit| factor(point, bit)).product())
+            .collect()
     }
 
     #[test]
@@ -132,7 +135,8 @@ mod tests {
         let hides = |padding: usize| {
             let functions: Vec<_> = (0..padding).map(|index| basis_function(4, index)).collect();
             (0..1u32 << 16).filter(|set| set.count_ones() as usize == padding).all(|set| {
-                let at_set = |function: &Vec<Word>| (0..16).filter(|at| set >> at & 1 == 1).map(|at| function[at]).collect();
+                let at_set =
+                    |function: &Vec<Word>| (0..16).filter(|at| set >> at & 1 == 1).map(|at| function[at]).collect();
                 rank(functions.iter().map(at_set)) == padding
             })
         };

@@ -202,7 +202,8 @@ impl Paths {
     pub fn show(&self, params: &Params, root: &Digest, shape: Shape, queries: &[usize], columns: &[Word]) -> bool {
         let (leaves, rows, salt) = (subtree_leaves(params), shape.rows(), shape.salt());
         let shows = |(i, (path, &query)): (usize, (&Path, &usize))| {
-            let column: Vec<_> = columns[i * rows..][..rows].iter().chain(&self.salts[i * salt..][..salt]).map(bytes).collect();
+            let column: Vec<_> =
+                columns[i * rows..][..rows].iter().chain(&self.salts[i * salt..][..salt]).map(bytes).collect();
             let leaf = merkle::leaf(column.as_flattened());
             path.0.len() == leaves.ilog2() as usize
                 && self.cap.get(query / leaves).is_some_and(|top| path.shows(top, query % leaves, leaf))

@@ -60,10 +60,12 @@ impl Evidence {
         let pledge = self.pledge.verify(&committee.venue, identity).map_err(|_| Unproven::Signature)?;
         let (column, rows) = ([self.column as usize], pledge.blocks.iter().map(|(shape, _)| shape.rows()));
         let mut blocks = pledge.blocks.iter().zip(&self.openings);
-        let as_pledged = (hash_words(&self.row_weights), hash_words(&self.response)) == (pledge.row_weights, pledge.response)
+        let as_pledged = (hash_words(&self.row_weights), hash_words(&self.response))
+            == (pledge.row_weights, pledge.response)
             && (self.row_weights.len(), self.response.len()) == (DEGREE * rows.sum::<usize>(), DEGREE * params.row())
             && self.openings.len() == pledge.blocks.len()
-            && blocks.all(|((shape, root), opening)| opening.paths.show(params, root, *shape, &column, &opening.columns));
+            && blocks
+                .all(|((shape, root), opening)| opening.paths.show(params, root, *shape, &column, &opening.columns));
         if !as_pledged {
             return Err(Unproven::Words);
         }

@@ -60,7 +60,8 @@ impl FingerprintWeights {
     /// What a party must find in the proof, from its pad for the slot (empty if it sends no packet), and the masks of
     /// all its outcome words. That holds if the slot's tape and sheet both cover it.
     pub fn expected(&self, pad: &[Word], masks: &OutcomeMasks) -> Fingerprint {
-        let weigh = |weights: &[Ext], words: &[Word]| weights.iter().zip(words).map(|(&c, &word)| c * word).sum::<Ext>();
+        let weigh =
+            |weights: &[Ext], words: &[Word]| weights.iter().zip(words).map(|(&c, &word)| c * word).sum::<Ext>();
         let print = element(|c| masks.blinder()[c]) + weigh(&self.pads, pad) + weigh(&self.masks, masks.masks());
         let bytes = coordinates(print).map(|word| word.as_canonical_u32().to_le_bytes());
         Fingerprint(std::array::from_fn(|i| bytes.as_flattened()[i]))
@@ -85,7 +86,12 @@ pub(crate) enum Secret {
 }
 
 /// Visits every term of every fingerprint: the party, the weight, and the secret that it weighs.
-pub(crate) fn for_each_term(circuit: &Circuit, layout: &Layout, seed: &Digest, mut visit: impl FnMut(usize, Ext, Secret)) {
+pub(crate) fn for_each_term(
+    circuit: &Circuit,
+    layout: &Layout,
+    seed: &Digest,
+    mut visit: impl FnMut(usize, Ext, Secret),
+) {
     let outcomes = || {
         gates(circuit).filter_map(|(id, gate)| match (gate.role, &layout.places[id.0].mask) {
             (Role::Outcome { first_party, words_each }, Some(masks)) => Some((first_party, words_each, masks.clone())),

@@ -71,7 +71,9 @@ impl Layout {
             };
             let mut at = Places::default();
             match &tensor.source {
-                Source::Bits | Source::Units | Source::Inverses(_) | Source::Monomials(..) => at.mask = take(&mut all.masks),
+                Source::Bits | Source::Units | Source::Inverses(_) | Source::Monomials(..) => {
+                    at.mask = take(&mut all.masks)
+                }
                 Source::Input | Source::Carry | Source::Sum(_) => {}
                 Source::Gate(gate) => {
                     match gate.role {

@@ -110,7 +110,14 @@ impl Setting<'_> {
     }
 
     /// Three earlier makers fix the polynomials, so the proof ties the newcomers to what the making proved.
-    pub(crate) fn join(&self, stock: Stock, job: JobId, crew: NodeSet, earlier: &Roots, roots: &Roots) -> Result<Instance, Rejected> {
+    pub(crate) fn join(
+        &self,
+        stock: Stock,
+        job: JobId,
+        crew: NodeSet,
+        earlier: &Roots,
+        roots: &Roots,
+    ) -> Result<Instance, Rejected> {
         need((crew & earlier.makers()).len() >= SMALL_CREW, Rejected::Crew)?;
         need(roots.extends(earlier) && roots.makers() == (crew | earlier.makers()), Rejected::Roots)?;
         self.stock("join", stock, job, crew, roots)
@@ -133,7 +140,10 @@ impl Setting<'_> {
         let (layout, crew) = (Layout::of(self.circuit), statement.provers);
         need(crew.len() == SMALL_CREW, Rejected::Crew)?;
         need(commitments.weights == statement.fingerprint_seed(&self.venue), Rejected::Commitments)?;
-        need((statement.packets.len(), statement.outcomes.len()) == (layout.pads, layout.outcomes), Rejected::Statement)?;
+        need(
+            (statement.packets.len(), statement.outcomes.len()) == (layout.pads, layout.outcomes),
+            Rejected::Statement,
+        )?;
         need(opened.len() == layout.opened, Rejected::Malformed)?;
 
         let public = |words, root| Held { shape: Shape::public(&self.params, words), roots: vec![root; crew.len()] };
@@ -175,7 +185,14 @@ impl Setting<'_> {
         Ok(blocks.into_iter().enumerate().map(held).collect())
     }
 
-    fn instance(&self, kind: &str, job: JobId, crew: NodeSet, blocks: Vec<Held>, rest: &impl BorshSerialize) -> Instance {
+    fn instance(
+        &self,
+        kind: &str,
+        job: JobId,
+        crew: NodeSet,
+        blocks: Vec<Held>,
+        rest: &impl BorshSerialize,
+    ) -> Instance {
         let statement = (kind, self.venue, self.params, outline(self.circuit), job, crew, &blocks, rest);
         let digest = Digest::of("proof statement", &statement);
         Instance { params: self.params, crew, blocks, digest, transcript: Transcript::new(&self.venue, &digest) }
@@ -198,7 +215,9 @@ fn outline(circuit: &Circuit) -> Vec<Vec<u64>> {
             Source::Monomials(a, b) => vec![3, a.0, b.0],
             Source::Input => vec![4],
             Source::Carry => vec![5],
-            Source::Sum(sum) => [6, sum.constants.len()].into_iter().chain(sum.terms.iter().map(|term| term.0.0)).collect(),
+            Source::Sum(sum) => {
+                [6, sum.constants.len()].into_iter().chain(sum.terms.iter().map(|term| term.0.0)).collect()
+            }
             Source::Gate(gate) => {
                 let role = match gate.role {
                     Role::Wire => [7, 0, 0],
@@ -207,7 +226,8 @@ fn outline(circuit: &Circuit) -> Vec<Vec<u64>> {
                     Role::Outcome { first_party, words_each } => [10, first_party, words_each],
                 };
                 let shape = [gate.batch, gate.rows, gate.cols, gate.linear.map_or(0, |linear| linear.0 + 1)];
-                let products = gate.products.iter().flat_map(|product| [product.left.0, product.right.0, product.inner]);
+                let products =
+                    gate.products.iter().flat_map(|product| [product.left.0, product.right.0, product.inner]);
                 role.into_iter().chain(shape).chain(products).collect()
             }
         };

@@ -66,7 +66,10 @@ pub struct Round {
 impl Round {
     /// `challenge` is not zero.
     pub fn new(arity: usize, challenge: Ext) -> Self {
-        Self { left: challenge.powers().take(arity).collect(), right: challenge.inverse().powers().take(arity).collect() }
+        Self {
+            left: challenge.powers().take(arity).collect(),
+            right: challenge.inverse().powers().take(arity).collect(),
+        }
     }
 
     /// The weight of each cross term in the new claim.

@@ -63,7 +63,9 @@ impl Setting<'_> {
     pub fn verify_making(&self, stock: Stock, job: JobId, roots: &Roots, proof: &[u8]) -> Result<(), Rejected> {
         let (instance, proof) = (self.making(stock, job, roots)?, decode::<Proof>(proof)?);
         match stock {
-            Stock::Tape => proof.verify(&instance, &TapeRules { circuit: self.circuit, layout: &Layout::of(self.circuit) }),
+            Stock::Tape => {
+                proof.verify(&instance, &TapeRules { circuit: self.circuit, layout: &Layout::of(self.circuit) })
+            }
             Stock::Sheet(_) => proof.verify_without_rules(&instance),
         }
     }
@@ -83,7 +85,12 @@ impl Setting<'_> {
 
     /// Checks a slot proof. It stands on the proofs of the tapes and the sheet, and on [`SlotCommitments::follows`],
     /// which are checked apart.
-    pub fn verify_slot(&self, statement: &SlotStatement, commitments: &SlotCommitments, proof: &[u8]) -> Result<(), Rejected> {
+    pub fn verify_slot(
+        &self,
+        statement: &SlotStatement,
+        commitments: &SlotCommitments,
+        proof: &[u8],
+    ) -> Result<(), Rejected> {
         let SlotProof { fingerprints, opened, words, proof } = decode(proof)?;
         need(fingerprints.len() == DEGREE * self.circuit.parties, Rejected::Malformed)?;
         need(fingerprint::pages(&fingerprints).root() == commitments.fingerprints, Rejected::Commitments)?;
@@ -101,7 +108,8 @@ fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, Rejected> {
 impl Proof {
     fn verify(&self, instance: &Instance, rules: &impl Rules) -> Result<(), Rejected> {
         let (params, mut messages) = (&instance.params, self.messages.iter());
-        let mut next = |len: usize| messages.next().filter(|words| words.len() == DEGREE * len).ok_or(Rejected::Malformed);
+        let mut next =
+            |len: usize| messages.next().filter(|words| words.len() == DEGREE * len).ok_or(Rejected::Malformed);
         let mut claim = Claim::new(instance, rules, &self.kits);
         for arity in claim.product_arities() {
             claim.round(arity, next(message_len(arity))?);
@@ -127,8 +135,14 @@ impl Proof {
     pub fn verify_response(&self, instance: &Instance, mut reduced: Reduced) -> Result<(), Rejected> {
         let params = &instance.params;
         let values = if reduced.claim.is_some() { SMALL_CREW } else { 0 };
-        need((self.values.len(), self.response.len()) == (DEGREE * values, DEGREE * params.row()), Rejected::Malformed)?;
-        need((self.kits.len(), self.openings.len()) == (instance.crew.len(), instance.blocks.len() + 1), Rejected::Malformed)?;
+        need(
+            (self.values.len(), self.response.len()) == (DEGREE * values, DEGREE * params.row()),
+            Rejected::Malformed,
+        )?;
+        need(
+            (self.kits.len(), self.openings.len()) == (instance.crew.len(), instance.blocks.len() + 1),
+            Rejected::Malformed,
+        )?;
         need(reduced.sums_up(instance, &self.values), Rejected::Sum)?;
         let (mix, response) = (reduced.member_weights(&self.values), View::of_planes(&self.response));
         let mixed = elements(&self.values).zip(&mix).map(|(value, &weight)| value * weight).sum();
@@ -150,7 +164,14 @@ impl Proof {
 }
 
 impl Openings {
-    fn verify(&self, params: &Params, crew: NodeSet, shape: Shape, roots: &[Digest], queries: &[usize]) -> Result<(), Rejected> {
+    fn verify(
+        &self,
+        params: &Params,
+        crew: NodeSet,
+        shape: Shape,
+        roots: &[Digest],
+        queries: &[usize],
+    ) -> Result<(), Rejected> {
         let counts = if shape.secret { (SMALL_CREW, crew.len() - SMALL_CREW) } else { (1, 0) };
         need((self.first.len(), self.rest.len()) == counts, Rejected::Malformed)?;
         let mut members = crew.iter().zip(roots);

@@ -14,6 +14,8 @@ pub enum Evidence {
     TwoClaims(NodeId, Box<[(Claim, Signature); 2]>),
     /// A wrong share, a wrong tape message, or two messages for one place.
     Engine(Box<qm_mpc::Evidence>),
+    /// A wrong commitment, or a response that differs from the node's own columns.
+    Proof(Box<qm_proof::Evidence>),
 }
 
 /// What a node is slashed for.

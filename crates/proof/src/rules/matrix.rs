@@ -45,7 +45,9 @@ impl<'a> GateWeights<'a> {
         if self.gate.cols == 1 {
             return right.to_vec().into();
         }
-        Vector(self.v.0.each_ref().map(|v| right.par_chunks(v.len()).with_min_len(256).map(|row| dot(row, v)).collect()))
+        Vector(
+            self.v.0.each_ref().map(|v| right.par_chunks(v.len()).with_min_len(256).map(|row| dot(row, v)).collect()),
+        )
     }
 
     /// `out[b, i, k] += u[b, i] * weights[b, k]`.

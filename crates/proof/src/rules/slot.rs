@@ -18,11 +18,11 @@ use super::adjoint::Adjoint;
 use super::matrix::GateWeights;
 use super::wires::{Half, Wires};
 use super::{Functional, Point, RuleWeights, Rules, Segment};
+use crate::SlotCommitments;
 use crate::fingerprint::{self, Secret};
 use crate::layout::{Layout, gates};
 use crate::statement::{Parent, SlotStatement};
 use crate::vector::{Ext, Vector, View, coordinates, elements};
-use crate::SlotCommitments;
 
 /// The rules of a slot. Its blocks are in the order of [`SlotBlocks::into_list`].
 pub struct SlotRules<'a> {
@@ -197,7 +197,8 @@ impl BackwardPass<'_> {
         let (tensor, at) = (&rules.circuit.tensors[id.0], &rules.layout.places[id.0]);
         let (on_value, on_word) = (self.values.take(id), self.words.take(id));
         let on_words = || on_value.iter().chain(&on_word).map(Vector::view);
-        let mut add_known = |words: &[Word]| self.constant += on_words().map(|on| on.par_dot(words.into())).sum::<Ext>();
+        let mut add_known =
+            |words: &[Word]| self.constant += on_words().map(|on| on.par_dot(words.into())).sum::<Ext>();
 
         if let Source::Sum(sum) = &tensor.source {
             if !sum.constants.is_empty() {

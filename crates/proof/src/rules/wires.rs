@@ -20,7 +20,12 @@ pub struct Wires<'a>(Vec<Cow<'a, [Word]>>);
 
 impl<'a> Wires<'a> {
     /// `stored` gives each tensor that is not a sum, or `None` if it is all zeros.
-    pub fn new(circuit: &Circuit, known: &dyn Known, half: Half, stored: impl Fn(TensorId) -> Option<&'a [Word]>) -> Self {
+    pub fn new(
+        circuit: &Circuit,
+        known: &dyn Known,
+        half: Half,
+        stored: impl Fn(TensorId) -> Option<&'a [Word]>,
+    ) -> Self {
         let mut wires: Vec<Cow<[Word]>> = Vec::new();
         for (id, (tensor, needed)) in circuit.tensors.iter().zip(needed(circuit, half == Half::TapeMask)).enumerate() {
             let wire = match &tensor.source {
