@@ -1,0 +1,118 @@
+//! Writing a circuit as arithmetic on shaped tensors.
+//!
+//! A [`Secret`] is linear in tensors that already exist, and costs nothing. Multiplying two gives a [`Quadratic`],
+//! which costs one opened word for each entry when it is made a gate. Each gate goes in the earliest round that it can.
+//!
+//! A mistake in a circuit, such as unequal shapes or a factor that is not early, is a panic while it is built.
+
+mod quadratic;
+mod secret;
+mod window;
+
+use std::cell::{Cell, RefCell};
+
+pub use quadratic::Quadratic;
+pub use secret::Secret;
+
+use crate::{Circuit, Role, Source, Tensor, TensorId};
+
+/// A circuit that is being written.
+#[derive(Debug, Default)]
+pub struct Builder {
+    entries: RefCell<Vec<Entry>>,
+    stage: Cell<&'static str>,
+}
+
+#[derive(Debug)]
+struct Entry {
+    tensor: Tensor,
+    /// The first round whose gates may read it.
+    ready: usize,
+    word_is_zero: bool,
+}
+
+impl Builder {
+    /// Names the part of the circuit that what follows belongs to.
+    pub fn stage(&self, name: &'static str) {
+        self.stage.set(name);
+    }
+
+    /// Fresh random bits.
+    pub fn bits(&self, shape: &[usize]) -> Secret<'_> {
+        self.source(shape, Source::Bits)
+    }
+
+    /// Fresh random words that are not zero, and their inverses, which are the proof of that.
+    pub fn units(&self, shape: &[usize]) -> (Secret<'_>, Secret<'_>) {
+        let units = self.source(shape, Source::Units);
+        let inverses = self.source(shape, Source::Inverses(units.tensor()));
+        (units, inverses)
+    }
+
+    /// The packets, as `[senders, words]`. Call it once.
+    pub fn input(&self, senders: usize, words: usize) -> Secret<'_> {
+        self.source(&[senders, words], Source::Input)
+    }
+
+    /// The previous run's state. Call it once, with the length of all the state gates that will follow.
+    pub fn carry(&self, len: usize) -> Secret<'_> {
+        self.source(&[len], Source::Carry)
+    }
+
+    /// The finished description. The first `senders` of the `parties` send the input.
+    pub fn finish(self, parties: usize, senders: usize) -> Circuit {
+        let tensors: Vec<_> = self.entries.into_inner().into_iter().map(|entry| entry.tensor).collect();
+        let input_len = tensors.iter().find(|tensor| matches!(tensor.source, Source::Input)).map_or(0, |t| t.len);
+        let mut circuit = Circuit { tensors, parties, senders, input_words: input_len / senders.max(1), rounds: 0 };
+        circuit.rounds = circuit.gates().map(|(_, gate)| gate.round + 1).max().unwrap_or(0);
+        for carry in circuit.tensors.iter().filter(|tensor| matches!(tensor.source, Source::Carry)) {
+            assert_eq!(carry.len, circuit.state_len(), "the carry must be as long as the state");
+        }
+        circuit
+    }
+
+    fn source(&self, shape: &[usize], source: Source) -> Secret<'_> {
+        Secret::of(self, self.push(shape.iter().product(), source, 0), shape)
+    }
+
+    fn ready(&self, id: TensorId) -> usize {
+        self.entries.borrow()[id.0].ready
+    }
+
+    fn is_early(&self, id: TensorId) -> bool {
+        self.entries.borrow()[id.0].tensor.early
+    }
+
+    /// Adds a tensor. `known_by` is the first round by which the opened words that its maps read are known.
+    fn push(&self, len: usize, mut source: Source, known_by: usize) -> TensorId {
+        let mut entries = self.entries.borrow_mut();
+        let read = |id: TensorId| {
+            let entry = &entries[id.0];
+            let is_outcome =
+                matches!(&entry.tensor.source, Source::Gate(gate) if matches!(gate.role, Role::Outcome { .. }));
+            assert!(!is_outcome, "nothing may read an outcome");
+            entry
+        };
+        let (early, word_is_zero, ready) = match &mut source {
+            Source::Bits | Source::Units | Source::Inverses(_) => (true, true, 0),
+            Source::Monomials(left, right) => {
+                assert!(read(*left).word_is_zero && read(*right).word_is_zero, "a monomial's factors are the tape's");
+                (true, true, 0)
+            }
+            Source::Input | Source::Carry => (false, false, 0),
+            Source::Sum(sum) => {
+                let early = sum.terms.iter().all(|(id, map)| read(*id).tensor.early && map.is_fixed());
+                let zero = early && sum.constants.is_empty() && sum.terms.iter().all(|(id, _)| read(*id).word_is_zero);
+                (early, zero, sum.terms.iter().map(|(id, _)| read(*id).ready).fold(known_by, usize::max))
+            }
+            Source::Gate(gate) => {
+                let factors = gate.products.iter().flat_map(|product| [product.left, product.right]);
+                assert!(factors.clone().all(|id| read(id).tensor.early), "a factor must be early: make it a wire");
+                gate.round = factors.chain(gate.linear).map(|id| read(id).ready).max().unwrap_or(0);
+                (!matches!(gate.role, Role::Outcome { .. }), false, gate.round + 1)
+            }
+        };
+        entries.push(Entry { tensor: Tensor { len, source, early, stage: self.stage.get() }, ready, word_is_zero });
+        TensorId(entries.len() - 1)
+    }
+}

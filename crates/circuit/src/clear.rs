@@ -1,0 +1,89 @@
+//! Evaluating a circuit on plain values. Tests hold the circuit to its specification, and shares to the circuit.
+
+use p3_field::{PrimeCharacteristicRing, batch_multiplicative_inverse};
+use qm_primitives::{MODULUS, Word, Words};
+use rand::{Rng, RngExt};
+
+use crate::{Circuit, Facts, Role, Source, TensorId};
+
+/// Whoever chooses an evaluation's random wires, and its errors.
+pub trait Dice {
+    /// An entry of a [`Source::Bits`].
+    fn bit(&mut self) -> bool;
+    /// An entry of a [`Source::Units`]. It must not be zero.
+    fn unit(&mut self) -> Word;
+    /// May add errors to a gate's values, as a liar in a small crew can.
+    fn tamper(&mut self, _gate: TensorId, _values: &mut [Word]) {}
+}
+
+/// Random choices. Lopsided bits reach the carries and wraps that fair ones almost never do.
+#[derive(Debug)]
+pub struct Loaded<R> {
+    /// The source of the choices.
+    pub rng: R,
+    /// The chance that a bit is one.
+    pub ones: f64,
+}
+
+impl<R: Rng> Dice for Loaded<R> {
+    fn bit(&mut self) -> bool {
+        self.rng.random_bool(self.ones)
+    }
+
+    fn unit(&mut self) -> Word {
+        Word::new(self.rng.random_range(1..MODULUS))
+    }
+}
+
+/// The values of one run.
+#[derive(Debug)]
+pub struct Evaluation {
+    /// By tensor.
+    pub values: Vec<Vec<Word>>,
+    /// The public inputs and opened values.
+    pub facts: Facts,
+    /// The state gates, one after another.
+    pub state: Vec<Word>,
+    /// The outcome gates, one after another.
+    pub outcomes: Vec<Word>,
+}
+
+/// Evaluates `circuit` on the values of its packets and of the previous state.
+pub fn evaluate(
+    circuit: &Circuit,
+    public: Vec<Words>,
+    input: &[Word],
+    carry: &[Word],
+    dice: &mut dyn Dice,
+) -> Evaluation {
+    let mut run = Evaluation { values: Vec::new(), facts: Facts::new(public), state: Vec::new(), outcomes: Vec::new() };
+    for (id, tensor) in circuit.tensors.iter().enumerate() {
+        let value = |id: TensorId| run.values[id.0].as_slice();
+        let values = match &tensor.source {
+            Source::Bits => (0..tensor.len).map(|_| Word::from_bool(dice.bit())).collect(),
+            Source::Units => (0..tensor.len).map(|_| dice.unit()).collect(),
+            Source::Inverses(units) => batch_multiplicative_inverse(value(*units)),
+            Source::Monomials(left, right) => value(*left).iter().zip(value(*right)).map(|(&a, &b)| a * b).collect(),
+            Source::Input => input.to_vec(),
+            Source::Carry => carry.to_vec(),
+            Source::Sum(sum) => sum.affine(tensor.len, &run.facts, value),
+            Source::Gate(gate) => {
+                let mut out = gate.linear.map_or_else(|| Word::zero_vec(tensor.len), |linear| value(linear).to_vec());
+                for product in &gate.products {
+                    gate.add_product(product, value(product.left), value(product.right), &mut out);
+                }
+                dice.tamper(TensorId(id), &mut out);
+                match gate.role {
+                    Role::Wire => {}
+                    Role::State => run.state.extend_from_slice(&out),
+                    Role::Open => run.facts.open(TensorId(id), out.clone().into()),
+                    Role::Outcome { .. } => run.outcomes.extend_from_slice(&out),
+                }
+                out
+            }
+        };
+        assert_eq!(values.len(), tensor.len, "tensor {id} of stage {}", tensor.stage);
+        run.values.push(values);
+    }
+    run
+}

@@ -1,0 +1,35 @@
+//! Turning words that nobody has checked into bits: one for a non-square, and zero for a square or zero.
+//!
+//! Each word is opened times `sign * root^2`. Minus one is a non-square, so that factor is uniform among the units, and
+//! the character of the opened word is the secret's, flipped by the sign.
+//!
+//! The factor is made with the tape. Were it made by gates of the run, a liar could add an error before the sign and
+//! take it away afterwards. The two would cancel for one sign only, and the opened word would give the secret away.
+
+use super::bits::{Bits, Query};
+use crate::Secret;
+use crate::maps::Key;
+
+/// For early `words[run, place]`, with short runs: `out[run, place, k]` says that the word is a non-square, and that
+/// just `k` earlier words of its run are. It is a wire, two rounds later. `k` goes up to `most`, exclusive.
+///
+/// A word of zero is opened as zero. So a sender must draw its words at random, to keep errors from hitting zero.
+pub fn non_squares_in_runs<'b>(words: &Secret<'b>, most: usize) -> Secret<'b> {
+    let (builder, &[runs, run]) = (words.builder(), words.shape()) else { panic!("expected [run, place]") };
+    let (signs, (roots, _)) = (builder.bits(&[run, runs]), builder.units(&[runs, run]));
+    let squares = roots.monomials(&roots);
+    let factor = &squares - squares.monomials(&signs.transpose()) * 2;
+    let gate = words.times(&factor).open().tensor();
+
+    let cases: Vec<_> = (0..run).flat_map(|place| (0..most.min(place + 1)).map(move |k| (place, k))).collect();
+    let query = Query::new(Key::Characters { gate, run }, 0..run, cases.len(), |case, characters, signs| {
+        let is_non_square = |&place: &usize| characters / 3usize.pow(place as u32) % 3 == 1 - (signs >> place & 1);
+        let (place, k) = cases[case];
+        is_non_square(&place) && (0..place).filter(is_non_square).count() == k
+    });
+    let wires = Bits::new(signs).look_up(gate, &[query]).wire();
+    let place_of = |(case, &(place, k)): (usize, &(usize, usize))| {
+        wires.at(0, case).reshape(&[runs, 1, 1]).pad(1, place, run - 1 - place).pad(2, k, most - 1 - k)
+    };
+    cases.iter().enumerate().map(place_of).fold(builder.constant(&[runs, run, most], 0), |sum, part| sum + part)
+}

@@ -1,0 +1,135 @@
+//! Maps whose coefficients are looked up by a few bits of an opened word.
+
+use std::sync::Arc;
+
+use p3_field::{PrimeCharacteristicRing, PrimeField32};
+use qm_primitives::Word;
+use rayon::prelude::*;
+
+use super::PARALLEL_WORDS;
+use crate::{Constant, Known, Map, TensorId, kernel};
+
+/// Some bits of each word of an opened gate: `(opened - less) >> start`, cut to `width` bits.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Piece {
+    pub gate: TensorId,
+    pub less: Word,
+    pub start: usize,
+    pub width: usize,
+}
+
+impl Piece {
+    fn read(self, known: &dyn Known) -> impl Iterator<Item = u32> {
+        let cut = move |&word: &Word| ((word - self.less).as_canonical_u32() >> self.start) & ((1 << self.width) - 1);
+        known.opened(self.gate).iter().map(cut)
+    }
+}
+
+impl Constant for Piece {
+    fn add_to(&self, known: &dyn Known, out: &mut [Word]) {
+        out.iter_mut().zip(self.read(known)).for_each(|(out, piece)| *out += Word::new(piece));
+    }
+}
+
+/// A small public number for each column.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Key {
+    Piece(Piece),
+    /// For an opened gate `[columns, run]`, a number in base 3 with one digit for each word of the run, the first
+    /// lowest: 0 for a square, 1 for a non-square and 2 for zero.
+    Characters {
+        gate: TensorId,
+        run: usize,
+    },
+}
+
+impl Key {
+    /// Keys are below this.
+    pub fn bound(self) -> usize {
+        match self {
+            Self::Piece(piece) => 1 << piece.width,
+            Self::Characters { run, .. } => 3usize.pow(run as u32),
+        }
+    }
+
+    fn read(self, known: &dyn Known) -> Vec<u32> {
+        match self {
+            Self::Piece(piece) => piece.read(known).collect(),
+            Self::Characters { gate, run } => {
+                let digit = |&word: &Word| u32::from(word == Word::NEG_ONE) + 2 * u32::from(word == Word::ZERO);
+                let key = |words: &[Word]| words.iter().rev().fold(0, |key, word| 3 * key + digit(word));
+                kernel::quadratic_characters(known.opened(gate)).chunks_exact(run).map(key).collect()
+            }
+        }
+    }
+}
+
+/// For some rows of the result, the rows of the source that they read, and each one's coefficient by key.
+#[derive(Debug)]
+pub(crate) struct Table {
+    pub key: Key,
+    pub first_row: usize,
+    pub rows: Vec<Vec<(usize, Arc<[Word]>)>>,
+}
+
+/// `out[row, i] += sum(coefficients[key[i]] * x[source_row, i])`. As a constant, its source is a row of ones.
+#[derive(Debug)]
+pub(crate) struct Lookup {
+    pub columns: usize,
+    /// In the order of their rows, which they cover without gaps.
+    pub tables: Vec<Table>,
+}
+
+impl Lookup {
+    fn add_table(&self, table: &Table, known: &dyn Known, x: &[Word], out: &mut [Word]) {
+        let (keys, mut looked_up) = (table.key.read(known), Word::zero_vec(self.columns));
+        for (out, terms) in out.chunks_exact_mut(self.columns).zip(&table.rows) {
+            for (row, coefficients) in terms {
+                look_up(&keys, coefficients, &mut looked_up);
+                kernel::add_entrywise(&looked_up, &x[row * self.columns..][..self.columns], out);
+            }
+        }
+    }
+}
+
+fn look_up(keys: &[u32], coefficients: &[Word], out: &mut [Word]) {
+    // Keys are in range. Saying so with `min` leaves no check in the loop.
+    let Some(last) = coefficients.len().checked_sub(1) else { return };
+    out.iter_mut().zip(keys).for_each(|(out, &key)| *out = coefficients[last.min(key as usize)]);
+}
+
+impl Map for Lookup {
+    fn is_fixed(&self) -> bool {
+        false
+    }
+
+    fn add_image(&self, known: &dyn Known, x: &[Word], mut out: &mut [Word]) {
+        let large = 4 * out.len() > PARALLEL_WORDS;
+        let rows = |table: &Table| out.split_off_mut(..table.rows.len() * self.columns).unwrap_or_default();
+        let parts: Vec<_> = self.tables.iter().zip(self.tables.iter().map(rows)).collect();
+        if large {
+            parts.into_par_iter().for_each(|(table, out)| self.add_table(table, known, x, out));
+        } else {
+            parts.into_iter().for_each(|(table, out)| self.add_table(table, known, x, out));
+        }
+    }
+
+    fn add_transposed(&self, known: &dyn Known, weights: &[Word], out: &mut [Word]) {
+        let mut looked_up = Word::zero_vec(self.columns);
+        for table in &self.tables {
+            let keys = table.key.read(known);
+            for (weights, terms) in weights.chunks_exact(self.columns).skip(table.first_row).zip(&table.rows) {
+                for (row, coefficients) in terms {
+                    look_up(&keys, coefficients, &mut looked_up);
+                    kernel::add_entrywise(&looked_up, weights, &mut out[row * self.columns..][..self.columns]);
+                }
+            }
+        }
+    }
+}
+
+impl Constant for Lookup {
+    fn add_to(&self, known: &dyn Known, out: &mut [Word]) {
+        self.add_image(known, &vec![Word::ONE; self.columns], out);
+    }
+}

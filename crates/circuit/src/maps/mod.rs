@@ -1,0 +1,17 @@
+//! Linear maps and public vectors. None holds a table as large as the tensors that it acts on.
+//!
+//! A late map reads its coefficients from a public input, which the circuit's author lays out. Indices in a public
+//! input must be in range: they are never a peer's words.
+
+mod late;
+mod lookup;
+mod prefix;
+mod strided;
+
+pub use late::{Entries, Matrix, Pick, Public};
+pub(crate) use lookup::{Key, Lookup, Piece, Table};
+pub(crate) use prefix::Prefix;
+pub(crate) use strided::{Block, Step, Strided};
+
+/// Below this many words, handing work to another thread costs more than it saves.
+const PARALLEL_WORDS: usize = 1 << 16;

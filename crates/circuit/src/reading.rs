@@ -1,0 +1,108 @@
+//! What every reader of a description needs: its tensors by kind, and the meaning of sums and products.
+
+use std::collections::BTreeMap;
+use std::ops::Index;
+
+use p3_field::PrimeCharacteristicRing;
+use qm_primitives::{Word, Words};
+
+use crate::kernel::{self, Dims};
+use crate::{Circuit, Gate, Known, Product, Role, Source, Sum, Tensor, TensorId};
+
+impl Index<TensorId> for Circuit {
+    type Output = Tensor;
+
+    fn index(&self, id: TensorId) -> &Tensor {
+        &self.tensors[id.0]
+    }
+}
+
+impl Circuit {
+    /// Every gate, in the order of the tensors. That is not the order of the rounds.
+    pub fn gates(&self) -> impl Iterator<Item = (TensorId, &Gate)> {
+        self.tensors.iter().enumerate().filter_map(|(id, tensor)| match &tensor.source {
+            Source::Gate(gate) => Some((TensorId(id), gate)),
+            _ => None,
+        })
+    }
+
+    /// The number of words that one run leaves for the next.
+    pub fn state_len(&self) -> usize {
+        self.gates().filter(|(_, gate)| gate.role == Role::State).map(|(id, _)| self[id].len).sum()
+    }
+
+    /// The [`Source::Monomials`] in the order in which they can be made: each layer reads only earlier layers.
+    pub fn monomial_layers(&self) -> Vec<Vec<TensorId>> {
+        let (mut depths, mut layers) = (Vec::<usize>::new(), Vec::new());
+        for (id, tensor) in self.tensors.iter().enumerate() {
+            depths.push(match &tensor.source {
+                Source::Sum(sum) => sum.terms.iter().map(|(term, _)| depths[term.0]).max().unwrap_or(0),
+                Source::Monomials(left, right) => {
+                    let layer = depths[left.0].max(depths[right.0]);
+                    layers.resize(layers.len().max(layer + 1), Vec::new());
+                    layers[layer].push(TensorId(id));
+                    layer + 1
+                }
+                _ => 0,
+            });
+        }
+        layers
+    }
+}
+
+impl Sum {
+    /// The sum without its constants. This is how masks, and shares of masks, combine.
+    pub fn linear<'a>(&self, len: usize, known: &dyn Known, term: impl Fn(TensorId) -> &'a [Word]) -> Vec<Word> {
+        let mut out = Word::zero_vec(len);
+        for (id, map) in &self.terms {
+            map.add_image(known, term(*id), &mut out);
+        }
+        out
+    }
+
+    /// The sum with its constants. This is how masked words, and values, combine.
+    pub fn affine<'a>(&self, len: usize, known: &dyn Known, term: impl Fn(TensorId) -> &'a [Word]) -> Vec<Word> {
+        let mut out = self.linear(len, known, term);
+        for constant in &self.constants {
+            constant.add_to(known, &mut out);
+        }
+        out
+    }
+}
+
+impl Gate {
+    /// `out += left * right`, for any vectors that are laid out like the factors of `product`.
+    pub fn add_product(&self, product: &Product, left: &[Word], right: &[Word], out: &mut [Word]) {
+        let dims = Dims { batch: self.batch, rows: self.rows, inner: product.inner, cols: self.cols };
+        kernel::add_matmul(dims, left, right, out);
+    }
+}
+
+/// A run's public inputs, and the values opened in it so far. What it does not hold reads as empty.
+#[derive(Clone, Debug, Default)]
+pub struct Facts {
+    public: Vec<Words>,
+    opened: BTreeMap<TensorId, Words>,
+}
+
+impl Facts {
+    /// What is known before the first round.
+    pub fn new(public: Vec<Words>) -> Self {
+        Self { public, opened: BTreeMap::new() }
+    }
+
+    /// Records the values of a [`Role::Open`] gate.
+    pub fn open(&mut self, gate: TensorId, values: Words) {
+        self.opened.insert(gate, values);
+    }
+}
+
+impl Known for Facts {
+    fn public(&self, index: usize) -> &[Word] {
+        self.public.get(index).map_or(&[], |words| words)
+    }
+
+    fn opened(&self, gate: TensorId) -> &[Word] {
+        self.opened.get(&gate).map_or(&[], |words| words)
+    }
+}
