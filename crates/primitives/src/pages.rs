@@ -79,6 +79,11 @@ impl Pages {
         self.tree.root()
     }
 
+    /// The tree over the pages.
+    pub fn tree(&self) -> &Tree {
+        &self.tree
+    }
+
     /// How the string is cut.
     pub fn paging(&self) -> Paging {
         self.paging

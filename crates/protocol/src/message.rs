@@ -7,13 +7,15 @@ use qm_market::Slot;
 use qm_mpc::{JobId, Reveal};
 use qm_primitives::{Digest, Signature};
 
-use crate::{FinalBlock, FullReceipt, Packet, PacketBatch, SlotResult, Snapshot, Transaction};
+use crate::{FinalBlock, FullReceipt, PacketBatch, SlotResult, Snapshot, ToClient, ToRelay, Transaction};
 
 /// One frame on a link.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
-    /// From a trader to a relay.
-    Packet(Packet),
+    /// From a trader or maker to a relay.
+    ToRelay(ToRelay),
+    /// From a relay to a trader or maker.
+    ToClient(ToClient),
     /// From a relay to a node.
     Packets(PacketBatch),
     /// From a node to the validators and relays, at the close.
@@ -22,7 +24,7 @@ pub enum Message {
     Lottery(Slot, Reveal),
     /// Between the members of a crew. The slot is only what the traffic is counted under.
     Work(Slot, qm_mpc::Message),
-    /// From a node to the validators: a result with its own signature.
+    /// From a node to the validators and relays: a result with its own signature.
     Vote(SlotResult),
     /// From a node to the relays, once the result is final: the tape's nonces.
     Release(Slot, Reveal),
@@ -60,7 +62,8 @@ impl Message {
     /// fetch.
     pub fn counted_under(&self) -> Option<(Slot, usize)> {
         match self {
-            Self::Packet(packet) => Some((packet.slot, 1)),
+            Self::ToRelay(message) => message.counted_under(),
+            Self::ToClient(message) => message.counted_under(),
             Self::Packets(batch) => Some((batch.slot, batch.packets.len())),
             Self::Receipt(full) => Some((full.receipt.body.slot, 1)),
             Self::Lottery(slot, _) | Self::Work(slot, _) | Self::Release(slot, _) | Self::Proof(slot, _) => {

@@ -1,12 +1,12 @@
 //! One slot's packets, and the Merkle tree over them.
 
-use std::sync::OnceLock;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
 use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::TraderId;
-use qm_primitives::merkle::{self, Path, Tree};
-use qm_primitives::{Digest, MODULUS};
+use qm_primitives::{Digest, MODULUS, Pages, Paging, merkle};
 
 use crate::PacketWords;
 
@@ -16,6 +16,8 @@ pub const TRADERS_PER_LEAF: usize = 16;
 /// A packet's words in little-endian order, or [`ABSENT`].
 type Entry = [u8; size_of::<PacketWords>()];
 
+const LEAF_BYTES: usize = TRADERS_PER_LEAF * size_of::<Entry>();
+
 /// No packet looks like this, as its words are below the modulus.
 const ABSENT: Entry = [0xff; _];
 
@@ -24,27 +26,13 @@ const ABSENT: Entry = [0xff; _];
 pub struct PacketTable {
     /// A whole number of leaves.
     entries: Vec<Entry>,
-    tree: OnceLock<Tree>,
+    pages: OnceLock<Arc<Pages>>,
 }
-
-/// Shows what a table holds for the traders of one leaf. Its size depends only on the venue's capacity.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct PacketOpening {
-    /// Twelve bytes for each trader: its packet's words, or all ones.
-    pub leaf: [Entry; TRADERS_PER_LEAF],
-    /// From the leaf to the root.
-    pub path: Path,
-}
-
-/// An opening does not lead to the root that it was held against.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the Merkle path does not lead to the signed root")]
-pub struct BadOpening;
 
 impl PacketTable {
     /// An empty table for a venue with room for this many traders.
     pub fn new(traders: usize) -> Self {
-        Self { entries: vec![ABSENT; traders.max(1).next_multiple_of(TRADERS_PER_LEAF)], tree: OnceLock::new() }
+        Self { entries: vec![ABSENT; traders.max(1).next_multiple_of(TRADERS_PER_LEAF)], pages: OnceLock::new() }
     }
 
     /// Whether this is a table for a venue with room for this many traders.
@@ -68,7 +56,7 @@ impl PacketTable {
         let in_field = packet.iter().flatten().all(|&word| word < MODULUS);
         let Some(entry) = self.entries.get_mut(trader.0 as usize).filter(|_| in_field) else { return false };
         *entry = write(packet);
-        self.tree.take();
+        self.pages.take();
         true
     }
 
@@ -84,13 +72,29 @@ impl PacketTable {
 
     /// The Merkle root. The tree is built once, and kept until the table changes.
     pub fn root(&self) -> Digest {
-        self.tree().root()
+        self.pages().root()
     }
 
-    /// Shows a trader's packet, or its absence. It serves every trader of the same leaf.
-    pub fn open(&self, trader: TraderId) -> Option<PacketOpening> {
-        let index = trader.0 as usize / TRADERS_PER_LEAF;
-        Some(PacketOpening { leaf: *self.leaves().get(index)?, path: self.tree().path(index) })
+    /// The table under its tree, out of which each trader is shown its packet or its absence.
+    pub fn pages(&self) -> Arc<Pages> {
+        let build = || Pages::new(self.entries.as_flattened().to_vec(), LEAF_BYTES).into();
+        self.pages.get_or_init(build).clone()
+    }
+
+    /// How [`PacketTable::pages`] is cut, at a venue with room for this many traders.
+    pub fn paging(traders: usize) -> Paging {
+        Paging { page_bytes: LEAF_BYTES, total_bytes: traders.max(1).div_ceil(TRADERS_PER_LEAF) * LEAF_BYTES }
+    }
+
+    /// Where a trader's entry is in the pages.
+    pub fn stretch(trader: TraderId) -> Range<usize> {
+        let start = trader.0 as usize * size_of::<Entry>();
+        start..start + size_of::<Entry>()
+    }
+
+    /// The packet in a trader's stretch of the pages, if there is one.
+    pub fn read(stretch: &[u8]) -> Option<PacketWords> {
+        read(stretch.try_into().ok()?)
     }
 
     /// What must be changed in this table to get `other`, in order of trader.
@@ -111,25 +115,11 @@ impl PacketTable {
             }
             Some((index, merkle::leaf(leaf.as_flattened())))
         });
-        Some(self.tree().root_after(changed.collect::<Option<_>>()?))
+        Some(self.pages().tree().root_after(changed.collect::<Option<_>>()?))
     }
 
     fn leaves(&self) -> &[[Entry; TRADERS_PER_LEAF]] {
         self.entries.as_chunks().0
-    }
-
-    fn tree(&self) -> &Tree {
-        let hash = |leaf: &[Entry; TRADERS_PER_LEAF]| merkle::leaf(leaf.as_flattened());
-        self.tree.get_or_init(|| Tree::new(&self.leaves().iter().map(hash).collect::<Vec<_>>()))
-    }
-}
-
-impl PacketOpening {
-    /// What the table with this `root` holds for `trader`.
-    pub fn packet(&self, root: &Digest, trader: TraderId) -> Result<Option<PacketWords>, BadOpening> {
-        let at = trader.0 as usize;
-        let shown = self.path.shows(root, at / TRADERS_PER_LEAF, merkle::leaf(self.leaf.as_flattened()));
-        shown.then(|| read(&self.leaf[at % TRADERS_PER_LEAF])).ok_or(BadOpening)
     }
 }
 
@@ -168,14 +158,14 @@ impl BorshSerialize for PacketTable {
 impl BorshDeserialize for PacketTable {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let bytes = Vec::<u8>::deserialize_reader(reader)?;
-        if bytes.is_empty() || bytes.len() % (TRADERS_PER_LEAF * size_of::<Entry>()) != 0 {
+        if bytes.is_empty() || bytes.len() % LEAF_BYTES != 0 {
             return Err(io::Error::other("a packet table is not a whole number of leaves"));
         }
         let entries = bytes.as_chunks().0;
         if entries.iter().filter_map(read).flatten().any(|word| word >= MODULUS) {
             return Err(io::Error::other("a packet's word is not below the modulus"));
         }
-        Ok(Self { entries: entries.to_vec(), tree: OnceLock::new() })
+        Ok(Self { entries: entries.to_vec(), pages: OnceLock::new() })
     }
 }
 
@@ -190,11 +180,16 @@ mod tests {
         let mut table = PacketTable::new(40);
         let empty = table.root();
         assert!(table.insert(TraderId(17), [1, 2, 3]));
-        let opening = table.open(TraderId(17)).unwrap();
-        assert_eq!(opening.packet(&table.root(), TraderId(17)), Ok(Some([1, 2, 3])));
-        assert_eq!(opening.packet(&table.root(), TraderId(18)), Ok(None));
-        assert_eq!(opening.packet(&table.root(), TraderId(1)), Err(BadOpening));
-        assert_eq!(opening.packet(&empty, TraderId(17)), Err(BadOpening));
+        let mut opening = Vec::new();
+        table.pages().open(&PacketTable::stretch(TraderId(17)), &mut opening);
+        let shown = |root: Digest, trader| {
+            let (stretch, mut entry) = (PacketTable::stretch(TraderId(trader)), ABSENT);
+            PacketTable::paging(40).check(&root, &stretch, &opening, &mut entry).then(|| PacketTable::read(&entry))
+        };
+        assert_eq!(shown(table.root(), 17), Some(Some([1, 2, 3])));
+        assert_eq!(shown(table.root(), 18), Some(None));
+        assert_eq!(shown(table.root(), 1), None);
+        assert_eq!(shown(empty, 17), None);
     }
 
     #[test]

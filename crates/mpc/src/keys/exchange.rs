@@ -1,6 +1,7 @@
 //! The Diffie-Hellman keys of accounts and nodes, and the MACs on packets.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use curve25519_dalek::ristretto::RistrettoBasepointTable;
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use qm_primitives::Digest;
 use subtle::ConstantTimeEq;
@@ -25,11 +26,14 @@ pub struct Possession(LogProof);
 #[derive(Clone)]
 pub struct MacKey(Zeroizing<[u8; 32]>);
 
+/// Multiples of a node's exchange key, for a process that holds many accounts.
+pub struct MacTable(Point, Box<RistrettoBasepointTable>);
+
 /// A MAC.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Tag(pub [u8; 16]);
 
-opaque_debug!(ExchangeSecret, MacKey);
+opaque_debug!(ExchangeSecret, MacKey, MacTable);
 
 impl ExchangeSecret {
     /// The key with this seed.
@@ -50,9 +54,24 @@ impl ExchangeSecret {
 
     /// The MAC key that this key shares with `other`. Both ends get the same.
     pub fn mac_key(&self, venue: &Digest, other: &Point) -> Result<MacKey, KeyError> {
-        let shared = Point::from(other.decompress()? * *self.scalar);
+        Ok(self.agreed_mac_key(venue, other, other.decompress()? * *self.scalar))
+    }
+
+    fn agreed_mac_key(&self, venue: &Digest, other: &Point, shared: RistrettoPoint) -> MacKey {
         let ends = (self.public.min(*other), self.public.max(*other));
-        Ok(MacKey(Digest::of("quillmark packet mac key", &(venue, ends, shared)).0.into()))
+        MacKey(Digest::of("quillmark packet mac key", &(venue, ends, Point::from(shared))).0.into())
+    }
+}
+
+impl MacTable {
+    /// Makes the table for one node's exchange key.
+    pub fn new(node: &Point) -> Result<Self, KeyError> {
+        Ok(Self(*node, RistrettoBasepointTable::create(&node.decompress()?).into()))
+    }
+
+    /// The same as [`ExchangeSecret::mac_key`].
+    pub fn mac_key(&self, venue: &Digest, secret: &ExchangeSecret) -> MacKey {
+        secret.agreed_mac_key(venue, &self.0, &*self.1 * &*secret.scalar)
     }
 }
 

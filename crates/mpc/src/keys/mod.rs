@@ -23,11 +23,11 @@ mod reveal;
 pub use accounts::{Accounts, OutcomeShares};
 pub use curve::Point;
 pub use dealing::{Complaint, Dealing, DealingPlace, PairSecret};
-pub use exchange::{ExchangeSecret, MacKey, Possession, Tag};
+pub use exchange::{ExchangeSecret, MacKey, MacTable, Possession, Tag};
 pub use node::{NodeKeys, PairKeys, Scope};
 pub use pair::{PAIRS, Pair, PairSet};
 pub use party::{BLINDER_WORDS, OutcomeMasks, PairTables, PartyKeys, ViewingKey};
-pub use reveal::{Collector, Purpose, Reveal, Revealed};
+pub use reveal::{Collector, Purpose, Reveal, Revealed, Reveals};
 
 /// Why a key, or a proof about one, was refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

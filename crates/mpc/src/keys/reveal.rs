@@ -33,6 +33,13 @@ pub struct Reveal {
     proof: LogProof,
 }
 
+/// Some reveals that give all 21 values between them, with each value written once. Three nodes' take 844 bytes.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Reveals {
+    values: Box<[Point; PAIRS]>,
+    proofs: Vec<(PairSet, LogProof)>,
+}
+
 /// All 21 values for one purpose, checked.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Revealed {
@@ -133,6 +140,24 @@ impl Collector {
     pub fn revealed(&self) -> Option<Revealed> {
         let values = Vec::from_iter(self.values.values().copied()).try_into().ok()?;
         Some(Revealed { purpose: self.purpose, values })
+    }
+
+    /// All the values with their proofs, once it has them, to pass on.
+    pub fn pack(&self) -> Option<Reveals> {
+        let proofs = self.reveals.iter().map(|reveal| (reveal.pairs, reveal.proof)).collect();
+        Some(Reveals { values: self.revealed()?.values.into(), proofs })
+    }
+}
+
+impl Reveals {
+    /// Checks every value.
+    pub fn verify(&self, keys: &PairKeys, purpose: Purpose) -> Result<Revealed, KeyError> {
+        let unpack = |&(pairs, proof): &(PairSet, LogProof)| Reveal {
+            pairs,
+            values: pairs.iter().map(|pair| self.values[pair.index()]).collect(),
+            proof,
+        };
+        Revealed::from_reveals(keys, purpose, &Vec::from_iter(self.proofs.iter().take(PAIRS).map(unpack)))
     }
 }
 
