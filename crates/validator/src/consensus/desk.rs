@@ -1,0 +1,180 @@
+//! Turns consensus's calls into [`Request`]s, and the core's [`Reply`]s into their results.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use commonware_actor::Feedback;
+use commonware_consensus::marshal::Update;
+use commonware_consensus::marshal::ancestry::Ancestry;
+use commonware_consensus::simplex::types::Context;
+use commonware_consensus::{Application, Heightable, Reporter};
+use commonware_cryptography::{Digested, Digestible, ed25519};
+use commonware_parallel::Sequential;
+use commonware_utils::Acknowledgement;
+use commonware_utils::acknowledgement::Exact;
+use commonware_utils::channel::oneshot;
+use commonware_utils::sync::Mutex;
+use futures::StreamExt;
+
+use super::{Entry, Hash, Payload, Runtime, Scheme};
+use crate::{Reply, Request};
+
+/// The most ancestors that a proposer is shown. Repeating a transaction from an older one does no harm.
+const MAX_ANCESTORS: usize = 16;
+/// A validator whose core is more than this many final blocks behind neither proposes nor votes for blocks.
+const MAX_LAG_BLOCKS: u64 = 64;
+
+/// Where consensus and the core meet. Clones share it, across threads.
+pub struct Desk<B>(Arc<Mutex<State<B>>>);
+
+struct State<B> {
+    ask: Box<dyn FnMut(Request<B>) + Send>,
+    tickets: u64,
+    open: BTreeMap<u64, oneshot::Sender<Reply<B>>>,
+    /// Blocks that the core has been given and has not stored. Marshal bounds their number.
+    unstored: VecDeque<(u64, Exact)>,
+    /// The highest block known to be final.
+    tip: Option<u64>,
+    delivered: u64,
+    stored: u64,
+}
+
+impl<B> State<B> {
+    /// The core has every block up to this one.
+    fn known(&self) -> u64 {
+        self.delivered.max(self.stored)
+    }
+
+    fn lags(&self) -> bool {
+        self.tip.is_some_and(|tip| tip > self.known() + MAX_LAG_BLOCKS)
+    }
+
+    fn acknowledge_stored(&mut self) {
+        while let Some((_, ack)) = self.unstored.pop_front_if(|(height, _)| *height <= self.stored) {
+            ack.acknowledge();
+        }
+    }
+}
+
+impl<B: Payload> Desk<B> {
+    /// `ask` takes a request to the core. It must not block, nor call [`Desk::reply`].
+    pub fn new(ask: impl FnMut(Request<B>) + Send + 'static) -> Self {
+        Self(Arc::new(Mutex::new(State {
+            ask: Box::new(ask),
+            tickets: 0,
+            open: BTreeMap::new(),
+            unstored: VecDeque::new(),
+            tip: None,
+            delivered: 0,
+            stored: 0,
+        })))
+    }
+
+    /// Takes a reply from the core.
+    pub fn reply(&self, reply: Reply<B>) {
+        let mut state = self.0.lock();
+        match reply {
+            Reply::Proposed { ticket, .. } | Reply::Vetted { ticket, .. } => {
+                // The view may have ended meanwhile.
+                let _ = state.open.remove(&ticket).map(|asker| asker.send(reply));
+            }
+            Reply::Stored(height) => {
+                state.stored = height;
+                state.acknowledge_stored();
+            }
+        }
+    }
+
+    /// Forgets an earlier run of consensus.
+    pub(super) fn reconnect(&self) {
+        let mut state = self.0.lock();
+        state.unstored.clear();
+        (state.tip, state.delivered) = (None, 0);
+    }
+
+    /// The last block given to the core, and the last that it has stored.
+    pub(super) fn heights(&self) -> (u64, u64) {
+        let state = self.0.lock();
+        (state.delivered, state.stored)
+    }
+
+    pub(super) fn is_caught_up(&self) -> bool {
+        let state = self.0.lock();
+        state.tip.is_some_and(|tip| tip <= state.known())
+    }
+
+    async fn ask(&self, request: impl FnOnce(u64) -> Request<B>) -> Option<Reply<B>> {
+        let (sender, receiver) = oneshot::channel();
+        {
+            let state = &mut *self.0.lock();
+            state.open.retain(|_, asker| !asker.is_closed());
+            state.tickets += 1;
+            state.open.insert(state.tickets, sender);
+            (state.ask)(request(state.tickets));
+        }
+        receiver.await.ok()
+    }
+}
+
+impl<B> Clone for Desk<B> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+impl<E: Runtime, B: Payload> Application<E> for Desk<B> {
+    type SigningScheme = Scheme;
+    type Context = Context<Hash, ed25519::PublicKey>;
+    type Block = Entry<B>;
+    type Input = ();
+
+    async fn propose(
+        &mut self,
+        _: (E, Self::Context),
+        mut ancestry: impl Ancestry<Entry<B>>,
+        (): (),
+    ) -> Option<Digested<Entry<B>>> {
+        if self.0.lock().lags() {
+            return None;
+        }
+        let parent = ancestry.next().await?;
+        let pending = parent.height().get().saturating_sub(self.0.lock().known()) as usize;
+        let older = ancestry.take(pending.saturating_sub(1).min(MAX_ANCESTORS - 1)).collect::<Vec<_>>().await;
+        let ancestors = [&parent].into_iter().chain(&older).take(pending);
+        let ancestors = ancestors.filter_map(|entry| entry.inner().block.clone()).collect();
+        let Reply::Proposed { block, .. } = self.ask(|ticket| Request::Propose { ticket, ancestors }).await? else {
+            return None;
+        };
+        Some(Digested::compute(Entry::after(parent.height(), parent.digest(), block)?, &Sequential).await)
+    }
+
+    async fn verify(&mut self, (context, _): (E, Self::Context), ancestry: impl Ancestry<Entry<B>>) -> bool {
+        let Some(block) = ancestry.peek().and_then(|entry| entry.inner().block.clone()) else { return false };
+        while self.0.lock().lags() {
+            context.sleep(Duration::from_millis(10)).await;
+        }
+        matches!(self.ask(|ticket| Request::Vet { ticket, block }).await, Some(Reply::Vetted { sound: true, .. }))
+    }
+}
+
+impl<B: Payload> Reporter for Desk<B> {
+    type Activity = Update<Entry<B>>;
+
+    fn report(&mut self, update: Self::Activity) -> Feedback {
+        let mut state = self.0.lock();
+        match update {
+            Update::Tip(_, height, _) => state.tip = state.tip.max(Some(height.get())),
+            Update::Block(entry, ack) => {
+                let height = entry.height().get();
+                if let Some(block) = entry.inner().block.clone().filter(|_| height > state.stored) {
+                    (state.ask)(Request::Final { height, block });
+                }
+                state.delivered = state.delivered.max(height);
+                state.unstored.push_back((height, ack));
+                state.acknowledge_stored();
+            }
+        }
+        Feedback::Ok
+    }
+}

@@ -1,0 +1,136 @@
+//! The authenticated links between validators' consensus engines.
+
+use std::fmt;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::num::{NonZeroU32, NonZeroUsize};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
+use commonware_cryptography::{ChaCha20Poly1305, Signer};
+use commonware_p2p::authenticated::lookup;
+use commonware_p2p::{Address, AddressableManager, Ingress, LimitedSender, Message, Receiver, Recipients};
+use commonware_runtime::{Handle, Quota};
+use commonware_stream::cups::{self, Cups};
+use commonware_stream::sake::{self, Sake};
+use commonware_utils::ordered::Map;
+use commonware_utils::vec::NonEmptyVec;
+use commonware_utils::{Hostname, NZU32, NZUsize};
+
+use super::{Config, MAX_BLOCK_BYTES, Runtime, Stopped, namespace, public_key};
+
+/// Room for the certificate and framing that travel with a block.
+const ENVELOPE_BYTES: usize = 64 << 10;
+
+pub(super) type Channel<E> = (Switched<lookup::Sender<PublicKey, E>>, Switched<lookup::Receiver<PublicKey>>);
+
+pub(super) struct Links<E: Runtime> {
+    pub oracle: lookup::Oracle<PublicKey>,
+    pub peers: NonEmptyVec<PublicKey>,
+    pub votes: Channel<E>,
+    pub certificates: Channel<E>,
+    pub missing_certificates: Channel<E>,
+    pub blocks: Channel<E>,
+    pub missing_blocks: Channel<E>,
+    pub status: Channel<E>,
+}
+
+impl<E: Runtime> Links<E> {
+    /// Also gives the network's task, which ends only if it cannot listen.
+    pub fn start(context: &E, config: &Config, signer: PrivateKey) -> Result<(Self, Handle<()>), Stopped> {
+        let addresses = config.validators.iter().map(|(key, host, port)| Ok((public_key(key)?, address(host, *port)?)));
+        let addresses = Map::from_iter_dedup(addresses.collect::<Result<Vec<_>, Stopped>>()?);
+        let peers: Vec<_> = addresses.keys().iter().filter(|&key| *key != signer.public_key()).cloned().collect();
+        let peers = NonEmptyVec::try_from(peers).map_err(|_| Stopped::Config("there is only one validator".into()))?;
+
+        // Blocks, not handshakes, are where a wrong clock is noticed.
+        let skew = Duration::from_hours(24);
+        let handshake = Sake { signer, synchrony_bound: skew, max_handshake_age: skew, version: sake::Version::V1 };
+        let settings = lookup::Config {
+            // Peers are known by their keys, and may call from anywhere.
+            bypass_ip_check: true,
+            tracked_peer_sets: NZUsize!(1),
+            dial_frequency: Duration::from_millis(25),
+            peer_connection_cooldown: Duration::from_millis(100),
+            dial_timeout: Duration::from_secs(2),
+            handshake_timeout: Duration::from_secs(2),
+            allowed_handshake_rate_per_ip: Quota::per_second(NZU32!(256)),
+            allowed_handshake_rate_per_subnet: Quota::per_second(NZU32!(1024)),
+            ping_frequency: Duration::from_millis(500),
+            // A peer that misbehaved once may be needed for a quorum the next moment.
+            block_duration: Duration::from_secs(1),
+            ..lookup::Config::local(
+                Cups::<_, ChaCha20Poly1305>::new(handshake, cups::Version::V1),
+                &namespace("quillmark consensus link", &config.venue),
+                config.listen,
+                peers.len().saturating_add(1),
+                (MAX_BLOCK_BYTES + ENVELOPE_BYTES) as u32,
+                NZUsize!(1024),
+            )
+        };
+        let (mut network, mut oracle) = lookup::Network::new(context.child("network"), settings);
+        oracle.track(0, addresses);
+
+        // The burst is also how many of a peer's messages may wait, so it is small where they are long.
+        let mut channel = |number, burst: NonZeroU32| {
+            let (sender, receiver) = network.register(number, Quota::per_second(NZU32!(4096)).allow_burst(burst));
+            (Switched(sender, config.cut_off.clone()), Switched(receiver, config.cut_off.clone()))
+        };
+        let links = Self {
+            votes: channel(0, NZU32!(256)),
+            certificates: channel(1, NZU32!(256)),
+            missing_certificates: channel(2, NZU32!(64)),
+            blocks: channel(3, NZU32!(16)),
+            missing_blocks: channel(4, NZU32!(32)),
+            status: channel(5, NZU32!(16)),
+            oracle,
+            peers,
+        };
+        Ok((links, network.start()))
+    }
+}
+
+fn address(host: &str, port: u16) -> Result<Address, Stopped> {
+    if let Ok(ip) = host.trim_matches(['[', ']']).parse() {
+        return Ok(Address::Symmetric(SocketAddr::new(ip, port)));
+    }
+    let host = Hostname::new(host).map_err(|_| Stopped::Config(format!("{host} is not a host name")))?;
+    Ok(Address::Asymmetric { ingress: Ingress::Dns { host, port }, egress: (Ipv4Addr::UNSPECIFIED, port).into() })
+}
+
+/// One end of a channel, which loses everything while the process is cut off.
+#[derive(Clone)]
+pub(super) struct Switched<T>(T, Arc<dyn Fn() -> bool + Send + Sync>);
+
+impl<T: LimitedSender> LimitedSender for Switched<T> {
+    type PublicKey = T::PublicKey;
+    type Checked<'a> = T::Checked<'a>;
+
+    fn check(&mut self, recipients: Recipients<T::PublicKey>) -> Result<Self::Checked<'_>, SystemTime> {
+        self.0.check(if (self.1)() { Recipients::Some(Vec::new()) } else { recipients })
+    }
+}
+
+impl<T: Receiver> Receiver for Switched<T> {
+    type Error = T::Error;
+    type PublicKey = T::PublicKey;
+
+    async fn recv(&mut self) -> Result<Message<T::PublicKey>, T::Error> {
+        loop {
+            let message = self.0.recv().await?;
+            if !(self.1)() {
+                return Ok(message);
+            }
+        }
+    }
+
+    fn capacity(&self) -> NonZeroUsize {
+        self.0.capacity()
+    }
+}
+
+impl<T: fmt::Debug> fmt::Debug for Switched<T> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}

@@ -1,0 +1,302 @@
+//! Orders opaque blocks with commonware's Simplex, among `n` validators of which `f < n/3` may be faulty.
+//!
+//! Leaders take turns. A leader asks its core for a block, the others ask theirs to vet it, and three hops later it is
+//! final. A validator has a block on disk before it votes to finalise it, and each vote on disk before it sends it, so
+//! nothing final is lost when all lose power at once.
+//!
+//! A validator starts in three steps. It finds out from its peers in which views it can vote without contradicting an
+//! earlier life ([`rejoin`]). It waits until its core has caught up. Only then does it start the engine that votes.
+
+mod desk;
+mod entry;
+mod links;
+mod rejoin;
+mod storage;
+mod witness;
+
+use std::num::NonZeroU64;
+use std::sync::Arc;
+use std::time::Duration;
+
+use commonware_broadcast::buffered;
+use commonware_codec::DecodeExt;
+use commonware_consensus::marshal::standard::{Inline, Standard};
+use commonware_consensus::marshal::{self, resolver};
+use commonware_consensus::simplex::elector::RoundRobin;
+use commonware_consensus::simplex::types::Activity;
+use commonware_consensus::simplex::{self, Floor, ForwardPolicy, SkipBudget, SkipPolicy};
+use commonware_consensus::types::{Epoch, FixedEpocher, Height, ViewDelta};
+use commonware_consensus::{Reporter, Reporters};
+use commonware_cryptography::certificate::ConstantProvider;
+use commonware_cryptography::{Digestible, Signer, blake3, ed25519};
+use commonware_parallel::Sequential;
+use commonware_runtime::{Clock, Handle, Metrics, Network, Resolver, Spawner, Storage};
+use commonware_utils::ordered::Set;
+use commonware_utils::vec::NonEmptyVec;
+use commonware_utils::{NZDuration, NZUsize};
+use futures::future::{FutureExt, select_all};
+use qm_primitives::{Digest, SigningKey, VerifyingKey};
+use rand_core::CryptoRng;
+
+pub use desk::Desk;
+use entry::Entry;
+pub use entry::{MAX_BLOCK_BYTES, Payload};
+use links::Links;
+use rejoin::Rejoin;
+use storage::Partitions;
+use witness::Witness;
+
+/// How long the others wait for a leader's proposal. A dead leader costs this in each of its turns, until it is
+/// skipped. It has to cover the wait for something to propose.
+const LEADER_TIMEOUT: Duration = Duration::from_millis(200);
+/// How long a view may take. A block that takes longer is not lost: the next one builds on it.
+const VIEW_TIMEOUT: Duration = Duration::from_millis(1000);
+/// A leader that has been silent for this long is not waited for. Simplex needs it to exceed the view's timeout.
+const SKIP_AFTER: Duration = Duration::from_millis(1010);
+/// How often a vote to give up on a view is repeated, in case a link lost it.
+const RETRY: Duration = Duration::from_millis(200);
+/// How many final blocks are kept for peers. One that is further behind catches up through its core.
+const KEPT_BLOCKS: u64 = 1024;
+/// How far the core may get ahead, on blocks from its peers, before consensus skips to where it is.
+const SKIP_BLOCKS: u64 = 32;
+
+type Scheme = simplex::scheme::ed25519::Scheme;
+type Hash = blake3::Digest;
+type Marshal<B> = marshal::core::Mailbox<Scheme, Standard<Entry<B>>>;
+
+/// What consensus needs of commonware's runtimes: the real one, or the deterministic one in tests.
+pub trait Runtime: Clock + CryptoRng + Metrics + Network + Resolver + Spawner + Storage {}
+
+impl<E: Clock + CryptoRng + Metrics + Network + Resolver + Spawner + Storage> Runtime for E {}
+
+/// One validator's place in consensus.
+#[derive(Clone)]
+pub struct Config {
+    /// The hash of the genesis file. No vote or link is good at another venue.
+    pub venue: Digest,
+    /// Its identity key.
+    pub key: SigningKey,
+    /// Every validator's key, and the host and port at which its consensus is reached.
+    pub validators: Vec<(VerifyingKey, String, u16)>,
+    /// Where to listen.
+    pub listen: std::net::SocketAddr,
+    /// What the names of its storage partitions start with.
+    pub partition: String,
+    /// Whether the disk is known to be damaged, so that nothing on it may be used.
+    pub damaged: bool,
+    /// While this says so, nothing is sent or received.
+    pub cut_off: Arc<dyn Fn() -> bool + Send + Sync>,
+}
+
+/// Why consensus has stopped.
+#[derive(Debug, thiserror::Error)]
+pub enum Stopped {
+    /// The configuration cannot work.
+    #[error("consensus cannot start: {0}")]
+    Config(String),
+    /// The port is taken, as a rule.
+    #[error("consensus cannot listen on {0}")]
+    Network(std::net::SocketAddr),
+    /// The disk is full, failing or damaged.
+    #[error("consensus cannot use its storage: {0}")]
+    Storage(String),
+}
+
+/// Takes part in consensus on behalf of the core behind `desk`, for as long as it can.
+pub async fn run<E: Runtime, B: Payload>(context: E, config: Config, desk: Desk<B>) -> Stopped {
+    // commonware reports a failing disk by panicking.
+    let started = std::panic::AssertUnwindSafe(start(&context, &config, desk)).catch_unwind().await;
+    match started {
+        Ok(Ok(stopped) | Err(stopped)) => stopped,
+        Err(_) => Stopped::Storage("it could not be opened".into()),
+    }
+}
+
+async fn start<E: Runtime, B: Payload>(context: &E, config: &Config, desk: Desk<B>) -> Result<Stopped, Stopped> {
+    let (signer, scheme) = signer(config)?;
+    let me = signer.public_key();
+    let (links, network) = Links::start(context, config, signer)?;
+    let Links { oracle, peers, votes, certificates, missing_certificates, blocks, missing_blocks, status } = links;
+    let partitions = Partitions::new(&config.partition);
+    desk.reconnect();
+
+    let journal = if config.damaged { None } else { Some(partitions.read_journal(context).await?) };
+    let witness = Witness::new(journal.as_deref().unwrap_or_default());
+    let mut rejoin = Rejoin::new(scheme.clone(), witness.clone(), status);
+    let mut network = network.map(|_| Stopped::Network(config.listen)).boxed();
+    let entrance = {
+        let entrance = rejoin.find_entrance(context.child("rejoin"), journal).boxed();
+        match futures::future::select(entrance, &mut network).await {
+            futures::future::Either::Left((entrance, _)) => entrance,
+            futures::future::Either::Right((stopped, _)) => return Ok(stopped),
+        }
+    };
+    let answering = context.child("witness").spawn(|_| rejoin.answer_forever());
+    if entrance.afresh {
+        partitions.wipe(context).await?;
+    }
+
+    let genesis = Entry::<B>::genesis(&config.venue);
+    let floor = entrance.floor.clone().map_or(Floor::Genesis(genesis.digest()), Floor::Finalized);
+    let epocher = FixedEpocher::new(NonZeroU64::MAX);
+    let (marshal_actor, mut marshal, _) = marshal::core::Actor::<_, Standard<Entry<B>>, _, _, _, _, _>::init(
+        context.child("marshal"),
+        partitions.archive(context.child("finalizations"), "finalizations", scheme_codec(&scheme)).await?,
+        partitions.archive(context.child("blocks"), "blocks", ()).await?,
+        marshal::Config {
+            provider: ConstantProvider::<_, Epoch>::new(scheme.clone()),
+            epocher: epocher.clone(),
+            start: marshal::Start::Genesis(commonware_cryptography::Digested::compute(genesis, &Sequential).await),
+            partition_prefix: partitions.marshal(),
+            mailbox_size: NZUsize!(1024),
+            view_retention: ViewDelta::new(128),
+            prunable_items_per_section: storage::ITEMS_PER_SECTION,
+            page_cache: partitions.page_cache(),
+            replay_buffer: storage::BUFFER_BYTES,
+            key_write_buffer: storage::BUFFER_BYTES,
+            value_write_buffer: storage::BUFFER_BYTES,
+            block_codec_config: (),
+            max_repair: NZUsize!(16),
+            max_pending_acks: NZUsize!(256),
+            strategy: Sequential,
+        },
+    )
+    .await;
+    let (broadcast, buffer) = buffered::Engine::new(
+        context.child("broadcast"),
+        buffered::Config {
+            public_key: me.clone(),
+            mailbox_size: NZUsize!(1024),
+            deque_size: 8,
+            priority: false,
+            codec_config: (),
+            peer_provider: oracle.clone(),
+            strategy: Sequential,
+        },
+    );
+    let backfill = resolver::p2p::Config {
+        public_key: me,
+        peer_provider: oracle.clone(),
+        blocker: oracle.clone(),
+        mailbox_size: NZUsize!(1024),
+        fetch_timeout: NZDuration!(Duration::from_millis(500)),
+        fetch_retry_delay: Duration::from_millis(20),
+        priority_requests: false,
+        priority_responses: false,
+    };
+    let backfill = resolver::p2p::init(context.child("backfill"), backfill, missing_blocks);
+    let mut tasks: Vec<(&str, Handle<()>)> = vec![
+        ("witness", answering),
+        ("broadcast", broadcast.start(blocks)),
+        ("block store", marshal_actor.start(desk.clone(), buffer, backfill)),
+        ("upkeep", context.child("upkeep").spawn({
+            let (desk, marshal) = (desk.clone(), marshal.clone());
+            move |context| keep_pace_with_core(context, desk, marshal, peers)
+        })),
+    ];
+
+    if let Some(finalization) = entrance.floor.clone() {
+        marshal.report(Activity::Finalization(finalization));
+    }
+    let inline = Inline::new(context.child("inline"), desk.clone(), marshal, epocher);
+    let engine = simplex::Config {
+        scheme,
+        elector: RoundRobin::<blake3::Blake3>::default(),
+        blocker: oracle,
+        automaton: inline.clone(),
+        relay: inline.clone(),
+        reporter: Reporters::from((inline, witness)),
+        track_historical_votes: false,
+        strategy: Sequential,
+        partition: partitions.journal(),
+        mailbox_size: NZUsize!(1024),
+        epoch: Epoch::zero(),
+        floor,
+        replay_buffer: storage::BUFFER_BYTES,
+        write_buffer: NZUsize!(4096),
+        page_cache: partitions.page_cache(),
+        leader_timeout: LEADER_TIMEOUT,
+        certification_timeout: VIEW_TIMEOUT,
+        timeout_retry: RETRY,
+        view_retention: ViewDelta::new(16),
+        skip: SkipPolicy::Enabled { timeout: SKIP_AFTER, budget: SkipBudget::Participants },
+        fetch_timeout: NZDuration!(Duration::from_millis(500)),
+        fetch_retry_delay: Duration::from_millis(20),
+        forward: ForwardPolicy::Disabled,
+    };
+    let voting = context.child("voting").spawn(move |context| async move {
+        while entrance.floor.is_some() && !desk.is_caught_up() {
+            context.sleep(Duration::from_millis(10)).await;
+        }
+        tracing::info!("caught up, and voting");
+        let engine = simplex::Engine::new(context.child("simplex"), engine);
+        let _ = engine.start(votes, certificates, missing_certificates).await;
+    });
+    tasks.push(("vote journal", voting));
+
+    let ended = tasks.into_iter().map(|(name, task)| task.map(move |_| Stopped::Storage(format!("the {name} failed"))));
+    Ok(select_all(ended.map(FutureExt::boxed).chain([network])).await.0)
+}
+
+fn signer(config: &Config) -> Result<(ed25519::PrivateKey, Scheme), Stopped> {
+    let invalid = |what: &str| Stopped::Config(what.into());
+    let signer = ed25519::PrivateKey::decode(commonware_codec::Copying(&config.key.seed()[..]))
+        .map_err(|_| invalid("the identity key is malformed"))?;
+    let keys = config.validators.iter().map(|(key, ..)| public_key(key)).collect::<Result<Vec<_>, _>>()?;
+    let keys = Set::try_from(keys).map_err(|_| invalid("two validators have the same key"))?;
+    let scheme = Scheme::signer(&namespace("quillmark consensus", &config.venue), keys, signer.clone());
+    Ok((signer, scheme.ok_or_else(|| invalid("the identity key is not a validator's"))?))
+}
+
+fn public_key(key: &VerifyingKey) -> Result<ed25519::PublicKey, Stopped> {
+    ed25519::PublicKey::decode(key.0.to_vec()).map_err(|_| Stopped::Config("a validator's key is malformed".into()))
+}
+
+fn namespace(purpose: &str, venue: &Digest) -> Vec<u8> {
+    [purpose.as_bytes(), &venue.0].concat()
+}
+
+/// The most signatures that a certificate can hold.
+fn scheme_codec(scheme: &Scheme) -> usize {
+    commonware_cryptography::certificate::Scheme::participants(scheme).len()
+}
+
+/// Prunes the blocks that the core has stored, and skips those that it has fetched for itself.
+///
+/// Skipping takes the proof that some block near the core's height was finalised. Not every block has one of its own,
+/// so it asks the peers for one height after another.
+async fn keep_pace_with_core<E: Runtime, B: Payload>(
+    context: E,
+    desk: Desk<B>,
+    marshal: Marshal<B>,
+    peers: NonEmptyVec<ed25519::PublicKey>,
+) {
+    let mut asked: Vec<Height> = Vec::new();
+    let mut pruned = 0;
+    loop {
+        context.sleep(Duration::from_millis(50)).await;
+        let (delivered, stored) = desk.heights();
+        let unneeded = delivered.min(stored).saturating_sub(KEPT_BLOCKS);
+        if unneeded >= pruned + storage::ITEMS_PER_SECTION.get() {
+            marshal.prune(Height::new(unneeded));
+            pruned = unneeded;
+        }
+        if stored <= delivered + SKIP_BLOCKS || asked.len() as u64 == SKIP_BLOCKS {
+            asked.clear();
+            continue;
+        }
+        for &height in asked.iter().rev() {
+            if let Some(finalization) = marshal.get_finalization(height).await {
+                marshal.set_floor(finalization);
+                asked.clear();
+                break;
+            }
+        }
+        let height = Height::new(stored - asked.len() as u64);
+        marshal.hint_finalized(height, peers.clone());
+        asked.push(height);
+    }
+}
+
+#[cfg(test)]
+mod tests;

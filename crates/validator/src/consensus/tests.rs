@@ -1,0 +1,308 @@
+//! Four validators on the deterministic runtime, with cores that only keep count.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::Ipv4Addr;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::SystemTime;
+
+use commonware_runtime::deterministic::{self, Context};
+use commonware_runtime::{Blob, Runner as _, Supervisor, WriteOptions};
+use commonware_utils::sync::Mutex;
+use futures::StreamExt;
+
+use super::*;
+use crate::{Reply, Request};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// What the cores have seen, across all their lives.
+#[derive(Default)]
+struct Record {
+    /// Each height's block, who was given it, and when the first was.
+    chain: BTreeMap<u64, (u64, BTreeSet<usize>, SystemTime)>,
+    /// The highest block that a quorum was given, or any after it.
+    certified: u64,
+    /// How often each was asked to propose or vet.
+    asked: [u64; 4],
+    /// The last block that each was given.
+    given: [u64; 4],
+    proposals: u64,
+    /// Whose proposals the others find unsound.
+    distrusted: Option<usize>,
+}
+
+struct Venue {
+    context: Context,
+    record: Arc<Mutex<Record>>,
+    running: [Option<Handle<Stopped>>; 4],
+    cut: [Arc<AtomicBool>; 4],
+}
+
+impl Venue {
+    fn start(context: Context, record: Arc<Mutex<Record>>, members: &[usize]) -> Self {
+        let mut venue = Self { context, record, running: Default::default(), cut: Default::default() };
+        members.iter().for_each(|&index| venue.boot(index, "first"));
+        venue
+    }
+
+    fn boot(&mut self, index: usize, disk: &str) {
+        self.boot_with(index, disk, false);
+    }
+
+    fn boot_with(&mut self, index: usize, disk: &str, damaged: bool) {
+        let key = |index: usize| SigningKey::from_seed(&[index as u8; 32]);
+        let cut = self.cut[index].clone();
+        let config = Config {
+            venue: Digest([7; 32]),
+            key: key(index),
+            validators: (0..4).map(|other| (key(other).public(), "127.0.0.1".into(), 9000 + other as u16)).collect(),
+            listen: (Ipv4Addr::LOCALHOST, 9000 + index as u16).into(),
+            partition: format!("{disk}{index}"),
+            damaged,
+            cut_off: Arc::new(move || cut.load(Ordering::Relaxed)),
+        };
+        let record = self.record.clone();
+        let life = self.context.child("validator").with_attribute("index", index);
+        self.running[index] = Some(life.spawn(move |context| async move {
+            let (requests, inbox) = futures::channel::mpsc::unbounded();
+            let desk = Desk::new(move |request| drop(requests.unbounded_send(request)));
+            let core = desk.clone();
+            context.child("core").spawn(move |context| count_blocks(context, index, record, core, inbox));
+            run(context.child("consensus"), config, desk).await
+        }));
+    }
+
+    async fn kill(&mut self, index: usize) {
+        let task = self.running[index].take().unwrap();
+        task.abort();
+        let _ = task.await;
+        self.context.sleep(Duration::from_millis(10)).await;
+    }
+
+    /// How many blocks were certified in the next `span`.
+    async fn blocks_in(&self, span: Duration) -> u64 {
+        let before = self.record.lock().certified;
+        self.context.sleep(span).await;
+        self.record.lock().certified - before
+    }
+
+    async fn assert_takes_part(&self, index: usize) {
+        let asked = self.record.lock().asked[index];
+        assert!(self.blocks_in(SECOND).await >= 10);
+        let record = self.record.lock();
+        assert!(record.asked[index] >= asked + 10);
+        assert!(record.given[index] + 2 >= record.certified);
+    }
+}
+
+/// A core that proposes a new number after 50 ms, and learns of certified blocks as the real one does, from its peers.
+async fn count_blocks(
+    context: Context,
+    index: usize,
+    record: Arc<Mutex<Record>>,
+    desk: Desk<u64>,
+    mut inbox: futures::channel::mpsc::UnboundedReceiver<Request<u64>>,
+) {
+    context.child("store").spawn({
+        let (record, desk) = (record.clone(), desk.clone());
+        move |context| async move {
+            loop {
+                let certified = record.lock().certified;
+                desk.reply(Reply::Stored(certified));
+                context.sleep(Duration::from_millis(400)).await;
+            }
+        }
+    });
+    while let Some(request) = inbox.next().await {
+        let mut record = record.lock();
+        match request {
+            Request::Propose { ticket, .. } => {
+                record.asked[index] += 1;
+                record.proposals += 1;
+                let (block, desk) = (Arc::new(record.proposals * 4 + index as u64), desk.clone());
+                context.child("pace").spawn(move |context| async move {
+                    context.sleep(Duration::from_millis(50)).await;
+                    desk.reply(Reply::Proposed { ticket, block });
+                });
+            }
+            Request::Vet { ticket, block } => {
+                record.asked[index] += 1;
+                desk.reply(Reply::Vetted { ticket, sound: record.distrusted != Some(*block as usize % 4) });
+            }
+            Request::Final { height, block } => {
+                let (first, given, _) = record.chain.entry(height).or_insert((*block, [].into(), context.current()));
+                assert_eq!(*first, *block, "two blocks are final at height {height}");
+                given.insert(index);
+                if given.len() >= 3 {
+                    record.certified = record.certified.max(height);
+                }
+                record.given[index] = height;
+            }
+        }
+    }
+}
+
+fn runner(seed: u64) -> deterministic::Runner {
+    let config = deterministic::Config::new().with_seed(seed).with_cycle(Duration::from_micros(100));
+    deterministic::Runner::new(config.with_timeout(Some(600 * SECOND)))
+}
+
+/// Runs `test` on four validators that have been running for a while.
+fn with_venue<F: Future<Output = ()>>(test: impl Fn(Venue) -> F) {
+    runner(1).start(|context| async {
+        let venue = Venue::start(context, Arc::default(), &[0, 1, 2, 3]);
+        assert!(venue.blocks_in(3 * SECOND).await >= 20);
+        test(venue).await;
+    });
+}
+
+#[test]
+fn a_dead_leader_is_skipped_after_a_second() {
+    with_venue(|mut venue| async move {
+        let healthy = venue.blocks_in(2 * SECOND).await;
+        venue.kill(2).await;
+        assert!(venue.blocks_in(3 * SECOND / 2).await >= 10);
+        assert!(venue.blocks_in(2 * SECOND).await >= healthy * 9 / 10);
+        let times: Vec<_> = venue.record.lock().chain.values().map(|(.., time)| *time).collect();
+        let longest = times.windows(2).map(|pair| pair[1].duration_since(pair[0]).unwrap()).max().unwrap();
+        assert!(longest < LEADER_TIMEOUT + Duration::from_millis(100), "{longest:?}");
+    });
+}
+
+#[test]
+fn a_block_that_the_others_find_unsound_is_never_final() {
+    with_venue(|venue| async move {
+        venue.record.lock().distrusted = Some(1);
+        venue.blocks_in(SECOND / 2).await;
+        let from = venue.record.lock().certified + 1;
+        assert!(venue.blocks_in(2 * SECOND).await >= 20);
+        assert!(venue.record.lock().chain.range(from..).all(|(_, (block, ..))| block % 4 != 1));
+    });
+}
+
+#[test]
+fn a_validator_rejoins_with_its_own_disk_an_empty_one_or_an_old_one() {
+    with_venue(|mut venue| async move {
+        for disk in ["first", "empty", "first"] {
+            venue.kill(3).await;
+            venue.blocks_in(2 * SECOND).await;
+            venue.boot(3, disk);
+            venue.blocks_in(2 * SECOND).await;
+            venue.assert_takes_part(3).await;
+        }
+    });
+}
+
+#[test]
+fn a_validator_that_is_needed_goes_on_from_its_journal() {
+    with_venue(|mut venue| async move {
+        venue.kill(0).await;
+        venue.blocks_in(2 * SECOND).await;
+        venue.kill(3).await;
+        venue.blocks_in(SECOND).await;
+        venue.boot(3, "first");
+        venue.blocks_in(3 * SECOND).await;
+        venue.assert_takes_part(3).await;
+
+        // This one is far behind, but its peers have seen no vote that its journal lacks.
+        venue.kill(1).await;
+        venue.boot(0, "first");
+        venue.blocks_in(6 * SECOND).await;
+        venue.assert_takes_part(0).await;
+    });
+}
+
+#[test]
+fn a_validator_that_has_forgotten_an_open_vote_does_not_vote_even_if_it_is_needed() {
+    for disk in ["empty", "first"] {
+        with_venue(|mut venue| async move {
+            venue.kill(3).await;
+            venue.boot(3, "second");
+            venue.blocks_in(3 * SECOND).await;
+            // With two of the others gone it votes in a view that cannot end. Then it loses that disk.
+            venue.kill(0).await;
+            venue.kill(1).await;
+            venue.blocks_in(2 * SECOND).await;
+            venue.kill(3).await;
+            venue.boot(1, "first");
+            venue.boot(3, disk);
+            let asked = venue.record.lock().asked[3];
+            venue.blocks_in(SECOND).await;
+            assert_eq!(venue.blocks_in(8 * SECOND).await, 0);
+            assert_eq!(venue.record.lock().asked[3], asked);
+
+            venue.boot(0, "first");
+            venue.blocks_in(5 * SECOND).await;
+            venue.assert_takes_part(3).await;
+        });
+    }
+}
+
+#[test]
+fn nothing_final_is_lost_when_all_lose_power() {
+    for seed in 0..4 {
+        let record = Arc::<Mutex<Record>>::default();
+        let mut power = runner(seed);
+        for life in 0..4 {
+            let record = record.clone();
+            let ((), disks) = power.start_and_recover(|context| async move {
+                let venue = Venue::start(context, record, &[0, 1, 2, 3]);
+                // The cut comes at a different moment of a view each time.
+                assert!(venue.blocks_in(4 * SECOND + Duration::from_millis(13 * (4 * seed + life))).await >= 10);
+            });
+            power = disks.into();
+        }
+        let record = record.lock();
+        assert!(record.chain.keys().copied().eq(1..=record.chain.len() as u64));
+    }
+}
+
+#[test]
+fn old_blocks_are_pruned_and_a_validator_that_was_cut_off_skips_them() {
+    with_venue(|mut venue| async move {
+        venue.cut[3].store(true, Ordering::Relaxed);
+        while venue.record.lock().certified < KEPT_BLOCKS + 3 * storage::ITEMS_PER_SECTION.get() {
+            assert!(venue.blocks_in(2 * SECOND).await > 0);
+        }
+        let sections = venue.context.scan("first0-blocks-value").await.unwrap().len() as u64;
+        assert!(sections <= KEPT_BLOCKS / storage::ITEMS_PER_SECTION.get() + 2, "{sections}");
+        assert!(venue.context.scan("first0-votes").await.unwrap().len() < 32);
+
+        venue.cut[3].store(false, Ordering::Relaxed);
+        venue.blocks_in(3 * SECOND).await;
+        venue.kill(0).await;
+        venue.blocks_in(2 * SECOND).await;
+        venue.assert_takes_part(3).await;
+    });
+}
+
+#[test]
+fn a_damaged_disk_is_thrown_away_once_the_others_have_moved_on() {
+    with_venue(|mut venue| async move {
+        venue.kill(3).await;
+        for partition in ["first3-votes", "first3-blocks-value", "first3-marshal-application-metadata"] {
+            for name in venue.context.scan(partition).await.unwrap() {
+                let (blob, length) = venue.context.open(partition, &name).await.unwrap();
+                blob.write_at(0, vec![0xa5; length as usize], WriteOptions::default()).await.unwrap();
+                blob.sync().await.unwrap();
+            }
+        }
+        venue.boot_with(3, "first", true);
+        venue.blocks_in(2 * SECOND).await;
+        venue.assert_takes_part(3).await;
+    });
+}
+
+#[test]
+fn a_wipe_leaves_nothing() {
+    runner(1).start(|context| async move {
+        let empty = context.storage_audit();
+        let mut venue = Venue::start(context, Arc::default(), &[0, 1, 2]);
+        assert!(venue.blocks_in(4 * SECOND).await > 0);
+        for index in 0..3 {
+            venue.kill(index).await;
+            Partitions::new(&format!("first{index}")).wipe(&venue.context).await.unwrap();
+        }
+        assert_eq!(venue.context.storage_audit(), empty);
+    });
+}

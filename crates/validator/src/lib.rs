@@ -1,0 +1,6 @@
+//! A validator.
+
+pub mod consensus;
+mod ordering;
+
+pub use ordering::{Reply, Request};

@@ -1,0 +1,56 @@
+//! All that passes between a validator's core and whatever orders its blocks.
+//!
+//! In a real process that is [`crate::consensus`]. The simulator puts a seeded service in its place, which has to keep
+//! three promises:
+//! - Every validator is given the same block at each height, and a quorum found that block sound.
+//! - A [`Request::Final`] block is durable. After a restart it is given again, unless [`Reply::Stored`] covered it.
+//! - It may skip blocks that a quorum has certified. The core then fetches them from its peers.
+
+use std::sync::Arc;
+
+/// What the ordering service asks of the core. A request may be abandoned without notice.
+#[derive(Clone, Debug)]
+pub enum Request<B> {
+    /// This validator leads. The core answers as soon as something waits, and with an empty block if nothing comes.
+    Propose {
+        /// Repeated in the answer.
+        ticket: u64,
+        /// The blocks that the new one builds on and that have not been given as final, newest first.
+        ancestors: Vec<Arc<B>>,
+    },
+    /// Another validator leads. The core may take its time, or never answer.
+    Vet {
+        /// Repeated in the answer.
+        ticket: u64,
+        /// The proposal.
+        block: Arc<B>,
+    },
+    /// A block is final. They come in order, but may come again.
+    Final {
+        /// The first block has height 1.
+        height: u64,
+        /// The block.
+        block: Arc<B>,
+    },
+}
+
+/// What the core tells the ordering service.
+#[derive(Clone, Debug)]
+pub enum Reply<B> {
+    /// The answer to [`Request::Propose`].
+    Proposed {
+        /// From the request.
+        ticket: u64,
+        /// The proposal.
+        block: Arc<B>,
+    },
+    /// The answer to [`Request::Vet`].
+    Vetted {
+        /// From the request.
+        ticket: u64,
+        /// Whether to vote for the block.
+        sound: bool,
+    },
+    /// The blocks up to this height are certified and on the core's disk, so it will not need them again.
+    Stored(u64),
+}
