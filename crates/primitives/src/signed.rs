@@ -48,11 +48,6 @@ impl SigningKey {
         Self(ed25519_dalek::SigningKey::from_bytes(seed))
     }
 
-    /// The seed, for a library that signs with the same key.
-    pub fn seed(&self) -> &[u8; 32] {
-        self.0.as_bytes()
-    }
-
     /// The public half.
     pub fn public(&self) -> VerifyingKey {
         VerifyingKey(self.0.verifying_key().to_bytes())

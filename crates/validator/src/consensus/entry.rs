@@ -20,7 +20,7 @@ pub trait Payload: BorshSerialize + BorshDeserialize + Send + Sync + 'static {}
 
 impl<B: BorshSerialize + BorshDeserialize + Send + Sync + 'static> Payload for B {}
 
-pub(super) struct Entry<B> {
+pub struct Entry<B> {
     height: Height,
     parent: Hash,
     encoded: Bytes,
@@ -36,8 +36,12 @@ impl<B: Payload> Entry<B> {
     /// `None` if the block is too long.
     pub(super) fn after(parent_height: Height, parent: Hash, block: Arc<B>) -> Option<Self> {
         let encoded = Bytes::from(encode(&*block));
-        (encoded.len() <= MAX_BLOCK_BYTES)
-            .then(|| Self { height: parent_height.next(), parent, encoded, block: Some(block) })
+        (encoded.len() <= MAX_BLOCK_BYTES).then(|| Self {
+            height: parent_height.next(),
+            parent,
+            encoded,
+            block: Some(block),
+        })
     }
 }
 

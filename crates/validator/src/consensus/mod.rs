@@ -11,6 +11,7 @@ mod desk;
 mod entry;
 mod links;
 mod rejoin;
+mod service;
 mod storage;
 mod witness;
 
@@ -35,7 +36,8 @@ use commonware_utils::ordered::Set;
 use commonware_utils::vec::NonEmptyVec;
 use commonware_utils::{NZDuration, NZUsize};
 use futures::future::{FutureExt, select_all};
-use qm_primitives::{Digest, SigningKey, VerifyingKey};
+use qm_primitives::{Digest, VerifyingKey};
+use qm_protocol::Secrets;
 use rand_core::CryptoRng;
 
 pub use desk::Desk;
@@ -43,6 +45,7 @@ use entry::Entry;
 pub use entry::{MAX_BLOCK_BYTES, Payload};
 use links::Links;
 use rejoin::Rejoin;
+pub use service::Service;
 use storage::Partitions;
 use witness::Witness;
 
@@ -75,7 +78,7 @@ pub struct Config {
     /// The hash of the genesis file. No vote or link is good at another venue.
     pub venue: Digest,
     /// Its identity key.
-    pub key: SigningKey,
+    pub secrets: Secrets,
     /// Every validator's key, and the host and port at which its consensus is reached.
     pub validators: Vec<(VerifyingKey, String, u16)>,
     /// Where to listen.
@@ -189,10 +192,13 @@ async fn start<E: Runtime, B: Payload>(context: &E, config: &Config, desk: Desk<
         ("witness", answering),
         ("broadcast", broadcast.start(blocks)),
         ("block store", marshal_actor.start(desk.clone(), buffer, backfill)),
-        ("upkeep", context.child("upkeep").spawn({
-            let (desk, marshal) = (desk.clone(), marshal.clone());
-            move |context| keep_pace_with_core(context, desk, marshal, peers)
-        })),
+        (
+            "upkeep",
+            context.child("upkeep").spawn({
+                let (desk, marshal) = (desk.clone(), marshal.clone());
+                move |context| keep_pace_with_core(context, desk, marshal, peers)
+            }),
+        ),
     ];
 
     if let Some(finalization) = entrance.floor.clone() {
@@ -240,7 +246,7 @@ async fn start<E: Runtime, B: Payload>(context: &E, config: &Config, desk: Desk<
 
 fn signer(config: &Config) -> Result<(ed25519::PrivateKey, Scheme), Stopped> {
     let invalid = |what: &str| Stopped::Config(what.into());
-    let signer = ed25519::PrivateKey::decode(commonware_codec::Copying(&config.key.seed()[..]))
+    let signer = ed25519::PrivateKey::decode(commonware_codec::Copying(&config.secrets.identity_seed()[..]))
         .map_err(|_| invalid("the identity key is malformed"))?;
     let keys = config.validators.iter().map(|(key, ..)| public_key(key)).collect::<Result<Vec<_>, _>>()?;
     let keys = Set::try_from(keys).map_err(|_| invalid("two validators have the same key"))?;

@@ -141,7 +141,7 @@ impl<E: Runtime> Rejoin<E> {
         testimony.finalization.as_ref().is_none_or(|finalization| finalization.verify(context, scheme, &Sequential))
             && testimony.certificate.as_ref().is_none_or(|certificate| certificate.verify(context, scheme, &Sequential))
             && testimony.vote.as_ref().is_none_or(|vote| {
-                Some(signer(vote)) == scheme.me()
+                Some(signer(vote)) == scheme.me().map(|me| me.index())
                     && match vote {
                         Vote::Notarize(vote) => vote.verify(context, scheme, &Sequential),
                         Vote::Nullify(vote) => vote.verify::<_, Hash>(context, scheme, &Sequential),

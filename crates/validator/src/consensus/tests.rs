@@ -36,11 +36,12 @@ struct Venue {
     record: Arc<Mutex<Record>>,
     running: [Option<Handle<Stopped>>; 4],
     cut: [Arc<AtomicBool>; 4],
+    boots: u8,
 }
 
 impl Venue {
     fn start(context: Context, record: Arc<Mutex<Record>>, members: &[usize]) -> Self {
-        let mut venue = Self { context, record, running: Default::default(), cut: Default::default() };
+        let mut venue = Self { context, record, running: Default::default(), cut: Default::default(), boots: 0 };
         members.iter().for_each(|&index| venue.boot(index, "first"));
         venue
     }
@@ -50,13 +51,17 @@ impl Venue {
     }
 
     fn boot_with(&mut self, index: usize, disk: &str, damaged: bool) {
-        let key = |index: usize| SigningKey::from_seed(&[index as u8; 32]);
+        let key = |index: usize| Secrets::from_seed(&[index as u8; 32]);
         let cut = self.cut[index].clone();
+        // This runtime never frees a port, so each life has a new address behind the same name.
+        self.boots += 1;
+        let ip = Ipv4Addr::new(10, 0, 0, self.boots);
+        self.context.resolver_register(format!("host{index}"), Some(vec![ip.into()]));
         let config = Config {
             venue: Digest([7; 32]),
-            key: key(index),
-            validators: (0..4).map(|other| (key(other).public(), "127.0.0.1".into(), 9000 + other as u16)).collect(),
-            listen: (Ipv4Addr::LOCALHOST, 9000 + index as u16).into(),
+            secrets: key(index),
+            validators: (0..4).map(|other| (key(other).identity.public(), format!("host{other}"), 9000)).collect(),
+            listen: (ip, 9000).into(),
             partition: format!("{disk}{index}"),
             damaged,
             cut_off: Arc::new(move || cut.load(Ordering::Relaxed)),

@@ -33,7 +33,8 @@ impl Testimony {
 
     /// Checks no signature.
     pub fn decode(bytes: impl commonware_codec::Input, validators: usize) -> Option<Self> {
-        let (finalization, certificate, vote, watched) = Decode::decode_cfg(bytes, &(validators, validators, (), ())).ok()?;
+        let (finalization, certificate, vote, watched) =
+            Decode::decode_cfg(bytes, &(validators, validators, (), ())).ok()?;
         Some(Self { finalization, certificate, vote, watched })
     }
 

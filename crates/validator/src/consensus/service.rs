@@ -1,0 +1,86 @@
+//! Consensus on real sockets and a real disk.
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::pin::pin;
+use std::thread::JoinHandle;
+use std::{fs, io};
+
+use commonware_runtime::{Runner, tokio};
+use futures::channel::oneshot;
+use futures::future::{Either, select};
+
+use super::{Config, Desk, MAX_BLOCK_BYTES, Payload, Stopped, run};
+
+/// Enough for a block to be hashed or decoded while votes pass.
+const THREADS: usize = 3;
+
+/// Consensus, running on threads of its own. Dropping this stops it.
+pub struct Service {
+    running: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
+}
+
+impl Service {
+    /// Starts it, with its files in `folder`. If it cannot go on, it calls `stopped`.
+    pub fn start<B: Payload>(
+        config: Config,
+        folder: PathBuf,
+        desk: Desk<B>,
+        stopped: impl FnOnce(Stopped) + Send + 'static,
+    ) -> io::Result<Self> {
+        fs::create_dir_all(&folder)?;
+        let (stop, stop_asked) = oneshot::channel();
+        let thread = std::thread::Builder::new().name("consensus".into()).spawn(move || {
+            if let Some(reason) = serve(config, &folder, &desk, stop_asked) {
+                stopped(reason);
+            }
+        })?;
+        Ok(Self { running: Some((stop, thread)) })
+    }
+}
+
+impl Drop for Service {
+    fn drop(&mut self) {
+        if let Some((stop, thread)) = self.running.take() {
+            drop(stop);
+            let _ = thread.join();
+        }
+    }
+}
+
+/// If storage fails although the disk takes writes, the files are damaged. It then starts once more, without them.
+fn serve<B: Payload>(
+    mut config: Config,
+    folder: &Path,
+    desk: &Desk<B>,
+    mut stop_asked: oneshot::Receiver<()>,
+) -> Option<Stopped> {
+    loop {
+        let runtime =
+            tokio::Config::new().with_worker_threads(THREADS).with_catch_panics(true).with_storage_directory(folder);
+        let stopped = tokio::Runner::new(runtime).start(|context| async {
+            match select(pin!(run(context, config.clone(), desk.clone())), &mut stop_asked).await {
+                Either::Left((stopped, _)) => Some(stopped),
+                Either::Right(_) => None,
+            }
+        })?;
+        let Stopped::Storage(_) = stopped else { return Some(stopped) };
+        if let Err(error) = try_writing(folder) {
+            return Some(Stopped::Storage(format!("cannot write to {}: {error}", folder.display())));
+        }
+        if std::mem::replace(&mut config.damaged, true) {
+            return Some(stopped);
+        }
+        tracing::error!(%stopped, "starting again, without the files in {}", folder.display());
+    }
+}
+
+fn try_writing(folder: &Path) -> io::Result<()> {
+    let path = folder.join("room");
+    let written = fs::File::create(&path).and_then(|mut file| {
+        file.write_all(&vec![0; MAX_BLOCK_BYTES])?;
+        file.sync_all()
+    });
+    let removed = fs::remove_file(&path);
+    written.and(removed)
+}
