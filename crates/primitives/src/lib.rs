@@ -14,6 +14,6 @@ mod words;
 pub use digest::{Digest, encode};
 pub use nodes::{FULL_CREW, NODES, NodeId, NodeSet, SMALL_CREW};
 pub use pages::{Pages, Paging};
-pub use signed::{BadSignature, Signature, Signed, SigningKey, Statement, VerifyingKey};
+pub use signed::{BadSignature, Signature, Signed, SigningKey, Statement, VerifyingKey, remembering_signatures};
 pub use time::Time;
 pub use words::{MODULUS, Word, Words};

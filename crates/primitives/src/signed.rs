@@ -1,3 +1,5 @@
+use std::cell::RefCell;
+use std::collections::HashSet;
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -42,6 +44,20 @@ pub struct Signed<T> {
     pub signature: Signature,
 }
 
+thread_local! {
+    /// Only inside [`remembering_signatures`]: those that this thread has made, and so knows to be good.
+    static MADE_HERE: RefCell<Option<HashSet<(VerifyingKey, Digest, Signature)>>> = const { RefCell::new(None) };
+}
+
+/// Runs `work`, in which a signature that this very thread made is not checked again. Any other still is. It is for the
+/// simulator, where one thread plays every process.
+pub fn remembering_signatures<T>(work: impl FnOnce() -> T) -> T {
+    let outer = MADE_HERE.replace(Some(HashSet::new()));
+    let result = work();
+    MADE_HERE.set(outer);
+    result
+}
+
 impl SigningKey {
     /// The key with this seed.
     pub fn from_seed(seed: &[u8; 32]) -> Self {
@@ -55,7 +71,10 @@ impl SigningKey {
 
     /// This key's signature on `statement`.
     pub fn signature(&self, venue: &Digest, statement: &impl Statement) -> Signature {
-        Signature(self.0.sign(&statement.signed_digest(venue).0).to_bytes())
+        let digest = statement.signed_digest(venue);
+        let signature = Signature(self.0.sign(&digest.0).to_bytes());
+        MADE_HERE.with_borrow_mut(|made| made.as_mut().map(|made| made.insert((self.public(), digest, signature))));
+        signature
     }
 
     /// Signs what TLS asks to have signed. `None` if that could pass for a statement's digest, as no handshake can.

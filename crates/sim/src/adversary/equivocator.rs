@@ -1,0 +1,28 @@
+//! Tells every other listener that a trader's packet was something else. No listener gets both receipts.
+
+use std::sync::Arc;
+
+use qm_market::TraderId;
+use qm_protocol::{FullReceipt, Message, PacketTable, Receipt};
+
+use super::{Adversary, Scene, Sent};
+
+pub struct Equivocator;
+
+impl Adversary for Equivocator {
+    fn rewrite(&mut self, scene: &Scene<'_>, sent: &mut Vec<Sent>) {
+        let mut forged = Vec::new();
+        for (peers, message) in sent.iter_mut() {
+            let Message::Receipt(honest) = message else { continue };
+            let Receipt { epoch, slot, node, .. } = honest.receipt.body;
+            if scene.slots.contains(&slot) {
+                let mut table = PacketTable::clone(&honest.table);
+                table.set(TraderId(0), Some([0; 3]));
+                let other = FullReceipt::sign(scene.venue, scene.key, epoch, slot, node, Arc::new(table));
+                forged.push((peers.iter().copied().skip(1).step_by(2).collect(), Message::Receipt(other)));
+                *peers = peers.iter().copied().step_by(2).collect();
+            }
+        }
+        sent.append(&mut forged);
+    }
+}

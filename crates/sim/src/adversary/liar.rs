@@ -1,0 +1,115 @@
+//! Adds one to a share in every round, and signs for the result.
+//!
+//! It keeps to its story: whenever that round's header leaves the node again, it is the false one. So it can be caught
+//! only for the wrong share, and not for two headers.
+
+use std::collections::BTreeMap;
+
+use p3_field::PrimeCharacteristicRing;
+use qm_mpc::{CHUNK_WORDS, Header, JobId, Kind, Part, Payload, hash_chunks};
+use qm_primitives::{Digest, Signed, Word};
+use qm_protocol::{LedgerMessage, Message, Says, Transaction, Urgency};
+
+use super::{Adversary, Scene, Sent};
+
+/// The rounds that it lies in.
+#[derive(Clone, Copy)]
+pub enum Target {
+    Run,
+    Tape,
+}
+
+/// One round's falsehood.
+struct Lie {
+    honest: Header,
+    told: Signed<Header>,
+    /// The true hash of the chunk whose first word is changed.
+    chunk: Digest,
+}
+
+pub struct Liar {
+    target: Target,
+    lies: BTreeMap<(JobId, u32), Lie>,
+}
+
+fn first_chunk(words: &[Word]) -> Option<Digest> {
+    hash_chunks(&words[..words.len().min(CHUNK_WORDS)]).pop()
+}
+
+fn falsify(words: &[Word]) -> Vec<Word> {
+    let mut words = words.to_vec();
+    words[0] += Word::ONE;
+    words
+}
+
+impl Liar {
+    pub fn new(target: Target) -> Self {
+        Self { target, lies: BTreeMap::new() }
+    }
+
+    fn aims_at(&self, scene: &Scene<'_>, kind: Kind) -> bool {
+        match self.target {
+            Target::Run => kind == Kind::Shares && scene.worker == Some(Urgency::Now),
+            Target::Tape => kind == Kind::Products,
+        }
+    }
+
+    fn invent(&mut self, scene: &Scene<'_>, part: &Part) -> Option<()> {
+        let (honest, Payload::Words(words)) = (&part.header.body, &part.payload) else { return None };
+        if !self.aims_at(scene, honest.kind) || self.lies.contains_key(&(honest.job, honest.round)) {
+            return None;
+        }
+        let (chunk, mut told) = (first_chunk(words)?, honest.clone());
+        *told.hashes.iter_mut().find(|hash| **hash == chunk)? = first_chunk(&falsify(words))?;
+        let lie = Lie { honest: honest.clone(), told: scene.key.sign(scene.venue, told), chunk };
+        self.lies.insert((honest.job, honest.round), lie);
+        Some(())
+    }
+
+    fn retell(&self, header: &mut Signed<Header>) -> Option<&Lie> {
+        let lie = self.lies.get(&(header.body.job, header.body.round)).filter(|lie| lie.honest == header.body)?;
+        *header = lie.told.clone();
+        Some(lie)
+    }
+
+    fn retell_part(&self, part: &mut Part) {
+        if let (Some(lie), Payload::Words(words)) = (self.retell(&mut part.header), &mut part.payload)
+            && first_chunk(words) == Some(lie.chunk)
+        {
+            *words = falsify(words).into();
+        }
+    }
+}
+
+impl Adversary for Liar {
+    fn rewrite(&mut self, scene: &Scene<'_>, sent: &mut Vec<Sent>) {
+        for (_, message) in sent.iter() {
+            if let Message::Work(slot, qm_mpc::Message::Part(_, part)) = message
+                && scene.slots.contains(slot)
+            {
+                self.invent(scene, part);
+            }
+        }
+        sent.retain_mut(|(_, message)| match message {
+            Message::Work(_, qm_mpc::Message::Part(_, part)) => {
+                self.retell_part(part);
+                true
+            }
+            Message::Work(_, qm_mpc::Message::Record(_, parts)) => {
+                parts.iter_mut().for_each(|part| self.retell_part(part));
+                true
+            }
+            // Its honest half would give it away, by answering with the true header or by reporting the false one.
+            Message::Ledger(LedgerMessage::Submit(Transaction::Evidence(_))) => self.lies.is_empty(),
+            Message::Ledger(LedgerMessage::Submit(Transaction::Notice(notice))) => {
+                if let Says::Answer(header) = &mut notice.body.says
+                    && self.retell(header).is_some()
+                {
+                    notice.signature = scene.key.signature(scene.venue, &notice.body);
+                }
+                true
+            }
+            _ => true,
+        });
+    }
+}

@@ -1,0 +1,4 @@
+//! The seeded simulator, and the adversaries.
+
+pub mod adversary;
+pub mod world;

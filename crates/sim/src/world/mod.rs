@@ -1,0 +1,286 @@
+//! Machines and the network between them, on virtual time. It drives any [`Core`], and knows nothing of the venue.
+//!
+//! Everything that happens is an entry in one queue, ordered by time and then by when it was entered, and every delay
+//! and loss is drawn from one seed. So a run repeats exactly.
+
+mod network;
+mod process;
+
+use std::any::Any;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use qm_primitives::{Time, VerifyingKey};
+use qm_protocol::{Core, Message, Peer, WorkerId};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use network::{LinkId, Network};
+pub use network::{Transmission, Weather};
+use process::{Effect, Hosted, Input, Process};
+
+/// A machine's place in the world.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct MachineId(pub usize);
+
+/// A note of some core's own type.
+pub type AnyNote = Box<dyn Any + Send>;
+
+/// What the world hands back to whoever runs it.
+pub enum Happening {
+    /// A main core reported a note.
+    Report(MachineId, AnyNote),
+    /// A core halted its process.
+    Halt(MachineId, String),
+}
+
+struct Machine {
+    key: VerifyingKey,
+    process: Option<Box<dyn Process>>,
+    /// Counts starts, so that nothing meant for an earlier process reaches a later one.
+    life: u32,
+    skew_us: i64,
+    /// While it is paused, what it has not yet seen.
+    backlog: Option<Vec<Entry>>,
+    /// When each of its cores was last given something, so that each sees its input in order.
+    busy_until: BTreeMap<Option<WorkerId>, Time>,
+    alarms: BTreeMap<Option<WorkerId>, Time>,
+}
+
+enum Entry {
+    Input {
+        to: MachineId,
+        life: u32,
+        core: Option<WorkerId>,
+        input: Input,
+    },
+    Alarm {
+        to: MachineId,
+        life: u32,
+        core: Option<WorkerId>,
+        set_for: Time,
+    },
+    Arrival {
+        to: MachineId,
+        link: LinkId,
+        message: Message,
+    },
+    /// Every process tries the links that it wants and lacks, and finds which are dead.
+    Dial,
+}
+
+/// The simulated world.
+pub struct World {
+    now: Time,
+    rng: ChaCha8Rng,
+    queue: BTreeMap<(Time, u64), Entry>,
+    entered: u64,
+    machines: Vec<Machine>,
+    network: Network,
+    happenings: Vec<Happening>,
+}
+
+const DIAL_PERIOD: Duration = Duration::from_millis(100);
+/// The most that a worker takes to get to a note.
+const WORKER_LAG_US: u64 = 200;
+
+impl World {
+    /// An empty world.
+    pub fn new(seed: u64, start: Time, weather: Weather) -> Self {
+        let mut world = Self {
+            now: start,
+            rng: ChaCha8Rng::seed_from_u64(seed),
+            queue: BTreeMap::new(),
+            entered: 0,
+            machines: Vec::new(),
+            network: Network::new(weather),
+            happenings: Vec::new(),
+        };
+        world.enter(start, Entry::Dial);
+        world
+    }
+
+    /// The true time.
+    pub fn now(&self) -> Time {
+        self.now
+    }
+
+    /// Adds a machine that holds the secret half of `key`. Nothing runs on it yet.
+    pub fn add_machine(&mut self, key: VerifyingKey) -> MachineId {
+        let (busy_until, alarms) = Default::default();
+        self.machines.push(Machine { key, process: None, life: 0, skew_us: 0, backlog: None, busy_until, alarms });
+        MachineId(self.machines.len() - 1)
+    }
+
+    /// Starts `core` on a machine, in place of whatever ran there.
+    pub fn start(&mut self, id: MachineId, core: impl Core) {
+        self.kill(id);
+        self.machines[id.0].process = Some(Box::new(Hosted::new(core)));
+        self.give(id, None, Input::Start, Duration::ZERO);
+    }
+
+    /// Ends a machine's process at once. What it had sent is still on its way.
+    pub fn kill(&mut self, id: MachineId) {
+        let machine = &mut self.machines[id.0];
+        machine.life += 1;
+        (machine.process, machine.backlog) = (None, None);
+        machine.alarms.clear();
+        machine.busy_until.clear();
+        self.network.forget(id);
+    }
+
+    /// Whether a process runs on it, even a paused one.
+    pub fn is_up(&self, id: MachineId) -> bool {
+        self.machines[id.0].process.is_some()
+    }
+
+    /// Freezes a process.
+    pub fn pause(&mut self, id: MachineId) {
+        self.machines[id.0].backlog.get_or_insert_default();
+    }
+
+    /// Lets it see all that it missed.
+    pub fn resume(&mut self, id: MachineId) {
+        for entry in self.machines[id.0].backlog.take().unwrap_or_default() {
+            self.happen(entry);
+        }
+    }
+
+    /// Puts a machine on one side of a partition. All start on side 0.
+    pub fn set_side(&mut self, id: MachineId, side: usize) {
+        self.network.set_side(id, side);
+    }
+
+    /// Sets a machine's clock ahead of the true time, or behind it.
+    pub fn set_skew(&mut self, id: MachineId, skew_us: i64) {
+        let machine = &mut self.machines[id.0];
+        machine.skew_us = skew_us;
+        for core in std::mem::take(&mut machine.alarms).into_keys() {
+            self.set_alarm(id, core);
+        }
+    }
+
+    /// Changes how the network treats messages.
+    pub fn set_weather(&mut self, weather: Weather) {
+        self.network.weather = weather;
+    }
+
+    /// Keeps what an observer of every link sees from now on.
+    pub fn tap(&mut self) {
+        self.network.trace.get_or_insert_default();
+    }
+
+    /// What the tap has seen.
+    pub fn trace(&self) -> &[Transmission] {
+        self.network.trace.as_deref().unwrap_or_default()
+    }
+
+    /// Passes a note to a machine's main core, after `delay`. It must be of that core's type.
+    pub fn tell(&mut self, id: MachineId, note: impl Any + Send, delay: Duration) {
+        self.give(id, None, Input::Note(Box::new(note)), delay);
+    }
+
+    /// Runs until something is reported, or until `end`. It returns nothing only at `end`.
+    pub fn run_until(&mut self, end: Time) -> Vec<Happening> {
+        while self.happenings.is_empty() {
+            let Some(next) = self.queue.first_entry().filter(|next| next.key().0 <= end) else {
+                self.now = self.now.max(end);
+                break;
+            };
+            let ((at, _), entry) = next.remove_entry();
+            self.now = at;
+            self.happen(entry);
+        }
+        std::mem::take(&mut self.happenings)
+    }
+
+    fn enter(&mut self, at: Time, entry: Entry) {
+        self.entered += 1;
+        self.queue.insert((at.max(self.now), self.entered), entry);
+    }
+
+    fn give(&mut self, to: MachineId, core: Option<WorkerId>, input: Input, delay: Duration) {
+        let machine = &mut self.machines[to.0];
+        let busy_until = machine.busy_until.entry(core).or_default();
+        *busy_until = (self.now + delay).max(*busy_until);
+        let (at, life) = (*busy_until, machine.life);
+        self.enter(at, Entry::Input { to, life, core, input });
+    }
+
+    fn happen(&mut self, entry: Entry) {
+        if let Entry::Input { to, .. } | Entry::Alarm { to, .. } | Entry::Arrival { to, .. } = entry
+            && let Some(backlog) = &mut self.machines[to.0].backlog
+        {
+            return backlog.push(entry);
+        }
+        match entry {
+            Entry::Input { to, life, core, input } if self.machines[to.0].life == life => self.feed(to, core, input),
+            Entry::Alarm { to, life, core, set_for } if self.machines[to.0].life == life => {
+                if self.machines[to.0].alarms.get(&core) == Some(&set_for) {
+                    self.machines[to.0].alarms.remove(&core);
+                    self.feed(to, core, Input::Tick);
+                }
+            }
+            Entry::Input { .. } | Entry::Alarm { .. } => {}
+            Entry::Arrival { to, link, message } => {
+                if let Some(from) = self.network.sender(link, to) {
+                    self.feed(to, None, Input::Message(from, message));
+                }
+            }
+            Entry::Dial => {
+                let answering = |machine: &Machine| machine.process.is_some() && machine.backlog.is_none();
+                let keys: Vec<_> = self.machines.iter().map(|each| answering(each).then_some(each.key)).collect();
+                for (to, input) in self.network.mend(self.now, &keys) {
+                    let life = self.machines[to.0].life;
+                    self.enter(self.now, Entry::Input { to, life, core: None, input });
+                }
+                self.enter(self.now + DIAL_PERIOD, Entry::Dial);
+            }
+        }
+    }
+
+    fn feed(&mut self, id: MachineId, core: Option<WorkerId>, input: Input) {
+        let machine = &mut self.machines[id.0];
+        let Some(process) = &mut machine.process else { return };
+        let _span = tracing::info_span!("on", machine = id.0, ms = self.now.0 / 1000 % 1_000_000).entered();
+        for effect in process.feed(Time(self.now.0.saturating_add_signed(machine.skew_us)), core, input) {
+            match effect {
+                Effect::Send(peers, message) => self.send(id, &peers, &message),
+                Effect::Know { peer, key, dial } => self.network.know(id, peer, key, dial),
+                Effect::Hangup(peer) => self.network.hang_up(id, peer),
+                Effect::Give(core, input) => {
+                    let lag = Duration::from_micros(self.rng.random_range(0..WORKER_LAG_US));
+                    self.give(id, core, input, lag);
+                }
+                Effect::Report(note) => self.happenings.push(Happening::Report(id, note)),
+                Effect::Halt(why) => {
+                    self.happenings.push(Happening::Halt(id, why));
+                    return self.kill(id);
+                }
+            }
+        }
+        self.set_alarm(id, core);
+    }
+
+    fn send(&mut self, from: MachineId, peers: &[Peer], message: &Message) {
+        for &peer in peers {
+            for (at, to, link) in self.network.carry(self.now, from, peer, message, &mut self.rng) {
+                self.enter(at, Entry::Arrival { to, link, message: message.clone() });
+            }
+        }
+    }
+
+    fn set_alarm(&mut self, to: MachineId, core: Option<WorkerId>) {
+        let machine = &mut self.machines[to.0];
+        let Some(wake) = machine.process.as_ref().and_then(|process| process.wake_at(core)) else {
+            machine.alarms.remove(&core);
+            return;
+        };
+        if machine.alarms.insert(core, wake) != Some(wake) {
+            // A core that asks for the past must not stop the clock.
+            let at = Time(wake.0.saturating_add_signed(-machine.skew_us)).max(self.now + Duration::from_micros(50));
+            let life = machine.life;
+            self.enter(at, Entry::Alarm { to, life, core, set_for: wake });
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! Links between machines: who is connected under what name, and what becomes of each message.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use qm_primitives::{Time, VerifyingKey};
+use qm_protocol::{Message, Peer};
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
+
+use super::MachineId;
+use super::process::Input;
+
+/// How long a link that a partition has cut still looks alive.
+const DEAD_AFTER: Duration = Duration::from_secs(1);
+
+/// How the network treats each message.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Weather {
+    /// The least delay.
+    pub delay_us: u64,
+    /// The most that is added to it.
+    pub jitter_us: u64,
+    /// The chance that it is lost.
+    pub loss: f64,
+    /// The chance that it arrives twice.
+    pub doubling: f64,
+    /// The chance that it is held back, so that later ones pass it.
+    pub reordering: f64,
+}
+
+impl Weather {
+    /// A data centre on a good day.
+    pub const FAIR: Self = Self { delay_us: 500, jitter_us: 1000, loss: 0.0, doubling: 0.0, reordering: 0.0 };
+    /// Worse than any real link, which loses messages only when it breaks.
+    pub const FOUL: Self = Self { delay_us: 500, jitter_us: 3000, loss: 0.003, doubling: 0.01, reordering: 0.02 };
+}
+
+/// All that an observer sees of one message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Transmission {
+    /// When it was sent.
+    pub at: Time,
+    /// The sender.
+    pub from: MachineId,
+    /// The receiver.
+    pub to: MachineId,
+    /// Its size.
+    pub bytes: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LinkId(u64);
+
+/// One machine's end of a link.
+struct End {
+    link: LinkId,
+    other: MachineId,
+    /// When the last message that this end sent will arrive.
+    last_arrival: Time,
+    cut_since: Option<Time>,
+}
+
+pub struct Network {
+    pub weather: Weather,
+    pub trace: Option<Vec<Transmission>>,
+    /// The key that each machine expects of each peer, and whether it dials.
+    known: BTreeMap<(MachineId, Peer), (VerifyingKey, bool)>,
+    ends: BTreeMap<(MachineId, Peer), End>,
+    /// What each machine calls the other end of each link.
+    names: BTreeMap<(LinkId, MachineId), Peer>,
+    sides: BTreeMap<MachineId, usize>,
+    links_made: u64,
+    /// Ends that were closed by their own side, which has yet to be told.
+    closed: Vec<(MachineId, Peer)>,
+}
+
+impl Network {
+    pub fn new(weather: Weather) -> Self {
+        let (known, ends, names, sides, closed) = Default::default();
+        Self { weather, trace: None, known, ends, names, sides, links_made: 0, closed }
+    }
+
+    pub fn set_side(&mut self, id: MachineId, side: usize) {
+        self.sides.insert(id, side);
+    }
+
+    fn apart(&self, a: MachineId, b: MachineId) -> bool {
+        self.sides.get(&a).unwrap_or(&0) != self.sides.get(&b).unwrap_or(&0)
+    }
+
+    pub fn know(&mut self, id: MachineId, peer: Peer, key: VerifyingKey, dial: bool) {
+        if self.known.insert((id, peer), (key, dial)).is_some_and(|(old, _)| old != key) {
+            self.hang_up(id, peer);
+        }
+    }
+
+    pub fn hang_up(&mut self, id: MachineId, peer: Peer) {
+        if let Some(end) = self.ends.remove(&(id, peer)) {
+            self.names.remove(&(end.link, id));
+            self.closed.push((id, peer));
+        }
+    }
+
+    /// A machine's process has gone.
+    pub fn forget(&mut self, id: MachineId) {
+        self.known.retain(|&(owner, _), _| owner != id);
+        self.ends.retain(|&(owner, _), _| owner != id);
+        self.names.retain(|&(_, owner), _| owner != id);
+        self.closed.retain(|&(owner, _)| owner != id);
+    }
+
+    /// Who `to` takes a message on this link to be from, if its end is still open.
+    pub fn sender(&self, link: LinkId, to: MachineId) -> Option<Peer> {
+        self.names.get(&(link, to)).copied()
+    }
+
+    /// When and where a message arrives: once, twice or never. The draws never depend on what is in it.
+    pub fn carry(
+        &mut self,
+        now: Time,
+        from: MachineId,
+        peer: Peer,
+        message: &Message,
+        rng: &mut ChaCha8Rng,
+    ) -> Vec<(Time, MachineId, LinkId)> {
+        let Some(&End { link, other: to, .. }) = self.ends.get(&(from, peer)) else { return Vec::new() };
+        if let Some(trace) = &mut self.trace {
+            trace.push(Transmission { at: now, from, to, bytes: borsh::object_length(message).unwrap_or(0) });
+        }
+        let (weather, apart) = (self.weather, self.apart(from, to));
+        let Some(end) = self.ends.get_mut(&(from, peer)) else { return Vec::new() };
+        if apart {
+            end.cut_since.get_or_insert(now);
+        }
+        if end.cut_since.is_some() || rng.random_bool(weather.loss) {
+            return Vec::new();
+        }
+        let delay = Duration::from_micros(weather.delay_us + rng.random_range(0..=weather.jitter_us));
+        let held_back = now + delay * 10;
+        if rng.random_bool(weather.reordering) {
+            return vec![(held_back, to, link)];
+        }
+        end.last_arrival = end.last_arrival.max(now + delay);
+        let again = rng.random_bool(weather.doubling).then_some((held_back, to, link));
+        [(end.last_arrival, to, link)].into_iter().chain(again).collect()
+    }
+
+    /// Closes dead links and opens wanted ones. `keys` has the key of each machine that can answer a call.
+    pub fn mend(&mut self, now: Time, keys: &[Option<VerifyingKey>]) -> Vec<(MachineId, Input)> {
+        let is_dead = |end: &End| {
+            !self.names.contains_key(&(end.link, end.other))
+                || end.cut_since.is_some_and(|since| now.since(since) >= DEAD_AFTER)
+        };
+        let dead: Vec<_> = self.ends.iter().filter(|(_, end)| is_dead(end)).map(|(&name, _)| name).collect();
+        for (id, peer) in dead {
+            self.hang_up(id, peer);
+        }
+        let mut news: Vec<_> = self.closed.drain(..).map(|(id, peer)| (id, Input::Disconnected(peer))).collect();
+
+        let wanted: Vec<_> =
+            self.known.iter().filter(|(_, (_, dial))| *dial).map(|(&name, &(key, _))| (name, key)).collect();
+        for ((caller, peer), key) in wanted {
+            let Some(callee) = keys.iter().position(|&each| each == Some(key)).map(MachineId) else { continue };
+            let Some(caller_key) = keys[caller.0] else { continue };
+            if caller == callee || self.ends.contains_key(&(caller, peer)) || self.apart(caller, callee) {
+                continue;
+            }
+            self.links_made += 1;
+            let link = LinkId(self.links_made);
+            let known_as = self.known.iter().find(|&(&(owner, _), &(key, _))| owner == callee && key == caller_key);
+            let back = known_as.map_or(Peer::Guest(link.0), |(&(_, name), _)| name);
+            for (id, peer, other, key) in [(caller, peer, callee, key), (callee, back, caller, caller_key)] {
+                if let Some(old) = self.ends.insert((id, peer), End { link, other, last_arrival: now, cut_since: None })
+                {
+                    self.names.remove(&(old.link, id));
+                    news.push((id, Input::Disconnected(peer)));
+                }
+                self.names.insert((link, id), peer);
+                news.push((id, Input::Connected(peer, key)));
+            }
+        }
+        news
+    }
+}
