@@ -1,7 +1,7 @@
 //! Joint work. The ledger opens every job and never uses a [`JobId`] twice, so it remembers for a node that forgot.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qm_market::Slot;
+use qm_market::{Account, Slot};
 use qm_mpc::{Crew, JobId};
 use qm_primitives::{Digest, NodeSet, Time};
 use qm_proof::{Roots, SlotCommitments};
@@ -32,6 +32,16 @@ pub struct Roster {
     pub traders: u32,
     /// Makers numbered below this.
     pub makers: u16,
+}
+
+impl Roster {
+    /// Whether `account` had been admitted.
+    pub fn covers(self, account: Account) -> bool {
+        match account {
+            Account::Trader(trader) => trader.0 < self.traders,
+            Account::Maker(maker) => maker.0 < self.makers,
+        }
+    }
 }
 
 /// What a job does.

@@ -1,13 +1,18 @@
 //! How an account is shown its own part of a slot: its packet, its outcome and its fingerprint.
 
+use std::ops::Range;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::{Account, Slot};
-use qm_primitives::Digest;
+use qm_primitives::{Digest, Pages, Paging};
+use qm_proof::Fingerprint;
+
+use crate::{PacketTable, Venue};
 
 /// A string in which each account has a stretch, and whose Merkle root is signed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Subject {
-    /// A [`PacketTable`](crate::PacketTable). Its root is in a receipt, or in the verdict.
+    /// A [`PacketTable`]. Its root is in a receipt, or in the verdict.
     Packets,
     /// The masked outcomes. Their root is in the verdict.
     Outcomes,
@@ -28,4 +33,64 @@ pub struct Openings {
     pub accounts: Vec<Account>,
     /// Their openings, end to end.
     pub bytes: Vec<u8>,
+}
+
+impl Subject {
+    /// All three, in the order of their discriminants.
+    pub const ALL: [Self; 3] = [Self::Packets, Self::Outcomes, Self::Fingerprints];
+
+    /// How the string is cut into pages.
+    pub fn paging(self, venue: &Venue) -> Paging {
+        let shape = &venue.genesis.shape;
+        match self {
+            Self::Packets => PacketTable::paging(venue.trader_capacity()),
+            Self::Outcomes => todo!(),
+            Self::Fingerprints => Fingerprint::paging(shape.traders as usize + usize::from(shape.makers) + 1),
+        }
+    }
+
+    /// Where an account's part is. A maker has no packet, and an account that there is no room for has nothing.
+    pub fn stretch(self, venue: &Venue, account: Account) -> Option<Range<usize>> {
+        match (self, account) {
+            _ if !venue.has_room_for(account) => None,
+            (Self::Packets, Account::Trader(trader)) => Some(PacketTable::stretch(trader)),
+            (Self::Packets, Account::Maker(_)) => None,
+            (Self::Outcomes, _) => todo!(),
+            (Self::Fingerprints, _) => Some(Fingerprint::stretch(venue.party(account))),
+        }
+    }
+}
+
+impl Openings {
+    /// Cuts the accounts' openings out of `pages`, which must be paged as `subject` is at this venue.
+    pub fn cut(
+        venue: &Venue,
+        slot: Slot,
+        subject: Subject,
+        pages: &Pages,
+        accounts: impl IntoIterator<Item = Account>,
+    ) -> Self {
+        let placed = |account| Some((account, subject.stretch(venue, account)?));
+        let (accounts, stretches): (Vec<_>, Vec<_>) = accounts.into_iter().filter_map(placed).unzip();
+        let mut bytes = Vec::with_capacity(stretches.iter().map(|stretch| pages.paging().opening_bytes(stretch)).sum());
+        stretches.iter().for_each(|stretch| pages.open(stretch, &mut bytes));
+        Self { slot, subject, root: pages.root(), accounts, bytes }
+    }
+}
+
+impl Venue {
+    fn has_room_for(&self, account: Account) -> bool {
+        match account {
+            Account::Trader(trader) => trader.0 < self.genesis.shape.traders,
+            Account::Maker(maker) => maker.0 < self.genesis.shape.makers,
+        }
+    }
+
+    /// An account's number among the circuit's parties.
+    pub fn party(&self, account: Account) -> usize {
+        match account {
+            Account::Trader(trader) => trader.0 as usize,
+            Account::Maker(maker) => self.trader_capacity() + usize::from(maker.0),
+        }
+    }
 }

@@ -1,0 +1,205 @@
+//! What a [`Client`](crate::Client) is told, and what it reports.
+//!
+//! Reports about a slot cover all the client's accounts at once, those with an order and those without. So what the
+//! client does, and how long it takes over it, is the same for both.
+
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+
+use qm_market::{Account, Board, Holding, MakerId, Order, OrderError, Outcome, Rule, RuleError, Slot, TraderId};
+use qm_primitives::{Digest, Time};
+use qm_protocol::{Committee, RelayId, Slashing, Transaction, Verdict};
+
+use crate::keys::KeyWork;
+
+/// What passes between a client and whatever embeds it.
+#[derive(Debug)]
+pub enum Note {
+    /// To the client.
+    Command(Command),
+    /// From the client.
+    Report(Report),
+    /// Between the client and its own workers.
+    Internal(KeyWork),
+}
+
+/// What a client can be told to do.
+#[derive(Clone, Debug)]
+pub enum Command {
+    /// Puts an order in a trader's packet. It is answered by [`Report::Queued`] or [`Report::Declined`].
+    Order {
+        /// One of the client's traders.
+        trader: TraderId,
+        /// It is sent once, and never again.
+        order: Order,
+        /// The slot that it is for, or `None` for the next that the client sends for.
+        slot: Option<Slot>,
+    },
+    /// Signs and submits a maker's rules. It is answered by [`Report::Submitted`] or [`Report::Declined`].
+    Rules {
+        /// One of the client's makers.
+        maker: MakerId,
+        /// Each replaces the maker's rule for its asset.
+        rules: Vec<Rule>,
+        /// The first slot that they are for, or `None` for the next to be sealed.
+        from: Option<Slot>,
+    },
+    /// Submits any transaction, such as reference prices or an instruction of the custodian's.
+    Submit(Box<Transaction>),
+}
+
+/// What a client has done, or has verified.
+#[derive(Clone, Debug)]
+pub enum Report {
+    /// A link to a relay went up or down.
+    Link(RelayId, bool),
+    /// The client has its keys for this committee, which also says when slots close.
+    Ready(Arc<Committee>),
+    /// An order will be in the trader's packet for this slot.
+    Queued(TraderId, Slot),
+    /// A command for this account was not carried out.
+    Declined(Account, Declined),
+    /// The packets for this slot have gone. Orders that come from now on are for a later one.
+    Sent(Slot),
+    /// These traders now hold three or more receipts for their packets. A trader is named once for a slot.
+    Placed(Slot, Vec<Placed>),
+    /// A slot has ended. Slots are reported once each, in order.
+    Settled(Arc<Settled>),
+    /// Nothing was heard of this slot by its deadline. Its orders may have filled, so **do not send them again**.
+    /// [`Report::Settled`] follows when the client is back in touch.
+    Unknown(Slot),
+    /// The client was away for longer than its relays keep slots, and goes on after these. Its statements show what
+    /// it holds, and an auditor with its viewing key can list what it missed.
+    Lost(Range<Slot>),
+    /// The ledger has recorded this slot's proof, and every account's fingerprint in it is its own.
+    Proved(Slot),
+    /// This slot's proof is not about the true order and outcome of these accounts. Three or more nodes are corrupt.
+    Mismatch(Slot, Vec<Account>),
+    /// No relay supplied this slot's fingerprints in time, so the client has stopped waiting for them.
+    Unchecked(Slot),
+    /// A node has lost some or all of its bond.
+    Slashed(Slashing),
+    /// The transaction with this hash has gone to the relays.
+    Submitted(Digest),
+    /// A relay says that the transaction with this hash will never be applied. That is only its word.
+    Rejected(Digest, String),
+    /// The quotes that were in force in a slot, if [`Config::board_every_slots`](crate::Config) asks for them.
+    Board(Slot, Arc<Board>),
+    /// Something that an operator should look into. The client carries on.
+    Trouble(Trouble),
+}
+
+/// A trader's packet is placed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Placed {
+    /// Whose it is.
+    pub trader: TraderId,
+    /// How many nodes' receipts list it so far.
+    pub receipts: u8,
+}
+
+/// How a slot ended for each of the client's accounts.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Settled {
+    /// The slot.
+    pub slot: Slot,
+    /// What the ledger certified.
+    pub verdict: Verdict,
+    /// The same for every client, and for the ledger.
+    pub digest: Digest,
+    /// The client's clock when the last thing that it needed came in.
+    pub heard: Time,
+    /// One for each of its traders, in their order.
+    pub traders: Vec<TraderOutcome>,
+    /// One for each of its makers that took part, in their order. None did in a refused slot.
+    pub makers: Vec<MakerOutcome>,
+}
+
+/// One trader's slot.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct TraderOutcome {
+    /// The trader.
+    pub trader: TraderId,
+    /// What its packet held, or `None` for cover.
+    pub order: Option<Order>,
+    /// What became of it.
+    pub outcome: Outcome,
+    /// How many valid receipts for the packet the trader holds.
+    pub receipts: u8,
+    /// The balance whose turn it was to be stated, as the slot left it.
+    pub statement: Option<(Holding, u64)>,
+}
+
+/// One maker's slot.
+#[derive(Clone, PartialEq, Eq)]
+pub struct MakerOutcome {
+    /// The maker.
+    pub maker: MakerId,
+    /// What its quotes traded.
+    pub report: qm_market::Report,
+    /// The balance whose turn it was to be stated, as the slot left it.
+    pub statement: Option<(Holding, u64)>,
+}
+
+impl fmt::Debug for Settled {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Settled").field("slot", &self.slot).field("verdict", &self.verdict).finish_non_exhaustive()
+    }
+}
+
+/// Why a command was not carried out. Nothing was sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Declined {
+    #[error("this client does not hold that account's keys")]
+    NotOurs,
+    #[error("the venue has not opened, or no relay has answered yet")]
+    NotReady,
+    #[error(transparent)]
+    Order(#[from] OrderError),
+    #[error(transparent)]
+    Rule(#[from] RuleError),
+    #[error("it is too late for slot {0}: name a later slot, or none")]
+    TooLate(Slot),
+    #[error("the trader already has an order for slot {0}")]
+    Taken(Slot),
+    #[error("too many orders are waiting for later slots")]
+    Full,
+}
+
+/// Something is wrong outside the client.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Trouble {
+    #[error("relay {} sent {fault}", relay.0)]
+    Relay { relay: RelayId, fault: RelayFault },
+    #[error("relay {} says: {complaint}", relay.0)]
+    Complaint { relay: RelayId, complaint: qm_protocol::Grievance },
+    #[error("this machine's clock is behind the ledger's, so its packets would be late and are not sent")]
+    Clock,
+    #[error("the disk failed, so a restart may forget orders that were not in their slots: {0}")]
+    Disk(String),
+    #[error("slot {0} holds a packet of {1} that this client did not send: another has its keys")]
+    ForeignPacket(Slot, Account),
+}
+
+/// What no honest relay sends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum RelayFault {
+    #[error("a certificate that the validators did not sign")]
+    Certificate,
+    #[error("a receipt that its node did not sign")]
+    Receipt,
+    #[error("a Merkle path that does not lead to its root")]
+    Path,
+    #[error("paths to more roots than a slot can have")]
+    Roots,
+    #[error("nonces that are not the tape's")]
+    Nonces,
+    #[error("quotes that the ledger did not seal")]
+    Board,
+    #[error("a message that is not for clients")]
+    Unexpected,
+}

@@ -1,0 +1,300 @@
+//! The client's core: its links, its commands, and the two fixed points of each slot at which it acts.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU32;
+use std::sync::Arc;
+use std::time::Duration;
+
+use qm_market::{Account, MakerId, Order, Rule, Slot, TraderId};
+use qm_primitives::{Signature, Time, VerifyingKey};
+use qm_protocol::{ACCOUNTS_PER_MESSAGE, Action, Core, Disk, Event, LedgerMessage, MOST_NAMED, Mandate, Message};
+use qm_protocol::{Peer, Position, RelayId, Rules, Schedule, Secrets, Subject, ToRelay, Transaction, Venue};
+use rayon::prelude::*;
+
+use crate::inbox::{Inbox, Places};
+use crate::journal::Journal;
+use crate::keys::{EpochKeys, Epochs, GRAIN, KeyWork, Wallet};
+use crate::outbox::{Outbox, Sent};
+use crate::{Command, Declined, Note, Out, Report, Trouble};
+
+/// The most transactions that wait for a link to come up.
+const MOST_UNSENT: usize = 4096;
+
+/// How a client is set up.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The relays that it uses, all at once. With two, losing one changes nothing.
+    pub relays: Vec<RelayId>,
+    /// The first slot to report. An embedder that stores each [`Settled`](crate::Settled) names the slot after its
+    /// last, and so gets each exactly once whatever has happened to the client's disk. Without it the client goes on
+    /// from where its disk says, or else from the present.
+    pub resume: Option<Slot>,
+    /// Fetches the quotes in every slot whose number is a multiple of this.
+    pub board_every_slots: Option<NonZeroU32>,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self { relays: vec![RelayId(0), RelayId(1)], resume: None, board_every_slots: None }
+    }
+}
+
+/// What must be changed in a client's set-up.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum SetupError {
+    #[error("name one or more relays, each below {0}, which is how many the genesis file lists")]
+    Relays(usize),
+    #[error("{0} is listed twice, or the venue has no room for it")]
+    Account(Account),
+    #[error("these are not the keys that the genesis file has for {0}")]
+    Keys(Account),
+    #[error("the disk cannot be read: {0}")]
+    Disk(#[from] std::io::Error),
+}
+
+/// Any number of traders and makers, on one link to each of their relays.
+pub struct Client {
+    pub(crate) venue: Arc<Venue>,
+    pub(crate) config: Config,
+    pub(crate) wallet: Arc<Wallet>,
+    /// By [`Subject`].
+    pub(crate) places: [Places; 3],
+    mandates: Vec<(Account, Signature)>,
+    pub(crate) relays: BTreeMap<RelayId, RelayState>,
+    pub(crate) epochs: Epochs,
+    pub(crate) clock: Option<Clock>,
+    pub(crate) outbox: Outbox,
+    pub(crate) journal: Option<Journal>,
+    /// For the slots that have not been reported yet.
+    pub(crate) sent: BTreeMap<Slot, Sent>,
+    pub(crate) inboxes: BTreeMap<Slot, Inbox>,
+    /// The first slot that has not been reported. It means nothing until there is a clock.
+    pub(crate) next: Slot,
+    /// The first slot that has been reported neither as settled nor as unknown.
+    pub(crate) next_unknown: Slot,
+    /// Results whose fingerprints are awaited.
+    pub(crate) unproved: BTreeMap<Slot, Arc<EpochKeys>>,
+    /// The heights of the headers whose slashings have been reported.
+    pub(crate) slashings: BTreeSet<u64>,
+    /// The latest time in any certificate.
+    pub(crate) ledger_time: Time,
+    /// When the journal should next be brought up to date.
+    pub(crate) flush_at: Option<Time>,
+    /// When to ask the relays again, until there is a clock.
+    ask_at: Time,
+    unsent: Vec<Transaction>,
+    rules_sequence: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct RelayState {
+    pub up: bool,
+    /// How many wrong things it has sent in this slot.
+    pub faults: u32,
+    /// It says that it has nothing before this slot, and first said so at this time.
+    pub kept_from: Option<(Slot, Time)>,
+}
+
+/// What the client knows once it has heard of a committee.
+#[derive(Clone, Copy)]
+pub(crate) struct Clock {
+    pub schedule: Schedule,
+    /// Until then it listens for the ledger's time, and sends nothing.
+    pub listening_until: Time,
+    pub has_sent: bool,
+}
+
+impl Client {
+    /// A client for these accounts. `link` is the key that its process proves to relays, and `entropy` must be fresh
+    /// and secret.
+    pub fn new(
+        venue: Arc<Venue>,
+        link: VerifyingKey,
+        accounts: Vec<(Account, Secrets)>,
+        config: Config,
+        disk: Option<Arc<dyn Disk>>,
+        entropy: [u8; 32],
+    ) -> Result<Self, SetupError> {
+        let (wallet, listed) = (Wallet::new(accounts), venue.genesis.relays.len());
+        if config.relays.is_empty() || config.relays.iter().any(|relay| usize::from(relay.0) >= listed) {
+            return Err(SetupError::Relays(listed));
+        }
+        wallet.check(&venue)?;
+        let held = wallet.accounts.par_iter().zip(&wallet.secrets).with_min_len(GRAIN);
+        let mandates = held.map(|(&account, secrets)| (account, secrets.identity.signature(&venue.id, &Mandate(link))));
+        let (journal, sent) = disk.map(|disk| Journal::open(disk, venue.id, &wallet.traders)).transpose()?.unzip();
+        Ok(Self {
+            places: Subject::ALL.map(|subject| Places::new(&venue, &wallet, subject)),
+            mandates: mandates.collect(),
+            relays: config.relays.iter().map(|&relay| (relay, RelayState::default())).collect(),
+            epochs: Epochs::default(),
+            clock: None,
+            outbox: Outbox::new(wallet.traders.len(), entropy),
+            journal,
+            sent: sent.unwrap_or_default(),
+            inboxes: BTreeMap::new(),
+            next: Slot(0),
+            next_unknown: Slot(0),
+            unproved: BTreeMap::new(),
+            slashings: BTreeSet::new(),
+            ledger_time: Time(0),
+            flush_at: None,
+            ask_at: Time(0),
+            unsent: Vec::new(),
+            rules_sequence: 0,
+            wallet: Arc::new(wallet),
+            venue,
+            config,
+        })
+    }
+
+    pub(crate) fn to_relays(&self, message: Message, out: &mut Out) {
+        let up = self.relays.iter().filter(|(_, state)| state.up).map(|(&relay, _)| Peer::Relay(relay));
+        out.push(Action::Send(up.collect(), message));
+    }
+
+    /// Names the accounts to a relay, so that it will send and receive for them.
+    pub(crate) fn introduce(&self, relay: RelayId, out: &mut Out) {
+        let carry = self.mandates.chunks(ACCOUNTS_PER_MESSAGE).map(|chunk| ToRelay::Carry(chunk.to_vec()));
+        out.extend(carry.map(|message| Action::Send(vec![Peer::Relay(relay)], Message::ToRelay(message))));
+    }
+
+    pub(crate) fn position(&self, board: bool) -> Message {
+        Message::ToRelay(ToRelay::Position(Position {
+            accounts: self.wallet.accounts.len() as u32,
+            epochs: self.epochs.known().collect(),
+            next: self.clock.map(|_| self.next).or(self.resume_from()),
+            unproved: self.unproved.keys().copied().take(MOST_NAMED).collect(),
+            board,
+        }))
+    }
+
+    /// The slot to report first, unless that is the present one.
+    pub(crate) fn resume_from(&self) -> Option<Slot> {
+        self.config.resume.or(self.journal.as_ref().and_then(Journal::cursor)).or(self.sent.keys().next().copied())
+    }
+
+    fn link(&mut self, relay: RelayId, up: bool, out: &mut Out) {
+        let Some(state) = self.relays.get_mut(&relay) else { return };
+        state.up = up;
+        out.push(report(Report::Link(relay, up)));
+        if up {
+            self.introduce(relay, out);
+            out.push(Action::Send(vec![Peer::Relay(relay)], self.position(false)));
+            for transaction in std::mem::take(&mut self.unsent) {
+                self.submit(transaction, out);
+            }
+        }
+    }
+
+    fn obey(&mut self, now: Time, command: Command, out: &mut Out) {
+        let declined = match command {
+            Command::Order { trader, order, slot } => {
+                self.order(trader, order, slot, out).map_err(|why| (Account::Trader(trader), why))
+            }
+            Command::Rules { maker, rules, from } => {
+                self.rules(now, maker, rules, from, out).map_err(|why| (Account::Maker(maker), why))
+            }
+            Command::Submit(transaction) => return self.submit(*transaction, out),
+        };
+        out.extend(declined.err().map(|(account, why)| report(Report::Declined(account, why))));
+    }
+
+    fn order(&mut self, trader: TraderId, order: Order, slot: Option<Slot>, out: &mut Out) -> Result<(), Declined> {
+        let index = self.wallet.index_of(Account::Trader(trader)).ok_or(Declined::NotOurs)?;
+        self.venue.genesis.limits.book_of(&order)?;
+        let slot = slot.or(self.clock.map(|_| self.outbox.slot())).ok_or(Declined::NotReady)?;
+        self.outbox.order(index, slot, order)?;
+        out.push(report(Report::Queued(trader, slot)));
+        Ok(())
+    }
+
+    fn rules(
+        &mut self,
+        now: Time,
+        maker: MakerId,
+        rules: Vec<Rule>,
+        from: Option<Slot>,
+        out: &mut Out,
+    ) -> Result<(), Declined> {
+        let index = self.wallet.index_of(Account::Maker(maker)).ok_or(Declined::NotOurs)?;
+        rules.iter().try_for_each(|rule| self.venue.genesis.limits.check(rule))?;
+        // The clock stands in for a counter that would have to outlive the disk.
+        self.rules_sequence = now.0.max(self.rules_sequence + 1);
+        let rules = Rules { maker, sequence: self.rules_sequence, from: from.unwrap_or(Slot(0)), rules };
+        self.submit(Transaction::Rules(self.wallet.secrets[index].identity.sign(&self.venue.id, rules)), out);
+        Ok(())
+    }
+
+    fn submit(&mut self, transaction: Transaction, out: &mut Out) {
+        if self.relays.values().any(|state| state.up) {
+            out.push(report(Report::Submitted(transaction.id())));
+            self.to_relays(Message::Ledger(LedgerMessage::Submit(transaction)), out);
+        } else if self.unsent.len() < MOST_UNSENT {
+            self.unsent.push(transaction);
+        } else {
+            out.push(report(Report::Rejected(transaction.id(), "no relay can be reached".to_owned())));
+        }
+    }
+
+    fn tick(&mut self, now: Time, out: &mut Out) {
+        let Some(Clock { schedule, .. }) = self.clock else {
+            self.ask_at = now + Duration::from_millis(self.venue.genesis.terms.slot_ms.into());
+            self.relays.values_mut().for_each(|state| state.faults = 0);
+            return self.to_relays(self.position(false), out);
+        };
+        if now >= schedule.send_time(self.outbox.slot()) {
+            self.send(now, schedule, out);
+        } else if self.flush_at.take_if(|at| *at <= now).is_some() {
+            if let Some(Err(error)) = self.journal.as_mut().map(|journal| journal.advance(self.next)) {
+                out.push(report(Report::Trouble(Trouble::Disk(error.to_string()))));
+            }
+        } else if self.prepare_time(schedule).is_some_and(|at| at <= now) {
+            self.outbox.prepare(self.epochs.keys_for(self.outbox.slot()).map(|keys| &**keys));
+            self.check_fingerprints(out);
+            self.give_up(now, schedule, out);
+        }
+    }
+
+    /// The quiet time of the slot before the next to be sent.
+    fn prepare_time(&self, schedule: Schedule) -> Option<Time> {
+        (!self.outbox.is_drafted()).then(|| schedule.quiet_time(self.outbox.slot()) - schedule.slot_length())
+    }
+}
+
+impl Core for Client {
+    type Note = Note;
+
+    fn handle(&mut self, now: Time, event: Event<Note>, out: &mut Out) {
+        match event {
+            Event::Start => out.extend(self.relays.keys().map(|&relay| {
+                let endpoint = self.venue.genesis.relays[usize::from(relay.0)].clone();
+                Action::Know { peer: Peer::Relay(relay), endpoint, dial: true }
+            })),
+            Event::Tick => self.tick(now, out),
+            Event::Connected { peer: Peer::Relay(relay), .. } => self.link(relay, true, out),
+            Event::Disconnected(Peer::Relay(relay)) => self.link(relay, false, out),
+            Event::Message(Peer::Relay(relay), message) => self.hear(now, relay, message, out),
+            Event::Note(Note::Command(command)) => self.obey(now, command, out),
+            Event::Note(Note::Internal(KeyWork(keys))) => {
+                out.push(report(Report::Ready(keys.committee.clone())));
+                self.epochs.install(keys, out);
+                self.deliver(now, out);
+            }
+            Event::Connected { .. } | Event::Disconnected(_) | Event::Message(..) | Event::Note(Note::Report(_)) => {}
+        }
+    }
+
+    fn wake_at(&self) -> Option<Time> {
+        let Some(Clock { schedule, .. }) = self.clock else { return Some(self.ask_at) };
+        [Some(schedule.send_time(self.outbox.slot())), self.prepare_time(schedule), self.flush_at]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+}
+
+pub(crate) fn report(report: Report) -> Action<Note> {
+    Action::Report(Note::Report(report))
+}

@@ -1,0 +1,142 @@
+//! Checking what the relays send. A relay that sends something wrong is named, and after a few such things is not
+//! listened to until the next slot, so it cannot keep the client busy.
+
+use qm_market::Slot;
+use qm_primitives::Time;
+use qm_protocol::{
+    Bulletin, CATCH_UP_SLOTS, Certificate, LedgerMessage, Message, Openings, RelayId, Subject, ToClient,
+};
+
+use crate::client::report;
+use crate::inbox::Inbox;
+use crate::{Client, Out, RelayFault, Report, Trouble};
+
+const MOST_FAULTS: u32 = 4;
+/// A client that is catching up still takes receipts for this many of its latest packets.
+const RECENT_SLOTS: u64 = 4;
+const MOST_SLASHINGS: usize = 1024;
+
+impl Client {
+    pub(crate) fn hear(&mut self, now: Time, relay: RelayId, message: Message, out: &mut Out) {
+        if self.relays.get(&relay).is_none_or(|state| state.faults >= MOST_FAULTS) {
+            return;
+        }
+        let heard = match message {
+            Message::ToClient(message) => self.take(now, relay, message, out),
+            Message::Ledger(LedgerMessage::Rejected(id, why)) => {
+                out.push(report(Report::Rejected(id, why)));
+                Ok(())
+            }
+            _ => Err(RelayFault::Unexpected),
+        };
+        if let Err(fault) = heard {
+            self.blame(relay, fault, out);
+        }
+        self.deliver(now, out);
+    }
+
+    pub(crate) fn blame(&mut self, relay: RelayId, fault: RelayFault, out: &mut Out) {
+        self.relays.entry(relay).and_modify(|state| state.faults += 1);
+        out.push(report(Report::Trouble(Trouble::Relay { relay, fault })));
+    }
+
+    fn take(&mut self, now: Time, relay: RelayId, message: ToClient, out: &mut Out) -> Result<(), RelayFault> {
+        match message {
+            ToClient::Certificate(certificate) => self.take_certificate(now, &certificate, out)?,
+            ToClient::Receipts(slot, receipts) if self.wants(slot) => {
+                let inbox = self.inboxes.entry(slot).or_default();
+                receipts.iter().try_for_each(|receipt| inbox.take_receipt(&self.venue, &self.epochs, slot, receipt))?;
+                self.report_placed(slot, out);
+            }
+            ToClient::Openings(openings) if self.wants_openings(&openings) => {
+                let inbox = self.inboxes.entry(openings.slot).or_default();
+                inbox.take_openings(relay, &self.wallet, &self.places[openings.subject as usize], &openings)?;
+                match openings.subject {
+                    Subject::Packets => self.report_placed(openings.slot, out),
+                    Subject::Outcomes => {}
+                    Subject::Fingerprints => self.check_fingerprints_if_idle(now, out),
+                }
+            }
+            ToClient::Nonces(slot, nonces) if self.wants(slot) => {
+                self.inboxes.entry(slot).or_default().offer_nonces(relay, nonces);
+            }
+            ToClient::Receipts(..) | ToClient::Openings(_) | ToClient::Nonces(..) => {}
+            ToClient::KeptFrom(slot) => {
+                let state = self.relays.entry(relay).or_default();
+                state.kept_from = Some((slot, state.kept_from.map_or(now, |(_, since)| since)));
+            }
+            ToClient::CarryAgain => {
+                // It counts as a fault would, so that a relay cannot have the mandates sent over and over.
+                self.relays.entry(relay).and_modify(|state| state.faults += 1);
+                self.introduce(relay, out);
+            }
+            ToClient::Grievance(complaint) => {
+                out.push(report(Report::Trouble(Trouble::Complaint { relay, complaint })))
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the client has room for a slot that it has not reported.
+    fn wants(&self, slot: Slot) -> bool {
+        let recent = self.outbox.slot().0.checked_sub(slot.0).is_some_and(|age| age <= RECENT_SLOTS);
+        self.clock.is_some() && slot >= self.next && (slot.0 - self.next.0 < CATCH_UP_SLOTS || recent)
+    }
+
+    fn wants_openings(&self, openings: &Openings) -> bool {
+        let awaited = openings.subject == Subject::Fingerprints && self.unproved.contains_key(&openings.slot);
+        awaited || self.wants(openings.slot)
+    }
+
+    fn is_news(&self, height: u64, bulletin: &Bulletin) -> bool {
+        let lacks = |slot, has: fn(&Inbox) -> bool| !self.inboxes.get(slot).is_some_and(has);
+        match bulletin {
+            Bulletin::Committee(committee) => self.epochs.committee(committee.epoch).is_none(),
+            Bulletin::Verdict(slot, _) => self.wants(*slot) && lacks(slot, |inbox| inbox.verdict.is_some()),
+            Bulletin::Proved { slot, .. } => {
+                (self.wants(*slot) || self.unproved.contains_key(slot)) && lacks(slot, |it| it.commitments.is_some())
+            }
+            Bulletin::Slashed(_) => !self.slashings.contains(&height),
+            Bulletin::Sealed { .. } | Bulletin::Demanded(..) => false,
+        }
+    }
+
+    /// The second relay's copy of a certificate holds no news, so it is not checked again.
+    fn take_certificate(&mut self, now: Time, certificate: &Certificate, out: &mut Out) -> Result<(), RelayFault> {
+        let header = &certificate.header;
+        if header.time <= self.ledger_time && !header.bulletins.iter().any(|it| self.is_news(header.height, it)) {
+            return Ok(());
+        }
+        certificate.verify(&self.venue).map_err(|_| RelayFault::Certificate)?;
+        for bulletin in &header.bulletins {
+            if !self.is_news(header.height, bulletin) {
+                continue;
+            }
+            match bulletin {
+                Bulletin::Committee(committee) => {
+                    self.epochs.learn(committee);
+                    if self.clock.is_none() {
+                        self.start_clock(now, committee.schedule, out);
+                    }
+                }
+                Bulletin::Verdict(slot, verdict) => {
+                    self.inboxes.entry(*slot).or_default().verdict = Some(verdict.clone())
+                }
+                Bulletin::Proved { slot, commitments, .. } => {
+                    self.inboxes.entry(*slot).or_default().commitments = Some(*commitments);
+                }
+                Bulletin::Slashed(slashing) => out.push(report(Report::Slashed(slashing.clone()))),
+                Bulletin::Sealed { .. } | Bulletin::Demanded(..) => {}
+            }
+        }
+        if header.bulletins.iter().any(|bulletin| matches!(bulletin, Bulletin::Slashed(_))) {
+            self.slashings.insert(header.height);
+            if self.slashings.len() > MOST_SLASHINGS {
+                self.slashings.pop_first();
+            }
+        }
+        self.hear_time(now, header.time, out);
+        self.epochs.provide(self.next, &self.venue, &self.wallet, out);
+        Ok(())
+    }
+}

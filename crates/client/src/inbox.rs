@@ -1,0 +1,186 @@
+//! What the relays have shown the client of one slot. Nothing is kept here until it has been checked.
+//!
+//! Openings come before the signatures on their root, so that they can be checked while nobody is waiting. They are
+//! kept under the root that they lead to, and count only once a receipt or a certificate names it.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use qm_market::Slot;
+use qm_mpc::{Purpose, Revealed, Reveals};
+use qm_primitives::{Digest, NODES, NodeId, Paging, Signed};
+use qm_proof::SlotCommitments;
+use qm_protocol::{Openings, PacketTable, PacketWords, Receipt, RelayId, Subject, Venue, Verdict};
+use rayon::prelude::*;
+
+use crate::RelayFault;
+use crate::keys::{Epochs, GRAIN, Wallet};
+
+/// A slot has a root for each node's packets and the seal's, for a few attempts' outcomes, and for its fingerprints.
+const MOST_ROOTS: usize = NODES + 1 + 4 + 1;
+
+/// Where each of the wallet's accounts lies in the strings of one subject.
+pub(crate) struct Places {
+    subject: Subject,
+    paging: Paging,
+    /// By account, as far as accounts have any: makers have no packets.
+    stretches: Vec<Range<usize>>,
+    /// Where each stretch starts when they are put end to end, and at last where they end.
+    starts: Vec<usize>,
+}
+
+impl Places {
+    pub fn new(venue: &Venue, wallet: &Wallet, subject: Subject) -> Self {
+        let stretches = Vec::from_iter(wallet.accounts.iter().map_while(|&account| subject.stretch(venue, account)));
+        let mut starts = vec![0];
+        starts.extend(stretches.iter().scan(0, |end, stretch| {
+            *end += stretch.len();
+            Some(*end)
+        }));
+        Self { subject, paging: subject.paging(venue), stretches, starts }
+    }
+
+    fn kept(&self, account: usize) -> Range<usize> {
+        self.starts[account]..self.starts[account + 1]
+    }
+}
+
+/// The accounts' stretches under one root.
+struct Shown {
+    bytes: Vec<u8>,
+    has: Vec<bool>,
+}
+
+/// The stretches that have been shown under one root.
+#[derive(Clone, Copy)]
+pub(crate) struct View<'a> {
+    places: &'a Places,
+    shown: Option<&'a Shown>,
+}
+
+impl<'a> View<'a> {
+    pub fn get(self, account: usize) -> Option<&'a [u8]> {
+        let shown = self.shown.filter(|shown| shown.has.get(account) == Some(&true))?;
+        Some(&shown.bytes[self.places.kept(account)])
+    }
+
+    /// The packet that a table holds for a trader. `None` also if nothing has been shown.
+    pub fn packet(self, trader: usize) -> Option<PacketWords> {
+        PacketTable::read(self.get(trader)?)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Inbox {
+    pub verdict: Option<Verdict>,
+    pub nonces: Option<Revealed>,
+    pub commitments: Option<SlotCommitments>,
+    /// Whether each trader has been reported as placed.
+    pub placed: Vec<bool>,
+    /// The root that each node signed.
+    receipts: BTreeMap<NodeId, Digest>,
+    shown: BTreeMap<(Subject, Digest), Shown>,
+    /// How many of the roots each relay was the first to name.
+    roots_named: BTreeMap<RelayId, usize>,
+    /// Nonces that cannot be checked until the verdict names their tape.
+    offered: BTreeMap<RelayId, Reveals>,
+}
+
+impl Inbox {
+    pub fn view<'a>(&'a self, places: &'a Places, root: Digest) -> View<'a> {
+        View { places, shown: self.shown.get(&(places.subject, root)) }
+    }
+
+    /// The table behind each receipt in hand, and how many nodes signed it.
+    pub fn receipts<'a>(&'a self, places: &'a Places) -> Vec<(View<'a>, u8)> {
+        let mut signers = BTreeMap::<Digest, u8>::new();
+        self.receipts.values().for_each(|&root| *signers.entry(root).or_default() += 1);
+        signers.into_iter().map(|(root, count)| (self.view(places, root), count)).collect()
+    }
+
+    /// A receipt from a committee that the client has not heard of is passed over, and is no fault of the relay's.
+    pub fn take_receipt(
+        &mut self,
+        venue: &Venue,
+        epochs: &Epochs,
+        slot: Slot,
+        receipt: &Signed<Receipt>,
+    ) -> Result<(), RelayFault> {
+        let Receipt { epoch, node, root, .. } = receipt.body;
+        let serving = epochs.serving(slot).filter(|committee| committee.epoch == epoch);
+        let Some(committee) = serving.filter(|_| !self.receipts.contains_key(&node)) else { return Ok(()) };
+        let signed = receipt.verify(&venue.id, &committee.nodes[node.index()].endpoint.key);
+        signed.ok().filter(|body| body.slot == slot).ok_or(RelayFault::Receipt)?;
+        self.receipts.insert(node, root);
+        Ok(())
+    }
+
+    /// Checks each account's own path, unless the other relay has already shown the same.
+    pub fn take_openings(
+        &mut self,
+        relay: RelayId,
+        wallet: &Wallet,
+        places: &Places,
+        openings: &Openings,
+    ) -> Result<(), RelayFault> {
+        let key = (places.subject, openings.root);
+        if !self.shown.contains_key(&key) {
+            let named = self.roots_named.entry(relay).or_default();
+            if *named == MOST_ROOTS {
+                return Err(RelayFault::Roots);
+            }
+            *named += 1;
+        }
+        let accounts = places.stretches.len();
+        let empty = || Shown { bytes: vec![0; places.starts[accounts]], has: vec![false; accounts] };
+        let Shown { bytes, has } = self.shown.entry(key).or_insert_with(empty);
+
+        // Hands each new account its own opening, and its own stretch of `bytes` to write to.
+        let (mut work, mut unread, mut rest, mut passed) = (Vec::new(), &openings.bytes[..], &mut bytes[..], 0);
+        for &account in &openings.accounts {
+            let index = wallet.index_of(account).filter(|&index| index < accounts).ok_or(RelayFault::Path)?;
+            let (length, kept) = (places.paging.opening_bytes(&places.stretches[index]), places.kept(index));
+            let opening = unread.split_off(..length).ok_or(RelayFault::Path)?;
+            kept.start.checked_sub(passed).and_then(|gap| rest.split_off_mut(..gap)).ok_or(RelayFault::Path)?;
+            let stretch = rest.split_off_mut(..kept.len()).ok_or(RelayFault::Path)?;
+            passed = kept.end;
+            if !has[index] {
+                work.push((index, opening, stretch));
+            }
+        }
+        let check = |(index, opening, stretch): &mut (usize, &[u8], &mut [u8])| {
+            places.paging.check(&openings.root, &places.stretches[*index], opening, stretch)
+        };
+        if !work.par_iter_mut().with_min_len(GRAIN).all(check) {
+            return Err(RelayFault::Path);
+        }
+        work.iter().for_each(|&(index, ..)| has[index] = true);
+        Ok(())
+    }
+
+    pub fn offer_nonces(&mut self, relay: RelayId, nonces: Reveals) {
+        if self.nonces.is_none() {
+            self.offered.insert(relay, nonces);
+        }
+    }
+
+    /// Checks the nonces on offer if it now can, and names the relays whose were wrong.
+    pub fn check_nonces(&mut self, epochs: &Epochs) -> Vec<RelayId> {
+        let Some(Verdict::Result { epoch, tape, .. }) = self.verdict else { return Vec::new() };
+        let Some(committee) = epochs.committee(epoch) else { return Vec::new() };
+        let mut wrong = Vec::new();
+        for (relay, nonces) in std::mem::take(&mut self.offered) {
+            if self.nonces.is_none() {
+                self.nonces = nonces.verify(&committee.keys, Purpose::Nonce(tape)).ok();
+                wrong.extend(self.nonces.is_none().then_some(relay));
+            }
+        }
+        wrong
+    }
+
+    /// Forgets all that the check of the fingerprints does not need.
+    pub fn trim(&mut self) {
+        self.shown.retain(|(subject, _), _| *subject == Subject::Fingerprints);
+        self.placed = Vec::new();
+    }
+}

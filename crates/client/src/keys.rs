@@ -1,0 +1,196 @@
+//! The client's accounts, and their keys in each epoch.
+//!
+//! An account costs 28 Diffie-Hellmans an epoch, so a worker makes them while the old epoch's keys are still in use.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+
+use qm_market::{Account, Slot, TraderId};
+use qm_mpc::{KeyError, MacKey, MacTable, PairTables, PartyKeys};
+use qm_primitives::{NODES, Time};
+use qm_protocol::{Action, Committee, Core, Epoch, Event, MOST_NAMED, Secrets, Subject, Urgency, Venue, WorkerId};
+use rayon::prelude::*;
+
+use crate::{Note, Out, SetupError};
+
+/// Rayon splits work on accounts no finer than this, so a client with a few accounts stays on its own thread.
+pub(crate) const GRAIN: usize = 64;
+
+/// With this many accounts, tables of the public keys' multiples repay their making.
+const TABLES_FROM_ACCOUNTS: usize = 64;
+
+/// The client's accounts, in order, so traders come first. Elsewhere an account is its index here.
+pub(crate) struct Wallet {
+    pub accounts: Vec<Account>,
+    pub traders: Vec<TraderId>,
+    pub secrets: Vec<Secrets>,
+}
+
+impl Wallet {
+    pub fn new(mut held: Vec<(Account, Secrets)>) -> Self {
+        held.sort_by_key(|&(account, _)| account);
+        let (accounts, secrets): (Vec<_>, _) = held.into_iter().unzip();
+        let trader = |account: &Account| if let Account::Trader(trader) = *account { Some(trader) } else { None };
+        Self { traders: accounts.iter().filter_map(trader).collect(), accounts, secrets }
+    }
+
+    /// Checks the accounts against the genesis file. Those admitted later are checked by the relays.
+    pub fn check(&self, venue: &Venue) -> Result<(), SetupError> {
+        let genesis = &venue.genesis;
+        for (index, (&account, secrets)) in self.accounts.iter().zip(&self.secrets).enumerate() {
+            if self.accounts.get(index + 1) == Some(&account) || Subject::Outcomes.stretch(venue, account).is_none() {
+                return Err(SetupError::Account(account));
+            }
+            let listed = match account {
+                Account::Trader(trader) => genesis.traders.get(trader.0 as usize),
+                Account::Maker(maker) => genesis.makers.get(usize::from(maker.0)),
+            };
+            let own = (secrets.identity.public(), secrets.exchange.public());
+            if listed.is_some_and(|(keys, _)| (keys.identity, keys.exchange) != own) {
+                return Err(SetupError::Keys(account));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn index_of(&self, account: Account) -> Option<usize> {
+        self.accounts.binary_search(&account).ok()
+    }
+}
+
+/// What the wallet's accounts share with one committee.
+pub(crate) struct EpochKeys {
+    pub committee: Arc<Committee>,
+    /// By account.
+    pub parties: Vec<PartyKeys>,
+    /// By trader.
+    pub macs: Vec<[MacKey; NODES]>,
+}
+
+impl EpochKeys {
+    fn new(venue: &Venue, wallet: &Wallet, committee: Arc<Committee>) -> Result<Self, KeyError> {
+        let many = wallet.accounts.len() >= TABLES_FROM_ACCOUNTS;
+        let held = wallet.accounts.par_iter().zip(&wallet.secrets).with_min_len(GRAIN);
+        let tables = many.then(|| PairTables::new(&committee.keys)).transpose()?;
+        let parties = held.map(|(&account, secrets)| match &tables {
+            Some(tables) => Ok(tables.party_keys(venue.party(account), &secrets.exchange)),
+            None => PartyKeys::new(&committee.keys, venue.party(account), &secrets.exchange),
+        });
+        let parties = parties.collect::<Result<_, _>>()?;
+
+        let nodes = committee.nodes.each_ref().map(|node| node.exchange);
+        let tables = many.then(|| nodes.iter().map(MacTable::new).collect::<Result<Vec<_>, _>>()).transpose()?;
+        let traders = wallet.secrets[..wallet.traders.len()].par_iter().with_min_len(GRAIN);
+        let macs = traders.map(|secrets| {
+            let keys = (0..NODES).map(|node| match &tables {
+                Some(tables) => Ok(tables[node].mac_key(&venue.id, &secrets.exchange)),
+                None => secrets.exchange.mac_key(&venue.id, &nodes[node]),
+            });
+            keys.collect::<Result<Vec<_>, _>>()?.try_into().map_err(|_| KeyError::Point)
+        });
+        let macs = macs.collect::<Result<_, _>>()?;
+        Ok(Self { committee, parties, macs })
+    }
+}
+
+/// One epoch's keys, on their way from the worker that made them.
+pub struct KeyWork(pub(crate) Arc<EpochKeys>);
+
+impl fmt::Debug for KeyWork {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("KeyWork(..)")
+    }
+}
+
+struct KeyMaker {
+    venue: Arc<Venue>,
+    wallet: Arc<Wallet>,
+    committee: Arc<Committee>,
+}
+
+impl Core for KeyMaker {
+    type Note = Note;
+
+    fn handle(&mut self, _: Time, event: Event<Note>, out: &mut Out) {
+        if let Event::Start = event {
+            out.push(match EpochKeys::new(&self.venue, &self.wallet, self.committee.clone()) {
+                Ok(keys) => Action::Report(Note::Internal(KeyWork(Arc::new(keys)))),
+                Err(error) => Action::Halt(format!("the ledger certified a committee with a bad key: {error}")),
+            });
+        }
+    }
+
+    fn wake_at(&self) -> Option<Time> {
+        None
+    }
+}
+
+/// The committees that the client has verified.
+#[derive(Default)]
+pub(crate) struct Epochs(BTreeMap<Epoch, Known>);
+
+struct Known {
+    committee: Arc<Committee>,
+    /// A worker has been started for it.
+    asked: bool,
+    keys: Option<Arc<EpochKeys>>,
+}
+
+impl Epochs {
+    pub fn known(&self) -> impl Iterator<Item = Epoch> {
+        self.0.keys().copied()
+    }
+
+    pub fn committee(&self, epoch: Epoch) -> Option<&Arc<Committee>> {
+        Some(&self.0.get(&epoch)?.committee)
+    }
+
+    pub fn keys(&self, epoch: Epoch) -> Option<&Arc<EpochKeys>> {
+        self.0.get(&epoch)?.keys.as_ref()
+    }
+
+    /// The committee that serves `slot`, as far as the client knows.
+    pub fn serving(&self, slot: Slot) -> Option<&Arc<Committee>> {
+        self.0.values().map(|known| &known.committee).rfind(|committee| committee.first_slot <= slot)
+    }
+
+    pub fn keys_for(&self, slot: Slot) -> Option<&Arc<EpochKeys>> {
+        self.keys(self.serving(slot)?.epoch)
+    }
+
+    pub fn is_making(&self, epoch: Epoch) -> bool {
+        self.0.get(&epoch).is_some_and(|known| known.asked && known.keys.is_none())
+    }
+
+    pub fn learn(&mut self, committee: &Arc<Committee>) {
+        self.0.entry(committee.epoch).or_insert(Known { committee: committee.clone(), asked: false, keys: None });
+        if self.0.len() > MOST_NAMED {
+            self.0.pop_first();
+        }
+    }
+
+    /// Has keys made for each committee that serves a slot from `next` on, and drops the others'.
+    pub fn provide(&mut self, next: Slot, venue: &Arc<Venue>, wallet: &Arc<Wallet>, out: &mut Out) {
+        let urgency =
+            if self.0.values().any(|known| known.keys.is_some()) { Urgency::Background } else { Urgency::Now };
+        let mut superseded = false;
+        for (epoch, known) in self.0.iter_mut().rev() {
+            if superseded {
+                (known.keys, known.asked) = (None, false);
+            } else if !std::mem::replace(&mut known.asked, true) {
+                let maker =
+                    KeyMaker { venue: venue.clone(), wallet: wallet.clone(), committee: known.committee.clone() };
+                out.push(Action::Spawn(WorkerId(epoch.0.into()), urgency, Box::new(maker)));
+            }
+            superseded |= known.committee.first_slot <= next;
+        }
+    }
+
+    pub fn install(&mut self, keys: Arc<EpochKeys>, out: &mut Out) {
+        out.push(Action::Stop(WorkerId(keys.committee.epoch.0.into())));
+        if let Some(known) = self.0.get_mut(&keys.committee.epoch) {
+            known.keys = Some(keys);
+        }
+    }
+}

@@ -1,0 +1,33 @@
+//! The library that traders and makers use. It trusts only the genesis file.
+//!
+//! A [`Client`] is a [`Core`](qm_protocol::Core) that holds one account or thousands, and uses two relays at once. It
+//! takes [`Command`]s and gives [`Report`]s. In each slot:
+//!
+//! | when | what | where |
+//! | --- | --- | --- |
+//! | a quarter slot before the slot opens | drafts cover for every trader, and makes the pads | `outbox` |
+//! | whenever an order comes | overwrites that trader's cover | `outbox` |
+//! | half a slot before the close | adds pads and tags, writes its journal, sends | `sending` |
+//! | as the relays answer | checks receipts, paths, the certificate and the nonces | `hearing`, `inbox` |
+//! | once it has them all | unmasks every account's outcome | `settling` |
+//! | once the slot is proved | checks every account's fingerprint | `settling` |
+//!
+//! Only the second line depends on an order, and it touches no link and no disk. What is sent, and when, follows from
+//! the clock and from what is public. `docs/client.md` has the rest.
+
+mod api;
+mod client;
+mod hearing;
+mod inbox;
+mod journal;
+mod keys;
+mod outbox;
+mod sending;
+mod settling;
+mod words;
+
+pub use api::*;
+pub use client::{Client, Config, SetupError};
+pub use keys::KeyWork;
+
+type Out = Vec<qm_protocol::Action<Note>>;

@@ -1,0 +1,151 @@
+//! The packets that are still to be sent.
+//!
+//! Each slot starts as a **draft** in which every trader's words are cover, with the pads made ahead. An order
+//! overwrites its trader's words when it comes. Sending adds the pads and makes the tags for all traders alike, so it
+//! never looks at who has an order.
+
+use std::collections::BTreeMap;
+
+use qm_market::{Order, Slot};
+use qm_mpc::Shares;
+use qm_primitives::Word;
+use qm_protocol::{Epoch, Packet, PacketWords};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+use rayon::prelude::*;
+
+use crate::Declined;
+use crate::keys::{EpochKeys, GRAIN, Wallet};
+use crate::words::{self, PACKET_WORDS};
+
+/// The most orders that may wait for slots after the next.
+const MOST_LATER: usize = 1 << 20;
+
+/// What the client did about one slot, by trader.
+pub(crate) struct Sent {
+    /// Whose pads were used.
+    pub epoch: Epoch,
+    /// `None` for a packet that never went.
+    pub words: Vec<Option<PacketWords>>,
+    /// `None` if an earlier life sent the packets. Its orders are then their words less the pads.
+    pub orders: Option<Vec<Option<Order>>>,
+}
+
+pub(crate) struct Outbox {
+    traders: usize,
+    /// The next slot to send for. It only rises, so no pad is used twice.
+    slot: Slot,
+    draft: Option<Draft>,
+    /// Orders for slots that have no draft yet.
+    later: BTreeMap<(Slot, usize), Order>,
+    random: ChaCha20Rng,
+}
+
+struct Draft {
+    /// One for each trader, whether it goes into cover or an order.
+    salts: Vec<u64>,
+    orders: Vec<Option<Order>>,
+    words: Shares,
+    pads: Option<(Epoch, Vec<Shares>)>,
+}
+
+impl Outbox {
+    pub fn new(traders: usize, entropy: [u8; 32]) -> Self {
+        Self { traders, slot: Slot(0), draft: None, later: BTreeMap::new(), random: ChaCha20Rng::from_seed(entropy) }
+    }
+
+    pub fn slot(&self) -> Slot {
+        self.slot
+    }
+
+    pub fn is_drafted(&self) -> bool {
+        self.draft.is_some()
+    }
+
+    /// Takes an order for the trader with this index.
+    pub fn order(&mut self, trader: usize, slot: Slot, order: Order) -> Result<(), Declined> {
+        if slot < self.slot {
+            return Err(Declined::TooLate(slot));
+        }
+        match self.draft.as_mut().filter(|_| slot == self.slot) {
+            Some(draft) if draft.orders[trader].is_some() => return Err(Declined::Taken(slot)),
+            Some(draft) => draft.write(trader, Some(order)),
+            None if self.later.contains_key(&(slot, trader)) => return Err(Declined::Taken(slot)),
+            None if self.later.len() >= MOST_LATER => return Err(Declined::Full),
+            None => drop(self.later.insert((slot, trader), order)),
+        }
+        Ok(())
+    }
+
+    /// Drafts the next slot, and makes its pads if the keys are there.
+    pub fn prepare(&mut self, keys: Option<&EpochKeys>) {
+        let mut draft = self.draft.take().unwrap_or_else(|| self.new_draft());
+        if let Some(keys) = keys {
+            draft.pad(self.slot, keys);
+        }
+        self.draft = Some(draft);
+    }
+
+    fn new_draft(&mut self) -> Draft {
+        let mut draft = Draft {
+            salts: (0..self.traders).map(|_| self.random.next_u64()).collect(),
+            orders: vec![None; self.traders],
+            words: Shares::zeros(self.traders * PACKET_WORDS),
+            pads: None,
+        };
+        (0..self.traders).for_each(|trader| draft.write(trader, None));
+        for ((_, trader), order) in self.take_before(self.slot.next()) {
+            draft.write(trader, Some(order));
+        }
+        draft
+    }
+
+    /// Makes the slot's packets, and moves on to the next slot.
+    pub fn seal(&mut self, wallet: &Wallet, keys: &EpochKeys) -> (Vec<Packet>, Sent) {
+        let mut draft = self.draft.take().unwrap_or_else(|| self.new_draft());
+        let (slot, epoch) = (self.slot, keys.committee.epoch);
+        self.slot = slot.next();
+        let plain = std::mem::take(&mut draft.words);
+        let pads = draft.pad(slot, keys);
+        let packets = (plain.par_chunks(PACKET_WORDS), pads, &keys.macs, &wallet.traders).into_par_iter();
+        let packets: Vec<_> = packets
+            .with_min_len(GRAIN)
+            .map(|(plain, pad, macs, &trader)| Packet::new(macs, epoch, slot, trader, words::padded(plain, pad)))
+            .collect();
+        let words = packets.iter().map(|packet| Some(packet.words)).collect();
+        (packets, Sent { epoch, words, orders: Some(draft.orders) })
+    }
+
+    /// Gives up on every slot before `slot`, and returns the orders that were waiting for them.
+    pub fn skip_to(&mut self, slot: Slot) -> BTreeMap<(Slot, usize), Order> {
+        if slot <= self.slot {
+            return BTreeMap::new();
+        }
+        let mut skipped = self.take_before(slot);
+        let drafted = self.draft.take().into_iter().flat_map(|draft| draft.orders).enumerate();
+        skipped.extend(drafted.filter_map(|(trader, order)| Some(((self.slot, trader), order?))));
+        self.slot = slot;
+        skipped
+    }
+
+    fn take_before(&mut self, slot: Slot) -> BTreeMap<(Slot, usize), Order> {
+        let rest = self.later.split_off(&(slot, 0));
+        std::mem::replace(&mut self.later, rest)
+    }
+}
+
+impl Draft {
+    fn write(&mut self, trader: usize, order: Option<Order>) {
+        let words: [Word; PACKET_WORDS] = words::encode(order, self.salts[trader]);
+        self.words[trader * PACKET_WORDS..][..PACKET_WORDS].copy_from_slice(&words);
+        self.orders[trader] = order;
+    }
+
+    /// The pads under these keys. Those made ahead are thrown away if a new committee has been heard of since.
+    fn pad(&mut self, slot: Slot, keys: &EpochKeys) -> &Vec<Shares> {
+        let epoch = keys.committee.epoch;
+        self.pads.take_if(|(made_for, _)| *made_for != epoch);
+        let traders = keys.parties[..self.orders.len()].par_iter().with_min_len(GRAIN);
+        &self.pads.get_or_insert_with(|| (epoch, traders.map(|keys| keys.pad(slot.0, PACKET_WORDS)).collect())).1
+    }
+}
