@@ -100,9 +100,9 @@ impl Adversary for Liar {
                 true
             }
             // Its honest half would give it away, by answering with the true header or by reporting the false one.
-            Message::Ledger(LedgerMessage::Submit(Transaction::Evidence(_))) => self.lies.is_empty(),
+            Message::Ledger(LedgerMessage::Submit(Transaction::Evidence(..))) => self.lies.is_empty(),
             Message::Ledger(LedgerMessage::Submit(Transaction::Notice(notice))) => {
-                if let Says::Answer(header) = &mut notice.body.says
+                if let Says::Answer(_, Some(header)) = &mut notice.body.says
                     && self.retell(header).is_some()
                 {
                     notice.signature = scene.key.signature(scene.venue, &notice.body);
