@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use qm_market::{Account, Board, Holding, MakerId, Order, OrderError, Outcome, Rule, RuleError, Slot, TraderId};
 use qm_primitives::{Digest, Time};
-use qm_protocol::{Committee, RelayId, Slashing, Transaction, Verdict};
+use qm_protocol::{Committee, Grievance, RelayId, Slashing, Transaction, Verdict, ViewingKeys};
 
 use crate::keys::KeyWork;
 
@@ -47,6 +47,8 @@ pub enum Command {
     },
     /// Submits any transaction, such as reference prices or an instruction of the custodian's.
     Submit(Box<Transaction>),
+    /// Asks for an account's [`Report::ViewingKeys`].
+    ExportViewingKeys(Account),
 }
 
 /// What a client has done, or has verified.
@@ -86,6 +88,8 @@ pub enum Report {
     Rejected(Digest, String),
     /// The quotes that were in force in a slot, if [`Config::board_every_slots`](crate::Config) asks for them.
     Board(Slot, Arc<Board>),
+    /// An account's viewing keys, for every committee that the client has heard of.
+    ViewingKeys(ViewingKeys),
     /// Something that an operator should look into. The client carries on.
     Trouble(Trouble),
 }
@@ -175,7 +179,7 @@ pub enum Trouble {
     #[error("relay {} sent {fault}", relay.0)]
     Relay { relay: RelayId, fault: RelayFault },
     #[error("relay {} says: {complaint}", relay.0)]
-    Complaint { relay: RelayId, complaint: qm_protocol::Grievance },
+    Complaint { relay: RelayId, complaint: Grievance },
     #[error("this machine's clock is behind the ledger's, so its packets would be late and are not sent")]
     Clock,
     #[error("the disk failed, so a restart may forget orders that were not in their slots: {0}")]

@@ -8,7 +8,9 @@ use std::time::Duration;
 use qm_market::{Account, MakerId, Order, Rule, Slot, TraderId};
 use qm_primitives::{Signature, Time, VerifyingKey};
 use qm_protocol::{ACCOUNTS_PER_MESSAGE, Action, Core, Disk, Event, LedgerMessage, MOST_NAMED, Mandate, Message};
-use qm_protocol::{Peer, Position, RelayId, Rules, Schedule, Secrets, Subject, ToRelay, Transaction, Venue};
+use qm_protocol::{
+    Peer, Position, RelayId, Rules, Schedule, Secrets, Subject, ToRelay, Transaction, Venue, ViewingKeys,
+};
 use rayon::prelude::*;
 
 use crate::inbox::{Inbox, Places};
@@ -31,11 +33,13 @@ pub struct Config {
     pub resume: Option<Slot>,
     /// Fetches the quotes in every slot whose number is a multiple of this.
     pub board_every_slots: Option<NonZeroU32>,
+    /// Sends orders that are out of the venue's bounds, for it to answer `invalid`, rather than declining them.
+    pub send_invalid_orders: bool,
 }
 
 impl Default for Config {
     fn default() -> Self {
-        Self { relays: vec![RelayId(0), RelayId(1)], resume: None, board_every_slots: None }
+        Self { relays: vec![RelayId(0), RelayId(1)], resume: None, board_every_slots: None, send_invalid_orders: false }
     }
 }
 
@@ -163,7 +167,7 @@ impl Client {
     pub(crate) fn position(&self, board: bool) -> Message {
         Message::ToRelay(ToRelay::Position(Position {
             accounts: self.wallet.accounts.len() as u32,
-            epochs: self.epochs.known().collect(),
+            epochs: self.epochs.known().map(|committee| committee.epoch).collect(),
             next: self.clock.map(|_| self.next).or(self.resume_from()),
             unproved: self.unproved.keys().copied().take(MOST_NAMED).collect(),
             board,
@@ -196,6 +200,7 @@ impl Client {
             Command::Rules { maker, rules, from } => {
                 self.rules(now, maker, rules, from, out).map_err(|why| (Account::Maker(maker), why))
             }
+            Command::ExportViewingKeys(account) => self.export(account, out).map_err(|why| (account, why)),
             Command::Submit(transaction) => return self.submit(*transaction, out),
         };
         out.extend(declined.err().map(|(account, why)| report(Report::Declined(account, why))));
@@ -203,7 +208,9 @@ impl Client {
 
     fn order(&mut self, trader: TraderId, order: Order, slot: Option<Slot>, out: &mut Out) -> Result<(), Declined> {
         let index = self.wallet.index_of(Account::Trader(trader)).ok_or(Declined::NotOurs)?;
-        self.venue.genesis.limits.book_of(&order)?;
+        if !self.config.send_invalid_orders {
+            self.venue.genesis.limits.book_of(&order)?;
+        }
         let slot = slot.or(self.clock.map(|_| self.outbox.slot())).ok_or(Declined::NotReady)?;
         self.outbox.order(index, slot, order)?;
         out.push(report(Report::Queued(trader, slot)));
@@ -224,6 +231,13 @@ impl Client {
         self.rules_sequence = now.0.max(self.rules_sequence + 1);
         let rules = Rules { maker, sequence: self.rules_sequence, from: from.unwrap_or(Slot(0)), rules };
         self.submit(Transaction::Rules(self.wallet.secrets[index].identity.sign(&self.venue.id, rules)), out);
+        Ok(())
+    }
+
+    fn export(&self, account: Account, out: &mut Out) -> Result<(), Declined> {
+        let secrets = &self.wallet.secrets[self.wallet.index_of(account).ok_or(Declined::NotOurs)?];
+        let keys = ViewingKeys::new(self.venue.id, account, secrets, self.epochs.known());
+        out.push(report(Report::ViewingKeys(keys.ok().filter(|it| !it.keys.is_empty()).ok_or(Declined::NotReady)?)));
         Ok(())
     }
 

@@ -138,8 +138,8 @@ struct Known {
 }
 
 impl Epochs {
-    pub fn known(&self) -> impl Iterator<Item = Epoch> {
-        self.0.keys().copied()
+    pub fn known(&self) -> impl Iterator<Item = &Committee> {
+        self.0.values().map(|known| &*known.committee)
     }
 
     pub fn committee(&self, epoch: Epoch) -> Option<&Arc<Committee>> {

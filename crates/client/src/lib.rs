@@ -17,6 +17,7 @@
 
 mod api;
 mod client;
+mod feed;
 mod hearing;
 mod inbox;
 mod journal;
@@ -28,6 +29,7 @@ mod words;
 
 pub use api::*;
 pub use client::{Client, Config, SetupError};
+pub use feed::Feed;
 pub use keys::KeyWork;
 
 type Out = Vec<qm_protocol::Action<Note>>;

@@ -22,6 +22,7 @@ mod service;
 mod table;
 mod transaction;
 mod venue;
+mod viewing;
 
 pub use block::*;
 pub use disk::*;
@@ -40,3 +41,4 @@ pub use service::*;
 pub use table::*;
 pub use transaction::*;
 pub use venue::*;
+pub use viewing::*;

@@ -1,0 +1,33 @@
+//! What an account hands to a compliance officer.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qm_market::Account;
+use qm_mpc::{KeyError, ViewingKey};
+use qm_primitives::Digest;
+
+use crate::{Committee, Epoch, Secrets};
+
+/// Reads one account's orders and outcomes in some epochs. It gives no MAC key and no identity key, so it cannot
+/// trade.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ViewingKeys {
+    /// The hash of the genesis file.
+    pub venue: Digest,
+    /// Whose they are.
+    pub account: Account,
+    /// One for each epoch.
+    pub keys: Vec<(Epoch, ViewingKey)>,
+}
+
+impl ViewingKeys {
+    /// An account's viewing keys for these committees.
+    pub fn new<'a>(
+        venue: Digest,
+        account: Account,
+        secrets: &Secrets,
+        committees: impl IntoIterator<Item = &'a Committee>,
+    ) -> Result<Self, KeyError> {
+        let key = |committee: &Committee| Ok((committee.epoch, ViewingKey::new(&committee.keys, &secrets.exchange)?));
+        Ok(Self { venue, account, keys: committees.into_iter().map(key).collect::<Result<_, _>>()? })
+    }
+}
