@@ -2,7 +2,7 @@
 
 /// Gives types that hold secrets a `Debug` that shows nothing.
 macro_rules! opaque_debug {
-    ($($name:ident),+) => {$(
+    ($($name:ty),+) => {$(
         impl std::fmt::Debug for $name {
             fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
                 f.write_str(concat!(stringify!($name), "(..)"))
@@ -15,10 +15,16 @@ mod engine;
 mod evidence;
 mod keys;
 mod random;
+mod run;
 mod shares;
+mod tape;
+#[cfg(feature = "testing")]
+pub mod testing;
 
 pub use engine::*;
 pub use evidence::*;
 pub use keys::*;
 pub use random::{Label, Prss, Stream};
+pub use run::{Inputs, Run, RunWords, run};
 pub use shares::{Shares, interpolate, lagrange, point};
+pub use tape::{Tape, TapeShares, TapeWords, make_tape, state_masks, unmask_state};

@@ -94,3 +94,32 @@ pub(crate) fn combine(weights: &[Word], lists: &[&[Word]], start: usize, out: &m
         out_rest.iter_mut().zip(rest).for_each(|(out, &word)| *out += word * weight);
     }
 }
+
+/// `out[i] = f(out[i], a[i], b[i])`, in parallel and with SIMD. A macro, as `f` must serve for words and packed words.
+macro_rules! update {
+    ($out:expr, $a:expr, $b:expr, |$x:pat_param, $y:pat_param, $z:pat_param| $value:expr) => {
+        $crate::shares::update_with($out, $a, $b, |$x, $y, $z| $value, |$x, $y, $z| $value)
+    };
+}
+pub(crate) use update;
+
+pub(crate) fn update_with(
+    out: &mut [Word],
+    a: &[Word],
+    b: &[Word],
+    packed: impl Fn(Packed, Packed, Packed) -> Packed + Sync,
+    single: impl Fn(Word, Word, Word) -> Word + Sync,
+) {
+    out.par_chunks_mut(GRAIN_WORDS).enumerate().for_each(|(i, out)| {
+        let [(a, a_rest), (b, b_rest)] =
+            [a, b].map(|list| Packed::pack_slice_with_suffix(&list[i * GRAIN_WORDS..][..out.len()]));
+        let (out, out_rest) = Packed::pack_slice_with_suffix_mut(out);
+        out.iter_mut().zip(a).zip(b).for_each(|((out, &a), &b)| *out = packed(*out, a, b));
+        out_rest.iter_mut().zip(a_rest).zip(b_rest).for_each(|((out, &a), &b)| *out = single(*out, a, b));
+    });
+}
+
+/// Cuts a list into pieces of these lengths.
+pub(crate) fn split(mut words: &mut [Word], lens: impl Iterator<Item = usize>) -> Vec<&mut [Word]> {
+    lens.map(|len| words.split_off_mut(..len).unwrap_or_default()).collect()
+}

@@ -136,7 +136,9 @@ impl Exchange {
     pub fn ask_all_for_shares(&mut self) {
         let unsupplied = self.unsupplied();
         if let Some(chase) = self.chase.as_mut().filter(|chase| !chase.asked_all) {
-            (chase.asked_all, chase.starved_since, self.kept_waiting) = (true, None, Default::default());
+            (chase.asked_all, chase.starved_since) = (true, None);
+            // The next sources get a quarter of the time, or two slow members could each use up all of it in turn.
+            self.kept_waiting = self.setup.patience.late * 3 / 4;
             self.slow = self.slow | (self.sources & unsupplied);
             let round = chase.round;
             self.ask(unsupplied, round, Want::Shares);

@@ -13,6 +13,7 @@ use rayon::prelude::*;
 use super::party::{agreed, public_party_key};
 use super::{BLINDER_WORDS, KeyError, NodeKeys, PAIRS, PairSet, Point, Purpose};
 use crate::random::{PartyKey, PartyPurpose, Seat, party_words};
+use crate::shares::split;
 use crate::{JobId, Shares};
 
 /// One party's keys, in the order of the pairs that the node holds.
@@ -92,8 +93,12 @@ impl Accounts {
         shares.for_each_piece(circuit, |party, piece| lens[party] += piece.len());
 
         let mut streams = Shares::zeros(lens.iter().sum());
-        self.fill(covered, &PartyPurpose::Outcome(Purpose::Nonce(tape), &nonces), split(&mut streams, &lens))?;
-        let mut unread = split(&mut streams, &lens);
+        self.fill(
+            covered,
+            &PartyPurpose::Outcome(Purpose::Nonce(tape), &nonces),
+            split(&mut streams, lens.iter().copied()),
+        )?;
+        let mut unread = split(&mut streams, lens.iter().copied());
         shares.for_each_piece(circuit, |party, piece| {
             piece.copy_from_slice(unread[party].split_off_mut(..piece.len()).unwrap_or_default());
         });
@@ -141,8 +146,4 @@ fn owners(source: &Source) -> Option<(usize, usize)> {
         },
         _ => None,
     }
-}
-
-fn split<'a>(mut words: &'a mut [Word], lens: &[usize]) -> Vec<&'a mut [Word]> {
-    lens.iter().map(|&len| words.split_off_mut(..len).unwrap_or_default()).collect()
 }

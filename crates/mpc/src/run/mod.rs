@@ -1,0 +1,87 @@
+//! Running a circuit on a tape.
+//!
+//! Each round opens the masked words of its gates. With `W` for a masked word and `M` for a mask, a gate's is
+//!
+//! ```text
+//! M + product + sum(W_left * (W_right - M_right) - M_left * W_right) + linear
+//! ```
+//!
+//! Every `W` is public, so this is linear in a node's shares, and any three nodes can open it.
+
+mod evaluate;
+mod words;
+
+use evaluate::Evaluation;
+use qm_circuit::{Circuit, Source};
+use qm_primitives::{Digest, Word, Words};
+pub use words::RunWords;
+
+use crate::{Fault, Link, Tape, TapeShares, hash_words};
+
+/// What a run starts from, besides its tape.
+#[derive(Clone, Copy)]
+pub struct Inputs<'a> {
+    /// The masked words of the parent state.
+    pub state: &'a [Word],
+    /// This node's [`state_masks`](crate::state_masks) on the parent's tape. For the opening balances they are zeros.
+    pub state_masks: &'a [Word],
+    /// Every sender's packet, in order.
+    pub packets: &'a [Word],
+    /// This node's [shares of their pads](crate::Accounts::pad_shares).
+    pub pads: &'a [Word],
+    /// The circuit's public inputs.
+    pub public: &'a [Words],
+    /// In a rerun, the digests that the ledger has for the rounds. A round that differs ends the run before anything
+    /// follows from it, so a rerun is never a second transcript.
+    pub rerun: Option<&'a [Digest]>,
+}
+
+opaque_debug!(Inputs<'_>);
+
+/// A finished run.
+#[derive(Debug)]
+pub struct Run {
+    /// The masked words of every gate.
+    pub words: RunWords,
+    /// The [`hash_words`] of each round.
+    pub digests: Vec<Digest>,
+    /// The tape, which is now good only for the proof.
+    pub tape: TapeShares,
+}
+
+impl Inputs<'_> {
+    fn fit(&self, circuit: &Circuit) -> bool {
+        let lens_fit = circuit.tensors.iter().all(|tensor| match tensor.source {
+            Source::Input => self.packets.len() == tensor.len && self.pads.len() == tensor.len,
+            Source::Carry => self.state.len() == tensor.len && self.state_masks.len() == tensor.len,
+            _ => true,
+        });
+        lens_fit && self.rerun.is_none_or(|digests| digests.len() == circuit.rounds)
+    }
+
+    fn digests(&self) -> Vec<Digest> {
+        [self.state, self.packets].into_iter().chain(self.public.iter().map(|words| &**words)).map(hash_words).collect()
+    }
+}
+
+/// Runs the circuit.
+///
+/// A vouched crew's words are right. A whole crew's are those that all its members confirmed, and only the slot proof
+/// shows whether they are right.
+pub async fn run(link: &mut Link, circuit: &Circuit, tape: Tape, inputs: Inputs<'_>) -> Result<Run, Fault> {
+    if !inputs.fit(circuit) {
+        return Err(Fault::Unfit("the inputs are for another circuit"));
+    }
+    let tape = tape.into_shares();
+    link.absorb(&("run", tape.name(), inputs.digests()));
+    let (mut evaluation, mut digests) = (Evaluation::new(circuit, &tape, inputs), Vec::new());
+    for round in 0..circuit.rounds {
+        let opening = link.open(evaluation.next_shares()).await?;
+        if inputs.rerun.is_some_and(|digests| digests[round] != opening.digest) {
+            return Err(link.spoilt());
+        }
+        digests.push(opening.digest);
+        evaluation.take_opened(opening.words);
+    }
+    Ok(Run { words: evaluation.finish(), digests, tape })
+}

@@ -1,0 +1,166 @@
+//! Tapes: one run's worth of masks, made ahead of time by a whole crew of five or more.
+//!
+//! Every share starts as a pseudorandom one. Those that must be related are then corrected, with one opened degree-4
+//! word each:
+//!
+//! | for | opened | the share becomes |
+//! | --- | --- | --- |
+//! | a bit | `r^2` | `-(r / sqrt(r^2) + 1) / 2` |
+//! | a unit `u`, and its inverse | `u * r` | `u`, and `r / (u * r)` |
+//! | a monomial, or a gate's product of masks `p` | `p + r` | `(p + r) - r` |
+//!
+//! The corrections are public and the same at every node, so they are all that has to be stored. A zero in either of
+//! the first two rows ends the making, with nobody to blame. A liar can spoil a tape unseen, so none may be used
+//! until its proof has been checked.
+
+mod draft;
+mod field;
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use draft::{Draft, Stage};
+use p3_field::PrimeCharacteristicRing;
+use qm_circuit::{Circuit, TensorId};
+use qm_primitives::{Digest, SMALL_CREW, Word, Words};
+
+use crate::{Fault, JobId, Label, Link, NodeKeys, OutcomeShares, Prss, Shares, hash_words, interpolate};
+
+/// One stream masks the whole state, so that its masks can be had without the rest of the tape.
+const STATE: Label = Label("state mask", 0);
+
+/// What is public about a tape: the corrections of each round of its making.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TapeWords(pub Vec<Words>);
+
+/// A node's shares of a tape that has not been run. A run consumes it.
+#[derive(Debug)]
+pub struct Tape(TapeShares);
+
+/// A node's shares of a tape, to commit to and prove with. A clone shares them.
+#[derive(Clone)]
+pub struct TapeShares(Arc<Expanded>);
+
+struct Expanded {
+    job: JobId,
+    name: Digest,
+    words: TapeWords,
+    masks: Vec<Shares>,
+    products: Vec<Shares>,
+    blinders: Shares,
+}
+
+opaque_debug!(TapeShares);
+
+impl TapeWords {
+    /// The hash that the ledger knows the words by.
+    pub fn digest(&self) -> Digest {
+        Digest::of("quillmark tape words", &Vec::from_iter(self.0.iter().map(|words| hash_words(words))))
+    }
+}
+
+/// Makes the tape of the link's job.
+pub async fn make_tape(
+    link: &mut Link,
+    circuit: &Circuit,
+    prss: &Prss,
+    outcomes: OutcomeShares,
+) -> Result<Tape, Fault> {
+    if (prss.job(), prss.node()) != (link.job(), link.me()) {
+        return Err(Fault::Unfit("the random words are another job's, or another node's"));
+    }
+    link.absorb(&("make tape", prss.name()));
+    let (mut draft, mut words) = (Draft::new(circuit, prss), Vec::new());
+    for (number, stage) in Stage::all(circuit).iter().enumerate() {
+        let opened =
+            link.open_products(draft.message(stage, prss.zero(Label("tape zero", number as u64), stage.len))).await?;
+        let corrections = stage.corrections(circuit, opened)?;
+        draft.correct(stage, &corrections);
+        words.push(corrections);
+    }
+    Ok(Tape::new(prss, draft, TapeWords(words), outcomes))
+}
+
+/// A node's shares of the masks of the state that a tape's run leaves.
+pub fn state_masks(circuit: &Circuit, prss: &Prss) -> Shares {
+    prss.random(STATE, circuit.state_len())
+}
+
+/// The values of a state, for whoever holds three different nodes' keys: an acceptance test, and never a node.
+pub fn unmask_state(circuit: &Circuit, keys: [&NodeKeys; SMALL_CREW], tape: JobId, words: &[Word]) -> Shares {
+    let shares = keys.map(|keys| (keys.node(), state_masks(circuit, &keys.prss(tape))));
+    let masks = Shares::from(interpolate(&shares.each_ref().map(|(node, shares)| (*node, &**shares)), Word::ZERO));
+    words.iter().zip(masks.iter()).map(|(&word, &mask)| word - mask).collect()
+}
+
+impl Tape {
+    /// Works out a node's shares of a tape, whether or not it was one of the makers. Check the words against the
+    /// ledger's digest first.
+    pub fn expand(circuit: &Circuit, prss: &Prss, words: TapeWords, outcomes: OutcomeShares) -> Result<Self, Fault> {
+        let stages = Stage::all(circuit);
+        if !stages.iter().map(|stage| stage.len).eq(words.0.iter().map(|words| words.len())) {
+            return Err(Fault::Unfit("the tape is for another circuit"));
+        }
+        let mut draft = Draft::new(circuit, prss);
+        stages.iter().zip(&words.0).for_each(|(stage, corrections)| draft.correct(stage, corrections));
+        Ok(Self::new(prss, draft, words, outcomes))
+    }
+
+    fn new(prss: &Prss, draft: Draft, words: TapeWords, outcomes: OutcomeShares) -> Self {
+        let (mut masks, products) = draft.finish();
+        for (mask, outcome) in masks.iter_mut().zip(outcomes.masks).filter(|(_, outcome)| !outcome.is_empty()) {
+            *mask = outcome;
+        }
+        let name = Digest::of("quillmark tape", &(prss.name(), words.digest()));
+        Self(TapeShares(Arc::new(Expanded {
+            job: prss.job(),
+            name,
+            words,
+            masks,
+            products,
+            blinders: outcomes.blinders,
+        })))
+    }
+
+    /// The shares, to prove with.
+    pub fn shares(&self) -> &TapeShares {
+        &self.0
+    }
+
+    /// Gives up the right to run.
+    pub fn into_shares(self) -> TapeShares {
+        self.0
+    }
+}
+
+impl TapeShares {
+    /// The job that made the tape.
+    pub fn job(&self) -> JobId {
+        self.0.job
+    }
+
+    /// A public hash of the keys, the job and the words.
+    pub fn name(&self) -> Digest {
+        self.0.name
+    }
+
+    /// What a node stores of the tape.
+    pub fn words(&self) -> &TapeWords {
+        &self.0.words
+    }
+
+    /// The masks of a gate, or of any early tensor. Those of an open gate are zeros. Other tensors have none.
+    pub fn mask(&self, tensor: TensorId) -> &[Word] {
+        &self.0.masks[tensor.0]
+    }
+
+    /// A gate's `sum(mask_left * mask_right)`. It is empty if the gate has no products.
+    pub fn product(&self, gate: TensorId) -> &[Word] {
+        &self.0.products[gate.0]
+    }
+
+    /// [`BLINDER_WORDS`](crate::BLINDER_WORDS) for each party, which hide its fingerprint.
+    pub fn blinders(&self) -> &[Word] {
+        &self.0.blinders
+    }
+}

@@ -1,0 +1,7 @@
+//! The crate as its users see it, with liars that are built from outside.
+
+mod blame;
+mod keys;
+mod runs;
+mod tapes;
+mod world;

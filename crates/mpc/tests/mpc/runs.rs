@@ -1,0 +1,167 @@
+//! Runs among honest nodes, on good networks and bad.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use p3_field::PrimeCharacteristicRing;
+use qm_mpc::testing::{Dealer, Envelope};
+use qm_mpc::*;
+use qm_primitives::{NodeSet, Time, Word, encode};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::world::*;
+
+#[test]
+fn slots_follow_one_another_across_crews_and_epochs() {
+    let mut world = World::new(700);
+    for (crew, new_epoch) in [(ALL, false), (whole(nodes(&[2, 5, 6])), true), (whole(NodeSet::ALL), false)] {
+        let mut network = world.start(crew);
+        network.settle();
+        let run = world.check_all(&mut network, crew.members);
+        assert_eq!(RunWords::new(&world.circuit, run.words.rounds().to_vec()).as_ref(), Some(&run.words));
+        world = world.next(&run, if new_epoch { Arc::new(Dealer::new(1, 701)) } else { world.dealer.clone() });
+    }
+}
+
+#[test]
+fn each_of_the_35_triples_can_finish() {
+    let world = World::new(3);
+    for triple in NodeSet::ALL.subsets(3) {
+        let mut network = world.start(whole(triple));
+        network.settle();
+        world.check_all(&mut network, triple);
+    }
+}
+
+#[test]
+fn a_healthy_run_takes_one_hop_a_round_and_its_traffic_never_changes() {
+    let traffic = |world: &World| {
+        let (mut network, mut trace) = (world.start(ALL), Vec::new());
+        network.settle_with(|envelope| {
+            assert!(matches!(envelope.message, Message::Part(..)));
+            trace.push((envelope.arrives, envelope.from, envelope.to, encode(&envelope.message).len()));
+            vec![envelope]
+        });
+        assert_eq!(network.now, Time(1000 * world.circuit.rounds as u64));
+        (trace, world.check_all(&mut network, NodeSet::ALL))
+    };
+    let busy = World::new(5);
+    let (trace, run) = traffic(&busy);
+    let idle = World { inputs: vec![Word::ONE; 10], ..busy.next(&run, busy.dealer.clone()) };
+    assert_eq!(trace, traffic(&idle).0);
+    assert_eq!(trace.len(), 42 * busy.circuit.rounds);
+}
+
+#[test]
+fn any_two_may_be_dead_and_cost_one_wait() {
+    let world = World::new(3);
+    for dead in NodeSet::ALL.subsets(2) {
+        let mut network = world.start(ALL);
+        network.sessions.retain(|node, _| !dead.contains(*node));
+        let mut last = Time(0);
+        network.settle_with(|envelope| {
+            last = last.max(envelope.arrives);
+            vec![envelope]
+        });
+        world.check_all(&mut network, NodeSet::ALL - dead);
+        assert!(last < Time(0) + Patience::default().late + Duration::from_millis(50), "{dead:?} took {last:?}");
+    }
+}
+
+#[test]
+fn three_dead_stop_a_vouched_run() {
+    let (world, dead) = (World::new(3), nodes(&[0, 3, 4]));
+    let mut network = world.start(ALL);
+    network.sessions.retain(|node, _| !dead.contains(*node));
+    network.settle();
+    assert!(network.results().is_empty());
+    assert!(network.sessions.values().all(|session| session.waiting_for() == dead && session.rounds() == 1));
+}
+
+#[test]
+fn sources_that_are_almost_late_in_every_round_are_dropped() {
+    let (world, slow) = (World::new(3), nodes(&[1, 2]));
+    let (mut network, mut last) = (world.start(ALL), Time(0));
+    network.settle_with(|mut envelope| {
+        if slow.contains(envelope.from) {
+            envelope.arrives = envelope.arrives + Patience::default().late * 9 / 10;
+        } else if !slow.contains(envelope.to) {
+            last = last.max(envelope.arrives);
+        }
+        vec![envelope]
+    });
+    world.check_all(&mut network, NodeSet::ALL);
+    assert!(last < Time(0) + 2 * Patience::default().late, "{last:?}");
+}
+
+/// Loses a quarter of all messages, doubles some, and delays each by up to 50 ms.
+pub fn bad_network(seed: u64) -> impl FnMut(Envelope) -> Vec<Envelope> {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    move |envelope| {
+        let copies = [0, 1, 1, 2][rng.random_range(0..4)];
+        let delayed =
+            |_| Envelope { arrives: Time(envelope.arrives.0 + rng.random_range(0..50_000)), ..envelope.clone() };
+        (0..copies).map(delayed).collect()
+    }
+}
+
+#[test]
+fn loss_doubling_and_reordering_cost_only_time() {
+    let world = World::new(3);
+    let five = Crew { members: nodes(&[0, 2, 3, 5, 6]), ..ALL };
+    for (seed, crew) in (0..24).zip([ALL, five, whole(nodes(&[1, 2, 6])), whole(NodeSet::ALL)].into_iter().cycle()) {
+        let mut network = world.start(crew);
+        network.settle_with(bad_network(seed));
+        world.check_all(&mut network, crew.members);
+        assert!(network.evidence().is_empty());
+    }
+}
+
+#[test]
+fn a_node_that_was_cut_off_catches_up_from_finished_sessions() {
+    let world = World::new(3);
+    let mut network = world.start(ALL);
+    let is_cut =
+        |envelope: &Envelope| envelope.arrives < Time(900_000) && [envelope.from, envelope.to].contains(&node(3));
+    network.settle_with(|envelope| if is_cut(&envelope) { vec![] } else { vec![envelope] });
+    world.check_all(&mut network, NodeSet::ALL);
+    assert!(network.now < Time(1_100_000), "{:?}", network.now);
+}
+
+#[test]
+fn a_node_with_a_corrupt_state_falls_out_of_step_and_is_not_convicted() {
+    let world = World::new(3);
+    let corrupt = World { state: vec![Word::ONE; 3].into(), ..world.clone() };
+    let program = |link: Link| if link.me() == node(2) { corrupt.program(link) } else { world.program(link) };
+    let mut network = world.dealer.start(RUN, ALL, program);
+    network.settle();
+    world.check_all(&mut network, NodeSet::ALL - nodes(&[2]));
+    assert!(network.evidence().is_empty());
+}
+
+#[test]
+fn a_rerun_gives_the_same_words_or_stops_at_the_first_difference() {
+    let (mut world, triple) = (World::new(3), nodes(&[0, 3, 5]));
+    let mut network = world.start(ALL);
+    network.settle();
+    let first = world.check_all(&mut network, NodeSet::ALL);
+    world.rerun = Some(first.digests);
+    let mut network = world.dealer.start(JobId(9), whole(triple), |link| world.program(link));
+    network.settle();
+    assert_eq!(world.check_all(&mut network, triple).words, first.words);
+
+    // A lie that both honest members are told alike would pass their confirmation.
+    let (mut liar, mut last_rounds) = (Liar::default(), BTreeMap::new());
+    let mut network = world.dealer.start(JobId(10), whole(triple), |link| world.program(link));
+    network.settle_with(|mut envelope| {
+        if envelope.from == node(0) && is_round(&envelope, 3) {
+            liar.lie(&world.dealer, &mut envelope, Word::ONE);
+        }
+        last_rounds.extend(header(&envelope).map(|header| (header.author, header.round)));
+        vec![envelope]
+    });
+    let results = network.results();
+    assert!([3, 5].map(node).iter().all(|node| results[node].is_err() && last_rounds[node] == 3));
+}
