@@ -196,10 +196,7 @@ fn framing_fails() {
     for at in 0..bytes.len() {
         let mut bytes = bytes.clone();
         bytes[at] ^= 1;
-        assert!(
-            borsh::from_slice(&bytes).is_err() || verdict(borsh::from_slice(&bytes).unwrap()).is_err(),
-            "byte {at}"
-        );
+        assert!(!borsh::from_slice(&bytes).is_ok_and(|evidence| verdict(evidence).is_ok()), "byte {at}");
     }
     let elsewhere = Committee { venue: Digest::default(), ..(*world.dealer.committee).clone() };
     assert_eq!(evidence[0].verify(&elsewhere, &making(&world.circuit)), Err(Unproven::Signature));

@@ -1,5 +1,7 @@
 //! The crate as its users see it, with liars that are built from outside.
 
+#![cfg(test)]
+
 mod blame;
 mod keys;
 mod runs;
