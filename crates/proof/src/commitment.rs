@@ -11,6 +11,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use p3_field::{PackedValue, PrimeCharacteristicRing, PrimeField32};
+use qm_mpc::Shares;
 use qm_primitives::merkle::{self, Path, Tree};
 use qm_primitives::{Digest, Word, Words};
 use rayon::prelude::*;
@@ -35,9 +36,9 @@ pub struct Shape {
 
 /// The contents of a block.
 pub struct Block {
-    pub words: Vec<Word>,
+    pub words: Shares,
     /// Each row's padding, and then each column's salt. Empty in a public block.
-    pub noise: Vec<Word>,
+    pub noise: Shares,
 }
 
 /// A block and its tree.
@@ -89,8 +90,8 @@ impl Shape {
 }
 
 impl Block {
-    pub fn public(words: Vec<Word>) -> Self {
-        Self { words, noise: Vec::new() }
+    pub fn public(words: Shares) -> Self {
+        Self { words, noise: Shares::default() }
     }
 
     pub fn shape(&self, params: &Params) -> Shape {
@@ -123,6 +124,11 @@ impl Block {
             rows.iter().enumerate().for_each(|(lane, row)| set_lane(words, lane, row.get(start..).unwrap_or_default()));
         }
         values
+    }
+
+    /// A commitment that has no true root, and cannot be opened.
+    pub fn without_tree(self) -> Commitment {
+        Commitment { block: self, subtrees: Vec::new() }
     }
 
     /// Encodes the block, and hashes its columns.

@@ -13,7 +13,7 @@ use qm_circuit::{Circuit, Role};
 use qm_mpc::OutcomeMasks;
 use qm_primitives::{Digest, Pages, Paging, Word, Words};
 
-use crate::layout::{Layout, gates};
+use crate::layout::Layout;
 use crate::transcript::expand;
 use crate::vector::{DEGREE, Ext, basis, coordinates, element, flatten};
 use crate::{Rejected, SlotCommitments};
@@ -93,7 +93,7 @@ pub(crate) fn for_each_term(
     mut visit: impl FnMut(usize, Ext, Secret),
 ) {
     let outcomes = || {
-        gates(circuit).filter_map(|(id, gate)| match (gate.role, &layout.places[id.0].mask) {
+        circuit.gates().filter_map(|(id, gate)| match (gate.role, &layout.places[id.0].mask) {
             (Role::Outcome { first_party, words_each }, Some(masks)) => Some((first_party, words_each, masks.clone())),
             _ => None,
         })

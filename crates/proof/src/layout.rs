@@ -13,8 +13,7 @@
 
 use std::ops::Range;
 
-use qm_circuit::{Circuit, Gate, Role, Source, TensorId};
-use qm_primitives::Word;
+use qm_circuit::{Circuit, Role, Source};
 
 use crate::vector::DEGREE;
 
@@ -33,18 +32,6 @@ pub struct Places {
     pub opened: Option<Range<usize>>,
     /// Its words, among the outcomes that the ledger carries.
     pub outcome: Option<Range<usize>>,
-}
-
-impl Places {
-    /// The tensor's masks, unless no tape has them.
-    pub fn mask_in<'a>(&self, masks: &'a [Word], state_masks: &'a [Word]) -> Option<&'a [Word]> {
-        self.mask.clone().map(|at| &masks[at]).or_else(|| self.state.clone().map(|at| &state_masks[at]))
-    }
-
-    /// The tensor's words, if they are committed.
-    pub fn word_in<'a>(&self, words: &'a [Word], state_words: &'a [Word]) -> Option<&'a [Word]> {
-        self.word.clone().map(|at| &words[at]).or_else(|| self.state.clone().map(|at| &state_words[at]))
-    }
 }
 
 /// Where every tensor is, and how long each list is.
@@ -98,12 +85,4 @@ impl Layout {
     pub fn tape_words(&self) -> usize {
         self.masks + self.state
     }
-}
-
-/// Every gate, in order.
-pub fn gates(circuit: &Circuit) -> impl DoubleEndedIterator<Item = (TensorId, &Gate)> {
-    circuit.tensors.iter().enumerate().filter_map(|(id, tensor)| match &tensor.source {
-        Source::Gate(gate) => Some((TensorId(id), gate)),
-        _ => None,
-    })
 }

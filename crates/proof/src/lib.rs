@@ -11,7 +11,6 @@
 //! | `verifier` | how that claim is checked |
 //! | `prover` | how a crew computes its messages on shares |
 //! | `fingerprint`, `evidence` | a party's own check, and blame |
-#![allow(dead_code)]
 
 mod claim;
 mod code;
@@ -20,10 +19,13 @@ mod evidence;
 mod fingerprint;
 mod layout;
 mod params;
+mod prover;
 mod roots;
 mod rules;
 mod statement;
 mod sumcheck;
+#[cfg(feature = "testing")]
+pub mod testing;
 #[cfg(test)]
 mod tests;
 mod transcript;
@@ -33,6 +35,7 @@ mod verifier;
 pub use evidence::Evidence;
 pub use fingerprint::{Fingerprint, FingerprintWeights, fingerprints};
 pub use params::Params;
+pub use prover::{Holding, ParentState, ProvedSlot, ProvedStock, Prover, SlotWitness, replay_tape};
 use qm_primitives::NodeId;
 pub use roots::{Roots, SlotCommitments};
 pub use statement::{Parent, Setting, SlotStatement, Stock};

@@ -3,7 +3,7 @@
 use borsh::BorshSerialize;
 use qm_circuit::{Circuit, Role, Source};
 use qm_mpc::{JobId, hash_words};
-use qm_primitives::{Digest, FULL_CREW, NODES, NodeSet, SMALL_CREW, Word};
+use qm_primitives::{Digest, FULL_CREW, NODES, NodeSet, SMALL_CREW, Word, Words};
 
 use crate::commitment::Shape;
 use crate::layout::Layout;
@@ -50,7 +50,7 @@ pub struct SlotStatement<'a> {
     /// The words of the circuit's input.
     pub packets: &'a [Word],
     /// The circuit's public inputs.
-    pub public: &'a [Vec<Word>],
+    pub public: &'a [Words],
     /// The masked words of the outcome gates, one gate after another.
     pub outcomes: &'a [Word],
 }
@@ -169,7 +169,7 @@ impl Setting<'_> {
             parent,
         };
         let lists = [statement.packets, statement.outcomes, opened].into_iter();
-        let hashes: Vec<_> = lists.chain(statement.public.iter().map(Vec::as_slice)).map(hash_words).collect();
+        let hashes: Vec<_> = lists.chain(statement.public.iter().map(|words| &**words)).map(hash_words).collect();
         let rest = (statement.slot, commitments, parent_name, hashes);
         Ok(self.instance("slot", statement.job, crew, blocks.into_list(), &rest))
     }

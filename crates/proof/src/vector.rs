@@ -156,6 +156,11 @@ impl Vector {
         self.0.each_mut().map(Vec::as_mut_slice)
     }
 
+    /// Overwrites shares that are no longer needed.
+    pub fn wipe(&mut self) {
+        self.0.iter_mut().for_each(|plane| wipe(plane));
+    }
+
     /// The planes one after another, as [`View::of_planes`] reads them.
     pub fn to_words(&self) -> Words {
         self.0.concat().into()
@@ -170,6 +175,12 @@ impl Vector {
         });
         sum
     }
+}
+
+/// Overwrites shares that are no longer needed.
+pub fn wipe<T: PrimeCharacteristicRing>(shares: &mut [T]) {
+    shares.fill(T::ZERO);
+    zeroize::optimization_barrier(shares);
 }
 
 /// Cuts `out` into chunks of `size` entries, for many threads to fill.

@@ -46,6 +46,13 @@ pub struct Segment {
     pub right: Vector,
 }
 
+impl Drop for Segment {
+    fn drop(&mut self) {
+        self.left.wipe();
+        self.right.wipe();
+    }
+}
+
 /// `sum(<blocks[i], the words of block i>) + constant`.
 pub struct Functional {
     pub blocks: Vec<Vector>,

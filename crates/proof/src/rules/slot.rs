@@ -11,16 +11,17 @@
 
 use p3_field::PrimeCharacteristicRing;
 use qm_circuit::{Circuit, Gate, Known, Product, Source, TensorId};
+use qm_mpc::{RunWords, Shares, TapeShares};
 use qm_primitives::Word;
 use rayon::prelude::*;
 
 use super::adjoint::Adjoint;
 use super::matrix::GateWeights;
-use super::wires::{Half, Wires};
+use super::wires::Wires;
 use super::{Functional, Point, RuleWeights, Rules, Segment};
 use crate::SlotCommitments;
 use crate::fingerprint::{self, Secret};
-use crate::layout::{Layout, gates};
+use crate::layout::Layout;
 use crate::statement::{Parent, SlotStatement};
 use crate::vector::{Ext, Vector, View, coordinates, elements};
 
@@ -52,9 +53,17 @@ impl<T> SlotBlocks<T> {
     }
 }
 
+impl<'a, T> SlotBlocks<&'a T> {
+    pub fn from_list(list: &'a [T]) -> Option<Self> {
+        let ([masks, state_masks, pads, words, state_words], parent) = list.split_first_chunk()?;
+        let parent = parent.first_chunk().map(|[masks, words]| (masks, words));
+        Some(Self { masks, state_masks, pads, words, state_words, parent })
+    }
+}
+
 impl Known for SlotRules<'_> {
     fn public(&self, index: usize) -> &[Word] {
-        &self.statement.public[index]
+        self.statement.public.get(index).map_or(&[], |words| words)
     }
 
     fn opened(&self, gate: TensorId) -> &[Word] {
@@ -64,24 +73,16 @@ impl Known for SlotRules<'_> {
 
 impl SlotRules<'_> {
     /// A node's shares of `X` and `Y`. Each product has two segments: `<w_left, v_right>`, and `<w_right, -m_left>`.
-    pub fn factors(&self, weights: &RuleWeights, blocks: &SlotBlocks<&[Word]>) -> Vec<Segment> {
-        let word = |id: TensorId| {
-            let at = &self.layout.places[id.0];
-            at.word_in(blocks.words, blocks.state_words).or_else(|| self.published(id))
-        };
-        let mask = |id: TensorId| self.layout.places[id.0].mask_in(blocks.masks, blocks.state_masks);
-        let (words, masks) = rayon::join(
-            || Wires::new(self.circuit, self, Half::Word, word),
-            || Wires::new(self.circuit, self, Half::Mask, mask),
-        );
-        let gates: Vec<_> = gates(self.circuit).filter(|(_, gate)| !gate.products.is_empty()).collect();
+    pub fn factors(&self, weights: &RuleWeights, tape: &TapeShares, run: &RunWords) -> Vec<Segment> {
+        let words = Wires::new(self.circuit, self, run);
+        let gates: Vec<_> = self.circuit.gates().filter(|(_, gate)| !gate.products.is_empty()).collect();
         let segments = gates.into_par_iter().flat_map_iter(|(id, gate)| {
             let on = GateWeights::new(weights, id, gate);
             let pair = |product: &Product| {
                 let (left, right) = (product.left, product.right);
-                let values = words.of(right).iter().zip(masks.of(right)).map(|(&word, &mask)| word - mask);
-                let minus_masks: qm_mpc::Shares = masks.of(left).iter().map(|&mask| -mask).collect();
-                let values: qm_mpc::Shares = values.collect();
+                let values = words.of(right).iter().zip(tape.mask(right)).map(|(&word, &mask)| word - mask);
+                let minus_masks: Shares = tape.mask(left).iter().map(|&mask| -mask).collect();
+                let values: Shares = values.collect();
                 [
                     Segment { left: on.sum_left(product, words.of(left)), right: on.sum_right(&values) },
                     Segment { left: on.sum_right(words.of(right)), right: on.sum_left(product, &minus_masks) },
@@ -110,7 +111,7 @@ impl Rules for SlotRules<'_> {
     const SECRET_LEFT: bool = false;
 
     fn segments(&self) -> Vec<usize> {
-        let products = gates(self.circuit).flat_map(|(_, gate)| gate.products.iter().map(|p| gate.batch * p.inner));
+        let products = self.circuit.gates().flat_map(|(_, gate)| gate.products.iter().map(|p| gate.batch * p.inner));
         products.flat_map(|len| [len; 2]).collect()
     }
 

@@ -5,13 +5,12 @@
 //! - a unit and its inverse have `m * m' = 1`. Units that have no inverses are not shown to be other than zero.
 
 use p3_field::PrimeCharacteristicRing;
-use qm_circuit::{Circuit, Known, Product, Source, TensorId};
-use qm_primitives::Word;
+use qm_circuit::{Circuit, Facts, Product, Source, TensorId};
+use qm_mpc::TapeShares;
 use rayon::prelude::*;
 
 use super::adjoint::Adjoint;
 use super::matrix::{self, GateWeights};
-use super::wires::{Half, Wires, pointwise_factors};
 use super::{Functional, Point, RuleWeights, Rules, Segment, total};
 use crate::layout::Layout;
 use crate::vector::{Ext, Vector};
@@ -22,36 +21,31 @@ pub struct TapeRules<'a> {
     pub layout: &'a Layout,
 }
 
-/// A tape is made before anything is known, and the sums that it reads have fixed maps.
-struct NothingKnown;
-
-impl Known for NothingKnown {
-    fn public(&self, _: usize) -> &[Word] {
-        &[]
-    }
-
-    fn opened(&self, _: TensorId) -> &[Word] {
-        &[]
+/// The two factors in the rule of a tensor that the tape alone makes.
+fn pointwise_factors(id: TensorId, source: &Source) -> Option<[TensorId; 2]> {
+    match *source {
+        Source::Bits => Some([id, id]),
+        Source::Inverses(units) => Some([id, units]),
+        Source::Monomials(a, b) => Some([a, b]),
+        _ => None,
     }
 }
 
 impl TapeRules<'_> {
-    /// A node's shares of `X` and `Y`, from its shares of the two blocks.
-    pub fn factors(&self, weights: &RuleWeights, masks: &[Word], state_masks: &[Word]) -> Vec<Segment> {
-        let stored = |id: TensorId| self.layout.places[id.0].mask_in(masks, state_masks);
-        let wires = Wires::new(self.circuit, &NothingKnown, Half::TapeMask, stored);
+    /// A node's shares of `X` and `Y`.
+    pub fn factors(&self, weights: &RuleWeights, tape: &TapeShares) -> Vec<Segment> {
         let segments = self.circuit.tensors.par_iter().enumerate().flat_map_iter(|(id, tensor)| {
             let id = TensorId(id);
             match (&tensor.source, pointwise_factors(id, &tensor.source)) {
                 (_, Some([a, b])) => {
-                    let left = matrix::scale(weights.rows(id, tensor.len), wires.of(a));
-                    vec![Segment { left, right: wires.of(b).to_vec().into() }]
+                    let left = matrix::scale(weights.rows(id, tensor.len), tape.mask(a));
+                    vec![Segment { left, right: tape.mask(b).to_vec().into() }]
                 }
                 (Source::Gate(gate), _) if !gate.products.is_empty() => {
                     let on = GateWeights::new(weights, id, gate);
                     let segment = |product: &Product| Segment {
-                        left: on.sum_left(product, wires.of(product.left)),
-                        right: on.sum_right(wires.of(product.right)),
+                        left: on.sum_left(product, tape.mask(product.left)),
+                        right: on.sum_right(tape.mask(product.right)),
                     };
                     gate.products.iter().map(segment).collect()
                 }
@@ -100,7 +94,7 @@ impl Rules for TapeRules<'_> {
             }
             let Some(on_mask) = adjoint.take(id) else { continue };
             match (&tensor.source, &at.mask, &at.state) {
-                (Source::Sum(sum), ..) => adjoint.push_back(sum, &NothingKnown, &on_mask),
+                (Source::Sum(sum), ..) => adjoint.push_back(sum, &Facts::default(), &on_mask),
                 (_, Some(at), _) => masks.add(at.start, on_mask.view()),
                 (_, _, Some(at)) => state_masks.add(at.start, on_mask.view()),
                 // An open gate's mask is zero, and the input and the carry are not factors.

@@ -1,3 +1,53 @@
-//! Tests of whole proofs.
+//! Tests of whole proofs, on the toy circuit.
 
 pub mod algebra;
+mod honest;
+
+use std::sync::Arc;
+
+use p3_field::PrimeCharacteristicRing;
+use qm_circuit::toy;
+use qm_mpc::RunWords;
+use qm_mpc::testing::Dealer;
+use qm_primitives::{NodeId, NodeSet, Word};
+
+use crate::Params;
+use crate::testing::{Conduct, Play, Proving, State, World};
+
+const SENDERS: usize = 3;
+
+/// Several rows to a block and several rounds to a sumcheck, even on the toy circuit.
+const SMALL: Params = Params { log_row: 7, log_blowup: 2, log_tile: 3, queries: 5, openings: 4 };
+
+fn nodes(seats: &[usize]) -> NodeSet {
+    seats.iter().filter_map(|&seat| NodeId::new(seat)).collect()
+}
+
+fn words(numbers: &[i32]) -> Vec<Word> {
+    numbers.iter().map(|&number| Word::from_i32(number)).collect()
+}
+
+fn world(params: Params) -> World {
+    World::new(Dealer::new(1, SENDERS + 1), Arc::new(toy::circuit(SENDERS)), params)
+}
+
+fn opening() -> State {
+    State { words: words(&[100, 200, 300]).into(), tape: None }
+}
+
+/// The first and last senders ask to pay.
+fn play(world: &World, makers: NodeSet, slot: u64, parent: State) -> Play {
+    world.play(makers, slot, parent, &words(&[-4, 30, 4, 5, -9, 11]), vec![words(&[1, 2, 3]).into()]).unwrap()
+}
+
+/// An honest first slot, and a second that is ready to run.
+fn two_slots(world: &World) -> (Proving, Play) {
+    let first = play(world, NodeSet::ALL, 0, opening());
+    let run = honest_run(world, &first);
+    let proving = world.prove_slot(nodes(&[0, 1, 2]), &first, &run, Conduct::Honest).unwrap();
+    (proving, play(world, NodeSet::ALL, 1, first.state_after(&run)))
+}
+
+fn honest_run(world: &World, play: &Play) -> RunWords {
+    world.run(nodes(&[1, 4, 6]), play).unwrap()
+}

@@ -1,0 +1,88 @@
+//! The provers: programs that each member of a whole crew runs over its [`Link`].
+//!
+//! Every message is linear in a node's shares, except those of a tape's first sumcheck, which have degree four. So the
+//! crew opens each message like any other secret, and the result is what one prover who knew everything would send.
+//!
+//! Each program asks for one [`Link::permit`], and then opens every block that it names. It gives the same bytes at
+//! every member, and only after it has checked the other members' parts.
+
+mod argument;
+mod opening;
+mod slot;
+mod stock;
+
+#[cfg(feature = "testing")]
+pub(crate) use opening::Argued;
+use qm_mpc::{Fault, Label, Link, Prss, Shares};
+use qm_primitives::{Digest, encode};
+pub use slot::{ParentState, ProvedSlot, SlotWitness};
+pub use stock::{Holding, ProvedStock, replay_tape};
+
+use crate::commitment::{Block, Commitment, Shape};
+use crate::{Evidence, Params, Rejected, Setting};
+
+/// One node's part in one proof.
+pub struct Prover<'a> {
+    /// The venue, the parameters and the circuit.
+    pub setting: Setting<'a>,
+    /// The way to the crew, which is whole.
+    pub link: &'a mut Link,
+    /// This node's randomness for the link's job. Its seeds must never be revealed, unless the job made a tape that is
+    /// now void.
+    pub prss: &'a Prss,
+    /// Takes evidence against other members. The program then fails, and names them.
+    pub accuse: &'a (dyn Fn(Evidence) + Sync),
+}
+
+/// The secret blocks. Each has its own padding and salts.
+#[derive(Clone, Copy)]
+enum Secret {
+    Masks,
+    StateMasks,
+    Pads,
+    Kit,
+}
+
+impl Secret {
+    /// `prss` is that of the job that made the block, so a node that commits late, or again, gets the same block.
+    fn block(self, params: &Params, prss: &Prss, words: Shares) -> Block {
+        let noise =
+            prss.random(Label("padding and salts", self as u64), Shape::secret(params, words.len()).noise(params));
+        Block { words, noise }
+    }
+}
+
+impl Prover<'_> {
+    /// A kit of `rows` random rows. It serves this proof alone.
+    fn kit(&self, rows: usize) -> Block {
+        let params = &self.setting.params;
+        Secret::Kit.block(params, self.prss, self.prss.random(Label("kit", 0), rows * params.width()))
+    }
+
+    /// Commits to a block. A replay and an inquiry take the crew's roots as given, so they skip the secret blocks.
+    fn committer(&self) -> impl Fn(Block) -> Commitment + Sync + use<> {
+        let (params, roots_are_given) = (self.setting.params, self.link.announcements_are_fixed());
+        move |block| {
+            if roots_are_given && block.shape(&params).secret { block.without_tree() } else { block.commit(&params) }
+        }
+    }
+
+    /// Tells the crew the roots of some blocks, and gives every member's, in the order of their seats.
+    async fn announce_roots(&mut self, blocks: &[Commitment]) -> Result<Vec<Vec<Digest>>, Fault> {
+        let roots: Vec<_> = blocks.iter().map(Commitment::root).collect();
+        let announcements = self.link.announce(encode(&roots)).await?;
+        let read = |announcement: &qm_mpc::Announcement| {
+            let theirs = borsh::from_slice::<Vec<Digest>>(&announcement.bytes).ok();
+            theirs
+                .filter(|theirs| theirs.len() == roots.len())
+                .ok_or(Fault::Spoilt(announcement.header.body.author.into()))
+        };
+        announcements.iter().map(read).collect()
+    }
+}
+
+impl From<Rejected> for Fault {
+    fn from(_: Rejected) -> Self {
+        Self::Unfit("the crew or the statement does not suit the proof")
+    }
+}

@@ -1,0 +1,151 @@
+//! Proving a slot, by three nodes.
+//!
+//! In an inquiry other nodes run the same program. Every message before the columns follows from the keys and the
+//! run's words, so they can work out their own shares of it whether or not they have committed to the tape.
+
+use qm_circuit::TensorId;
+use qm_mpc::{Fault, Prss, RunWords, Shares, TapeShares};
+use qm_primitives::{Digest, Word, Words, encode};
+use rayon::prelude::*;
+
+use super::argument::Argument;
+use super::opening::Argued;
+use super::{Holding, Prover, Secret};
+use crate::claim::{Claim, KIT_ROWS};
+use crate::commitment::{Block, Commitment};
+use crate::layout::Layout;
+use crate::rules::{SlotBlocks, SlotRules};
+use crate::verifier::{Proof, SlotProof};
+use crate::{Setting, SlotCommitments, SlotStatement, fingerprint};
+
+/// What one node knows of a run. Each [`Prss`] is its own, for the job that made the tape or sheet beside it.
+#[derive(Clone, Copy, Debug)]
+pub struct SlotWitness<'a> {
+    /// Its shares of the tape.
+    pub tape: (&'a TapeShares, &'a Prss),
+    /// Its shares of the slot's pads.
+    pub sheet: (&'a Shares, &'a Prss),
+    /// The words that the run opened.
+    pub words: &'a RunWords,
+    /// `None` if the parent is the opening balances.
+    pub parent: Option<ParentState<'a>>,
+}
+
+/// The state that a run started from.
+#[derive(Clone, Copy, Debug)]
+pub struct ParentState<'a> {
+    /// Its masked words.
+    pub words: &'a [Word],
+    /// This node's shares of its masks.
+    pub masks: &'a Shares,
+    /// This node's randomness for the job that made the parent's tape, under the keys of that job's epoch.
+    pub prss: &'a Prss,
+}
+
+/// A slot that is proved.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ProvedSlot {
+    /// What goes on the ledger.
+    pub commitments: SlotCommitments,
+    /// What [`Setting::verify_slot`] checks.
+    pub proof: Vec<u8>,
+}
+
+/// What a slot proof says before its routine starts.
+pub(crate) struct Preface {
+    commitments: SlotCommitments,
+    fingerprints: Words,
+    opened: Words,
+    words: Digest,
+}
+
+impl Preface {
+    pub fn with(self, proof: Proof) -> ProvedSlot {
+        let Self { commitments, fingerprints, opened, words } = self;
+        ProvedSlot { commitments, proof: encode(&SlotProof { fingerprints, opened, words, proof }) }
+    }
+}
+
+impl SlotWitness<'_> {
+    /// The blocks, unless the witness is for another circuit.
+    fn blocks(&self, setting: &Setting, layout: &Layout, slot: u64) -> Option<SlotBlocks<Block>> {
+        let mut words = Shares::zeros(layout.words);
+        for (id, places) in layout.places.iter().enumerate() {
+            places.word.iter().for_each(|at| words[at.clone()].copy_from_slice(self.words.of(TensorId(id))));
+        }
+        let fits = |parent: ParentState| (parent.masks.len(), parent.words.len()) == (layout.state, layout.state);
+        if self.sheet.0.len() != layout.pads || !self.parent.is_none_or(fits) {
+            return None;
+        }
+        let parent = self.parent.map(|ParentState { words, masks, prss }| {
+            (Secret::StateMasks.block(&setting.params, prss, masks.clone()), Block::public(words.to_vec().into()))
+        });
+        let [masks, state_masks] = Holding::Tape(self.tape.0, self.tape.1).blocks(setting).try_into().ok()?;
+        let pads = Holding::Sheet(slot, self.sheet.0, self.sheet.1).blocks(setting).pop()?;
+        let (words, state_words) = (Block::public(words), Block::public(self.words.state().into_vec().into()));
+        Some(SlotBlocks { masks, state_masks, pads, words, state_words, parent })
+    }
+}
+
+impl Prover<'_> {
+    /// Proves a slot. The statement's job and provers are the link's.
+    pub async fn prove_slot(
+        &mut self,
+        statement: &SlotStatement<'_>,
+        witness: SlotWitness<'_>,
+    ) -> Result<ProvedSlot, Fault> {
+        let (preface, argued) = self.argue_slot(statement, witness).await?;
+        Ok(preface.with(self.conclude(argued).await?))
+    }
+
+    pub(crate) async fn argue_slot(
+        &mut self,
+        statement: &SlotStatement<'_>,
+        witness: SlotWitness<'_>,
+    ) -> Result<(Preface, Argued), Fault> {
+        let (setting, circuit, layout) = (self.setting, self.setting.circuit, &Layout::of(self.setting.circuit));
+        if (statement.job, statement.provers) != (self.link.job(), self.link.crew().members) {
+            return Err(Fault::Unfit("the statement is another job's"));
+        }
+        let unfit = Fault::Unfit("the witness does not fit the circuit");
+        let (blocks, opened) = (witness.blocks(&setting, layout, statement.slot).ok_or(unfit)?, witness.words.opened());
+        let blocks: Vec<_> =
+            blocks.into_list().into_par_iter().chain([self.kit(KIT_ROWS)]).map(self.committer()).collect();
+        let named = SlotBlocks::from_list(&blocks[..blocks.len() - 1]).ok_or(unfit)?;
+
+        let weights = statement.fingerprint_seed(&setting.venue);
+        self.link.absorb(&weights);
+        let shares = fingerprint::shares(circuit, layout, &weights, &named.masks.block.words, &named.pads.block.words);
+        let fingerprints = self.link.open(shares).await?.words;
+        let commitments = SlotCommitments {
+            parent_state: named.parent.map(|(_, words)| words.root()),
+            state: named.state_words.root(),
+            fingerprints: fingerprint::pages(&fingerprints).root(),
+            weights,
+        };
+        let words = named.words.root();
+        let instance = setting.slot(statement, &commitments, words, &opened)?;
+        self.link.absorb(&instance.digest);
+        let rank = instance.crew.iter().take_while(|&node| node != self.link.me()).count();
+        let is_mine = |(held, block): (&crate::statement::Held, &Commitment)| held.roots[rank] == block.root();
+        if !self.link.announcements_are_fixed() && !instance.blocks.iter().zip(&blocks).all(is_mine) {
+            return Err(Fault::Unfit("this node's shares are not those that it committed to"));
+        }
+        let kits = self.announce_roots(&blocks[blocks.len() - 1..]).await?.concat();
+
+        let rules = SlotRules {
+            circuit,
+            layout,
+            statement,
+            commitments: &commitments,
+            opened: &opened,
+            fingerprints: &fingerprints,
+        };
+        let claim = Claim::new(&instance, &rules, &kits);
+        let segments = rules.factors(&claim.weights, witness.tape.0, witness.words);
+        let mut argument = Argument::new(claim, &blocks);
+        let folded = argument.fold_products::<SlotRules>(self, segments).await?;
+        let (messages, reduced) = argument.fold_rows(self, &rules, &folded, &blocks).await?;
+        Ok((Preface { commitments, fingerprints, opened, words }, Argued { instance, blocks, kits, messages, reduced }))
+    }
+}

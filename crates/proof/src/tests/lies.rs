@@ -1,0 +1,156 @@
+//! False statements have no proofs. One liar's honest partners stop before any column is opened, and if all collude
+//! and persist, the verifier refuses.
+
+use qm_circuit::{Role, Source, TensorId};
+use qm_mpc::{Fault, JobId, Pair, Stream, TapeWords};
+
+use super::honest::cheated;
+use super::*;
+use crate::{Rejected, Stock};
+
+const PROVERS: [usize; 3] = [1, 4, 6];
+
+/// Checks that `run` cannot be passed off as the run of `play` with these `outcomes`.
+#[track_caller]
+fn cannot_be_proved(world: &World, play: &Play, run: &RunWords) {
+    let permits = world.permits();
+    assert!(matches!(world.prove_slot(nodes(&PROVERS), play, run, Conduct::Honest), Err(Fault::Spoilt(_))));
+    assert_eq!(world.permits(), permits, "a proof that fails its sum costs no opening");
+    let proving = world.prove_slot(nodes(&PROVERS), play, run, Conduct::Persistent).unwrap();
+    assert_eq!(world.verify_slot(play, &run.outcomes(), &proving), Err(Rejected::Response));
+}
+
+#[test]
+fn an_error_in_any_gate_is_caught() {
+    let world = world(SMALL);
+    let (_, play) = two_slots(&world);
+    let roles = world.circuit.gates().map(|(id, gate)| {
+        let mut last_entry = |at, values: &mut [Word]| values[values.len() - 1] += Word::from_bool(at == id);
+        cannot_be_proved(&world, &play, &world.forge(&play, &mut last_entry));
+        gate.role
+    });
+    let roles: Vec<_> = roles.collect();
+    assert!([Role::Wire, Role::State, Role::Open].iter().all(|role| roles.contains(role)));
+    assert!(roles.iter().any(|role| matches!(role, Role::Outcome { .. })));
+}
+
+#[test]
+fn a_run_of_another_slot_cannot_be_passed_off_as_the_sealed_one() {
+    let world = world(SMALL);
+    let (_, sealed) = two_slots(&world);
+    let changes: [fn(&mut Play); 5] = [
+        |play| play.public = vec![words(&[1, 2, 4]).into()],
+        |play| play.packets[1] += Word::ONE,
+        |play| play.packets.reverse(),
+        |play| play.parent = opening(),
+        |play| play.parent.words = play.parent.words.iter().map(|&word| word + Word::ONE).collect(),
+    ];
+    for change in changes {
+        let mut other = sealed.clone();
+        change(&mut other);
+        cannot_be_proved(&world, &sealed, &honest_run(&world, &other));
+    }
+}
+
+#[test]
+fn the_first_slot_must_start_from_the_opening_balances() {
+    let world = world(SMALL);
+    let sealed = play(&world, NodeSet::ALL, 0, opening());
+    let richer = Play { parent: State { words: words(&[100, 201, 300]).into(), tape: None }, ..sealed.clone() };
+    cannot_be_proved(&world, &sealed, &honest_run(&world, &richer));
+}
+
+#[test]
+fn a_true_proof_from_another_state_does_not_follow_its_parent() {
+    let world = world(SMALL);
+    let (parent, mut play) = two_slots(&world);
+    play.parent.words = play.parent.words.iter().map(|&word| word + Word::ONE).collect();
+    let run = honest_run(&world, &play);
+    let mut proving = world.prove_slot(nodes(&PROVERS), &play, &run, Conduct::Honest).unwrap();
+    assert!(!proving.proved.commitments.follows(Some(&parent.proved.commitments)));
+    proving.proved.commitments.parent_state = Some(parent.proved.commitments.state);
+    assert!(world.verify_slot(&play, &run.outcomes(), &proving).is_err());
+}
+
+#[test]
+fn a_wrong_share_of_any_message_of_a_slot_proof_is_caught() {
+    let honest = world(SMALL);
+    let (_, play) = two_slots(&honest);
+    let (run, liar) = (honest_run(&honest, &play), nodes(&[4]));
+    // The fingerprints, each round of each sumcheck, and the response.
+    for message in 0..honest.openings_in(|world| world.prove_slot(nodes(&PROVERS), &play, &run, Conduct::Honest)) {
+        let world = honest.with_lie(liar, message);
+        assert!(matches!(world.prove_slot(nodes(&PROVERS), &play, &run, Conduct::Honest), Err(Fault::Spoilt(_))));
+        let proving = world.prove_slot(nodes(&PROVERS), &play, &run, Conduct::Persistent).unwrap();
+        assert_eq!(world.verify_slot(&play, &run.outcomes(), &proving), Err(Rejected::Response), "message {message}");
+    }
+}
+
+#[test]
+fn a_wrong_share_of_any_message_of_a_making_is_caught() {
+    let (honest, makers) = (world(SMALL), nodes(&[0, 1, 2, 3, 4]));
+    for message in 0..honest.openings_in(|world| world.make_tape(makers)) {
+        assert!(matches!(honest.with_lie(nodes(&[3]), message).make_tape(makers), Err(Fault::Spoilt(_))), "{message}");
+    }
+}
+
+#[test]
+fn colluders_cannot_choose_a_non_bit_a_zero_unit_a_wrong_monomial_or_a_wrong_product() {
+    let world = world(SMALL);
+    let job = world.next_job();
+    let honest = world.dealer.make_tape(&world.circuit, job).unwrap();
+    let verify = |words: &TapeWords| {
+        let tape = world.prove_tape(job, NodeSet::ALL, words, Conduct::Persistent).unwrap();
+        world.setting().verify_making(Stock::Tape, job, &tape.proved.roots, &tape.proved.proof)
+    };
+    assert_eq!(verify(&honest), Ok(()));
+    // Each correction sets one committed word: a bit, an inverse, a monomial or a product.
+    let count = |wanted: fn(&Source) -> bool| world.circuit.tensors.iter().filter(|tensor| wanted(&tensor.source)).count();
+    assert!(count(|s| matches!(s, Source::Bits)) * count(|s| matches!(s, Source::Monomials(..))) > 0);
+    assert_eq!(count(|s| matches!(s, Source::Units)), count(|s| matches!(s, Source::Inverses(_))));
+    for (stage, words) in honest.0.iter().enumerate() {
+        for at in 0..words.len() {
+            let (mut tape, mut words) = (honest.clone(), words.to_vec());
+            words[at] = if at % 2 == 0 { Word::ZERO } else { words[at] + Word::ONE };
+            tape.0[stage] = words.into();
+            assert_eq!(verify(&tape), Err(Rejected::Response), "word {at} of stage {stage}");
+        }
+    }
+}
+
+#[test]
+fn a_unit_that_is_zero_has_no_inverse_to_commit_to() {
+    let circuit = Arc::new(toy::circuit(SENDERS));
+    let units = (0..circuit.tensors.len()).rfind(|&id| matches!(circuit[TensorId(id)].source, Source::Units)).unwrap();
+    let zeroed = move |_: Pair, stream, _, word| match stream {
+        Stream::Random(_, qm_mpc::Label("mask", id)) if id == units as u64 => Word::ZERO,
+        _ => word,
+    };
+    let words = Dealer::new(1, SENDERS + 1).make_tape(&circuit, JobId(1)).unwrap();
+    let world = World::new(Dealer::with_tweak(1, SENDERS + 1, Arc::new(zeroed)), circuit, SMALL);
+    let tape = world.prove_tape(JobId(1), NodeSet::ALL, &words, Conduct::Persistent).unwrap().proved;
+    assert_eq!(world.setting().verify_making(Stock::Tape, JobId(1), &tape.roots, &tape.proof), Err(Rejected::Response));
+}
+
+#[test]
+fn a_wrong_pad_that_all_commit_to_passes_the_proof_but_not_its_owner() {
+    let honest = world(SMALL);
+    let shifted = |_, stream, index, word| word + Word::from_bool(index == 1 && matches!(stream, Stream::Pad { party: 2, .. }));
+    let colluders = World::new(Dealer::with_tweak(1, SENDERS + 1, Arc::new(shifted)), honest.circuit.clone(), SMALL);
+    let mut play = play(&colluders, NodeSet::ALL, 0, opening());
+    play.packets = honest.dealer.packets(&honest.circuit, 0, &words(&[-4, 30, 4, 5, -9, 11]));
+    let run = honest_run(&colluders, &play);
+    let proving = colluders.prove_slot(nodes(&PROVERS), &play, &run, Conduct::Honest).unwrap();
+    honest.verify_slot(&play, &run.outcomes(), &proving).unwrap();
+    assert_eq!(cheated(&honest, &play, &proving), [2]);
+}
+
+#[test]
+fn a_wrong_outcome_mask_that_all_commit_to_passes_the_proof_but_not_its_owner() {
+    let honest = world(SMALL);
+    let shifted = |_, stream, index, word| word + Word::from_bool(index == 5 && matches!(stream, Stream::Outcome { party: 1, .. }));
+    let colluders = World::new(Dealer::with_tweak(1, SENDERS + 1, Arc::new(shifted)), honest.circuit.clone(), SMALL);
+    let play = play(&colluders, NodeSet::ALL, 0, opening());
+    let proving = colluders.prove_slot(nodes(&PROVERS), &play, &honest_run(&colluders, &play), Conduct::Honest).unwrap();
+    assert_eq!(cheated(&honest, &play, &proving), [1]);
+}
