@@ -10,11 +10,14 @@ use std::sync::{Arc, Mutex};
 
 pub use collusion::Tamper;
 use qm_circuit::Circuit;
-use qm_mpc::testing::{Dealer, Envelope, Network};
+use qm_mpc::testing::Dealer;
 use qm_mpc::{Crew, Fault, Inputs, JobId, Link, Mode, Prss, RunWords, Shares, Tape, TapeWords, state_masks};
 use qm_primitives::{Digest, NodeId, NodeSet, Word, Words, encode};
 
 use crate::*;
+
+/// Takes a node, how many lists of shares it has opened in this job, and the next list.
+pub type Wire = Arc<dyn Fn(NodeId, usize, &mut [Word]) + Send + Sync>;
 
 /// Every key of a venue. A clone shares its job numbers and its evidence.
 #[derive(Clone)]
@@ -27,8 +30,8 @@ pub struct World {
     pub params: Params,
     /// The venue that statements name.
     pub venue: Digest,
-    /// Sees every message, and may change it.
-    pub wire: Arc<dyn Fn(&mut Envelope) + Send + Sync>,
+    /// Sees all shares that nodes open, and may change them.
+    pub wire: Wire,
     /// The evidence that provers have found.
     pub accused: Arc<Mutex<Vec<Evidence>>>,
     last_job: Arc<Mutex<u64>>,
@@ -141,7 +144,7 @@ macro_rules! proving {
 impl World {
     /// A venue with these keys. The dealer must have as many parties as the circuit.
     pub fn new(dealer: Dealer, circuit: Arc<Circuit>, params: Params) -> Self {
-        let (venue, dealer, wire) = (dealer.committee.venue, Arc::new(dealer), Arc::new(|_: &mut Envelope| ()));
+        let (venue, dealer, wire) = (dealer.committee.venue, Arc::new(dealer), Arc::new(|_, _, _: &mut [Word]| ()));
         Self { dealer, circuit, params, venue, wire, accused: Arc::default(), last_job: Arc::default() }
     }
 
@@ -177,12 +180,15 @@ impl World {
         parent.tape.as_ref().map_or_else(|| Shares::zeros(parent.words.len()), masks)
     }
 
-    /// Runs some sessions until nothing more happens.
-    pub fn settle<T>(&self, network: &mut Network<T>) {
-        network.settle_with(|mut envelope| {
-            (self.wire)(&mut envelope);
-            vec![envelope]
-        });
+    /// Passes a link's shares through [`Self::wire`].
+    pub fn wired(&self, mut link: Link) -> Link {
+        let (wire, me, mut count) = (self.wire.clone(), link.me(), 0);
+        link.lie(Box::new(move |mut shares| {
+            wire(me, count, &mut shares);
+            count += 1;
+            shares
+        }));
+        link
     }
 
     /// Has a whole crew do a job. Gives what all of them made, or else the first member's fault.
@@ -192,8 +198,8 @@ impl World {
         F: Future<Output = Result<T, Fault>> + Send + 'static,
     {
         let mut network =
-            self.dealer.start(job, Crew { members, mode: Mode::Whole }, |link| program(self.clone(), link));
-        self.settle(&mut network);
+            self.dealer.start(job, Crew { members, mode: Mode::Whole }, |link| program(self.clone(), self.wired(link)));
+        network.settle();
         let mut results = network.results().into_values().collect::<Result<Vec<_>, _>>()?;
         assert!(results.len() == members.len() && results.windows(2).all(|pair| pair[0] == pair[1]), "members differ");
         results.pop().ok_or(Fault::Stopped)

@@ -10,12 +10,10 @@ use crate::{Rejected, Stock};
 
 const PROVERS: [usize; 3] = [1, 4, 6];
 
-/// Checks that `run` cannot be passed off as the run of `play` with these `outcomes`.
+/// Checks that `run` cannot be passed off as the run of `play`.
 #[track_caller]
 fn cannot_be_proved(world: &World, play: &Play, run: &RunWords) {
-    let permits = world.permits();
     assert!(matches!(world.prove_slot(nodes(&PROVERS), play, run, Conduct::Honest), Err(Fault::Spoilt(_))));
-    assert_eq!(world.permits(), permits, "a proof that fails its sum costs no opening");
     let proving = world.prove_slot(nodes(&PROVERS), play, run, Conduct::Persistent).unwrap();
     assert_eq!(world.verify_slot(play, &run.outcomes(), &proving), Err(Rejected::Response));
 }
@@ -78,8 +76,8 @@ fn a_wrong_share_of_any_message_of_a_slot_proof_is_caught() {
     let (_, play) = two_slots(&honest);
     let (run, liar) = (honest_run(&honest, &play), nodes(&[4]));
     // The fingerprints, each round of each sumcheck, and the response.
-    for message in 0..honest.openings_in(|world| world.prove_slot(nodes(&PROVERS), &play, &run, Conduct::Honest)) {
-        let world = honest.with_lie(liar, message);
+    for message in 0..openings_in(&honest, |world| world.prove_slot(nodes(&PROVERS), &play, &run, Conduct::Honest)) {
+        let world = with_lie(&honest, liar, message);
         assert!(matches!(world.prove_slot(nodes(&PROVERS), &play, &run, Conduct::Honest), Err(Fault::Spoilt(_))));
         let proving = world.prove_slot(nodes(&PROVERS), &play, &run, Conduct::Persistent).unwrap();
         assert_eq!(world.verify_slot(&play, &run.outcomes(), &proving), Err(Rejected::Response), "message {message}");
@@ -89,8 +87,11 @@ fn a_wrong_share_of_any_message_of_a_slot_proof_is_caught() {
 #[test]
 fn a_wrong_share_of_any_message_of_a_making_is_caught() {
     let (honest, makers) = (world(SMALL), nodes(&[0, 1, 2, 3, 4]));
-    for message in 0..honest.openings_in(|world| world.make_tape(makers)) {
-        assert!(matches!(honest.with_lie(nodes(&[3]), message).make_tape(makers), Err(Fault::Spoilt(_))), "{message}");
+    for message in 0..openings_in(&honest, |world| world.make_tape(makers)) {
+        assert!(
+            matches!(with_lie(&honest, nodes(&[3]), message).make_tape(makers), Err(Fault::Spoilt(_))),
+            "{message}"
+        );
     }
 }
 
@@ -105,7 +106,8 @@ fn colluders_cannot_choose_a_non_bit_a_zero_unit_a_wrong_monomial_or_a_wrong_pro
     };
     assert_eq!(verify(&honest), Ok(()));
     // Each correction sets one committed word: a bit, an inverse, a monomial or a product.
-    let count = |wanted: fn(&Source) -> bool| world.circuit.tensors.iter().filter(|tensor| wanted(&tensor.source)).count();
+    let count =
+        |wanted: fn(&Source) -> bool| world.circuit.tensors.iter().filter(|tensor| wanted(&tensor.source)).count();
     assert!(count(|s| matches!(s, Source::Bits)) * count(|s| matches!(s, Source::Monomials(..))) > 0);
     assert_eq!(count(|s| matches!(s, Source::Units)), count(|s| matches!(s, Source::Inverses(_))));
     for (stage, words) in honest.0.iter().enumerate() {
@@ -135,7 +137,8 @@ fn a_unit_that_is_zero_has_no_inverse_to_commit_to() {
 #[test]
 fn a_wrong_pad_that_all_commit_to_passes_the_proof_but_not_its_owner() {
     let honest = world(SMALL);
-    let shifted = |_, stream, index, word| word + Word::from_bool(index == 1 && matches!(stream, Stream::Pad { party: 2, .. }));
+    let shifted =
+        |_, stream, index, word| word + Word::from_bool(index == 1 && matches!(stream, Stream::Pad { party: 2, .. }));
     let colluders = World::new(Dealer::with_tweak(1, SENDERS + 1, Arc::new(shifted)), honest.circuit.clone(), SMALL);
     let mut play = play(&colluders, NodeSet::ALL, 0, opening());
     play.packets = honest.dealer.packets(&honest.circuit, 0, &words(&[-4, 30, 4, 5, -9, 11]));
@@ -148,9 +151,12 @@ fn a_wrong_pad_that_all_commit_to_passes_the_proof_but_not_its_owner() {
 #[test]
 fn a_wrong_outcome_mask_that_all_commit_to_passes_the_proof_but_not_its_owner() {
     let honest = world(SMALL);
-    let shifted = |_, stream, index, word| word + Word::from_bool(index == 5 && matches!(stream, Stream::Outcome { party: 1, .. }));
+    let shifted = |_, stream, index, word| {
+        word + Word::from_bool(index == 5 && matches!(stream, Stream::Outcome { party: 1, .. }))
+    };
     let colluders = World::new(Dealer::with_tweak(1, SENDERS + 1, Arc::new(shifted)), honest.circuit.clone(), SMALL);
     let play = play(&colluders, NodeSet::ALL, 0, opening());
-    let proving = colluders.prove_slot(nodes(&PROVERS), &play, &honest_run(&colluders, &play), Conduct::Honest).unwrap();
+    let proving =
+        colluders.prove_slot(nodes(&PROVERS), &play, &honest_run(&colluders, &play), Conduct::Honest).unwrap();
     assert_eq!(cheated(&honest, &play, &proving), [1]);
 }

@@ -2,8 +2,10 @@
 
 pub mod algebra;
 mod honest;
+mod lies;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use p3_field::PrimeCharacteristicRing;
 use qm_circuit::toy;
@@ -50,4 +52,21 @@ fn two_slots(world: &World) -> (Proving, Play) {
 
 fn honest_run(world: &World, play: &Play) -> RunWords {
     world.run(nodes(&[1, 4, 6]), play).unwrap()
+}
+
+/// The same world, except that `liars` add one to the first word of the `message`th list that they open in each job.
+fn with_lie(world: &World, liars: NodeSet, message: usize) -> World {
+    let mut world = world.clone();
+    world.wire =
+        Arc::new(move |node, count, shares| shares[0] += Word::from_bool(liars.contains(node) && count == message));
+    world
+}
+
+/// How many lists of shares each member opens in `job`.
+fn openings_in<T>(world: &World, job: impl FnOnce(&World) -> T) -> usize {
+    let (mut world, most) = (world.clone(), Arc::new(AtomicUsize::new(0)));
+    let seen = most.clone();
+    world.wire = Arc::new(move |_, count, _| _ = seen.fetch_max(count + 1, Ordering::Relaxed));
+    job(&world);
+    most.load(Ordering::Relaxed)
 }
