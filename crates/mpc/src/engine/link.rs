@@ -16,6 +16,8 @@ use super::{hash_bytes, hash_chunks};
 pub struct Link {
     shared: Shared,
     setup: Arc<Setup>,
+    #[cfg(feature = "testing")]
+    lie: Option<crate::testing::Lie>,
 }
 
 /// What one member announced.
@@ -31,7 +33,26 @@ opaque_debug!(Link);
 
 impl Link {
     pub(super) fn new(shared: &Shared) -> Self {
-        Self { shared: shared.clone(), setup: shared.lock().setup.clone() }
+        Self {
+            shared: shared.clone(),
+            setup: shared.lock().setup.clone(),
+            #[cfg(feature = "testing")]
+            lie: None,
+        }
+    }
+
+    /// Makes this node a liar that believes itself: it uses the changed shares too, so its crew stays in step.
+    #[cfg(feature = "testing")]
+    pub fn lie(&mut self, lie: crate::testing::Lie) {
+        self.lie = Some(lie);
+    }
+
+    fn told(&mut self, shares: Vec<Word>) -> Vec<Word> {
+        #[cfg(feature = "testing")]
+        if let Some(lie) = &mut self.lie {
+            return lie(shares);
+        }
+        shares
     }
 
     /// This node. In an inquiry it may be outside the crew.
@@ -87,6 +108,7 @@ impl Link {
 
     /// Opens degree-2 shares.
     pub async fn open(&mut self, shares: Vec<Word>) -> Result<Opening, Fault> {
+        let shares = self.told(shares);
         let hashes = hash_chunks(&shares);
         self.send(Kind::Shares, hashes, Payload::Words(shares.into())).await?;
         let opening = self.wait(Exchange::try_open).await?;
@@ -97,6 +119,7 @@ impl Link {
     /// Opens degree-4 shares, in a whole crew of five or more. The caller must have added a fresh
     /// [`Prss::zero`](crate::Prss::zero) to them.
     pub async fn open_products(&mut self, shares: Vec<Word>) -> Result<Words, Fault> {
+        let shares = self.told(shares);
         if self.setup.crew.mode != Mode::Whole || self.setup.crew.members.len() < FULL_CREW {
             return Err(Fault::Unfit("products need a whole crew of five"));
         }
