@@ -42,6 +42,11 @@ impl Roster {
             Account::Maker(maker) => maker.0 < self.makers,
         }
     }
+
+    /// The accounts that are in both.
+    pub fn common(self, other: Self) -> Self {
+        Self { traders: self.traders.min(other.traders), makers: self.makers.min(other.makers) }
+    }
 }
 
 /// What a job does.
@@ -61,6 +66,29 @@ pub enum Task {
     Prove(Slot),
     /// Find who spoilt a failed job.
     Inquire(JobId),
+}
+
+impl Task {
+    /// The id of the job for this task that is opened after `serial` others. Its last bit says whether it commits to
+    /// stock, so that evidence shows by itself which offence it proves.
+    pub fn job_id(&self, serial: u64) -> JobId {
+        JobId(2 * serial + u64::from(matches!(self, Self::MakeTape(_) | Self::MakeSheet(..) | Self::Join(_))))
+    }
+
+    /// How many jobs were opened before this one.
+    pub fn serial(job: JobId) -> u64 {
+        job.0 / 2
+    }
+
+    /// Whether a job makes or joins a tape or sheet.
+    pub fn commits_to_stock(job: JobId) -> bool {
+        job.0 % 2 == 1
+    }
+
+    /// The slot whose sheet this makes.
+    pub fn sheet_slot(&self) -> Option<Slot> {
+        if let Self::MakeSheet(slot, _) = self { Some(*slot) } else { None }
+    }
 }
 
 /// What a member of a crew says that the job made. The ledger takes it once enough members say the same.

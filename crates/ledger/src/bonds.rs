@@ -1,0 +1,268 @@
+//! Bonds, and the ways to lose them.
+//!
+//! A bond belongs to an identity key, and so follows its operator from epoch to epoch. Evidence takes all that is left
+//! of it, and silence a tenth. An operator with nothing left is ejected, and can lose nothing more.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qm_market::Slot;
+use qm_mpc::{Demand, Header, JobId, Owed};
+use qm_primitives::{Digest, NodeId, NodeSet, Signed, Time, VerifyingKey};
+use qm_protocol::{Bulletin, Epoch, Evidence, Genesis, Ground, Offence, Slashing};
+
+use crate::attendance::{Attendance, Metronome, WINDOW_TOLERANCES};
+use crate::ledger::State;
+use crate::rejection::{Checked, obsolete_if, valid_if};
+use crate::{AwayMark, EpochRecord, Ledger, Rejection};
+
+/// Replaying an away notice older than these costs its node one absence.
+const KEPT_NONCES: usize = 1024;
+/// The most demands that one node may have on record.
+const MAX_DEMANDS: usize = 32;
+
+/// What an operator has at stake.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Bond {
+    /// What is left of it.
+    pub left: u64,
+    /// Whether the operator has retired, and may have it back.
+    pub released: bool,
+    /// The operator's latest away notice.
+    pub away: Option<AwayMark>,
+    nonces: VecDeque<[u8; 16]>,
+    attendance: Attendance,
+    /// Since when no epoch in use has had the operator in a seat.
+    retired: Option<Time>,
+}
+
+impl Bond {
+    fn new(amount: u64) -> Self {
+        let attendance = Attendance::default();
+        Self { left: amount, released: false, away: None, nonces: VecDeque::new(), attendance, retired: None }
+    }
+
+    /// The first slot for which it has given neither a receipt nor an excuse. A receipt for the last sealed slot
+    /// settles all that it owes.
+    pub fn owes_from(&self) -> Slot {
+        self.attendance.owes_from
+    }
+
+    /// Its recent absences.
+    pub fn absences(&self) -> usize {
+        self.attendance.absences()
+    }
+}
+
+/// A message that some nodes must put on the ledger.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OpenDemand {
+    /// The committee that they sit on.
+    pub epoch: Epoch,
+    /// The message.
+    pub owed: Owed,
+    /// The nodes that have not answered.
+    pub owing: NodeSet,
+    accused: NodeSet,
+    by: NodeId,
+    beat: u64,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Bonds {
+    by_key: BTreeMap<VerifyingKey, Bond>,
+    metronome: Metronome,
+    /// Answered ones stay as long as their job, so that none can be made twice.
+    demands: Vec<OpenDemand>,
+    /// At most eleven for each operator.
+    slashings: Vec<Slashing>,
+}
+
+impl Bonds {
+    pub fn new(genesis: &Genesis) -> Self {
+        let by_key = genesis.nodes.iter().map(|node| (node.endpoint.key, Bond::new(genesis.terms.bond))).collect();
+        Self { by_key, metronome: Metronome::default(), demands: Vec::new(), slashings: Vec::new() }
+    }
+
+    /// A job has succeeded, so nobody was harmed by a message that it lacked.
+    pub fn drop_demands(&mut self, job: JobId) {
+        self.demands.retain(|demand| demand.owed.job != job);
+    }
+}
+
+impl Ledger {
+    /// The bond of the operator with this identity key.
+    pub fn bond(&self, key: &VerifyingKey) -> Option<&Bond> {
+        self.state.bonds.by_key.get(key)
+    }
+
+    /// The bond of whoever holds a seat in an epoch.
+    pub fn bond_of(&self, epoch: Epoch, node: NodeId) -> Option<&Bond> {
+        self.bond(&self.epoch(epoch)?.nodes[node.index()].endpoint.key)
+    }
+
+    /// Every penalty so far, oldest first.
+    pub fn slashings(&self) -> &[Slashing] {
+        &self.state.bonds.slashings
+    }
+
+    /// The demands that somebody has still to answer.
+    pub fn demands(&self) -> impl Iterator<Item = &OpenDemand> {
+        self.state.bonds.demands.iter().filter(|demand| !demand.owing.is_empty())
+    }
+
+    fn bond_mut(&mut self, epoch: Epoch, node: NodeId) -> Option<&mut Bond> {
+        let key = self.epoch(epoch)?.nodes[node.index()].endpoint.key;
+        self.state.bonds.by_key.get_mut(&key)
+    }
+
+    pub(crate) fn post_bond(&mut self, key: VerifyingKey) {
+        self.state.bonds.by_key.insert(key, Bond::new(self.terms().bond));
+    }
+
+    /// A retired operator's bond stays locked while evidence against it may still be found.
+    pub(crate) fn release_bonds(&mut self) {
+        if self.state.epochs.len() == 1 {
+            return;
+        }
+        let seated: Vec<_> = self.epochs_in_use().flat_map(|it| &it.nodes).map(|node| node.endpoint.key).collect();
+        let (now, lock) = (self.state.time, self.tolerance() * WINDOW_TOLERANCES);
+        for (_, bond) in self.state.bonds.by_key.iter_mut().filter(|(key, _)| !seated.contains(key)) {
+            bond.released = now.since(*bond.retired.get_or_insert(now)) >= lock;
+        }
+    }
+
+    pub(crate) fn hear(&mut self, epoch: Epoch, node: NodeId, slot: Slot) {
+        if let Some(bond) = self.bond_mut(epoch, node) {
+            bond.attendance.hear(slot);
+        }
+    }
+
+    pub(crate) fn check_away(&self, key: &VerifyingKey, nonce: &[u8; 16]) -> Checked {
+        obsolete_if(self.bond(key).is_some_and(|bond| bond.nonces.contains(nonce)), "that away notice has been applied")
+    }
+
+    pub(crate) fn record_away(&mut self, node: NodeId, nonce: [u8; 16]) {
+        let first_slot = if self.state.schedule.is_some() { self.state.next_seal.next() } else { Slot(0) };
+        let mark = AwayMark { nonce, height: self.state.height, first_slot };
+        let Some(bond) = self.bond_mut(self.latest_epoch().epoch, node) else { return };
+        if bond.nonces.len() == KEPT_NONCES {
+            bond.nonces.pop_front();
+        }
+        bond.nonces.push_back(nonce);
+        bond.away = Some(mark);
+        if first_slot > Slot(0) {
+            bond.attendance.excuse(first_slot);
+        }
+        self.state.bonds.demands.iter_mut().for_each(|demand| demand.owing.remove(node));
+    }
+
+    /// Counts a seal towards silence.
+    pub(crate) fn take_attendance(&mut self, epoch: Epoch, slot: Slot, receipts: NodeSet) {
+        let open = self.state.schedule.map_or(slot, |schedule| schedule.open_slot(self.state.time));
+        if !self.state.bonds.metronome.strikes(open) {
+            return receipts.iter().for_each(|node| self.hear(epoch, node, slot));
+        }
+        let (beat, tolerance) = (self.state.bonds.metronome.beats, self.terms().tolerance_slots);
+        for node in self.members(epoch).iter() {
+            let attendance = self.bond_mut(epoch, node).map(|bond| &mut bond.attendance);
+            let by_gap = attendance.and_then(|it| it.beat(beat, slot, receipts.contains(node), tolerance));
+            let overdue = |it: &&OpenDemand| it.owing.contains(node) && beat > it.beat + u64::from(tolerance) + 1;
+            let by_demand = self.demands().find(overdue).map(|demand| Ground::Unanswered(demand.owed));
+            if let Some(ground) = by_gap.or(by_demand) {
+                self.state.bonds.demands.iter_mut().for_each(|demand| demand.owing.remove(node));
+                self.slash(epoch, node, Offence::Silence, ground);
+            }
+        }
+        let State { bonds, jobs, failed, .. } = &mut self.state;
+        let job_is_known = |job| jobs.contains_key(&job) || failed.contains_key(&job);
+        bonds.demands.retain(|demand| !demand.owing.is_empty() || job_is_known(demand.owed.job));
+    }
+
+    pub(crate) fn check_demand(&self, epoch: Epoch, by: NodeId, demand: &Demand) -> Checked {
+        let owed = demand.owed().ok_or_else(|| Rejection::invalid("the demand shows no round"))?;
+        let lately_failed = self.failed_job(owed.job).filter(|it| self.since(it.ended) < self.tolerance());
+        let job = &lately_failed.map_or_else(|| self.known_job(owed.job), |failed| Ok(&failed.work))?.job;
+        valid_if(job.epoch == epoch && job.crew.members.contains(by), "only a member of the crew may demand")?;
+        obsolete_if(self.newly_accused(epoch, demand).is_empty(), "that has been demanded already")?;
+        let on_record = self.state.bonds.demands.iter().filter(|other| other.by == by).count();
+        obsolete_if(on_record >= MAX_DEMANDS, "the node has too many demands on record")?;
+        let signers = self.signers(epoch).ok_or(Rejection::Early("that epoch has not begun"))?;
+        demand.verify(&signers, job.crew).map(drop).map_err(Rejection::invalid)
+    }
+
+    /// A node is asked for one message of a job at most, and not at all if it has since said that it was away.
+    fn newly_accused(&self, epoch: Epoch, demand: &Demand) -> NodeSet {
+        let job = demand.owed().map(|owed| owed.job);
+        let earlier = self.state.bonds.demands.iter().filter(|other| Some(other.owed.job) == job);
+        let work = job.and_then(|job| self.job(job).or(self.failed_job(job).map(|failed| &failed.work)));
+        let forgot = |&node: &NodeId| self.away_height(epoch, node) > work.map(|work| work.height);
+        let excused = demand.accused.iter().filter(forgot).collect();
+        earlier.fold((demand.accused & self.members(epoch)) - excused, |accused, other| accused - other.accused)
+    }
+
+    pub(crate) fn away_height(&self, epoch: Epoch, node: NodeId) -> Option<u64> {
+        Some(self.bond_of(epoch, node)?.away?.height)
+    }
+
+    pub(crate) fn record_demand(&mut self, epoch: Epoch, by: NodeId, demand: &Demand) {
+        let (Some(owed), accused) = (demand.owed(), self.newly_accused(epoch, demand)) else { return };
+        let beat = self.state.bonds.metronome.beats;
+        self.state.bonds.demands.push(OpenDemand { epoch, owed, owing: accused, accused, by, beat });
+        self.bulletins.push(Bulletin::Demanded(epoch, accused, owed));
+    }
+
+    pub(crate) fn check_answer(&self, node: NodeId, owed: &Owed, answer: Option<&Signed<Header>>) -> Checked {
+        let demand = self.demands().find(|demand| demand.owed == *owed && demand.owing.contains(node));
+        let signers =
+            demand.and_then(|it| self.signers(it.epoch)).ok_or(Rejection::Obsolete("the node does not owe that"))?;
+        let author =
+            answer.map(|header| owed.verify_answer(&signers, header)).transpose().map_err(Rejection::invalid)?;
+        valid_if(author.is_none_or(|author| author == node), "the message is another node's")
+    }
+
+    pub(crate) fn record_answer(&mut self, epoch: Epoch, node: NodeId, owed: &Owed, supplied: bool) {
+        self.state.bonds.demands.iter_mut().filter(|it| it.owed == *owed).for_each(|it| it.owing.remove(node));
+        if let Some(bond) = self.bond_mut(epoch, node).filter(|_| !supplied) {
+            bond.attendance.excuse(Slot(0));
+        }
+    }
+
+    pub(crate) fn check_evidence(&self, epoch: Epoch, evidence: &Evidence) -> Checked {
+        let record = self.known_epoch(epoch)?;
+        let bond = self.bond_of(epoch, evidence.accused());
+        obsolete_if(bond.is_none_or(|bond| bond.left == 0), "the node has lost its whole bond already")?;
+        obsolete_if(bond.is_some_and(|bond| bond.released), "the node has retired, and its bond has been released")?;
+        evidence.verify(&self.venue, &record.nodes, record.keys.as_ref()).map_err(Rejection::invalid)
+    }
+
+    pub(crate) fn record_evidence(&mut self, epoch: Epoch, evidence: &Evidence, id: Digest) {
+        self.slash(epoch, evidence.accused(), evidence.offence(), Ground::Evidence(id));
+    }
+
+    fn slash(&mut self, epoch: Epoch, node: NodeId, offence: Offence, ground: Ground) {
+        let most = if offence == Offence::Silence { self.terms().bond.div_ceil(10) } else { u64::MAX };
+        let Some(bond) = self.bond_mut(epoch, node) else { return };
+        let amount = bond.left.min(most);
+        bond.left -= amount;
+        if let (0, Some(record)) = (bond.left, self.epoch(epoch)) {
+            self.unseat(record.nodes[node.index()].endpoint.key);
+        }
+        let slot = Slot(self.state.next_seal.0.saturating_sub(1));
+        let slashing = Slashing { slot, epoch, node, offence, amount, ground };
+        self.state.bonds.slashings.push(slashing.clone());
+        self.bulletins.push(Bulletin::Slashed(slashing));
+    }
+
+    /// Takes an operator off every committee that it sits on.
+    pub(crate) fn unseat(&mut self, key: VerifyingKey) {
+        let seat_in = |record: &EpochRecord| NodeId::all().find(|it| record.nodes[it.index()].endpoint.key == key);
+        if let Some(seat) = seat_in(self.latest_epoch()) {
+            self.state.crews.forget(seat);
+            self.state.bonds.demands.iter_mut().for_each(|demand| demand.owing.remove(seat));
+        }
+        for record in &mut self.state.epochs {
+            record.out = record.out | seat_in(record).into_iter().collect();
+        }
+    }
+}

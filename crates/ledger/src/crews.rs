@@ -1,0 +1,154 @@
+//! Who answers, and whom to name in a crew.
+//!
+//! A failed job rarely shows who is at fault, but it gives a **conflict**: some nodes of which at least one is. Nothing
+//! here ever costs a bond, so it may rest on one node's word. The conflict then includes that node.
+//!
+//! - A crew that makes stock is as large as it can be without holding a whole conflict. A conflict is heeded twice as
+//!   long each time that it recurs, so an honest node is soon back, and one that keeps spoiling jobs is not.
+//! - A triple is kept until it fails. The next is the one that is clean in the most cases, of all the ways in which
+//!   two faulty nodes could explain the conflicts. Among seven that finds a clean triple within five tries.
+
+use std::cmp::Reverse;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qm_primitives::{FULL_CREW, NODES, NodeId, NodeSet, SMALL_CREW, Time};
+use qm_protocol::Epoch;
+
+use crate::Ledger;
+
+const MAX_FAULTY: usize = 2;
+const MAX_CONFLICTS: usize = 128;
+/// A conflict is heeded for at most 2 to this power slots, and remembered for twice as long.
+const MAX_DOUBLINGS: usize = 8;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+struct Conflict {
+    nodes: NodeSet,
+    at: Time,
+    heeded_until: Time,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Crews {
+    /// The nodes whose receipts for the last sealed slot have come. Before the first seal, all that have been heard.
+    pub present: NodeSet,
+    /// Those that were present until the last seal. They may only be slow, so background jobs give them until `grace`.
+    lingering: NodeSet,
+    grace: Time,
+    /// The triple that has not yet failed.
+    triple: Option<NodeSet>,
+    /// A full crew that failed although it answered. It is not tried again until a tape has been made since.
+    pub stuck: Option<NodeSet>,
+    /// How long the last attempt took.
+    pub pace_us: u64,
+    /// No background job is opened before this, so that one that fails at once cannot spin.
+    pub rest_until: Time,
+    /// Oldest first.
+    conflicts: VecDeque<Conflict>,
+}
+
+impl Crews {
+    pub fn seal(&mut self, receipts: NodeSet, now: Time, slot: Duration) {
+        (self.lingering, self.present, self.grace) = (self.present, receipts, now + slot / 2);
+        self.conflicts.retain(|conflict| now.since(conflict.at) < slot * (2 << MAX_DOUBLINGS));
+    }
+
+    fn answering(&self, now: Time) -> NodeSet {
+        if now < self.grace { self.present | self.lingering } else { self.present }
+    }
+
+    pub fn leave(&mut self, node: NodeId) {
+        self.present.remove(node);
+        self.lingering.remove(node);
+    }
+
+    /// The seat's operator is gone, which explains every conflict that it was in.
+    pub fn forget(&mut self, seat: NodeId) {
+        self.leave(seat);
+        self.conflicts.retain(|conflict| !conflict.nodes.contains(seat));
+    }
+
+    /// At least one of `nodes` has spoilt or stalled a job.
+    pub fn blame(&mut self, nodes: NodeSet, now: Time, slot: Duration) {
+        self.triple.take_if(|triple| triple.covers(nodes));
+        let earlier = self.conflicts.iter().filter(|conflict| conflict.nodes == nodes);
+        // One stall ends several jobs.
+        if nodes.is_empty() || earlier.clone().any(|conflict| now.since(conflict.at) < slot / 4) {
+            return;
+        }
+        let heeded_until = now + slot * (1 << earlier.count().min(MAX_DOUBLINGS));
+        if self.conflicts.len() == MAX_CONFLICTS {
+            self.conflicts.pop_front();
+        }
+        self.conflicts.push_back(Conflict { nodes, at: now, heeded_until });
+    }
+
+    /// How many remembered conflicts lie wholly within `crew`.
+    pub fn strikes(&self, crew: NodeSet) -> usize {
+        self.conflicts.iter().filter(|conflict| crew.covers(conflict.nodes)).count()
+    }
+
+    /// Five or more of `from`, for a job that any one of them can spoil.
+    pub fn whole_crew(&self, from: NodeSet, now: Time) -> Option<NodeSet> {
+        let heeded =
+            |crew: NodeSet| self.conflicts.iter().filter(|it| now < it.heeded_until && crew.covers(it.nodes)).count();
+        if from.len() >= FULL_CREW && heeded(from) == 0 {
+            return Some(from);
+        }
+        let suspects = self.suspects();
+        let crews = (FULL_CREW..=NODES).flat_map(|size| from.subsets(size));
+        crews.min_by_key(|&crew| (heeded(crew), Reverse(crew.len()), Reverse(clean_cases(&suspects, crew))))
+    }
+
+    /// The triple to try next, of those in `from` that are `fit`.
+    pub fn triple(&self, from: NodeSet, fit: impl Fn(NodeSet) -> bool) -> Option<NodeSet> {
+        self.triple.filter(|&triple| from.covers(triple) && fit(triple)).or_else(|| {
+            let suspects = self.suspects();
+            let triples = from.subsets(SMALL_CREW).filter(|&triple| fit(triple));
+            triples.min_by_key(|&triple| (Reverse(clean_cases(&suspects, triple)), self.strikes(triple)))
+        })
+    }
+
+    pub fn keep(&mut self, triple: NodeSet) {
+        self.triple = Some(triple);
+    }
+
+    /// The pairs that would explain the latest conflicts. Honest nodes stall too, so older ones may fit no pair.
+    fn suspects(&self) -> Vec<NodeSet> {
+        self.conflicts.iter().rev().fold(NodeSet::ALL.subsets(MAX_FAULTY).collect(), |pairs: Vec<_>, conflict| {
+            let explaining: Vec<_> =
+                pairs.iter().copied().filter(|&pair| !(pair & conflict.nodes).is_empty()).collect();
+            if explaining.is_empty() { pairs } else { explaining }
+        })
+    }
+}
+
+fn clean_cases(suspects: &[NodeSet], crew: NodeSet) -> usize {
+    suspects.iter().filter(|&&pair| (pair & crew).is_empty()).count()
+}
+
+impl Ledger {
+    /// The members of an epoch whose receipts for the last sealed slot have come.
+    pub fn present(&self, epoch: Epoch) -> NodeSet {
+        self.among(epoch, self.state.crews.present)
+    }
+
+    /// Those that are present, and those that were a moment ago.
+    pub(crate) fn answering(&self, epoch: Epoch) -> NodeSet {
+        self.among(epoch, self.state.crews.answering(self.state.time))
+    }
+
+    fn among(&self, epoch: Epoch, heard: NodeSet) -> NodeSet {
+        let Some(record) = self.epoch(epoch) else { return NodeSet::EMPTY };
+        // A newcomer gives no receipts until its committee takes over, so it is taken to answer once it has spoken.
+        let sealing = self.epoch_of(self.last_sealed());
+        let has_spoken =
+            |&node: &NodeId| self.away_height(epoch, node).is_some() || record.ceremony.posted.contains(node);
+        let newcomers = sealing.out.iter().filter(|_| sealing.epoch < epoch).filter(has_spoken).collect();
+        let just_back =
+            NodeId::all().filter(|&node| self.away_height(epoch, node) == Some(self.state.height)).collect();
+        (record.members() & (heard | newcomers)) - just_back
+    }
+}

@@ -1,0 +1,235 @@
+//! Jobs that cannot finish, and what follows from them.
+//!
+//! A job ends as soon as the ledger can see that it is hopeless: a seal lacks the receipts that it needs, or members
+//! have given up. Timeouts are only the last resort.
+//!
+//! If a member says that a job was spoilt, the culprit is looked for. A spoilt making of a tape is **void**, and its
+//! seeds may be revealed. It never entered the stock, so no void tape is ever assigned, nor an assigned one voided. A
+//! sheet or a join is never void, as its seeds would strip the padding from live commitments. A spoilt run or proof
+//! gets an **inquiry**, once five nodes answer.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qm_mpc::{Crew, JobId, Mode};
+use qm_primitives::{FULL_CREW, NodeId, NodeSet, SMALL_CREW, Time};
+use qm_protocol::{Epoch, Failure, Task};
+
+use crate::jobs::commonest;
+use crate::rejection::Checked;
+use crate::{Ledger, OpenJob};
+
+/// How often one inquiry is tried.
+const INQUIRY_TRIES: u8 = 3;
+/// The most failed jobs that may wait for an inquiry.
+const MAX_INQUIRIES: usize = 16;
+/// How many tolerances a background job may take, and how long a failed job is remembered.
+const PATIENCE_TOLERANCES: u32 = 6;
+
+/// A job that did not finish.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FailedJob {
+    /// The job, as it stood.
+    pub work: OpenJob,
+    /// When it ended.
+    pub ended: Time,
+    /// Whether a member says that it was spoilt.
+    pub spoilt: bool,
+    /// How many more inquiries into it may be opened. Its crew keeps the messages that it saw while this is not zero.
+    pub inquiries_left: u8,
+    /// For a proof of a candidate: the run, which may be what was spoilt.
+    run: Option<JobId>,
+}
+
+impl FailedJob {
+    /// Whether its seeds may be revealed.
+    pub fn is_void(&self) -> bool {
+        self.spoilt && matches!(self.work.job.task, Task::MakeTape(_))
+    }
+}
+
+impl Ledger {
+    /// The jobs that failed lately, or that await an inquiry, oldest first.
+    pub fn failed_jobs(&self) -> impl Iterator<Item = &FailedJob> {
+        self.state.failed.values()
+    }
+
+    /// One of [`Ledger::failed_jobs`].
+    pub fn failed_job(&self, id: JobId) -> Option<&FailedJob> {
+        self.state.failed.get(&id)
+    }
+
+    /// A report of spoiling is still taken after the job has ended, or a liar could end it first and escape.
+    pub(crate) fn check_failure(&self, epoch: Epoch, node: NodeId, id: JobId, failure: &Failure) -> Checked {
+        let is_news = |failed: &FailedJob| {
+            let job = &failed.work.job;
+            matches!(failure, Failure::Spoilt(_))
+                && !failed.spoilt
+                && job.epoch == epoch
+                && job.crew.members.contains(node)
+        };
+        if self.failed_job(id).is_some_and(is_news) { Ok(()) } else { self.job_awaiting(epoch, node, id).map(drop) }
+    }
+
+    pub(crate) fn record_failure(&mut self, node: NodeId, id: JobId, failure: Failure) {
+        let Some(work) = self.state.jobs.get_mut(&id) else { return self.mark_spoilt(id) };
+        work.gave_up.insert(node, failure);
+        work.first_report.get_or_insert(self.state.time);
+    }
+
+    pub(crate) fn end_hopeless_jobs(&mut self) {
+        for id in Vec::from_iter(self.state.jobs.keys().copied()) {
+            let Some(work) = self.job(id) else { continue };
+            let waited = work.first_report.map_or(Duration::ZERO, |at| self.since(at));
+            if !self.is_wanted(&work.job) {
+                self.close_job(id);
+            } else if work.product().is_some() {
+                // The last two get a moment to finish, or they would have to fetch what they have nearly made.
+                if waited >= self.span(1) || !self.gone_from(work).is_empty() {
+                    self.finish(id);
+                }
+            } else if let Some(conflicts) = self.why_hopeless(work, waited) {
+                conflicts.into_iter().for_each(|nodes| self.blame(nodes));
+                self.fail(id);
+            }
+        }
+        self.grant_permits();
+    }
+
+    /// The members that no longer answer, or have restarted since the job was opened.
+    fn gone_from(&self, work: &OpenJob) -> NodeSet {
+        let (job, epoch) = (&work.job, work.job.epoch);
+        let answering = if self.is_urgent(work) { self.present(epoch) } else { self.answering(epoch) };
+        let is_gone = |&node: &NodeId| !answering.contains(node) || self.away_height(epoch, node) > Some(work.height);
+        job.crew.members.iter().filter(is_gone).filter(|node| !work.done.contains_key(node)).collect()
+    }
+
+    /// Whether traders are waiting for it.
+    fn is_urgent(&self, work: &OpenJob) -> bool {
+        matches!(work.job.task, Task::Run(slot) | Task::Prove(slot) if slot >= self.state.next_verdict)
+    }
+
+    /// The conflicts that a job leaves, if it cannot finish.
+    fn why_hopeless(&self, work: &OpenJob, waited: Duration) -> Option<Vec<NodeSet>> {
+        let Crew { members, mode } = work.job.crew;
+        let (gone, gave_up) = (self.gone_from(work), work.gave_up.keys().copied().collect::<NodeSet>());
+        let timed_out = self.since(work.job.opened) >= self.tolerance() * PATIENCE_TOLERANCES;
+        if mode == Mode::Vouched {
+            return ((members - gone - gave_up).len() < FULL_CREW || timed_out).then(Vec::new);
+        }
+        // A triple is replaced at once. In a larger crew the others get a moment to say whom they suspect.
+        let heard_enough = members.len() == SMALL_CREW || gave_up.len() >= SMALL_CREW || waited >= self.span(1) / 4;
+        let disagree = commonest(&work.asked).is_some_and(|(_, by)| by.len() < work.asked.len());
+        let patience = if self.is_urgent(work) { self.span(2) } else { self.tolerance() };
+        if !gone.is_empty() {
+            Some((gone & self.members(work.job.epoch)).iter().map(NodeSet::from).collect())
+        } else if !gave_up.is_empty() && heard_enough {
+            Some(self.conflicts_of(work))
+        } else if disagree || timed_out || waited >= patience {
+            Some(vec![members])
+        } else {
+            None
+        }
+    }
+
+    fn conflicts_of(&self, work: &OpenJob) -> Vec<NodeSet> {
+        let members = work.job.crew.members;
+        let reports = work.gave_up.iter().map(|(&node, &failure)| (NodeSet::from(node), failure));
+        // Of three who say the same, one is honest.
+        let corroborated = commonest(&work.gave_up).filter(|(_, by)| by.len() >= SMALL_CREW);
+        let reports: Vec<_> = corroborated.map_or_else(|| reports.collect(), |(&said, _)| vec![(NodeSet::EMPTY, said)]);
+        let first_loss = matches!(work.job.task, Task::Prove(slot) if self.slot(slot).is_some_and(|it| !it.was_rerun));
+        let conflicts = |(reporter, failure): (NodeSet, Failure)| match failure {
+            Failure::Stalled(nodes) if !(nodes & members).is_empty() => {
+                (nodes & members).iter().map(|node| reporter | node.into()).collect()
+            }
+            // Honest members see a spoilt round together, so one that alone accuses a crowd is the likely culprit.
+            Failure::Spoilt(nodes) if reporter.is_empty() || (nodes & members).len() <= SMALL_CREW => {
+                vec![reporter | if (nodes & members).is_empty() { members } else { nodes & members }]
+            }
+            Failure::WordsLost if first_loss && !self.is_urgent(work) => Vec::new(),
+            _ => vec![reporter],
+        };
+        reports.into_iter().flat_map(conflicts).collect()
+    }
+
+    pub(crate) fn blame(&mut self, nodes: NodeSet) {
+        let slot = self.span(1);
+        self.state.crews.blame(nodes, self.state.time, slot);
+    }
+
+    /// Ends a job that has made nothing.
+    pub(crate) fn fail(&mut self, id: JobId) {
+        let Some(work) = self.state.jobs.remove(&id) else { return };
+        let said = |what: fn(&Failure) -> bool| work.gave_up.values().any(what);
+        let spoilt = said(|failure| matches!(failure, Failure::Spoilt(_)));
+        let mut run = None;
+        match work.job.task {
+            Task::Run(_) | Task::Prove(_) if self.is_urgent(&work) => run = self.abandon_attempt(&work),
+            Task::Prove(slot) if said(|failure| *failure == Failure::WordsLost) => self.record_words_lost(slot),
+            Task::Inquire(failed) => self.count_failed_inquiry(failed),
+            _ => {}
+        }
+        self.state.crews.rest_until = self.state.time + self.span(1) / 8;
+        self.remember_failure(work, run);
+        if spoilt {
+            self.mark_spoilt(id);
+        }
+    }
+
+    pub(crate) fn remember_failure(&mut self, work: OpenJob, run: Option<JobId>) {
+        let failed = FailedJob { work, ended: self.state.time, spoilt: false, inquiries_left: 0, run };
+        self.state.failed.insert(failed.work.job.id, failed);
+    }
+
+    fn mark_spoilt(&mut self, id: JobId) {
+        let has_room = self.failed_jobs().filter(|failed| failed.inquiries_left > 0).count() < MAX_INQUIRIES;
+        let Some(failed) = self.state.failed.get_mut(&id).filter(|failed| !failed.spoilt) else { return };
+        failed.spoilt = true;
+        let job = &failed.work.job;
+        if has_room && job.crew.mode == Mode::Whole && matches!(job.task, Task::Run(_) | Task::Prove(_)) {
+            failed.inquiries_left = INQUIRY_TRIES;
+        }
+        if let Some(run) = failed.run {
+            self.mark_spoilt(run);
+        }
+    }
+
+    /// One at a time, oldest first, so a run is looked into before the proof that it made fail.
+    pub(crate) fn open_inquiry(&mut self) {
+        if self.state.time < self.state.crews.rest_until
+            || self.jobs().any(|it| matches!(it.job.task, Task::Inquire(_)))
+        {
+            return;
+        }
+        let Some(failed) = self.failed_jobs().find(|failed| failed.inquiries_left > 0) else { return };
+        let (id, epoch) = (failed.work.job.id, failed.work.job.epoch);
+        let members = failed.work.attempt.as_ref().map_or(NodeSet::EMPTY, |it| self.present(epoch) & self.holders(it));
+        if members.len() >= FULL_CREW {
+            self.open_job(epoch, Task::Inquire(id), Crew { members, mode: Mode::Vouched });
+        }
+    }
+
+    pub(crate) fn close_inquiry(&mut self, id: JobId) {
+        self.state.failed.entry(id).and_modify(|failed| failed.inquiries_left = 0);
+    }
+
+    fn count_failed_inquiry(&mut self, id: JobId) {
+        self.state.failed.entry(id).and_modify(|it| it.inquiries_left = it.inquiries_left.saturating_sub(1));
+    }
+
+    pub(crate) fn prune_failures(&mut self) {
+        for id in Vec::from_iter(self.state.failed.keys().copied()) {
+            let Some(failed) = self.failed_job(id) else { continue };
+            let (job, memory) = (&failed.work.job, if failed.is_void() { PATIENCE_TOLERANCES } else { 1 });
+            let members = failed.work.attempt.as_ref().map_or(NodeSet::EMPTY, |attempt| self.holders(attempt));
+            let convicted =
+                job.crew.members.iter().any(|it| self.bond_of(job.epoch, it).is_some_and(|it| it.left == 0));
+            if failed.inquiries_left > 0 && (convicted || members.len() < FULL_CREW) {
+                self.close_inquiry(id);
+            } else if failed.inquiries_left == 0 && self.since(failed.ended) >= self.tolerance() * memory {
+                self.state.failed.remove(&id);
+            }
+        }
+    }
+}

@@ -1,0 +1,259 @@
+//! Following the ledger from outside consensus.
+//!
+//! A follower trusts nobody that it talks to. It checks each block's certificate, applies the block to its own ledger,
+//! and compares the header that it gets with the certified one. So a source can only withhold, and it asks several:
+//! two at a time, and the next in turn in place of one that falls silent or behind.
+//!
+//! It also sees its owner's transactions onto the ledger. Each goes to every source, and again now and then, until
+//! the follower's own ledger shows that it has been applied or never can be.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use qm_primitives::{Digest, Time};
+use qm_protocol::{Action, FinalBlock, LedgerMessage, Message, Peer, Snapshot, Transaction, ValidatorId, Venue};
+
+use crate::{Ledger, Rejection};
+
+/// Blocks are asked of this many sources at once, so that losing one costs no time.
+const STREAMS: usize = 2;
+/// A source that has sent no recent block for this long is replaced. Blocks come far more often.
+const SILENCE: Duration = Duration::from_millis(500);
+/// The longest that it is given, when no source sends anything. A snapshot may be on its way.
+const LONGEST_SILENCE: Duration = Duration::from_secs(2);
+const RESEND: Duration = Duration::from_millis(300);
+/// A follower whose last block is older than this is catching up.
+const FRESH: Duration = Duration::from_secs(1);
+/// Blocks that have overtaken others are kept up to this far ahead.
+const REORDER_BLOCKS: u64 = 64;
+const MAX_PENDING: usize = 1024;
+
+/// A ledger, and the means of keeping it up to date. It has no I/O: its owner passes events in, and its actions on.
+#[derive(Debug)]
+pub struct Follower {
+    ledger: Ledger,
+    sources: Vec<Source>,
+    /// Where in `sources` to look next for a replacement.
+    turn: usize,
+    silence: Duration,
+    ahead: BTreeMap<u64, FinalBlock>,
+    pending: Vec<Pending>,
+    /// When the last block was applied.
+    applied: Option<Time>,
+    /// When it first asked, or last changed all its sources.
+    asked: Option<Time>,
+}
+
+#[derive(Debug)]
+struct Source {
+    peer: Peer,
+    connected: bool,
+    /// If blocks are expected from it: when it was asked, or last sent a recent one.
+    heard: Option<Time>,
+}
+
+#[derive(Debug)]
+struct Pending {
+    id: Digest,
+    transaction: Transaction,
+    resend: Time,
+}
+
+/// What a follower tells its owner.
+#[derive(Clone, Debug)]
+pub enum Followed {
+    /// This block has been checked and applied.
+    Block(FinalBlock),
+    /// The ledger has jumped to this checkpoint.
+    Restored(Arc<Snapshot>),
+    /// The owner's transaction with this id is no longer sent. It was applied, unless there is a rejection.
+    Ended(Digest, Option<Rejection>),
+}
+
+impl Follower {
+    /// Follows the venue's validators, starting with those at `first` and after, so that followers spread out.
+    pub fn of_validators(venue: Arc<Venue>, first: usize) -> Self {
+        let count = venue.genesis.validators.len();
+        let validators = (0..count).map(|i| Peer::Validator(ValidatorId(((first + i) % count) as u8)));
+        Self::new(Ledger::new(venue), validators)
+    }
+
+    /// Goes on from `ledger`, asking `sources`, which are validators or relays. The owner keeps links to them up.
+    pub fn new(ledger: Ledger, sources: impl IntoIterator<Item = Peer>) -> Self {
+        let sources = sources.into_iter().map(|peer| Source { peer, connected: false, heard: None }).collect();
+        Self {
+            ledger,
+            sources,
+            turn: 0,
+            silence: SILENCE,
+            ahead: BTreeMap::new(),
+            pending: Vec::new(),
+            applied: None,
+            asked: None,
+        }
+    }
+
+    /// The ledger after the last block that it has.
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    /// Whether the last block is recent by the owner's clock. That is a hint for scheduling, and never for safety.
+    pub fn is_caught_up(&self, now: Time) -> bool {
+        self.applied.is_some_and(|at| now.since(at) < FRESH) && now.since(self.ledger.time()) < FRESH
+    }
+
+    /// Whether a transaction that was submitted is still being sent.
+    pub fn is_pending(&self, id: &Digest) -> bool {
+        self.pending.iter().any(|pending| pending.id == *id)
+    }
+
+    /// Sees a transaction onto the ledger, and gives its id. If too many are pending, the oldest is given up.
+    pub fn submit<N>(&mut self, now: Time, transaction: Transaction, out: &mut Vec<Action<N>>) -> Digest {
+        let id = transaction.id();
+        if !self.is_pending(&id) {
+            send(self.connected_peers(), LedgerMessage::Submit(transaction.clone()), out);
+            if self.pending.len() == MAX_PENDING {
+                self.pending.remove(0);
+            }
+            self.pending.push(Pending { id, transaction, resend: now + RESEND });
+        }
+        id
+    }
+
+    /// A link is up. It ignores peers that are not its sources.
+    pub fn connected<N>(&mut self, now: Time, peer: Peer, out: &mut Vec<Action<N>>) {
+        let Some(source) = self.sources.iter_mut().find(|source| source.peer == peer) else { return };
+        (source.connected, source.heard) = (true, None);
+        self.pending.iter().for_each(|it| send(vec![peer], LedgerMessage::Submit(it.transaction.clone()), out));
+        self.ask(now, out);
+    }
+
+    /// A link is down.
+    pub fn disconnected<N>(&mut self, now: Time, peer: Peer, out: &mut Vec<Action<N>>) {
+        let Some(source) = self.sources.iter_mut().find(|source| source.peer == peer) else { return };
+        (source.connected, source.heard) = (false, None);
+        self.ask(now, out);
+    }
+
+    /// Takes a message. Call [`Follower::advance`] afterwards.
+    pub fn receive(&mut self, now: Time, peer: Peer, message: LedgerMessage) -> Option<Followed> {
+        let source = self.sources.iter_mut().find(|source| source.peer == peer)?;
+        let height = self.ledger.height();
+        match message {
+            LedgerMessage::Block(block) => {
+                let at = block.certificate.header.height;
+                let is_new = (height + 1..=height + REORDER_BLOCKS).contains(&at) && !self.ahead.contains_key(&at);
+                if is_new && block.verify(self.ledger.venue()).is_ok() {
+                    self.ahead.insert(at, block);
+                }
+                // The slower of two streams only ever repeats blocks, and is worth keeping as long as it is close.
+                if (height.saturating_sub(REORDER_BLOCKS)..=height + 1).contains(&at) {
+                    source.heard = source.heard.map(|_| now);
+                }
+                None
+            }
+            LedgerMessage::Snapshot(snapshot) if snapshot.certificate.header.height > height => {
+                self.ledger = Ledger::restore(Arc::clone(self.ledger.venue()), &snapshot).ok()?;
+                self.ahead = self.ahead.split_off(&(self.ledger.height() + 1));
+                (source.heard, self.applied) = (Some(now), Some(now));
+                Some(Followed::Restored(snapshot))
+            }
+            // A source's word that a transaction is rejected is not taken: it may be hostile, or behind.
+            _ => None,
+        }
+    }
+
+    /// Applies the next block, if it has come. The owner calls this until it gives nothing, and can look at the ledger
+    /// after each block. The block comes first, and then the owner's transactions that it ended.
+    pub fn advance<N>(&mut self, now: Time, out: &mut Vec<Action<N>>) -> Vec<Followed> {
+        let Some(next) = self.ahead.remove(&(self.ledger.height() + 1)) else { return Vec::new() };
+        let applied = self.ledger.apply(&next.block);
+        if applied.header != next.certificate.header {
+            let height = applied.header.height;
+            out.push(Action::Halt(format!(
+                "the validators certified another header for block {height}: check the version"
+            )));
+            return Vec::new();
+        }
+        (self.applied, self.silence) = (Some(now), SILENCE);
+        let mut followed = vec![Followed::Block(next.clone())];
+        for (at, transaction) in next.block.transactions.iter().enumerate() {
+            let rejection = applied.rejected.iter().find(|(place, _)| *place == at).map(|(_, why)| why.clone());
+            if rejection.as_ref().is_none_or(Rejection::is_final) {
+                let ended = self.pending.extract_if(.., |pending| pending.transaction == *transaction);
+                followed.extend(ended.map(|pending| Followed::Ended(pending.id, rejection.clone())));
+            }
+        }
+        followed
+    }
+
+    /// When it next wants [`Follower::tick`].
+    pub fn wake_at(&self) -> Option<Time> {
+        let silences = self.sources.iter().filter_map(|source| Some(source.heard? + self.silence));
+        let stuck = self.stuck_at();
+        silences.chain(stuck).chain(self.pending.iter().map(|pending| pending.resend)).min()
+    }
+
+    /// Replaces silent sources, and sends pending transactions again.
+    pub fn tick<N>(&mut self, now: Time, out: &mut Vec<Action<N>>) -> Vec<Followed> {
+        let stuck = self.stuck_at().is_some_and(|at| at <= now);
+        for source in &mut self.sources {
+            source.heard.take_if(|heard| stuck || *heard + self.silence <= now);
+        }
+        if stuck {
+            (self.asked, self.silence) = (Some(now), (2 * self.silence).min(LONGEST_SILENCE));
+        }
+        self.ask(now, out);
+
+        // A ledger that is behind may find fault with a transaction that is good at the tip.
+        let (peers, caught_up, mut followed) = (self.connected_peers(), self.is_caught_up(now), Vec::new());
+        self.pending.retain_mut(|pending| {
+            if pending.resend > now {
+                return true;
+            }
+            match self.ledger.check(&pending.transaction) {
+                Err(why) if matches!(why, Rejection::Obsolete(_)) || (why.is_final() && caught_up) => {
+                    followed.push(Followed::Ended(pending.id, Some(why)));
+                    return false;
+                }
+                _ => send(peers.clone(), LedgerMessage::Submit(pending.transaction.clone()), out),
+            }
+            pending.resend = now + RESEND;
+            true
+        });
+        followed
+    }
+
+    /// When to conclude that the sources are only repeating old blocks.
+    fn stuck_at(&self) -> Option<Time> {
+        self.applied.max(self.asked).map(|at| at + self.silence)
+    }
+
+    fn ask<N>(&mut self, now: Time, out: &mut Vec<Action<N>>) {
+        for _ in 0..self.sources.len() {
+            if self.sources.iter().filter(|source| source.heard.is_some()).count() >= STREAMS {
+                return;
+            }
+            let at = self.turn;
+            self.turn = (at + 1) % self.sources.len();
+            let source = &mut self.sources[at];
+            if source.connected && source.heard.is_none() {
+                source.heard = Some(now);
+                self.asked.get_or_insert(now);
+                send(vec![source.peer], LedgerMessage::Follow(self.ledger.height() + 1), out);
+            }
+        }
+    }
+
+    fn connected_peers(&self) -> Vec<Peer> {
+        self.sources.iter().filter(|source| source.connected).map(|source| source.peer).collect()
+    }
+}
+
+fn send<N>(peers: Vec<Peer>, message: LedgerMessage, out: &mut Vec<Action<N>>) {
+    if !peers.is_empty() {
+        out.push(Action::Send(peers, Message::Ledger(message)));
+    }
+}

@@ -1,0 +1,204 @@
+//! Jobs: opening them, what their members report, and the permits that count openings of commitments.
+//!
+//! A permit is given only when the whole crew asks for it on one transcript, so no two nodes can use up a commitment's
+//! padding. A product is taken when the whole crew reports the same, or five of them do, so an honest node is always
+//! among those who vouch for it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qm_mpc::{Crew, JobId, Mode};
+use qm_primitives::{Digest, FULL_CREW, NodeId, NodeSet, Time};
+use qm_protocol::{Epoch, Failure, Job, Product, SlotResult, Task};
+
+use crate::rejection::{Checked, early_if, obsolete_if, valid_if};
+use crate::{Attempt, Ledger, ProofRoots, Rejection};
+
+/// A job, all that it starts from, and what its crew has said so far.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OpenJob {
+    /// What is to be done, and by whom.
+    pub job: Job,
+    /// The block that opened it.
+    pub height: u64,
+    /// For a run, a rerun or a proof: the attempt.
+    pub attempt: Option<Arc<Attempt>>,
+    /// For a rerun or a proof, and for a run that has been signed: what came of the attempt.
+    pub result: Option<Arc<SlotResult>>,
+    /// For a proof: the commitments as they stood when it was opened.
+    pub roots: Option<Arc<ProofRoots>>,
+    /// The transcript on which each member has asked for a permit.
+    pub asked: BTreeMap<NodeId, Digest>,
+    /// The transcript on which its crew may open columns, and since when.
+    pub permit: Option<(Digest, Time)>,
+    /// What each member says that it made.
+    pub done: BTreeMap<NodeId, Product>,
+    /// Why each member gave up.
+    pub gave_up: BTreeMap<NodeId, Failure>,
+    /// When the first member said that it was done, or had given up.
+    pub(crate) first_report: Option<Time>,
+}
+
+impl OpenJob {
+    /// Whether `node` has said that it is done, or has given up.
+    pub fn has_reported(&self, node: NodeId) -> bool {
+        self.done.contains_key(&node) || self.gave_up.contains_key(&node)
+    }
+
+    /// The transcript on which the whole crew has asked for a permit.
+    pub(crate) fn agreed_transcript(&self) -> Option<Digest> {
+        let (transcript, by) = commonest(&self.asked)?;
+        (by == self.job.crew.members).then_some(*transcript)
+    }
+
+    /// The product that enough members report, and who they are.
+    pub(crate) fn product(&self) -> Option<(&Product, NodeSet)> {
+        commonest(&self.done).filter(|(_, by)| by.len() >= self.job.crew.members.len().min(FULL_CREW))
+    }
+}
+
+pub(crate) fn commonest<T: PartialEq>(said: &BTreeMap<NodeId, T>) -> Option<(&T, NodeSet)> {
+    let who_said = |what| said.iter().filter(|&(_, it)| it == what).map(|(&node, _)| node).collect::<NodeSet>();
+    said.values().map(|what| (what, who_said(what))).max_by_key(|(_, by)| by.len())
+}
+
+pub(crate) fn whole(members: NodeSet) -> Crew {
+    Crew { members, mode: Mode::Whole }
+}
+
+impl Ledger {
+    /// The open jobs, oldest first.
+    pub fn jobs(&self) -> impl Iterator<Item = &OpenJob> + Clone {
+        self.state.jobs.values()
+    }
+
+    /// One job, if it is open.
+    pub fn job(&self, id: JobId) -> Option<&OpenJob> {
+        self.state.jobs.get(&id)
+    }
+
+    pub(crate) fn known_job(&self, id: JobId) -> Checked<&OpenJob> {
+        early_if(Task::serial(id) >= self.state.jobs_opened, "that job has not been opened")?;
+        self.job(id).ok_or(Rejection::Obsolete("that job is over"))
+    }
+
+    pub(crate) fn open_job(&mut self, epoch: Epoch, task: Task, crew: Crew) -> &mut OpenJob {
+        let id = task.job_id(self.state.jobs_opened);
+        self.state.jobs_opened += 1;
+        let slot = match task {
+            Task::Run(slot) | Task::Rerun(slot) | Task::Prove(slot) => slot,
+            _ => self.last_sealed(),
+        };
+        self.state.jobs.entry(id).or_insert(OpenJob {
+            job: Job { id, epoch, task, crew, slot, opened: self.state.time },
+            height: self.state.height,
+            attempt: None,
+            result: None,
+            roots: None,
+            asked: BTreeMap::new(),
+            permit: None,
+            done: BTreeMap::new(),
+            gave_up: BTreeMap::new(),
+            first_report: None,
+        })
+    }
+
+    /// The job, if `node` is in its crew and has not yet reported.
+    pub(crate) fn job_awaiting(&self, epoch: Epoch, node: NodeId, id: JobId) -> Checked<&OpenJob> {
+        let work = self.known_job(id)?;
+        valid_if(
+            work.job.epoch == epoch && work.job.crew.members.contains(node),
+            "the node is not in that job's crew",
+        )?;
+        obsolete_if(work.has_reported(node), "the node has reported on that job").map(|()| work)
+    }
+
+    pub(crate) fn check_ask(&self, epoch: Epoch, node: NodeId, id: JobId) -> Checked {
+        let work = self.job_awaiting(epoch, node, id)?;
+        valid_if(opens_columns(&work.job.task), "that job opens no columns")?;
+        obsolete_if(work.asked.contains_key(&node), "the node has asked for that job's permit")
+    }
+
+    pub(crate) fn record_ask(&mut self, node: NodeId, id: JobId, transcript: Digest) {
+        if let Some(work) = self.state.jobs.get_mut(&id) {
+            work.asked.insert(node, transcript);
+        }
+    }
+
+    /// Gives each permit that a whole crew has asked for, and counts it against every commitment that it opens.
+    pub(crate) fn grant_permits(&mut self) {
+        let waiting = self.jobs().filter(|work| work.permit.is_none());
+        for (id, transcript) in
+            Vec::from_iter(waiting.filter_map(|work| Some((work.job.id, work.agreed_transcript()?))))
+        {
+            let opened = self.job(id).map(commitments_opened).unwrap_or_default();
+            if opened.iter().all(|&item| self.may_open(item)) {
+                opened.iter().for_each(|&item| self.count_opening(item));
+                self.state.jobs.entry(id).and_modify(|work| work.permit = Some((transcript, self.state.time)));
+            }
+        }
+    }
+
+    /// Once half of a commitment's padding is used, its openings go one at a time, so that one bad crew costs it one.
+    fn may_open(&self, item: JobId) -> bool {
+        let (left, budget) = (self.openings_left(item), self.venue.genesis.proof.openings());
+        let being_opened = || self.jobs().any(|work| work.permit.is_some() && commitments_opened(work).contains(&item));
+        left > budget / 2 || (left > 0 && !being_opened())
+    }
+
+    pub(crate) fn check_done(&self, epoch: Epoch, node: NodeId, id: JobId, product: &Product) -> Checked {
+        let work = self.job_awaiting(epoch, node, id)?;
+        early_if(opens_columns(&work.job.task) && work.permit.is_none(), "that job has no permit")?;
+        match (&work.job.task, product) {
+            (Task::MakeTape(_) | Task::MakeSheet(..) | Task::Join(_), Product::Stock { words, roots, .. }) => {
+                self.check_stock(&work.job, words, roots)
+            }
+            (Task::Prove(_), Product::Proof { claim, commitments, .. }) => self.check_proof(work, claim, commitments),
+            (Task::Rerun(_) | Task::Inquire(_), Product::Nothing) => Ok(()),
+            _ => Err(Rejection::invalid("that is not what the job makes")),
+        }
+    }
+
+    pub(crate) fn record_done(&mut self, node: NodeId, id: JobId, product: &Product) {
+        let Some(work) = self.state.jobs.get_mut(&id) else { return };
+        work.done.insert(node, product.clone());
+        work.first_report.get_or_insert(self.state.time);
+        if work.product().is_some_and(|(_, by)| by == work.job.crew.members) {
+            self.finish(id);
+        }
+    }
+
+    /// Takes the product of a job that has one.
+    pub(crate) fn finish(&mut self, id: JobId) {
+        let Some(work) = self.close_job(id) else { return };
+        match (&work.job.task, work.product()) {
+            (_, Some((Product::Stock { words, roots, proof }, _))) => {
+                self.record_stock(&work.job, *words, roots, *proof)
+            }
+            (_, Some((Product::Proof { commitments, proof, .. }, _))) => self.record_proof(&work, *commitments, *proof),
+            (Task::Rerun(slot), _) => self.record_rerun(*slot),
+            (Task::Inquire(failed), _) => self.close_inquiry(*failed),
+            _ => {}
+        }
+    }
+
+    /// Ends a job with no blame on anyone.
+    pub(crate) fn close_job(&mut self, id: JobId) -> Option<OpenJob> {
+        self.state.bonds.drop_demands(id);
+        self.state.jobs.remove(&id)
+    }
+}
+
+fn opens_columns(task: &Task) -> bool {
+    matches!(task, Task::MakeTape(_) | Task::MakeSheet(..) | Task::Join(_) | Task::Prove(_))
+}
+
+/// A making opens only what it makes, and that is counted when it enters the stock.
+fn commitments_opened(work: &OpenJob) -> Vec<JobId> {
+    match (&work.job.task, &work.attempt) {
+        (Task::Join(item), _) => vec![*item],
+        (Task::Prove(_), Some(attempt)) => attempt.stock().collect(),
+        _ => Vec::new(),
+    }
+}

@@ -1,0 +1,43 @@
+//! The ledger: a deterministic state machine with no I/O, which validators, nodes, relays and auditors all run.
+//!
+//! A block's transactions record what has been said. The ledger then looks at the time and at who answers, ends the
+//! jobs that cannot finish, refuses the slots that cannot be served, and opens the jobs that are wanted. Nodes do
+//! nothing but what its state asks of them, so a node that has forgotten everything only has to read it.
+//!
+//! `docs/protocol.md` states the rules in words. To read them in code, start at [`Ledger::apply`].
+
+mod accounts;
+mod attempts;
+mod attendance;
+mod bonds;
+mod ceremony;
+mod crews;
+mod epochs;
+mod failures;
+mod follower;
+mod inputs;
+mod jobs;
+mod ledger;
+mod notices;
+mod proofs;
+mod quotes;
+mod rejection;
+mod results;
+mod slots;
+mod stock;
+
+pub use accounts::{Instructed, SettledTransfer};
+pub use attempts::{Attempt, HiddenState};
+pub use attendance::AwayMark;
+pub use bonds::{Bond, OpenDemand};
+pub use ceremony::{Ceremony, PairKey};
+pub use epochs::EpochRecord;
+pub use failures::FailedJob;
+pub use follower::{Followed, Follower};
+pub use jobs::OpenJob;
+pub use ledger::{Applied, Ledger, RestoreError};
+pub use proofs::{ProofRecord, ProofRoots};
+pub use quotes::Quotes;
+pub use rejection::Rejection;
+pub use slots::SlotRecord;
+pub use stock::{Making, StockItem};

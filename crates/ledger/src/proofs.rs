@@ -1,0 +1,130 @@
+//! Proving results.
+//!
+//! Every slot proof is made by a triple that has committed to the tape, the sheet and the parent's tape. All three
+//! report it, so an honest node has checked it. Proofs may be recorded in any order. Each names the commitment to the
+//! state that it starts from and to the one that it leaves, and the ledger holds neighbours to the same one.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qm_market::Slot;
+use qm_mpc::JobId;
+use qm_primitives::{Digest, NodeSet, Time};
+use qm_proof::{Roots, SlotCommitments};
+use qm_protocol::{Bulletin, Task};
+
+use crate::jobs::whole;
+use crate::rejection::{Checked, valid_if};
+use crate::{Attempt, Ledger, OpenJob};
+
+/// The most results that are being proved at once, besides a candidate.
+const MAX_PROVING: usize = 4;
+
+/// The commitments that a slot proof is about.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ProofRoots {
+    /// To the attempt's tape.
+    pub tape: Roots,
+    /// To its sheet.
+    pub sheet: Roots,
+    /// To its parent's tape, unless it started from the opening balances.
+    pub parent: Option<Roots>,
+}
+
+/// A recorded slot proof.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ProofRecord {
+    /// The job that made it.
+    pub job: JobId,
+    /// The triple that made it, and keeps it.
+    pub provers: NodeSet,
+    /// What it is about.
+    pub roots: Arc<ProofRoots>,
+    /// What links it to its neighbours, and to each party.
+    pub commitments: SlotCommitments,
+    /// Its hash.
+    pub digest: Digest,
+    /// When it was recorded.
+    pub at: Time,
+}
+
+impl Ledger {
+    /// How many final results still lack their proofs or their nonces.
+    pub fn backlog(&self) -> usize {
+        self.slots().filter(|record| record.is_in_backlog()).count()
+    }
+
+    /// The nodes that could prove an attempt.
+    pub(crate) fn provers(&self, attempt: &Attempt) -> NodeSet {
+        attempt.stock().fold(self.holders(attempt), |provers, item| provers & self.makers_of(item))
+    }
+
+    pub(crate) fn open_proofs(&mut self) {
+        let unproved = self.slots().filter(|record| record.is_settled() && record.proof.is_none());
+        for slot in Vec::from_iter(unproved.map(|record| record.slot)) {
+            let proving = self.jobs().filter(|work| matches!(work.job.task, Task::Prove(_) | Task::Rerun(_)));
+            let busy: Vec<_> = proving.map(|work| work.job.slot).filter(|&it| it < self.state.next_verdict).collect();
+            if busy.len() >= MAX_PROVING || self.state.time < self.state.crews.rest_until {
+                return;
+            }
+            let Some(attempt) = self.slot(slot).and_then(|record| record.attempt.as_ref()) else { continue };
+            if busy.contains(&slot) || attempt.stock().any(|item| self.openings_left(item) == 0) {
+                continue;
+            }
+            let provers = self.provers(attempt) & self.answering(attempt.epoch);
+            if let Some(triple) = self.state.crews.triple(provers, |_| true) {
+                self.open_proof(slot, triple);
+            }
+        }
+    }
+
+    /// Opens the proof of a slot's result, or first its rerun if the words are lost.
+    pub(crate) fn open_proof(&mut self, slot: Slot, triple: NodeSet) {
+        let Some(record) = self.slot(slot) else { return };
+        let (Some(attempt), result) = (record.attempt.clone(), record.result.clone()) else { return };
+        let task = if record.words_lost { Task::Rerun(slot) } else { Task::Prove(slot) };
+        let roots_of = |item| self.stock_item(item).map(|item| item.roots.clone());
+        let parent = attempt.parent.tape.and_then(|(_, tape)| roots_of(tape));
+        let roots = roots_of(attempt.tape).zip(roots_of(attempt.sheet));
+        self.state.crews.keep(triple);
+        let work = self.open_job(attempt.epoch, task, whole(triple));
+        work.roots = roots.map(|(tape, sheet)| Arc::new(ProofRoots { tape, sheet, parent }));
+        (work.attempt, work.result) = (Some(attempt), result);
+    }
+
+    pub(crate) fn record_words_lost(&mut self, slot: Slot) {
+        self.state.slots.entry(slot).and_modify(|record| record.words_lost = true);
+    }
+
+    pub(crate) fn record_rerun(&mut self, slot: Slot) {
+        self.state.slots.entry(slot).and_modify(|record| (record.words_lost, record.was_rerun) = (false, true));
+    }
+
+    pub(crate) fn check_proof(&self, work: &OpenJob, claim: &Digest, commitments: &SlotCommitments) -> Checked {
+        valid_if(work.result.as_ref().is_some_and(|it| it.claim.digest() == *claim), "the proof is of another claim")?;
+        let linked = work.attempt.as_ref().is_some_and(|attempt| {
+            let fits = |tape, root| self.stock_item(tape).is_some_and(|it| it.state_root.is_none_or(|it| it == root));
+            let follows = match (attempt.parent.tape, commitments.parent_state) {
+                (Some((_, tape)), Some(root)) => fits(tape, root),
+                (tape, root) => tape.is_none() && root.is_none(),
+            };
+            follows && fits(attempt.tape, commitments.state)
+        });
+        valid_if(linked, "the proof does not link to those of its neighbours")
+    }
+
+    pub(crate) fn record_proof(&mut self, work: &OpenJob, commitments: SlotCommitments, digest: Digest) {
+        let (Some(attempt), Some(roots)) = (&work.attempt, work.roots.clone()) else { return };
+        let parent = attempt.parent.tape.map(|(_, tape)| tape).zip(commitments.parent_state);
+        for (tape, root) in parent.into_iter().chain([(attempt.tape, commitments.state)]) {
+            self.state.stock.entry(tape).and_modify(|item| item.state_root = Some(root));
+        }
+        let (slot, job, provers) = (attempt.slot, work.job.id, work.job.crew.members);
+        let proof = ProofRecord { job, provers, roots, commitments, digest, at: self.state.time };
+        self.state.slots.entry(slot).and_modify(|record| record.proof = Some(proof));
+        if slot == self.state.next_verdict {
+            self.settle();
+        }
+        self.bulletins.push(Bulletin::Proved { slot, proof: digest, commitments });
+    }
+}

@@ -1,0 +1,171 @@
+//! Sealing slots, and what is kept of each.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qm_market::Slot;
+use qm_mpc::{Crew, PairSet, Reveal};
+use qm_primitives::{NodeSet, SMALL_CREW, Signed, Time};
+use qm_protocol::{Bulletin, Epoch, PacketTable, Receipt, Seal, SlotResult, Verdict};
+
+use crate::rejection::{Checked, early_if, obsolete_if, valid_if};
+use crate::{Attempt, Ledger, OpenJob, ProofRecord, Quotes, Rejection};
+
+/// The latest slots are kept even when nothing more is to be done for them.
+const KEPT_SLOTS: u64 = 4;
+
+/// A sealed slot. It is kept until it is refused, or proved and released, and for a few slots at least.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SlotRecord {
+    /// The slot.
+    pub slot: Slot,
+    /// The committee that serves it.
+    pub epoch: Epoch,
+    /// When it was sealed.
+    pub sealed: Time,
+    /// The nodes whose receipts are in the seal.
+    pub receipts: NodeSet,
+    /// The packets that are in it.
+    pub packets: Arc<PacketTable>,
+    /// The rules and references in force.
+    pub quotes: Arc<Quotes>,
+    /// The attempt that is under way, or that succeeded.
+    pub attempt: Option<Arc<Attempt>>,
+    /// What that attempt's crew signed. Until there is a verdict it is only a candidate.
+    pub result: Option<Arc<SlotResult>>,
+    /// The ledger's word on it.
+    pub verdict: Option<Verdict>,
+    /// The nonces of the attempt's tape that have been released so far.
+    pub nonces: Vec<Reveal>,
+    /// Its proof.
+    pub proof: Option<ProofRecord>,
+    /// The crew of every attempt so far.
+    pub(crate) tried: Vec<Crew>,
+    /// A candidate's run, in case it must be looked into.
+    pub(crate) candidate_run: Option<OpenJob>,
+    pub(crate) words_lost: bool,
+    pub(crate) was_rerun: bool,
+}
+
+impl SlotRecord {
+    /// Whether it has a final result, so that its nonces may be released.
+    pub fn is_settled(&self) -> bool {
+        matches!(self.verdict, Some(Verdict::Result { .. }))
+    }
+
+    /// The pairs whose nonces are not on the ledger.
+    pub fn missing_nonces(&self) -> PairSet {
+        self.nonces.iter().fold(PairSet::ALL, |missing, reveal| missing - reveal.pairs())
+    }
+
+    /// Whether it is settled, and still lacks its proof or some of its nonces.
+    pub fn is_in_backlog(&self) -> bool {
+        self.is_settled() && (self.proof.is_none() || !self.missing_nonces().is_empty())
+    }
+}
+
+impl Ledger {
+    /// The next slot to be sealed.
+    pub fn next_seal(&self) -> Slot {
+        self.state.next_seal
+    }
+
+    /// The first slot that has no verdict.
+    pub fn next_verdict(&self) -> Slot {
+        self.state.next_verdict
+    }
+
+    /// A sealed slot, if it is still kept.
+    pub fn slot(&self, slot: Slot) -> Option<&SlotRecord> {
+        self.state.slots.get(&slot)
+    }
+
+    /// The slots that are kept, in order. Whatever they and [`Ledger::failed_jobs`] do not refer to, a node may prune.
+    pub fn slots(&self) -> impl DoubleEndedIterator<Item = &SlotRecord> + Clone {
+        self.state.slots.values()
+    }
+
+    /// Slot 0, before any is sealed.
+    pub(crate) fn last_sealed(&self) -> Slot {
+        Slot(self.state.next_seal.0.saturating_sub(1))
+    }
+
+    /// Checks that a receipt is signed by a member of the committee that serves its slot.
+    pub fn check_receipt(&self, signed: &Signed<Receipt>) -> Result<(), Rejection> {
+        let Receipt { epoch, slot, node, .. } = signed.body;
+        early_if(self.state.schedule.is_none(), "the venue has not opened")?;
+        let record = self.epoch_of(slot);
+        early_if(epoch > record.epoch, "that committee has not been announced")?;
+        valid_if(epoch == record.epoch, "the receipt is not by the committee that serves its slot")?;
+        let key = &record.nodes[node.index()].endpoint.key;
+        valid_if(signed.verify(&self.venue.id, key).is_ok(), "the receipt is not signed by the holder of that seat")?;
+        obsolete_if(record.out.contains(node), "the node has been ejected or replaced")
+    }
+
+    pub(crate) fn check_seal(&self, seal: &Seal) -> Checked {
+        let schedule = self.state.schedule.ok_or(Rejection::Early("the venue has not opened"))?;
+        obsolete_if(seal.slot < self.state.next_seal, "that slot is sealed")?;
+        early_if(seal.slot > self.state.next_seal, "an earlier slot is not sealed")?;
+        seal.check(self.venue.trader_capacity())
+            .map_err(|error| Rejection::Invalid(format!("the seal is bad: {error}")))?;
+        // Three receipts include an honest node's word that the slot has closed.
+        early_if(seal.receipts.len() < SMALL_CREW && self.state.time < schedule.close(seal.slot), "the slot is open")?;
+        seal.receipts.iter().try_for_each(|sealed| match self.check_receipt(&sealed.receipt) {
+            // A node may be ejected while the seal is on its way. It is still one of at most two that are corrupt.
+            Err(Rejection::Obsolete(_)) => Ok(()),
+            checked => checked,
+        })
+    }
+
+    pub(crate) fn record_seal(&mut self, seal: &Seal) {
+        let (slot, receipts, epoch) = (seal.slot, seal.nodes(), self.epoch_of(seal.slot).epoch);
+        let quotes = Arc::new(self.state.quotes.seal(slot, self.venue.genesis.terms.reference_life_slots));
+        self.bulletins.push(Bulletin::Sealed { slot, receipts, packets: seal.packets.root(), quotes: quotes.digest() });
+        self.state.next_seal = slot.next();
+        self.state.opened_since_seal.clear();
+
+        // A receipt that an earlier life of a node signed does not show that this one is ready.
+        let ready = |&node: &_| self.bond_of(epoch, node).and_then(|it| it.away).is_none_or(|it| it.first_slot <= slot);
+        let (present, length) = ((receipts & self.members(epoch)).iter().filter(ready).collect(), self.span(1));
+        self.state.crews.seal(present, self.state.time, length);
+        self.take_attendance(epoch, slot, receipts);
+        let record = SlotRecord {
+            slot,
+            epoch,
+            sealed: self.state.time,
+            receipts,
+            packets: Arc::clone(&seal.packets),
+            quotes,
+            attempt: None,
+            result: None,
+            verdict: None,
+            nonces: Vec::new(),
+            proof: None,
+            tried: Vec::new(),
+            candidate_run: None,
+            words_lost: false,
+            was_rerun: false,
+        };
+        self.state.slots.insert(slot, record);
+    }
+
+    pub(crate) fn check_late_receipt(&self, signed: &Signed<Receipt>) -> Checked {
+        let Receipt { epoch, slot, node, .. } = signed.body;
+        let heard = self.bond_of(epoch, node).is_some_and(|bond| slot < bond.owes_from());
+        obsolete_if(heard, "the ledger has that receipt, a later one, or an excuse")?;
+        self.check_receipt(signed)?;
+        early_if(slot >= self.state.next_seal, "that slot is not sealed")
+    }
+
+    pub(crate) fn record_late_receipt(&mut self, receipt: &Receipt) {
+        self.hear(receipt.epoch, receipt.node, receipt.slot);
+        if receipt.slot == self.last_sealed() {
+            self.state.crews.present.insert(receipt.node);
+        }
+    }
+
+    pub(crate) fn prune_slots(&mut self) {
+        let next = self.state.next_verdict;
+        self.state.slots.retain(|slot, record| slot.0 + KEPT_SLOTS >= next.0 || record.is_in_backlog());
+    }
+}
