@@ -6,6 +6,9 @@ use super::exchange::Exchange;
 use super::{Header, Kind, Mode, Part, Payload};
 use crate::{Demand, Evidence, WrongShare};
 
+/// Longer announcements are left out of a record, or a liar could make it too long to send.
+const RECORDED_BYTES: usize = 1 << 14;
+
 impl Exchange {
     /// Checks the signatures of `nodes` in a round, and gives those that are good. A header with a bad one is
     /// forgotten, so that it can be demanded.
@@ -71,14 +74,15 @@ impl Exchange {
         Some(WrongShare { accused, witnesses, chunk: chunk as u32, shares })
     }
 
-    /// The checked headers from round `first` on, with the announcements that came before any permit.
+    /// The checked headers of the rounds that were entered, from `first` on, with the announcements that came before any permit.
     pub fn record(&self, first: u32) -> Vec<Part> {
         let parts = self
             .rounds
-            .range(first..)
+            .range(first..self.next_round)
             .flat_map(|(_, round)| round.checked.iter().filter_map(|node| round.parts[node.index()].as_ref()));
         let copy = |Part { header, payload }: &Part| {
-            let keep = matches!(payload, Payload::Bytes(_)) && header.body.round < self.permitted_from;
+            let keep = matches!(payload, Payload::Bytes(bytes) if bytes.len() <= RECORDED_BYTES)
+                && header.body.round < self.permitted_from;
             Part { header: header.clone(), payload: if keep { payload.clone() } else { Payload::None } }
         };
         parts.map(copy).collect()

@@ -93,11 +93,7 @@ impl Accounts {
         shares.for_each_piece(circuit, |party, piece| lens[party] += piece.len());
 
         let mut streams = Shares::zeros(lens.iter().sum());
-        self.fill(
-            covered,
-            &PartyPurpose::Outcome(Purpose::Nonce(tape), &nonces),
-            split(&mut streams, lens.iter().copied()),
-        )?;
+        self.fill(covered, &PartyPurpose::Outcome(tape, &nonces), split(&mut streams, lens.iter().copied()))?;
         let mut unread = split(&mut streams, lens.iter().copied());
         shares.for_each_piece(circuit, |party, piece| {
             piece.copy_from_slice(unread[party].split_off_mut(..piece.len()).unwrap_or_default());

@@ -6,9 +6,9 @@ use curve25519_dalek::ristretto::RistrettoBasepointTable;
 use qm_primitives::{Digest, Word};
 
 use super::curve::{LogProof, batch_weights, weigh};
-use super::{ExchangeSecret, KeyError, PAIRS, Pair, PairKeys, PairSet, Point, Revealed, Scope};
-use crate::Shares;
+use super::{ExchangeSecret, KeyError, PAIRS, Pair, PairKeys, PairSet, Point, Purpose, Revealed, Scope};
 use crate::random::{Hook, PartyKey, PartyPurpose, Seat, party_words};
+use crate::{JobId, Shares};
 
 /// The words that hide a party's fingerprint: one element of the extension field.
 pub const BLINDER_WORDS: usize = 4;
@@ -79,7 +79,8 @@ impl PartyKeys {
     /// The masks of the party's first `words` outcome words, taking its outcome gates in order. An outcome is its
     /// published word minus its mask.
     pub fn outcome_masks(&self, nonces: &Revealed, words: usize) -> OutcomeMasks {
-        OutcomeMasks(self.words(&PartyPurpose::Outcome(nonces.purpose, &nonces.values), BLINDER_WORDS + words))
+        let tape = if let Purpose::Nonce(tape) = nonces.purpose { tape } else { JobId::default() };
+        OutcomeMasks(self.words(&PartyPurpose::Outcome(tape, &nonces.values), BLINDER_WORDS + words))
     }
 
     fn words(&self, purpose: &PartyPurpose, len: usize) -> Shares {

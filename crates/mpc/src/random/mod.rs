@@ -11,6 +11,7 @@ mod hook;
 mod party;
 mod prss;
 mod seat;
+mod source;
 
 pub(crate) use hook::Hook;
 pub use hook::Stream;

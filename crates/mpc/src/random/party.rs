@@ -1,44 +1,35 @@
-//! The words that come from a party's keys. There are 600,000 keys with a few words each, so the stream is keyed
-//! BLAKE3, which needs no key schedule.
+//! The words that come from a party's keys. Half of each key is for pads, and half for outcome masks.
 
 use qm_primitives::Word;
-use zeroize::{Zeroize, Zeroizing};
+use zeroize::Zeroizing;
 
-use super::seat::{accumulate, reduce, to_words, wide_word};
+use super::source::{Scratch, Source};
 use super::{Hook, Seat, Stream};
-use crate::{JobId, PAIRS, Pair, Point, Purpose};
+use crate::{JobId, PAIRS, Pair, Point};
 
-/// The words in one block of BLAKE3's output.
-const BLOCK_WORDS: usize = 16;
+/// A trader has a few words, and only the few makers need more than one batch.
+type Batch = Scratch<16>;
 
 pub(crate) type PartyKey = Zeroizing<[u8; 32]>;
 
 pub(crate) enum PartyPurpose<'a> {
     Pad(u64),
-    /// With the nonces of at least the pairs that are used.
-    Outcome(Purpose, &'a [Point; PAIRS]),
+    /// With the tape's nonces, of at least the pairs that are used.
+    Outcome(JobId, &'a [Point; PAIRS]),
 }
 
 impl PartyPurpose<'_> {
-    fn stream(&self, party: usize) -> Stream {
-        match *self {
-            Self::Pad(slot) => Stream::Pad { party, slot },
-            Self::Outcome(Purpose::Nonce(tape) | Purpose::Seed(tape), _) => Stream::Outcome { party, tape },
-            Self::Outcome(Purpose::Lottery(slot), _) => Stream::Outcome { party, tape: JobId(slot) },
-        }
-    }
-
-    /// One block of input: the purpose, the party (since stand-ins share their keys), and a position.
-    fn input(&self, pair: Pair, party: usize, again: bool, position: usize) -> [u8; 50] {
-        let mut input = [0; 50];
-        match self {
-            Self::Pad(slot) => input[..8].copy_from_slice(&slot.to_le_bytes()),
-            Self::Outcome(_, nonces) => input[..32].copy_from_slice(&nonces[pair.index()].0),
-        }
-        input[32..40].copy_from_slice(&(party as u64).to_le_bytes());
-        input[40..48].copy_from_slice(&(position as u64).to_le_bytes());
-        input[48..].copy_from_slice(&[matches!(self, Self::Pad(_)).into(), again.into()]);
-        input
+    /// A counter's low 32 bits are the position. Above them it names the party, since stand-ins share their keys.
+    #[inline]
+    fn source(&self, party: usize, (pair, weight): (Pair, i32), key: &[u8; 32]) -> Source {
+        let (stream, half, origin) = match *self {
+            Self::Pad(slot) => (Stream::Pad { party, slot }, 0, u128::from(slot) << 64 | (pair.index() as u128) << 56),
+            Self::Outcome(tape, nonces) => {
+                let nonce = u128::from_le_bytes(nonces[pair.index()].0.as_chunks().0[0]);
+                (Stream::Outcome { party, tape }, 1, nonce)
+            }
+        };
+        Source::new((pair, weight), stream, &key.as_chunks().0[half], origin ^ (party as u128) << 32)
     }
 }
 
@@ -51,22 +42,9 @@ pub(crate) fn party_words(
     purpose: &PartyPurpose,
     out: &mut [Word],
 ) {
-    let (mut bytes, mut words, mut sums) = ([0; 4 * BLOCK_WORDS], [0; BLOCK_WORDS], [0; BLOCK_WORDS]);
-    for (start, out) in (0..).step_by(BLOCK_WORDS).zip(out.chunks_mut(BLOCK_WORDS)) {
-        sums.fill(0);
-        for (&(pair, weight), key) in seat.weights.iter().zip(keys) {
-            let input = purpose.input(pair, party, false, start);
-            blake3::Hasher::new_keyed(key).update(&input).finalize_xof().fill(&mut bytes);
-            to_words(&bytes, &mut words, |i| {
-                let hash = blake3::keyed_hash(key, &purpose.input(pair, party, true, start + i));
-                wide_word(std::array::from_fn(|i| hash.as_bytes()[i]))
-            });
-            hook.apply(pair, purpose.stream(party), start, &mut words[..out.len()]);
-            accumulate(&mut sums, weight, &words);
-        }
-        reduce(&sums, out);
+    let mut scratch = Batch::new();
+    for (start, out) in (0..).step_by(Batch::WORDS).zip(out.chunks_mut(Batch::WORDS)) {
+        let sources = seat.weights.iter().zip(keys).map(|(&weight, key)| purpose.source(party, weight, key));
+        scratch.mix(sources, hook, start, out);
     }
-    zeroize::zeroize_bytes(&mut bytes);
-    words.zeroize();
-    sums.zeroize();
 }

@@ -1,19 +1,16 @@
-//! A job's random words: AES-128 in counter mode, with a key and a secret starting point for each pair and label.
+//! A job's random words. Each pair's seed gives a key and a first counter for each label.
 
-use aes::Aes128Enc;
-use aes::cipher::{Array, BlockCipherEncrypt, KeyInit};
 use qm_primitives::{Digest, NodeId, Word, encode};
 use rayon::prelude::*;
 use zeroize::Zeroizing;
 
-use super::seat::{accumulate, reduce, to_words, wide_word};
+use super::source::{BLOCK_WORDS, Scratch, Source};
 use super::{Hook, Seat, Stream};
 use crate::shares::GRAIN_WORDS;
 use crate::{JobId, NodeKeys, Pair, PairKeys, Point, Purpose, Revealed, Shares};
 
 /// Words are made this many at a time, so that the counters, the words and their sums stay in the first-level cache.
-const BATCH_WORDS: usize = 1024;
-const BLOCK_WORDS: usize = 4;
+type Batch = Scratch<256>;
 
 /// Names one list of random words within a job. No two uses may share a label.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -32,22 +29,6 @@ pub struct Prss {
 }
 
 opaque_debug!(Prss);
-
-/// One pair's version of one stream.
-struct Source {
-    pair: Pair,
-    stream: Stream,
-    weight: i32,
-    cipher: Aes128Enc,
-    /// The high half of every counter. It stops one guess at a key from being tried against many streams at once.
-    salt: u64,
-}
-
-struct Scratch {
-    blocks: [[u8; 16]; BATCH_WORDS / BLOCK_WORDS],
-    words: [u32; BATCH_WORDS],
-    sums: [i64; BATCH_WORDS],
-}
 
 impl NodeKeys {
     /// This node's shares of a job's random words. They follow from the keys and the job's id alone.
@@ -113,11 +94,11 @@ impl Prss {
     fn mix(&self, terms: &[(Label, u8)], start: usize, out: &mut [Word]) {
         let sources: Vec<_> = terms.iter().flat_map(|&(label, power)| self.sources(label, power)).collect();
         out.par_chunks_mut(GRAIN_WORDS).enumerate().for_each(|(i, mut out)| {
-            let mut scratch = Scratch { blocks: [[0; _]; _], words: [0; _], sums: [0; _] };
+            let mut scratch = Batch::new();
             let mut at = start + i * GRAIN_WORDS;
             while !out.is_empty() {
-                let len = out.len().min(BATCH_WORDS - at % BLOCK_WORDS);
-                scratch.mix(&sources, &self.hook, at, out.split_off_mut(..len).unwrap_or_default());
+                let len = out.len().min(Batch::WORDS - at % BLOCK_WORDS);
+                scratch.mix(sources.iter(), &self.hook, at, out.split_off_mut(..len).unwrap_or_default());
                 at += len;
             }
         });
@@ -128,48 +109,8 @@ impl Prss {
         let name = encode(&(label.0, label.1, power));
         self.seat.weights.iter().zip(&self.seeds).map(move |(&(pair, weight), seed)| {
             let secret = Zeroizing::new(<[u8; 32]>::from(blake3::keyed_hash(seed, &name)));
-            let cipher = Aes128Enc::new(&Array::from_fn(|i| secret[i]));
-            let salt = u64::from_le_bytes(std::array::from_fn(|i| secret[16 + i]));
-            Source { pair, stream, weight: weight * self.seat.x.pow(power.into()), cipher, salt }
+            let [key, origin] = [0, 1].map(|half| &secret.as_chunks().0[half]);
+            Source::new((pair, weight * self.seat.x.pow(power.into())), stream, key, u128::from_le_bytes(*origin))
         })
-    }
-}
-
-impl Source {
-    fn counter(&self, low: u64) -> [u8; 16] {
-        (u128::from(self.salt) << 64 | u128::from(low)).to_le_bytes()
-    }
-
-    /// The word at `index` on its second draw, from the other end of the counter's range.
-    fn again(&self, index: usize) -> u32 {
-        let mut block = self.counter(!(index as u64)).into();
-        self.cipher.encrypt_block(&mut block);
-        wide_word(block.into())
-    }
-}
-
-impl Scratch {
-    fn mix(&mut self, sources: &[Source], hook: &Hook, start: usize, out: &mut [Word]) {
-        let (first_block, skipped) = (start / BLOCK_WORDS, start % BLOCK_WORDS);
-        let blocks = &mut self.blocks[..(skipped + out.len()).div_ceil(BLOCK_WORDS)];
-        let (words, sums) = (&mut self.words[..out.len()], &mut self.sums[..out.len()]);
-        sums.fill(0);
-        for source in sources {
-            blocks.iter_mut().enumerate().for_each(|(i, block)| *block = source.counter((first_block + i) as u64));
-            source.cipher.encrypt_blocks(Array::cast_slice_from_core_mut(blocks));
-            to_words(&blocks.as_flattened()[4 * skipped..], words, |i| source.again(start + i));
-            hook.apply(source.pair, source.stream, start, words);
-            accumulate(sums, source.weight, words);
-        }
-        reduce(sums, out);
-    }
-}
-
-impl Drop for Scratch {
-    fn drop(&mut self) {
-        self.blocks.fill([0; _]);
-        self.words.fill(0);
-        self.sums.fill(0);
-        zeroize::optimization_barrier(self);
     }
 }

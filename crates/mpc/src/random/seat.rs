@@ -37,24 +37,6 @@ impl Seat {
     }
 }
 
-/// Reads 31 bits from each four bytes, and calls `again` for any that is not a word. That tells an observer nothing
-/// about the word that is used.
-pub(super) fn to_words(bytes: &[u8], words: &mut [u32], mut again: impl FnMut(usize) -> u32) {
-    let mut top = 0;
-    for (word, bytes) in words.iter_mut().zip(bytes.as_chunks().0) {
-        *word = u32::from_le_bytes(*bytes) & MODULUS;
-        top = top.max(*word);
-    }
-    if top == MODULUS {
-        words.iter_mut().enumerate().filter(|(_, word)| **word == MODULUS).for_each(|(i, word)| *word = again(i));
-    }
-}
-
-/// A word with a bias of 2^-97.
-pub(super) fn wide_word(bytes: [u8; 16]) -> u32 {
-    (u128::from_le_bytes(bytes) % u128::from(MODULUS)) as u32
-}
-
 pub(super) fn accumulate(sums: &mut [i64], weight: i32, words: &[u32]) {
     for (sum, &word) in sums.iter_mut().zip(words) {
         *sum = sum.wrapping_add(i64::from(weight).wrapping_mul(i64::from(word as i32)));
@@ -83,13 +65,5 @@ mod tests {
         let mut out = [Word::ZERO; 7];
         reduce(&sums, &mut out);
         assert_eq!(out.map(|word| word * Word::from_i64(DENOMINATOR)), sums.map(Word::from_i64));
-    }
-
-    #[test]
-    fn all_ones_is_drawn_again_and_not_read_as_zero() {
-        let bytes = [5, MODULUS, u32::MAX, MODULUS - 1].map(u32::to_le_bytes);
-        let mut words = [0; 4];
-        to_words(bytes.as_flattened(), &mut words, |i| 100 + i as u32);
-        assert_eq!(words, [5, 101, 102, MODULUS - 1]);
     }
 }
