@@ -83,6 +83,7 @@ pub struct Client {
     pub(crate) slashings: BTreeSet<u64>,
     /// The latest time in any certificate.
     pub(crate) ledger_time: Time,
+    pub(crate) last_board: Option<Slot>,
     /// When the journal should next be brought up to date.
     pub(crate) flush_at: Option<Time>,
     /// When to ask the relays again, until there is a clock.
@@ -143,6 +144,7 @@ impl Client {
             unproved: BTreeMap::new(),
             slashings: BTreeSet::new(),
             ledger_time: Time(0),
+            last_board: None,
             flush_at: None,
             ask_at: Time(0),
             unsent: Vec::new(),

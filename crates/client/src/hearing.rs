@@ -1,6 +1,7 @@
 //! Checking what the relays send. A relay that sends something wrong is named, and after a few such things is not
 //! listened to until the next slot, so it cannot keep the client busy.
 
+use qm_ledger::Quotes;
 use qm_market::Slot;
 use qm_primitives::Time;
 use qm_protocol::{
@@ -61,6 +62,7 @@ impl Client {
                 self.inboxes.entry(slot).or_default().offer_nonces(relay, nonces);
             }
             ToClient::Receipts(..) | ToClient::Openings(_) | ToClient::Nonces(..) => {}
+            ToClient::Quotes(certificate, encoded) => self.take_quotes(&certificate, &encoded, out)?,
             ToClient::KeptFrom(slot) => {
                 let state = self.relays.entry(relay).or_default();
                 state.kept_from = Some((slot, state.kept_from.map_or(now, |(_, since)| since)));
@@ -137,6 +139,22 @@ impl Client {
         }
         self.hear_time(now, header.time, out);
         self.epochs.provide(self.next, &self.venue, &self.wallet, out);
+        Ok(())
+    }
+
+    fn take_quotes(&mut self, certificate: &Certificate, encoded: &[u8], out: &mut Out) -> Result<(), RelayFault> {
+        let last_seal = certificate.header.bulletins.iter().rev().find_map(|bulletin| match *bulletin {
+            Bulletin::Sealed { slot, quotes, .. } => Some((slot, quotes)),
+            _ => None,
+        });
+        let (slot, digest) = last_seal.filter(|_| self.config.board_every_slots.is_some()).ok_or(RelayFault::Board)?;
+        if self.last_board < Some(slot) {
+            certificate.verify(&self.venue).map_err(|_| RelayFault::Certificate)?;
+            let quotes = borsh::from_slice::<Quotes>(encoded).ok().filter(|quotes| quotes.digest() == digest);
+            let board = quotes.ok_or(RelayFault::Board)?.board(&self.venue.genesis.limits);
+            self.last_board = Some(slot);
+            out.push(report(Report::Board(slot, board.into())));
+        }
         Ok(())
     }
 }

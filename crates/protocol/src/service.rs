@@ -66,6 +66,8 @@ pub enum ToClient {
     Openings(Openings),
     /// What unmasks a slot's outcomes.
     Nonces(Slot, Reveals),
+    /// The encoded rules and references of the latest seal, whose bulletin has their hash.
+    Quotes(Arc<Certificate>, Vec<u8>),
     /// The relay no longer has the slots before this one.
     KeptFrom(Slot),
     /// The link carries fewer accounts than the client thinks. It should name them again.
@@ -92,6 +94,8 @@ pub enum Grievance {
     Repeated(Slot),
     #[error("a packet's word is not below the modulus")]
     Words,
+    #[error("a transaction is not valid")]
+    Transaction,
     #[error("a message names too many accounts or slots")]
     TooLong,
     #[error("that message is not one that a relay takes from a client")]
@@ -116,7 +120,7 @@ impl ToClient {
             Self::Receipts(slot, receipts) => Some((*slot, receipts.len())),
             Self::Openings(openings) => Some((openings.slot, openings.accounts.len())),
             Self::Nonces(slot, _) => Some((*slot, 1)),
-            Self::Certificate(_) | Self::KeptFrom(_) | Self::CarryAgain | Self::Grievance(_) => None,
+            Self::Certificate(_) | Self::Quotes(..) | Self::KeptFrom(_) | Self::CarryAgain | Self::Grievance(_) => None,
         }
     }
 }

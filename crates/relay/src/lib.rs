@@ -1,14 +1,34 @@
 //! A relay fans packets in, and receipts and outcomes out. It is trusted for nothing, and holds no secret.
+//!
+//! It keeps nothing on disk either: after a restart it reads the ledger again, and the ledger has every packet,
+//! outcome and nonce.
+//!
+//! - `guests`, `mandates` and `serving` deal with clients, and `intake` takes their packets to the nodes.
+//! - `reading` and `gathering` turn what the ledger and the nodes say into the items that `archive` sends out.
+//! - `proofs` and `passing` pass on proofs, transactions and blocks.
+//!
+//! Whatever a guest can make the relay do has an allowance, renewed in every slot. `docs/client.md` lists them.
 
-use std::sync::Arc;
+mod archive;
+mod gathering;
+mod guests;
+mod intake;
+mod mandates;
+mod passing;
+mod proofs;
+mod reading;
+mod relay;
+mod serving;
 
-use qm_primitives::Time;
-use qm_protocol::{Action, Core, Event, Venue};
+pub use mandates::Mandates;
+pub use relay::Relay;
+
+type Out = Vec<qm_protocol::Action<Note>>;
 
 /// How a relay is set up.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// How many ended slots it keeps for clients that were away.
+    /// How many slots it keeps for clients that were away. Slots in which nobody sent a packet do not count.
     pub retention_slots: u32,
 }
 
@@ -23,6 +43,8 @@ impl Default for Config {
 pub enum Note {
     /// Reported once in every slot.
     Status(Status),
+    /// Between the relay and its worker.
+    Internal(Mandates),
 }
 
 /// A relay's gauges.
@@ -34,26 +56,4 @@ pub struct Status {
     pub links: usize,
     /// How many accounts they carry.
     pub accounts: usize,
-}
-
-/// The relay's core.
-pub struct Relay;
-
-impl Relay {
-    /// A relay that knows only the genesis file.
-    pub fn new(_venue: Arc<Venue>, _config: Config) -> Self {
-        Self
-    }
-}
-
-impl Core for Relay {
-    type Note = Note;
-
-    fn handle(&mut self, _: Time, _: Event<Note>, _: &mut Vec<Action<Note>>) {
-        todo!()
-    }
-
-    fn wake_at(&self) -> Option<Time> {
-        None
-    }
 }

@@ -1,0 +1,96 @@
+//! What the relay has published for each slot that it keeps.
+//!
+//! To publish an [`Item`] is to send it to every client and to add it to its slot's record. To catch a client up is to
+//! send it a record again. So there is one way to a trader, whether it is on time or has been away.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use qm_market::{Account, Slot};
+use qm_primitives::{Pages, Time};
+use qm_protocol::{ACCOUNTS_PER_MESSAGE, Action, Message, Openings, Peer, Subject, ToClient, Venue};
+use rayon::prelude::*;
+
+use crate::Out;
+use crate::gathering::Gathering;
+use crate::guests::{Guest, tell};
+
+/// One thing that clients are told about a slot.
+#[derive(Clone)]
+pub(crate) enum Item {
+    /// The same for every client.
+    Common(ToClient),
+    /// Each account gets its own opening.
+    Tree(Subject, Arc<Pages>),
+    /// A node's table that is not the slot's. Only the traders marked here need it for their third receipt.
+    Table(Arc<Pages>, Arc<[bool]>),
+}
+
+/// Some items, and when the last of them was published.
+#[derive(Default)]
+pub(crate) struct Chapter {
+    pub items: Vec<Item>,
+    pub finished: Option<Time>,
+}
+
+#[derive(Default)]
+pub(crate) struct Record {
+    pub gathering: Gathering,
+    /// From the receipts to the nonces.
+    pub settlement: Chapter,
+    /// The proof's bulletin, and the fingerprints.
+    pub proof: Chapter,
+}
+
+#[derive(Default)]
+pub(crate) struct Archive {
+    records: BTreeMap<Slot, Record>,
+    /// The first slot of which the relay has seen everything, and has forgotten nothing.
+    pub kept_from: Slot,
+}
+
+impl Archive {
+    pub fn get(&self, slot: Slot) -> Option<&Record> {
+        self.records.get(&slot)
+    }
+
+    /// The record of a slot, unless it is too old. The caller bounds how far ahead it is.
+    pub fn entry(&mut self, slot: Slot) -> Option<&mut Record> {
+        (slot >= self.kept_from).then(|| self.records.entry(slot).or_default())
+    }
+
+    pub fn forget_before(&mut self, slot: Slot) {
+        self.kept_from = self.kept_from.max(slot);
+        self.records = self.records.split_off(&self.kept_from);
+    }
+}
+
+impl Item {
+    /// Sends this to some links. A link that carries many accounts gets what is common to them once.
+    pub fn send<'a>(&self, venue: &Venue, slot: Slot, to: impl Iterator<Item = (u64, &'a Guest)>, out: &mut Out) {
+        let (subject, pages, only) = match self {
+            Self::Common(message) => {
+                let peers = Vec::from_iter(to.map(|(link, _)| Peer::Guest(link)));
+                return out.extend((!peers.is_empty()).then(|| Action::Send(peers, Message::ToClient(message.clone()))));
+            }
+            Self::Tree(subject, pages) => (*subject, pages, None),
+            Self::Table(pages, only) => (Subject::Packets, pages, Some(only)),
+        };
+        let wanted = |account: &Account| match (account, only) {
+            (Account::Trader(trader), Some(only)) => only[trader.0 as usize],
+            _ => true,
+        };
+        let chunks = to.flat_map(|(link, guest)| guest.accounts.chunks(ACCOUNTS_PER_MESSAGE).map(move |it| (link, it)));
+        let cut = |(link, accounts): (u64, &[Account])| {
+            let openings = Openings::cut(venue, slot, subject, pages, accounts.iter().copied().filter(wanted));
+            (!openings.accounts.is_empty()).then(|| tell(link, ToClient::Openings(openings)))
+        };
+        // Taking each link's first chunk before anyone's second lets all the links work at once.
+        let mut chunks: Vec<_> = chunks.scan((None, 0), |(last, nth), chunk| {
+            *nth = if last.replace(chunk.0) == Some(chunk.0) { *nth + 1 } else { 0 };
+            Some((*nth, chunk))
+        }).collect();
+        chunks.sort_by_key(|&(nth, _)| nth);
+        out.par_extend(chunks.into_par_iter().filter_map(|(_, chunk)| cut(chunk)));
+    }
+}

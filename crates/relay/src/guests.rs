@@ -1,0 +1,126 @@
+//! Who is connected, and which accounts each link carries.
+//!
+//! An account is carried by the latest link that showed its mandate, and any earlier link is cut off. A link that
+//! keeps sending what a relay cannot take is cut off too.
+
+use std::collections::BTreeMap;
+
+use qm_market::{Account, Slot};
+use qm_primitives::VerifyingKey;
+use qm_protocol::{ACCOUNTS_PER_MESSAGE, Action, Grievance, Message, Peer, Position, ToClient};
+
+use crate::Out;
+
+/// A link is cut off at this many grievances in one slot. A client whose clock is off earns one for each message.
+const MOST_GRIEVANCES: u32 = 8;
+
+#[derive(Default)]
+pub(crate) struct Guests {
+    links: BTreeMap<u64, Guest>,
+    carriers: BTreeMap<Account, u64>,
+}
+
+pub(crate) struct Guest {
+    pub key: VerifyingKey,
+    /// In order.
+    pub accounts: Vec<Account>,
+    /// How many of its mandates are with the worker.
+    pub checking: usize,
+    /// The latest that it sent.
+    pub position: Option<Position>,
+    /// It has been sent what was published before it carried its accounts.
+    pub synced: bool,
+    pub spent: Spent,
+}
+
+/// What a link has used of its allowances in this slot.
+#[derive(Default)]
+pub(crate) struct Spent {
+    grievances: u32,
+    pub positions: u32,
+    pub requests: u32,
+}
+
+impl Guest {
+    /// Whether it may still lack this slot's verdict.
+    pub fn awaits(&self, slot: Slot) -> bool {
+        self.position.as_ref().is_some_and(|position| position.next.is_none_or(|next| next <= slot))
+    }
+}
+
+impl Guests {
+    pub fn connect(&mut self, link: u64, key: VerifyingKey) {
+        let guest =
+            Guest { key, accounts: Vec::new(), checking: 0, position: None, synced: false, spent: Spent::default() };
+        self.links.entry(link).or_insert(guest);
+    }
+
+    pub fn disconnect(&mut self, link: u64) {
+        for account in self.links.remove(&link).into_iter().flat_map(|guest| guest.accounts) {
+            self.carriers.remove(&account);
+        }
+    }
+
+    pub fn hang_up(&mut self, link: u64, out: &mut Out) {
+        self.disconnect(link);
+        out.push(Action::Hangup(Peer::Guest(link)));
+    }
+
+    pub fn get(&self, link: u64) -> Option<&Guest> {
+        self.links.get(&link)
+    }
+
+    pub fn get_mut(&mut self, link: u64) -> Option<&mut Guest> {
+        self.links.get_mut(&link)
+    }
+
+    /// The links that have said where they are, and so are clients.
+    pub fn clients(&self) -> impl Iterator<Item = (u64, &Guest)> + Clone {
+        self.links.iter().filter(|(_, guest)| guest.position.is_some()).map(|(&link, guest)| (link, guest))
+    }
+
+    pub fn carries(&self, link: u64, account: Account) -> bool {
+        self.carriers.get(&account) == Some(&link)
+    }
+
+    /// Lets a link carry accounts whose mandates have been checked.
+    pub fn grant(&mut self, link: u64, accounts: Vec<Account>, out: &mut Out) {
+        if !self.links.contains_key(&link) {
+            return;
+        }
+        for &account in &accounts {
+            if let Some(&earlier) = self.carriers.get(&account).filter(|&&earlier| earlier != link) {
+                self.hang_up(earlier, out);
+            }
+            self.carriers.insert(account, link);
+        }
+        let Some(guest) = self.links.get_mut(&link) else { return };
+        guest.accounts.extend(accounts);
+        guest.accounts.sort();
+        guest.accounts.dedup();
+        guest.synced = false;
+    }
+
+    /// Tells a link what it did wrong.
+    pub fn complain(&mut self, link: u64, grievance: Grievance, out: &mut Out) {
+        let Some(guest) = self.links.get_mut(&link) else { return };
+        out.push(tell(link, ToClient::Grievance(grievance)));
+        guest.spent.grievances += 1;
+        let messages = guest.accounts.len() / ACCOUNTS_PER_MESSAGE;
+        if guest.spent.grievances >= MOST_GRIEVANCES + messages as u32 {
+            self.hang_up(link, out);
+        }
+    }
+
+    pub fn renew_allowances(&mut self) {
+        self.links.values_mut().for_each(|guest| guest.spent = Spent::default());
+    }
+
+    pub fn counts(&self) -> (usize, usize) {
+        (self.links.len(), self.carriers.len())
+    }
+}
+
+pub(crate) fn tell(link: u64, message: ToClient) -> Action<crate::Note> {
+    Action::Send(vec![Peer::Guest(link)], Message::ToClient(message))
+}

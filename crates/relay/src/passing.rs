@@ -1,0 +1,203 @@
+//! Passing on transactions, blocks and proofs, for guests who do not call a validator or a node themselves.
+//!
+//! A transaction is checked before it is passed on, and each signer has an allowance of its own. So a flood through one
+//! relay cannot crowd out a maker's rules.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use qm_ledger::Rejection;
+use qm_market::MakerId;
+use qm_primitives::{Digest, Time};
+use qm_protocol::{Action, FinalBlock, Grievance, LedgerMessage, Message, Peer, Transaction, ValidatorId};
+
+use crate::relay::spend;
+use crate::{Out, Relay};
+
+const RULES_PER_SLOT: u32 = 16;
+const REFERENCES_PER_SLOT: u32 = 64;
+const INSTRUCTIONS_PER_SLOT: u32 = 256;
+/// Of proofs, of evidence, and of places to follow from.
+const REQUESTS_PER_SLOT: u32 = 16;
+const MOST_SUBMITTERS: usize = 4096;
+const MOST_FOLLOWERS: usize = 32;
+const KEPT_BLOCK_BYTES: usize = 192 << 20;
+const KEPT_BLOCKS: usize = 8192;
+/// Followers that are behind share this many bytes in each step.
+const FEED_BYTES: usize = 2 << 20;
+const FEED_STEP: Duration = Duration::from_millis(40);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Signer {
+    Maker(MakerId),
+    PriceSource,
+    Custodian,
+}
+
+#[derive(Default)]
+pub(crate) struct Passing {
+    /// How many transactions of each signer have been passed on in this slot.
+    passed: BTreeMap<Signer, u32>,
+    /// The link that each pending transaction came from.
+    submitters: BTreeMap<Digest, u64>,
+    /// The latest blocks, and their sizes.
+    blocks: VecDeque<(FinalBlock, usize)>,
+    block_bytes: usize,
+    /// The height that each following link needs next.
+    followers: BTreeMap<u64, u64>,
+    feed_at: Option<Time>,
+    /// No feeding step comes sooner than this.
+    fed_until: Time,
+}
+
+impl Passing {
+    pub fn wake_at(&self) -> Option<Time> {
+        self.feed_at
+    }
+
+    pub fn renew_allowances(&mut self) {
+        self.passed.clear();
+    }
+
+    pub fn forget_blocks(&mut self) {
+        (self.blocks, self.block_bytes, self.feed_at) = (VecDeque::new(), 0, Some(self.fed_until));
+    }
+
+    fn block(&self, height: u64) -> Option<&(FinalBlock, usize)> {
+        let first = self.blocks.front()?.0.certificate.header.height;
+        self.blocks.get(usize::try_from(height.checked_sub(first)?).ok()?)
+    }
+}
+
+fn answer(link: u64, message: LedgerMessage) -> Action<crate::Note> {
+    Action::Send(vec![Peer::Guest(link)], Message::Ledger(message))
+}
+
+impl Relay {
+    pub(crate) fn pass_on(&mut self, now: Time, link: u64, message: LedgerMessage, out: &mut Out) -> Result<(), Grievance> {
+        match message {
+            LedgerMessage::Submit(transaction) => self.submit(now, link, transaction, out),
+            LedgerMessage::Follow(height) => {
+                self.request(link)?;
+                let followers = &mut self.passing.followers;
+                followers.retain(|&other, _| other != link && self.guests.get(other).is_some());
+                if followers.len() >= MOST_FOLLOWERS {
+                    return Err(Grievance::TooMuch);
+                }
+                followers.insert(link, height.max(1));
+                self.passing.feed_at = Some(self.passing.fed_until);
+                Ok(())
+            }
+            _ => Err(Grievance::Unexpected),
+        }
+    }
+
+    pub(crate) fn fetch(&mut self, link: u64, proof: Digest, out: &mut Out) -> Result<(), Grievance> {
+        self.request(link)?;
+        spend(&mut self.allowance.proofs)?;
+        self.proofs.fetch(link, proof, out);
+        Ok(())
+    }
+
+    fn request(&mut self, link: u64) -> Result<(), Grievance> {
+        let requests = &mut self.guests.get_mut(link).ok_or(Grievance::Unexpected)?.spent.requests;
+        *requests += 1;
+        if *requests > REQUESTS_PER_SLOT { Err(Grievance::TooMuch) } else { Ok(()) }
+    }
+
+    fn submit(&mut self, now: Time, link: u64, transaction: Transaction, out: &mut Out) -> Result<(), Grievance> {
+        let (signer, most) = match &transaction {
+            Transaction::Rules(rules) => (Signer::Maker(rules.body.maker), RULES_PER_SLOT),
+            Transaction::References(_) => (Signer::PriceSource, REFERENCES_PER_SLOT),
+            Transaction::Instruction { .. } => (Signer::Custodian, INSTRUCTIONS_PER_SLOT),
+            Transaction::Evidence(..) => return self.submit_evidence(link, transaction, out),
+            _ => return Err(Grievance::Unexpected),
+        };
+        let id = transaction.id();
+        if self.follower.is_pending(&id) {
+            return Ok(());
+        }
+        if self.passing.passed.get(&signer).is_some_and(|&passed| passed >= most) {
+            out.push(answer(link, LedgerMessage::Rejected(id, format!("a relay takes at most {most} of these in a slot"))));
+            return Err(Grievance::TooMuch);
+        }
+        match self.follower.ledger().check(&transaction) {
+            Ok(()) | Err(Rejection::Early(_)) => {
+                *self.passing.passed.entry(signer).or_default() += 1;
+                self.passing.submitters.insert(id, link);
+                if self.passing.submitters.len() > MOST_SUBMITTERS {
+                    self.passing.submitters.retain(|id, _| self.follower.is_pending(id));
+                }
+                self.follower.submit(now, transaction, out);
+                Ok(())
+            }
+            // Most often the other relay was quicker.
+            Err(Rejection::Obsolete(_)) => Ok(()),
+            Err(Rejection::Invalid(why)) => {
+                // A relay that is still reading the ledger may not know the maker yet.
+                if self.follower.is_caught_up(now) {
+                    out.push(answer(link, LedgerMessage::Rejected(id, why)));
+                }
+                Err(Grievance::Transaction)
+            }
+        }
+    }
+
+    /// Evidence can take seconds to check, which is left to the validators.
+    fn submit_evidence(&mut self, link: u64, evidence: Transaction, out: &mut Out) -> Result<(), Grievance> {
+        self.request(link)?;
+        spend(&mut self.allowance.evidence)?;
+        let validators = (0..self.venue.genesis.validators.len() as u8).map(|id| Peer::Validator(ValidatorId(id)));
+        out.push(Action::Send(validators.collect(), Message::Ledger(LedgerMessage::Submit(evidence))));
+        Ok(())
+    }
+
+    /// A transaction is no longer pending.
+    pub(crate) fn ended(&mut self, id: Digest, rejection: Option<Rejection>, out: &mut Out) {
+        let told = self.passing.submitters.remove(&id).zip(rejection);
+        out.extend(told.map(|(link, why)| answer(link, LedgerMessage::Rejected(id, why.to_string()))));
+    }
+
+    /// Keeps a block, and sends it to the followers that have all before it.
+    pub(crate) fn pass_block(&mut self, block: FinalBlock, out: &mut Out) {
+        let (passing, height) = (&mut self.passing, block.certificate.header.height);
+        let mut at_tip = Vec::new();
+        for (&link, next) in passing.followers.iter_mut().filter(|(_, next)| **next == height) {
+            *next += 1;
+            at_tip.push(Peer::Guest(link));
+        }
+        out.extend((!at_tip.is_empty()).then(|| Action::Send(at_tip, Message::Ledger(LedgerMessage::Block(block.clone())))));
+
+        let bytes = borsh::object_length(&block).unwrap_or_default();
+        passing.blocks.push_back((block, bytes));
+        passing.block_bytes += bytes;
+        while passing.block_bytes > KEPT_BLOCK_BYTES || passing.blocks.len() > KEPT_BLOCKS {
+            passing.block_bytes -= passing.blocks.pop_front().map_or(0, |(_, bytes)| bytes);
+        }
+    }
+
+    /// Feeds the followers that are behind, the least behind first. One whose blocks are gone gets a snapshot.
+    pub(crate) fn feed_followers(&mut self, now: Time, out: &mut Out) {
+        if self.passing.feed_at.take_if(|at| *at <= now).is_none() {
+            return;
+        }
+        let (passing, mut sent) = (&mut self.passing, 0);
+        let mut behind = Vec::from_iter(passing.followers.iter().map(|(&link, &next)| (next, link)));
+        behind.sort_unstable();
+        for (mut next, link) in behind.into_iter().rev() {
+            while sent < FEED_BYTES {
+                let snapshot = self.follower.checkpoint().filter(|it| it.certificate.header.height >= next);
+                let (height, bytes, message) = match (passing.block(next), snapshot) {
+                    (Some((block, bytes)), _) => (next, *bytes, LedgerMessage::Block(block.clone())),
+                    (None, Some(it)) => (it.certificate.header.height, it.state.len(), LedgerMessage::Snapshot(it.clone())),
+                    (None, None) => break,
+                };
+                out.push(answer(link, message));
+                (next, sent) = (height + 1, sent + bytes.max(FEED_BYTES / 64));
+            }
+            passing.followers.insert(link, next);
+        }
+        passing.fed_until = now + FEED_STEP * sent.div_ceil(FEED_BYTES).max(1) as u32;
+        passing.feed_at = (sent >= FEED_BYTES).then_some(passing.fed_until);
+    }
+}

@@ -1,0 +1,169 @@
+//! Proofs: cutting each party's fingerprint out of them, and passing them on to whoever asks.
+//!
+//! Provers send each slot proof unasked. Any other proof, or one that was missed, is fetched from the nodes in turn,
+//! by the hash that the ledger has for it. Nothing is fetched that the ledger does not name as a proof.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use qm_market::Slot;
+use qm_primitives::{Digest, NodeId, Pages};
+use qm_proof::SlotCommitments;
+use qm_protocol::{Action, Certificate, Message, Peer};
+
+use crate::Out;
+
+type Body = Arc<Vec<u8>>;
+
+const KEPT_BYTES: usize = 128 << 20;
+/// A prover's last few proofs are held until the ledger says which count.
+const OFFERS_PER_NODE: usize = 4;
+const MOST_NAMED: usize = 8192;
+const MOST_FETCHES: usize = 16;
+const MOST_ASKERS: usize = 64;
+
+#[derive(Default)]
+pub(crate) struct Proofs {
+    /// Slots that are proved, and whose fingerprints have not been published.
+    proved: BTreeMap<Slot, Proved>,
+    offers: BTreeMap<NodeId, VecDeque<(Slot, Body)>>,
+    /// The hashes that the ledger has named as proofs, oldest first.
+    named: VecDeque<Digest>,
+    /// Proofs that match their hashes, oldest first.
+    bodies: VecDeque<(Digest, Body)>,
+    fetches: BTreeMap<Digest, Fetch>,
+}
+
+struct Proved {
+    proof: Digest,
+    commitments: SlotCommitments,
+    certificate: Arc<Certificate>,
+    /// A client is waiting for it.
+    wanted: bool,
+}
+
+#[derive(Default)]
+struct Fetch {
+    /// How many nodes have been asked.
+    asked: usize,
+    /// The last was asked since the last quiet time.
+    fresh: bool,
+    askers: BTreeSet<u64>,
+}
+
+impl Proofs {
+    pub fn name(&mut self, proof: Digest) {
+        if !self.named.iter().rev().take(64).any(|&named| named == proof) {
+            self.named.push_back(proof);
+            self.named.drain(..self.named.len().saturating_sub(MOST_NAMED));
+        }
+    }
+
+    pub fn proved(&mut self, slot: Slot, proof: Digest, commitments: SlotCommitments, certificate: Arc<Certificate>) {
+        self.name(proof);
+        self.proved.insert(slot, Proved { proof, commitments, certificate, wanted: false });
+    }
+
+    pub fn offer(&mut self, node: NodeId, slot: Slot, body: Body) {
+        let offers = self.offers.entry(node).or_default();
+        offers.push_back((slot, body));
+        offers.drain(..offers.len().saturating_sub(OFFERS_PER_NODE));
+    }
+
+    pub fn want(&mut self, slot: Slot) {
+        self.proved.entry(slot).and_modify(|proved| proved.wanted = true);
+    }
+
+    /// The fingerprints that can now be published. This is slow, so it is done only at the slot's quiet time.
+    pub fn harvest(&mut self, kept_from: Slot, out: &mut Out) -> Vec<(Slot, Arc<Certificate>, Pages)> {
+        let stalled = self.fetches.iter_mut().filter_map(|(&proof, it)| (!std::mem::take(&mut it.fresh)).then_some(proof));
+        Vec::from_iter(stalled).into_iter().for_each(|proof| self.ask_next(proof, out));
+
+        let mut ready = Vec::new();
+        for (slot, proved) in std::mem::take(&mut self.proved).split_off(&kept_from) {
+            let pages = self.body(proved.proof, Some(slot)).map(|body| qm_proof::fingerprints(&body, &proved.commitments));
+            match pages {
+                Some(pages) => ready.extend(pages.ok().map(|pages| (slot, proved.certificate, pages))),
+                None => {
+                    if proved.wanted {
+                        self.start_fetch(proved.proof, out);
+                    }
+                    self.proved.insert(slot, Proved { wanted: false, ..proved });
+                }
+            }
+        }
+        ready
+    }
+
+    /// A proof that is held, or that a prover has offered for `slot`.
+    fn body(&mut self, proof: Digest, slot: Option<Slot>) -> Option<Body> {
+        if let Some((_, body)) = self.bodies.iter().find(|(held, _)| *held == proof) {
+            return Some(body.clone());
+        }
+        let mut offered = Vec::new();
+        for offers in self.offers.values_mut() {
+            offered.extend(offers.iter().filter(|(of, _)| Some(*of) == slot).map(|(_, body)| body.clone()));
+            offers.retain(|(of, _)| Some(*of) != slot);
+        }
+        let body = offered.into_iter().find(|body| qm_proof::digest(body) == proof)?;
+        self.keep(proof, body.clone());
+        Some(body)
+    }
+
+    fn keep(&mut self, proof: Digest, body: Body) {
+        self.bodies.push_back((proof, body));
+        while self.bodies.iter().map(|(_, body)| body.len()).sum::<usize>() > KEPT_BYTES {
+            self.bodies.pop_front();
+        }
+    }
+
+    /// Answers a guest, now or once a node has.
+    pub fn fetch(&mut self, link: u64, proof: Digest, out: &mut Out) {
+        let body = self.body(proof, None);
+        if body.is_none() && self.named.contains(&proof) {
+            self.start_fetch(proof, out);
+            if let Some(fetch) = self.fetches.get_mut(&proof).filter(|fetch| fetch.askers.len() < MOST_ASKERS) {
+                fetch.askers.insert(link);
+                return;
+            }
+        }
+        out.push(Action::Send(vec![Peer::Guest(link)], Message::Fetched(proof, body)));
+    }
+
+    fn start_fetch(&mut self, proof: Digest, out: &mut Out) {
+        if self.fetches.len() < MOST_FETCHES && !self.fetches.contains_key(&proof) {
+            self.fetches.insert(proof, Fetch::default());
+            self.ask_next(proof, out);
+        }
+    }
+
+    fn ask_next(&mut self, proof: Digest, out: &mut Out) {
+        let Some(fetch) = self.fetches.get_mut(&proof) else { return };
+        match NodeId::new(fetch.asked) {
+            Some(node) => {
+                (fetch.asked, fetch.fresh) = (fetch.asked + 1, true);
+                out.push(Action::Send(vec![Peer::Node(node)], Message::Fetch(proof)));
+            }
+            None => self.finish(proof, None, out),
+        }
+    }
+
+    /// Takes a node's answer.
+    pub fn fetched(&mut self, node: NodeId, proof: Digest, body: Option<Body>, out: &mut Out) {
+        let Some(fetch) = self.fetches.get(&proof).filter(|fetch| node.index() < fetch.asked) else { return };
+        match body.filter(|body| qm_proof::digest(body) == proof) {
+            Some(body) => {
+                self.keep(proof, body.clone());
+                self.finish(proof, Some(body), out);
+            }
+            None if node.index() + 1 == fetch.asked => self.ask_next(proof, out),
+            None => {}
+        }
+    }
+
+    fn finish(&mut self, proof: Digest, body: Option<Body>, out: &mut Out) {
+        let askers = self.fetches.remove(&proof).into_iter().flat_map(|fetch| fetch.askers);
+        let askers = Vec::from_iter(askers.map(Peer::Guest));
+        out.extend((!askers.is_empty()).then(|| Action::Send(askers, Message::Fetched(proof, body))));
+    }
+}

@@ -1,0 +1,215 @@
+//! What the ledger and the nodes tell the relay, and which slot's record it goes to.
+
+use std::sync::Arc;
+
+use qm_ledger::{Followed, Rejection};
+use qm_market::Slot;
+use qm_mpc::{PairSet, Purpose};
+use qm_primitives::{NodeId, Signed, Time};
+use qm_protocol::{Bulletin, Certificate, Committee, Evidence, FinalBlock, LedgerMessage, Message, Notice, Peer};
+use qm_protocol::{Product, Receipt, Says, Subject, ToClient, Transaction, Verdict};
+
+use crate::archive::Item;
+use crate::gathering::Gathering;
+use crate::intake::Intake;
+use crate::{Out, Relay};
+
+/// Nodes may be this far ahead of the relay's own ledger, and still be listened to.
+const AHEAD_SLOTS: u64 = 8;
+/// Even empty slots are forgotten once there are this many times the retention.
+const EMPTY_SLOTS_FACTOR: u64 = 64;
+
+impl Relay {
+    pub(crate) fn hear_node(&mut self, now: Time, node: NodeId, message: Message, out: &mut Out) {
+        let traders = self.venue.trader_capacity();
+        match message {
+            Message::Receipt(full) if full.receipt.body.node == node => {
+                let slot = full.receipt.body.slot;
+                let known = self.archive.get(slot).is_some_and(|record| record.gathering.has(&full.receipt));
+                if !known && self.follower.ledger().check_receipt(&full.receipt).is_ok() {
+                    self.note_receipt(now, &full.receipt, out);
+                    self.gather(now, slot, out, |slot| slot.receipt(&full, traders));
+                }
+            }
+            Message::Vote(vote) => {
+                let bytes = Subject::Outcomes.paging(&self.venue).total_bytes;
+                self.gather(now, vote.claim.slot, out, |slot| slot.vote(node, vote.claim.outcomes, &vote.outcomes, bytes));
+            }
+            // A node that released a few at a time could make every trader's message longer.
+            Message::Release(slot, reveal) if reveal.pairs() == PairSet::held_by(node) => {
+                self.gather(now, slot, out, |gathering| gathering.release(slot, node, reveal));
+            }
+            Message::Proof(slot, body) => self.proofs.offer(node, slot, body),
+            Message::Fetched(proof, body) => self.proofs.fetched(node, proof, body, out),
+            _ => {}
+        }
+    }
+
+    pub(crate) fn hear_validator(&mut self, now: Time, peer: Peer, message: LedgerMessage, out: &mut Out) {
+        let mut followed = Vec::from_iter(self.follower.receive(now, peer, message));
+        loop {
+            followed.into_iter().for_each(|followed| self.read(now, followed, out));
+            followed = self.follower.advance(now, out);
+            if followed.is_empty() {
+                return;
+            }
+        }
+    }
+
+    pub(crate) fn read(&mut self, now: Time, followed: Followed, out: &mut Out) {
+        match followed {
+            Followed::Block(block) => {
+                self.read_block(now, &block, out);
+                self.pass_block(block, out);
+            }
+            Followed::Restored(snapshot) => {
+                // The certificates of the verdicts before a snapshot are not in it.
+                self.archive.forget_before(self.follower.ledger().next_verdict());
+                self.passing.forget_blocks();
+                self.read_header(now, Arc::new(snapshot.certificate.clone()), out);
+            }
+            Followed::Ended(id, rejection) => self.ended(id, rejection.filter(|why| matches!(why, Rejection::Invalid(_))), out),
+        }
+    }
+
+    /// A final block may hold transactions that the ledger skipped, so only what a bulletin confirms is believed.
+    fn read_block(&mut self, now: Time, FinalBlock { certificate, block }: &FinalBlock, out: &mut Out) {
+        let (traders, bulletins) = (self.venue.trader_capacity(), &certificate.header.bulletins);
+        for transaction in &block.transactions {
+            let Transaction::Seal(seal) = transaction else { continue };
+            let confirms = |bulletin: &Bulletin| {
+                matches!(bulletin, Bulletin::Sealed { slot, receipts, .. } if (*slot, *receipts) == (seal.slot, seal.nodes()))
+            };
+            if bulletins.iter().any(confirms) && self.is_the_seal(seal) {
+                seal.receipts.iter().for_each(|sealed| self.note_receipt(now, &sealed.receipt, out));
+                self.gather(now, seal.slot, out, |slot| slot.seal(seal, traders));
+            }
+        }
+        self.read_header(now, Arc::new(certificate.clone()), out);
+        for transaction in &block.transactions {
+            let Transaction::Notice(Signed { body: Notice { node, says, .. }, .. }) = transaction else { continue };
+            match says {
+                Says::Release(slot, reveal) if *slot < self.follower.ledger().next_verdict() => {
+                    self.gather(now, *slot, out, |gathering| gathering.release(*slot, *node, reveal.clone()));
+                }
+                Says::Done(_, Product::Stock { proof, .. }) => self.proofs.name(*proof),
+                _ => {}
+            }
+        }
+    }
+
+    /// A hostile proposer could put a false seal beside the true one, with signatures that the ledger never took.
+    fn is_the_seal(&self, seal: &qm_protocol::Seal) -> bool {
+        let ledger = self.follower.ledger();
+        let known = self.archive.get(seal.slot).map(|record| &record.gathering);
+        let signed = |receipt| {
+            known.is_some_and(|it| it.has(receipt)) || matches!(ledger.check_receipt(receipt), Ok(()) | Err(Rejection::Obsolete(_)))
+        };
+        ledger.slot(seal.slot).is_some_and(|record| record.packets == seal.packets)
+            && seal.receipts.iter().all(|sealed| sealed.receipt.body.slot == seal.slot && signed(&sealed.receipt))
+    }
+
+    fn read_header(&mut self, now: Time, certificate: Arc<Certificate>, out: &mut Out) {
+        // However many bulletins a header has, it goes out once.
+        let (mut is_news, item) = (false, Item::Common(ToClient::Certificate(certificate.clone())));
+        let mut ended = Vec::new();
+        for bulletin in &certificate.header.bulletins {
+            match bulletin {
+                Bulletin::Committee(committee) => is_news |= self.read_committee(now, committee, &certificate),
+                Bulletin::Sealed { slot, .. } => {
+                    self.quotes = self.follower.ledger().slot(*slot).map(|it| (certificate.clone(), it.quotes.clone()));
+                }
+                Bulletin::Verdict(slot, verdict) => ended.push((*slot, verdict)),
+                Bulletin::Proved { slot, proof, commitments } => {
+                    self.proofs.proved(*slot, *proof, *commitments, certificate.clone());
+                }
+                Bulletin::Slashed(_) => {
+                    is_news = true;
+                    let slot = self.follower.ledger().next_verdict();
+                    self.archive.entry(slot).into_iter().for_each(|record| record.settlement.items.push(item.clone()));
+                }
+                Bulletin::Demanded(..) => {}
+            }
+        }
+        let last = ended.last().map(|&(slot, _)| slot);
+        let concerned = self.guests.clients().filter(|(_, guest)| is_news || last.is_some_and(|slot| guest.awaits(slot)));
+        item.send(&self.venue, last.unwrap_or_default(), concerned, out);
+        for (slot, verdict) in ended {
+            self.archive.entry(slot).into_iter().for_each(|record| record.settlement.items.push(item.clone()));
+            self.read_verdict(now, slot, verdict, out);
+        }
+        self.latest = Some(certificate);
+        self.know_nodes(out);
+    }
+
+    /// Says whether the committee is new.
+    fn read_committee(&mut self, now: Time, committee: &Committee, certificate: &Arc<Certificate>) -> bool {
+        self.intake.get_or_insert_with(|| Intake::new(committee.schedule, self.venue.trader_capacity(), now));
+        let is_new = !self.committees.contains_key(&committee.epoch);
+        self.committees.entry(committee.epoch).or_insert((committee.first_slot, certificate.clone()));
+        is_new
+    }
+
+    fn read_verdict(&mut self, now: Time, slot: Slot, verdict: &Verdict, out: &mut Out) {
+        let ledger = self.follower.ledger();
+        let record = ledger.slot(slot);
+        let is_empty = record.is_none_or(|record| record.packets.count() == 0);
+        if let &Verdict::Result { epoch, tape, outcomes, .. } = verdict {
+            let keys = ledger.epoch(epoch).and_then(|epoch| epoch.keys.clone());
+            let sealed = record.and_then(|record| Some((record.packets.clone(), record.result.clone()?)));
+            if let Some((keys, (packets, result))) = keys.zip(sealed) {
+                self.gather(now, slot, out, |gathering| {
+                    let paths = [gathering.table(&packets), gathering.outcomes(outcomes, &result.outcomes)];
+                    Vec::from_iter(paths.into_iter().chain([gathering.result(slot, &keys, Purpose::Nonce(tape))]).flatten())
+                });
+            }
+        } else {
+            self.gather(now, slot, out, |gathering| {
+                gathering.refuse();
+                None
+            });
+        }
+        self.retain(slot, is_empty);
+    }
+
+    /// Forgets what the slot that has just ended pushes out.
+    fn retain(&mut self, ended: Slot, is_empty: bool) {
+        let retention = u64::from(self.config.retention_slots.max(1));
+        self.retained.extend((!is_empty).then_some(ended));
+        let pushed_out = (self.retained.len() as u64 > retention).then(|| self.retained.pop_front()).flatten();
+        let too_old = Slot(ended.0.saturating_sub(EMPTY_SLOTS_FACTOR * retention));
+        self.archive.forget_before(pushed_out.map_or(too_old, |slot| slot.next().max(too_old)));
+        while self.committees.values().nth(1).is_some_and(|&(first_slot, _)| first_slot <= self.archive.kept_from) {
+            self.committees.pop_first();
+        }
+    }
+
+    /// Keeps a receipt whose signature is good, and accuses its node if it has signed another.
+    fn note_receipt(&mut self, now: Time, receipt: &Signed<Receipt>, out: &mut Out) {
+        let mut earlier = None;
+        self.gather(now, receipt.body.slot, out, |slot| {
+            earlier = slot.note(receipt);
+            None
+        });
+        if let Some(earlier) = earlier {
+            let evidence = Evidence::TwoReceipts(Box::new([earlier, receipt.clone()]));
+            self.follower.submit(now, Transaction::Evidence(receipt.body.epoch, evidence), out);
+        }
+    }
+
+    /// Lets a slot's gathering take a step, and publishes what comes of it.
+    fn gather<I>(&mut self, now: Time, slot: Slot, out: &mut Out, step: impl FnOnce(&mut Gathering) -> I)
+    where
+        I: IntoIterator<Item = Item>,
+    {
+        let in_reach = slot.0 <= self.follower.ledger().next_seal().0 + AHEAD_SLOTS;
+        let Some(record) = in_reach.then(|| self.archive.entry(slot)).flatten() else { return };
+        for item in step(&mut record.gathering) {
+            item.send(&self.venue, slot, self.guests.clients().filter(|(_, guest)| guest.awaits(slot)), out);
+            record.settlement.items.push(item);
+        }
+        if record.gathering.is_over() {
+            record.settlement.finished.get_or_insert(now);
+        }
+    }
+}

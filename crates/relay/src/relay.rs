@@ -1,0 +1,179 @@
+//! The relay's core: who may say what to it, and what it does once in every slot.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use qm_ledger::{Follower, Quotes};
+use qm_market::Slot;
+use qm_primitives::{NODES, NodeId, Time, VerifyingKey};
+use qm_protocol::{Action, Certificate, Core, Epoch, Event, Grievance, Message, Peer, Subject, ToClient, Urgency};
+use qm_protocol::{ValidatorId, Venue};
+
+use crate::archive::{Archive, Item};
+use crate::guests::Guests;
+use crate::intake::Intake;
+use crate::mandates::{CHECKER, Checker};
+use crate::passing::Passing;
+use crate::proofs::Proofs;
+use crate::{Config, Note, Out, Status};
+
+/// The relay's core.
+pub struct Relay {
+    pub(crate) venue: Arc<Venue>,
+    pub(crate) config: Config,
+    pub(crate) follower: Follower,
+    pub(crate) guests: Guests,
+    /// There is one once the venue has opened.
+    pub(crate) intake: Option<Intake>,
+    pub(crate) archive: Archive,
+    pub(crate) proofs: Proofs,
+    pub(crate) passing: Passing,
+    /// The first slot of each committee that serves a slot which is kept, and a certificate that announces it.
+    pub(crate) committees: BTreeMap<Epoch, (Slot, Arc<Certificate>)>,
+    /// The certificate of the last block.
+    pub(crate) latest: Option<Arc<Certificate>>,
+    /// Those of the last seal.
+    pub(crate) quotes: Option<(Arc<Certificate>, Arc<Quotes>)>,
+    /// The slots that count towards the retention.
+    pub(crate) retained: VecDeque<Slot>,
+    /// Whom the relay knows as the holder of each seat.
+    pub(crate) seats: [Option<VerifyingKey>; NODES],
+    pub(crate) allowance: Allowance,
+    quiet_at: Time,
+}
+
+/// What all guests together may still make the relay do in this slot.
+pub(crate) struct Allowance {
+    /// In accounts times slots.
+    pub catching_up: usize,
+    pub boards: u32,
+    pub proofs: u32,
+    pub evidence: u32,
+}
+
+impl Allowance {
+    fn new(venue: &Venue) -> Self {
+        Self { catching_up: 2 * venue.trader_capacity() + 4096, boards: 256, proofs: 32, evidence: 2 }
+    }
+}
+
+/// Takes one from an allowance.
+pub(crate) fn spend(left: &mut u32) -> Result<(), Grievance> {
+    *left = left.checked_sub(1).ok_or(Grievance::TooMuch)?;
+    Ok(())
+}
+
+impl Relay {
+    /// A relay that knows only the genesis file.
+    pub fn new(venue: Arc<Venue>, config: Config) -> Self {
+        Self {
+            follower: Follower::of_validators(venue.clone(), 0),
+            guests: Guests::default(),
+            intake: None,
+            archive: Archive::default(),
+            proofs: Proofs::default(),
+            passing: Passing::default(),
+            committees: BTreeMap::new(),
+            latest: None,
+            quotes: None,
+            retained: VecDeque::new(),
+            seats: [None; NODES],
+            allowance: Allowance::new(&venue),
+            quiet_at: Time(0),
+            venue,
+            config,
+        }
+    }
+
+    fn start(&mut self, out: &mut Out) {
+        for (id, endpoint) in (0..).zip(&self.venue.genesis.validators) {
+            out.push(Action::Know { peer: Peer::Validator(ValidatorId(id)), endpoint: endpoint.clone(), dial: true });
+        }
+        self.know_nodes(out);
+        out.push(Action::Spawn(CHECKER, Urgency::Background, Box::new(Checker(self.venue.clone()))));
+    }
+
+    /// Keeps a link to whoever now holds each seat.
+    pub(crate) fn know_nodes(&mut self, out: &mut Out) {
+        for (node, operator) in NodeId::all().zip(&self.follower.ledger().latest_epoch().nodes) {
+            if self.seats[node.index()].replace(operator.endpoint.key) != Some(operator.endpoint.key) {
+                out.push(Action::Know { peer: Peer::Node(node), endpoint: operator.endpoint.clone(), dial: true });
+            }
+        }
+    }
+
+    fn hear_guest(&mut self, now: Time, link: u64, message: Message, out: &mut Out) {
+        if self.guests.get(link).is_none() {
+            return;
+        }
+        let taken = match message {
+            Message::ToRelay(message) => self.serve(now, link, message, out),
+            Message::Ledger(message) => self.pass_on(now, link, message, out),
+            Message::Fetch(proof) => self.fetch(link, proof, out),
+            _ => Err(Grievance::Unexpected),
+        };
+        if let Err(grievance) = taken {
+            self.guests.complain(link, grievance, out);
+        }
+    }
+
+    fn tick(&mut self, now: Time, out: &mut Out) {
+        self.intake.iter_mut().for_each(|intake| intake.tick(now, out));
+        if self.follower.wake_at().is_some_and(|at| at <= now) {
+            for followed in self.follower.tick(now, out) {
+                self.read(now, followed, out);
+            }
+        }
+        self.feed_followers(now, out);
+        if self.quiet_at <= now {
+            self.quiet(now, out);
+        }
+    }
+
+    /// Does what can wait, at the point of the slot where it delays nobody.
+    fn quiet(&mut self, now: Time, out: &mut Out) {
+        let length = self.venue.genesis.terms.span(1);
+        self.quiet_at = self.follower.ledger().schedule().map_or(now + length, |schedule| {
+            let this = schedule.quiet_time(schedule.open_slot(now));
+            if this > now { this.min(now + length) } else { this + length }
+        });
+        self.allowance = Allowance::new(&self.venue);
+        self.guests.renew_allowances();
+        self.passing.renew_allowances();
+
+        for (slot, certificate, pages) in self.proofs.harvest(self.archive.kept_from, out) {
+            let Some(record) = self.archive.entry(slot) else { continue };
+            record.proof.finished = Some(now);
+            record.proof.items =
+                vec![Item::Common(ToClient::Certificate(certificate)), Item::Tree(Subject::Fingerprints, pages.into())];
+            record.proof.items.iter().for_each(|item| item.send(&self.venue, slot, self.guests.clients(), out));
+        }
+        let (links, accounts) = self.guests.counts();
+        out.push(Action::Report(Note::Status(Status { height: self.follower.ledger().height(), links, accounts })));
+    }
+}
+
+impl Core for Relay {
+    type Note = Note;
+
+    fn handle(&mut self, now: Time, event: Event<Note>, out: &mut Out) {
+        match event {
+            Event::Start => self.start(out),
+            Event::Tick => self.tick(now, out),
+            Event::Connected { peer: Peer::Guest(link), key } => self.guests.connect(link, key),
+            Event::Connected { peer, .. } => self.follower.connected(now, peer, out),
+            Event::Disconnected(Peer::Guest(link)) => self.guests.disconnect(link),
+            Event::Disconnected(peer) => self.follower.disconnected(now, peer, out),
+            Event::Message(Peer::Guest(link), message) => self.hear_guest(now, link, message, out),
+            Event::Message(Peer::Node(node), message) => self.hear_node(now, node, message, out),
+            Event::Message(peer, Message::Ledger(message)) => self.hear_validator(now, peer, message, out),
+            Event::Note(Note::Internal(mandates)) => self.checked(mandates, out),
+            Event::Message(..) | Event::Note(Note::Status(_)) => {}
+        }
+    }
+
+    fn wake_at(&self) -> Option<Time> {
+        let wakes = [self.intake.as_ref().map(Intake::wake_at), self.follower.wake_at(), self.passing.wake_at()];
+        wakes.into_iter().flatten().chain([self.quiet_at]).min()
+    }
+}

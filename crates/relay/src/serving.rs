@@ -1,0 +1,110 @@
+//! What clients send: their packets, and their positions, which the relay answers with whatever they have missed.
+//!
+//! Every link may catch up on two slots for each position, which is faster than slots go by. More than that comes out
+//! of an allowance that all links share, so clients that ask for much can slow each other's catching up and no more.
+
+use qm_market::{Account, Slot};
+use qm_primitives::{Time, encode};
+use qm_protocol::{ACCOUNTS_PER_MESSAGE, CATCH_UP_SLOTS, Grievance, MOST_NAMED, Packet, Position, ToClient, ToRelay};
+
+use crate::archive::Chapter;
+use crate::guests::tell;
+use crate::relay::spend;
+use crate::{Out, Relay};
+
+/// A client sends one position in each slot, and one when its link comes up. A pause may bunch a few together.
+const ANSWERED_POSITIONS: u32 = 3;
+const ASSURED_SLOTS: usize = 2;
+
+impl Relay {
+    pub(crate) fn serve(&mut self, now: Time, link: u64, message: ToRelay, out: &mut Out) -> Result<(), Grievance> {
+        match message {
+            ToRelay::Carry(named) => self.carry(link, &named, out),
+            ToRelay::Packets(packets) => self.take_packets(link, packets),
+            ToRelay::Position(position) => self.take_position(now, link, position, out),
+        }
+    }
+
+    /// One bad packet does not spoil the others.
+    fn take_packets(&mut self, link: u64, packets: Vec<Packet>) -> Result<(), Grievance> {
+        if packets.len() > ACCOUNTS_PER_MESSAGE {
+            return Err(Grievance::TooLong);
+        }
+        let take = |packet: Packet| match &mut self.intake {
+            _ if !self.guests.carries(link, Account::Trader(packet.trader)) => {
+                Err(Grievance::NotCarried(Account::Trader(packet.trader)))
+            }
+            Some(intake) => intake.take(packet),
+            None => Err(Grievance::Early(packet.slot)),
+        };
+        packets.into_iter().map(take).reduce(Result::and).unwrap_or(Err(Grievance::Unexpected))
+    }
+
+    fn take_position(&mut self, now: Time, link: u64, position: Position, out: &mut Out) -> Result<(), Grievance> {
+        let Some(guest) = self.guests.get_mut(link) else { return Ok(()) };
+        if position.epochs.len().max(position.unproved.len()) > MOST_NAMED {
+            return Err(Grievance::TooLong);
+        }
+        guest.spent.positions += 1;
+        if guest.spent.positions > ANSWERED_POSITIONS {
+            return Err(Grievance::TooMuch);
+        }
+        if guest.checking == 0 && guest.accounts.len() < position.accounts as usize {
+            out.push(tell(link, ToClient::CarryAgain));
+        }
+        // The newest goes first, so that a client makes no keys for an epoch that is over.
+        let unknown = self.committees.iter().rev().filter(|(epoch, _)| !position.epochs.contains(epoch));
+        out.extend(unknown.map(|(_, (_, certificate))| tell(link, ToClient::Certificate(certificate.clone()))));
+        if guest.position.is_none() || position.epochs.is_empty() {
+            // A client that has just started needs the ledger's time before it sends.
+            out.extend(self.latest.clone().map(|certificate| tell(link, ToClient::Certificate(certificate))));
+        }
+        if position.next.is_some_and(|next| next < self.archive.kept_from) {
+            out.push(tell(link, ToClient::KeptFrom(self.archive.kept_from)));
+        }
+        position.unproved.iter().for_each(|&slot| self.proofs.want(slot));
+        if let Some((certificate, quotes)) = self.quotes.as_ref().filter(|_| position.board && guest.spent.positions == 1)
+            && spend(&mut self.allowance.boards).is_ok()
+        {
+            out.push(tell(link, ToClient::Quotes(certificate.clone(), encode(quotes))));
+        }
+        guest.position = Some(position);
+        if guest.synced {
+            // What was finished a moment ago is still on its way.
+            let settled = now - self.venue.genesis.terms.span(1) / 2;
+            self.catch_up(link, |chapter| chapter.finished.is_some_and(|at| at <= settled), out);
+        } else {
+            self.sync(link, out);
+        }
+        Ok(())
+    }
+
+    /// Once a link carries its accounts, sends it all that it lacks, even of slots that are not over.
+    pub(crate) fn sync(&mut self, link: u64, out: &mut Out) {
+        let Some(guest) = self.guests.get_mut(link) else { return };
+        let carried = |position: &Position| guest.checking == 0 && position.next.is_some();
+        if !guest.synced && guest.position.as_ref().is_some_and(carried) {
+            guest.synced = true;
+            guest.spent.positions += 1;
+            if guest.spent.positions <= ANSWERED_POSITIONS {
+                self.catch_up(link, |_| true, out);
+            }
+        }
+    }
+
+    fn catch_up(&mut self, link: u64, is_due: impl Fn(&Chapter) -> bool, out: &mut Out) {
+        let Some(guest) = self.guests.get(link) else { return };
+        let Some(Position { next: Some(next), unproved, .. }) = &guest.position else { return };
+        let slots = (0..CATCH_UP_SLOTS).map(|ahead| Slot(next.0.saturating_add(ahead)));
+        let settlements = slots.filter_map(|slot| Some((slot, &self.archive.get(slot)?.settlement)));
+        let proofs = unproved.iter().filter_map(|&slot| Some((slot, &self.archive.get(slot)?.proof)));
+        let due = |(_, chapter): &(Slot, &Chapter)| !chapter.items.is_empty() && is_due(chapter);
+        for (nth, (slot, chapter)) in settlements.filter(due).enumerate().chain(proofs.filter(due).enumerate()) {
+            if nth >= ASSURED_SLOTS {
+                let Some(left) = self.allowance.catching_up.checked_sub(guest.accounts.len().max(1)) else { continue };
+                self.allowance.catching_up = left;
+            }
+            chapter.items.iter().for_each(|item| item.send(&self.venue, slot, [(link, guest)].into_iter(), out));
+        }
+    }
+}
