@@ -33,6 +33,8 @@ const MAX_PENDING: usize = 1024;
 #[derive(Debug)]
 pub struct Follower {
     ledger: Ledger,
+    /// The latest that it has been sent, or has passed.
+    checkpoint: Option<Arc<Snapshot>>,
     sources: Vec<Source>,
     /// Where in `sources` to look next for a replacement.
     turn: usize,
@@ -84,6 +86,7 @@ impl Follower {
         let sources = sources.into_iter().map(|peer| Source { peer, connected: false, heard: None }).collect();
         Self {
             ledger,
+            checkpoint: None,
             sources,
             turn: 0,
             silence: SILENCE,
@@ -97,6 +100,11 @@ impl Follower {
     /// The ledger after the last block that it has.
     pub fn ledger(&self) -> &Ledger {
         &self.ledger
+    }
+
+    /// The latest checkpoint, for an owner that has followers of its own.
+    pub fn checkpoint(&self) -> Option<&Arc<Snapshot>> {
+        self.checkpoint.as_ref()
     }
 
     /// Whether the last block is recent by the owner's clock. That is a hint for scheduling, and never for safety.
@@ -158,6 +166,7 @@ impl Follower {
                 self.ledger = Ledger::restore(Arc::clone(self.ledger.venue()), &snapshot).ok()?;
                 self.ahead = self.ahead.split_off(&(self.ledger.height() + 1));
                 (source.heard, self.applied) = (Some(now), Some(now));
+                self.checkpoint = Some(Arc::clone(&snapshot));
                 Some(Followed::Restored(snapshot))
             }
             // A source's word that a transaction is rejected is not taken: it may be hostile, or behind.
@@ -178,6 +187,9 @@ impl Follower {
             return Vec::new();
         }
         (self.applied, self.silence) = (Some(now), SILENCE);
+        if let Some(state) = applied.snapshot {
+            self.checkpoint = Some(Arc::new(Snapshot { certificate: next.certificate.clone(), state }));
+        }
         let mut followed = vec![Followed::Block(next.clone())];
         for (at, transaction) in next.block.transactions.iter().enumerate() {
             let rejection = applied.rejected.iter().find(|(place, _)| *place == at).map(|(_, why)| why.clone());

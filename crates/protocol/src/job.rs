@@ -116,6 +116,11 @@ pub enum Product {
     Nothing,
 }
 
+/// The hash that the ledger knows a proof by, and that it is fetched by.
+pub fn proof_digest(proof: &[u8]) -> Digest {
+    Digest::of("quillmark proof", proof)
+}
+
 /// Why a member gave up on a job. It steers the choice of the next crew, and never costs anyone a bond.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Failure {

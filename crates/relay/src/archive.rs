@@ -71,7 +71,8 @@ impl Item {
         let (subject, pages, only) = match self {
             Self::Common(message) => {
                 let peers = Vec::from_iter(to.map(|(link, _)| Peer::Guest(link)));
-                return out.extend((!peers.is_empty()).then(|| Action::Send(peers, Message::ToClient(message.clone()))));
+                return out
+                    .extend((!peers.is_empty()).then(|| Action::Send(peers, Message::ToClient(message.clone()))));
             }
             Self::Tree(subject, pages) => (*subject, pages, None),
             Self::Table(pages, only) => (Subject::Packets, pages, Some(only)),
@@ -86,10 +87,12 @@ impl Item {
             (!openings.accounts.is_empty()).then(|| tell(link, ToClient::Openings(openings)))
         };
         // Taking each link's first chunk before anyone's second lets all the links work at once.
-        let mut chunks: Vec<_> = chunks.scan((None, 0), |(last, nth), chunk| {
-            *nth = if last.replace(chunk.0) == Some(chunk.0) { *nth + 1 } else { 0 };
-            Some((*nth, chunk))
-        }).collect();
+        let mut chunks: Vec<_> = chunks
+            .scan((None, 0), |(last, nth), chunk| {
+                *nth = if last.replace(chunk.0) == Some(chunk.0) { *nth + 1 } else { 0 };
+                Some((*nth, chunk))
+            })
+            .collect();
         chunks.sort_by_key(|&(nth, _)| nth);
         out.par_extend(chunks.into_par_iter().filter_map(|(_, chunk)| cut(chunk)));
     }

@@ -86,7 +86,8 @@ impl Gathering {
         }
         let receipts = seal.receipts.iter().map(|sealed| &sealed.receipt);
         let untold = Vec::from_iter(receipts.clone().filter(|it| !self.told.contains(&it.body.node)).cloned());
-        let mut items = Vec::from_iter((!untold.is_empty()).then_some(Item::Common(ToClient::Receipts(seal.slot, untold))));
+        let mut items =
+            Vec::from_iter((!untold.is_empty()).then_some(Item::Common(ToClient::Receipts(seal.slot, untold))));
         let root = seal.packets.root();
         items.extend(self.table(&seal.packets));
 

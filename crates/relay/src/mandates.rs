@@ -30,7 +30,8 @@ impl Core for Checker {
 
     fn handle(&mut self, _: Time, event: Event<Note>, out: &mut Out) {
         if let Event::Note(Note::Internal(mut mandates)) = event {
-            let signed = |(_, key, signature): &(_, VerifyingKey, _)| key.verify(&self.0.id, &mandates.mandate, signature);
+            let signed =
+                |(_, key, signature): &(_, VerifyingKey, _)| key.verify(&self.0.id, &mandates.mandate, signature);
             mandates.valid = mandates.claims.par_iter().try_for_each(signed).is_ok();
             out.push(Action::Report(Note::Internal(mandates)));
         }

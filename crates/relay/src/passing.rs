@@ -74,7 +74,13 @@ fn answer(link: u64, message: LedgerMessage) -> Action<crate::Note> {
 }
 
 impl Relay {
-    pub(crate) fn pass_on(&mut self, now: Time, link: u64, message: LedgerMessage, out: &mut Out) -> Result<(), Grievance> {
+    pub(crate) fn pass_on(
+        &mut self,
+        now: Time,
+        link: u64,
+        message: LedgerMessage,
+        out: &mut Out,
+    ) -> Result<(), Grievance> {
         match message {
             LedgerMessage::Submit(transaction) => self.submit(now, link, transaction, out),
             LedgerMessage::Follow(height) => {
@@ -118,7 +124,10 @@ impl Relay {
             return Ok(());
         }
         if self.passing.passed.get(&signer).is_some_and(|&passed| passed >= most) {
-            out.push(answer(link, LedgerMessage::Rejected(id, format!("a relay takes at most {most} of these in a slot"))));
+            out.push(answer(
+                link,
+                LedgerMessage::Rejected(id, format!("a relay takes at most {most} of these in a slot")),
+            ));
             return Err(Grievance::TooMuch);
         }
         match self.follower.ledger().check(&transaction) {
@@ -166,7 +175,9 @@ impl Relay {
             *next += 1;
             at_tip.push(Peer::Guest(link));
         }
-        out.extend((!at_tip.is_empty()).then(|| Action::Send(at_tip, Message::Ledger(LedgerMessage::Block(block.clone())))));
+        out.extend(
+            (!at_tip.is_empty()).then(|| Action::Send(at_tip, Message::Ledger(LedgerMessage::Block(block.clone())))),
+        );
 
         let bytes = borsh::object_length(&block).unwrap_or_default();
         passing.blocks.push_back((block, bytes));
@@ -189,7 +200,9 @@ impl Relay {
                 let snapshot = self.follower.checkpoint().filter(|it| it.certificate.header.height >= next);
                 let (height, bytes, message) = match (passing.block(next), snapshot) {
                     (Some((block, bytes)), _) => (next, *bytes, LedgerMessage::Block(block.clone())),
-                    (None, Some(it)) => (it.certificate.header.height, it.state.len(), LedgerMessage::Snapshot(it.clone())),
+                    (None, Some(it)) => {
+                        (it.certificate.header.height, it.state.len(), LedgerMessage::Snapshot(it.clone()))
+                    }
                     (None, None) => break,
                 };
                 out.push(answer(link, message));

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use qm_market::Slot;
 use qm_primitives::{Digest, NodeId, Pages};
 use qm_proof::SlotCommitments;
-use qm_protocol::{Action, Certificate, Message, Peer};
+use qm_protocol::{Action, Certificate, Message, Peer, proof_digest};
 
 use crate::Out;
 
@@ -76,12 +76,14 @@ impl Proofs {
 
     /// The fingerprints that can now be published. This is slow, so it is done only at the slot's quiet time.
     pub fn harvest(&mut self, kept_from: Slot, out: &mut Out) -> Vec<(Slot, Arc<Certificate>, Pages)> {
-        let stalled = self.fetches.iter_mut().filter_map(|(&proof, it)| (!std::mem::take(&mut it.fresh)).then_some(proof));
+        let stalled =
+            self.fetches.iter_mut().filter_map(|(&proof, it)| (!std::mem::take(&mut it.fresh)).then_some(proof));
         Vec::from_iter(stalled).into_iter().for_each(|proof| self.ask_next(proof, out));
 
         let mut ready = Vec::new();
         for (slot, proved) in std::mem::take(&mut self.proved).split_off(&kept_from) {
-            let pages = self.body(proved.proof, Some(slot)).map(|body| qm_proof::fingerprints(&body, &proved.commitments));
+            let pages =
+                self.body(proved.proof, Some(slot)).map(|body| qm_proof::fingerprints(&body, &proved.commitments));
             match pages {
                 Some(pages) => ready.extend(pages.ok().map(|pages| (slot, proved.certificate, pages))),
                 None => {
@@ -105,7 +107,7 @@ impl Proofs {
             offered.extend(offers.iter().filter(|(of, _)| Some(*of) == slot).map(|(_, body)| body.clone()));
             offers.retain(|(of, _)| Some(*of) != slot);
         }
-        let body = offered.into_iter().find(|body| qm_proof::digest(body) == proof)?;
+        let body = offered.into_iter().find(|body| proof_digest(body) == proof)?;
         self.keep(proof, body.clone());
         Some(body)
     }
@@ -151,7 +153,7 @@ impl Proofs {
     /// Takes a node's answer.
     pub fn fetched(&mut self, node: NodeId, proof: Digest, body: Option<Body>, out: &mut Out) {
         let Some(fetch) = self.fetches.get(&proof).filter(|fetch| node.index() < fetch.asked) else { return };
-        match body.filter(|body| qm_proof::digest(body) == proof) {
+        match body.filter(|body| proof_digest(body) == proof) {
             Some(body) => {
                 self.keep(proof, body.clone());
                 self.finish(proof, Some(body), out);

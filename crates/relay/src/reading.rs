@@ -33,7 +33,9 @@ impl Relay {
             }
             Message::Vote(vote) => {
                 let bytes = Subject::Outcomes.paging(&self.venue).total_bytes;
-                self.gather(now, vote.claim.slot, out, |slot| slot.vote(node, vote.claim.outcomes, &vote.outcomes, bytes));
+                self.gather(now, vote.claim.slot, out, |slot| {
+                    slot.vote(node, vote.claim.outcomes, &vote.outcomes, bytes)
+                });
             }
             // A node that released a few at a time could make every trader's message longer.
             Message::Release(slot, reveal) if reveal.pairs() == PairSet::held_by(node) => {
@@ -68,7 +70,9 @@ impl Relay {
                 self.passing.forget_blocks();
                 self.read_header(now, Arc::new(snapshot.certificate.clone()), out);
             }
-            Followed::Ended(id, rejection) => self.ended(id, rejection.filter(|why| matches!(why, Rejection::Invalid(_))), out),
+            Followed::Ended(id, rejection) => {
+                self.ended(id, rejection.filter(|why| matches!(why, Rejection::Invalid(_))), out)
+            }
         }
     }
 
@@ -77,9 +81,7 @@ impl Relay {
         let (traders, bulletins) = (self.venue.trader_capacity(), &certificate.header.bulletins);
         for transaction in &block.transactions {
             let Transaction::Seal(seal) = transaction else { continue };
-            let confirms = |bulletin: &Bulletin| {
-                matches!(bulletin, Bulletin::Sealed { slot, receipts, .. } if (*slot, *receipts) == (seal.slot, seal.nodes()))
-            };
+            let confirms = |bulletin: &Bulletin| matches!(bulletin, Bulletin::Sealed { slot, receipts, .. } if (*slot, *receipts) == (seal.slot, seal.nodes()));
             if bulletins.iter().any(confirms) && self.is_the_seal(seal) {
                 seal.receipts.iter().for_each(|sealed| self.note_receipt(now, &sealed.receipt, out));
                 self.gather(now, seal.slot, out, |slot| slot.seal(seal, traders));
@@ -103,7 +105,8 @@ impl Relay {
         let ledger = self.follower.ledger();
         let known = self.archive.get(seal.slot).map(|record| &record.gathering);
         let signed = |receipt| {
-            known.is_some_and(|it| it.has(receipt)) || matches!(ledger.check_receipt(receipt), Ok(()) | Err(Rejection::Obsolete(_)))
+            known.is_some_and(|it| it.has(receipt))
+                || matches!(ledger.check_receipt(receipt), Ok(()) | Err(Rejection::Obsolete(_)))
         };
         ledger.slot(seal.slot).is_some_and(|record| record.packets == seal.packets)
             && seal.receipts.iter().all(|sealed| sealed.receipt.body.slot == seal.slot && signed(&sealed.receipt))
@@ -132,7 +135,8 @@ impl Relay {
             }
         }
         let last = ended.last().map(|&(slot, _)| slot);
-        let concerned = self.guests.clients().filter(|(_, guest)| is_news || last.is_some_and(|slot| guest.awaits(slot)));
+        let concerned =
+            self.guests.clients().filter(|(_, guest)| is_news || last.is_some_and(|slot| guest.awaits(slot)));
         item.send(&self.venue, last.unwrap_or_default(), concerned, out);
         for (slot, verdict) in ended {
             self.archive.entry(slot).into_iter().for_each(|record| record.settlement.items.push(item.clone()));
@@ -160,7 +164,9 @@ impl Relay {
             if let Some((keys, (packets, result))) = keys.zip(sealed) {
                 self.gather(now, slot, out, |gathering| {
                     let paths = [gathering.table(&packets), gathering.outcomes(outcomes, &result.outcomes)];
-                    Vec::from_iter(paths.into_iter().chain([gathering.result(slot, &keys, Purpose::Nonce(tape))]).flatten())
+                    Vec::from_iter(
+                        paths.into_iter().chain([gathering.result(slot, &keys, Purpose::Nonce(tape))]).flatten(),
+                    )
                 });
             }
         } else {

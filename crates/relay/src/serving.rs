@@ -63,7 +63,8 @@ impl Relay {
             out.push(tell(link, ToClient::KeptFrom(self.archive.kept_from)));
         }
         position.unproved.iter().for_each(|&slot| self.proofs.want(slot));
-        if let Some((certificate, quotes)) = self.quotes.as_ref().filter(|_| position.board && guest.spent.positions == 1)
+        if let Some((certificate, quotes)) =
+            self.quotes.as_ref().filter(|_| position.board && guest.spent.positions == 1)
             && spend(&mut self.allowance.boards).is_ok()
         {
             out.push(tell(link, ToClient::Quotes(certificate.clone(), encode(quotes))));
