@@ -1,6 +1,36 @@
-//! A validator.
+//! A validator: it orders blocks with its peers, executes them, and certifies what came of them.
+//!
+//! [`Validator`] is the core, which has no I/O. [`consensus`] orders its blocks without looking inside them. The two
+//! exchange only [`Request`]s and [`Reply`]s, and [`Process`] joins them and puts them on the network.
+//!
+//! A block's way through the core:
+//! 1. `intake` checks what peers send. It waits in `pool`, `sealing` or `tally`, and `conflicts` sees it pass.
+//! 2. `leading` makes a block of it, or vets another leader's.
+//! 3. Once the block is final, `chain` executes it, and `attest` gathers the signatures on its header.
+//! 4. `history` sends it to followers, and `archive` puts it on disk.
+//!
+//! `docs/ledger.md` says what this guarantees.
 
+mod archive;
+mod attest;
+mod chain;
+mod conflicts;
 pub mod consensus;
+mod history;
+mod intake;
+mod leading;
 mod ordering;
+mod pool;
+mod process;
+mod sealing;
+mod tally;
+#[cfg(test)]
+mod tests;
+mod validator;
 
+pub use archive::ArchiveNote;
 pub use ordering::{Reply, Request};
+pub use process::{Process, ProcessError, consensus_address, run};
+pub use validator::{Config, Note, StartError, Validator};
+
+type Out = Vec<qm_protocol::Action<Note>>;

@@ -13,7 +13,7 @@ use qm_primitives::{Digest, encode};
 use super::Hash;
 
 /// The longest encoded block: a seal with seven different tables of 160,000 packets fits.
-pub const MAX_BLOCK_BYTES: usize = 16 << 20;
+pub const MAX_BLOCK_BYTES: usize = 32 << 20;
 
 /// What consensus can order.
 pub trait Payload: BorshSerialize + BorshDeserialize + Send + Sync + 'static {}

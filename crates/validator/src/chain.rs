@@ -1,0 +1,136 @@
+//! Executes final blocks, gets them certified, and fetches from other validators whatever consensus did not bring.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use qm_ledger::Ledger;
+use qm_primitives::Time;
+use qm_protocol::{Action, Block, FinalBlock, LedgerMessage, Message, Peer, Snapshot, Venue};
+
+use crate::archive::Archive;
+use crate::attest::Executed;
+use crate::sealing::Sealing;
+use crate::{Out, Validator};
+
+/// Blocks come far more often than this, so a validator that has certified none for so long has missed something.
+const QUIET: Duration = Duration::from_millis(250);
+/// It does not stay with one peer for longer than this, which might be feeding it slowly on purpose.
+const LOYALTY: Duration = Duration::from_secs(2);
+
+/// When to ask a peer for blocks.
+#[derive(Default)]
+pub(crate) struct CatchUp {
+    asked: Time,
+    due: Time,
+    turn: usize,
+}
+
+impl CatchUp {
+    pub fn due(&self) -> Time {
+        self.due
+    }
+}
+
+/// The newest snapshot that checks out, and then every block that follows from it.
+pub(crate) fn reload(venue: &Arc<Venue>, archive: &Archive) -> io::Result<(Ledger, Option<Arc<Snapshot>>)> {
+    let restore = |snapshot| Some((Ledger::restore(venue.clone(), &snapshot).ok()?, Some(Arc::new(snapshot))));
+    let (mut ledger, snapshot) =
+        archive.snapshots()?.find_map(restore).unwrap_or_else(|| (Ledger::new(venue.clone()), None));
+    loop {
+        let height = ledger.height();
+        for block in archive.blocks_from(height + 1)? {
+            if !block.verify(venue).is_ok_and(|header| header.parent == ledger.head()) {
+                break;
+            }
+            if ledger.apply(&block.block).header != block.certificate.header {
+                return Err(io::Error::other(disagreement(ledger.height())));
+            }
+        }
+        if ledger.height() == height {
+            archive.forget_after(height)?;
+            return Ok((ledger, snapshot));
+        }
+    }
+}
+
+fn disagreement(height: u64) -> String {
+    format!("a quorum certified another header for block {height} than this program makes: check its version")
+}
+
+impl Validator {
+    pub(crate) fn advance_chain(&mut self, now: Time, out: &mut Out) {
+        while let Some(next) = self.unexecuted.first_entry().filter(|next| *next.key() <= self.ledger.height() + 1) {
+            let (height, block) = next.remove_entry();
+            if height > self.ledger.height() {
+                self.execute(now, block, out);
+                self.attest(height, out);
+                self.catch_up.asked = now;
+            }
+        }
+        while let Some((block, state)) = self.attestations.pop_certified(&self.venue) {
+            let snapshot = state.map(|state| Arc::new(Snapshot { certificate: block.certificate.clone(), state }));
+            self.history.push(now, block, out);
+            snapshot.into_iter().for_each(|snapshot| self.history.push_snapshot(snapshot, out));
+            self.catch_up.due = (now + QUIET).min(self.catch_up.asked + LOYALTY);
+        }
+        if now >= self.catch_up.due {
+            let colleagues = self.colleagues();
+            self.catch_up = CatchUp { asked: now, due: now + QUIET, turn: self.catch_up.turn + 1 };
+            if let Some(&peer) = colleagues.get(self.catch_up.turn % colleagues.len().max(1)) {
+                out.push(Action::Send(vec![peer], Message::Ledger(LedgerMessage::Follow(self.history.height() + 1))));
+                self.attest_again(colleagues, out);
+            }
+        }
+    }
+
+    /// Repeats its signatures on the blocks that are not certified, which a link may have lost.
+    pub(crate) fn attest_again(&self, peers: Vec<Peer>, out: &mut Out) {
+        for (height, signature) in self.attestations.waiting(self.me) {
+            out.push(Action::Send(peers.clone(), Message::Ledger(LedgerMessage::Attest(height, signature))));
+        }
+    }
+
+    /// Takes a block that a peer sent, for the block itself or for its certificate.
+    pub(crate) fn take_fetched(&mut self, now: Time, fetched: FinalBlock, out: &mut Out) {
+        let height = fetched.certificate.header.height;
+        if height != self.history.height() + 1 || self.history.is_backed_up() || fetched.verify(&self.venue).is_err() {
+            return;
+        }
+        if height > self.ledger.height() {
+            self.execute(now, fetched.block, out);
+        }
+        match self.attestations.at(height).filter(|executed| executed.header == fetched.certificate.header) {
+            Some(executed) => executed.signatures.extend(fetched.certificate.signatures),
+            None => out.push(Action::Halt(disagreement(height))),
+        }
+    }
+
+    /// Jumps to a snapshot that a peer sent in place of blocks.
+    pub(crate) fn jump(&mut self, now: Time, snapshot: Arc<Snapshot>, out: &mut Out) {
+        if snapshot.certificate.header.height <= self.history.height() || self.history.is_backed_up() {
+            return;
+        }
+        let Ok(ledger) = Ledger::restore(self.venue.clone(), &snapshot) else { return };
+        tracing::info!(height = ledger.height(), "jumped to a certified snapshot");
+        self.unexecuted.extend(self.attestations.drain());
+        self.sealing = Sealing::new(now, ledger.next_seal());
+        self.ledger = ledger;
+        self.history.push_snapshot(snapshot, out);
+        (self.catch_up.asked, self.catch_up.due) = (now, now + QUIET);
+    }
+
+    fn execute(&mut self, now: Time, block: Arc<Block>, out: &mut Out) {
+        let applied = self.ledger.apply(&block);
+        self.review(now, &block, &applied, out);
+        let executed = Executed { header: applied.header, block, state: applied.snapshot, signatures: [].into() };
+        self.attestations.push(&self.venue, executed);
+    }
+
+    fn attest(&mut self, height: u64, out: &mut Out) {
+        let Some(executed) = self.attestations.at(height) else { return };
+        let signature = self.key.signature(&self.venue.id, &executed.header);
+        executed.signatures.insert(self.me, signature);
+        out.push(Action::Send(self.colleagues(), Message::Ledger(LedgerMessage::Attest(height, signature))));
+    }
+}

@@ -1,0 +1,79 @@
+//! Notices a node that signs two receipts for one slot, or two claims for one attempt.
+//!
+//! It hears what nodes send to this validator and what the ledger records, so a node that tells different validators
+//! different things is caught as soon as one of them is in a block.
+
+use std::collections::BTreeMap;
+
+use qm_market::Slot;
+use qm_mpc::JobId;
+use qm_primitives::{NodeId, Signature, Signed};
+use qm_protocol::{Claim, Epoch, Evidence, Receipt};
+
+/// How many statements of each kind are kept for one seat. Only its holder can push its own out.
+const KEPT: usize = 1024;
+
+/// The first statement that was heard for each place.
+struct Said<Place, T>(BTreeMap<NodeId, BTreeMap<Place, T>>);
+
+/// What a statement turned out to be.
+#[derive(Debug)]
+pub(crate) enum Heard {
+    First,
+    Again,
+    Conflict(Evidence),
+}
+
+impl<Place: Ord, T> Said<Place, T> {
+    /// The earlier statement for this place, if there is one.
+    fn hear(&mut self, node: NodeId, place: Place, statement: impl FnOnce() -> T) -> Option<&T> {
+        let said = self.0.entry(node).or_default();
+        if said.contains_key(&place) {
+            return said.get(&place);
+        }
+        said.insert(place, statement());
+        if said.len() > KEPT {
+            said.pop_first();
+        }
+        None
+    }
+}
+
+pub(crate) struct Conflicts {
+    receipts: Said<(Slot, Epoch), Signed<Receipt>>,
+    claims: Said<(JobId, Epoch), (Claim, Signature)>,
+}
+
+impl Conflicts {
+    pub fn new() -> Self {
+        Self { receipts: Said(BTreeMap::new()), claims: Said(BTreeMap::new()) }
+    }
+
+    /// The signature must have been checked. Every validator puts the same two in the same order, so that the
+    /// evidence has one id.
+    pub fn receipt(&mut self, receipt: &Signed<Receipt>) -> Heard {
+        let Receipt { epoch, slot, node, .. } = receipt.body;
+        match self.receipts.hear(node, (slot, epoch), || receipt.clone()) {
+            None => Heard::First,
+            Some(first) if first.body == receipt.body => Heard::Again,
+            Some(first) => {
+                let mut both = [first.clone(), receipt.clone()];
+                both.sort_by_key(|receipt| receipt.body.root);
+                Heard::Conflict(Evidence::TwoReceipts(Box::new(both)))
+            }
+        }
+    }
+
+    /// As [`Self::receipt`].
+    pub fn claim(&mut self, node: NodeId, claim: &Claim, signature: Signature) -> Heard {
+        match self.claims.hear(node, (claim.attempt, claim.epoch), || (claim.clone(), signature)) {
+            None => Heard::First,
+            Some((first, _)) if first == claim => Heard::Again,
+            Some(first) => {
+                let mut both = [first.clone(), (claim.clone(), signature)];
+                both.sort_by_key(|(claim, _)| claim.digest());
+                Heard::Conflict(Evidence::TwoClaims(node, Box::new(both)))
+            }
+        }
+    }
+}

@@ -1,0 +1,240 @@
+//! The certified chain: what is in memory, what is on its way to disk, and who is reading it.
+//!
+//! A follower at the tip gets each block the moment that it is certified. One that is behind is fed at a fixed rate,
+//! which all guests share, so no number of requests can crowd out the live blocks. One that cannot keep up with even
+//! that loses its link to the shell's bound on its queue.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use qm_primitives::Time;
+use qm_protocol::{Action, FinalBlock, LedgerMessage, Message, Peer, Snapshot, WorkerId};
+
+use crate::archive::Errand;
+use crate::pool::account;
+use crate::{Note, Out, Reply};
+
+pub(crate) const ARCHIVE: WorkerId = WorkerId(0);
+
+/// Blocks go to disk this long after the first of them, or once they fill a file.
+const WRITE_AFTER: Duration = Duration::from_millis(500);
+const FILE_BLOCKS: usize = 64;
+const FILE_BYTES: usize = 4 << 20;
+const MOST_WRITES_WAITING: usize = 64;
+const RECENT_BYTES: usize = 32 << 20;
+/// What a block is counted as, at least, for the work of checking it.
+const LEAST_BLOCK_BYTES: usize = 16 << 10;
+const CATCH_UP_BYTES_PER_MS: u64 = 100_000;
+/// How far a follower's feed may run ahead of that rate.
+const BURST: Duration = Duration::from_millis(20);
+/// A node or validator needs only the state. If the snapshot saves it this many blocks, it gets that.
+const SNAPSHOT_SAVES_BLOCKS: u64 = 256;
+
+pub(crate) struct History {
+    /// The last certified block.
+    height: u64,
+    /// The blocks up to `height`, and what each is counted as.
+    recent: VecDeque<(FinalBlock, usize)>,
+    recent_bytes: usize,
+    snapshot: Option<Arc<Snapshot>>,
+    unwritten: Vec<FinalBlock>,
+    unwritten_bytes: usize,
+    write_at: Option<Time>,
+    writes_waiting: usize,
+    followers: BTreeMap<Peer, Follower>,
+    /// When each may next be fed. Guests share an entry.
+    paced_until: BTreeMap<Peer, Time>,
+}
+
+struct Follower {
+    next: u64,
+    /// The archive is looking for its blocks.
+    reading: bool,
+}
+
+fn weight(block: &FinalBlock) -> usize {
+    borsh::object_length(block).unwrap_or_default().max(LEAST_BLOCK_BYTES)
+}
+
+impl History {
+    /// All up to `height` is on disk.
+    pub fn new(height: u64, snapshot: Option<Arc<Snapshot>>) -> Self {
+        Self {
+            height,
+            recent: VecDeque::new(),
+            recent_bytes: 0,
+            snapshot,
+            unwritten: Vec::new(),
+            unwritten_bytes: 0,
+            write_at: None,
+            writes_waiting: 0,
+            followers: BTreeMap::new(),
+            paced_until: BTreeMap::new(),
+        }
+    }
+
+    pub fn height(&self) -> u64 {
+        self.height
+    }
+
+    /// Whether the disk is too far behind for more blocks to be fetched.
+    pub fn is_backed_up(&self) -> bool {
+        self.writes_waiting >= MOST_WRITES_WAITING
+    }
+
+    /// Adds the next block.
+    pub fn push(&mut self, now: Time, block: FinalBlock, out: &mut Out) {
+        self.height += 1;
+        let at_tip = self.followers.iter_mut().filter(|(_, follower)| follower.next == self.height);
+        let at_tip: Vec<Peer> = at_tip
+            .map(|(&peer, follower)| {
+                follower.next += 1;
+                peer
+            })
+            .collect();
+        if !at_tip.is_empty() {
+            out.push(Action::Send(at_tip, Message::Ledger(LedgerMessage::Block(block.clone()))));
+        }
+
+        let bytes = weight(&block);
+        self.recent.push_back((block.clone(), bytes));
+        self.recent_bytes += bytes;
+        self.unwritten.push(block);
+        self.unwritten_bytes += bytes;
+        self.write_at.get_or_insert(now + WRITE_AFTER);
+        if self.unwritten.len() >= FILE_BLOCKS || self.unwritten_bytes >= FILE_BYTES {
+            self.write_blocks(out);
+        }
+        while self.recent_bytes > RECENT_BYTES
+            && let Some((_, bytes)) = self.recent.pop_front()
+        {
+            self.recent_bytes -= bytes;
+        }
+    }
+
+    /// Keeps a snapshot of the last block, or jumps to that of a later one.
+    pub fn push_snapshot(&mut self, snapshot: Arc<Snapshot>, out: &mut Out) {
+        self.write_blocks(out);
+        let height = snapshot.certificate.header.height;
+        if height > self.height {
+            (self.height, self.recent, self.recent_bytes) = (height, VecDeque::new(), 0);
+        }
+        self.write(Errand::WriteSnapshot(snapshot.clone()), out);
+        self.snapshot = Some(snapshot);
+    }
+
+    pub fn follow(&mut self, peer: Peer, from: u64) {
+        self.followers.entry(peer).or_insert(Follower { next: 0, reading: false }).next = from.max(1);
+    }
+
+    pub fn forget(&mut self, peer: Peer) {
+        self.followers.remove(&peer);
+    }
+
+    /// Takes the archive's answer.
+    pub fn errand_done(&mut self, now: Time, errand: Errand, out: &mut Out) {
+        match errand {
+            Errand::Written(height) => {
+                self.writes_waiting -= 1;
+                out.push(Action::Report(Note::Reply(Reply::Stored(height))));
+            }
+            Errand::Found(peer, height, blocks) => {
+                let Some(follower) = self.followers.get_mut(&peer) else { return };
+                follower.reading = false;
+                if follower.next != height {
+                    // It has asked for something else meanwhile, and pays for both.
+                    self.charge(now, peer, FILE_BYTES);
+                } else if !blocks.is_empty() {
+                    blocks.into_iter().for_each(|block| self.send_block(now, peer, weight(&block), block, out));
+                } else if !self.send_snapshot(now, peer, 0, out) {
+                    // A file is damaged. The follower will turn to another validator.
+                    self.charge(now, peer, FILE_BYTES);
+                    self.forget(peer);
+                }
+            }
+            Errand::WriteBlocks(_) | Errand::WriteSnapshot(_) | Errand::Read(..) => {}
+        }
+    }
+
+    /// Does whatever is due.
+    pub fn advance(&mut self, now: Time, out: &mut Out) {
+        if self.write_at.is_some_and(|at| at <= now) {
+            self.write_blocks(out);
+        }
+        // Of the guests, the one that is least behind goes first, so that a greedy one starves only its like.
+        while let Some((peer, next, _)) = self.hungry().filter(|&(.., at)| at <= now).max_by_key(|&(_, next, _)| next) {
+            self.feed(now, peer, next, out);
+        }
+        // A validator gets new blocks from consensus, so it is fed only up to the tip.
+        self.followers.retain(|peer, follower| !matches!(peer, Peer::Validator(_)) || follower.next <= self.height);
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        self.hungry().map(|(.., at)| at).chain(self.write_at).min()
+    }
+
+    /// The followers that are behind, what each needs, and when it may have it.
+    fn hungry(&self) -> impl Iterator<Item = (Peer, u64, Time)> {
+        let behind = self.followers.iter().filter(|(_, follower)| follower.next <= self.height && !follower.reading);
+        behind.map(|(&peer, follower)| {
+            (peer, follower.next, self.paced_until.get(&account(peer)).copied().unwrap_or_default())
+        })
+    }
+
+    fn feed(&mut self, now: Time, peer: Peer, next: u64, out: &mut Out) {
+        if matches!(peer, Peer::Node(_) | Peer::Validator(_))
+            && self.send_snapshot(now, peer, SNAPSHOT_SAVES_BLOCKS, out)
+        {
+            return;
+        }
+        let index = self.recent.len().checked_sub((self.height - next) as usize + 1);
+        if let Some((block, bytes)) = index.and_then(|index| self.recent.get(index)).cloned() {
+            self.send_block(now, peer, bytes, block, out);
+        } else if let Some(follower) = self.followers.get_mut(&peer) {
+            follower.reading = true;
+            self.charge(now, peer, FILE_BYTES / 16);
+            out.push(Action::Tell(ARCHIVE, Errand::Read(peer, next).into()));
+        }
+    }
+
+    fn send_block(&mut self, now: Time, peer: Peer, bytes: usize, block: FinalBlock, out: &mut Out) {
+        self.send(now, peer, block.certificate.header.height, bytes, LedgerMessage::Block(block), out);
+    }
+
+    /// Sends the snapshot, if it is at least `saving` blocks beyond the one that `peer` needs.
+    fn send_snapshot(&mut self, now: Time, peer: Peer, saving: u64, out: &mut Out) -> bool {
+        let (Some(snapshot), Some(follower)) = (self.snapshot.clone(), self.followers.get(&peer)) else { return false };
+        let height = snapshot.certificate.header.height;
+        let helps = height >= follower.next + saving;
+        if helps {
+            let bytes = snapshot.state.len().max(LEAST_BLOCK_BYTES);
+            self.send(now, peer, height, bytes, LedgerMessage::Snapshot(snapshot), out);
+        }
+        helps
+    }
+
+    fn send(&mut self, now: Time, peer: Peer, height: u64, bytes: usize, message: LedgerMessage, out: &mut Out) {
+        self.followers.entry(peer).and_modify(|follower| follower.next = height + 1);
+        self.charge(now, peer, bytes);
+        out.push(Action::Send(vec![peer], Message::Ledger(message)));
+    }
+
+    fn charge(&mut self, now: Time, peer: Peer, bytes: usize) {
+        let until = self.paced_until.entry(account(peer)).or_default();
+        *until = (*until).max(now - BURST) + Duration::from_micros(bytes as u64 * 1000 / CATCH_UP_BYTES_PER_MS);
+    }
+
+    fn write_blocks(&mut self, out: &mut Out) {
+        if self.write_at.take().is_some() {
+            self.unwritten_bytes = 0;
+            let blocks = std::mem::take(&mut self.unwritten);
+            self.write(Errand::WriteBlocks(blocks), out);
+        }
+    }
+
+    fn write(&mut self, errand: Errand, out: &mut Out) {
+        self.writes_waiting += 1;
+        out.push(Action::Tell(ARCHIVE, errand.into()));
+    }
+}

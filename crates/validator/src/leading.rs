@@ -1,0 +1,157 @@
+//! Making blocks, and vetting other leaders'.
+//!
+//! The ledger skips a transaction that is invalid, so a voter need not check any. It checks only what the ledger
+//! cannot: that the block's time is about right, and that a seal leaves out no receipt and does not come too soon.
+//! Whatever else a hostile leader leaves out, the next leader puts in.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use qm_market::Slot;
+use qm_mpc::JobId;
+use qm_primitives::{Digest, Time};
+use qm_protocol::{Action, Block, Message, Seal, SlotResult, Transaction};
+
+use crate::intake::pooled_ids;
+use crate::pool::MOST_IN_A_BLOCK;
+use crate::sealing::Judgement;
+use crate::{Note, Out, Reply, Validator};
+
+/// A leader with nothing urgent proposes after this long, so that the ledger's time moves.
+const IDLE: Duration = Duration::from_millis(50);
+/// How far a block's time may be ahead of a voter's clock. With short slots the voter first waits until it is only
+/// half a slot ahead, so that no leader can bring a deadline forward by more.
+const AHEAD: Duration = Duration::from_millis(500);
+/// How far it may be behind, which includes the block's journey. An old time only holds the ledger's still.
+const BEHIND: Duration = Duration::from_secs(3);
+/// Consensus abandons proposals without notice, so only the latest few are kept.
+const OPEN_PROPOSALS: usize = 4;
+
+/// This validator's turn to lead, and what the blocks that it builds on hold already.
+pub(crate) struct Turn {
+    ticket: u64,
+    since: Time,
+    transactions: BTreeSet<Digest>,
+    seals: Vec<Slot>,
+    results: Vec<JobId>,
+}
+
+/// Another leader's block, on which this validator has not made up its mind.
+pub(crate) struct Proposal {
+    ticket: u64,
+    block: Arc<Block>,
+    seen: Time,
+    again_at: Option<Time>,
+}
+
+fn seals(block: &Block) -> impl Iterator<Item = &Seal> {
+    block.transactions.iter().filter_map(|it| if let Transaction::Seal(seal) = it { Some(seal) } else { None })
+}
+
+fn results(block: &Block) -> impl Iterator<Item = &SlotResult> {
+    block.transactions.iter().filter_map(|it| if let Transaction::Result(result) = it { Some(result) } else { None })
+}
+
+impl Turn {
+    pub fn new(now: Time, ticket: u64, ancestors: &[Arc<Block>]) -> Self {
+        Self {
+            ticket,
+            since: now,
+            transactions: ancestors.iter().flat_map(|block| pooled_ids(block)).collect(),
+            seals: ancestors.iter().flat_map(|block| seals(block)).map(|seal| seal.slot).collect(),
+            results: ancestors.iter().flat_map(|block| results(block)).map(|result| result.claim.attempt).collect(),
+        }
+    }
+}
+
+impl Validator {
+    /// When to propose, unless something comes first.
+    pub(crate) fn propose_at(&self) -> Option<Time> {
+        let turn = self.turn.as_ref()?;
+        if self.pool.has_urgent(&turn.transactions) || self.new_result(turn).is_some() {
+            return Some(turn.since);
+        }
+        self.seal_at(turn).into_iter().chain([turn.since + IDLE]).min()
+    }
+
+    pub(crate) fn propose(&mut self, now: Time, out: &mut Out) {
+        let is_due = self.propose_at().is_some_and(|at| at <= now);
+        let Some(turn) = self.turn.take_if(|_| is_due) else { return };
+        // The seal goes last, so that it fixes the rules and references that came with it.
+        let mut transactions = Vec::from_iter(self.new_result(&turn).cloned().map(Transaction::Result));
+        transactions.extend(self.pool.choose(&turn.transactions));
+        if self.seal_at(&turn).is_some_and(|at| at <= now) {
+            transactions.push(Transaction::Seal(self.sealing.seal(self.venue.trader_capacity())));
+        }
+        let block = Arc::new(Block { time: now, transactions });
+        out.push(Action::Report(Note::Reply(Reply::Proposed { ticket: turn.ticket, block })));
+    }
+
+    pub(crate) fn begin_vetting(&mut self, now: Time, ticket: u64, block: Arc<Block>) {
+        if self.proposals.len() == OPEN_PROPOSALS {
+            self.proposals.remove(0);
+        }
+        self.proposals.push(Proposal { ticket, block, seen: now, again_at: None });
+    }
+
+    pub(crate) fn vet_at(&self) -> Option<Time> {
+        self.proposals.iter().filter_map(|proposal| proposal.again_at).min()
+    }
+
+    pub(crate) fn vet(&mut self, now: Time, out: &mut Out) {
+        for mut proposal in std::mem::take(&mut self.proposals) {
+            let sound = match self.judge(now, &proposal) {
+                Judgement::Wait(again_at) => {
+                    proposal.again_at = again_at;
+                    self.proposals.push(proposal);
+                    continue;
+                }
+                Judgement::Sound => true,
+                Judgement::Unsound(reason) => {
+                    tracing::warn!(reason, "refused a proposal");
+                    false
+                }
+                // Were each validator to hold a receipt that the others lack, no seal would ever pass.
+                Judgement::Censors(receipts) => {
+                    tracing::info!(receipts = receipts.len(), "refused a seal that lacks receipts, and passed them on");
+                    out.extend(
+                        receipts.into_iter().map(|full| Action::Send(self.colleagues(), Message::Receipt(full))),
+                    );
+                    false
+                }
+            };
+            out.push(Action::Report(Note::Reply(Reply::Vetted { ticket: proposal.ticket, sound })));
+        }
+    }
+
+    fn judge(&self, now: Time, Proposal { block, seen, .. }: &Proposal) -> Judgement {
+        if block.time > *seen + AHEAD || block.time < *seen - BEHIND {
+            return Judgement::Unsound("its time is far from this validator's clock");
+        }
+        if block.transactions.len() > MOST_IN_A_BLOCK + 2 || seals(block).count() > 1 || results(block).count() > 1 {
+            return Judgement::Unsound("it holds more than a block may");
+        }
+        let not_before = block.time - self.venue.genesis.terms.span(1) / 2;
+        if now < not_before {
+            return Judgement::Wait(Some(not_before));
+        }
+        match (seals(block).find(|seal| seal.slot >= self.sealing.slot()), self.ledger.schedule()) {
+            (None, _) => Judgement::Sound,
+            (Some(seal), Some(schedule)) if seal.slot == self.sealing.slot() => {
+                self.sealing.judge(now, &schedule, *seen, seal.nodes())
+            }
+            // The block that makes this slot the next has not been executed here, or does not exist.
+            (Some(_), _) => Judgement::Wait(None),
+        }
+    }
+
+    fn seal_at(&self, turn: &Turn) -> Option<Time> {
+        let schedule = self.ledger.schedule().filter(|_| !turn.seals.contains(&self.sealing.slot()))?;
+        Some(self.sealing.due(&schedule))
+    }
+
+    fn new_result(&self, turn: &Turn) -> Option<&SlotResult> {
+        self.tallies.complete().find(|result| !turn.results.contains(&result.claim.attempt))
+    }
+}

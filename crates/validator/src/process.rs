@@ -1,0 +1,105 @@
+//! The core, consensus and the network shell, as one process.
+
+use std::io;
+use std::net::ToSocketAddrs;
+use std::path::Path;
+use std::sync::Arc;
+
+use futures::channel::oneshot;
+use futures::future::{Either, select};
+use qm_net::{FolderDisk, Halted, Settings, Shell};
+use qm_protocol::{Block, Secrets, Venue};
+
+use crate::consensus::{self, Desk, Service, Stopped};
+use crate::{Config, Note, StartError, Validator};
+
+/// Why a validator's process did not start, or has ended.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum ProcessError {
+    #[error(transparent)]
+    Start(#[from] StartError),
+    #[error("{0} is not a host and a port below 65535 (consensus uses the port after it)")]
+    Address(String),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error(transparent)]
+    Consensus(#[from] Stopped),
+    #[error(transparent)]
+    Halted(#[from] Halted),
+}
+
+/// The host and port of a validator's consensus: the port after the one in `address`.
+pub fn consensus_address(address: &str) -> Result<(String, u16), ProcessError> {
+    let parsed =
+        address.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse::<u16>().ok()?.checked_add(1)?)));
+    parsed.map(|(host, port)| (host.to_owned(), port)).ok_or_else(|| ProcessError::Address(address.into()))
+}
+
+/// A validator that has started. Dropping this stops it.
+pub struct Process {
+    _consensus: Service,
+    stopped: oneshot::Receiver<Stopped>,
+    desk: Desk<Block>,
+    shell: Shell<Note>,
+}
+
+impl Process {
+    /// Starts it with its files in `folder`. If `settings` name no address to listen on, the genesis file's is used.
+    pub fn start(
+        venue: Arc<Venue>,
+        secrets: &Secrets,
+        folder: &Path,
+        config: Config,
+        settings: Settings,
+    ) -> Result<Self, ProcessError> {
+        let disk = Arc::new(FolderDisk::open(folder.join("ledger"))?);
+        let core = Validator::new(venue.clone(), secrets.identity.clone(), disk, config)?;
+        let validators = &venue.genesis.validators;
+        let address = settings.listen.clone().unwrap_or_else(|| validators[usize::from(core.me.0)].address.clone());
+        let (host, port) = consensus_address(&address)?;
+        let listen = format!("{host}:{port}").to_socket_addrs()?.next();
+        let listen = listen.ok_or_else(|| ProcessError::Address(address.clone()))?;
+        let validators =
+            validators.iter().map(|it| consensus_address(&it.address).map(|(host, port)| (it.key, host, port)));
+        let cable = settings.cable.clone();
+        let consensus = consensus::Config {
+            venue: venue.id,
+            secrets: secrets.clone(),
+            validators: validators.collect::<Result<_, _>>()?,
+            listen,
+            partition: "simplex".into(),
+            damaged: false,
+            cut_off: Arc::new(move || !cable.is_plugged()),
+        };
+
+        let shell = Shell::start(core, settings.listen(address))?;
+        let notes = shell.notes();
+        // Consensus has far fewer requests open than the shell has room for, so this does not wait.
+        let desk = Desk::new(move |request| _ = notes.blocking_send(Note::Request(request)));
+        let (stop, stopped) = oneshot::channel();
+        let service = Service::start(consensus, folder.join("consensus"), desk.clone(), |why| _ = stop.send(why))?;
+        Ok(Self { _consensus: service, stopped, desk, shell })
+    }
+
+    /// Passes the core's replies to consensus, until one of them cannot go on. It needs no particular runtime.
+    pub async fn serve(mut self) -> ProcessError {
+        loop {
+            match select(std::pin::pin!(self.shell.report()), &mut self.stopped).await {
+                Either::Left((Ok(Note::Reply(reply)), _)) => self.desk.reply(reply),
+                Either::Left((Ok(_), _)) => {}
+                Either::Left((Err(halted), _)) => return halted.into(),
+                Either::Right((Ok(stopped), _)) => return stopped.into(),
+                Either::Right((Err(_), _)) => return Halted("consensus has crashed".into()).into(),
+            }
+        }
+    }
+}
+
+/// Runs a validator on this thread, for as long as it can.
+pub fn run(venue: Arc<Venue>, secrets: &Secrets, folder: &Path, config: Config, settings: Settings) -> ProcessError {
+    match Process::start(venue, secrets, folder, config, settings) {
+        Ok(process) => futures::executor::block_on(process.serve()),
+        Err(error) => error,
+    }
+}

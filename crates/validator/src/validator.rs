@@ -1,0 +1,210 @@
+//! The core's state, and where each event goes.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use qm_ledger::Ledger;
+use qm_primitives::{NodeId, SigningKey, Time, VerifyingKey};
+use qm_protocol::{
+    Action, Block, Core, Disk, Epoch, Event, LedgerMessage, Message, Peer, RelayId, Urgency, ValidatorId, Venue,
+};
+
+use crate::archive::Archive;
+use crate::attest::Attestations;
+use crate::chain::{CatchUp, reload};
+use crate::conflicts::Conflicts;
+use crate::history::{ARCHIVE, History};
+use crate::intake::Parked;
+use crate::leading::{Proposal, Turn};
+use crate::pool::Pool;
+use crate::sealing::Sealing;
+use crate::tally::Tallies;
+use crate::{ArchiveNote, Out, Reply, Request};
+
+/// What a validator's operator may choose.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// How many of the latest blocks to keep for followers, or `None` to keep them all. Those since the last snapshot
+    /// but one are always kept.
+    pub keep_blocks: Option<u64>,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self { keep_blocks: Some(4096) }
+    }
+}
+
+/// What the core exchanges inside its process.
+#[derive(Debug)]
+pub enum Note {
+    /// From the ordering service.
+    Request(Request<Block>),
+    /// To the ordering service.
+    Reply(Reply<Block>),
+    /// To or from its own worker.
+    Archive(ArchiveNote),
+}
+
+/// Why a validator cannot start.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum StartError {
+    #[error("the genesis file lists no validator with this identity key")]
+    NotAValidator,
+    #[error("cannot read the ledger's blocks from disk: {0}")]
+    Disk(#[from] io::Error),
+}
+
+/// A validator's core.
+pub struct Validator {
+    pub(crate) venue: Arc<Venue>,
+    pub(crate) key: SigningKey,
+    pub(crate) me: ValidatorId,
+    archive: Archive,
+    /// The identity that each connected peer has proved.
+    pub(crate) peers: BTreeMap<Peer, VerifyingKey>,
+    /// The epoch whose operators the shell knows as nodes.
+    introduced: Option<Epoch>,
+
+    /// After the last block that was executed, which may not be certified yet.
+    pub(crate) ledger: Ledger,
+    /// Final blocks that cannot be executed until earlier ones are fetched. Consensus bounds their number.
+    pub(crate) unexecuted: BTreeMap<u64, Arc<Block>>,
+    pub(crate) attestations: Attestations,
+    pub(crate) history: History,
+    pub(crate) catch_up: CatchUp,
+
+    pub(crate) pool: Pool,
+    pub(crate) sealing: Sealing,
+    pub(crate) tallies: Tallies,
+    pub(crate) conflicts: Conflicts,
+    pub(crate) parked: Vec<Parked>,
+    pub(crate) turn: Option<Turn>,
+    pub(crate) proposals: Vec<Proposal>,
+}
+
+impl Validator {
+    /// Goes on from as much of `disk` as checks out.
+    pub fn new(venue: Arc<Venue>, key: SigningKey, disk: Arc<dyn Disk>, config: Config) -> Result<Self, StartError> {
+        let me = venue.genesis.validators.iter().position(|validator| validator.key == key.public());
+        let me = ValidatorId(me.and_then(|me| u8::try_from(me).ok()).ok_or(StartError::NotAValidator)?);
+        let archive = Archive::new(disk, config.keep_blocks);
+        let (ledger, snapshot) = reload(&venue, &archive)?;
+        Ok(Self {
+            history: History::new(ledger.height(), snapshot),
+            sealing: Sealing::new(Time::default(), ledger.next_seal()),
+            venue,
+            key,
+            me,
+            archive,
+            peers: BTreeMap::new(),
+            introduced: None,
+            ledger,
+            unexecuted: BTreeMap::new(),
+            attestations: Attestations::default(),
+            catch_up: CatchUp::default(),
+            pool: Pool::default(),
+            tallies: Tallies::default(),
+            conflicts: Conflicts::new(),
+            parked: Vec::new(),
+            turn: None,
+            proposals: Vec::new(),
+        })
+    }
+
+    /// The ledger after the last block that it has executed.
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    /// The other validators that it has links to.
+    pub(crate) fn colleagues(&self) -> Vec<Peer> {
+        self.peers.keys().copied().filter(|peer| matches!(peer, Peer::Validator(_))).collect()
+    }
+
+    fn start(&mut self, now: Time, out: &mut Out) {
+        self.sealing = Sealing::new(now, self.ledger.next_seal());
+        out.push(Action::Spawn(ARCHIVE, Urgency::Background, Box::new(self.archive.clone())));
+        out.push(Action::Report(Note::Reply(Reply::Stored(self.ledger.height()))));
+        for (id, endpoint) in (0..).map(ValidatorId).zip(&self.venue.genesis.validators) {
+            if id != self.me {
+                out.push(Action::Know { peer: Peer::Validator(id), endpoint: endpoint.clone(), dial: id < self.me });
+            }
+        }
+        for (id, endpoint) in (0..).map(RelayId).zip(&self.venue.genesis.relays) {
+            out.push(Action::Know { peer: Peer::Relay(id), endpoint: endpoint.clone(), dial: false });
+        }
+    }
+
+    /// An operator that has been replaced goes on as a guest.
+    fn introduce_nodes(&mut self, out: &mut Out) {
+        let latest = self.ledger.latest_epoch();
+        let earlier = self.introduced.replace(latest.epoch);
+        if earlier == Some(latest.epoch) {
+            return;
+        }
+        let earlier = earlier.and_then(|epoch| self.ledger.epoch(epoch));
+        for (node, operator) in NodeId::all().zip(latest.nodes.iter()) {
+            if earlier.is_none_or(|earlier| earlier.nodes[node.index()] != *operator) {
+                out.push(Action::Know { peer: Peer::Node(node), endpoint: operator.endpoint.clone(), dial: false });
+            }
+        }
+    }
+
+    fn receive(&mut self, now: Time, peer: Peer, message: Message, out: &mut Out) {
+        match (peer, message) {
+            (_, Message::Ledger(LedgerMessage::Follow(height))) => self.history.follow(peer, height),
+            (Peer::Validator(signer), Message::Ledger(LedgerMessage::Attest(height, signature))) => {
+                self.attestations.attest(&self.venue, self.ledger.height(), height, signer, signature);
+            }
+            (Peer::Validator(_), Message::Ledger(LedgerMessage::Block(block))) => self.take_fetched(now, block, out),
+            (Peer::Validator(_), Message::Ledger(LedgerMessage::Snapshot(snapshot))) => self.jump(now, snapshot, out),
+            (_, message) => self.take_in(now, peer, message, out),
+        }
+    }
+}
+
+impl Core for Validator {
+    type Note = Note;
+
+    fn handle(&mut self, now: Time, event: Event<Note>, out: &mut Out) {
+        match event {
+            Event::Start => self.start(now, out),
+            Event::Tick | Event::Note(Note::Reply(_)) => {}
+            Event::Connected { peer, key } => {
+                self.peers.insert(peer, key);
+                self.history.forget(peer);
+                if let Peer::Validator(_) = peer {
+                    self.attest_again(vec![peer], out);
+                }
+            }
+            Event::Disconnected(peer) => {
+                self.peers.remove(&peer);
+                self.history.forget(peer);
+            }
+            Event::Message(peer, message) => self.receive(now, peer, message, out),
+            Event::Note(Note::Request(Request::Propose { ticket, ancestors })) => {
+                self.turn = Some(Turn::new(now, ticket, &ancestors));
+            }
+            Event::Note(Note::Request(Request::Vet { ticket, block })) => self.begin_vetting(now, ticket, block),
+            Event::Note(Note::Request(Request::Final { height, block })) => {
+                self.unexecuted.insert(height, block);
+            }
+            Event::Note(Note::Archive(ArchiveNote(errand))) => self.history.errand_done(now, errand, out),
+        }
+        self.advance_chain(now, out);
+        self.introduce_nodes(out);
+        self.vet(now, out);
+        self.propose(now, out);
+        self.history.advance(now, out);
+    }
+
+    fn wake_at(&self) -> Option<Time> {
+        [Some(self.catch_up.due()), self.history.wake_at(), self.propose_at(), self.vet_at()]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+}
