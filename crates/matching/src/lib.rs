@@ -1,5 +1,79 @@
-//! The market, written once as a circuit.
+//! The market, written once as a circuit, and the meaning of the words that go into it and come out of it.
+//!
+//! The circuit is in `stages`, one file for each step of `docs/market.md`. Everything starts from a [`Matching`].
 
+mod lottery;
+mod outcomes;
+mod packet;
+mod plain;
+mod sealed;
 mod shape;
+mod sizing;
+mod stages;
+mod state;
+mod statement;
 
-pub use shape::Shape;
+pub use lottery::Seating;
+pub use outcomes::{Garbled, TRADER_OUTCOME_WORDS};
+pub use packet::PACKET_WORDS;
+pub use plain::Answers;
+use qm_market::{Account, Limits};
+pub use sealed::{Sealed, SealedError};
+pub use shape::{Shape, ShapeError};
+pub use statement::{StatementReader, Trade};
+
+/// One venue's market: all that is needed to build its circuit, and to write and read the circuit's words.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Matching {
+    shape: Shape,
+    limits: Limits,
+}
+
+impl Matching {
+    /// Checks both parts. It builds nothing, and so is cheap.
+    pub fn new(shape: Shape, limits: Limits) -> Result<Self, ShapeError> {
+        shape.validate()?;
+        limits.validate()?;
+        Ok(Self { shape, limits })
+    }
+
+    /// The circuit's sizes.
+    pub fn shape(&self) -> &Shape {
+        &self.shape
+    }
+
+    /// The market's parameters.
+    pub fn limits(&self) -> &Limits {
+        &self.limits
+    }
+
+    /// An account's number among the parties: traders come first, and then makers.
+    pub fn party(&self, account: Account) -> usize {
+        match account {
+            Account::Trader(trader) => trader.0 as usize,
+            Account::Maker(maker) => self.traders() + usize::from(maker.0),
+        }
+    }
+
+    /// The last party, whose keys are public. Its outcome is the verdicts on the slot's transfers.
+    pub fn public_party(&self) -> usize {
+        self.traders() + self.makers()
+    }
+
+    /// The number of parties, the public one included.
+    pub fn parties(&self) -> usize {
+        self.public_party() + 1
+    }
+
+    fn traders(&self) -> usize {
+        self.shape.traders as usize
+    }
+
+    fn makers(&self) -> usize {
+        self.shape.makers.into()
+    }
+
+    fn assets(&self) -> usize {
+        self.limits.assets.into()
+    }
+}

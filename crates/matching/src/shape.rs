@@ -1,17 +1,102 @@
 //! The sizes that fix the circuit.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use qm_market::LimitsError;
 use serde::{Deserialize, Serialize};
 
-/// A venue's capacity.
+/// A maker's number and a count of its fills must fit in one word together.
+const MAX_MAKERS: u16 = 1000;
+const MAX_PLACES: u64 = 1 << 22;
+/// A maker's cash is summed over all lanes before any carry is taken.
+pub(crate) const MAX_LANES: u32 = 6000;
+/// A lane's number in its group is read as two short digits.
+pub(crate) const MAX_GROUP_LANES: u32 = 512;
+pub(crate) const MAX_BLOCK: u32 = 256;
+const MAX_TRANSFERS: u32 = 4096;
+
+/// A venue's capacity, and how its circuit is laid out. [`Shape::for_peak`] chooses one.
+///
+/// Each slot the traders are dealt into **places**. Places form **blocks**, and blocks form **groups**. An order needs
+/// one of its block's **seats**, and then one of its group's **lanes**.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Shape {
     /// The most traders.
     pub traders: u32,
     /// The most makers.
     pub makers: u16,
-    /// The most orders that one slot serves.
-    pub lanes: u32,
-    /// The most transfers in one slot.
+    /// The most deposits and withdrawals in one slot.
     pub transfers: u32,
+    /// The places in a block. A power of two.
+    pub block: u32,
+    /// The seats in a block.
+    pub seats: u32,
+    /// The blocks in a group.
+    pub blocks: u32,
+    /// The number of groups.
+    pub groups: u32,
+    /// The lanes in a group.
+    pub group_lanes: u32,
+    /// Lanes are ranked in this many chunks. It changes the cost, and never the result.
+    pub chunks: u32,
+    /// A book is searched in one step for each of these that is above one. Their product exceeds the number of makers.
+    pub radices: [u16; 3],
+}
+
+/// Why no circuit can be built.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ShapeError {
+    /// One of the sizes is out of bounds.
+    #[error("shape: {0}")]
+    Size(&'static str),
+    /// The market's parameters are.
+    #[error(transparent)]
+    Limits(#[from] LimitsError),
+}
+
+impl Shape {
+    /// The most orders that one slot serves.
+    pub fn lanes(&self) -> usize {
+        self.groups as usize * self.group_lanes as usize
+    }
+
+    /// Checks the bounds on which the circuit's arithmetic rests.
+    pub fn validate(&self) -> Result<(), ShapeError> {
+        let need = |holds: bool, otherwise| if holds { Ok(()) } else { Err(ShapeError::Size(otherwise)) };
+        let places = [self.block, self.blocks, self.groups].into_iter().map(u64::from).fold(1, u64::saturating_mul);
+        need((1..=MAX_MAKERS).contains(&self.makers), "there must be room for 1 to 1,000 makers")?;
+        need(self.traders > 0 && u64::from(self.traders) <= places, "there must be traders, and a place for each")?;
+        need(places <= MAX_PLACES, "there is room for at most 4,194,304 traders")?;
+        need((1..=MAX_TRANSFERS).contains(&self.transfers), "a slot takes from 1 to 4,096 transfers")?;
+        need(self.block.is_power_of_two() && self.block <= MAX_BLOCK, "a block is a power of two, at most 256")?;
+        need((1..=self.block).contains(&self.seats), "a block has from one seat to one for each place")?;
+        need((1..=MAX_GROUP_LANES).contains(&self.group_lanes), "a group has from 1 to 512 lanes")?;
+        need(self.lanes() <= MAX_LANES as usize, "there can be at most 6,000 lanes")?;
+        need(
+            (1..=self.lanes()).contains(&(self.chunks as usize)),
+            "there must be from one chunk to one for each lane",
+        )?;
+        let width = self.radices.iter().map(|&radix| u64::from(radix)).product();
+        let widths = u64::from(self.makers) + 1..=2 * u64::from(self.makers) + 8;
+        need(widths.contains(&width), "the product of the radices must be a little above the number of makers")
+    }
+
+    pub(crate) fn all_blocks(&self) -> usize {
+        self.groups as usize * self.blocks as usize
+    }
+
+    /// Places beyond the traders belong to nobody, and never hold an order.
+    pub(crate) fn places(&self) -> usize {
+        self.all_blocks() * self.block as usize
+    }
+
+    /// The radices of the search's steps.
+    pub(crate) fn steps(&self) -> Vec<usize> {
+        self.radices.iter().map(|&radix| usize::from(radix)).filter(|&radix| radix > 1).collect()
+    }
+
+    /// The positions in a sorted book. The last ones never hold a quote.
+    pub(crate) fn width(&self) -> usize {
+        self.steps().iter().product()
+    }
 }

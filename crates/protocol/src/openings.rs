@@ -7,7 +7,9 @@ use qm_market::{Account, Slot};
 use qm_primitives::{Digest, Pages, Paging};
 use qm_proof::Fingerprint;
 
-use crate::{PacketTable, Venue};
+use crate::{OUTCOME_PAGE_BYTES, PacketTable, Venue};
+
+const WORD_BYTES: usize = size_of::<u32>();
 
 /// A string in which each account has a stretch, and whose Merkle root is signed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -44,7 +46,9 @@ impl Subject {
         let shape = &venue.genesis.shape;
         match self {
             Self::Packets => PacketTable::paging(venue.trader_capacity()),
-            Self::Outcomes => todo!(),
+            Self::Outcomes => {
+                Paging { page_bytes: OUTCOME_PAGE_BYTES, total_bytes: WORD_BYTES * venue.matching.outcomes_len() }
+            }
             Self::Fingerprints => Fingerprint::paging(shape.traders as usize + usize::from(shape.makers) + 1),
         }
     }
@@ -55,7 +59,10 @@ impl Subject {
             _ if !venue.has_room_for(account) => None,
             (Self::Packets, Account::Trader(trader)) => Some(PacketTable::stretch(trader)),
             (Self::Packets, Account::Maker(_)) => None,
-            (Self::Outcomes, _) => todo!(),
+            (Self::Outcomes, _) => {
+                let words = venue.matching.outcome_range(venue.party(account));
+                Some(WORD_BYTES * words.start..WORD_BYTES * words.end)
+            }
             (Self::Fingerprints, _) => Some(Fingerprint::stretch(venue.party(account))),
         }
     }
@@ -88,9 +95,6 @@ impl Venue {
 
     /// An account's number among the circuit's parties.
     pub fn party(&self, account: Account) -> usize {
-        match account {
-            Account::Trader(trader) => trader.0 as usize,
-            Account::Maker(maker) => self.trader_capacity() + usize::from(maker.0),
-        }
+        self.matching.party(account)
     }
 }

@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use qm_circuit::Circuit;
 use qm_market::{Account, Holding, LimitsError, MakerId, TraderId};
+use qm_matching::{Matching, ShapeError};
 use qm_primitives::Digest;
 use rayon::prelude::*;
 
@@ -17,6 +18,8 @@ pub struct Venue {
     pub genesis: Genesis,
     /// Its hash, which every signature and key derivation names.
     pub id: Digest,
+    /// The meaning of the circuit's words.
+    pub matching: Matching,
     circuit: OnceLock<Arc<Circuit>>,
 }
 
@@ -24,6 +27,8 @@ pub struct Venue {
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum GenesisError {
+    #[error(transparent)]
+    Shape(#[from] ShapeError),
     #[error("it is not a genesis file: {0}")]
     Json(#[from] serde_json::Error),
     #[error("limits: {0}")]
@@ -130,7 +135,8 @@ impl Venue {
     /// Checks a genesis file, all but its strength and its accounts' proofs of possession.
     pub fn new(genesis: Genesis) -> Result<Self, GenesisError> {
         genesis.check()?;
-        Ok(Self { id: Digest::of("quillmark genesis", &genesis), genesis, circuit: OnceLock::new() })
+        let matching = Matching::new(genesis.shape, genesis.limits)?;
+        Ok(Self { id: Digest::of("quillmark genesis", &genesis), genesis, matching, circuit: OnceLock::new() })
     }
 
     /// Reads a genesis file for a real process, which refuses weak proofs.
@@ -165,6 +171,6 @@ impl Venue {
 
     /// The circuit that every slot runs. It is built on first use, as clients and relays never need it.
     pub fn circuit(&self) -> &Arc<Circuit> {
-        self.circuit.get_or_init(|| todo!())
+        self.circuit.get_or_init(|| Arc::new(self.matching.circuit()))
     }
 }

@@ -28,6 +28,7 @@ const DIGIT_BITS: usize = 4;
 #[derive(Debug)]
 pub struct Split<'b> {
     opened: TensorId,
+    value: Secret<'b>,
     mask: RefCell<Bits<'b>>,
     /// Flat, as everything here is until it is handed out.
     wrapped: Secret<'b>,
@@ -40,11 +41,18 @@ impl<'b> Split<'b> {
         let x = x.into();
         let (shape, len) = (x.shape().to_vec(), x.shape().iter().product());
         let mut mask = Bits::new(x.builder().bits(&[WORD_BITS, len]));
-        let opened = (x.reshape(&[len]) + mask.number(0..WORD_BITS)).plus(1 << SMALL_BITS).open().tensor();
+        let addend = (mask.number(0..WORD_BITS) + (1 << SMALL_BITS)).shared();
+        let sum = (x.reshape(&[len]) + &addend).open();
+        let (opened, value) = (sum.tensor(), (sum - addend).reshape(&shape));
         let top = Piece { gate: opened, less: Word::ZERO, start: WORD_BITS - 1, width: 1 };
         let wrapped = Query::new(Key::Piece(top), top.start..WORD_BITS, 1, |_, c, r| c < r);
         let wrapped = mask.look_up(opened, &[wrapped]).reshape(&[len]);
-        Self { opened, mask: RefCell::new(mask), wrapped, shape }
+        Self { opened, value, mask: RefCell::new(mask), wrapped, shape }
+    }
+
+    /// `x` itself. It is early, so it needs no wire of its own.
+    pub fn value(&self) -> &Secret<'b> {
+        &self.value
     }
 
     fn piece(&self, less: Word, bits: Range<usize>) -> Piece {

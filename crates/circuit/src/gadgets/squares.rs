@@ -11,17 +11,17 @@ use crate::Secret;
 use crate::maps::Key;
 
 /// For early `words[run, place]`, with short runs: `out[run, place, k]` says that the word is a non-square, and that
-/// just `k` earlier words of its run are. It is a wire, two rounds later. `k` goes up to `most`, exclusive.
+/// just `k` earlier words of its run are. It is a wire, two rounds later.
 ///
 /// A word of zero is opened as zero. So a sender must draw its words at random, to keep errors from hitting zero.
-pub fn non_squares_in_runs<'b>(words: &Secret<'b>, most: usize) -> Secret<'b> {
+pub fn non_squares_in_runs<'b>(words: &Secret<'b>) -> Secret<'b> {
     let (builder, &[runs, run]) = (words.builder(), words.shape()) else { panic!("expected [run, place]") };
     let (signs, (roots, _)) = (builder.bits(&[run, runs]), builder.units(&[runs, run]));
     let squares = roots.monomials(&roots);
     let factor = &squares - squares.monomials(&signs.transpose()) * 2;
     let gate = words.times(&factor).open().tensor();
 
-    let cases: Vec<_> = (0..run).flat_map(|place| (0..most.min(place + 1)).map(move |k| (place, k))).collect();
+    let cases: Vec<_> = (0..run).flat_map(|place| (0..=place).map(move |k| (place, k))).collect();
     let query = Query::new(Key::Characters { gate, run }, 0..run, cases.len(), |case, characters, signs| {
         let is_non_square = |&place: &usize| characters / 3usize.pow(place as u32) % 3 == 1 - (signs >> place & 1);
         let (place, k) = cases[case];
@@ -29,7 +29,7 @@ pub fn non_squares_in_runs<'b>(words: &Secret<'b>, most: usize) -> Secret<'b> {
     });
     let wires = Bits::new(signs).look_up(gate, &[query]).wire();
     let place_of = |(case, &(place, k)): (usize, &(usize, usize))| {
-        wires.at(0, case).reshape(&[runs, 1, 1]).pad(1, place, run - 1 - place).pad(2, k, most - 1 - k)
+        wires.at(0, case).reshape(&[runs, 1, 1]).pad(1, place, run - 1 - place).pad(2, k, run - 1 - k)
     };
-    cases.iter().enumerate().map(place_of).fold(builder.constant(&[runs, run, most], 0), |sum, part| sum + part)
+    cases.iter().enumerate().map(place_of).fold(builder.constant(&[runs, run, run], 0), |sum, part| sum + part)
 }

@@ -1,0 +1,35 @@
+//! Prints what one slot's circuit costs, stage by stage.
+//!
+//!     cargo run --release -p qm-matching --example costs -- [TRADERS MAKERS ASSETS PEAK]
+
+use std::time::Instant;
+
+use qm_market::Limits;
+use qm_matching::{Matching, Shape};
+
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let given: Vec<u32> = std::env::args().skip(1).map(|arg| arg.parse()).collect::<Result<_, _>>()?;
+    let [traders, makers, assets, peak] = if given.is_empty() {
+        [40_000, 120, 32, 500]
+    } else {
+        given.try_into().map_err(|_| "give four numbers: traders, makers, assets and peak")?
+    };
+    let start = Instant::now();
+    let shape = Shape::for_peak(traders, makers.try_into()?, assets.try_into()?, peak)?;
+    let chosen = start.elapsed();
+    let circuit = Matching::new(shape, Limits { assets: assets.try_into()?, ..Limits::default() })?.circuit();
+    println!("{shape:?}\n{} lanes, at most {:.2}% busy at the peak", shape.lanes(), 100.0 * shape.busy_share(peak));
+    println!(
+        "chosen in {chosen:.0?}, built in {:.0?}, {} words of state\n",
+        start.elapsed() - chosen,
+        circuit.state_len()
+    );
+
+    let columns = ["run words", "tape words", "terms", "sum words", "tensors", "last round"];
+    println!("{:16}{}", "", columns.map(|name| format!("{name:>12}")).concat());
+    for (stage, cost) in circuit.cost_by_stage().into_iter().chain([("total", circuit.cost())]) {
+        let counts = [cost.run_words, cost.tape_words, cost.terms, cost.sum_words, cost.tensors, cost.rounds];
+        println!("{stage:16}{}", counts.map(|count| format!("{count:12}")).concat());
+    }
+    Ok(())
+}

@@ -1,0 +1,96 @@
+//! The words that each party is given, and what they mean once it has unmasked them.
+//!
+//! | party | words |
+//! | --- | --- |
+//! | a trader | `status + 8 * maker`; the price, negated for a seller; a statement word |
+//! | a maker | `fills + 32 * lots` for each book; a bit for each holding that was short; a statement word |
+//! | the public party | for each transfer, one if it took effect |
+//!
+//! The list of all outcomes is the parties' words in the order of their numbers.
+
+use std::ops::Range;
+
+use p3_field::{PrimeCharacteristicRing, PrimeField32};
+use qm_market::{Holding, Lots, MAX_FILLS, MakerId, Outcome, PRICE_BOUND, Price, Report, ReportLine, Status};
+use qm_primitives::Word;
+
+use crate::Matching;
+use crate::state::signed;
+
+/// The words in a trader's outcome.
+pub const TRADER_OUTCOME_WORDS: usize = 3;
+
+pub(crate) const STATUSES: u32 = Status::ALL.len() as u32;
+pub(crate) const FILL_COUNTS: u32 = MAX_FILLS as u32 + 1;
+pub(crate) const SHORT_BITS_PER_WORD: usize = 17;
+
+/// Words that no run of the circuit gives. They were unmasked with the wrong keys, or are not the venue's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the words are not ones that the market can give")]
+pub struct Garbled;
+
+impl Matching {
+    pub(crate) fn short_words(&self) -> usize {
+        (self.assets() + 1).div_ceil(SHORT_BITS_PER_WORD)
+    }
+
+    /// The words in a maker's report.
+    pub fn report_words(&self) -> usize {
+        self.limits.book_count() + self.short_words() + 1
+    }
+
+    /// The length of the list of all outcomes.
+    pub fn outcomes_len(&self) -> usize {
+        self.outcome_range(self.public_party()).end
+    }
+
+    /// Where a party's words are in the list of all outcomes. Empty if there is no such party.
+    pub fn outcome_range(&self, party: usize) -> Range<usize> {
+        let start = |party: usize| {
+            let makers = party.saturating_sub(self.traders()).min(self.makers());
+            let verdicts = if party > self.public_party() { self.shape.transfers as usize } else { 0 };
+            party.min(self.traders()) * TRADER_OUTCOME_WORDS + makers * self.report_words() + verdicts
+        };
+        start(party)..start(party.saturating_add(1))
+    }
+
+    /// A trader's outcome, and its word for a [`crate::StatementReader`]. An absent trader's status is cover.
+    pub fn read_outcome(&self, words: &[Word]) -> Result<(Outcome, Word), Garbled> {
+        let &[first, price, statement] = words else { return Err(Garbled) };
+        let (status, maker) = (first.as_canonical_u32() % STATUSES, first.as_canonical_u32() / STATUSES);
+        let (status, price) = (Status::ALL[status as usize], signed(price).unsigned_abs() as u32);
+        let is_fill = (maker < self.shape.makers.into()) & (1..PRICE_BOUND).contains(&price);
+        let is_blank = (status <= Status::Busy) & (maker == 0) & (price == 0);
+        let is_filled = status == Status::Filled;
+        let fill = Outcome::filled(MakerId(maker as u16), Price(price)).fill.filter(|_| is_filled);
+        ((is_filled & is_fill) | (!is_filled & is_blank))
+            .then_some((Outcome { status, fill }, statement))
+            .ok_or(Garbled)
+    }
+
+    /// A maker's report, and its word for a [`crate::StatementReader`].
+    pub fn read_report(&self, words: &[Word]) -> Result<(Report, Word), Garbled> {
+        let (&statement, rest) = words.split_last().filter(|_| words.len() == self.report_words()).ok_or(Garbled)?;
+        let (books, short) = rest.split_at(self.limits.book_count());
+        let mut report = Report::default();
+        for (book, word) in self.limits.books().zip(books) {
+            let (fills, lots) = (word.as_canonical_u32() % FILL_COUNTS, word.as_canonical_u32() / FILL_COUNTS);
+            let (least, most) = self.limits.sizes(book);
+            if !(fills * least.0..=fills * most.0).contains(&lots) {
+                return Err(Garbled);
+            }
+            report.lines.extend((fills > 0).then_some(ReportLine { book, fills: fills as u8, lots: Lots(lots) }));
+        }
+        let is_short =
+            |at: usize| short[at / SHORT_BITS_PER_WORD].as_canonical_u32() >> (at % SHORT_BITS_PER_WORD) & 1 == 1;
+        let holdings = Holding::all(self.limits.assets).enumerate();
+        report.short = holdings.filter_map(|(at, holding)| is_short(at).then_some(holding)).collect();
+        Ok((report, statement))
+    }
+
+    /// From the public party's words: whether each of the slot's transfers took effect. Spare entries are true.
+    pub fn read_verdicts(&self, words: &[Word]) -> Result<Vec<bool>, Garbled> {
+        let is_sound = words.len() == self.shape.transfers as usize && words.iter().all(|&word| word <= Word::ONE);
+        is_sound.then(|| words.iter().map(|&word| word == Word::ONE).collect()).ok_or(Garbled)
+    }
+}

@@ -1,0 +1,134 @@
+//! What is public about a slot, and how the circuit is told it.
+
+use qm_circuit::maps::{Entries, Pick, Public};
+use qm_market::{Account, Board, Holding, Slot, Transfer};
+use qm_primitives::{Digest, Word, Words};
+
+use crate::lottery::Deal;
+use crate::{Matching, Seating, stages};
+
+/// All that is fixed at a slot's seal, apart from the packets.
+#[derive(Clone, Copy, Debug)]
+pub struct Sealed<'a> {
+    /// Which slot it is.
+    pub slot: Slot,
+    /// The quotes in force.
+    pub board: &'a Board,
+    /// By trader, whether its packet is in the slot. Traders past the end are absent, and an absent one counts as cover.
+    pub present: &'a [bool],
+    /// At most `Shape::transfers`, of which no two clash.
+    pub transfers: &'a [Transfer],
+    /// The hash that draws the slot's lotteries.
+    pub lottery: Digest,
+    /// The seating of the parent state.
+    pub parent: &'a Seating,
+}
+
+/// Why a slot does not fit the circuit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum SealedError {
+    #[error("the board has other limits than the venue, or a maker for whom there is no room")]
+    Board,
+    #[error("the seating is of another shape")]
+    Seating,
+    #[error("there are more transfers than a slot takes")]
+    Transfers,
+    #[error("transfer {0} names no balance, is too large, or moves the same balance as an earlier one")]
+    Transfer(usize),
+}
+
+/// The circuit's public inputs. Each stage writes its own, beside the code that reads them.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Input {
+    OldRows,
+    OldPlaces,
+    OldBlocks,
+    TransferReads,
+    TransferMakerReads,
+    TransferAmounts,
+    TransferTraderWrites,
+    TransferMakerWrites,
+    Senders,
+    AbsentFlags,
+    Needs,
+    Keys,
+    Tickets,
+    MakerCodes,
+    NewPlaces,
+    TraderStatement,
+    MakerStatement,
+}
+
+impl Input {
+    const COUNT: usize = Self::MakerStatement as usize + 1;
+
+    pub fn constant(self) -> Public {
+        Public(self as usize)
+    }
+
+    pub fn entries(self) -> Entries {
+        Entries(self as usize)
+    }
+
+    /// Picks whole rows of `width` words, the first of which is at `offset`.
+    pub fn rows(self, offset: usize, width: usize) -> Pick {
+        Pick { picks: self as usize, offset, stride: width, width }
+    }
+}
+
+/// The public inputs while they are being written.
+pub(crate) struct Inputs([Vec<Word>; Input::COUNT]);
+
+impl Inputs {
+    pub fn extend(&mut self, input: Input, words: impl IntoIterator<Item = Word>) {
+        self.0[input as usize].extend(words);
+    }
+
+    pub fn numbers(&mut self, input: Input, numbers: impl IntoIterator<Item = usize>) {
+        self.extend(input, numbers.into_iter().map(|number| Word::new(number as u32)));
+    }
+
+    /// Adds `out[to] += coefficient * x[from]` to a sparse map.
+    pub fn entry(&mut self, input: Input, to: usize, from: usize, coefficient: i64) {
+        self.0[input as usize].extend_from_slice(&Entries::entry(to, from, coefficient));
+    }
+}
+
+impl Matching {
+    /// The circuit's public inputs for one slot, by index.
+    pub fn public_inputs(&self, sealed: &Sealed) -> Result<Vec<Words>, SealedError> {
+        self.check(sealed)?;
+        let mut inputs = Inputs(Default::default());
+        stages::publish(self, sealed, &Deal::draw(&self.shape, sealed.parent, &sealed.lottery), &mut inputs);
+        Ok(inputs.0.map(Words::from).into())
+    }
+
+    pub(crate) fn check(&self, Sealed { board, transfers, parent, .. }: &Sealed) -> Result<(), SealedError> {
+        let has_room = |book| board.quotes(book).last().is_none_or(|quote| quote.maker.0 < self.shape.makers);
+        if *board.limits() != self.limits || !self.limits.books().all(has_room) {
+            return Err(SealedError::Board);
+        }
+        if !parent.fits(&self.shape) {
+            return Err(SealedError::Seating);
+        }
+        if transfers.len() > self.shape.transfers as usize {
+            return Err(SealedError::Transfers);
+        }
+        let is_sound = |at: usize| {
+            let transfer = &transfers[at];
+            self.has_balance(transfer.account, transfer.holding)
+                && transfer.amount < transfer.holding.bound()
+                && !transfers[..at].iter().any(|earlier| earlier.clashes_with(transfer))
+        };
+        (0..transfers.len()).find(|&at| !is_sound(at)).map_or(Ok(()), |at| Err(SealedError::Transfer(at)))
+    }
+
+    fn has_balance(&self, account: Account, holding: Holding) -> bool {
+        let has_room = match account {
+            Account::Trader(trader) => trader.0 < self.shape.traders,
+            Account::Maker(maker) => maker.0 < self.shape.makers,
+        };
+        has_room && Holding::all(self.limits.assets).any(|listed| listed == holding)
+    }
+}

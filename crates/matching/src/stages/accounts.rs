@@ -1,0 +1,43 @@
+//! Bringing the accounts up to date from the previous state.
+//!
+//! The traders' table is by far the largest thing in a run, and it has to be opened under this run's masks before
+//! anything can be selected from it. So that one opening also does the previous slot's settlement: it adds each
+//! seat's change to the trader who had the seat. That product needs the old blocks to be whole, and so the table is
+//! laid out as the old blocks, shuffled. The new blocks are its columns.
+
+use qm_circuit::Secret;
+use qm_circuit::gadgets::Split;
+
+use super::cash::Amount;
+use crate::Matching;
+use crate::lottery::Deal;
+use crate::sealed::{Input, Inputs};
+
+/// The state's table, `[row, account]`: the traders' accounts after `transfers`, and before this slot's trades.
+pub fn traders<'b>(matching: &Matching, carry: &Secret<'b>, transfers: &Secret<'b>) -> Secret<'b> {
+    carry.builder().stage("accounts");
+    let (shape, layout) = (&matching.shape, matching.layout());
+    let (blocks, block, seats) = (shape.all_blocks(), shape.block as usize, shape.seats as usize);
+    let took = carry.map(&[blocks, block, seats], Input::OldPlaces.rows(0, seats)).wire();
+    let changes = Input::OldBlocks.rows(layout.changes, seats * layout.account);
+    let changes = carry.map(&[blocks, seats, layout.account], changes).wire();
+    let before = carry.map(transfers.shape(), Input::OldRows.rows(layout.table, layout.account));
+    (took.matmul(&changes).reshape(transfers.shape()) + before + transfers).state()
+}
+
+/// The makers' accounts, `[maker, account]`, with their three limbs of cash carried into two. Not early.
+pub fn makers<'b>(matching: &Matching, carry: &Secret<'b>) -> Secret<'b> {
+    carry.builder().stage("accounts");
+    let layout = matching.layout();
+    let words = carry.slice(0, layout.makers..layout.len).reshape(&[matching.makers(), layout.account + 1]);
+    let [units, middle, high] = [0, 1, 2].map(|limb| words.at(1, layout.low + limb));
+    let cash = Amount { units: Split::new(units), middle: Split::new(middle) }.cash();
+    Secret::concat(1, &[words.slice(1, 0..layout.low), Secret::stack(1, &[cash.low, cash.high + high])]).shared()
+}
+
+pub fn publish(matching: &Matching, deal: &Deal, inputs: &mut Inputs) {
+    let old_places = || deal.old_places.iter().map(|&place| place as usize);
+    inputs.numbers(Input::OldPlaces, old_places());
+    inputs.numbers(Input::OldRows, old_places().map(|place| matching.shape.row_of(place)));
+    inputs.numbers(Input::OldBlocks, deal.old_blocks.iter().map(|&block| block as usize));
+}

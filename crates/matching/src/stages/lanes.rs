@@ -1,0 +1,137 @@
+//! Finding the real orders among the packets, and giving each a seat and a lane.
+//!
+//! An order takes seat k of its block if k orders come before it there, and lane k of its group if k orders come
+//! before it there. It is served if both exist. Counts are held as one-hots that are cut off at the number of seats, so
+//! adding two counts is multiplying two short polynomials.
+
+use p3_field::PrimeCharacteristicRing;
+use qm_circuit::gadgets::{Split, non_squares_in_runs, not_negative};
+use qm_circuit::maps::Pick;
+use qm_circuit::{Quadratic, Secret};
+use qm_primitives::Word;
+
+use super::bits_of;
+use crate::lottery::Deal;
+use crate::sealed::{Input, Inputs};
+use crate::{Matching, PACKET_WORDS, Sealed};
+
+/// This many neighbours are counted in one lookup.
+const RUN: usize = 4;
+
+/// The way from places to lanes, and back.
+pub struct Lanes<'b> {
+    /// `[place]`: whether it holds an order.
+    pub real: Secret<'b>,
+    /// `[block, place, seat]`: the state's seats.
+    seats: Secret<'b>,
+    /// `[group, seat of the group, lane]`. An empty seat may point at another's lane: it gives nothing and is not read.
+    lanes: Secret<'b>,
+    /// Both, transposed.
+    inward: (Secret<'b>, Secret<'b>),
+}
+
+impl<'b> Lanes<'b> {
+    /// From `[place, word]` to `[seat, word]`.
+    pub fn to_seats(&self, by_place: &Secret<'b>) -> Secret<'b> {
+        Self::apply(&self.inward.0, by_place).wire()
+    }
+
+    /// From `[seat, word]` to `[lane, word]`. An empty lane gets zeros.
+    pub fn to_lanes(&self, by_seat: &Secret<'b>) -> Quadratic<'b> {
+        Self::apply(&self.inward.1, by_seat)
+    }
+
+    /// From `[lane, word]` to `[seat, word]`. A seat without a lane gets zeros.
+    pub fn back_to_seats(&self, by_lane: &Secret<'b>) -> Quadratic<'b> {
+        Self::apply(&self.lanes, by_lane)
+    }
+
+    /// From `[seat, word]` to `[place, word]`. A place without a seat gets zeros.
+    pub fn back_to_places(&self, by_seat: &Secret<'b>) -> Quadratic<'b> {
+        Self::apply(&self.seats, by_seat)
+    }
+
+    fn apply(selector: &Secret<'b>, rows: &Secret<'b>) -> Quadratic<'b> {
+        let words = rows.shape()[rows.shape().len() - 1];
+        selector.matmul(rows).reshape(&[selector.shape()[0] * selector.shape()[1], words])
+    }
+}
+
+/// Some words of each place's packet, not early. An absent trader's are zero.
+pub fn deal<'b>(matching: &Matching, packets: &Secret<'b>, words: std::ops::Range<usize>) -> Secret<'b> {
+    let pick = Pick { stride: PACKET_WORDS, ..Input::Senders.rows(words.start, words.len()) };
+    packets.map(&[matching.shape.places(), words.len()], pick)
+}
+
+pub fn assign<'b>(matching: &Matching, packets: &Secret<'b>) -> Lanes<'b> {
+    let (builder, shape) = (packets.builder(), &matching.shape);
+    let (places, block, seats) = (shape.places(), shape.block as usize, shape.seats as usize);
+    let (groups, blocks, group_lanes) = (shape.groups as usize, shape.blocks as usize, shape.group_lanes as usize);
+    let run = RUN.min(block);
+
+    builder.stage("flags");
+    let flags = deal(matching, packets, 0..1) + builder.public(&[places, 1], Input::AbsentFlags.constant());
+    let in_run = non_squares_in_runs(&flags.wire().reshape(&[places / run, run]));
+    let real = in_run.sum(2).reshape(&[places]);
+
+    builder.stage("seats");
+    let in_run = in_run.slice(2, 0..run.min(seats));
+    let more_than = in_run.sum(1).pad(1, 0, seats - run.min(seats));
+    let at_least = Secret::concat(1, &[builder.constant(&[places / run, 1], 1), more_than.slice(1, 0..seats - 1)]);
+    let before = counts_before(&(at_least - more_than).shared(), block / run);
+    let taken = in_run.matmul(&shifts(&before, run.min(seats))).state().reshape(&[groups * blocks, block, seats]);
+
+    builder.stage("lanes");
+    let first_lane = if blocks == 1 {
+        builder.constant(&[groups, 1], 1).pad(1, 0, group_lanes - 1)
+    } else {
+        let before = real.reshape(&[groups, blocks, block]).sum(2).sums_before(1).reshape(&[groups * blocks]);
+        one_hot(&before, blocks * block, group_lanes)
+    };
+    let lanes = shifts(&first_lane, seats);
+    let by_group = [groups, blocks * seats, group_lanes];
+    let inward = (taken.transpose(), lanes.reshape(&by_group).transpose());
+    Lanes { real, seats: taken, lanes: lanes.reshape(&by_group), inward }
+}
+
+/// From `[n, i]` to `[n, count, i]`: each row moved along by 0, 1, 2 and so on. Multiplying by it adds a count.
+fn shifts<'b>(rows: &Secret<'b>, count: usize) -> Secret<'b> {
+    let len = rows.shape()[1];
+    Secret::stack(1, &(0..count).map(|by| rows.pad(1, by, 0).slice(1, 0..len)).collect::<Vec<_>>())
+}
+
+/// For counts `[run, seat]` in blocks of `runs`: the total of the earlier runs of the block, by Sklansky's scan.
+fn counts_before<'b>(counts: &Secret<'b>, runs: usize) -> Secret<'b> {
+    let (all_runs, seats) = (counts.shape()[0], counts.shape()[1]);
+    let (mut totals, mut span) = (counts.reshape(&[all_runs, 1, seats]), 1);
+    while span < runs {
+        let halves = totals.reshape(&[all_runs / (2 * span), 2, span, seats]);
+        // Nothing comes after a block's last run, so the block's own total is never needed.
+        let needed = if 2 * span == runs { span - 1 } else { span };
+        let (first, mut second) = (halves.at(1, 0), halves.at(1, 1).slice(1, 0..needed));
+        if needed > 0 {
+            second = second.matmul(&shifts(&first.at(1, span - 1), seats)).wire();
+        }
+        (totals, span) = (Secret::concat(1, &[first, second]), 2 * span);
+    }
+    let zero = counts.builder().constant(&[all_runs / runs, 1, 1], 1).pad(2, 0, seats - 1);
+    Secret::concat(1, &[zero, totals.slice(1, 0..runs - 1)]).reshape(&[all_runs, seats])
+}
+
+/// For `0 <= x <= most`: its one-hot, cut off at `count`.
+fn one_hot<'b>(x: &Secret<'b>, most: usize, count: usize) -> Secret<'b> {
+    let low_bits = bits_of(count - 1) / 2;
+    let highs = count.div_ceil(1 << low_bits);
+    let low = Split::new(x * 2).digit(0, low_bits, 1 << low_bits).wire();
+    let exact = (x - low.weigh(1, |digit| digit as i64)).scale(Word::TWO.div_2exp_u64(low_bits as u64));
+    let high = Split::new(exact).digit(0, bits_of(highs - 1), highs).wire();
+    let fits = not_negative(-x + (count as i64 - 1), bits_of(most.max(count))).wire();
+    high.outer(&fits.times_each(&low).wire()).wire().slice(1, 0..count)
+}
+
+pub fn publish(matching: &Matching, sealed: &Sealed, deal: &Deal, inputs: &mut Inputs) {
+    let senders = || deal.seating.traders().map(|trader| sealed.is_present(matching, trader).then_some(trader));
+    inputs.extend(Input::Senders, senders().map(|sender| sender.map_or(Pick::NONE, Word::from_usize)));
+    // One is a square, so it is cover. Zero would be too, but its opening would not be uniform.
+    inputs.extend(Input::AbsentFlags, senders().map(|sender| Word::from_bool(sender.is_none())));
+}

@@ -1,0 +1,66 @@
+//! One slot, as a circuit. Each stage is a file, which also writes the public inputs that the stage reads.
+//!
+//! Every gate goes in the earliest round that it can, so stages that do not need each other run side by side.
+
+mod accounts;
+mod cash;
+mod funds;
+mod lanes;
+mod orders;
+mod pick;
+mod quotes;
+mod rank;
+mod replies;
+mod search;
+mod settle;
+mod transfers;
+
+use qm_circuit::{Builder, Circuit};
+
+use crate::lottery::Deal;
+use crate::sealed::Inputs;
+use crate::{Matching, PACKET_WORDS, Sealed};
+
+impl Matching {
+    /// The circuit that every slot runs.
+    pub fn circuit(&self) -> Circuit {
+        let builder = Builder::default();
+        builder.stage("load");
+        let (packets, carry) = (builder.input(self.traders(), PACKET_WORDS), builder.carry(self.state_len()));
+
+        // The state's gates are made in the order of its parts: seats, table, changes, makers.
+        let lanes = lanes::assign(self, &packets);
+        let makers = accounts::makers(self, &carry);
+        let transfers = transfers::check(self, &carry, &makers);
+        let (traders, makers) = (accounts::traders(self, &carry, &transfers.to_traders), makers + &transfers.to_makers);
+
+        let quotes = quotes::find_live(self, &makers);
+        let orders = orders::decode(self, &lanes, &packets);
+        let funds = funds::check(self, &lanes, &traders, &orders);
+        let reach = rank::reach(self, &orders, &funds.funded);
+        let rank = rank::in_book(self, &orders.book, &reach.quotes);
+        let picks = pick::quotes(self, &orders, &quotes.tickets, &reach, &rank);
+        let traded = settle::trades(self, &lanes, &orders, &funds, &picks, &makers);
+
+        // The outcomes' gates are made in the order of the parties.
+        replies::to_traders(self, &lanes, &orders, &funds, &picks, &traders);
+        replies::to_makers(self, &orders, &picks, &traded, &quotes.live, &makers);
+        replies::to_everybody(self, &transfers.verdicts);
+        builder.finish(self.parties(), self.traders())
+    }
+}
+
+/// Writes every stage's public inputs.
+pub(crate) fn publish(matching: &Matching, sealed: &Sealed, deal: &Deal, inputs: &mut Inputs) {
+    let places = deal.seating.places();
+    lanes::publish(matching, sealed, deal, inputs);
+    accounts::publish(matching, deal, inputs);
+    transfers::publish(matching, sealed, &places, inputs);
+    quotes::publish(matching, sealed, inputs);
+    replies::publish(matching, sealed, &places, inputs);
+}
+
+/// The number of bits that `n` needs.
+fn bits_of(n: usize) -> usize {
+    (usize::BITS - n.leading_zeros()) as usize
+}

@@ -1,0 +1,59 @@
+//! Reading each lane's order out of its packet, whatever words the trader sent.
+//!
+//! The head's digits always give some book, or none. What is left of the head is called the size, and may be any word.
+//! The order is valid if that is in the book's band and the bound is a key. Then the packet is exactly that order's
+//! encoding, so the verdict never depends on the masks. An empty lane has size zero, and so is invalid.
+//!
+//! From here on an invalid lane may hold garbage, until `funded` multiplies it away.
+
+use p3_field::PrimeCharacteristicRing;
+use qm_circuit::Secret;
+use qm_circuit::gadgets::Split;
+use qm_market::{BANDS, BOOKS_PER_ASSET, PRICE_BOUND};
+use qm_primitives::Word;
+
+use super::bits_of;
+use super::lanes::{Lanes, deal};
+use crate::packet::{ASSET_AT, KIND_AT, SIZE_AT};
+use crate::{Matching, PACKET_WORDS};
+
+/// Each lane's order. All are early.
+pub struct Orders<'b> {
+    /// One-hot, `[lane, asset]`.
+    pub asset: Secret<'b>,
+    /// One-hot, `[lane, book]`.
+    pub book: Secret<'b>,
+    pub sells: Secret<'b>,
+    pub size: Secret<'b>,
+    /// The limit, as a key.
+    pub bound: Split<'b>,
+    /// `[lane, side]`: whether it is a valid order of that side.
+    pub valid: Secret<'b>,
+}
+
+pub fn decode<'b>(matching: &Matching, lanes: &Lanes<'b>, packets: &Secret<'b>) -> Orders<'b> {
+    let (builder, count, assets) = (packets.builder(), matching.shape.lanes(), matching.assets());
+    builder.stage("gather");
+    let seated = lanes.to_seats(&deal(matching, packets, 1..PACKET_WORDS).wire());
+
+    builder.stage("decode");
+    let [head, bound] =
+        [0, 1].map(|word| Split::new(lanes.to_lanes(&seated.slice(1, word..word + 1)).reshape(&[count])));
+    let kind = head.digit(KIND_AT - 1, bits_of(BOOKS_PER_ASSET - 1), BOOKS_PER_ASSET).wire();
+    let asset = head.digit(ASSET_AT - 1, bits_of(assets - 1), assets).wire();
+    let book = asset.outer(&kind).wire();
+    let fields = kind.weigh(1, |kind| (kind as i64) << KIND_AT) + asset.weigh(1, |asset| (asset as i64) << ASSET_AT);
+    let size = (head.value() - fields).scale(Word::ONE.div_2exp_u64(SIZE_AT as u64)).shared();
+
+    let tops: [u32; BANDS + 1] =
+        std::array::from_fn(|i| i.checked_sub(1).map_or(0, |band| matching.limits.bands[band].0));
+    let at_most = Secret::stack(1, &Split::new(&size).at_most(tops));
+    let in_band = at_most.slice(1, 1..BANDS + 1) - at_most.slice(1, 0..BANDS);
+    let listed_kind = book.reshape(&[count, assets, 2, BANDS]).sum(1);
+    let fits = in_band.select(&listed_kind.transpose()).wire();
+    let [is_key] = bound.at_most([PRICE_BOUND - 1]);
+    let valid = is_key.times_each(&fits).wire();
+
+    let sells = kind.slice(1, BANDS..BOOKS_PER_ASSET).sum(1).shared();
+    Orders { asset, book, sells, size, bound, valid }
+}

@@ -1,0 +1,86 @@
+//! Everybody's outcome. `crate::outcomes` says what the words mean.
+
+use qm_circuit::{Quadratic, Secret};
+use qm_market::Status;
+
+use super::funds::Funds;
+use super::lanes::Lanes;
+use super::orders::Orders;
+use super::pick::Picks;
+use crate::outcomes::{FILL_COUNTS, SHORT_BITS_PER_WORD, STATUSES};
+use crate::sealed::{Input, Inputs};
+use crate::state::HIGH_BITS;
+use crate::statement::Turn;
+use crate::{Matching, Sealed};
+
+pub fn to_traders<'b>(
+    matching: &Matching,
+    lanes: &Lanes<'b>,
+    orders: &Orders<'b>,
+    funds: &Funds<'b>,
+    picks: &Picks<'b>,
+    table: &Secret<'b>,
+) {
+    table.builder().stage("outcomes");
+    // An order starts as busy, and each test that it passes moves it on.
+    let step = |from: Status, to: Status| to as i64 - from as i64;
+    let status = orders.valid.sum(1) * step(Status::Invalid, Status::Unfunded)
+        + &funds.funded * step(Status::Unfunded, Status::NoQuote)
+        + &picks.filled * step(Status::NoQuote, Status::Filled)
+        + step(Status::Busy, Status::Invalid);
+    let by_lane = Secret::stack(1, &[status + picks.maker() * STATUSES.into(), picks.price.value().clone()]);
+    let busy = (&lanes.real * step(Status::Cover, Status::Busy)).repeat(1, 1).pad(1, 0, 1);
+    let by_place = (lanes.back_to_places(&lanes.back_to_seats(&by_lane).wire()) + busy).wire();
+
+    let by_trader = by_place.map(&[matching.traders(), 2], Input::NewPlaces.rows(0, 2));
+    let statement = table.map(&[matching.traders(), 1], Input::TraderStatement.entries());
+    Quadratic::from(Secret::concat(1, &[by_trader, statement])).outcome(0);
+}
+
+pub fn to_makers<'b>(
+    matching: &Matching,
+    orders: &Orders<'b>,
+    picks: &Picks<'b>,
+    traded: &Secret<'b>,
+    live: &Secret<'b>,
+    makers: &Secret<'b>,
+) {
+    makers.builder().stage("reports");
+    let (count, holdings, books) = (matching.makers(), live.shape()[1], matching.limits.book_count());
+    let line = (traded * FILL_COUNTS.into() + &picks.filled).times_each(&picks.maker_low).wire();
+    let by_maker = picks.maker_high.outer(&line).wire().slice(1, 0..count).transpose();
+    let lines = by_maker.matmul(&orders.book.pad(1, 0, matching.report_words() - books));
+
+    let short = (-live + 1).pad(1, 0, matching.short_words() * SHORT_BITS_PER_WORD - holdings);
+    let short = short.reshape(&[count, matching.short_words(), SHORT_BITS_PER_WORD]).weigh(2, |bit| 1 << bit);
+    let statement = makers.map(&[count, 1], Input::MakerStatement.entries());
+    (lines + Secret::concat(1, &[short, statement]).pad(1, books, 0)).outcome(matching.traders());
+}
+
+pub fn to_everybody(matching: &Matching, verdicts: &Secret) {
+    verdicts.builder().stage("transfers");
+    Quadratic::from(verdicts.repeat(0, 1)).outcome(matching.public_party());
+}
+
+pub fn publish(matching: &Matching, sealed: &Sealed, places: &[usize], inputs: &mut Inputs) {
+    let (layout, places) = (matching.layout(), &places[..matching.traders()]);
+    inputs.numbers(Input::NewPlaces, places.iter().copied());
+    let weights: &[(usize, i64)] = match Turn::of(sealed.slot, matching.assets()) {
+        Turn::Lots(asset) => &[(asset, 1)],
+        Turn::CashResidue => &[(layout.low, 1), (layout.high, 1 << HIGH_BITS)],
+        Turn::CashRoughly => &[(layout.high, 1)],
+    };
+    for &(column, weight) in weights {
+        for (trader, &place) in places.iter().enumerate() {
+            inputs.entry(
+                Input::TraderStatement,
+                trader,
+                matching.shape.row_of(place) * layout.account + column,
+                weight,
+            );
+        }
+        for maker in 0..matching.makers() {
+            inputs.entry(Input::MakerStatement, maker, maker * layout.account + column, weight);
+        }
+    }
+}
