@@ -7,8 +7,8 @@ use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
 
-use qm_market::{Account, Board, Holding, MakerId, Order, OrderError, Outcome, Rule, RuleError, Slot, TraderId};
-use qm_primitives::{Digest, Time};
+use qm_market::{Account, Board, MakerId, Order, OrderError, Outcome, Rule, RuleError, Slot, TraderId};
+use qm_primitives::{Digest, Time, Word};
 use qm_protocol::{Committee, Grievance, RelayId, Slashing, Transaction, Verdict, ViewingKeys};
 
 use crate::keys::KeyWork;
@@ -114,7 +114,7 @@ pub struct Settled {
     pub digest: Digest,
     /// The client's clock when the last thing that it needed came in.
     pub heard: Time,
-    /// One for each of its traders, in their order.
+    /// One for each of its traders, in their order, but for any that [`Trouble::Garbled`] names.
     pub traders: Vec<TraderOutcome>,
     /// One for each of its makers that took part, in their order. None did in a refused slot.
     pub makers: Vec<MakerOutcome>,
@@ -131,8 +131,8 @@ pub struct TraderOutcome {
     pub outcome: Outcome,
     /// How many valid receipts for the packet the trader holds.
     pub receipts: u8,
-    /// The balance whose turn it was to be stated, as the slot left it.
-    pub statement: Option<(Holding, u64)>,
+    /// One word of its balances, for a [`Tally`](crate::Tally), if it took part in a result.
+    pub statement: Option<Word>,
 }
 
 /// One maker's slot.
@@ -142,8 +142,8 @@ pub struct MakerOutcome {
     pub maker: MakerId,
     /// What its quotes traded.
     pub report: qm_market::Report,
-    /// The balance whose turn it was to be stated, as the slot left it.
-    pub statement: Option<(Holding, u64)>,
+    /// One word of its balances, for a [`Tally`](crate::Tally).
+    pub statement: Word,
 }
 
 impl fmt::Debug for Settled {
@@ -186,6 +186,8 @@ pub enum Trouble {
     Disk(String),
     #[error("slot {0} holds a packet of {1} that this client did not send: another has its keys")]
     ForeignPacket(Slot, Account),
+    #[error("in slot {0} the outcome of {1} is not one that the market can give: three or more nodes are corrupt")]
+    Garbled(Slot, Account),
 }
 
 /// What no honest relay sends.

@@ -135,7 +135,7 @@ impl Client {
             relays: config.relays.iter().map(|&relay| (relay, RelayState::default())).collect(),
             epochs: Epochs::default(),
             clock: None,
-            outbox: Outbox::new(wallet.traders.len(), entropy),
+            outbox: Outbox::new(venue.matching, wallet.traders.len(), entropy),
             journal,
             sent: sent.unwrap_or_default(),
             inboxes: BTreeMap::new(),

@@ -70,6 +70,12 @@ impl<'a> View<'a> {
     }
 }
 
+/// How many of the receipts in hand list these words for a trader.
+pub(crate) fn count_receipts(tables: &[(View, u8)], trader: usize, words: Option<PacketWords>) -> u8 {
+    let listing = tables.iter().filter(|(table, _)| words.is_some() && table.packet(trader) == words);
+    listing.map(|&(_, signers)| signers).sum()
+}
+
 #[derive(Default)]
 pub(crate) struct Inbox {
     pub verdict: Option<Verdict>,

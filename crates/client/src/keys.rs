@@ -74,8 +74,8 @@ impl EpochKeys {
         let held = wallet.accounts.par_iter().zip(&wallet.secrets).with_min_len(GRAIN);
         let tables = many.then(|| PairTables::new(&committee.keys)).transpose()?;
         let parties = held.map(|(&account, secrets)| match &tables {
-            Some(tables) => Ok(tables.party_keys(venue.party(account), &secrets.exchange)),
-            None => PartyKeys::new(&committee.keys, venue.party(account), &secrets.exchange),
+            Some(tables) => Ok(tables.party_keys(venue.matching.party(account), &secrets.exchange)),
+            None => PartyKeys::new(&committee.keys, venue.matching.party(account), &secrets.exchange),
         });
         let parties = parties.collect::<Result<_, _>>()?;
 

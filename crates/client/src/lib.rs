@@ -9,7 +9,7 @@
 //! | whenever an order comes | overwrites that trader's cover | `outbox` |
 //! | half a slot before the close | adds pads and tags, writes its journal, sends | `sending` |
 //! | as the relays answer | checks receipts, paths, the certificate and the nonces | `hearing`, `inbox` |
-//! | once it has them all | unmasks every account's outcome | `settling` |
+//! | once it has them all | unmasks every account's outcome | `reading` |
 //! | once the slot is proved | checks every account's fingerprint | `settling` |
 //!
 //! Only the second line depends on an order, and it touches no link and no disk. What is sent, and when, follows from
@@ -23,13 +23,16 @@ mod inbox;
 mod journal;
 mod keys;
 mod outbox;
+mod reading;
 mod sending;
 mod settling;
+mod tally;
 mod words;
 
 pub use api::*;
 pub use client::{Client, Config, SetupError};
 pub use feed::Feed;
 pub use keys::KeyWork;
+pub use tally::Tally;
 
 type Out = Vec<qm_protocol::Action<Note>>;

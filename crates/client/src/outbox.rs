@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 
 use qm_market::{Order, Slot};
+use qm_matching::{Matching, PACKET_WORDS};
 use qm_mpc::Shares;
-use qm_primitives::Word;
 use qm_protocol::{Epoch, Packet, PacketWords};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -16,7 +16,7 @@ use rayon::prelude::*;
 
 use crate::Declined;
 use crate::keys::{EpochKeys, GRAIN, Wallet};
-use crate::words::{self, PACKET_WORDS};
+use crate::words;
 
 /// The most orders that may wait for slots after the next.
 const MOST_LATER: usize = 1 << 20;
@@ -32,6 +32,7 @@ pub(crate) struct Sent {
 }
 
 pub(crate) struct Outbox {
+    matching: Matching,
     traders: usize,
     /// The next slot to send for. It only rises, so no pad is used twice.
     slot: Slot,
@@ -50,8 +51,15 @@ struct Draft {
 }
 
 impl Outbox {
-    pub fn new(traders: usize, entropy: [u8; 32]) -> Self {
-        Self { traders, slot: Slot(0), draft: None, later: BTreeMap::new(), random: ChaCha20Rng::from_seed(entropy) }
+    pub fn new(matching: Matching, traders: usize, entropy: [u8; 32]) -> Self {
+        Self {
+            matching,
+            traders,
+            slot: Slot(0),
+            draft: None,
+            later: BTreeMap::new(),
+            random: ChaCha20Rng::from_seed(entropy),
+        }
     }
 
     pub fn slot(&self) -> Slot {
@@ -69,7 +77,7 @@ impl Outbox {
         }
         match self.draft.as_mut().filter(|_| slot == self.slot) {
             Some(draft) if draft.orders[trader].is_some() => return Err(Declined::Taken(slot)),
-            Some(draft) => draft.write(trader, Some(order)),
+            Some(draft) => draft.write(&self.matching, trader, Some(order)),
             None if self.later.contains_key(&(slot, trader)) => return Err(Declined::Taken(slot)),
             None if self.later.len() >= MOST_LATER => return Err(Declined::Full),
             None => drop(self.later.insert((slot, trader), order)),
@@ -93,9 +101,9 @@ impl Outbox {
             words: Shares::zeros(self.traders * PACKET_WORDS),
             pads: None,
         };
-        (0..self.traders).for_each(|trader| draft.write(trader, None));
+        (0..self.traders).for_each(|trader| draft.write(&self.matching, trader, None));
         for ((_, trader), order) in self.take_before(self.slot.next()) {
-            draft.write(trader, Some(order));
+            draft.write(&self.matching, trader, Some(order));
         }
         draft
     }
@@ -135,8 +143,8 @@ impl Outbox {
 }
 
 impl Draft {
-    fn write(&mut self, trader: usize, order: Option<Order>) {
-        let words: [Word; PACKET_WORDS] = words::encode(order, self.salts[trader]);
+    fn write(&mut self, matching: &Matching, trader: usize, order: Option<Order>) {
+        let words = matching.encode(order, self.salts[trader]);
         self.words[trader * PACKET_WORDS..][..PACKET_WORDS].copy_from_slice(&words);
         self.orders[trader] = order;
     }

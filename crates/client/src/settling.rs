@@ -5,28 +5,18 @@
 
 use std::sync::Arc;
 
-use qm_market::{Account, Order, Outcome, Slot, Status};
-use qm_mpc::Revealed;
+use qm_market::{Account, Slot};
 use qm_primitives::{SMALL_CREW, Time};
-use qm_protocol::{CATCH_UP_SLOTS, MOST_NAMED, PacketWords, Roster, Schedule, Subject, Verdict};
+use qm_protocol::{CATCH_UP_SLOTS, MOST_NAMED, Roster, Schedule, Subject, Verdict};
 use rayon::prelude::*;
 
 use crate::client::report;
-use crate::inbox::{Inbox, View};
+use crate::inbox::count_receipts;
 use crate::keys::{EpochKeys, GRAIN};
-use crate::{Client, MakerOutcome, Out, Placed, RelayFault, Report, Settled, TraderOutcome, Trouble, words};
+use crate::{Client, Out, Placed, RelayFault, Report, words};
 
 /// How long the client waits for a silent relay before it takes the others' word that a slot is no longer kept.
 const PATIENCE_SLOTS: u32 = 60;
-
-/// All that is needed to read a result.
-struct Readable<'a> {
-    roster: Roster,
-    keys: &'a Arc<EpochKeys>,
-    nonces: &'a Revealed,
-    packets: View<'a>,
-    outcomes: View<'a>,
-}
 
 impl Client {
     pub(crate) fn report_placed(&mut self, slot: Slot, out: &mut Out) {
@@ -51,20 +41,10 @@ impl Client {
                 self.blame(relay, RelayFault::Nonces, out);
             }
             let slot = self.next;
-            let Some(inbox) = self.inboxes.get(&slot) else { return };
-            let Some(verdict) = inbox.verdict.clone() else { return };
-            let result = self.readable(inbox);
-            let keys = result.as_ref().map(|result| result.keys.clone());
-            let can_recover =
-                || self.sent.get(&slot).is_none_or(|it| it.orders.is_some() || !self.epochs.is_making(it.epoch));
-            if (result.is_none() && matches!(verdict, Verdict::Result { .. })) || !can_recover() {
-                return;
-            }
-            let (traders, foreign) = self.read_traders(slot, inbox, result.as_ref());
-            let makers = result.map_or_else(Vec::new, |result| self.read_makers(slot, &result));
-            let settled = Settled { slot, digest: verdict.digest(slot), verdict, heard: now, traders, makers };
+            let Some(reading) = self.reading(slot) else { return };
+            let (keys, (settled, troubles)) = (reading.keys(), reading.read(now));
             out.push(report(Report::Settled(Arc::new(settled))));
-            out.extend(foreign.map(|account| report(Report::Trouble(Trouble::ForeignPacket(slot, account)))));
+            out.extend(troubles.into_iter().map(|trouble| report(Report::Trouble(trouble))));
             self.unproved.extend(keys.map(|keys| (slot, keys)));
             self.move_on(now, slot.next(), out);
         }
@@ -79,73 +59,8 @@ impl Client {
         self.flush_at = self.journal.as_ref().map(|_| now);
     }
 
-    fn readable<'a>(&'a self, inbox: &'a Inbox) -> Option<Readable<'a>> {
-        let Some(Verdict::Result { epoch, roster, packets, outcomes, .. }) = inbox.verdict else { return None };
-        let (keys, nonces) = (self.epochs.keys(epoch)?, inbox.nonces.as_ref()?);
-        let packets = inbox.view(&self.places[Subject::Packets as usize], packets);
-        let outcomes = inbox.view(&self.places[Subject::Outcomes as usize], outcomes);
-        let shown = |index| outcomes.get(index).is_some() && (index >= keys.macs.len() || packets.get(index).is_some());
-        self.taking_part(roster).all(shown).then_some(Readable { roster, keys, nonces, packets, outcomes })
-    }
-
-    fn taking_part(&self, roster: Roster) -> impl Iterator<Item = usize> {
+    pub(crate) fn taking_part(&self, roster: Roster) -> impl Iterator<Item = usize> {
         (0..self.wallet.accounts.len()).filter(move |&index| roster.covers(self.wallet.accounts[index]))
-    }
-
-    /// Also names a trader, if there is one, for whom the slot holds a packet other than the one that was sent.
-    fn read_traders(
-        &self,
-        slot: Slot,
-        inbox: &Inbox,
-        result: Option<&Readable>,
-    ) -> (Vec<TraderOutcome>, Option<Account>) {
-        let (sent, tables) = (self.sent.get(&slot), inbox.receipts(&self.places[Subject::Packets as usize]));
-        let own = |index: usize| sent.and_then(|sent| sent.words[index]);
-        let sealed = |index| result.and_then(|result| result.packets.packet(index));
-        let recover = |keys: Option<&Arc<EpochKeys>>, index: usize, words: Option<PacketWords>| -> Option<Order> {
-            words::order(words?, &keys?.parties[index], slot)
-        };
-        let read = |(index, &trader)| {
-            let (own, sealed) = (own(index), sealed(index));
-            let order = match sent {
-                Some(sent) if sealed.is_none() || sealed == own => match &sent.orders {
-                    Some(orders) => orders[index],
-                    None => recover(self.epochs.keys(sent.epoch), index, own),
-                },
-                _ => recover(result.map(|result| result.keys), index, sealed),
-            };
-            let taking_part = result.filter(|result| result.roster.covers(Account::Trader(trader)));
-            let read = taking_part.and_then(|Readable { keys, nonces, outcomes, .. }| {
-                Some(words::trader_outcome(&self.venue, slot, outcomes.get(index)?, &keys.parties[index], nonces))
-            });
-            let absent = Outcome::unfilled(if result.is_some() { Status::Missed } else { Status::Refused });
-            TraderOutcome {
-                trader,
-                order,
-                outcome: read.filter(|_| sealed.is_some()).map_or(absent, |(outcome, _)| outcome),
-                receipts: count_receipts(&tables, index, sealed.or(own)),
-                statement: read.and_then(|(_, statement)| statement),
-            }
-        };
-        let traders = self.wallet.traders.par_iter().enumerate().with_min_len(GRAIN).map(read).collect();
-        let foreign =
-            (0..self.wallet.traders.len()).find(|&index| own(index).zip(sealed(index)).is_some_and(|(a, b)| a != b));
-        (traders, foreign.map(|index| self.wallet.accounts[index]))
-    }
-
-    fn read_makers(&self, slot: Slot, result: &Readable) -> Vec<MakerOutcome> {
-        let read = |index: usize| {
-            let account @ Account::Maker(maker) = self.wallet.accounts[index] else { return None };
-            let masked = result.outcomes.get(index).filter(|_| result.roster.covers(account))?;
-            let (report, statement) =
-                words::maker_outcome(&self.venue, slot, masked, &result.keys.parties[index], result.nonces);
-            Some(MakerOutcome { maker, report, statement })
-        };
-        (self.wallet.traders.len()..self.wallet.accounts.len())
-            .into_par_iter()
-            .with_min_len(2)
-            .filter_map(read)
-            .collect()
     }
 
     /// Fingerprints can wait, so they are not looked at while a slot that has closed is still to be reported.
@@ -173,7 +88,7 @@ impl Client {
         let view = inbox.view(&self.places[Subject::Fingerprints as usize], commitments.fingerprints);
         let shown: Vec<_> =
             self.taking_part(roster).map(|index| Some((index, view.get(index)?))).collect::<Option<_>>()?;
-        let check = words::FingerprintCheck::new(&self.venue, slot, commitments, nonces);
+        let check = words::FingerprintCheck::new(&self.venue.matching, slot, commitments, nonces);
         let wrong = shown.into_par_iter().with_min_len(GRAIN).filter_map(|(index, fingerprint)| {
             let account = self.wallet.accounts[index];
             (!check.holds(account, &keys.parties[index], fingerprint)).then_some(account)
@@ -213,10 +128,4 @@ impl Client {
         let in_reach = |slot: Slot| slot >= self.next && (slot.0 - self.next.0 < CATCH_UP_SLOTS || slot.0 >= recent);
         self.inboxes.retain(|slot, _| self.unproved.contains_key(slot) || in_reach(*slot));
     }
-}
-
-/// How many of the receipts in hand list these words for a trader.
-fn count_receipts(tables: &[(View, u8)], trader: usize, words: Option<PacketWords>) -> u8 {
-    let listing = tables.iter().filter(|(table, _)| words.is_some() && table.packet(trader) == words);
-    listing.map(|&(_, signers)| signers).sum()
 }

@@ -43,13 +43,12 @@ impl Subject {
 
     /// How the string is cut into pages.
     pub fn paging(self, venue: &Venue) -> Paging {
-        let shape = &venue.genesis.shape;
         match self {
             Self::Packets => PacketTable::paging(venue.trader_capacity()),
             Self::Outcomes => {
                 Paging { page_bytes: OUTCOME_PAGE_BYTES, total_bytes: WORD_BYTES * venue.matching.outcomes_len() }
             }
-            Self::Fingerprints => Fingerprint::paging(shape.traders as usize + usize::from(shape.makers) + 1),
+            Self::Fingerprints => Fingerprint::paging(venue.matching.parties()),
         }
     }
 
@@ -60,10 +59,10 @@ impl Subject {
             (Self::Packets, Account::Trader(trader)) => Some(PacketTable::stretch(trader)),
             (Self::Packets, Account::Maker(_)) => None,
             (Self::Outcomes, _) => {
-                let words = venue.matching.outcome_range(venue.party(account));
+                let words = venue.matching.outcome_range(venue.matching.party(account));
                 Some(WORD_BYTES * words.start..WORD_BYTES * words.end)
             }
-            (Self::Fingerprints, _) => Some(Fingerprint::stretch(venue.party(account))),
+            (Self::Fingerprints, _) => Some(Fingerprint::stretch(venue.matching.party(account))),
         }
     }
 }
@@ -91,10 +90,5 @@ impl Venue {
             Account::Trader(trader) => trader.0 < self.genesis.shape.traders,
             Account::Maker(maker) => maker.0 < self.genesis.shape.makers,
         }
-    }
-
-    /// An account's number among the circuit's parties.
-    pub fn party(&self, account: Account) -> usize {
-        self.matching.party(account)
     }
 }

@@ -1,0 +1,146 @@
+//! Reading a slot that has ended: every account's outcome is unmasked, order or no order.
+
+use std::sync::Arc;
+
+use qm_market::{Account, Order, Outcome, Slot, Status};
+use qm_mpc::{Revealed, Shares};
+use qm_primitives::Time;
+use qm_protocol::{PacketWords, Roster, Subject, Verdict};
+use rayon::prelude::*;
+
+use crate::inbox::{View, count_receipts};
+use crate::keys::{EpochKeys, GRAIN};
+use crate::outbox::Sent;
+use crate::{Client, MakerOutcome, Settled, TraderOutcome, Trouble, words};
+
+/// All that is needed to report a slot.
+pub(crate) struct Reading<'a> {
+    client: &'a Client,
+    slot: Slot,
+    verdict: &'a Verdict,
+    sent: Option<&'a Sent>,
+    receipts: Vec<(View<'a>, u8)>,
+    /// `None` if the slot was refused.
+    result: Option<Opened<'a>>,
+}
+
+struct Opened<'a> {
+    roster: Roster,
+    keys: &'a Arc<EpochKeys>,
+    nonces: &'a Revealed,
+    packets: View<'a>,
+    outcomes: View<'a>,
+}
+
+impl Client {
+    /// What is needed to report a slot, once it has all come.
+    pub(crate) fn reading(&self, slot: Slot) -> Option<Reading<'_>> {
+        let (inbox, sent) = (self.inboxes.get(&slot)?, self.sent.get(&slot));
+        let [packet_places, outcome_places] = [Subject::Packets, Subject::Outcomes].map(|it| &self.places[it as usize]);
+        let verdict = inbox.verdict.as_ref()?;
+        let result = match *verdict {
+            Verdict::Refused(_) => None,
+            Verdict::Result { epoch, roster, packets, outcomes, .. } => Some(Opened {
+                roster,
+                keys: self.epochs.keys(epoch)?,
+                nonces: inbox.nonces.as_ref()?,
+                packets: inbox.view(packet_places, packets),
+                outcomes: inbox.view(outcome_places, outcomes),
+            }),
+        };
+        let all_shown = |Opened { roster, packets, outcomes, .. }: &Opened| {
+            let has_packet = |index| index >= self.wallet.traders.len() || packets.get(index).is_some();
+            self.taking_part(*roster).all(|index| outcomes.get(index).is_some() && has_packet(index))
+        };
+        let awaits_keys = sent.is_some_and(|sent| sent.orders.is_none() && self.epochs.is_making(sent.epoch));
+        (result.as_ref().is_none_or(all_shown) && !awaits_keys).then(|| Reading {
+            client: self,
+            slot,
+            verdict,
+            sent,
+            receipts: inbox.receipts(packet_places),
+            result,
+        })
+    }
+}
+
+impl Reading<'_> {
+    /// The keys that the slot's fingerprints will need, unless it was refused.
+    pub fn keys(&self) -> Option<Arc<EpochKeys>> {
+        self.result.as_ref().map(|result| result.keys.clone())
+    }
+
+    pub fn read(&self, now: Time) -> (Settled, Vec<Trouble>) {
+        let (slot, wallet) = (self.slot, &self.client.wallet);
+        let (traders, makers) = (0..wallet.traders.len(), wallet.traders.len()..wallet.accounts.len());
+        let read_traders =
+            || Vec::from_par_iter(traders.clone().into_par_iter().with_min_len(GRAIN).map(|i| self.trader(i)));
+        let read_makers = || Vec::from_par_iter(makers.into_par_iter().with_min_len(2).filter_map(|i| self.maker(i)));
+        let (of_traders, of_makers) = (read_traders(), read_makers());
+
+        let garbled = of_traders.iter().filter_map(|it| it.as_ref().err());
+        let garbled = garbled.chain(of_makers.iter().filter_map(|it| it.as_ref().err()));
+        let foreign = traders.filter(|&index| self.own(index).zip(self.sealed(index)).is_some_and(|(a, b)| a != b));
+        let foreign = foreign.map(|index| Trouble::ForeignPacket(slot, wallet.accounts[index]));
+        let troubles = garbled.map(|&account| Trouble::Garbled(slot, account)).chain(foreign).collect();
+        let settled = Settled {
+            slot,
+            verdict: self.verdict.clone(),
+            digest: self.verdict.digest(slot),
+            heard: now,
+            traders: of_traders.into_iter().filter_map(Result::ok).collect(),
+            makers: of_makers.into_iter().filter_map(Result::ok).collect(),
+        };
+        (settled, troubles)
+    }
+
+    /// What this client sent for a trader, as far as it remembers.
+    fn own(&self, index: usize) -> Option<PacketWords> {
+        self.sent?.words[index]
+    }
+
+    /// What the slot holds for a trader.
+    fn sealed(&self, index: usize) -> Option<PacketWords> {
+        self.taking_part(index)?.packets.packet(index)
+    }
+
+    fn taking_part(&self, index: usize) -> Option<&Opened<'_>> {
+        self.result.as_ref().filter(|result| result.roster.covers(self.client.wallet.accounts[index]))
+    }
+
+    /// The order that the outcome answers. A client that has forgotten it finds it under the pad.
+    fn order(&self, index: usize) -> Option<Order> {
+        let (own, sealed) = (self.own(index), self.sealed(index));
+        let (words, keys) = match self.sent.filter(|_| sealed.is_none() || sealed == own) {
+            Some(Sent { orders: Some(orders), .. }) => return orders[index],
+            Some(sent) => (own?, self.client.epochs.keys(sent.epoch)?),
+            None => (sealed?, self.result.as_ref()?.keys),
+        };
+        words::order(&self.client.venue.matching, words, &keys.parties[index], self.slot)
+    }
+
+    fn trader(&self, index: usize) -> Result<TraderOutcome, Account> {
+        let (wallet, sealed) = (&self.client.wallet, self.sealed(index));
+        let read = self.unmasked(index).map(|words| self.client.venue.matching.read_outcome(&words));
+        let (outcome, statement) = read.transpose().map_err(|_| wallet.accounts[index])?.unzip();
+        let absent = Outcome::unfilled(if self.result.is_some() { Status::Missed } else { Status::Refused });
+        Ok(TraderOutcome {
+            trader: wallet.traders[index],
+            order: self.order(index),
+            outcome: outcome.filter(|_| sealed.is_some()).unwrap_or(absent),
+            receipts: count_receipts(&self.receipts, index, sealed.or(self.own(index))),
+            statement,
+        })
+    }
+
+    fn maker(&self, index: usize) -> Option<Result<MakerOutcome, Account>> {
+        let account @ Account::Maker(maker) = self.client.wallet.accounts[index] else { return None };
+        let read = self.client.venue.matching.read_report(&self.unmasked(index)?);
+        Some(read.map(|(report, statement)| MakerOutcome { maker, report, statement }).map_err(|_| account))
+    }
+
+    fn unmasked(&self, index: usize) -> Option<Shares> {
+        let Opened { keys, nonces, outcomes, .. } = self.taking_part(index)?;
+        Some(words::unmask(outcomes.get(index)?, &keys.parties[index], nonces))
+    }
+}
