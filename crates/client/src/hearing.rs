@@ -99,7 +99,7 @@ impl Client {
                 (self.wants(*slot) || self.unproved.contains_key(slot)) && lacks(slot, |it| it.commitments.is_some())
             }
             Bulletin::Slashed(_) => !self.slashings.contains(&height),
-            Bulletin::Sealed { .. } | Bulletin::Demanded(..) => false,
+            Bulletin::Sealed { .. } | Bulletin::Demanded(..) | Bulletin::Absent(..) | Bulletin::Accused(_) => false,
         }
     }
 
@@ -128,7 +128,7 @@ impl Client {
                     self.inboxes.entry(*slot).or_default().commitments = Some(*commitments);
                 }
                 Bulletin::Slashed(slashing) => out.push(report(Report::Slashed(slashing.clone()))),
-                Bulletin::Sealed { .. } | Bulletin::Demanded(..) => {}
+                Bulletin::Sealed { .. } | Bulletin::Demanded(..) | Bulletin::Absent(..) | Bulletin::Accused(_) => {}
             }
         }
         if header.bulletins.iter().any(|bulletin| matches!(bulletin, Bulletin::Slashed(_))) {

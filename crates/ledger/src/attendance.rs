@@ -65,6 +65,11 @@ impl Attendance {
         self.absences.len()
     }
 
+    /// Whether the next beat will be an absence.
+    pub fn is_absent(&self) -> bool {
+        self.excused || !self.gap.is_empty()
+    }
+
     /// A receipt for `slot` is on the ledger.
     pub fn hear(&mut self, slot: Slot) {
         self.owes_from = self.owes_from.max(slot.next());
@@ -81,9 +86,10 @@ impl Attendance {
     /// Counts beat number `beat`, the seal of `slot`. Gives the ground for a slashing, if there is one.
     pub fn beat(&mut self, beat: u64, slot: Slot, sealed_receipt: bool, tolerance: u32) -> Option<Ground> {
         let (tolerance, window) = (tolerance as usize, u64::from(tolerance) * u64::from(WINDOW_TOLERANCES));
-        if std::mem::take(&mut self.excused) || !self.gap.is_empty() {
+        if self.is_absent() {
             self.absences.push_back((beat, slot));
         }
+        self.excused = false;
         self.absences.pop_front_if(|&mut (at, _)| at + window <= beat);
         if sealed_receipt {
             self.hear(slot);

@@ -4,12 +4,13 @@
 //! of it, and silence a tenth. An operator with nothing left is ejected, and can lose nothing more.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;
 use qm_mpc::{Demand, Header, JobId, Owed};
 use qm_primitives::{Digest, NodeId, NodeSet, Signed, Time, VerifyingKey};
-use qm_protocol::{Bulletin, Epoch, Evidence, Genesis, Ground, Offence, Slashing};
+use qm_protocol::{Bench, Bulletin, Epoch, Evidence, Genesis, Ground, Offence, Slashing};
 
 use crate::attendance::{Attendance, Metronome, WINDOW_TOLERANCES};
 use crate::ledger::State;
@@ -164,6 +165,11 @@ impl Ledger {
             return receipts.iter().for_each(|node| self.hear(epoch, node, slot));
         }
         let (beat, tolerance) = (self.state.bonds.metronome.beats, self.terms().tolerance_slots);
+        let is_absent = |&node: &NodeId| self.bond_of(epoch, node).is_some_and(|bond| bond.attendance.is_absent());
+        let absent: NodeSet = self.members(epoch).iter().filter(is_absent).collect();
+        if !absent.is_empty() {
+            self.bulletins.push(Bulletin::Absent(slot, absent));
+        }
         for node in self.members(epoch).iter() {
             let attendance = self.bond_mut(epoch, node).map(|bond| &mut bond.attendance);
             let by_gap = attendance.and_then(|it| it.beat(beat, slot, receipts.contains(node), tolerance));
@@ -237,6 +243,8 @@ impl Ledger {
     }
 
     pub(crate) fn record_evidence(&mut self, epoch: Epoch, evidence: &Evidence, id: Digest) {
+        let bench = self.epoch(epoch).map(|it| Bench { epoch, nodes: it.nodes.clone(), keys: it.keys.clone() });
+        self.bulletins.extend(bench.map(|bench| Bulletin::Accused(Arc::new(bench))));
         self.slash(epoch, evidence.accused(), evidence.offence(), Ground::Evidence(id));
     }
 

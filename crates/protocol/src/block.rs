@@ -87,6 +87,10 @@ pub enum Bulletin {
     },
     /// These nodes are called on to put one of their messages on the ledger.
     Demanded(Epoch, NodeSet, Owed),
+    /// These nodes' receipts for an earlier slot had still not come when this one was sealed, or were excused.
+    Absent(Slot, NodeSet),
+    /// The committee that some evidence in this block was checked against, so that the header shows it alone.
+    Accused(Arc<Bench>),
     /// A node has lost some or all of its bond.
     Slashed(Slashing),
 }
@@ -111,6 +115,17 @@ impl Committee {
     pub fn signers(&self) -> qm_mpc::Committee {
         qm_mpc::Committee { venue: self.keys.scope.venue, identities: self.nodes.each_ref().map(|it| it.endpoint.key) }
     }
+}
+
+/// One epoch's nodes and keys, which need not have been announced.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Bench {
+    /// Its number.
+    pub epoch: Epoch,
+    /// Who holds each seat.
+    pub nodes: [Operator; NODES],
+    /// The 21 public keys, if they have been made.
+    pub keys: Option<PairKeys>,
 }
 
 /// A penalty.

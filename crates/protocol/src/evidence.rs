@@ -62,7 +62,10 @@ impl Evidence {
                 if matches!(&**evidence, qm_mpc::Evidence::WrongTape(wrong) if Some(&wrong.tape.keys) != keys) {
                     return Err(Unproven::Seeds);
                 }
-                evidence.verify(&signers, &|_link, _prss| todo!()).map(drop)
+                // Only a replay needs the circuit, so only a replay builds it.
+                let making =
+                    |link, prss| qm_proof::replay_tape(venue.genesis.proof, venue.circuit().clone())(link, prss);
+                evidence.verify(&signers, &making).map(drop)
             }
             Self::Proof(evidence) => evidence.verify(&venue.genesis.proof, &signers).map(drop),
         }
