@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;
+use qm_matching::Seating;
 use qm_mpc::{Crew, JobId, Mode};
 use qm_primitives::{Digest, FULL_CREW, NODES, NodeSet, SMALL_CREW, Time};
 use qm_protocol::{Bulletin, Epoch, PacketTable, Refusal, Roster, Task, Venue, Verdict};
@@ -28,11 +29,13 @@ pub struct HiddenState {
     pub digest: Digest,
     /// The tape whose masks they are under, and its epoch. The opening balances have no masks.
     pub tape: Option<(Epoch, JobId)>,
+    /// The order that the traders' accounts are in.
+    pub seating: Seating,
 }
 
 impl HiddenState {
     pub(crate) fn opening(venue: &Venue) -> Self {
-        Self { slot: None, digest: venue.id, tape: None }
+        Self { slot: None, digest: venue.id, tape: None, seating: Seating::opening(&venue.genesis.shape) }
     }
 }
 

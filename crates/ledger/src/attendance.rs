@@ -16,7 +16,7 @@ use qm_market::Slot;
 use qm_protocol::Ground;
 
 /// Absences are remembered for this many tolerances.
-pub(crate) const WINDOW_TOLERANCES: u32 = 60;
+pub const WINDOW_TOLERANCES: u32 = 60;
 
 /// A node's latest away notice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -1,13 +1,114 @@
-//! From the ledger's record of an attempt to the circuit's words, and back.
+//! From the ledger's record of an attempt to the circuit's words, and back. Nodes and auditors share this, so what is
+//! run, what is proved and what is checked cannot differ.
 
-use qm_mpc::Revealed;
-use qm_primitives::Words;
-use qm_protocol::Venue;
+use std::sync::Arc;
 
-use crate::Attempt;
+use qm_market::Board;
+use qm_matching::{PACKET_WORDS, Sealed, SealedError};
+use qm_mpc::{JobId, PartyKeys, Revealed};
+use qm_primitives::{Digest, NodeSet, Word, Words};
+use qm_proof::{Parent, SlotStatement};
+use qm_protocol::{SlotResult, Venue};
+
+use crate::{Attempt, OpenJob, ProofRoots, SlotRecord};
+
+/// What everybody knows of a run before it starts.
+#[derive(Clone, Debug)]
+pub struct RunInputs {
+    /// Every trader's packet, in order. One that takes no part has zeros.
+    pub packets: Words,
+    /// The circuit's public inputs.
+    pub public: Vec<Words>,
+}
+
+/// All that a slot proof is about.
+#[derive(Clone, Debug)]
+pub struct ProofInputs {
+    /// Those of the run.
+    pub run: RunInputs,
+    job: JobId,
+    provers: NodeSet,
+    result: Arc<SlotResult>,
+    roots: Arc<ProofRoots>,
+    /// Empty unless the run started from the opening balances.
+    opening: Vec<Word>,
+}
 
 impl Attempt {
-    pub(crate) fn transfer_verdicts(&self, _venue: &Venue, _outcomes: &Words, _nonces: &Revealed) -> Vec<bool> {
-        todo!()
+    /// Its inputs, given the hash that draws the slot's lotteries. The ledger admits nothing that makes this fail.
+    pub fn inputs(&self, venue: &Venue, lottery: Digest) -> Result<RunInputs, SealedError> {
+        let mut present = vec![false; venue.trader_capacity()];
+        let mut packets = vec![[Word::default(); PACKET_WORDS]; venue.trader_capacity()];
+        for (trader, words) in self.packets.packets().take_while(|(trader, _)| trader.0 < self.roster.traders) {
+            (present[trader.0 as usize], packets[trader.0 as usize]) = (true, words.map(Word::new));
+        }
+        let public = venue.matching.public_inputs(&Sealed {
+            slot: self.slot,
+            board: &self.board(venue),
+            present: &present,
+            transfers: &Vec::from_iter(self.transfers.iter().map(|it| it.transfer)),
+            lottery,
+            parent: &self.parent.seating,
+        })?;
+        Ok(RunInputs { packets: packets.into_flattened().into(), public })
+    }
+
+    /// The quotes of the makers that take part.
+    pub fn board(&self, venue: &Venue) -> Board {
+        let rules = self.quotes.rules().filter(|(maker, _)| maker.0 < self.roster.makers);
+        Board::new(&venue.genesis.limits, self.slot, |asset| self.quotes.reference(asset), rules)
+    }
+
+    /// Whether each of its transfers took effect. Words that say neither, which no proof could show, count as no.
+    pub(crate) fn transfer_verdicts(&self, venue: &Venue, outcomes: &Words, nonces: &Revealed) -> Vec<bool> {
+        let party = venue.matching.public_party();
+        let masked = outcomes.get(venue.matching.outcome_range(party)).unwrap_or_default();
+        let words = PartyKeys::public(party).outcome_masks(nonces, masked.len()).unmask(masked);
+        venue.matching.read_verdicts(&words).unwrap_or_else(|_| vec![false; self.transfers.len()])
+    }
+}
+
+impl ProofInputs {
+    fn new(
+        venue: &Venue,
+        (job, provers): (JobId, NodeSet),
+        attempt: &Attempt,
+        result: &Arc<SlotResult>,
+        roots: &Arc<ProofRoots>,
+    ) -> Option<Self> {
+        let opening = if roots.parent.is_none() { venue.opening_state() } else { Vec::new() };
+        let run = attempt.inputs(venue, result.claim.lottery).ok()?;
+        Some(Self { run, job, provers, result: Arc::clone(result), roots: Arc::clone(roots), opening })
+    }
+
+    /// The statement, for a prover or a verifier.
+    pub fn statement(&self) -> SlotStatement<'_> {
+        SlotStatement {
+            job: self.job,
+            provers: self.provers,
+            slot: self.result.claim.slot.0,
+            tape: &self.roots.tape,
+            sheet: &self.roots.sheet,
+            parent: self.roots.parent.as_ref().map_or(Parent::Opening(&self.opening), Parent::Run),
+            packets: &self.run.packets,
+            public: &self.run.public,
+            outcomes: &self.result.outcomes,
+        }
+    }
+}
+
+impl OpenJob {
+    /// If it is a proof, what it is to prove.
+    pub fn proof_inputs(&self, venue: &Venue) -> Option<ProofInputs> {
+        let place = (self.job.id, self.job.crew.members);
+        ProofInputs::new(venue, place, self.attempt.as_ref()?, self.result.as_ref()?, self.roots.as_ref()?)
+    }
+}
+
+impl SlotRecord {
+    /// If it is proved, what its proof should show.
+    pub fn proof_inputs(&self, venue: &Venue) -> Option<ProofInputs> {
+        let proof = self.proof.as_ref()?;
+        ProofInputs::new(venue, (proof.job, proof.provers), self.attempt.as_ref()?, self.result.as_ref()?, &proof.roots)
     }
 }

@@ -28,12 +28,13 @@ mod stock;
 
 pub use accounts::{Instructed, SettledTransfer};
 pub use attempts::{Attempt, HiddenState};
-pub use attendance::AwayMark;
+pub use attendance::{AwayMark, WINDOW_TOLERANCES};
 pub use bonds::{Bond, OpenDemand};
 pub use ceremony::{Ceremony, PairKey};
 pub use epochs::EpochRecord;
 pub use failures::FailedJob;
 pub use follower::{Followed, Follower};
+pub use inputs::{ProofInputs, RunInputs};
 pub use jobs::OpenJob;
 pub use ledger::{Applied, Ledger, RestoreError};
 pub use proofs::{ProofRecord, ProofRoots};

@@ -25,6 +25,10 @@ impl Ledger {
         valid_if(result.lottery.len() <= PAIRS, "the lottery has too many parts")?;
         let lottery = Revealed::from_reveals(self.keys(claim.epoch)?, Purpose::Lottery(claim.slot.0), &result.lottery);
         valid_if(lottery.is_ok_and(|it| it.digest() == claim.lottery), "the lottery is not the slot's")?;
+        valid_if(
+            result.outcomes.len() == self.venue.matching.outcomes_len(),
+            "there is not one outcome for each party",
+        )?;
         valid_if(outcome_pages(&result.outcomes).root() == claim.outcomes, "the outcomes are not those claimed")?;
         Ok(needed)
     }
@@ -79,7 +83,9 @@ impl Ledger {
         let (Some(attempt), Some(result)) = (record.attempt.clone(), record.result.clone()) else { return };
         record.candidate_run = None;
         let (claim, Attempt { epoch, slot, tape, roster, .. }) = (&result.claim, &*attempt);
-        self.state.hidden = HiddenState { slot: Some(*slot), digest: claim.state, tape: Some((*epoch, *tape)) };
+        let seating = attempt.parent.seating.next(&self.venue.genesis.shape, &claim.lottery);
+        self.state.hidden =
+            HiddenState { slot: Some(*slot), digest: claim.state, tape: Some((*epoch, *tape)), seating };
         self.state.accounts.dequeue(&attempt.transfers);
         self.record_pace(&attempt);
         self.give_verdict(Verdict::Result {

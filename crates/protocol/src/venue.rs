@@ -6,7 +6,8 @@ use std::sync::{Arc, OnceLock};
 use qm_circuit::Circuit;
 use qm_market::{Account, Holding, LimitsError, MakerId, TraderId};
 use qm_matching::{Matching, ShapeError};
-use qm_primitives::Digest;
+use qm_primitives::{Digest, Word};
+use qm_proof::Setting;
 use rayon::prelude::*;
 
 use crate::{AccountKeys, Endpoint, Genesis, Terms};
@@ -167,6 +168,16 @@ impl Venue {
     /// How many traders there is room for, which is the size of every packet table.
     pub fn trader_capacity(&self) -> usize {
         self.genesis.shape.traders as usize
+    }
+
+    /// The words of the state that the first run starts from. They are under no mask.
+    pub fn opening_state(&self) -> Vec<Word> {
+        self.matching.opening_state(self.genesis.accounts().map(|(account, (_, balances))| (account, balances)))
+    }
+
+    /// What all its proofs share.
+    pub fn setting(&self) -> Setting<'_> {
+        Setting { venue: self.id, params: self.genesis.proof, circuit: self.circuit() }
     }
 
     /// The circuit that every slot runs. It is built on first use, as clients and relays never need it.
