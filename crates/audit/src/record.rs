@@ -2,16 +2,21 @@
 //!
 //! | file | holds |
 //! | --- | --- |
-//! | `blocks` | every final block from the first, with its certificate, in Borsh, one after another |
+//! | `blocks` | every final block from the first, or from the snapshot, with its certificate, in Borsh, one after another |
+//! | `snapshot` | if the record does not start at the first block, a certified checkpoint |
+//! | `evidence/<name>` | a [`Dossier`] for each slashing |
 //! | `proofs/<hash>` | a slot's, tape's or sheet's proof, named by the hash that the ledger has for it |
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Write};
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use qm_primitives::{Digest, encode};
-use qm_protocol::FinalBlock;
+use qm_protocol::{FinalBlock, Slashing, Snapshot};
+
+use crate::Dossier;
 
 /// A record's folder.
 #[derive(Clone, Debug)]
@@ -43,6 +48,37 @@ impl Record {
     /// Where the proof with this hash is, if the record has it.
     pub fn proof_path(&self, digest: &Digest) -> PathBuf {
         self.0.join("proofs").join(digest.to_string())
+    }
+
+    /// What is filed as the proof with this hash.
+    pub fn proof(&self, digest: &Digest) -> Option<Arc<Vec<u8>>> {
+        fs::read(self.proof_path(digest)).ok().map(Arc::new)
+    }
+
+    /// The checkpoint that its blocks follow, unchecked, if they do not start at the first.
+    pub fn snapshot(&self) -> io::Result<Option<Snapshot>> {
+        match fs::read(self.0.join("snapshot")) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            bytes => borsh::from_slice(&bytes?).map(Some),
+        }
+    }
+
+    /// Starts the record afresh from a checkpoint.
+    pub fn create_from(&self, snapshot: &Snapshot) -> io::Result<BlockWriter> {
+        let blocks = self.create()?;
+        fs::write(self.0.join("snapshot"), encode(snapshot)).map(|()| blocks)
+    }
+
+    /// Where within a record the dossier is, for a slashing in the block at this height.
+    pub fn evidence_name(height: u64, slashing: &Slashing) -> String {
+        format!("evidence/{}-{}-{height}", slashing.node, slashing.offence.name())
+    }
+
+    /// Files a dossier, and says where within the record.
+    pub fn put_evidence(&self, dossier: &Dossier) -> io::Result<String> {
+        let name = Self::evidence_name(dossier.certificate.header.height, &dossier.slashing);
+        fs::create_dir_all(self.0.join("evidence"))?;
+        fs::write(self.0.join(&name), dossier.to_bytes()).map(|()| name)
     }
 }
 

@@ -131,7 +131,7 @@ impl Relay {
                     let slot = self.follower.ledger().next_verdict();
                     self.archive.entry(slot).into_iter().for_each(|record| record.settlement.items.push(item.clone()));
                 }
-                Bulletin::Demanded(..) => {}
+                Bulletin::Demanded(..) | Bulletin::Absent(..) | Bulletin::Accused(_) => {}
             }
         }
         let last = ended.last().map(|&(slot, _)| slot);

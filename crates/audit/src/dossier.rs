@@ -1,0 +1,234 @@
+//! Why one node was slashed, in a file that can be checked with nothing but the genesis file.
+//!
+//! A lie or an equivocation is shown by the node's own signatures. Silence leaves none, so it is shown by the
+//! certified headers in which the node is missing. That no late receipt came between them rests on the validators,
+//! who certified the slashing; [`audit`](crate::audit) checks that too, from all the blocks.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qm_ledger::WINDOW_TOLERANCES;
+use qm_market::Slot;
+use qm_mpc::Unproven;
+use qm_primitives::{NodeSet, Time, encode};
+use qm_protocol::{Bulletin, Certificate, CertificateError, Evidence, FinalBlock, Ground, Header, Offence};
+use qm_protocol::{Slashing, Transaction, Venue};
+
+const MAGIC: &[u8] = b"quillmark evidence 1\n";
+
+/// One slashing, and all that it rests on. It holds nothing about any order.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Dossier {
+    /// The penalty.
+    pub slashing: Slashing,
+    /// The header that records it.
+    pub certificate: Certificate,
+    /// For a lie or an equivocation, what the node signed.
+    pub evidence: Option<Evidence>,
+    /// For silence, the headers that show it, oldest first.
+    pub exhibits: Vec<Certificate>,
+}
+
+/// Why a dossier shows nothing.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum DossierError {
+    #[error("it is not an evidence file, or it is damaged")]
+    Format,
+    #[error("a certificate in it is not this venue's: {0}")]
+    Certificate(#[from] CertificateError),
+    #[error("its certificate does not record that slashing")]
+    NotRecorded,
+    #[error("its evidence is not what the ledger acted on")]
+    OtherEvidence,
+    #[error("its evidence proves nothing: {0}")]
+    Unproven(#[from] Unproven),
+    #[error("its headers do not show a silence longer than the tolerance")]
+    NoSilence,
+}
+
+impl Dossier {
+    /// The file's contents.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        [MAGIC, &encode(self)].concat()
+    }
+
+    /// Reads a file's contents, and checks nothing.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, DossierError> {
+        bytes.strip_prefix(MAGIC).and_then(|rest| borsh::from_slice(rest).ok()).ok_or(DossierError::Format)
+    }
+
+    /// The slashing, if it was recorded and deserved.
+    pub fn verify(&self, venue: &Venue) -> Result<&Slashing, DossierError> {
+        let header = self.certificate.verify(venue)?;
+        if !header.bulletins.contains(&Bulletin::Slashed(self.slashing.clone())) {
+            return Err(DossierError::NotRecorded);
+        }
+        match (self.slashing.ground, &self.evidence) {
+            (Ground::Evidence(_), Some(evidence)) if self.exhibits.is_empty() => {
+                self.verify_evidence(venue, evidence)?
+            }
+            (Ground::Evidence(_), _) | (_, Some(_)) => return Err(DossierError::OtherEvidence),
+            (_, None) => self.verify_silence(venue)?,
+        }
+        Ok(&self.slashing)
+    }
+
+    fn verify_evidence(&self, venue: &Venue, evidence: &Evidence) -> Result<(), DossierError> {
+        let Slashing { epoch, node, offence, ground, .. } = self.slashing;
+        let id = Transaction::Evidence(epoch, evidence.clone()).id();
+        let bench = self.certificate.header.bulletins.iter().find_map(|bulletin| match bulletin {
+            Bulletin::Accused(bench) if bench.epoch == epoch => Some(bench),
+            _ => None,
+        });
+        // The first committee is in the genesis file, so not even the validators can misname it.
+        let bench = bench.filter(|bench| epoch.0 > 0 || bench.nodes == venue.genesis.nodes);
+        let is_the_one = (Ground::Evidence(id), evidence.accused(), evidence.offence()) == (ground, node, offence);
+        let bench = bench.filter(|_| is_the_one).ok_or(DossierError::OtherEvidence)?;
+        Ok(evidence.verify(venue, &bench.nodes, bench.keys.as_ref())?)
+    }
+
+    fn verify_silence(&self, venue: &Venue) -> Result<(), DossierError> {
+        let headers = self.exhibits.iter().map(|exhibit| exhibit.verify(venue)).collect::<Result<Vec<_>, _>>()?;
+        let in_order = headers.is_sorted_by(|a, b| a.height < b.height);
+        let all_shown =
+            headers.iter().all(|it| it.height <= self.certificate.header.height && shows(it, &self.slashing));
+        let terms = &venue.genesis.terms;
+        let needed = match self.slashing.ground {
+            Ground::Gap(_) => terms.tolerance_slots + 1,
+            Ground::Absences(_) => terms.tolerance_slots * WINDOW_TOLERANCES / 2 + 1,
+            _ => 1,
+        };
+        let long_enough = headers.len() >= needed as usize && self.span() >= terms.span(terms.tolerance_slots);
+        (in_order && all_shown && long_enough).then_some(()).ok_or(DossierError::NoSilence)
+    }
+
+    /// From the first exhibit to the slashing.
+    fn span(&self) -> Duration {
+        self.exhibits.first().map_or(Duration::ZERO, |first| self.certificate.header.time.since(first.header.time))
+    }
+
+    /// What it shows, in plain words. It must have been verified.
+    pub fn explain(&self, venue: &Venue) -> String {
+        let Slashing { slot, epoch, node, offence, amount, ground } = self.slashing;
+        let (terms, seconds, shown) = (&venue.genesis.terms, self.span().as_secs_f64(), self.exhibits.len());
+        let tolerance = terms.tolerance_slots;
+        let what = match (&self.evidence, ground) {
+            (Some(evidence), _) => describe(evidence),
+            (None, Ground::Gap(from)) => format!(
+                "It gave no receipt from slot {from} to slot {slot}. {shown} certified seals, over {seconds:.1} seconds, \
+                 lack it. The tolerance is {tolerance} slots."
+            ),
+            (None, Ground::Unanswered(owed)) => format!(
+                "Its message for round {} of job {} was demanded on the ledger, and {seconds:.1} seconds later it had \
+                 not answered. The tolerance is {tolerance} slots.",
+                owed.round, owed.job.0
+            ),
+            (None, _) => format!(
+                "{shown} certified headers, over {seconds:.0} seconds, name it as absent. That is more than half of {} \
+                 slots.",
+                tolerance * WINDOW_TOLERANCES
+            ),
+        };
+        let charge = match offence {
+            Offence::WrongShare => "sent a wrong share",
+            Offence::WrongTape => "sent a wrong message while stock was being made",
+            Offence::Equivocation => "signed two conflicting statements",
+            Offence::Silence => "was silent for longer than the tolerance",
+        };
+        format!(
+            "{node}, of epoch {}, {charge}.\n{what}\nIn block {}, after slot {slot}, the ledger took {amount} of its bond \
+             of {}.",
+            epoch.0, self.certificate.header.height, terms.bond
+        )
+    }
+}
+
+fn describe(evidence: &Evidence) -> String {
+    let engine = match evidence {
+        Evidence::TwoReceipts(both) => {
+            return format!("It signed two receipts for slot {}, which list different packets.", both[0].body.slot);
+        }
+        Evidence::TwoClaims(_, both) => {
+            return format!("It signed two different results for one attempt at slot {}.", both[0].0.slot);
+        }
+        Evidence::Proof(proof) => {
+            return format!("In job {} it signed a response that its own committed column contradicts.", proof.job().0);
+        }
+        Evidence::Engine(engine) => engine,
+    };
+    let what = match **engine {
+        qm_mpc::Evidence::TwoHeaders(_) => "two different messages",
+        qm_mpc::Evidence::WrongShare(_) => {
+            "a share that is off the polynomial on which five other nodes' signed shares lie. At least three of those \
+             five are honest, so the polynomial is the true one"
+        }
+        qm_mpc::Evidence::WrongTape(_) => {
+            "a message that differs from the one that the tape's 21 revealed seeds give. The tape was never used"
+        }
+    };
+    format!("For round {} of job {} it signed {what}.", engine.accused().body.round, engine.job().0)
+}
+
+/// Whether a header is one of those that a slashing for silence rests on.
+fn shows(header: &Header, slashing: &Slashing) -> bool {
+    let since = |from: Slot, slot: &Slot| (from..=slashing.slot).contains(slot);
+    header.bulletins.iter().any(|bulletin| match (slashing.ground, bulletin) {
+        (Ground::Gap(from), Bulletin::Sealed { slot, receipts, .. }) => {
+            since(from, slot) && !receipts.contains(slashing.node)
+        }
+        (Ground::Absences(from), Bulletin::Absent(slot, nodes)) => since(from, slot) && nodes.contains(slashing.node),
+        (Ground::Unanswered(owed), Bulletin::Demanded(epoch, nodes, demanded)) => {
+            (slashing.epoch, owed) == (*epoch, *demanded) && nodes.contains(slashing.node)
+        }
+        _ => false,
+    })
+}
+
+/// Reads the blocks as they come, and draws up a dossier for each slashing.
+#[derive(Debug)]
+pub struct Clerk {
+    /// The recent headers in which some node is missing.
+    exhibits: VecDeque<Certificate>,
+    most: usize,
+    slot: Duration,
+}
+
+impl Clerk {
+    /// Has seen nothing. It can show a silence only if it sees all of it.
+    pub fn new(venue: &Venue) -> Self {
+        let terms = &venue.genesis.terms;
+        let most = 4 * terms.tolerance_slots as usize * WINDOW_TOLERANCES as usize;
+        Self { exhibits: VecDeque::new(), most, slot: terms.span(1) }
+    }
+
+    /// Takes the next block.
+    pub fn observe(&mut self, block: &FinalBlock) -> Vec<Dossier> {
+        let bulletins = &block.certificate.header.bulletins;
+        let misses_someone = |bulletin: &Bulletin| match bulletin {
+            Bulletin::Sealed { receipts, .. } => *receipts != NodeSet::ALL,
+            other => matches!(other, Bulletin::Absent(..) | Bulletin::Demanded(..)),
+        };
+        if bulletins.iter().any(misses_someone) {
+            self.exhibits.push_back(block.certificate.clone());
+            self.exhibits.drain(..self.exhibits.len().saturating_sub(self.most));
+        }
+        let slashings = bulletins.iter().filter_map(|it| if let Bulletin::Slashed(it) = it { Some(it) } else { None });
+        slashings.map(|slashing| self.draw_up(block, slashing)).collect()
+    }
+
+    fn draw_up(&self, block: &FinalBlock, slashing: &Slashing) -> Dossier {
+        let evidence = block.block.transactions.iter().find_map(|transaction| match transaction {
+            Transaction::Evidence(_, it) if slashing.ground == Ground::Evidence(transaction.id()) => Some(it.clone()),
+            _ => None,
+        });
+        let mut exhibits: Vec<_> = self.exhibits.iter().filter(|it| shows(&it.header, slashing)).cloned().collect();
+        // A ledger that catches up seals many slots at once. A few for each slot's length are enough to show a gap.
+        if matches!(slashing.ground, Ground::Gap(_)) {
+            let (mut seen, quarter) = (BTreeSet::new(), (self.slot / 4).as_micros());
+            exhibits.retain(|it| seen.insert(it.header.time.since(Time::default()).as_micros() / quarter));
+        }
+        Dossier { slashing: slashing.clone(), certificate: block.certificate.clone(), evidence, exhibits }
+    }
+}
