@@ -52,10 +52,11 @@ use witness::Witness;
 /// How long the others wait for a leader's proposal. A dead leader costs this in each of its turns, until it is
 /// skipped. It has to cover the wait for something to propose.
 const LEADER_TIMEOUT: Duration = Duration::from_millis(200);
-/// How long a view may take. A block that takes longer is not lost: the next one builds on it.
-const VIEW_TIMEOUT: Duration = Duration::from_millis(1000);
+/// How long a view may take, and so what a hostile leader can cost in each of its turns. A block that takes longer is
+/// not lost: the next one builds on it.
+const VIEW_TIMEOUT: Duration = Duration::from_millis(500);
 /// A leader that has been silent for this long is not waited for. Simplex needs it to exceed the view's timeout.
-const SKIP_AFTER: Duration = Duration::from_millis(1010);
+const SKIP_AFTER: Duration = Duration::from_millis(510);
 /// How often a vote to give up on a view is repeated, in case a link lost it.
 const RETRY: Duration = Duration::from_millis(200);
 /// How many final blocks are kept for peers. One that is further behind catches up through its core.

@@ -162,7 +162,7 @@ fn with_venue<F: Future<Output = ()>>(test: impl Fn(Venue) -> F) {
 }
 
 #[test]
-fn a_dead_leader_is_skipped_after_a_second() {
+fn a_dead_leader_is_soon_skipped() {
     with_venue(|mut venue| async move {
         let healthy = venue.blocks_in(2 * SECOND).await;
         venue.kill(2).await;

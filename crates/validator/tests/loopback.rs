@@ -1,0 +1,177 @@
+//! Four whole validators on real sockets and disks. Only the order of events is checked, never their speed.
+#![allow(clippy::unwrap_used, reason = "a test")]
+
+use std::fs;
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use qm_market::{Asset, Limits, Price, Slot};
+use qm_matching::Shape;
+use qm_net::{Cable, Settings, Shell};
+use qm_primitives::{SigningKey, Time};
+use qm_proof::Params;
+use qm_protocol::*;
+use qm_validator::{Config, Process, ProcessError};
+use tokio::task::JoinHandle;
+
+const FOR_EVER: Duration = Duration::from_secs(60);
+
+struct Cluster {
+    venue: Arc<Venue>,
+    keyring: Keyring,
+    folder: tempfile::TempDir,
+    running: [Option<JoinHandle<ProcessError>>; 4],
+    cables: [Cable; 4],
+    /// Every header that any validator has served, by height from 1.
+    headers: Vec<Header>,
+    prices: u8,
+}
+
+/// Follows one validator from the first block, after handing it a transaction.
+struct Reader(Endpoint, Option<Transaction>);
+
+impl Core for Reader {
+    type Note = FinalBlock;
+
+    fn handle(&mut self, _: Time, event: Event<FinalBlock>, out: &mut Vec<Action<FinalBlock>>) {
+        let peer = Peer::Validator(ValidatorId(0));
+        match event {
+            Event::Start => out.push(Action::Know { peer, endpoint: self.0.clone(), dial: true }),
+            Event::Connected { .. } => {
+                let messages = self.1.clone().map(LedgerMessage::Submit).into_iter().chain([LedgerMessage::Follow(1)]);
+                out.extend(messages.map(|message| Action::Send(vec![peer], Message::Ledger(message))));
+            }
+            Event::Message(_, Message::Ledger(LedgerMessage::Block(block))) => out.push(Action::Report(block)),
+            _ => {}
+        }
+    }
+
+    fn wake_at(&self) -> Option<Time> {
+        None
+    }
+}
+
+impl Cluster {
+    /// Tests that run at once take different `lane`s, so that they look for free ports in different places.
+    fn new(lane: u16) -> Self {
+        let is_free = |port: u16| TcpListener::bind(("127.0.0.1", port)).is_ok();
+        let bases = (0..200).map(|step| 12_000 + (std::process::id() as u16 % 200 + step) % 200 * 16 + lane * 8);
+        let base = bases.into_iter().find(|&base| (base..base + 8).all(is_free)).unwrap();
+        let mut blueprint = Blueprint::new(Limits::default(), Shape::for_peak(16, 2, 32, 4).unwrap(), Params::toy());
+        blueprint.validators = (0..4).map(|index| format!("127.0.0.1:{}", base + 2 * index)).collect();
+        let keyring = Keyring::new(&[1; 32]);
+        let venue = Arc::new(Venue::new(blueprint.found(&keyring)).unwrap());
+        let folder = tempfile::tempdir().unwrap();
+        Self {
+            venue,
+            keyring,
+            folder,
+            running: Default::default(),
+            cables: Default::default(),
+            headers: Vec::new(),
+            prices: 0,
+        }
+    }
+
+    fn folder(&self, index: usize) -> PathBuf {
+        self.folder.path().join(index.to_string())
+    }
+
+    fn start(&mut self, index: usize) {
+        let secrets = self.keyring.validator(index);
+        let settings = Settings::new(secrets.identity.clone(), self.venue.id).cable(self.cables[index].clone());
+        let config = Config { keep_blocks: None };
+        let process = Process::start(self.venue.clone(), &secrets, &self.folder(index), config, settings).unwrap();
+        self.running[index] = Some(tokio::spawn(process.serve()));
+    }
+
+    /// The blocks that the core has not yet written are lost, as in a crash.
+    async fn kill(&mut self, index: usize) {
+        let task = self.running[index].take().unwrap();
+        task.abort();
+        if let Ok(error) = task.await {
+            panic!("validator{index} had ended: {error}");
+        }
+        while TcpListener::bind(&self.venue.genesis.validators[index].address).is_err() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    }
+
+    /// Gives a transaction to this validator alone, so it has to lead, and reads its whole chain until that is there.
+    async fn transact_through(&mut self, index: usize) {
+        self.prices += 1;
+        let references = References { from: Slot(0), prices: vec![(Asset(self.prices), Price(100))] };
+        let transaction =
+            Transaction::References(self.keyring.price_source().identity.sign(&self.venue.id, references));
+        let reader = Reader(self.venue.genesis.validators[index].clone(), Some(transaction.clone()));
+        let mut reader = Shell::start(reader, Settings::new(SigningKey::from_seed(&[9; 32]), self.venue.id)).unwrap();
+        loop {
+            let block = tokio::time::timeout(FOR_EVER, reader.report()).await.unwrap().unwrap();
+            let header = block.verify(&self.venue).unwrap();
+            match self.headers.get(header.height as usize - 1) {
+                Some(earlier) => assert_eq!(earlier, header),
+                None => {
+                    assert_eq!(header.parent, self.headers.last().map_or(self.venue.id, Header::digest));
+                    self.headers.push(header.clone());
+                }
+            }
+            if block.block.transactions.contains(&transaction) {
+                return;
+            }
+            assert!(header.height < 2000, "validator{index} does not lead");
+        }
+    }
+}
+
+fn damage(path: &Path) {
+    if path.is_dir() {
+        fs::read_dir(path).unwrap().for_each(|entry| damage(&entry.unwrap().path()));
+    } else {
+        let mut bytes = fs::read(path).unwrap();
+        bytes.iter_mut().step_by(7).for_each(|byte| *byte ^= 0x55);
+        fs::write(path, bytes).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn the_chain_survives_validators_that_are_killed_wiped_damaged_and_cut_off() {
+    let mut cluster = Cluster::new(0);
+    (0..4).for_each(|index| cluster.start(index));
+    cluster.transact_through(3).await;
+
+    cluster.kill(3).await;
+    fs::remove_dir_all(cluster.folder(3)).unwrap();
+    cluster.transact_through(0).await;
+    cluster.start(3);
+    cluster.transact_through(3).await;
+
+    // Now the one that was wiped is needed for every block.
+    cluster.cables[0].set_plugged(false);
+    cluster.transact_through(1).await;
+    cluster.transact_through(3).await;
+    cluster.cables[0].set_plugged(true);
+    cluster.transact_through(0).await;
+
+    for index in 0..4 {
+        cluster.kill(index).await;
+    }
+    damage(&cluster.folder(2));
+    (0..4).for_each(|index| cluster.start(index));
+    cluster.transact_through(0).await;
+    cluster.transact_through(2).await;
+    for index in 0..4 {
+        cluster.kill(index).await;
+    }
+}
+
+#[tokio::test]
+async fn a_consensus_port_that_is_taken_is_named() {
+    let mut cluster = Cluster::new(1);
+    let address = qm_validator::consensus_address(&cluster.venue.genesis.validators[0].address).unwrap();
+    let _taken = TcpListener::bind(address.clone()).unwrap();
+    cluster.start(0);
+    let error = tokio::time::timeout(FOR_EVER, cluster.running[0].take().unwrap()).await.unwrap().unwrap();
+    assert_eq!(error.to_string(), format!("consensus cannot listen on 127.0.0.1:{}", address.1));
+}
