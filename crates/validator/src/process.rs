@@ -11,7 +11,7 @@ use qm_net::{FolderDisk, Halted, Settings, Shell};
 use qm_protocol::{Block, Secrets, Venue};
 
 use crate::consensus::{self, Desk, Service, Stopped};
-use crate::{Config, Note, StartError, Validator};
+use crate::{Config, Note, Reply, StartError, Validator};
 
 /// Why a validator's process did not start, or has ended.
 #[derive(Debug, thiserror::Error)]
@@ -83,10 +83,20 @@ impl Process {
     }
 
     /// Passes the core's replies to consensus, until one of them cannot go on. It needs no particular runtime.
-    pub async fn serve(mut self) -> ProcessError {
+    pub async fn serve(self) -> ProcessError {
+        self.serve_with(|_| {}).await
+    }
+
+    /// The same, and calls `stored` with the height of each final block.
+    pub async fn serve_with(mut self, mut stored: impl FnMut(u64)) -> ProcessError {
         loop {
             match select(std::pin::pin!(self.shell.report()), &mut self.stopped).await {
-                Either::Left((Ok(Note::Reply(reply)), _)) => self.desk.reply(reply),
+                Either::Left((Ok(Note::Reply(reply)), _)) => {
+                    if let Reply::Stored(height) = reply {
+                        stored(height);
+                    }
+                    self.desk.reply(reply);
+                }
                 Either::Left((Ok(_), _)) => {}
                 Either::Left((Err(halted), _)) => return halted.into(),
                 Either::Right((Ok(stopped), _)) => return stopped.into(),

@@ -1,0 +1,33 @@
+//! Clients, as this program starts them.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use qm_client::{Client, Config, Note, Report};
+use qm_market::{Account, Slot};
+use qm_net::{Meter, Settings, Shell};
+use qm_primitives::SigningKey;
+use qm_protocol::{RelayId, Secrets, Venue};
+
+/// Starts a client that reports every slot from the first. Clients with different `spread`s use different pairs of relays.
+pub fn start_client(
+    venue: &Arc<Venue>,
+    accounts: Vec<(Account, Secrets)>,
+    spread: usize,
+    meter: &Meter,
+) -> Result<Shell<Note>> {
+    let relays = [0, 1].map(|nth| RelayId(((2 * spread + nth) % venue.genesis.relays.len()) as u16)).to_vec();
+    let config = Config { relays, resume: Some(Slot(0)), send_invalid_orders: true, ..Config::default() };
+    let link = SigningKey::from_seed(&rand::random());
+    let client = Client::new(venue.clone(), link.public(), accounts, config, None, rand::random())?;
+    Ok(Shell::start(client, Settings { meter: meter.clone(), ..Settings::new(link, venue.id) })?)
+}
+
+/// A client's next report. It is safe to cancel.
+pub async fn next_report(client: &mut Shell<Note>) -> Result<Report> {
+    loop {
+        if let Note::Report(report) = client.report().await? {
+            return Ok(report);
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! A process's folder: `config.toml`, `key`, and `data/`.
+
+use std::fs::{self, OpenOptions};
+use std::io::Write;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use qm_protocol::{Secrets, Venue};
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+/// An operator's own choices. Only `genesis` is needed.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The genesis file, from the folder.
+    pub genesis: PathBuf,
+    /// Where to take calls, if that is not the address in the genesis file.
+    pub listen: Option<String>,
+    /// Where to serve `/metrics` and `/health`.
+    pub monitor: Option<String>,
+    /// The size of each thread pool. By default, one thread for each core.
+    pub threads: Option<usize>,
+    /// How many callers may be connected, besides the venue's own servers.
+    pub guests: Option<usize>,
+}
+
+/// Everything that one process keeps.
+#[derive(Clone, Debug)]
+pub struct Folder(pub PathBuf);
+
+impl Folder {
+    /// Makes a folder with these settings and keys.
+    pub fn create(path: PathBuf, config: &Config, secrets: &[Secrets]) -> Result<Self> {
+        fs::create_dir_all(&path).with_context(|| format!("cannot make {}", path.display()))?;
+        fs::write(path.join("config.toml"), toml::to_string(config)?)?;
+        let mut text = Zeroizing::new(String::with_capacity(65 * secrets.len()));
+        for secret in secrets {
+            text.push_str(&Zeroizing::new(hex::encode(secret.seed())));
+            text.push('\n');
+        }
+        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path.join("key"))?;
+        file.write_all(text.as_bytes())?;
+        Ok(Self(path))
+    }
+
+    /// Reads `config.toml`.
+    pub fn config(&self) -> Result<Config> {
+        let path = self.0.join("config.toml");
+        toml::from_str(&read_text(&path)?).with_context(|| format!("{} is wrong", path.display()))
+    }
+
+    /// Reads and checks the genesis file that the configuration names.
+    pub fn venue(&self) -> Result<Arc<Venue>> {
+        read_venue(&self.0.join(self.config()?.genesis))
+    }
+
+    /// Reads the key file: a seed in hex on each line. A server has one, and a process of simulated traders has many.
+    pub fn all_secrets(&self) -> Result<Vec<Secrets>> {
+        use rayon::prelude::*;
+        let path = self.0.join("key");
+        let text = Zeroizing::new(read_text(&path)?);
+        let shown = path.display();
+        ensure!(fs::metadata(&path)?.permissions().mode() & 0o077 == 0, "others can read {shown}: run chmod 600 on it");
+        let parse = |line: &str| {
+            let mut seed = Zeroizing::new([0; 32]);
+            // The decoder's own error would quote a digit of the key.
+            hex::decode_to_slice(line.trim(), &mut *seed).ok().map(|()| Secrets::from_seed(&seed))
+        };
+        text.par_lines().map(parse).collect::<Option<_>>().with_context(|| format!("{shown} must hold 64 hex digits"))
+    }
+
+    /// The keys of a process that has only its own.
+    pub fn secrets(&self) -> Result<Secrets> {
+        self.all_secrets()?.into_iter().next().with_context(|| format!("the key file in {} is empty", self.0.display()))
+    }
+
+    /// Where the process writes.
+    pub fn data(&self) -> PathBuf {
+        self.0.join("data")
+    }
+}
+
+/// Reads a genesis file, and refuses one whose proofs are too weak for a real process.
+pub fn read_venue(path: &Path) -> Result<Arc<Venue>> {
+    Venue::from_json(&read_text(path)?).map(Arc::new).with_context(|| format!("cannot use {}", path.display()))
+}
+
+/// Reads a file, with an error that names it.
+pub fn read_text(path: &Path) -> Result<String> {
+    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}

@@ -1,0 +1,101 @@
+//! The commands of the `quillmark` program.
+
+mod client;
+mod demo;
+mod folder;
+mod gauges;
+mod observer;
+mod replay;
+mod server;
+mod stage;
+mod status_line;
+mod up;
+
+use std::io::IsTerminal;
+use std::path::PathBuf;
+
+use anyhow::{Result, bail};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+use crate::folder::Folder;
+use crate::server::Server;
+
+/// A private request-for-quote venue
+#[derive(clap::Parser)]
+#[command(name = "quillmark", version)]
+pub struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    /// Write logs as JSON. QUILLMARK_LOG sets the level, such as "debug" or "info,qm_node=debug"
+    #[arg(long, global = true)]
+    log_json: bool,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Start a small venue, place an order, and show what the trader saw beside what a node saw
+    Demo(demo::Demo),
+    /// Run a whole venue on this machine, with simulated traders and makers, until Ctrl-C
+    Up(up::Up),
+    /// Run a workload on real processes, and write a record of what the clients saw
+    Replay(replay::Replay),
+    /// Run a compute node
+    Node(Home),
+    /// Run a relay
+    Relay(Home),
+    /// Run a validator
+    Validator(Home),
+    /// One process of a staged venue, which its host may harm
+    #[command(hide = true)]
+    Perform { machine: PathBuf, member: stage::Member },
+}
+
+#[derive(clap::Args)]
+struct Home {
+    /// The folder with its config.toml and its key
+    folder: PathBuf,
+}
+
+impl Cli {
+    /// Runs the command on this thread, until it is done or a signal stops it.
+    pub fn run(self) -> Result<()> {
+        use Command::{Node, Perform, Relay, Up, Validator};
+        let is_service = matches!(self.command, Node(_) | Relay(_) | Validator(_) | Perform { .. });
+        let runs_until_stopped = is_service || matches!(self.command, Up(_));
+        start_logs(if is_service { "info,commonware=warn" } else { "error" }, self.log_json);
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let done = runtime.block_on(async {
+            let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+            // Dropping the command stops whatever it has started.
+            tokio::select! {
+                done = self.command.run() => return done,
+                _ = interrupt.recv() => {}
+                _ = terminate.recv() => {}
+            }
+            if runs_until_stopped { Ok(()) } else { bail!("interrupted") }
+        });
+        runtime.shutdown_background();
+        done
+    }
+}
+
+impl Command {
+    async fn run(self) -> Result<()> {
+        match self {
+            Self::Demo(demo) => demo.run().await,
+            Self::Up(up) => up.run().await,
+            Self::Replay(replay) => replay.run().await,
+            Self::Node(home) => bail!("no node is linked in to run {}", home.folder.display()),
+            Self::Relay(home) => Server::open(Folder(home.folder))?.run_relay().await,
+            Self::Validator(home) => Server::open(Folder(home.folder))?.run_validator().await,
+            Self::Perform { machine, member } => stage::perform(&machine, member).await,
+        }
+    }
+}
+
+fn start_logs(level: &str, json: bool) {
+    let filter = EnvFilter::try_from_env("QUILLMARK_LOG").unwrap_or_else(|_| EnvFilter::new(level));
+    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    if json { logs.json().init() } else { logs.with_ansi(std::io::stderr().is_terminal()).init() }
+}

@@ -1,0 +1,121 @@
+//! Merges the machines' parts into a record.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use qm_market::{Account, Balances, Holding, Slot};
+use qm_net::SlotTraffic;
+use qm_primitives::{NODES, Time};
+use qm_protocol::{Schedule, Venue};
+use serde_json::json;
+
+use super::history::History;
+use crate::folder::read_venue;
+use crate::stage::{Member, Part, Plan, Role, vault};
+
+/// Every process, and the part that it wrote in.
+type Authors<'a> = BTreeMap<Member, &'a Part>;
+
+pub fn collect(parts: &[Part], record: &Path) -> Result<()> {
+    eprintln!("writing the record");
+    let plans = parts.iter().map(|part| Plan::read(&part.0)).collect::<Result<Vec<_>>>()?;
+    let authors: Authors =
+        parts.iter().zip(&plans).flat_map(|(part, plan)| plan.members.iter().map(move |&it| (it, part))).collect();
+    let recorder = with_role(&authors, Role::Recorder).next().context("no part is that of recorder0's machine")?.1;
+    let (slots, peak) = (plans[0].slots.context("this run was not recorded")?, plans[0].peak);
+    let venue = read_venue(&recorder.0.join("genesis.json"))?;
+
+    fs::copy(recorder.0.join("genesis.json"), record.join("genesis.json"))?;
+    let terms = &venue.genesis.terms;
+    let run = json!({
+        "slot_ms": terms.slot_ms,
+        "peak": peak,
+        "lanes": venue.genesis.shape.lanes(),
+        "deadline_slots": terms.deadline_slots,
+        "tolerance_slots": terms.tolerance_slots,
+        "bond": terms.bond,
+    });
+    fs::write(record.join("run.json"), format!("{run:#}\n"))?;
+
+    let history = History::write(&venue, &recorder.ledger(), slots, record)?;
+    concatenate(&authors, record, "outcomes", "slot,trader,receipts,status,maker,price,wait_ms")?;
+    concatenate(&authors, record, "reports", "slot,maker,asset,side,band,fills,lots")?;
+    concatenate(&authors, record, "views", "client,slot,digest")?;
+    write_traffic(&authors, slots, record)?;
+    write_usage(&authors, history.schedule, slots, record)?;
+
+    let vaults: Vec<_> = with_role(&authors, Role::Node).map(|(node, part)| part.vault(node)).collect();
+    ensure!(vaults.len() == NODES, "the parts of some nodes' machines are missing");
+    let balances = vault::read_balances(&history.ledger, vaults).context("cannot read the hidden balances")?;
+    write_balances(&venue, &balances, record)
+}
+
+/// A table of the record, with its header written.
+pub fn table(record: &Path, name: &str, columns: &str) -> Result<csv::Writer<File>> {
+    let mut table = csv::WriterBuilder::new().has_headers(false).from_path(record.join(format!("{name}.csv")))?;
+    table.write_record(columns.split(','))?;
+    Ok(table)
+}
+
+fn with_role<'a>(authors: &Authors<'a>, role: Role) -> impl Iterator<Item = (Member, &'a Part)> {
+    authors.iter().map(|(&member, &part)| (member, part)).filter(move |(member, _)| member.role == role)
+}
+
+fn concatenate(authors: &Authors, record: &Path, name: &str, columns: &str) -> Result<()> {
+    let mut table = table(record, name, columns)?;
+    for (&member, part) in authors {
+        part.rows::<Vec<String>>(name, member)?.iter().try_for_each(|row| table.write_record(row))?;
+    }
+    Ok(table.flush()?)
+}
+
+fn write_traffic(authors: &Authors, slots: u64, record: &Path) -> Result<()> {
+    let mut table = table(record, "traffic", "slot,process,messages_in,bytes_in,messages_out,bytes_out")?;
+    for (member, part) in with_role(authors, Role::Node).chain(with_role(authors, Role::Relay)) {
+        let mut totals = vec![SlotTraffic::default(); slots as usize];
+        for (slot, messages_in, bytes_in, messages_out, bytes_out) in
+            part.rows::<(usize, _, _, _, _)>("traffic", member)?
+        {
+            if let Some(total) = totals.get_mut(slot) {
+                *total += SlotTraffic { messages_in, bytes_in, messages_out, bytes_out };
+            }
+        }
+        for (slot, it) in totals.iter().enumerate() {
+            table.serialize((slot, member, it.messages_in, it.bytes_in, it.messages_out, it.bytes_out))?;
+        }
+    }
+    Ok(table.flush()?)
+}
+
+fn write_usage(authors: &Authors, schedule: Schedule, slots: u64, record: &Path) -> Result<()> {
+    let mut table = table(record, "usage", "process,cpu_s,peak_mb,sent_mb")?;
+    let span = schedule.close(Slot(0))..schedule.close(Slot(slots));
+    for (&member, part) in authors {
+        let sent = part.rows::<(u64, u64)>("sent", member)?;
+        let sent_bytes: u64 = sent.iter().filter(|(at, _)| span.contains(&Time(*at))).map(|(_, bytes)| bytes).sum();
+        for (cpu_seconds, peak_megabytes) in part.rows::<(f64, f64)>("usage", member)? {
+            let [cpu, peak, sent] = [cpu_seconds, peak_megabytes, sent_bytes as f64 / 1e6].map(|it| format!("{it:.2}"));
+            table.serialize((member, cpu, peak, sent))?;
+        }
+    }
+    Ok(table.flush()?)
+}
+
+fn write_balances(venue: &Venue, balances: &[(Account, Balances)], record: &Path) -> Result<()> {
+    let mut table = table(record, "balances", "party,id,asset,amount")?;
+    for (account, held) in balances {
+        let (party, id) = match *account {
+            Account::Trader(trader) => ("trader", trader.0),
+            Account::Maker(maker) => ("maker", maker.0.into()),
+        };
+        for holding in Holding::all(venue.genesis.limits.assets) {
+            match holding {
+                Holding::Cash => table.serialize((party, id, "cash", held.get(holding)))?,
+                Holding::Lots(asset) => table.serialize((party, id, asset, held.get(holding)))?,
+            }
+        }
+    }
+    Ok(table.flush()?)
+}

@@ -1,0 +1,116 @@
+//! The tables that come from the ledger, which is executed again from the recorded blocks.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use qm_audit::{Clerk, Record};
+use qm_ledger::{Ledger, Quotes};
+use qm_market::{Asset, MakerId, Price, Rule, Side, Slot};
+use qm_primitives::Time;
+use qm_protocol::{Bulletin, Schedule, Venue, Verdict};
+
+use super::collect::table;
+
+/// What the blocks came to.
+pub struct History {
+    pub ledger: Ledger,
+    pub schedule: Schedule,
+}
+
+/// Writes the rules and references as changes from one slot to the next.
+struct QuoteTables {
+    market: csv::Writer<File>,
+    rules: csv::Writer<File>,
+    references: BTreeMap<Asset, Option<Price>>,
+    standing: BTreeMap<(MakerId, Asset), Rule>,
+}
+
+impl History {
+    /// Copies the blocks and proofs into the record, and writes `slots`, `market`, `rules` and `slashings`.
+    pub fn write(venue: &Arc<Venue>, recorded: &Path, slots: u64, record: &Path) -> Result<Self> {
+        let (mut ledger, mut blocks) = (Ledger::new(venue.clone()), Record(record.into()).create()?);
+        let (mut quotes, mut clerk) = (QuoteTables::new(record)?, Clerk::new(venue));
+        let mut slashings = table(record, "slashings", "slot,node,offence,amount,evidence")?;
+        let (mut verdicts, mut proved) = (Vec::new(), BTreeMap::<Slot, Time>::new());
+        for block in Record(recorded.into()).blocks()? {
+            let block = match block {
+                // The recorder was stopped in the middle of one.
+                Err(error) if matches!(error.kind(), ErrorKind::UnexpectedEof | ErrorKind::InvalidData) => break,
+                block => block?,
+            };
+            let header = ledger.apply(&block.block).header;
+            ensure!(header == block.certificate.header, "block {} is not the one that was certified", header.height);
+            blocks.append(&block)?;
+            for dossier in clerk.observe(&block) {
+                let (it, file) = (&dossier.slashing, Record(record.into()).put_evidence(&dossier)?);
+                slashings.serialize((it.slot, it.node.to_string(), it.offence.name(), it.amount, file))?;
+            }
+            for bulletin in header.bulletins {
+                match bulletin {
+                    Bulletin::Sealed { slot, .. } if slot.0 < slots => {
+                        quotes.write(venue, slot, &ledger.slot(slot).context("a sealed slot is not kept")?.quotes)?;
+                    }
+                    Bulletin::Verdict(slot, verdict) if slot.0 < slots => verdicts.push((slot, verdict)),
+                    Bulletin::Proved { slot, .. } => _ = proved.entry(slot).or_insert(header.time),
+                    _ => {}
+                }
+            }
+        }
+        let schedule = ledger.schedule().context("the recorded blocks end before the venue opened")?;
+        let mut table = table(record, "slots", "slot,verdict,digest,proved_ms")?;
+        for (slot, verdict) in verdicts {
+            let kind = if matches!(verdict, Verdict::Result { .. }) { "result" } else { "refused" };
+            let proved_ms = proved.get(&slot).map(|at| at.since(schedule.close(slot)).as_millis());
+            table.serialize((slot, kind, verdict.digest(slot).to_string(), proved_ms))?;
+        }
+        [table, slashings, quotes.market, quotes.rules].iter_mut().try_for_each(csv::Writer::flush)?;
+        for proof in fs::read_dir(recorded.join("proofs"))? {
+            let proof = proof?.path();
+            if let Some(name) = proof.file_name().filter(|_| proof.extension().is_none()) {
+                fs::copy(&proof, record.join("proofs").join(name))?;
+            }
+        }
+        Ok(Self { ledger, schedule })
+    }
+}
+
+impl QuoteTables {
+    fn new(record: &Path) -> Result<Self> {
+        Ok(Self {
+            market: table(record, "market", "slot,asset,reference")?,
+            rules: table(record, "rules", "slot,maker,asset,side,band,spread,fills")?,
+            references: BTreeMap::new(),
+            standing: BTreeMap::new(),
+        })
+    }
+
+    fn write(&mut self, venue: &Venue, slot: Slot, quotes: &Quotes) -> Result<()> {
+        for asset in (0..venue.genesis.limits.assets).map(Asset) {
+            let reference = quotes.reference(asset);
+            if self.references.insert(asset, reference).flatten() != reference {
+                self.market.serialize((slot, asset, reference.unwrap_or(Price(0))))?;
+            }
+        }
+        let now: BTreeMap<_, _> = quotes.rules().map(|(maker, &rule)| ((maker, rule.asset), rule)).collect();
+        let changed =
+            now.iter().filter(|&(key, rule)| self.standing.get(key).is_none_or(|old| old.terms != rule.terms));
+        let lapsed = self.standing.keys().filter(|key| !now.contains_key(key));
+        for (&(maker, asset), rule) in
+            changed.map(|(key, &rule)| (key, rule)).chain(lapsed.map(|key| (key, Rule::default())))
+        {
+            let mut quoted = rule.books().filter(|(_, terms)| terms.fills > 0).peekable();
+            if quoted.peek().is_none() {
+                self.rules.serialize((slot, maker, asset, Side::Buy, 0, 0, 0))?;
+            }
+            for (book, terms) in quoted {
+                self.rules.serialize((slot, maker, asset, book.side, book.band, terms.spread, terms.fills))?;
+            }
+        }
+        self.standing = now;
+        Ok(())
+    }
+}

@@ -1,0 +1,96 @@
+//! A node, relay or validator, as its operator runs it.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use prometheus_client::registry::Registry;
+use qm_net::{Settings, Shell, serve_monitor};
+use qm_protocol::{Endpoint, Secrets, Venue};
+use qm_relay::Relay;
+use tracing::info;
+
+use crate::folder::{Config, Folder};
+use crate::gauges::Gauges;
+
+/// A relay is open to every trader, and the other servers only to a few auditors.
+const RELAY_GUESTS: usize = 16_384;
+
+/// A server's folder, read and checked.
+pub struct Server {
+    /// Who it is on the network.
+    pub settings: Settings,
+    folder: Folder,
+    config: Config,
+    venue: Arc<Venue>,
+    secrets: Secrets,
+}
+
+/// Sizes the thread pools. Only the first call counts.
+pub fn set_threads(threads: usize) {
+    let _ = rayon::ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "urgent".into()).build_global();
+}
+
+impl Server {
+    pub fn open(folder: Folder) -> Result<Self> {
+        let config = folder.config()?;
+        config.threads.into_iter().for_each(set_threads);
+        let (venue, secrets) = (folder.venue()?, folder.secrets()?);
+        allow_many_sockets();
+        let mut settings = Settings::new(secrets.identity.clone(), venue.id);
+        settings.bounds.guests = config.guests.unwrap_or(settings.bounds.guests);
+        Ok(Self { settings, folder, config, venue, secrets })
+    }
+
+    pub async fn run_relay(mut self) -> Result<()> {
+        let venue = self.venue.clone();
+        let gauges = self.take_place("relay", venue.genesis.relays.iter())?;
+        self.settings.bounds.guests = self.config.guests.unwrap_or(RELAY_GUESTS);
+        // One link may carry thousands of traders.
+        self.settings.bounds.guest_queue_bytes = self.settings.bounds.queue_bytes;
+        let mut shell = Shell::start(Relay::new(venue, qm_relay::Config::default()), self.settings)?;
+        loop {
+            if let qm_relay::Note::Status(status) = shell.report().await? {
+                gauges.set(
+                    status.height,
+                    None,
+                    &[("accounts", "Accounts that the guests carry", status.accounts as u64)],
+                );
+            }
+        }
+    }
+
+    pub async fn run_validator(mut self) -> Result<()> {
+        let venue = self.venue.clone();
+        let gauges = self.take_place("validator", venue.genesis.validators.iter())?;
+        let config = qm_validator::Config::default();
+        let process = qm_validator::Process::start(venue, &self.secrets, &self.folder.data(), config, self.settings)?;
+        Err(process.serve_with(|height| gauges.set(height, None, &[])).await.into())
+    }
+
+    /// Chooses where to listen, and starts the monitor.
+    fn take_place<'a>(&mut self, role: &str, mut listed: impl Iterator<Item = &'a Endpoint>) -> Result<Gauges> {
+        let key = self.secrets.identity.public();
+        let in_genesis = listed.find(|endpoint| endpoint.key == key).map(|endpoint| endpoint.address.clone());
+        let address = self.config.listen.clone().or(in_genesis).with_context(|| {
+            format!("the genesis file lists no {role} with this folder's key: check the key, or set `listen` if it is to join later")
+        })?;
+        info!(role, address, venue = %self.venue.id, "starting");
+        self.settings.listen = Some(address);
+
+        let mut registry = Registry::with_prefix("quillmark");
+        self.settings.meter.register(&mut registry);
+        let gauges = Gauges::new(&mut registry, self.venue.genesis.terms.span(self.venue.genesis.terms.deadline_slots));
+        if let Some(address) = &self.config.monitor {
+            let gauges = gauges.clone();
+            serve_monitor(address, registry, move || gauges.health())?;
+        }
+        Ok(gauges)
+    }
+}
+
+/// The usual soft limit of 1,024 files is too few for a relay. If it cannot be raised, the log will say so when it bites.
+pub fn allow_many_sockets() {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    let limit = getrlimit(Resource::Nofile);
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+}

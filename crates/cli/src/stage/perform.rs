@@ -1,0 +1,81 @@
+//! The inside of a staged process: an operator's own server or a crowd of clients, with its cable in its host's hands.
+
+use std::io::stdin;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Result;
+use qm_net::{Cable, Meter};
+use qm_primitives::Time;
+
+use super::{Member, Part, Plan, Role, crowd, recorder};
+use crate::folder::Folder;
+use crate::server::{Server, allow_many_sockets, set_threads};
+
+/// What a host writes to a process's standard input.
+pub const UNPLUG: &str = "unplug";
+pub const PLUG: &str = "plug";
+
+/// A process that is killed loses no more of its counts than this.
+const SAVE_COUNTS_EVERY: Duration = Duration::from_millis(100);
+
+/// Runs one process of the machine whose folder is given.
+pub async fn perform(machine: &Path, member: Member) -> Result<()> {
+    let (cable, meter) = (Cable::default(), Meter::default());
+    obey_host(cable.clone())?;
+    let (plan, part, folder) = (Plan::read(machine)?, Part::of(machine), Folder(machine.join(member.to_string())));
+    let server = || {
+        let mut server = Server::open(folder.clone())?;
+        (server.settings.cable, server.settings.meter) = (cable.clone(), meter.clone());
+        anyhow::Ok(server)
+    };
+    let play = async {
+        allow_many_sockets();
+        set_threads(folder.config()?.threads.unwrap_or_else(|| share_of_cores(&plan)));
+        match member.role {
+            Role::Validator => server()?.run_validator().await,
+            Role::Relay => server()?.run_relay().await,
+            Role::Node => std::future::pending().await,
+            Role::Traders | Role::Makers | Role::Prices => crowd::play(&folder, member, &plan, &part, &meter).await,
+            Role::Recorder => recorder::record(folder.venue()?, plan.slots.unwrap_or(u64::MAX), &part, &meter).await,
+        }
+    };
+    tokio::select! {
+        played = play => played,
+        failed = save_counts(&meter, &part, member), if plan.slots.is_some() => failed,
+    }
+}
+
+/// Seven nodes that each took every core would spend their time looking for work to steal.
+fn share_of_cores(plan: &Plan) -> usize {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let nodes = plan.members.iter().filter(|member| member.role == Role::Node).count();
+    (cores / nodes.max(1)).max(1)
+}
+
+/// Also makes sure that this process ends with its host.
+fn obey_host(cable: Cable) -> Result<()> {
+    // The end of the pipe would do, but not for a process that is paused.
+    #[cfg(target_os = "linux")]
+    rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
+    std::thread::Builder::new().name("host".into()).spawn(move || {
+        stdin().lines().map_while(Result::ok).for_each(|line| cable.set_plugged(line != UNPLUG));
+        std::process::exit(1)
+    })?;
+    Ok(())
+}
+
+async fn save_counts(meter: &Meter, part: &Part, member: Member) -> Result<()> {
+    let (mut traffic, mut sent) = (part.writer("traffic", member)?, part.writer("sent", member)?);
+    let mut saved_bytes = 0;
+    loop {
+        tokio::time::sleep(SAVE_COUNTS_EVERY).await;
+        for (slot, it) in meter.take_traffic() {
+            traffic.serialize((slot, it.messages_in, it.bytes_in, it.messages_out, it.bytes_out))?;
+        }
+        let before = std::mem::replace(&mut saved_bytes, meter.sent_bytes());
+        sent.serialize((Time::now().0, saved_bytes - before))?;
+        traffic.flush()?;
+        sent.flush()?;
+    }
+}

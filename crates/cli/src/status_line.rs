@@ -1,0 +1,50 @@
+//! Progress, for anything that takes more than a moment.
+
+use std::fmt::Display;
+use std::time::{Duration, Instant};
+
+use indicatif::{ProgressBar, ProgressStyle};
+
+const ON_A_TERMINAL: Duration = Duration::from_millis(100);
+const IN_A_LOG: Duration = Duration::from_secs(5);
+
+/// A line on stderr: one that is rewritten on a terminal, and otherwise a new one every few seconds.
+pub struct StatusLine {
+    spinner: ProgressBar,
+    shown: Option<Instant>,
+}
+
+impl Default for StatusLine {
+    fn default() -> Self {
+        let style = ProgressStyle::with_template("{spinner} {elapsed:>4} {wide_msg}");
+        let spinner = ProgressBar::new_spinner().with_style(style.unwrap_or_else(|_| ProgressStyle::default_spinner()));
+        Self { spinner, shown: None }
+    }
+}
+
+impl StatusLine {
+    /// Shows how things stand, unless that was done a moment ago.
+    pub fn show(&mut self, status: &impl Display) {
+        let gap = if self.spinner.is_hidden() { IN_A_LOG } else { ON_A_TERMINAL };
+        if self.shown.is_some_and(|shown| shown.elapsed() < gap) {
+            return;
+        }
+        self.shown = Some(Instant::now());
+        if self.spinner.is_hidden() {
+            eprintln!("{:>4}s {status}", self.spinner.elapsed().as_secs());
+        } else {
+            self.spinner.set_message(status.to_string());
+        }
+    }
+
+    /// Prints a line that stays.
+    pub fn say(&self, line: impl Display) {
+        self.spinner.suspend(|| eprintln!("{line}"));
+    }
+}
+
+impl Drop for StatusLine {
+    fn drop(&mut self) {
+        self.spinner.finish_and_clear();
+    }
+}
