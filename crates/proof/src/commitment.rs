@@ -37,8 +37,10 @@ pub struct Shape {
 /// The contents of a block.
 pub struct Block {
     pub words: Shares,
-    /// Each row's padding, and then each column's salt. Empty in a public block.
-    pub noise: Shares,
+    /// Each row's padding. Empty in a public block.
+    pub padding: Shares,
+    /// Each column's salt. Empty in a public block.
+    pub salts: Shares,
 }
 
 /// A block and its tree.
@@ -82,20 +84,15 @@ impl Shape {
     fn salt(self) -> usize {
         if self.secret { SALT } else { 0 }
     }
-
-    /// The length of a secret block's [`Block::noise`].
-    pub fn noise(self, params: &Params) -> usize {
-        self.rows() * params.padding() + params.columns() * SALT
-    }
 }
 
 impl Block {
     pub fn public(words: Shares) -> Self {
-        Self { words, noise: Shares::default() }
+        Self { words, padding: Shares::default(), salts: Shares::default() }
     }
 
     pub fn shape(&self, params: &Params) -> Shape {
-        Shape { secret: !self.noise.is_empty(), ..Shape::secret(params, self.words.len()) }
+        Shape { secret: !self.salts.is_empty(), ..Shape::secret(params, self.words.len()) }
     }
 
     /// The words of each row.
@@ -105,11 +102,11 @@ impl Block {
 
     /// The padding of one row.
     pub fn padding(&self, params: &Params, row: usize) -> &[Word] {
-        self.noise.get(row * params.padding()..(row + 1) * params.padding()).unwrap_or_default()
+        self.padding.get(row * params.padding()..(row + 1) * params.padding()).unwrap_or_default()
     }
 
-    fn salt(&self, params: &Params, column: usize) -> &[Word] {
-        self.noise.len().checked_sub((params.columns() - column) * SALT).map_or(&[], |at| &self.noise[at..][..SALT])
+    fn salt(&self, column: usize) -> &[Word] {
+        self.salts.get(column * SALT..(column + 1) * SALT).unwrap_or_default()
     }
 
     /// The coefficients of the rows, with as many rows in one group as there are lanes.
@@ -149,7 +146,7 @@ impl Block {
                     column.clear();
                     encoded.iter().for_each(|values| column.extend(values[at].as_slice().iter().map(bytes)));
                     column.truncate(shape.rows());
-                    column.extend(self.salt(params, run * params.row() + at).iter().map(bytes));
+                    column.extend(self.salt(run * params.row() + at).iter().map(bytes));
                     *leaf = merkle::leaf(column.as_flattened());
                 }
             });
@@ -177,7 +174,7 @@ impl Commitment {
         let leaves = subtree_leaves(params);
         let paths = Paths {
             cap: self.cap(),
-            salts: queries.iter().flat_map(|&query| block.salt(params, query)).copied().collect(),
+            salts: queries.iter().flat_map(|&query| block.salt(query)).copied().collect(),
             below: queries.iter().map(|query| self.subtrees[query / leaves].path(query % leaves)).collect(),
         };
         Opening { columns: (0..queries.len()).flat_map(column).collect(), paths }

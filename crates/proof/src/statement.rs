@@ -195,13 +195,14 @@ impl Setting<'_> {
     ) -> Instance {
         let statement = (kind, self.venue, self.params, outline(self.circuit), job, crew, &blocks, rest);
         let digest = Digest::of("proof statement", &statement);
-        Instance { params: self.params, crew, blocks, digest, transcript: Transcript::new(&self.venue, &digest) }
+        Instance { params: self.params, crew, blocks, digest, transcript: Transcript::new(&self.venue, job, &digest) }
     }
 }
 
 impl SlotStatement<'_> {
     pub(crate) fn fingerprint_seed(&self, venue: &Digest) -> Digest {
-        Transcript::new(venue, &Digest::of("fingerprints", &(self.tape.origin, self.sheet.origin))).seed()
+        Transcript::new(venue, JobId::default(), &Digest::of("fingerprints", &(self.tape.origin, self.sheet.origin)))
+            .seed()
     }
 }
 

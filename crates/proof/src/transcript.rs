@@ -1,8 +1,9 @@
 //! All the hashing into challenges.
 //!
-//! A challenge depends on the venue, the whole statement and every earlier message.
+//! A challenge depends on the venue, the job, the whole statement and every earlier message.
 
 use borsh::BorshSerialize;
+use qm_mpc::JobId;
 use qm_primitives::{Digest, MODULUS, Word};
 
 use crate::vector::{Ext, element};
@@ -21,9 +22,9 @@ pub const FROZEN_VENUE: Digest = Digest(*b"where the challenges stand still");
 
 impl Transcript {
     /// Starts a proof of the statement with this hash.
-    pub fn new(venue: &Digest, statement: &Digest) -> Self {
+    pub fn new(venue: &Digest, job: JobId, statement: &Digest) -> Self {
         let mut transcript = Self {
-            state: Digest::of("proof transcript", venue),
+            state: Digest::of("proof transcript", &(venue, job)),
             #[cfg(test)]
             frozen: *venue == FROZEN_VENUE,
         };
@@ -64,7 +65,7 @@ impl Transcript {
 
 /// Stretches a seed into independent uniform elements other than zero.
 pub fn expand(seed: &Digest, count: usize) -> Vec<Ext> {
-    let mut words = numbers(seed).map(|number| number & MODULUS).filter_map(|n| (n < MODULUS).then(|| Word::new(n)));
+    let mut words = numbers(seed).map(|number| number & MODULUS).filter(|&number| number < MODULUS).map(Word::new);
     let elements = std::iter::repeat_with(|| element(|_| words.next().unwrap_or_default()));
     elements.filter(|&x| x != Ext::default()).take(count).collect()
 }

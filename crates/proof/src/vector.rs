@@ -269,7 +269,7 @@ mod tests {
 
     #[test]
     fn planes_compute_what_the_field_does() {
-        let mut coins = Transcript::new(&Default::default(), &Default::default());
+        let mut coins = Transcript::new(&Default::default(), Default::default(), &Default::default());
         for len in [0, 1, 17, 200, STRIPE + 33] {
             let (a, b, weights) = (coins.challenges(len), coins.challenges(len), coins.challenges(3));
             let (x, y): (Vector, Vector) = (a.iter().copied().collect(), b.iter().copied().collect());

@@ -61,8 +61,10 @@ impl Argument {
         let mut left: Vec<_> = segments.iter().flat_map(|segment| segment.left.view().tiles(tile)).collect();
         let mut right: Vec<_> = segments.iter().flat_map(|segment| segment.right.view().tiles(tile)).collect();
         let pads = self.pads.clone();
-        left.push(if R::SECRET_LEFT { View::of_planes(&pads).slice(0..tile) } else { View::default() });
-        right.push(View::default());
+        if R::SECRET_LEFT || left.is_empty() {
+            left.push(View::of_planes(&pads).slice(0..if R::SECRET_LEFT { tile } else { 0 }));
+            right.push(View::default());
+        }
         let arities = self.claim.product_arities();
         let first = self.round(prover, arities[0], &left, &right, R::SECRET_LEFT).await?;
         let mut pair = Pair::folded(tile, &first, &left, &right);

@@ -18,7 +18,7 @@ use qm_primitives::{Digest, encode};
 pub use slot::{ParentState, ProvedSlot, SlotWitness};
 pub use stock::{Holding, ProvedStock, replay_tape};
 
-use crate::commitment::{Block, Commitment, Shape};
+use crate::commitment::{Block, Commitment, SALT, Shape};
 use crate::{Evidence, Params, Rejected, Setting};
 
 /// One node's part in one proof.
@@ -46,9 +46,9 @@ enum Secret {
 impl Secret {
     /// `prss` is that of the job that made the block, so a node that commits late, or again, gets the same block.
     fn block(self, params: &Params, prss: &Prss, words: Shares) -> Block {
-        let noise =
-            prss.random(Label("padding and salts", self as u64), Shape::secret(params, words.len()).noise(params));
-        Block { words, noise }
+        let padding =
+            prss.random(Label("padding", self as u64), Shape::secret(params, words.len()).rows() * params.padding());
+        Block { words, padding, salts: prss.random(Label("salts", self as u64), params.columns() * SALT) }
     }
 }
 

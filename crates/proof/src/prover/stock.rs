@@ -65,11 +65,11 @@ impl Holding<'_> {
 }
 
 /// What a crew has committed to at the start of a making or a join.
-struct Committed {
+pub(crate) struct Committed {
     /// This node's blocks, and then its kit.
-    blocks: Vec<Commitment>,
-    seats: [Vec<Digest>; NODES],
-    kits: Vec<Digest>,
+    pub blocks: Vec<Commitment>,
+    pub seats: [Vec<Digest>; NODES],
+    pub kits: Vec<Digest>,
 }
 
 impl Prover<'_> {
@@ -115,7 +115,7 @@ impl Prover<'_> {
         Ok(ProvedStock { roots, proof: encode(&proof) })
     }
 
-    async fn commit_stock(&mut self, mut blocks: Vec<Block>, kit_rows: usize) -> Result<Committed, Fault> {
+    pub(crate) async fn commit_stock(&mut self, mut blocks: Vec<Block>, kit_rows: usize) -> Result<Committed, Fault> {
         blocks.push(self.kit(kit_rows));
         let blocks: Vec<_> = blocks.into_par_iter().map(self.committer()).collect();
         let (mut seats, mut kits) = (<[Vec<Digest>; NODES]>::default(), Vec::new());

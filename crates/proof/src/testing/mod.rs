@@ -143,8 +143,9 @@ macro_rules! proving {
 
 impl World {
     /// A venue with these keys. The dealer must have as many parties as the circuit.
-    pub fn new(dealer: Dealer, circuit: Arc<Circuit>, params: Params) -> Self {
-        let (venue, dealer, wire) = (dealer.committee.venue, Arc::new(dealer), Arc::new(|_, _, _: &mut [Word]| ()));
+    pub fn new(dealer: impl Into<Arc<Dealer>>, circuit: Arc<Circuit>, params: Params) -> Self {
+        let dealer = dealer.into();
+        let (venue, wire) = (dealer.committee.venue, Arc::new(|_, _, _: &mut [Word]| ()));
         Self { dealer, circuit, params, venue, wire, accused: Arc::default(), last_job: Arc::default() }
     }
 
@@ -205,14 +206,16 @@ impl World {
         results.pop().ok_or(Fault::Stopped)
     }
 
+    /// One node's program for making and proving a tape.
+    pub async fn tape_program(self, mut link: Link) -> Result<MadeTape, Fault> {
+        let (job, outcomes) = (link.job(), self.dealer.outcome_shares(link.me(), &self.circuit, link.job()));
+        let (tape, proved) = proving!(self, link, |prover| prover.make_tape(outcomes).await?);
+        Ok(MadeTape { job, words: tape.shares().words().clone(), proved })
+    }
+
     /// Makes and proves a tape.
     pub fn make_tape(&self, makers: NodeSet) -> Result<MadeTape, Fault> {
-        let job = self.next_job();
-        self.work(job, makers, |world, mut link| async move {
-            let outcomes = world.dealer.outcome_shares(link.me(), &world.circuit, job);
-            let (tape, proved) = proving!(world, link, |prover| prover.make_tape(outcomes).await?);
-            Ok(MadeTape { job, words: tape.shares().words().clone(), proved })
-        })
+        self.work(self.next_job(), makers, Self::tape_program)
     }
 
     /// Proves the tape of `job` as if its making had opened `words`.

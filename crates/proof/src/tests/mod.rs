@@ -1,8 +1,11 @@
 //! Tests of whole proofs, on the toy circuit.
 
 pub mod algebra;
+mod binding;
+mod blame;
 mod honest;
 mod lies;
+mod privacy;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
