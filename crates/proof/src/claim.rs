@@ -8,17 +8,19 @@
 //! 4. **Fold** the rows and `a`, with the same padded rounds. The last of these takes in the kit's blinder row, whose
 //!    part of `a` is zero. The folded row is now uniform.
 //! 5. **Fold** in the kit's row of pads, with `b`. This round needs no pads. One of its two terms is uniform, because
-//!    the pad row is random throughout, and the claim fixes the other.
+//!    the rest of the pad row is random too, and the claim fixes the other.
+
+use std::ops::Range;
 
 use p3_field::PrimeCharacteristicRing;
 use qm_primitives::{Digest, Words};
 
-use crate::Params;
 use crate::rules::{Functional, Point, RuleWeights, Rules, Side};
 use crate::statement::Instance;
 use crate::sumcheck::{MAX_ARITY, Round, arities, message_len, tile_weights};
 use crate::transcript::Transcript;
 use crate::vector::{DEGREE, Ext, Vector, View, basis, elements};
+use crate::{Params, Rejected};
 
 /// The rows of words in the kit of a proof with rules: the blinder's four planes, and then the pad row's.
 pub const KIT_ROWS: usize = 2 * DEGREE;
@@ -29,9 +31,9 @@ pub struct Claim {
     pub weights: RuleWeights,
     params: Params,
     /// The tiles of each segment, and its length.
-    segments: Vec<(std::ops::Range<usize>, usize)>,
-    /// The length of the fold pad, which comes first in the pad row.
-    fold_pad: usize,
+    segments: Vec<(Range<usize>, usize)>,
+    /// The pads are at the end of the pad row, and the fold pad is the first of them.
+    pub fold_pad: Range<usize>,
     rows: usize,
     /// The rounds since the start of this sumcheck.
     rounds: Vec<Round>,
@@ -51,7 +53,7 @@ pub struct Reduced {
 
 impl Claim {
     /// Step 1, once the crew has committed to its `kits`.
-    pub fn new<R: Rules>(instance: &Instance, rules: &R, kits: &[Digest]) -> Self {
+    pub fn new<R: Rules>(instance: &Instance, rules: &R, kits: &[Digest]) -> Result<Self, Rejected> {
         let (params, mut transcript, mut tiles) = (instance.params, instance.transcript.clone(), 0);
         transcript.absorb(kits);
         let place = |len: usize| {
@@ -60,17 +62,22 @@ impl Claim {
             (start..tiles, len)
         };
         let fold_pad = if R::SECRET_LEFT { params.tile() } else { 0 };
-        Self {
+        let mut claim = Self {
             weights: RuleWeights::new(transcript.seed(), params.tile()),
             transcript,
             params,
             segments: rules.segments().into_iter().map(place).collect(),
-            fold_pad,
+            fold_pad: 0..fold_pad,
             rows: instance.rows(),
             rounds: Vec::new(),
-            on_pads: vec![Ext::ZERO; fold_pad],
+            on_pads: Vec::new(),
             sum: Ext::ZERO,
-        }
+        };
+        let (rows, last) = claim.row_arities();
+        let pads: usize = claim.product_arities().into_iter().chain(rows).chain([last]).map(message_len).sum();
+        let start = params.width().checked_sub(fold_pad + pads).ok_or(Rejected::Statement)?;
+        (claim.fold_pad, claim.on_pads) = (start..start + fold_pad, vec![Ext::ZERO; start + fold_pad]);
+        Ok(claim)
     }
 
     /// The tiles of `X`, without the fold pad.
@@ -80,7 +87,7 @@ impl Claim {
 
     /// The arity of each round of step 2. There is always one, so that the folded `X` is a whole tile.
     pub fn product_arities(&self) -> Vec<usize> {
-        arities((self.tiles() + usize::from(self.fold_pad > 0)).max(2), 1)
+        arities((self.tiles() + usize::from(!self.fold_pad.is_empty())).max(2), 1)
     }
 
     /// The arity of each round of step 4 before the one that takes in the blinder, and the arity of that one.
@@ -91,7 +98,7 @@ impl Claim {
     }
 
     /// Where the pads of the next round's message are, in the pad row.
-    pub fn next_pads(&self, arity: usize) -> std::ops::Range<usize> {
+    pub fn next_pads(&self, arity: usize) -> Range<usize> {
         self.on_pads.len()..self.on_pads.len() + message_len(arity)
     }
 
@@ -118,7 +125,7 @@ impl Claim {
         let (rounds, folded, tiles) = (std::mem::take(&mut self.rounds), View::of_planes(folded), self.tiles());
         let left = tile_weights(tiles + 1, rounds.iter().map(|round| &round.left[..]));
         let right = tile_weights(tiles, rounds.iter().map(|round| &round.right[..]));
-        for (at, weight) in self.on_pads[..self.fold_pad].iter_mut().enumerate() {
+        for (at, weight) in self.on_pads[self.fold_pad.clone()].iter_mut().enumerate() {
             *weight = left[tiles] * merge.view().get(at);
         }
         self.sum += merge.view().dot(folded);
@@ -140,6 +147,13 @@ impl Claim {
     /// `b`.
     pub fn on_pads(&self) -> Vector {
         self.on_pads.iter().copied().collect()
+    }
+
+    /// Whether the pad row hides step 5's term `<functional, pad row>`: a word that is no pad must have weight in it,
+    /// unless no pad has.
+    pub fn is_hidden(&self, functional: View) -> bool {
+        let has_weight = |range: Range<usize>| range.into_iter().any(|at| functional.get(at) != Ext::ZERO);
+        has_weight(0..self.fold_pad.start) || !has_weight(self.fold_pad.start..self.params.width())
     }
 
     /// Step 5. `functional` is the folded `a`.

@@ -46,7 +46,7 @@ pub enum Rejected {
     /// It does not decode, or a part of it has the wrong size.
     #[error("the proof is malformed")]
     Malformed,
-    /// The packets, outcomes or opening balances are not as many as the circuit has.
+    /// The packets, outcomes or opening balances are not as many as the circuit has, or a row is too short.
     #[error("the statement does not fit the circuit")]
     Statement,
     /// The provers are too few or too many, or have not committed to what they open.

@@ -36,11 +36,14 @@ impl Params {
         // Columns shrink as rows grow, and the responses, paths and trees grow. They balance near this ratio.
         let words = Layout::of(circuit).tape_words().max(1);
         let log_row = ((words * 32).ilog2() / 2).clamp(12, 15) as u8;
-        let mut params = Self { log_row, log_blowup: 2, log_tile: 10, queries: 1, openings: 8 };
-        while params.soundness_bits() < SECURE_BITS {
-            params.queries += 1;
-        }
-        params
+        Self { log_row, log_blowup: 2, log_tile: 10, queries: 1, openings: 8 }.with_enough_queries()
+    }
+
+    /// The same, with the fewest queries that give 100 bits, if any number does.
+    #[must_use]
+    pub fn with_enough_queries(self) -> Self {
+        let mut candidates = (1..=u16::MAX).map(|queries| Self { queries, ..self });
+        candidates.find(|params| params.soundness_bits() >= SECURE_BITS).unwrap_or(self)
     }
 
     /// As cheap as can be, and worthless against a real attacker. For unit tests and the simulator only.

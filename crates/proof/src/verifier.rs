@@ -110,7 +110,7 @@ impl Proof {
         let (params, mut messages) = (&instance.params, self.messages.iter());
         let mut next =
             |len: usize| messages.next().filter(|words| words.len() == DEGREE * len).ok_or(Rejected::Malformed);
-        let mut claim = Claim::new(instance, rules, &self.kits);
+        let mut claim = Claim::new(instance, rules, &self.kits)?;
         for arity in claim.product_arities() {
             claim.round(arity, next(message_len(arity))?);
         }

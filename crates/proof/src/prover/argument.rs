@@ -62,7 +62,7 @@ impl Argument {
         let mut right: Vec<_> = segments.iter().flat_map(|segment| segment.right.view().tiles(tile)).collect();
         let pads = self.pads.clone();
         if R::SECRET_LEFT || left.is_empty() {
-            left.push(View::of_planes(&pads).slice(0..if R::SECRET_LEFT { tile } else { 0 }));
+            left.push(View::of_planes(&pads).slice(self.claim.fold_pad.clone()));
             right.push(View::default());
         }
         let arities = self.claim.product_arities();
@@ -101,6 +101,9 @@ impl Argument {
             pair = Some(Pair::folded(width, &self.round(prover, arity, &left, &right, false).await?, &left, &right));
         }
         let (row, functional) = pair.as_ref().map(|pair| (pair.left.view(), pair.right.view())).unwrap_or_default();
+        if !self.claim.is_hidden(functional) {
+            return Err(Fault::Unfit("the rows are too short to hide the proof"));
+        }
         let terms = cross_terms(2, &[row, View::of_planes(&self.pads)], &[functional, self.claim.on_pads().view()]);
         let message = prover.link.open(flatten(terms)).await?.words;
         let reduced = self.claim.finish(functional, &message);
@@ -119,9 +122,6 @@ impl Argument {
     ) -> Result<Round, Fault> {
         let (Prover { link, prss, .. }, pad_row, pads) =
             (prover, View::of_planes(&self.pads), self.claim.next_pads(arity));
-        if pads.end > pad_row.len() {
-            return Err(Fault::Unfit("a row is too short for the pads"));
-        }
         let terms = cross_terms(arity, left, right).into_iter().zip(pads);
         let mut shares = flatten(terms.map(|(term, at)| term + pad_row.get(at)));
         let message = if degree_four {

@@ -141,7 +141,7 @@ impl Prover<'_> {
             opened: &opened,
             fingerprints: &fingerprints,
         };
-        let claim = Claim::new(&instance, &rules, &kits);
+        let claim = Claim::new(&instance, &rules, &kits)?;
         let segments = rules.factors(&claim.weights, witness.tape.0, witness.words);
         let mut argument = Argument::new(claim, &blocks);
         let folded = argument.fold_products::<SlotRules>(self, segments).await?;

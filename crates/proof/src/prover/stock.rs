@@ -135,7 +135,7 @@ impl Prover<'_> {
         self.link.absorb(&instance.digest);
 
         let (rules, blocks) = (TapeRules { circuit, layout: &Layout::of(circuit) }, &committed.blocks);
-        let claim = Claim::new(&instance, &rules, &committed.kits);
+        let claim = Claim::new(&instance, &rules, &committed.kits)?;
         let segments = rules.factors(&claim.weights, tape);
         let mut argument = Argument::new(claim, blocks);
         let folded = argument.fold_products::<TapeRules>(self, segments).await?;

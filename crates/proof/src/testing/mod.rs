@@ -172,7 +172,8 @@ impl World {
         accounts.pad_shares(&self.circuit, slot, &self.dealer.everyone()).expect("all are admitted")
     }
 
-    fn expand(&self, node: NodeId, tape: &MadeTape) -> Tape {
+    /// A node's shares of a tape.
+    pub fn expand(&self, node: NodeId, tape: &MadeTape) -> Tape {
         self.dealer.expand(node, &self.circuit, tape.job, &tape.words)
     }
 
@@ -216,6 +217,16 @@ impl World {
     /// Makes and proves a tape.
     pub fn make_tape(&self, makers: NodeSet) -> Result<MadeTape, Fault> {
         self.work(self.next_job(), makers, Self::tape_program)
+    }
+
+    /// Makes a tape, and does not prove it.
+    pub fn make_bare_tape(&self, makers: NodeSet) -> Result<TapeWords, Fault> {
+        let job = self.next_job();
+        self.work(job, makers, |world, mut link| async move {
+            let (prss, outcomes) =
+                (world.prss(link.me(), job), world.dealer.outcome_shares(link.me(), &world.circuit, job));
+            Ok(qm_mpc::make_tape(&mut link, &world.circuit, &prss, outcomes).await?.shares().words().clone())
+        })
     }
 
     /// Proves the tape of `job` as if its making had opened `words`.

@@ -114,7 +114,7 @@ fn each_challenge_covers_every_message_before_it() {
     let rules = TapeRules { circuit: &world.circuit, layout: &Layout::of(&world.circuit) };
     let queries = |changed: usize| {
         let message = |at: usize, len| Words::from(vec![Word::from_bool(at == changed); 4 * len]);
-        let mut claim = Claim::new(&instance, &rules, &[Digest([u8::from(changed == 1); 32])]);
+        let mut claim = Claim::new(&instance, &rules, &[Digest([u8::from(changed == 1); 32])]).unwrap();
         claim.product_arities().into_iter().for_each(|arity| _ = claim.round(arity, &message(2, 2 * arity - 2)));
         claim.publish(&rules, &message(3, SMALL.tile()));
         claim.round(2, &message(4, 2));

@@ -5,6 +5,7 @@
 //! Roots and paths are left out of the view. They are hashes of salted columns, and the salts too come from that key.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Mutex;
 
 use p3_field::batch_multiplicative_inverse;
@@ -14,10 +15,14 @@ use rayon::prelude::*;
 
 use super::algebra::Span;
 use super::*;
+use crate::claim::Claim;
+use crate::layout::Layout;
+use crate::rules::TapeRules;
 use crate::testing::MadeTape;
 use crate::transcript::FROZEN_VENUE;
 use crate::vector::DEGREE;
 use crate::verifier::{Proof, SlotProof};
+use crate::{Setting, Stock};
 
 /// The state's masks are opened three times: with their tape, with their slot, and with the next slot.
 const TINY: Params = Params { log_row: 5, log_blowup: 2, log_tile: 1, queries: 1, openings: 3 };
@@ -153,7 +158,7 @@ impl Laboratory {
     }
 
     /// What a word of the missing key is for, if the view is linear in it once the masks are set.
-    fn kind(&self, (stream, index): Knob, tapes: [JobId; 2]) -> Option<&'static str> {
+    fn kind(&self, (stream, index): Knob, tapes: [JobId; 2], fold_pad: &Range<usize>) -> Option<&'static str> {
         let (plane, at) = (index / TINY.width(), index % TINY.width());
         Some(match stream {
             Stream::Zero(_, Label("sumcheck", _), _) => "zero in a sumcheck",
@@ -169,7 +174,7 @@ impl Laboratory {
                 "product mask"
             }
             Stream::Random(_, Label("kit", _)) if plane < DEGREE => "blinder row",
-            Stream::Random(job, Label("kit", _)) if tapes.contains(&job) && at < TINY.tile() => "fold pad",
+            Stream::Random(job, Label("kit", _)) if tapes.contains(&job) && fold_pad.contains(&at) => "fold pad",
             Stream::Random(_, Label("kit", _)) => "pad row",
             _ => return None,
         })
@@ -247,7 +252,12 @@ fn two_nodes_see_the_same_for_other_orders_but_not_if_any_kind_of_mask_is_remove
     let target = laboratory.watch(ORDERS, &Shifts::new());
     let drawn: Vec<_> = laboratory.shifts.lock().unwrap().keys().copied().collect();
     let tapes = [0, 1].map(|slot| target.slots[slot].0.tape.job);
-    let kind = |knob: &Knob| laboratory.kind(*knob, tapes);
+    let (circuit, tape) = (&*laboratory.circuit, &target.slots[0].0.tape);
+    let instance = Setting { venue: FROZEN_VENUE, params: TINY, circuit }
+        .making(Stock::Tape, tape.job, &tape.proved.roots)
+        .unwrap();
+    let fold_pad = Claim::new(&instance, &TapeRules { circuit, layout: &Layout::of(circuit) }, &[]).unwrap().fold_pad;
+    let kind = |knob: &Knob| laboratory.kind(*knob, tapes, &fold_pad);
     let mut shifts = laboratory.match_words(&target);
 
     let early = |shifts: &Shifts| laboratory.watch(OTHER_ORDERS, shifts).early();

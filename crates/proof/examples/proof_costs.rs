@@ -1,0 +1,93 @@
+//! Makes and checks one slot's three proofs of the real market, and prints their sizes and what they take.
+//!
+//!     RAYON_NUM_THREADS=1 cargo run --release -p qm-proof --example proof_costs -- [TRADERS MAKERS ASSETS PEAK [LOG_ROW LOG_BLOWUP]]
+//!
+//! The nodes take turns in one process, so a node's time is the total over their number. With one thread that is its
+//! processor time. It includes signing and checking messages, and no waiting.
+
+use std::error::Error;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use qm_market::{Board, Limits, Slot};
+use qm_matching::{Matching, Sealed, Seating, Shape};
+use qm_mpc::testing::Dealer;
+use qm_mpc::{Fault, state_masks};
+use qm_primitives::{Digest, NodeId, NodeSet, Word};
+use qm_proof::testing::{Proving, State, World};
+use qm_proof::{Params, ParentState, Prover, SlotWitness, Stock};
+
+fn timed<T>(work: impl FnOnce() -> T) -> (T, Duration) {
+    let start = Instant::now();
+    (work(), start.elapsed())
+}
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let given: Vec<u32> = std::env::args().skip(1).map(|arg| arg.parse()).collect::<Result<_, _>>()?;
+    let [traders, makers, assets, peak] = given.first_chunk().copied().unwrap_or([40_000, 120, 32, 500]);
+    let shape = Shape::for_peak(traders, makers.try_into()?, assets.try_into()?, peak)?;
+    let matching = Matching::new(shape, Limits { assets: assets.try_into()?, ..Limits::default() })?;
+    let circuit = Arc::new(matching.circuit());
+    let mut params = Params::secure(&circuit);
+    if let [_, _, _, _, log_row, log_blowup] = given[..] {
+        params =
+            Params { log_row: log_row.try_into()?, log_blowup: log_blowup.try_into()?, ..params }.with_enough_queries();
+    }
+    println!("{params:?}: {:.1} bits", params.soundness_bits());
+
+    // Nothing here depends on the orders or the keys, so there are no orders, and no party is admitted.
+    let (board, parent) = (&Board::new(matching.limits(), Slot(1), |_| None, []), &Seating::opening(&shape));
+    let sealed = Sealed { slot: Slot(1), board, present: &[], transfers: &[], lottery: Digest::default(), parent };
+    let public = matching.public_inputs(&sealed)?;
+    let world = World::new(Dealer::new(1, 0), circuit.clone(), params);
+    let (five, three): (NodeSet, NodeSet) = (NodeId::all().take(5).collect(), NodeId::all().take(3).collect());
+    let (tape, making) = timed(|| world.make_tape(NodeSet::ALL));
+    let (sheet, sheet_time) = timed(|| world.make_sheet(NodeSet::ALL, 1));
+    let (tape, sheet) = (tape?, sheet?);
+    let (bare, bare_making) = timed(|| world.make_bare_tape(NodeSet::ALL));
+    bare?;
+
+    let parent = State { words: vec![Word::default(); circuit.state_len()].into(), tape: Some(world.make_tape(five)?) };
+    let packets = vec![Word::default(); circuit.senders * circuit.input_words];
+    let play = Arc::new(qm_proof::testing::Play { tape, sheet, parent, packets, public });
+    let run = Arc::new(world.run(three, &play)?);
+    let held: Vec<_> =
+        three.iter().map(|node| (world.expand(node, &play.tape).into_shares(), world.pads(node, 1))).collect();
+    let (job, outcomes, held) = (world.next_job(), run.outcomes(), Arc::new(held));
+    let (proved, slot_time) = timed(|| {
+        world.work(job, three, |world, mut link| {
+            let (play, run, held, outcomes) = (play.clone(), run.clone(), held.clone(), outcomes.clone());
+            async move {
+                let (me, parent) = (link.me(), play.parent.tape.as_ref().ok_or(Fault::Stopped)?.job);
+                let [prss, on_tape, on_sheet, on_parent] =
+                    &[job, play.tape.job, play.sheet.job, parent].map(|job| world.prss(me, job));
+                let ((tape, pads), masks) = (&held[me.index()], &state_masks(&world.circuit, on_parent));
+                let parent = Some(ParentState { words: &play.parent.words, masks, prss: on_parent });
+                let witness = SlotWitness { tape: (tape, on_tape), sheet: (pads, on_sheet), words: &run, parent };
+                let mut prover = Prover { setting: world.setting(), link: &mut link, prss, accuse: &drop };
+                prover.prove_slot(&play.statement(job, three, &outcomes), witness).await
+            }
+        })
+    });
+    let (proving, setting, tape, sheet) =
+        (Proving { job, provers: three, proved: proved? }, world.setting(), &play.tape, &play.sheet);
+
+    let checks = [
+        timed(|| setting.verify_making(Stock::Tape, tape.job, &tape.proved.roots, &tape.proved.proof)),
+        timed(|| setting.verify_making(Stock::Sheet(1), sheet.job, &sheet.proved.roots, &sheet.proved.proof)),
+        timed(|| world.verify_slot(&play, &outcomes, &proving)),
+    ];
+    let proofs = [
+        ("tape", &tape.proved.proof, making.saturating_sub(bare_making) / 7),
+        ("sheet", &sheet.proved.proof, sheet_time / 7),
+        ("slot", &proving.proved.proof, slot_time / 3),
+    ];
+    println!("{:8}{:>12}{:>12}{:>12}", "", "bytes", "a node", "verifier");
+    for ((name, proof, proving), (verdict, verifying)) in proofs.into_iter().zip(checks) {
+        verdict?;
+        println!("{name:8}{:12}{:9} ms{:9} ms", proof.len(), proving.as_millis(), verifying.as_millis());
+    }
+    println!("The sheet's time includes deriving the pads. Making the tape takes {:.0?} more.", bare_making / 7);
+    println!("The slot proof carries {} opened words.", run.opened().len());
+    Ok(())
+}
