@@ -29,7 +29,7 @@ pub fn traders<'b>(matching: &Matching, carry: &Secret<'b>, transfers: &Secret<'
 pub fn makers<'b>(matching: &Matching, carry: &Secret<'b>) -> Secret<'b> {
     carry.builder().stage("accounts");
     let layout = matching.layout();
-    let words = carry.slice(0, layout.makers..layout.len).reshape(&[matching.makers(), layout.account + 1]);
+    let words = carry.slice(0, layout.makers..layout.len).reshape(&[matching.makers(), layout.account + 1]).shared();
     let [units, middle, high] = [0, 1, 2].map(|limb| words.at(1, layout.low + limb));
     let cash = Amount { units: Split::new(units), middle: Split::new(middle) }.cash();
     Secret::concat(1, &[words.slice(1, 0..layout.low), Secret::stack(1, &[cash.low, cash.high + high])]).shared()

@@ -9,6 +9,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::scene::{Scene, every_account, opening_accounts};
+use crate::{CROWDED, for_peak, with_assets};
 
 /// Fair bits, and bits so lopsided that masks of all zeros and all ones are common or certain.
 const CHANCES_OF_ONE: [f64; 6] = [0.5, 0.0, 1.0, 0.5, 0.03, 0.97];
@@ -67,27 +68,6 @@ fn check(matching: &Matching, loads: impl IntoIterator<Item = usize>, seed: u64)
     }
     seen
 }
-
-fn with_assets(shape: Shape, assets: u8) -> Matching {
-    Matching::new(shape, Limits { assets, ..Limits::default() }).unwrap()
-}
-
-fn for_peak(traders: u32, makers: u16, assets: u8, peak: u32) -> Matching {
-    with_assets(Shape::for_peak(traders, makers, assets, peak).unwrap(), assets)
-}
-
-const CROWDED: Shape = Shape {
-    traders: 190,
-    makers: 7,
-    transfers: 24,
-    block: 8,
-    seats: 3,
-    blocks: 8,
-    groups: 3,
-    group_lanes: 16,
-    chunks: 3,
-    radices: [2, 2, 2],
-};
 
 #[test]
 fn every_status_is_the_plain_matchers() {

@@ -1,6 +1,35 @@
-//! Holds the circuit to the plain matcher.
+//! Holds the circuit to the plain matcher, and to what the protocol assumes of it.
 
 #![cfg(test)]
 
 mod in_the_clear;
+mod lottery;
+mod on_shares;
 mod scene;
+mod structure;
+mod words;
+
+use qm_market::Limits;
+use qm_matching::{Matching, Shape};
+
+/// Small, and with few enough seats and lanes that both often run out.
+const CROWDED: Shape = Shape {
+    traders: 190,
+    makers: 7,
+    transfers: 24,
+    block: 8,
+    seats: 3,
+    blocks: 8,
+    groups: 3,
+    group_lanes: 16,
+    chunks: 3,
+    radices: [2, 2, 2],
+};
+
+fn with_assets(shape: Shape, assets: u8) -> Matching {
+    Matching::new(shape, Limits { assets, ..Limits::default() }).unwrap()
+}
+
+fn for_peak(traders: u32, makers: u16, assets: u8, peak: u32) -> Matching {
+    with_assets(Shape::for_peak(traders, makers, assets, peak).unwrap(), assets)
+}

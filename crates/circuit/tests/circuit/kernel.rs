@@ -1,0 +1,53 @@
+use p3_field::PrimeCharacteristicRing;
+use qm_circuit::kernel::{Dims, add_matmul, quadratic_characters};
+use qm_primitives::{MODULUS, Word};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::random_words;
+
+fn check(dims: Dims, mut words: impl FnMut(usize) -> Vec<Word>) {
+    let Dims { batch, rows, inner, cols } = dims;
+    let (left, right, before) = (words(batch * rows * inner), words(batch * inner * cols), words(batch * rows * cols));
+    let mut out = before.clone();
+    add_matmul(dims, &left, &right, &mut out);
+    for (at, (out, before)) in out.into_iter().zip(before).enumerate() {
+        let (row, col) = (at / cols, at % cols);
+        let term = |k: usize| left[row * inner + k] * right[(row / rows * inner + k) * cols + col];
+        assert_eq!(out, before + (0..inner).map(term).sum::<Word>(), "{dims:?}");
+    }
+}
+
+#[test]
+fn products_of_any_size_are_right() {
+    let mut rng = ChaCha8Rng::seed_from_u64(0);
+    for _ in 0..2_000 {
+        let [batch, rows, inner, cols] = [(); 4].map(|()| 1 + (rng.random_range(0..40) >> rng.random_range(0..7)));
+        check(Dims { batch, rows, inner, cols }, |len| random_words(len, &mut rng));
+    }
+}
+
+#[test]
+fn products_that_are_split_among_threads_are_right() {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    for [batch, rows, inner, cols] in [[300_001, 1, 1, 1], [1, 301, 130, 67], [3, 99, 190, 121], [601, 4, 64, 34]] {
+        check(Dims { batch, rows, inner, cols }, |len| random_words(len, &mut rng));
+    }
+}
+
+#[test]
+fn the_largest_words_do_not_overflow() {
+    // A word holds zero as either 0 or p.
+    for word in [Word::NEG_ONE, Word::new_checked(MODULUS).unwrap()] {
+        for cols in [1, 19] {
+            check(Dims { batch: 1, rows: 5, inner: 5_000, cols }, |len| vec![word; len]);
+        }
+    }
+}
+
+#[test]
+fn a_character_tells_squares_from_non_squares() {
+    let roots = random_words(37, &mut ChaCha8Rng::seed_from_u64(2));
+    let words: Vec<_> = roots.iter().flat_map(|root| [root.square(), -root.square(), Word::ZERO]).collect();
+    assert_eq!(quadratic_characters(&words), [Word::ONE, Word::NEG_ONE, Word::ZERO].repeat(37));
+}

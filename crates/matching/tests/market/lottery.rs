@@ -1,0 +1,71 @@
+//! The deal is fair, and the shapes that are chosen keep their promise.
+
+use qm_market::plain::Accounts;
+use qm_market::{Asset, Balances, Board, Lots, Order, Price, Side, Slot, Status, TraderId};
+use qm_matching::{Matching, Sealed, Seating, Shape};
+use qm_primitives::{Digest, encode};
+
+use crate::{CROWDED, for_peak, with_assets};
+
+/// By trader, how often it is busy when the same traders ask in every slot.
+fn busy_counts(matching: &Matching, slots: u64, asks: impl Fn(u32) -> bool) -> Vec<u64> {
+    let (shape, board) = (matching.shape(), Board::new(matching.limits(), Slot(0), |_| None, []));
+    let (mut parent, present) = (Seating::opening(shape), vec![true; shape.traders as usize]);
+    let mut accounts = Accounts { traders: vec![Balances::default(); present.len()], makers: Vec::new() };
+    let (order, mut counts) =
+        (Order { asset: Asset(0), side: Side::Buy, size: Lots(0), limit: Price(0) }, vec![0; present.len()]);
+    for slot in 0..slots {
+        let lottery = Digest::of("test", &slot);
+        let sealed =
+            Sealed { slot: Slot(slot), board: &board, present: &present, transfers: &[], lottery, parent: &parent };
+        let answers = matching.run_plain(&sealed, &mut accounts, |TraderId(id)| asks(id).then_some(order)).unwrap();
+        counts
+            .iter_mut()
+            .zip(answers.outcomes)
+            .for_each(|(count, outcome)| *count += u64::from(outcome.status == Status::Busy));
+        parent = parent.next(shape, &lottery);
+    }
+    counts
+}
+
+#[test]
+fn under_half_a_percent_of_orders_are_busy_at_the_peak() {
+    for (traders, peak, slots) in [(400, 10, 20_000), (400, 200, 2_000), (4_000, 100, 3_000), (40_000, 500, 600)] {
+        let busy: u64 = busy_counts(&for_peak(traders, 120, 32, peak), slots, |id| id < peak).iter().sum();
+        assert!(200 * busy < slots * u64::from(peak), "{traders} traders, peak {peak}: {busy} in {slots} slots");
+    }
+}
+
+#[test]
+fn no_trader_is_turned_away_more_often_than_another() {
+    let counts = busy_counts(&with_assets(CROWDED, 1), 4_000, |id| id < 100);
+    let mean = counts.iter().sum::<u64>() / 100;
+    // That is six standard deviations.
+    assert!(mean > 1_000 && counts[..100].iter().all(|count| count.abs_diff(mean) < 190), "{counts:?}");
+}
+
+#[test]
+fn there_is_a_shape_for_every_size_of_venue() {
+    for traders in [1, 4, 5, 63, 400, 4_000, 40_000, 160_000] {
+        for makers in [1, 2, 120, 480] {
+            for peak in [0, 1, 10, 500, 2_000] {
+                let shape = Shape::for_peak(traders, makers, 32, peak).unwrap();
+                assert!(
+                    shape.busy_share(peak) < 0.005 && shape.lanes() as u32 * 100 >= peak.min(traders) * 99,
+                    "{shape:?}"
+                );
+            }
+        }
+    }
+    assert!(Shape::for_peak(0, 1, 1, 1).is_err() && Shape::for_peak(9, 0, 1, 1).is_err());
+    assert!(Shape::for_peak(40_000, 1, 1, 20_000).is_err() && Shape::for_peak(u32::MAX, u16::MAX, 1, 1).is_err());
+}
+
+#[test]
+fn a_seating_that_loses_or_repeats_a_trader_does_not_decode() {
+    let seating = Seating::opening(&CROWDED);
+    assert_eq!(borsh::from_slice::<Seating>(&encode(&seating)).unwrap(), seating);
+    for traders in [vec![0u32, 0], vec![0, 2]] {
+        assert!(borsh::from_slice::<Seating>(&encode(&traders)).is_err());
+    }
+}

@@ -1,0 +1,58 @@
+//! The circuit run by nodes on shares, and proved, over consecutive slots.
+
+use std::sync::Arc;
+
+use qm_market::{Slot, Status, TraderId};
+use qm_matching::Seating;
+use qm_mpc::testing::Dealer;
+use qm_mpc::{Purpose, unmask_state};
+use qm_primitives::{NodeId, NodeSet};
+use qm_proof::Params;
+use qm_proof::testing::{Conduct, State, World};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::scene::{Scene, every_account, opening_accounts};
+use crate::{CROWDED, with_assets};
+
+#[test]
+fn three_nodes_give_and_prove_the_plain_matchers_answers() {
+    let (matching, mut rng) = (with_assets(CROWDED, 2), ChaCha8Rng::seed_from_u64(0));
+    let world = World::new(Dealer::new(0, matching.parties()), Arc::new(matching.circuit()), Params::toy());
+    let triple = [1, 4, 6].map(|index| NodeId::new(index).unwrap());
+    let crew: NodeSet = triple.into_iter().collect();
+    let (mut accounts, mut seating) = (opening_accounts(&matching, &mut rng), Seating::opening(matching.shape()));
+    let opening = matching.opening_state(every_account(&matching).zip(accounts.traders.iter().chain(&accounts.makers)));
+    let (mut state, mut fills) = (State { words: opening.into(), tape: None }, 0);
+
+    for slot in 0..4 {
+        let scene = Scene::draw(&matching, Slot(slot), 60, &accounts, &mut rng);
+        let (sealed, order_of) = (scene.sealed(&seating), |id: TraderId| matching.decode(scene.packets[id.0 as usize]));
+        let expected = matching.run_plain(&sealed, &mut accounts, order_of).unwrap();
+        let public = matching.public_inputs(&sealed).unwrap();
+        let play = world.play(NodeSet::ALL, slot, state, scene.packets.as_flattened(), public).unwrap();
+        let run = world.run(crew, &play).unwrap();
+        let (outcomes, proving) = (run.outcomes(), world.prove_slot(crew, &play, &run, Conduct::Honest).unwrap());
+        world.verify_slot(&play, &outcomes, &proving).unwrap();
+        (state, seating) = (play.state_after(&run), seating.next(matching.shape(), &scene.lottery));
+
+        let nonces = world.dealer.revealed(Purpose::Nonce(play.tape.job));
+        let words_of = |party: usize| {
+            let masked = &outcomes[matching.outcome_range(party)];
+            world.dealer.parties[party].outcome_masks(&nonces, masked.len()).unmask(masked)
+        };
+        for (trader, outcome) in expected.outcomes.iter().enumerate() {
+            assert_eq!(matching.read_outcome(&words_of(trader)).unwrap().0, *outcome);
+            fills += usize::from(outcome.status == Status::Filled);
+        }
+        for (maker, report) in expected.reports.iter().enumerate() {
+            assert_eq!(matching.read_report(&words_of(expected.outcomes.len() + maker)).unwrap().0, *report);
+        }
+        let verdicts = matching.read_verdicts(&words_of(matching.public_party())).unwrap();
+        assert_eq!(verdicts[..expected.verdicts.len()], expected.verdicts);
+        let values =
+            unmask_state(&world.circuit, triple.map(|node| world.dealer.node(node)), play.tape.job, &state.words);
+        assert!(matching.balances(&values, &seating).unwrap() == accounts);
+    }
+    assert!(fills > 10);
+}

@@ -1,0 +1,180 @@
+//! What proofs and privacy rest on, checked on the description itself.
+
+use std::collections::BTreeSet;
+
+use p3_field::{PrimeCharacteristicRing, PrimeField32};
+use qm_circuit::clear::{Dice, Evaluation, Loaded, evaluate};
+use qm_circuit::kernel::{dot, quadratic_characters};
+use qm_circuit::{Circuit, Gate, Role, Source, TensorId};
+use qm_market::Slot;
+use qm_matching::{Matching, Seating};
+use qm_primitives::Word;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::scene::{Scene, every_account, opening_accounts};
+use crate::{CROWDED, for_peak, with_assets};
+
+fn fair(seed: u64) -> Loaded<ChaCha8Rng> {
+    Loaded { rng: ChaCha8Rng::seed_from_u64(seed), ones: 0.5 }
+}
+
+/// One busy slot, which can be evaluated again and again.
+fn slot<'a>(matching: &Matching, circuit: &'a Circuit, slot: u64) -> impl Fn(&mut dyn Dice) -> Evaluation + use<'a> {
+    let mut rng = ChaCha8Rng::seed_from_u64(slot);
+    let accounts = opening_accounts(matching, &mut rng);
+    let state = matching.opening_state(every_account(matching).zip(accounts.traders.iter().chain(&accounts.makers)));
+    let scene = Scene::draw(matching, Slot(slot), matching.shape().lanes(), &accounts, &mut rng);
+    let public = matching.public_inputs(&scene.sealed(&Seating::opening(matching.shape()))).unwrap();
+    move |dice| evaluate(circuit, public.clone(), scene.packets.as_flattened(), &state, dice)
+}
+
+#[test]
+fn every_map_has_its_true_transpose_and_adds_to_what_is_there() {
+    for (matching, slots) in [(with_assets(CROWDED, 3), 0..5), (for_peak(8_000, 120, 32, 300), 32..33)] {
+        let (circuit, mut dice) = (matching.circuit(), fair(0));
+        for facts in slots.map(|number| slot(&matching, &circuit, number)(&mut fair(1)).facts) {
+            for tensor in &circuit.tensors {
+                let Source::Sum(sum) = &tensor.source else { continue };
+                for (term, map) in &sum.terms {
+                    let [x, weights] =
+                        [circuit[*term].len, tensor.len].map(|len| Vec::from_iter((0..len).map(|_| dice.unit())));
+                    let (mut image, mut pulled_back) = (weights.clone(), x.clone());
+                    map.add_image(&facts, &x, &mut image);
+                    map.add_transposed(&facts, &weights, &mut pulled_back);
+                    let forwards = dot(&image, &weights) - dot(&weights, &weights);
+                    assert_eq!(forwards, dot(&x, &pulled_back) - dot(&x, &x), "in {}", tensor.stage);
+                }
+            }
+        }
+    }
+}
+
+fn reads(gate: &Gate) -> impl Iterator<Item = TensorId> {
+    gate.products.iter().flat_map(|product| [product.left, product.right]).chain(gate.linear)
+}
+
+/// The bits and units that a tensor depends on through no gate.
+fn randomness(circuit: &Circuit, id: TensorId) -> BTreeSet<TensorId> {
+    match &circuit[id].source {
+        Source::Bits | Source::Units => [id].into(),
+        Source::Inverses(units) => [*units].into(),
+        Source::Monomials(left, right) => &randomness(circuit, *left) | &randomness(circuit, *right),
+        Source::Sum(sum) => sum.terms.iter().flat_map(|(term, _)| randomness(circuit, *term)).collect(),
+        Source::Input | Source::Carry | Source::Gate(_) => BTreeSet::new(),
+    }
+}
+
+#[test]
+fn every_opening_is_the_first_use_of_a_full_width_mask_from_the_tape() {
+    let circuit = for_peak(40_000, 120, 32, 500).circuit();
+    let used = |gate| reads(gate).flat_map(|id| randomness(&circuit, id)).collect::<BTreeSet<_>>();
+    let gates: Vec<_> = circuit.gates().map(|(id, gate)| (id, gate, used(gate))).collect();
+    for (id, gate, own) in gates.iter().filter(|(_, gate, _)| gate.role == Role::Open) {
+        let others = gates.iter().filter(|(other, earlier, _)| other != id && earlier.round <= gate.round);
+        let fresh = others.fold(own.clone(), |fresh, (.., used)| &fresh - used);
+        let fresh: Vec<_> =
+            fresh.iter().map(|&id| (matches!(circuit[id].source, Source::Units), circuit[id].len)).collect();
+        let len = circuit[*id].len;
+        assert!(fresh == [(false, 31 * len)] || fresh == [(false, len), (true, len)], "in {}", circuit[*id].stage);
+    }
+}
+
+/// Adds the same small errors to the gates of every evaluation.
+struct Liar {
+    honest: Loaded<ChaCha8Rng>,
+    errors: ChaCha8Rng,
+    chance: f64,
+}
+
+impl Dice for Liar {
+    fn bit(&mut self) -> bool {
+        self.honest.bit()
+    }
+
+    fn unit(&mut self) -> Word {
+        self.honest.unit()
+    }
+
+    fn tamper(&mut self, _: TensorId, values: &mut [Word]) {
+        if self.errors.random_bool(self.chance) {
+            values
+                .iter_mut()
+                .for_each(|value| *value += Word::from_i32([-1, 1, 1 << 20][self.errors.random_range(0..3)]));
+        }
+    }
+}
+
+#[test]
+fn opened_words_look_uniform_whatever_errors_came_before() {
+    const TRIALS: u64 = 400;
+    let matching = for_peak(4, 2, 1, 4);
+    let circuit = matching.circuit();
+    let run = slot(&matching, &circuit, 3);
+    for (seed, chance) in (0..).zip([0.0, 0.05, 0.3]) {
+        let opened = |trial: u64| {
+            let values = run(&mut Liar { honest: fair(trial), errors: ChaCha8Rng::seed_from_u64(seed), chance }).values;
+            let gates = circuit.gates().filter(|(_, gate)| gate.role == Role::Open);
+            gates.flat_map(|(id, _)| values[id.0].clone()).collect::<Vec<_>>()
+        };
+        let trials: Vec<_> = (0..TRIALS).map(opened).collect();
+        for at in 0..trials[0].len() {
+            let words: Vec<_> = trials.iter().map(|trial| trial[at]).collect();
+            let with_bit = |bit: u32| words.iter().filter(|word| word.as_canonical_u32() >> bit & 1 == 1).count();
+            let squares = quadratic_characters(&words).iter().filter(|&&x| x == Word::ONE).count();
+            // That is six standard deviations.
+            assert!((0..31).map(with_bit).chain([squares]).all(|count| count.abs_diff(200) < 60), "word {at}");
+        }
+    }
+}
+
+#[test]
+fn a_gate_needs_nothing_that_is_opened_in_its_own_round_or_later() {
+    let matching = with_assets(CROWDED, 3);
+    let circuit = matching.circuit();
+    let run = slot(&matching, &circuit, 0)(&mut fair(0));
+    let public: Vec<_> = (0..64).map(|index| qm_circuit::Known::public(&run.facts, index).to_vec().into()).collect();
+    let mut so_far = qm_circuit::Facts::new(public);
+    for round in 0..circuit.rounds {
+        let gates = || circuit.gates().filter(|(_, gate)| gate.round == round);
+        let (mut pending, mut seen): (Vec<_>, BTreeSet<_>) =
+            (gates().flat_map(|(_, gate)| reads(gate)).collect(), [].into());
+        while let Some(id) = pending.pop() {
+            match &circuit[id].source {
+                Source::Gate(gate) => assert!(gate.round < round),
+                Source::Sum(sum) if seen.insert(id) => {
+                    assert!(sum.affine(circuit[id].len, &so_far, |term| &run.values[term.0]) == run.values[id.0]);
+                    pending.extend(sum.terms.iter().map(|(term, _)| *term));
+                }
+                _ => {}
+            }
+        }
+        gates()
+            .filter(|(_, gate)| gate.role == Role::Open)
+            .for_each(|(id, _)| so_far.open(id, run.values[id.0].clone().into()));
+    }
+}
+
+#[test]
+fn nothing_is_computed_and_then_left_unused() {
+    let circuit = for_peak(40_000, 120, 32, 500).circuit();
+    let mut used = vec![false; circuit.tensors.len()];
+    for (id, tensor) in circuit.tensors.iter().enumerate().rev() {
+        let (is_for_its_own_sake, reads): (_, Vec<_>) = match &tensor.source {
+            // Maps read opened gates without naming them.
+            Source::Gate(gate) => (gate.role != Role::Wire, reads(gate).collect()),
+            Source::Inverses(units) => (true, vec![*units]),
+            Source::Monomials(left, right) => (false, vec![*left, *right]),
+            Source::Sum(sum) => (false, sum.terms.iter().map(|(term, _)| *term).collect()),
+            _ => (false, Vec::new()),
+        };
+        assert!(used[id] || is_for_its_own_sake, "{} words in {}", tensor.len, tensor.stage);
+        reads.iter().for_each(|read| used[read.0] = true);
+    }
+}
+
+#[test]
+fn the_full_size_run_has_not_grown() {
+    let cost = for_peak(40_000, 120, 32, 500).circuit().cost();
+    assert!(cost.rounds <= 39 && cost.run_words < 4_100_000, "{cost:?}");
+}

@@ -1,0 +1,91 @@
+//! Packets, outcomes and public inputs, at their edges.
+
+use p3_field::PrimeCharacteristicRing;
+use qm_market::*;
+use qm_matching::{Garbled, Sealed, SealedError, Seating, Shape};
+use qm_primitives::{Digest, Word};
+
+use crate::{CROWDED, with_assets};
+
+#[test]
+fn a_valid_order_decodes_to_itself_and_any_other_to_an_invalid_one() {
+    let matching = with_assets(CROWDED, 5);
+    for asset in [0, 4, 5, 32, 255].map(Asset) {
+        for size in [0, 1, 100, 101, 65_535, 65_536, (1 << 22) + 1, u32::MAX].map(Lots) {
+            for (limit, side) in
+                [0, PRICE_BOUND - 1, PRICE_BOUND, u32::MAX].iter().flat_map(|&p| Side::BOTH.map(|s| (Price(p), s)))
+            {
+                let order = Order { asset, side, size, limit };
+                let decoded = matching.decode(matching.encode(Some(order), 7 << 40)).unwrap();
+                assert!(if matching.limits().book_of(&order).is_ok() {
+                    decoded == order
+                } else {
+                    decoded.size == Lots(0)
+                });
+            }
+        }
+    }
+}
+
+#[test]
+fn no_random_number_turns_an_order_into_cover_or_cover_into_zero() {
+    let matching = with_assets(CROWDED, 1);
+    let order = Order { asset: Asset(0), side: Side::Sell, size: Lots(1), limit: Price(1) };
+    for random in [0, 1, (1 << 31) - 1, u64::MAX] {
+        assert_eq!(matching.decode(matching.encode(Some(order), random)), Some(order));
+        let cover = matching.encode(None, random);
+        assert!(matching.decode(cover).is_none() && cover[0] != Word::ZERO);
+    }
+}
+
+#[test]
+fn words_unmasked_with_the_wrong_keys_are_garbled() {
+    let matching = with_assets(CROWDED, 1);
+    for words in [[6, 0, 0], [1, 0, 0], [1 + 8 * 7, 5, 0], [2, 5, 0], [2 + 8, 0, 0], [1, 1 << 26, 0]] {
+        assert_eq!(matching.read_outcome(&words.map(Word::new)), Err(Garbled));
+    }
+    assert_eq!(matching.read_outcome(&[]), Err(Garbled));
+    assert_eq!(matching.read_report(&vec![Word::new(32); matching.report_words()]), Err(Garbled));
+    assert_eq!(matching.read_verdicts(&[Word::TWO; 24]), Err(Garbled));
+    assert_eq!(
+        matching.balances(&vec![Word::NEG_ONE; matching.state_len()], &Seating::opening(&CROWDED)),
+        Err(Garbled)
+    );
+}
+
+#[test]
+fn a_slot_that_does_not_fit_is_an_error() {
+    let (matching, parent) = (with_assets(CROWDED, 2), Seating::opening(&CROWDED));
+    let board = Board::new(matching.limits(), Slot(0), |_| None, []);
+    let sealed = Sealed {
+        slot: Slot(0),
+        board: &board,
+        present: &[],
+        transfers: &[],
+        lottery: Digest::default(),
+        parent: &parent,
+    };
+    let error = |sealed: Sealed| matching.public_inputs(&sealed).err();
+    let good = Transfer {
+        account: Account::Maker(MakerId(6)),
+        holding: Holding::Cash,
+        amount: 1,
+        direction: Direction::Deposit,
+    };
+    assert_eq!(error(Sealed { transfers: &[good], ..sealed }), None);
+    assert_eq!(error(Sealed { transfers: &[good; 25], ..sealed }), Some(SealedError::Transfers));
+    for bad in [
+        good,
+        Transfer { account: Account::Maker(MakerId(7)), ..good },
+        Transfer { account: Account::Trader(TraderId(190)), ..good },
+        Transfer { holding: Holding::Lots(Asset(2)), ..good },
+        Transfer { holding: Holding::Lots(Asset(1)), amount: LOTS_BOUND, ..good },
+    ] {
+        assert_eq!(error(Sealed { transfers: &[good, bad], ..sealed }), Some(SealedError::Transfer(1)));
+    }
+    let other = Seating::opening(&Shape { groups: 4, ..CROWDED });
+    assert_eq!(error(Sealed { parent: &other, ..sealed }), Some(SealedError::Seating));
+    let rule = Rule { asset: Asset(0), terms: [[Terms { spread: 0, fills: 1 }; BANDS]; 2], expiry: Slot(1) };
+    let stranger = Board::new(matching.limits(), Slot(0), |_| Some(Price(5)), [(MakerId(7), &rule)]);
+    assert_eq!(error(Sealed { board: &stranger, ..sealed }), Some(SealedError::Board));
+}
