@@ -55,8 +55,14 @@ fn measure() -> Outcome<()> {
     let (circuit, dealer, tape) = (Arc::new(matching.circuit()), Dealer::new(0, 1), JobId(0));
     let (board, parent) = (Board::new(&limits, Slot(0), |_| None, []), Seating::opening(&shape));
     let present = vec![true; traders as usize];
-    let sealed =
-        Sealed { slot: Slot(0), board: &board, present: &present, transfers: &[], lottery: Digest([1; 32]), parent: &parent };
+    let sealed = Sealed {
+        slot: Slot(0),
+        board: &board,
+        present: &present,
+        transfers: &[],
+        lottery: Digest([1; 32]),
+        parent: &parent,
+    };
     let public = timed("public inputs", 1, || matching.public_inputs(&sealed))?;
     let words = play("making a tape", dealer.start_tape(&circuit, tape, NodeSet::ALL))?;
 
@@ -64,11 +70,13 @@ fn measure() -> Outcome<()> {
         let (accounts, prss) = (Accounts::new(dealer.node(me).clone(), circuit.parties), dealer.node(me).prss(tape));
         let (circuit, public) = (circuit.clone(), public.clone());
         let (pads, outcomes) = (accounts.pad_shares(&circuit, 0, &[])?, accounts.outcome_shares(&circuit, tape, &[])?);
-        let (tape, state_masks) = (Tape::expand(&circuit, &prss, words.clone(), outcomes)?, state_masks(&circuit, &prss));
+        let (tape, state_masks) =
+            (Tape::expand(&circuit, &prss, words.clone(), outcomes)?, state_masks(&circuit, &prss));
         let [state, packets] = [state_masks.len(), pads.len()].map(|len| Words::from(vec![Default::default(); len]));
         let session = Session::new(dealer.setup(me, JobId(1), crew), |mut link| async move {
             let (state, state_masks, packets, pads) = (&state, &state_masks, &packets, &pads);
-            run(&mut link, &circuit, tape, Inputs { state, state_masks, packets, pads, public: &public, rerun: None }).await
+            run(&mut link, &circuit, tape, Inputs { state, state_masks, packets, pads, public: &public, rerun: None })
+                .await
         });
         Ok((me, session))
     };

@@ -7,8 +7,18 @@
 //! ```
 //!
 //! Every `W` is public, so this is linear in a node's shares, and any three nodes can open it.
+//!
+//! As written it takes two matrix products. With `V = W - M`, a node's own shares satisfy
+//!
+//! ```text
+//! W_left * (W_right - M_right) - M_left * W_right = V_left * V_right - M_left * M_right
+//! ```
+//!
+//! and the last term is known before the slot. So the tape comes with an **offset** for each gate,
+//! `M + product - sum(M_left * M_right)`, and the trader waits for one product only.
 
 mod evaluate;
+mod plan;
 mod words;
 
 use evaluate::Evaluation;
@@ -72,9 +82,9 @@ pub async fn run(link: &mut Link, circuit: &Circuit, tape: Tape, inputs: Inputs<
     if !inputs.fit(circuit) {
         return Err(Fault::Unfit("the inputs are for another circuit"));
     }
-    let tape = tape.into_shares();
+    let (tape, offsets) = tape.spend(circuit);
     link.absorb(&("run", tape.name(), inputs.digests()));
-    let (mut evaluation, mut digests) = (Evaluation::new(circuit, &tape, inputs), Vec::new());
+    let (mut evaluation, mut digests) = (Evaluation::new(circuit, &tape, offsets, inputs), Vec::new());
     for round in 0..circuit.rounds {
         let opening = link.open(evaluation.next_shares()).await?;
         if inputs.rerun.is_some_and(|digests| digests[round] != opening.digest) {

@@ -21,9 +21,11 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use draft::{Draft, Stage};
 use p3_field::PrimeCharacteristicRing;
-use qm_circuit::{Circuit, TensorId};
+use qm_circuit::{Circuit, Source, Tensor, TensorId};
 use qm_primitives::{Digest, SMALL_CREW, Word, Words};
+use rayon::prelude::*;
 
+use crate::shares::update;
 use crate::{Fault, JobId, Label, Link, NodeKeys, OutcomeShares, Prss, Shares, hash_words, interpolate};
 
 /// One stream masks the whole state, so that its masks can be had without the rest of the tape.
@@ -35,7 +37,11 @@ pub struct TapeWords(pub Vec<Words>);
 
 /// A node's shares of a tape that has not been run. A run consumes it.
 #[derive(Debug)]
-pub struct Tape(TapeShares);
+pub struct Tape {
+    shares: TapeShares,
+    /// Left out by a making, whose tape is usually stored and not run.
+    offsets: Option<Vec<Shares>>,
+}
 
 /// A node's shares of a tape, to commit to and prove with. A clone shares them.
 #[derive(Clone)]
@@ -103,7 +109,8 @@ impl Tape {
         }
         let mut draft = Draft::new(circuit, prss);
         stages.iter().zip(&words.0).for_each(|(stage, corrections)| draft.correct(stage, corrections));
-        Ok(Self::new(prss, draft, words, outcomes))
+        let shares = Self::new(prss, draft, words, outcomes).shares;
+        Ok(Self { offsets: Some(shares.offsets(circuit)), shares })
     }
 
     fn new(prss: &Prss, draft: Draft, words: TapeWords, outcomes: OutcomeShares) -> Self {
@@ -112,28 +119,43 @@ impl Tape {
             *mask = outcome;
         }
         let name = Digest::of("quillmark tape", &(prss.name(), words.digest()));
-        Self(TapeShares(Arc::new(Expanded {
-            job: prss.job(),
-            name,
-            words,
-            masks,
-            products,
-            blinders: outcomes.blinders,
-        })))
+        let expanded = Expanded { job: prss.job(), name, words, masks, products, blinders: outcomes.blinders };
+        Self { shares: TapeShares(Arc::new(expanded)), offsets: None }
     }
 
     /// The shares, to prove with.
     pub fn shares(&self) -> &TapeShares {
-        &self.0
+        &self.shares
     }
 
     /// Gives up the right to run.
     pub fn into_shares(self) -> TapeShares {
-        self.0
+        self.shares
+    }
+
+    pub(crate) fn spend(self, circuit: &Circuit) -> (TapeShares, Vec<Shares>) {
+        let offsets = self.offsets.unwrap_or_else(|| self.shares.offsets(circuit));
+        (self.shares, offsets)
     }
 }
 
 impl TapeShares {
+    /// By tensor, for gates with products: all of a share in a run that is known beforehand.
+    fn offsets(&self, circuit: &Circuit) -> Vec<Shares> {
+        let offset = |(id, tensor): (usize, &Tensor)| match &tensor.source {
+            Source::Gate(gate) if !gate.products.is_empty() => {
+                let (id, mut offset) = (TensorId(id), Shares::zeros(tensor.len));
+                for product in &gate.products {
+                    gate.add_product(product, self.mask(product.left), self.mask(product.right), &mut offset);
+                }
+                update!(&mut offset, self.mask(id), self.product(id), |own, mask, product| mask + product - own);
+                offset
+            }
+            _ => Shares::default(),
+        };
+        circuit.tensors.par_iter().enumerate().map(offset).collect()
+    }
+
     /// The job that made the tape.
     pub fn job(&self) -> JobId {
         self.0.job
