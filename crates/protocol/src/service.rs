@@ -49,7 +49,7 @@ pub struct Position {
     pub epochs: Vec<Epoch>,
     /// The first slot whose verdict it has not delivered, once it knows when slots close.
     pub next: Option<Slot>,
-    /// Results whose fingerprints it has not checked.
+    /// Results whose fingerprints it has not checked, in order.
     pub unproved: Vec<Slot>,
     /// Whether it wants the latest quotes.
     pub board: bool,

@@ -45,6 +45,9 @@ impl Relay {
         if position.epochs.len().max(position.unproved.len()) > MOST_NAMED {
             return Err(Grievance::TooLong);
         }
+        if !position.unproved.is_sorted_by(|a, b| a < b) {
+            return Err(Grievance::Unexpected);
+        }
         guest.spent.positions += 1;
         if guest.spent.positions > ANSWERED_POSITIONS {
             return Err(Grievance::TooMuch);
@@ -100,7 +103,9 @@ impl Relay {
         let settlements = slots.filter_map(|slot| Some((slot, &self.archive.get(slot)?.settlement)));
         let proofs = unproved.iter().filter_map(|&slot| Some((slot, &self.archive.get(slot)?.proof)));
         let due = |(_, chapter): &(Slot, &Chapter)| !chapter.items.is_empty() && is_due(chapter);
-        for (nth, (slot, chapter)) in settlements.filter(due).enumerate().chain(proofs.filter(due).enumerate()) {
+        for (nth, (slot, chapter)) in
+            settlements.filter(due).enumerate().chain(proofs.filter(due).take(CATCH_UP_SLOTS as usize).enumerate())
+        {
             if nth >= ASSURED_SLOTS {
                 let Some(left) = self.allowance.catching_up.checked_sub(guest.accounts.len().max(1)) else { continue };
                 self.allowance.catching_up = left;

@@ -1,0 +1,9 @@
+//! Clients and relays together.
+#![allow(clippy::unwrap_used, reason = "these are tests")]
+
+mod bad_input;
+mod hostile_relay;
+mod privacy;
+mod recovery;
+mod rig;
+mod trading;

@@ -1,0 +1,77 @@
+//! Nothing that can be seen of a client, on a link or on its disk, depends on its orders.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use qm_client::Config;
+use qm_market::{Lots, Order, Price, Side};
+use qm_protocol::MemoryDisk;
+use qm_sim::world::{Transmission, Weather};
+
+use crate::rig::{Rig, buy};
+
+/// Every message on every link, and the size of the trader's disk after every slot, through each kind of fault.
+fn observe(order: impl Fn(u64) -> Option<Order>) -> (Vec<Transmission>, Vec<usize>) {
+    let (mut rig, disk) = (Rig::new(), MemoryDisk::default());
+    let config = || Config { send_invalid_orders: true, board_every_slots: 3.try_into().ok(), ..Config::default() };
+    let alice = rig.alice(config(), Some(&disk));
+    rig.world.tap();
+    let mut sizes = Vec::new();
+    for slot in 0..22 {
+        rig.run_to(slot, -700 + 10 * (slot as i64 % 7));
+        order(slot).into_iter().for_each(|order| rig.order(alice, slot, order));
+        rig.run_to(slot, -100);
+        match slot {
+            2 => rig.world.kill(rig.relays[0]),
+            3 => rig.start_relay(0, Default::default()),
+            4 => rig.world.set_side(alice, 1),
+            11 => rig.world.set_side(alice, 0),
+            14 => rig.start(alice, rig.traders(0..1), config(), Some(&disk)),
+            17 => rig.world.set_weather(Weather { loss: 0.1, ..Weather::FOUL }),
+            _ => {}
+        }
+        sizes.push(disk.used_bytes());
+    }
+    assert_eq!(rig.answers(alice).is_empty(), order(0).is_none());
+    (rig.world.trace().to_vec(), sizes)
+}
+
+#[test]
+fn the_traffic_and_the_disk_are_the_same_whatever_the_orders_and_their_outcomes() {
+    let unfilled = Order { side: Side::Sell, limit: Price(5000), ..buy(99) };
+    let mixed = [Some(unfilled), None, Some(Order { size: Lots(0), ..unfilled }), Some(buy(50))];
+    let idle = observe(|_| None);
+    assert!(idle == observe(|_| Some(buy(1))));
+    assert!(idle == observe(|slot| mixed[slot as usize % mixed.len()]));
+}
+
+#[test]
+fn a_trader_sends_the_same_bytes_at_the_same_point_of_every_slot() {
+    let mut rig = Rig::new();
+    let alice = rig.alice(Config::default(), None);
+    (0..8).step_by(3).for_each(|slot| rig.order(alice, slot, buy(1)));
+    rig.run_to(0, 0);
+    rig.world.tap();
+    rig.run_to(8, 0);
+    let mut by_time = BTreeMap::<_, Vec<_>>::new();
+    for sent in rig.world.trace().iter().filter(|sent| sent.from == alice) {
+        by_time.entry(sent.at).or_default().push((sent.to, sent.bytes));
+    }
+    let schedule = rig.schedule();
+    assert!(by_time.keys().copied().eq((1..=8).map(|slot| schedule.send_time(qm_market::Slot(slot)))));
+    assert_eq!(BTreeSet::from_iter(by_time.values()).len(), 1);
+}
+
+#[test]
+fn at_full_size_a_trader_gets_under_5_kb_from_each_relay_in_a_slot() {
+    let shape = qm_matching::Shape::for_peak(40_000, 1, 1, 8).unwrap();
+    let mut rig = Rig::with(shape, 3, Weather::FAIR);
+    let alice = rig.alice(Config::default(), None);
+    rig.run_to(0, -100);
+    rig.world.tap();
+    rig.run_to(1, -100);
+    assert_eq!(rig.proved(alice), [0]);
+    let got = rig.world.trace().iter().filter(|sent| (sent.from, sent.to) == (rig.relays[0], alice));
+    let (messages, bytes) = (got.clone().count(), got.map(|sent| sent.bytes).sum::<usize>());
+    println!("{bytes} bytes in {messages} messages");
+    assert!(bytes + 4 * messages <= 5000);
+}

@@ -1,0 +1,173 @@
+//! Clients and relays that crash, pause, or lose their disks.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use qm_client::{Config, Declined, Report, Trouble};
+use qm_market::{Slot, Status};
+use qm_protocol::{MemoryDisk, Message, ToRelay};
+
+use crate::rig::{Rig, Tampering, buy};
+
+#[test]
+fn a_trader_that_crashes_at_any_moment_learns_of_each_order_that_it_sent_exactly_once() {
+    for crash_ms in [-499, -200, 10, 40, 70, 100, 400] {
+        let (mut rig, disk) = (Rig::new(), MemoryDisk::default());
+        let alice = rig.alice(Config::default(), Some(&disk));
+        (0..2).for_each(|slot| rig.order(alice, slot, buy(slot as u32 + 1)));
+        rig.run_to(1, crash_ms);
+        rig.world.kill(alice);
+        rig.run_for(2500);
+        rig.start(alice, rig.traders(0..1), Config::default(), Some(&disk));
+        rig.order(alice, 7, buy(3));
+        rig.run_to(7, 400);
+
+        rig.assert_settled(alice, 0..8);
+        let answers = rig.answers(alice).into_iter().map(|(slot, it)| (slot, it.order, it.outcome.status));
+        let expected = [(0, 1), (1, 2), (7, 3)].map(|(slot, size)| (slot, Some(buy(size)), Status::Filled));
+        assert_eq!(Vec::from_iter(answers), expected, "crashed {crash_ms} ms after the close");
+    }
+}
+
+#[test]
+fn the_disk_gives_back_an_order_that_never_reached_its_slot() {
+    let (mut rig, disk) = (Rig::new(), MemoryDisk::default());
+    let alice = rig.alice(Config::default(), Some(&disk));
+    rig.order(alice, 1, buy(9));
+    rig.run_to(1, -510);
+    rig.world.set_side(alice, 1);
+    rig.run_for(20);
+    rig.world.set_side(alice, 0);
+    rig.start(alice, rig.traders(0..1), Config::default(), Some(&disk));
+    rig.run_to(2, 400);
+    let [(1, answer)] = rig.answers(alice)[..] else { panic!("not just one answer") };
+    assert_eq!((answer.order, answer.outcome.status), (Some(buy(9)), Status::Missed));
+}
+
+#[test]
+fn with_an_old_or_empty_disk_a_trader_resumes_where_its_embedder_says_and_finds_its_order_in_the_slot() {
+    for is_old in [true, false] {
+        let (mut rig, disk) = (Rig::new(), MemoryDisk::default());
+        let alice = rig.alice(Config::default(), Some(&disk));
+        rig.run_to(0, 400);
+        let backup = if is_old { disk.copy() } else { MemoryDisk::default() };
+        rig.order(alice, 3, buy(5));
+        rig.run_to(3, -100);
+        rig.start(alice, rig.traders(0..1), Config { resume: Some(Slot(3)), ..Config::default() }, Some(&backup));
+        rig.run_to(5, 400);
+        rig.assert_settled(alice, 0..6);
+        let [(3, answer)] = rig.answers(alice)[..] else { panic!("not just one answer") };
+        assert_eq!((answer.order, answer.outcome.status), (Some(buy(5)), Status::Filled));
+    }
+}
+
+/// Each of the clock, the disk and the ledger's time is enough alone.
+#[test]
+fn a_restarted_trader_never_uses_a_pad_twice() {
+    let restarts = [-499, -250, 0, 250].into_iter().flat_map(|ms| [0, -900, -3000].map(|skew_ms| (ms, skew_ms)));
+    for ((restart_ms, skew_ms), keeps_disk) in restarts.flat_map(|it| [(it, true), (it, false)]) {
+        let (mut rig, disk, sent) = (Rig::new(), MemoryDisk::default(), Arc::new(Mutex::new(BTreeMap::new())));
+        let alice = rig.machine();
+        let start = |rig: &mut Rig, disk: &MemoryDisk| {
+            let (sent, client) = (sent.clone(), rig.client(alice, rig.traders(0..1), Config::default(), Some(disk)));
+            let watch = move |message: Message| {
+                if let Message::ToRelay(ToRelay::Packets(packets)) = &message {
+                    let earlier = sent.lock().unwrap().insert(packets[0].slot, ());
+                    assert!(earlier.is_none(), "restarted at {restart_ms} ms, with the clock set by {skew_ms} ms");
+                }
+                vec![message]
+            };
+            rig.world.start(alice, Tampering(client, watch));
+        };
+        start(&mut rig, &disk);
+        rig.run_to(4, restart_ms);
+        // With its disk, it must be safe even if the ledger has nothing new to say.
+        rig.backstage().frozen = keeps_disk;
+        rig.world.set_skew(alice, 1000 * skew_ms);
+        start(&mut rig, &if keeps_disk { disk } else { MemoryDisk::default() });
+        rig.order(alice, 4, buy(1));
+        rig.run_for(2000);
+        rig.world.set_skew(alice, 0);
+        rig.backstage().frozen = false;
+        rig.run_to(9, 0);
+        assert!(sent.lock().unwrap().contains_key(&Slot(9)));
+        assert_eq!(
+            rig.picked(alice, |it| matches!(it, Report::Declined(_, Declined::TooLate(Slot(4)))).then_some(())),
+            [()]
+        );
+    }
+}
+
+#[test]
+fn an_order_whose_moment_passes_in_a_pause_is_missed() {
+    let mut rig = Rig::new();
+    let alice = rig.alice(Config::default(), None);
+    [1, 2, 4].into_iter().for_each(|slot| rig.order(alice, slot, buy(1)));
+    rig.run_to(1, -600);
+    rig.world.pause(alice);
+    rig.run_for(2000);
+    rig.world.resume(alice);
+    rig.run_to(4, 400);
+    assert_eq!(rig.statuses(alice), [(1, Status::Missed), (2, Status::Missed), (4, Status::Filled)]);
+}
+
+#[test]
+fn a_full_disk_is_reported_and_costs_no_order() {
+    let (mut rig, disk) = (Rig::new(), MemoryDisk::default());
+    disk.set_full(true);
+    let alice = rig.alice(Config::default(), Some(&disk));
+    rig.order(alice, 0, buy(1));
+    rig.run_to(0, 400);
+    assert!(matches!(rig.troubles(alice)[0], Trouble::Disk(_)));
+    assert_eq!(rig.statuses(alice), [(0, Status::Filled)]);
+}
+
+#[test]
+fn relays_that_have_both_restarted_catch_a_trader_up_from_the_ledger() {
+    let mut rig = Rig::new();
+    let alice = rig.alice(Config::default(), None);
+    rig.order(alice, 1, buy(1));
+    rig.run_to(1, -100);
+    rig.world.set_side(alice, 1);
+    rig.run_to(20, 200);
+    (0..2).for_each(|relay| rig.start_relay(relay, Default::default()));
+    rig.run_for(1000);
+    rig.world.set_side(alice, 0);
+    rig.run_to(30, -100);
+    for client in [alice, rig.crowd] {
+        rig.assert_settled(client, 0..30);
+        assert_eq!(rig.proved(client).len(), 30);
+    }
+    assert_eq!(rig.statuses(alice), [(1, Status::Filled)]);
+}
+
+#[test]
+fn a_trader_that_was_away_for_longer_than_relays_keep_slots_is_told_which_it_lost() {
+    let mut rig = Rig::new();
+    (0..2).for_each(|relay| rig.start_relay(relay, qm_relay::Config { retention_slots: 4 }));
+    let alice = rig.alice(Config::default(), None);
+    rig.run_to(1, -100);
+    rig.world.set_side(alice, 1);
+    rig.run_to(10, 200);
+    rig.world.set_side(alice, 0);
+    rig.run_to(15, -100);
+    let lost =
+        rig.picked(alice, |it| if let Report::Lost(slots) = it { Some(slots.start.0..slots.end.0) } else { None });
+    let told = rig.settled(alice).into_iter().map(|it| it.slot.0).chain(lost.iter().cloned().flatten());
+    let mut told = Vec::from_iter(told);
+    told.sort_unstable();
+    assert_eq!((lost.first().map(|it| it.start), told), (Some(1), Vec::from_iter(0..15)));
+    assert_eq!(rig.settled(alice).last().map(|it| it.slot), Some(Slot(14)));
+}
+
+#[test]
+fn relays_that_start_from_a_snapshot_serve_a_new_client() {
+    let mut rig = Rig::new();
+    rig.run_to(33, 200);
+    rig.backstage().pruning = true;
+    (0..2).for_each(|relay| rig.start_relay(relay, Default::default()));
+    let alice = rig.alice(Config::default(), None);
+    rig.order(alice, 37, buy(1));
+    rig.run_to(37, 400);
+    assert_eq!(rig.statuses(alice), [(37, Status::Filled)]);
+}

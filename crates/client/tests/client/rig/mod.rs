@@ -1,0 +1,237 @@
+//! Real clients and relays, on virtual time, in front of a real ledger.
+
+mod backstage;
+mod nodes;
+mod wrappers;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use backstage::{Backstage, Mouth};
+use qm_client::{Client, Command, Config, Feed, Note, Report, Settled, TraderOutcome, Trouble};
+use qm_market::{Account, Asset, Balances, Limits, Lots, MakerId, Order, Price, Rule, Side, Slot, TraderId};
+use qm_matching::Shape;
+use qm_primitives::{NodeId, SigningKey, Time};
+use qm_protocol::{
+    Blueprint, Disk, Instruction, Keyring, MemoryDisk, Message, Peer, Schedule, Secrets, ValidatorId, Venue,
+};
+use qm_relay::Relay;
+use qm_sim::world::{Happening, MachineId, Weather, World};
+pub use wrappers::{Bare, Tampering};
+
+pub const TRADERS: u32 = 12;
+/// The reference is 1,000, and the maker's spread is one percent.
+pub const ASK: Price = Price(1010);
+
+pub fn buy(size: u32) -> Order {
+    Order { asset: Asset(0), side: Side::Buy, size: Lots(size), limit: Price(1100) }
+}
+
+pub fn rule(spread: i32) -> Rule {
+    Rule { asset: Asset(0), terms: [[qm_market::Terms { spread, fills: 4 }; 4]; 2], expiry: Slot(u64::MAX) }
+}
+
+pub fn funds() -> Balances {
+    Balances { cash: 1 << 36, lots: std::array::from_fn(|asset| Lots(if asset == 0 { 4000 } else { 0 })) }
+}
+
+pub struct Rig {
+    pub world: World,
+    pub venue: Arc<Venue>,
+    pub keyring: Keyring,
+    pub relays: [MachineId; 2],
+    /// The client of the maker, the price source and the custodian, and of the traders from 2 up.
+    pub crowd: MachineId,
+    pub reports: BTreeMap<MachineId, Vec<Report>>,
+    /// What each bare guest has been sent, and `None` where it was cut off.
+    pub heard: BTreeMap<MachineId, Vec<Option<Message>>>,
+    backstage: Arc<Mutex<Backstage>>,
+    links: Vec<SigningKey>,
+}
+
+impl Rig {
+    pub fn new() -> Self {
+        Self::with(Shape::for_peak(TRADERS + 1, 1, 1, TRADERS).unwrap(), TRADERS, Weather::FAIR)
+    }
+
+    /// A venue with one maker and `traders` traders, which is about to open. Traders 0 and 1 are left to the test.
+    pub fn with(shape: Shape, traders: u32, weather: Weather) -> Self {
+        let limits = Limits { assets: 1, bands: [10, 20, 50, 100].map(Lots), ..Limits::default() };
+        let (mut blueprint, keyring) = (Blueprint::new(limits, shape, qm_proof::Params::toy()), Keyring::new(&[7; 32]));
+        (blueprint.terms.opening_stock_slots, blueprint.terms.stock_slots) = (3, 3);
+        blueprint.terms.reference_life_slots = 1000;
+        (blueprint.traders, blueprint.makers) = (vec![funds(); traders as usize], vec![funds()]);
+        let venue = Arc::new(Venue::new(blueprint.found(&keyring)).unwrap());
+
+        let backstage = Arc::new(Mutex::new(Backstage::new(venue.clone(), &keyring)));
+        let mut world = World::new(1, Time(1 << 50), weather);
+        let nodes = NodeId::all().zip(&venue.genesis.nodes).map(|(id, node)| (Peer::Node(id), node.endpoint.key));
+        let validators =
+            (0..).zip(&venue.genesis.validators).map(|(id, it)| (Peer::Validator(ValidatorId(id)), it.key));
+        for (peer, key) in nodes.chain(validators) {
+            let machine = world.add_machine(key);
+            world.start(machine, Mouth::new(peer, backstage.clone()));
+        }
+        let relays = [0, 1].map(|relay| world.add_machine(venue.genesis.relays[relay].key));
+        let (reports, heard, links) = Default::default();
+        let mut rig = Self { world, venue, keyring, relays, crowd: MachineId(0), reports, heard, backstage, links };
+        (0..2).for_each(|relay| rig.start_relay(relay, qm_relay::Config::default()));
+
+        rig.crowd = rig.machine();
+        let mut accounts = rig.traders(2..traders.min(TRADERS));
+        accounts.push((Account::Maker(MakerId(0)), rig.keyring.maker(0)));
+        rig.start(rig.crowd, accounts, Config::default(), None);
+        rig.tell(rig.crowd, Command::Rules { maker: MakerId(0), rules: vec![rule(10_000)], from: None });
+        let source = Feed::new(&rig.venue, rig.keyring.price_source().identity);
+        rig.tell(rig.crowd, source.references(Slot(0), vec![(Asset(0), Price(1000))]));
+        rig
+    }
+
+    pub fn backstage(&self) -> MutexGuard<'_, Backstage> {
+        self.backstage.lock().unwrap()
+    }
+
+    pub fn start_relay(&mut self, relay: usize, config: qm_relay::Config) {
+        self.world.start(self.relays[relay], Relay::new(self.venue.clone(), config));
+    }
+
+    /// Replaces a relay with one that passes all that it sends through `tamper`.
+    pub fn corrupt_relay(&mut self, relay: usize, tamper: impl FnMut(Message) -> Vec<Message> + Send + 'static) {
+        self.world.start(self.relays[relay], Tampering(Relay::new(self.venue.clone(), Default::default()), tamper));
+    }
+
+    /// A machine with a link key of its own.
+    pub fn machine(&mut self) -> MachineId {
+        self.links.push(SigningKey::from_seed(&[self.links.len() as u8; 32]));
+        self.world.add_machine(self.links[self.links.len() - 1].public())
+    }
+
+    pub fn link_key(&self, machine: MachineId) -> qm_primitives::VerifyingKey {
+        self.links[machine.0 - self.relays[1].0 - 1].public()
+    }
+
+    pub fn traders(&self, ids: Range<u32>) -> Vec<(Account, Secrets)> {
+        ids.map(|id| (Account::Trader(TraderId(id)), self.keyring.trader(id as usize))).collect()
+    }
+
+    pub fn client(
+        &self,
+        machine: MachineId,
+        accounts: Vec<(Account, Secrets)>,
+        config: Config,
+        disk: Option<&MemoryDisk>,
+    ) -> Client {
+        let disk = disk.map(|disk| Arc::new(disk.clone()) as Arc<dyn Disk>);
+        let entropy = qm_primitives::Digest::of("entropy", &(self.world.now(), machine.0)).0;
+        Client::new(self.venue.clone(), self.link_key(machine), accounts, config, disk, entropy).unwrap()
+    }
+
+    pub fn start(
+        &mut self,
+        machine: MachineId,
+        accounts: Vec<(Account, Secrets)>,
+        config: Config,
+        disk: Option<&MemoryDisk>,
+    ) {
+        let client = self.client(machine, accounts, config, disk);
+        self.world.start(machine, client);
+    }
+
+    /// Starts trader 0 on a machine of its own.
+    pub fn alice(&mut self, config: Config, disk: Option<&MemoryDisk>) -> MachineId {
+        let machine = self.machine();
+        self.start(machine, self.traders(0..1), config, disk);
+        machine
+    }
+
+    pub fn tell(&mut self, machine: MachineId, command: Command) {
+        self.world.tell(machine, Note::Command(command), Duration::ZERO);
+    }
+
+    /// Publishes the custodian's first instruction.
+    pub fn instruct(&mut self, command: qm_protocol::Command) {
+        let custodian = Feed::new(&self.venue, self.keyring.custodian().identity);
+        self.tell(self.crowd, custodian.instruction(Instruction { sequence: 0, command }, Vec::new()));
+    }
+
+    /// Gives trader 0 an order.
+    pub fn order(&mut self, machine: MachineId, slot: u64, order: Order) {
+        self.tell(machine, Command::Order { trader: TraderId(0), order, slot: Some(Slot(slot)) });
+    }
+
+    pub fn run_for(&mut self, ms: u64) {
+        self.run_until(self.world.now() + Duration::from_millis(ms));
+    }
+
+    /// Runs until this many ms after a slot's close, or before it.
+    pub fn run_to(&mut self, slot: u64, ms: i64) {
+        let close = self.schedule().close(Slot(slot));
+        self.run_until(Time(close.0.saturating_add_signed(1000 * ms)));
+    }
+
+    pub fn schedule(&mut self) -> Schedule {
+        for _ in 0..1000 {
+            if let Some(schedule) = self.backstage().ledger.schedule() {
+                return schedule;
+            }
+            self.run_for(10);
+        }
+        panic!("the venue did not open");
+    }
+
+    fn run_until(&mut self, end: Time) {
+        while let happenings = self.world.run_until(end)
+            && !happenings.is_empty()
+        {
+            for happening in happenings {
+                match happening {
+                    Happening::Halt(machine, why) => panic!("{machine:?} halted: {why}"),
+                    Happening::Report(machine, note) => match note.downcast::<Note>().map(|note| *note) {
+                        Ok(Note::Report(report)) => self.reports.entry(machine).or_default().push(report),
+                        Ok(note) => panic!("{note:?} left its process"),
+                        Err(note) => self.heard.entry(machine).or_default().extend(note.downcast().ok().map(|it| *it)),
+                    },
+                }
+            }
+        }
+    }
+
+    /// Those of a client's reports that `pick` takes, from all its lives.
+    pub fn picked<'a, T>(&'a self, machine: MachineId, pick: impl Fn(&'a Report) -> Option<T>) -> Vec<T> {
+        self.reports.get(&machine).into_iter().flatten().filter_map(pick).collect()
+    }
+
+    pub fn settled(&self, machine: MachineId) -> Vec<&Settled> {
+        self.picked(machine, |report| if let Report::Settled(settled) = report { Some(&**settled) } else { None })
+    }
+
+    pub fn troubles(&self, machine: MachineId) -> Vec<&Trouble> {
+        self.picked(machine, |report| if let Report::Trouble(trouble) = report { Some(trouble) } else { None })
+    }
+
+    pub fn proved(&self, machine: MachineId) -> Vec<u64> {
+        self.picked(machine, |report| if let Report::Proved(slot) = report { Some(slot.0) } else { None })
+    }
+
+    /// The outcome of every order that a client has reported on.
+    pub fn answers(&self, machine: MachineId) -> Vec<(u64, TraderOutcome)> {
+        let all =
+            self.settled(machine).into_iter().flat_map(|it| it.traders.iter().map(|&outcome| (it.slot.0, outcome)));
+        all.filter(|(_, it)| it.order.is_some() || it.outcome.fill.is_some()).collect()
+    }
+
+    pub fn statuses(&self, machine: MachineId) -> Vec<(u64, qm_market::Status)> {
+        self.answers(machine).into_iter().map(|(slot, answer)| (slot, answer.outcome.status)).collect()
+    }
+
+    /// Checks that a client has reported just these slots, once each, in order, as the ledger has them.
+    #[track_caller]
+    pub fn assert_settled(&self, machine: MachineId, slots: Range<u64>) {
+        let backstage = self.backstage();
+        let on_ledger = slots.map(Slot).map(|slot| (slot, backstage.verdict(slot).unwrap().digest(slot)));
+        let reported = self.settled(machine).into_iter().map(|settled| (settled.slot, settled.digest));
+        assert_eq!(Vec::from_iter(reported), Vec::from_iter(on_ledger));
+    }
+}

@@ -1,0 +1,172 @@
+//! What a client reports while the relays are honest.
+
+use std::num::NonZeroU32;
+
+use qm_client::{Command, Config, Report, Tally};
+use qm_market::{Account, Holding, MakerId, Outcome, Slot, Status, TraderId};
+use qm_matching::Shape;
+use qm_primitives::NodeId;
+use qm_protocol::{Epoch, Offence};
+use qm_sim::world::Weather;
+
+use crate::rig::{ASK, Rig, TRADERS, buy, funds};
+
+#[test]
+fn an_order_is_placed_then_filled_then_proved() {
+    let mut rig = Rig::new();
+    let alice = rig.alice(Config::default(), None);
+    rig.run_to(1, -600);
+    rig.tell(alice, Command::Order { trader: TraderId(0), order: buy(7), slot: None });
+    rig.run_to(3, -100);
+
+    let story = rig.picked(alice, |report| match report {
+        Report::Queued(_, Slot(1)) => Some("queued"),
+        Report::Sent(Slot(1)) => Some("sent"),
+        Report::Placed(Slot(1), placed) if placed[0].receipts >= 3 => Some("placed"),
+        Report::Settled(settled) if settled.slot == Slot(1) => Some("settled"),
+        Report::Proved(Slot(1)) => Some("proved"),
+        _ => None,
+    });
+    assert_eq!(story, ["queued", "sent", "placed", "settled", "proved"]);
+    let [(1, answer)] = rig.answers(alice)[..] else { panic!("not just one answer") };
+    assert_eq!((answer.order, answer.outcome, answer.receipts), (Some(buy(7)), Outcome::filled(MakerId(0), ASK), 7));
+
+    let fills = rig
+        .settled(rig.crowd)
+        .into_iter()
+        .map(|it| Vec::from_iter(it.makers[0].report.lines.iter().map(|line| line.lots.0)));
+    assert_eq!(Vec::from_iter(fills), [vec![], vec![7], vec![]]);
+    for client in [alice, rig.crowd] {
+        rig.assert_settled(client, 0..3);
+        assert_eq!(rig.proved(client), [0, 1, 2]);
+        assert!(rig.troubles(client).is_empty(), "{:?}", rig.troubles(client));
+    }
+}
+
+#[test]
+fn lost_doubled_and_reordered_messages_cost_no_answer() {
+    let weather = Weather { loss: 0.05, doubling: 0.05, reordering: 0.1, ..Weather::FOUL };
+    let mut rig = Rig::with(Shape::for_peak(TRADERS, 1, 1, TRADERS).unwrap(), TRADERS, weather);
+    let alice = rig.alice(Config { resume: Some(Slot(0)), ..Config::default() }, None);
+    (2..20).for_each(|slot| rig.order(alice, slot, buy(1)));
+    rig.run_to(24, 0);
+    rig.world.set_weather(Weather::FAIR);
+    rig.run_to(28, -100);
+
+    rig.assert_settled(alice, 0..28);
+    let answers = rig.statuses(alice);
+    assert_eq!(Vec::from_iter(answers.iter().map(|answer| answer.0)), Vec::from_iter(2..20));
+    let filled = answers.iter().filter(|answer| answer.1 == Status::Filled).count() as u32;
+    assert_eq!(rig.backstage().nodes.balances().traders[0].lots[0].0, funds().lots[0].0 + filled);
+    assert_eq!(rig.proved(alice).len(), 28);
+}
+
+#[test]
+fn a_packet_is_placed_even_if_no_two_receipts_agree() {
+    let mut rig = Rig::new();
+    rig.backstage().nodes.conduct.drop_one_each = true;
+    let alice = rig.alice(Config::default(), None);
+    rig.order(alice, 0, buy(1));
+    rig.run_to(0, 400);
+    assert_eq!(rig.statuses(alice), [(0, Status::Filled)]);
+    assert!(rig.settled(rig.crowd)[0].traders.iter().chain(&rig.settled(alice)[0].traders).all(|it| it.receipts >= 3));
+}
+
+#[test]
+fn a_slot_with_no_result_is_refused() {
+    let mut rig = Rig::new();
+    let alice = rig.alice(Config::default(), None);
+    rig.backstage().nodes.conduct.stall = true;
+    rig.order(alice, 0, buy(1));
+    rig.run_to(6, 0);
+    assert_eq!(rig.statuses(alice), [(0, Status::Refused)]);
+    assert!(rig.picked(alice, |report| matches!(report, Report::Unknown(_)).then_some(())).is_empty());
+}
+
+#[test]
+fn a_proof_about_another_pad_is_noticed_by_its_trader_alone_even_with_no_order() {
+    let mut rig = Rig::new();
+    rig.backstage().nodes.conduct.cheat = Some(TraderId(5));
+    let alice = rig.alice(Config::default(), None);
+    rig.run_to(1, -100);
+    let mismatches =
+        rig.picked(rig.crowd, |it| if let Report::Mismatch(slot, of) = it { Some((slot.0, of.clone())) } else { None });
+    assert_eq!(mismatches, [(0, vec![Account::Trader(TraderId(5))])]);
+    assert_eq!((rig.proved(alice), rig.proved(rig.crowd)), (vec![0], vec![]));
+}
+
+#[test]
+fn a_relay_gets_a_node_slashed_for_showing_it_another_receipt() {
+    let (mut rig, liar) = (Rig::new(), NodeId::new(6));
+    rig.backstage().nodes.conduct.equivocator = liar;
+    let alice = rig.alice(Config::default(), None);
+    rig.order(alice, 0, buy(1));
+    rig.run_to(3, 400);
+    let slashed =
+        rig.picked(alice, |it| if let Report::Slashed(it) = it { Some((Some(it.node), it.offence)) } else { None });
+    assert_eq!(slashed, [(liar, Offence::Equivocation)]);
+    assert_eq!(rig.statuses(alice), [(0, Status::Filled)]);
+}
+
+#[test]
+fn a_new_epoch_changes_the_pads_without_a_gap() {
+    let mut rig = Rig::new();
+    let alice = rig.alice(Config::default(), None);
+    (0..14).for_each(|slot| rig.order(alice, slot, buy(1)));
+    rig.run_to(0, 400);
+    rig.instruct(qm_protocol::Command::NewEpoch(Vec::new()));
+    rig.run_to(14, -100);
+    assert_eq!(rig.backstage().ledger.epoch_of(Slot(12)).epoch, Epoch(1));
+    assert_eq!(rig.statuses(alice), Vec::from_iter((0..14).map(|slot| (slot, Status::Filled))));
+    assert_eq!(rig.proved(alice), Vec::from_iter(0..14));
+
+    rig.tell(alice, Command::ExportViewingKeys(Account::Trader(TraderId(0))));
+    rig.run_for(1);
+    let exported = rig.picked(alice, |it| if let Report::ViewingKeys(keys) = it { Some(keys) } else { None })[0];
+    assert_eq!(exported.keys.len(), 2);
+    for (epoch, key) in &exported.keys {
+        let keys = rig.backstage().ledger.epoch(*epoch).unwrap().keys.clone().unwrap();
+        assert!(key.verify(&keys, 0, &rig.venue.genesis.traders[0].0.exchange).is_ok());
+    }
+}
+
+#[test]
+fn an_account_that_is_admitted_later_starts_to_trade() {
+    let mut rig = Rig::new();
+    let (newcomer, trader) = (rig.machine(), TraderId(TRADERS));
+    rig.start(newcomer, rig.traders(TRADERS..TRADERS + 1), Config::default(), None);
+    for slot in [0, 12] {
+        rig.tell(newcomer, Command::Order { trader, order: buy(1), slot: Some(Slot(slot)) });
+    }
+    rig.run_to(1, 0);
+    let keys = rig.keyring.trader(TRADERS as usize).account_keys();
+    rig.instruct(qm_protocol::Command::Admit(Account::Trader(trader), keys));
+    rig.run_to(12, 400);
+    assert_eq!(rig.statuses(newcomer), [(0, Status::Missed), (12, Status::Unfunded)]);
+    rig.assert_settled(newcomer, 0..13);
+}
+
+#[test]
+fn tallies_that_start_from_nothing_come_to_the_hidden_balances() {
+    let mut rig = Rig::new();
+    let alice = rig.alice(Config { board_every_slots: NonZeroU32::new(1), ..Config::default() }, None);
+    (0..5).for_each(|slot| rig.order(alice, slot, buy(3)));
+    rig.run_to(5, -100);
+    let boards = rig.picked(alice, |it| if let Report::Board(_, board) = it { Some(board) } else { None });
+    assert_eq!(boards.len(), 5);
+    assert_eq!(boards[0].best(rig.venue.genesis.limits.book_of(&buy(3)).unwrap()).map(|it| it.price), Some(ASK));
+    assert!(rig.picked(rig.crowd, |it| matches!(it, Report::Board(..)).then_some(())).is_empty());
+
+    let [mut trader, mut maker, mut blind] = [(); 3].map(|()| Tally::new(&rig.venue.genesis.limits, None));
+    for ((own, crowd), board) in rig.settled(alice).into_iter().zip(rig.settled(rig.crowd)).zip(boards) {
+        trader.add_trader(own.slot, &own.traders[0]);
+        maker.add_maker(crowd.slot, &crowd.makers[0], Some(board));
+        blind.add_maker(crowd.slot, &crowd.makers[0], None);
+    }
+    let hidden = rig.backstage().nodes.balances();
+    assert_eq!(
+        (trader.balances(), maker.balances()),
+        (Some(hidden.traders[0].clone()), Some(hidden.makers[0].clone()))
+    );
+    assert_eq!((blind.get(Holding::Cash), blind.get(Holding::Lots(buy(3).asset))), (None, Some(4000 - 15)));
+}
