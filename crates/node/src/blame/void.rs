@@ -1,0 +1,110 @@
+//! Finding who spoilt the making of a tape.
+//!
+//! A tape's seeds unmask everything that is run on it, so this is the only place that reveals them, and only for a
+//! making that the ledger has voided. With them a maker replays the honest making against what the crew signed.
+
+use std::collections::BTreeMap;
+
+use qm_ledger::FailedJob;
+use qm_mpc::{Collector, JobId, PairSet, Purpose, Reveal, VoidTape};
+use qm_primitives::{NodeId, NodeSet, Time};
+use qm_proof::replay_tape;
+use qm_protocol::{Evidence, Message, Urgency};
+
+use crate::chore::Later;
+use crate::context::Context;
+use crate::jobs::Jobs;
+use crate::keys::Keys;
+
+#[derive(Default)]
+pub(crate) struct VoidTapes(BTreeMap<JobId, Case>);
+
+struct Case {
+    own: Reveal,
+    seeds: Collector,
+    /// Each peer gets one try.
+    heard: NodeSet,
+    opened: Time,
+    send_at: Option<Time>,
+    replay: Option<Later<Vec<qm_mpc::Evidence>>>,
+    is_closed: bool,
+}
+
+impl VoidTapes {
+    /// Takes a peer's seeds. If they come before this node has seen the tape void, they will come again.
+    pub fn on_seeds(&mut self, from: NodeId, job: JobId, reveal: &Reveal) {
+        if let Some(case) = self.0.get_mut(&job).filter(|case| !case.heard.contains(from)) {
+            case.heard.insert(from);
+            if case.seeds.add(reveal).is_err() {
+                tracing::warn!(%from, job = job.0, "a peer's seeds are false");
+            }
+        }
+    }
+
+    pub fn pass(&mut self, cx: &mut Context, keys: &Keys, jobs: &Jobs) {
+        let ledger = cx.ledger;
+        // A liar usually spoils several tapes before it is caught, and one conviction takes its whole bond.
+        let is_solved = |failed: &FailedJob| {
+            let job = &failed.work.job;
+            job.crew.members.iter().any(|node| ledger.bond_of(job.epoch, node).is_none_or(|bond| bond.left == 0))
+        };
+        let mut earlier = std::mem::take(&mut self.0);
+        let mut is_busy = earlier.values().any(|case| case.replay.is_some());
+        for failed in ledger.failed_jobs().filter(|failed| failed.is_void() && !is_solved(failed)) {
+            let id = failed.work.job.id;
+            if let Some(mut case) = earlier.remove(&id).or_else(|| Case::new(cx, keys, failed)) {
+                case.advance(cx, keys, jobs, failed, is_busy);
+                is_busy |= case.replay.is_some();
+                self.0.insert(id, case);
+            }
+        }
+    }
+}
+
+impl Case {
+    fn new(cx: &Context, keys: &Keys, void: &FailedJob) -> Option<Self> {
+        let (keys, purpose) = (keys.of_node(void.work.job.epoch)?, Purpose::Seed(void.work.job.id));
+        let (own, mut seeds) = (keys.reveal(purpose, PairSet::ALL), Collector::new(keys.public(), purpose));
+        seeds.add(&own).ok()?;
+        Some(Self { own, seeds, heard: NodeSet::EMPTY, opened: cx.now, send_at: None, replay: None, is_closed: false })
+    }
+
+    fn advance(&mut self, cx: &mut Context, keys: &Keys, jobs: &Jobs, void: &FailedJob, is_busy: bool) {
+        let job = &void.work.job;
+        if cx.repeat(&mut self.send_at, cx.slots(1)) {
+            cx.send_to_nodes(job.crew.members, Message::Seeds(job.id, self.own.clone()));
+        }
+        if let Some(found) = self.replay.as_ref().and_then(Later::get) {
+            found.iter().for_each(|evidence| cx.accuse(job.epoch, Evidence::Engine(Box::new(evidence.clone()))));
+            // The next case waits, as this one's conviction may well solve it.
+            self.is_closed = true;
+            if found.is_empty() {
+                self.replay = None;
+            }
+        }
+        // A replay does the work of the whole crew, so the makers take turns, and the first honest one is enough.
+        let rank = job.crew.members.iter().take_while(|&node| node != cx.seat).count() as u32;
+        if !self.is_closed && !is_busy && self.replay.is_none() && cx.is_due(self.opened + cx.slots(2 * rank)) {
+            self.replay = self.start_replay(cx, keys, jobs, void);
+        }
+    }
+
+    fn start_replay(
+        &self,
+        cx: &mut Context,
+        keys: &Keys,
+        jobs: &Jobs,
+        void: &FailedJob,
+    ) -> Option<Later<Vec<qm_mpc::Evidence>>> {
+        let job = &void.work.job;
+        self.seeds.revealed()?;
+        let (record, signers) = (jobs.post(job.id)?.record.clone()?, cx.ledger.signers(job.epoch)?);
+        let keys = keys.of_node(job.epoch)?.public().clone();
+        let (tape, venue) =
+            (VoidTape { crew: job.crew, keys, seeds: self.seeds.reveals().to_vec() }, cx.own.venue.clone());
+        Some(cx.chore(Urgency::Background, move || {
+            let making = replay_tape(venue.genesis.proof, venue.circuit().clone());
+            tape.find_liars(&signers, &record, &making).unwrap_or_default()
+        }))
+    }
+}

@@ -1,0 +1,21 @@
+//! What an operator gives a node.
+
+/// The files on a node's disk whose names start with this belong with its identity key. They hold its epoch keys,
+/// which no peer can give back. Every other file can be lost.
+pub const IDENTITY_PREFIX: &str = "identity-";
+
+/// The files that hold masked balances start with this.
+pub const STATE_PREFIX: &str = "state-";
+
+/// The choices that are each operator's own.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// How many slots a proof is kept for.
+    pub keep_proofs_slots: u64,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self { keep_proofs_slots: 300 }
+    }
+}

@@ -1,0 +1,147 @@
+//! The worker that plays this node's part in one job.
+
+use std::sync::mpsc::Receiver;
+use std::time::Duration;
+
+use qm_market::Slot;
+use qm_mpc::{Demand, Fault, Header, JobId, Message, Owed, Part, Session};
+use qm_primitives::{Digest, NodeId, NodeSet, Signed, Time};
+use qm_protocol::{Action, Core, Event, Evidence, Job, Peer};
+
+use super::Made;
+use crate::note::{Inner, Note, Private};
+
+/// A stall is counted in looks at the session, and not in time, so a node that wakes from a pause reads its mail
+/// before it blames anyone.
+const LOOKS_PER_STALL: u32 = 4;
+
+/// From the main core to a member.
+pub(crate) enum Order {
+    Receive(NodeId, Message),
+    /// The ledger has counted an opening for this transcript.
+    Grant(Digest),
+    /// The job has failed: give up on the program, and report the record.
+    Stop,
+    /// Look for a header that others provably owe.
+    FindDemand,
+    Answer(Demand),
+    Overhear(Signed<Header>),
+}
+
+/// From a member to the main core.
+pub(crate) enum Progress {
+    WantsPermit(Digest),
+    /// The session has long been waiting for these members.
+    Stalled(NodeSet),
+    Ended(Result<Made, Fault>),
+    /// What the crew signed in a job that has failed.
+    Record(Vec<Part>),
+    Evidence(Evidence),
+    Demand(Demand),
+    Answer(Owed, Option<Signed<Header>>),
+}
+
+pub(crate) struct Member {
+    job: JobId,
+    /// What the traffic is counted under.
+    slot: Slot,
+    session: Session<Made>,
+    /// What the provers find. The session has what the engine finds.
+    accusations: Receiver<qm_proof::Evidence>,
+    asked_permit: Option<Digest>,
+    look_every: Duration,
+    look_at: Time,
+    /// The round at the last look, and how many looks have found it there.
+    stuck: (u32, u32),
+}
+
+impl Member {
+    /// It reports a stall once it has waited for `stall` in one round.
+    pub fn new(job: &Job, session: Session<Made>, accusations: Receiver<qm_proof::Evidence>, stall: Duration) -> Self {
+        let (job, slot, look_every) = (job.id, job.slot, stall / LOOKS_PER_STALL);
+        Self {
+            job,
+            slot,
+            session,
+            accusations,
+            asked_permit: None,
+            look_every,
+            look_at: Time::default(),
+            stuck: (0, 0),
+        }
+    }
+
+    fn take_evidence(&mut self) -> impl Iterator<Item = Evidence> {
+        let of_engine = self.session.take_evidence().into_iter().map(|it| Evidence::Engine(Box::new(it)));
+        of_engine.chain(self.accusations.try_iter().map(|it| Evidence::Proof(Box::new(it))))
+    }
+
+    fn obey(&mut self, order: Order) -> Option<Progress> {
+        match order {
+            Order::Receive(from, message) => self.session.receive(from, message),
+            Order::Grant(transcript) => self.session.grant(transcript),
+            Order::Overhear(header) => self.session.overhear(header),
+            Order::FindDemand => return self.session.demand().map(Progress::Demand),
+            Order::Answer(demand) => return Some(Progress::Answer(demand.owed()?, self.session.answer(&demand))),
+            Order::Stop => {
+                self.session.stop();
+                return Some(Progress::Record(self.session.record()));
+            }
+        }
+        None
+    }
+
+    fn look_for_stall(&mut self, now: Time) -> Option<Progress> {
+        if now < self.look_at || self.session.is_finished() {
+            return None;
+        }
+        self.look_at = now + self.look_every;
+        let (round, waiting_for) = (self.session.rounds(), self.session.waiting_for());
+        self.stuck = (round, if self.stuck.0 == round && !waiting_for.is_empty() { self.stuck.1 + 1 } else { 0 });
+        (self.stuck.1 == LOOKS_PER_STALL).then_some(Progress::Stalled(waiting_for))
+    }
+
+    fn new_permit(&mut self) -> Option<Progress> {
+        let wanted = self.session.wants_permit().filter(|&wanted| self.asked_permit != Some(wanted))?;
+        self.asked_permit = Some(wanted);
+        Some(Progress::WantsPermit(wanted))
+    }
+}
+
+impl Core for Member {
+    type Note = Note;
+
+    fn handle(&mut self, now: Time, event: Event<Note>, out: &mut Vec<Action<Note>>) {
+        let reply = match event {
+            Event::Note(Note::Private(Private(Inner::Order(order)))) => self.obey(*order),
+            _ => None,
+        };
+        // Looking comes before polling, which may take long: the session then has had all the time that is counted.
+        let stall = self.look_for_stall(now);
+        for (peers, message) in by_message(self.session.poll(now)) {
+            out.push(Action::Send(peers, qm_protocol::Message::Work(self.slot, message)));
+        }
+        let news = [reply, stall, self.new_permit(), self.session.take_result().map(Progress::Ended)];
+        let job = self.job;
+        let news = self.take_evidence().map(Progress::Evidence).chain(news.into_iter().flatten());
+        out.extend(news.map(|progress| Action::Report(Inner::Progress(job, Box::new(progress)).into())));
+    }
+
+    fn wake_at(&self) -> Option<Time> {
+        self.session.wake_at().into_iter().chain((!self.session.is_finished()).then_some(self.look_at)).min()
+    }
+}
+
+/// Gathers the receivers of each message, so that it is encoded once. Each receiver's order is kept.
+fn by_message(outgoing: Vec<(NodeId, Message)>) -> Vec<(Vec<Peer>, Message)> {
+    let mut sends: Vec<(Vec<Peer>, Message)> = Vec::new();
+    for (to, message) in outgoing {
+        let to = Peer::Node(to);
+        let mut later = sends.iter_mut().rev().take_while(|(peers, _)| !peers.contains(&to));
+        match later.find(|(_, sent)| *sent == message) {
+            Some((peers, _)) => peers.push(to),
+            None => sends.push((vec![to], message)),
+        }
+    }
+    sends
+}

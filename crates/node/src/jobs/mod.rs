@@ -1,0 +1,183 @@
+//! This node's part in the jobs that the ledger opens.
+//!
+//! For each open job that names it, a node gathers the inputs, starts a worker with a session, and passes messages to
+//! it. What the worker makes goes on disk before the node votes for it or reports it. A job is started at most once in
+//! a life, and only if it was opened in this life, so the node never signs twice for one round.
+
+mod gather;
+mod member;
+mod post;
+mod program;
+mod shares;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use gather::Supplies;
+use member::Member;
+pub(crate) use member::{Order, Progress};
+pub(crate) use post::Post;
+use program::{Bench, Made, Plan};
+use qm_ledger::{AwayMark, Ledger, OpenJob};
+use qm_mpc::{Inquiry, JobId, Message, Patience, Session, Setup};
+use qm_primitives::{NodeId, Time};
+use qm_protocol::{Job, Says, Task, Urgency};
+use shares::Prepared;
+
+use crate::context::Context;
+use crate::keys::Keys;
+use crate::lottery::Lotteries;
+use crate::mail::Mail;
+use crate::store::Store;
+
+#[derive(Default)]
+pub(crate) struct Jobs {
+    posts: BTreeMap<JobId, Post>,
+    mail: Mail,
+    prepared: Prepared,
+    /// The latest job that has been seen open.
+    newest: JobId,
+    /// The slot's job that traders are waiting for, and when this node first saw it.
+    urgent: Option<(JobId, Time)>,
+}
+
+impl Jobs {
+    pub fn post(&self, job: JobId) -> Option<&Post> {
+        self.posts.get(&job)
+    }
+
+    /// How many it is working on.
+    pub fn working(&self) -> usize {
+        self.posts.values().filter(|post| post.is_working()).count()
+    }
+
+    /// Passes a peer's message on, or keeps it for a job that has not started here.
+    pub fn on_message(&mut self, cx: &mut Context, from: NodeId, message: Message) {
+        match self.posts.get(&message.job()).map(|post| post.worker) {
+            Some(Some(worker)) => cx.tell(worker, Order::Receive(from, message)),
+            Some(None) => {}
+            None => self.mail.hold(from, message),
+        }
+    }
+
+    pub fn on_progress(&mut self, cx: &mut Context, store: &mut Store, job: JobId, progress: Progress) {
+        if let Some(post) = self.posts.get_mut(&job) {
+            post.on_progress(cx, store, progress);
+        }
+    }
+
+    /// A validator may have lost a vote with its link.
+    pub fn send_again(&mut self) {
+        self.posts.values_mut().for_each(Post::send_vote_again);
+    }
+
+    pub fn pass(&mut self, cx: &mut Context, mark: AwayMark, keys: &Keys, lotteries: &Lotteries, store: &mut Store) {
+        let ledger = cx.ledger;
+        self.posts.retain(|&id, post| match ledger.job(id) {
+            Some(work) => {
+                post.advance(cx, store, work);
+                true
+            }
+            None => post.wind_up(cx),
+        });
+        store.expect(self.posts.values().filter_map(|post| post.is_about_to_make(cx)).collect());
+
+        let is_quiet = self.is_quiet(cx);
+        for work in ledger.jobs() {
+            self.newest = self.newest.max(work.job.id);
+            let is_mine =
+                work.job.crew.members.contains(cx.seat) && ledger.epoch(work.job.epoch).is_some_and(|it| cx.serves(it));
+            let urgency = urgency(ledger, &work.job);
+            let may_start = work.height >= mark.height && (urgency == Urgency::Now || is_quiet);
+            if is_mine && may_start && !self.posts.contains_key(&work.job.id) {
+                self.try_to_start(cx, (keys, lotteries, store), work, urgency);
+            }
+        }
+        self.prepared.look_ahead(cx, keys, store, is_quiet);
+        self.prepared.sweep(cx);
+
+        let (posts, newest) = (&self.posts, self.newest);
+        for (from, message) in
+            self.mail.take(|job| posts.contains_key(&job) || (job <= newest && ledger.job(job).is_none()))
+        {
+            if let Some(worker) = posts.get(&message.job()).and_then(|post| post.worker) {
+                cx.tell(worker, Order::Receive(from, message));
+            }
+        }
+    }
+
+    /// Whether other work may start. The seal that opens a run also opens the next makings, whose shares would compete
+    /// with the run's for the network. So they wait for the run, though never for long.
+    fn is_quiet(&mut self, cx: &mut Context) -> bool {
+        let ledger = cx.ledger;
+        let Some(run) = ledger.jobs().find(|work| matches!(work.job.task, Task::Run(_))) else { return true };
+        let (_, seen) =
+            *self.urgent.insert(self.urgent.filter(|&(id, _)| id == run.job.id).unwrap_or((run.job.id, cx.now)));
+        // Once a slot has waited behind another, runs follow each other with no pause to wait for.
+        ledger.next_seal() > run.job.slot.next() || cx.is_due(seen + cx.slots(1) / 2)
+    }
+
+    fn try_to_start(
+        &mut self,
+        cx: &mut Context,
+        (keys, lotteries, store): (&Keys, &Lotteries, &mut Store),
+        work: &OpenJob,
+        urgency: Urgency,
+    ) -> Option<()> {
+        let (played, inquiry) = match work.job.task {
+            Task::Inquire(failed) => {
+                let played = &cx.ledger.failed_job(failed)?.work;
+                let post = self.posts.get(&failed).filter(|post| post.worker.is_some() || post.record.is_some());
+                let record = post.map_or(Some(Vec::new()), |post| post.record.clone())?;
+                (played, Some(Inquiry { job: failed, crew: played.job.crew, record }))
+            }
+            _ => (work, None),
+        };
+        let own_keys = keys.of_node(work.job.epoch)?.clone();
+        let mut supplies = Supplies { cx, keys, store, lotteries, prepared: &mut self.prepared, urgency };
+        let Some(plan) = supplies.plan(played) else {
+            let failure = supplies.failure(played).filter(|_| !work.has_reported(cx.seat))?;
+            cx.say(work.job.epoch, Says::Failed(work.job.id, failure));
+            return None;
+        };
+        let member = member(cx, &work.job, urgency, inquiry, own_keys, plan)?;
+        self.posts.insert(work.job.id, Post::new(work, cx.spawn(urgency, member), urgency));
+        tracing::debug!(job = work.job.id.0, task = ?work.job.task, crew = ?work.job.crew, ms = cx.since_close_ms(work.job.slot), "started");
+        Some(())
+    }
+}
+
+/// Traders wait for a run, and for the proof of a triple's result.
+fn urgency(ledger: &Ledger, job: &Job) -> Urgency {
+    match job.task {
+        Task::Run(slot) | Task::Prove(slot) if slot >= ledger.next_verdict() => Urgency::Now,
+        _ => Urgency::Background,
+    }
+}
+
+/// When a session asks again, and when it is said to have stalled. Every wait is longer than any in a healthy job, or
+/// healthy slots would differ in their traffic.
+fn patience(slot: Duration, urgency: Urgency) -> (Patience, Duration) {
+    let unit = slot.max(Duration::from_millis(500));
+    match urgency {
+        Urgency::Now => (Patience { late: unit / 4, retry: unit * 3 / 4 }, unit * 2),
+        Urgency::Background => (Patience { late: unit, retry: unit * 2 }, unit * 6),
+    }
+}
+
+fn member(
+    cx: &Context,
+    job: &Job,
+    urgency: Urgency,
+    inquiry: Option<Inquiry>,
+    keys: qm_mpc::NodeKeys,
+    plan: Plan,
+) -> Option<Member> {
+    let (patience, stall) = patience(cx.slots(1), urgency);
+    let (committee, key) = (Arc::new(cx.ledger.signers(job.epoch)?), cx.own.secrets.identity.clone());
+    let setup = Setup { committee, me: cx.seat, key, job: job.id, crew: job.crew, patience, inquiry };
+    let (accusations, accused) = mpsc::channel();
+    let bench = Bench { venue: cx.own.venue.clone(), keys, job: job.clone(), accusations };
+    Some(Member::new(job, Session::new(setup, |link| bench.play(link, plan)), accused, stall))
+}

@@ -1,0 +1,171 @@
+//! This node's post in one job, from the start of its worker until nobody can ask about it any more.
+
+use qm_ledger::OpenJob;
+use qm_mpc::{Fault, JobId, Part};
+use qm_primitives::{Digest, Time};
+use qm_protocol::{Action, Failure, Job, Message, Product, Says, Task, Urgency, WorkerId};
+
+use super::member::{Order, Progress};
+use super::program::{Made, Report};
+use crate::context::Context;
+use crate::store::{Goods, Store};
+
+/// How long after a job has succeeded a worker is kept: to finish, to answer slower members, and to judge late headers.
+const LINGER_SLOTS: u32 = 3;
+
+pub(crate) struct Post {
+    pub job: Job,
+    /// Until it is of no more use.
+    pub worker: Option<WorkerId>,
+    /// What the crew signed, once the job has failed.
+    pub record: Option<Vec<Part>>,
+    /// When this node saw that the job was over.
+    pub closed: Option<Time>,
+    /// The tape that its goods belong to.
+    tape: JobId,
+    urgency: Urgency,
+    wants_permit: Option<Digest>,
+    has_ended: bool,
+    was_stopped: bool,
+    /// What must be on disk before the report is made.
+    unwritten: Vec<Digest>,
+    report: Option<Report>,
+    failure: Option<Failure>,
+    vote_at: Option<Time>,
+}
+
+impl Post {
+    pub(super) fn new(work: &OpenJob, worker: WorkerId, urgency: Urgency) -> Self {
+        Self {
+            job: work.job.clone(),
+            worker: Some(worker),
+            record: None,
+            closed: None,
+            tape: work.attempt.as_ref().map_or(work.job.id, |attempt| attempt.tape),
+            urgency,
+            wants_permit: None,
+            has_ended: false,
+            was_stopped: false,
+            unwritten: Vec::new(),
+            report: None,
+            failure: None,
+            vote_at: None,
+        }
+    }
+
+    /// Whether its program is still running.
+    pub fn is_working(&self) -> bool {
+        self.worker.is_some() && !self.has_ended && !self.was_stopped
+    }
+
+    /// The tape whose goods it is about to make, if the job has succeeded without waiting for this node.
+    pub(super) fn is_about_to_make(&self, cx: &mut Context) -> Option<JobId> {
+        let makes_goods = matches!(self.job.task, Task::Run(_) | Task::MakeTape(_));
+        let grace = if self.urgency == Urgency::Now { cx.slots(1) / 4 } else { cx.slots(1) };
+        (makes_goods && self.is_working() && !cx.is_due(self.closed? + grace)).then_some(self.tape)
+    }
+
+    pub(super) fn send_vote_again(&mut self) {
+        self.vote_at = None;
+    }
+
+    pub(super) fn on_progress(&mut self, cx: &mut Context, store: &mut Store, progress: Progress) {
+        let Job { id, slot, ref task, .. } = self.job;
+        match progress {
+            Progress::WantsPermit(transcript) => self.wants_permit = Some(transcript),
+            Progress::Stalled(nodes) => {
+                tracing::warn!(job = id.0, ?task, waiting_for = ?nodes, "a job has stalled");
+                self.failure.get_or_insert(Failure::Stalled(nodes));
+            }
+            Progress::Ended(result) => {
+                tracing::debug!(job = id.0, ?task, ms = cx.since_close_ms(slot), fault = ?result.as_ref().err(), "ended");
+                self.has_ended = true;
+                self.on_end(cx, store, result);
+            }
+            Progress::Record(record) => self.record = Some(record),
+            Progress::Evidence(evidence) => cx.accuse(self.job.epoch, evidence),
+            Progress::Demand(_) | Progress::Answer(..) => {}
+        }
+    }
+
+    fn on_end(&mut self, cx: &mut Context, store: &mut Store, result: Result<Made, Fault>) {
+        match result {
+            Err(Fault::Stopped) if self.was_stopped => {}
+            // An inquiry makes nothing. It has run its course when it has gone as far as it may.
+            Ok(_) | Err(Fault::Stopped | Fault::Spoilt(_)) if matches!(self.job.task, Task::Inquire(_)) => {
+                self.report = Some(Report::Done(Product::Nothing));
+            }
+            Ok(made) => self.keep(cx, store, made),
+            Err(fault) => {
+                tracing::warn!(job = self.job.id.0, task = ?self.job.task, "a job has failed: {fault}");
+                self.failure =
+                    Some(if let Fault::Spoilt(nodes) = fault { Failure::Spoilt(nodes) } else { Failure::Unlucky });
+            }
+        }
+    }
+
+    fn keep(&mut self, cx: &mut Context, store: &mut Store, Made { goods, report }: Made) {
+        for (label, goods) in goods {
+            if let (Task::Prove(slot), Goods::Proof(proof)) = (&self.job.task, &goods) {
+                cx.send(cx.relays(), Message::Proof(*slot, proof.clone()));
+            }
+            self.unwritten.extend(label.kind.is_durable().then_some(label.digest));
+            store.put(cx, label, goods, self.urgency);
+        }
+        self.report = Some(report);
+    }
+
+    /// Tells the ledger what it has still to hear about an open job, and the worker what the ledger has said.
+    pub(super) fn advance(&mut self, cx: &mut Context, store: &Store, work: &OpenJob) {
+        let Job { id, epoch, .. } = self.job;
+        if let Some((transcript, worker)) = self.wants_permit.zip(self.worker) {
+            if work.permit.is_some_and(|(permitted, _)| permitted == transcript) {
+                self.wants_permit = None;
+                cx.tell(worker, Order::Grant(transcript));
+            } else if !work.asked.contains_key(&cx.seat) && !work.has_reported(cx.seat) {
+                cx.say(epoch, Says::AskPermit(id, transcript));
+            }
+        }
+        self.unwritten.retain(|digest| !store.is_on_disk(digest));
+        match (self.report.as_mut().filter(|_| self.unwritten.is_empty()), self.failure) {
+            (Some(Report::Vote(vote)), _) => {
+                if !cx.repeat(&mut self.vote_at, cx.slots(1) / 2) {
+                    return;
+                }
+                // Relays get a vote too, so that traders have their paths by the time that the result is final.
+                let relays = cx.relays().filter(|_| vote.signatures.is_empty());
+                let to = Vec::from_iter(cx.validators().chain(relays));
+                vote.signatures = vec![(cx.seat, cx.own.secrets.identity.signature(&cx.own.venue.id, &vote.claim))];
+                cx.send(to, Message::Vote((**vote).clone()));
+                tracing::debug!(slot = %self.job.slot, ms = cx.since_close_ms(self.job.slot), "voted");
+            }
+            _ if work.has_reported(cx.seat) => {}
+            (Some(Report::Done(product)), _) => cx.say(epoch, Says::Done(id, product.clone())),
+            (None, Some(failure)) => cx.say(epoch, Says::Failed(id, failure)),
+            (None, None) => {}
+        }
+    }
+
+    /// Winds up after a job that is over. False once the post can be forgotten.
+    pub(super) fn wind_up(&mut self, cx: &mut Context) -> bool {
+        let (ledger, id, closed) = (cx.ledger, self.job.id, *self.closed.get_or_insert(cx.now));
+        self.report = None;
+        let failed = ledger.failed_job(id);
+        if let Some((worker, _)) = self.worker.zip(failed).filter(|_| !self.was_stopped) {
+            self.was_stopped = true;
+            cx.tell(worker, Order::Stop);
+        }
+        // A liar must not escape by ending the job first.
+        if let Some(failure @ Failure::Spoilt(_)) = self.failure.filter(|_| failed.is_some_and(|it| !it.spoilt)) {
+            cx.say(self.job.epoch, Says::Failed(id, failure));
+        }
+        let is_candidate =
+            ledger.slot(ledger.next_verdict()).and_then(|it| it.attempt.as_ref()).is_some_and(|it| it.job == id);
+        let is_demanded = ledger.demands().any(|demand| demand.owed.job == id);
+        let slots = if failed.is_some() { cx.own.venue.genesis.terms.tolerance_slots + 1 } else { LINGER_SLOTS };
+        if !is_candidate && !is_demanded && cx.is_due(closed + cx.slots(slots)) {
+            cx.out.extend(self.worker.take().map(Action::Stop));
+        }
+        self.worker.is_some() || failed.is_some()
+    }
+}

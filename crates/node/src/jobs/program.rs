@@ -1,0 +1,181 @@
+//! What each job computes. These programs run in workers, and see nothing of the node but their plans.
+
+use std::sync::Arc;
+use std::sync::mpsc::Sender;
+
+use qm_ledger::{Attempt, OpenJob, RunInputs, StockItem};
+use qm_market::Slot;
+use qm_mpc::{Accounts, Fault, Inputs, JobId, Link, NodeKeys, RunWords, Shares, Tape, TapeShares, hash_words};
+use qm_primitives::{Digest, Words};
+use qm_proof::{Evidence, Holding, ParentState, ProvedStock, Prover, SlotWitness};
+use qm_protocol::{Claim, Job, Product, Roster, SlotResult, Venue, outcome_pages};
+
+use crate::keys::parties;
+use crate::lottery::Drawn;
+use crate::store::{Goods, Kind, Label};
+
+const MISFIT: Fault = Fault::Unfit("the sealed slot does not fit the circuit");
+
+/// All that a job starts from.
+pub(super) enum Plan {
+    MakeTape(Arc<Accounts>, Roster),
+    MakeSheet(Arc<Accounts>, Roster, Slot),
+    Join(Box<StockItem>, Joined),
+    Run(Box<RunPlan>),
+    Prove(Box<ProvePlan>),
+}
+
+pub(super) enum Joined {
+    Tape(TapeShares),
+    Sheet(Slot, Arc<Shares>),
+}
+
+pub(super) struct RunPlan {
+    pub attempt: Arc<Attempt>,
+    pub tape: Tape,
+    pub pads: Arc<Shares>,
+    pub parent: Parent,
+    pub lottery: Drawn,
+    /// For a rerun, what each round must open.
+    pub rerun: Option<Vec<Digest>>,
+}
+
+pub(super) struct ProvePlan {
+    pub work: OpenJob,
+    pub attempt: Arc<Attempt>,
+    pub claim: Digest,
+    pub tape: TapeShares,
+    pub pads: Arc<Shares>,
+    pub parent: Parent,
+    pub words: Arc<RunWords>,
+}
+
+/// The state that a run starts from.
+pub(super) enum Parent {
+    Opening,
+    /// The keys are those of the tape's own epoch.
+    Run {
+        words: Words,
+        masks: Arc<Shares>,
+        keys: Box<NodeKeys>,
+        tape: JobId,
+    },
+}
+
+/// What a job leaves.
+pub(crate) struct Made {
+    /// For the store. What is durable must be on disk before the node says anything.
+    pub goods: Vec<(Label, Goods)>,
+    pub report: Report,
+}
+
+/// What a member has to say when it has finished.
+pub(crate) enum Report {
+    /// It has no signature yet.
+    Vote(Box<SlotResult>),
+    Done(Product),
+}
+
+/// What every program has.
+pub(super) struct Bench {
+    pub venue: Arc<Venue>,
+    /// Of the job's epoch.
+    pub keys: NodeKeys,
+    pub job: Job,
+    pub accusations: Sender<Evidence>,
+}
+
+impl Bench {
+    pub async fn play(self, mut link: Link, plan: Plan) -> Result<Made, Fault> {
+        // In an inquiry the link's job is the one that failed, so the randomness is that job's too.
+        let (job, circuit) = (link.job(), self.venue.circuit());
+        let (prss, accuse) = (self.keys.prss(job), |evidence| drop(self.accusations.send(evidence)));
+        let setting = self.venue.setting();
+        let mut prover = Prover { setting, link: &mut link, prss: &prss, accuse: &accuse };
+        let no_keys = |_| Fault::Unfit("keys have not been agreed with every account");
+        match plan {
+            Plan::MakeTape(accounts, roster) => {
+                let outcomes = accounts.outcome_shares(circuit, job, &parties(&self.venue, roster)).map_err(no_keys)?;
+                let (tape, proved) = prover.make_tape(outcomes).await?;
+                let words = tape.shares().words().clone();
+                let label = Label { kind: Kind::Tape, number: job.0, digest: words.digest() };
+                let mut made = self.stock(label.digest, proved);
+                made.goods.push((label, Goods::Tape(words)));
+                Ok(made)
+            }
+            Plan::MakeSheet(accounts, roster, slot) => {
+                let pads = accounts.pad_shares(circuit, slot.0, &parties(&self.venue, roster)).map_err(no_keys)?;
+                Ok(self.stock(Digest::default(), prover.make_sheet(slot.0, &pads).await?))
+            }
+            Plan::Join(item, joined) => {
+                let making = self.keys.prss(item.id);
+                let holding = match &joined {
+                    Joined::Tape(shares) => Holding::Tape(shares, &making),
+                    Joined::Sheet(slot, pads) => Holding::Sheet(slot.0, pads, &making),
+                };
+                Ok(self.stock(item.words, prover.join(holding, &item.roots).await?))
+            }
+            Plan::Run(plan) => self.run(&mut link, *plan).await,
+            Plan::Prove(plan) => self.prove(&mut prover, &plan).await,
+        }
+    }
+
+    fn stock(&self, words: Digest, ProvedStock { roots, proof }: ProvedStock) -> Made {
+        let label = Label::of_proof(self.job.slot, &proof);
+        let report = Report::Done(Product::Stock { words, roots, proof: label.digest });
+        Made { goods: vec![(label, Goods::Proof(Arc::new(proof)))], report }
+    }
+
+    async fn run(&self, link: &mut Link, plan: RunPlan) -> Result<Made, Fault> {
+        let RunPlan { attempt, tape, pads, parent, lottery, rerun } = plan;
+        let RunInputs { packets, public } = attempt.inputs(&self.venue, lottery.digest).map_err(|_| MISFIT)?;
+        let (state, state_masks) = match parent {
+            Parent::Run { words, masks, .. } => (words, masks),
+            Parent::Opening => {
+                (self.venue.opening_state().into(), Arc::new(Shares::zeros(self.venue.matching.state_len())))
+            }
+        };
+        let (state, state_masks, rerun) = (&*state, &**state_masks, rerun.as_deref());
+        let inputs = Inputs { state, state_masks, packets: &packets, pads: &pads, public: &public, rerun };
+        let run = qm_mpc::run(link, self.venue.circuit(), tape, inputs).await?;
+
+        let (state, outcomes) = (run.words.state(), run.words.outcomes());
+        let (state_digest, outcomes_root) = rayon::join(|| hash_words(&state), || outcome_pages(&outcomes).root());
+        let claim = Claim {
+            epoch: attempt.epoch,
+            slot: attempt.slot,
+            attempt: attempt.job,
+            parent: attempt.parent.digest,
+            state: state_digest,
+            outcomes: outcomes_root,
+            lottery: lottery.digest,
+            rounds: run.digests,
+        };
+        let words = (Label::of_words(attempt.tape, &claim), Goods::Words(Arc::new(run.words)));
+        if rerun.is_some() {
+            return Ok(Made { goods: vec![words], report: Report::Done(Product::Nothing) });
+        }
+        let state = (Label { kind: Kind::State, number: attempt.tape.0, digest: claim.state }, Goods::State(state));
+        let vote = SlotResult { claim, signatures: Vec::new(), outcomes, lottery: lottery.reveals };
+        Ok(Made { goods: vec![state, words], report: Report::Vote(Box::new(vote)) })
+    }
+
+    async fn prove(&self, prover: &mut Prover<'_>, plan: &ProvePlan) -> Result<Made, Fault> {
+        let ProvePlan { work, attempt, claim, tape, pads, parent, words } = plan;
+        let inputs = work.proof_inputs(&self.venue).ok_or(MISFIT)?;
+        let parent_prss;
+        let parent = match parent {
+            Parent::Run { words, masks, keys, tape } => {
+                parent_prss = keys.prss(*tape);
+                Some(ParentState { words, masks, prss: &parent_prss })
+            }
+            Parent::Opening => None,
+        };
+        let (tape_prss, sheet_prss) = (self.keys.prss(attempt.tape), self.keys.prss(attempt.sheet));
+        let witness = SlotWitness { tape: (tape, &tape_prss), sheet: (pads, &sheet_prss), words, parent };
+        let proved = prover.prove_slot(&inputs.statement(), witness).await?;
+        let label = Label::of_proof(attempt.slot, &proved.proof);
+        let product = Product::Proof { claim: *claim, commitments: proved.commitments, proof: label.digest };
+        Ok(Made { goods: vec![(label, Goods::Proof(Arc::new(proved.proof)))], report: Report::Done(product) })
+    }
+}

@@ -1,0 +1,150 @@
+//! This node's shares of tapes, pads and states, worked out before a trader is waiting for them.
+//!
+//! They are the only bulky secrets that a node has. They stay in memory, and only while each pass asks for them.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use qm_ledger::StockItem;
+use qm_mpc::{JobId, Shares, Tape, TapeShares, state_masks};
+use qm_protocol::{Epoch, Urgency};
+
+use crate::chore::Later;
+use crate::context::Context;
+use crate::keys::{Keys, parties};
+use crate::store::{Goods, Label, Store};
+
+#[derive(Default)]
+pub(super) struct Prepared {
+    tapes: Cache<Expanded>,
+    pads: Cache<Shares>,
+    state_masks: Cache<Shares>,
+}
+
+pub(super) struct Expanded {
+    /// Until a run takes it.
+    unused: Mutex<Option<Tape>>,
+    pub shares: TapeShares,
+}
+
+/// Values by the job that made their tape or sheet.
+struct Cache<T>(BTreeMap<JobId, Entry<T>>);
+
+struct Entry<T> {
+    value: Later<Arc<T>>,
+    urgency: Urgency,
+    is_wanted: bool,
+}
+
+impl<T> Default for Cache<T> {
+    fn default() -> Self {
+        Self(BTreeMap::new())
+    }
+}
+
+impl<T: Send + Sync + 'static> Cache<T> {
+    /// The value, or else has `start` begin on it. Urgent work does not wait for what is being done in spare time.
+    fn get(&mut self, id: JobId, urgency: Urgency, start: impl FnOnce() -> Option<Later<Arc<T>>>) -> Option<Arc<T>> {
+        let will_do = |it: &Entry<T>| it.value.get().is_some() || it.urgency == Urgency::Now || urgency == it.urgency;
+        if !self.0.get(&id).is_some_and(will_do) {
+            self.0.insert(id, Entry { value: start()?, urgency, is_wanted: true });
+        }
+        self.keep(id)
+    }
+
+    fn keep(&mut self, id: JobId) -> Option<Arc<T>> {
+        let entry = self.0.get_mut(&id)?;
+        entry.is_wanted = true;
+        entry.value.get().cloned()
+    }
+
+    fn sweep(&mut self) -> Vec<(JobId, Entry<T>)> {
+        self.0.extract_if(.., |_, entry| !std::mem::take(&mut entry.is_wanted)).collect()
+    }
+}
+
+impl Prepared {
+    pub fn tape(
+        &mut self,
+        cx: &mut Context,
+        (keys, store): (&Keys, &mut Store),
+        item: &StockItem,
+        urgency: Urgency,
+    ) -> Option<Arc<Expanded>> {
+        self.tapes.get(item.id, urgency, || {
+            let accounts = keys.of_accounts(item.epoch, item.roster)?.clone();
+            let Goods::Tape(words) = store.need(cx, Label::of_tape(item))? else { return None };
+            let (venue, id, covered) = (cx.own.venue.clone(), item.id, parties(&cx.own.venue, item.roster));
+            Some(cx.vital_chore(urgency, move || {
+                let outcomes = accounts.outcome_shares(venue.circuit(), id, &covered).map_err(unfit)?;
+                let tape = Tape::expand(venue.circuit(), &accounts.keys().prss(id), words, outcomes).map_err(unfit)?;
+                Ok(Arc::new(Expanded { shares: tape.shares().clone(), unused: Mutex::new(Some(tape)) }))
+            }))
+        })
+    }
+
+    /// Takes the right to run a tape. A rerun or an inquiry finds it gone, and has the tape expanded again.
+    pub fn take_tape(&mut self, cx: &mut Context, expanded: &Expanded) -> Option<Tape> {
+        let tape = expanded.unused.lock().ok()?.take();
+        if tape.is_none() {
+            self.tapes.0.remove(&expanded.shares.job());
+            cx.wake_at(cx.now);
+        }
+        tape
+    }
+
+    pub fn pads(&mut self, cx: &mut Context, keys: &Keys, sheet: &StockItem, urgency: Urgency) -> Option<Arc<Shares>> {
+        self.pads.get(sheet.id, urgency, || {
+            let (accounts, slot) = (keys.of_accounts(sheet.epoch, sheet.roster)?.clone(), sheet.sheet_of?);
+            let (venue, covered) = (cx.own.venue.clone(), parties(&cx.own.venue, sheet.roster));
+            let pads = move || accounts.pad_shares(venue.circuit(), slot.0, &covered).map(Arc::new).map_err(unfit);
+            Some(cx.vital_chore(urgency, pads))
+        })
+    }
+
+    pub fn state_masks(
+        &mut self,
+        cx: &mut Context,
+        keys: &Keys,
+        (epoch, tape): (Epoch, JobId),
+        urgency: Urgency,
+    ) -> Option<Arc<Shares>> {
+        self.state_masks.get(tape, urgency, || {
+            let (keys, venue) = (keys.of_node(epoch)?.clone(), cx.own.venue.clone());
+            Some(cx.chore(urgency, move || Arc::new(state_masks(venue.circuit(), &keys.prss(tape)))))
+        })
+    }
+
+    /// Keeps what the slot under way will be proved with, and what the next will be run with. Work on those starts
+    /// only when `may_start`.
+    pub fn look_ahead(&mut self, cx: &mut Context, keys: &Keys, store: &mut Store, may_start: bool) {
+        let ledger = cx.ledger;
+        let under_way = ledger.slot(ledger.next_verdict()).and_then(|record| record.attempt.as_ref());
+        let next_slot = if under_way.is_some() { ledger.next_verdict().next() } else { ledger.next_verdict() };
+        let (tape, sheet, state) = (ledger.next_tape(), ledger.sheet_of(next_slot), ledger.hidden_state().tape);
+        if may_start {
+            tape.and_then(|tape| self.tape(cx, (keys, store), tape, Urgency::Background));
+            sheet.and_then(|sheet| self.pads(cx, keys, sheet, Urgency::Background));
+            state.and_then(|state| self.state_masks(cx, keys, state, Urgency::Background));
+        }
+        for id in tape.map(|tape| tape.id).into_iter().chain(under_way.map(|attempt| attempt.tape)) {
+            self.tapes.keep(id);
+        }
+        for id in sheet.map(|sheet| sheet.id).into_iter().chain(under_way.map(|attempt| attempt.sheet)) {
+            self.pads.keep(id);
+        }
+        state.and_then(|(_, tape)| self.state_masks.keep(tape));
+    }
+
+    /// Ends a pass. Zeroising a tape takes milliseconds, so a worker does it.
+    pub fn sweep(&mut self, cx: &mut Context) {
+        let spare = (self.tapes.sweep(), self.pads.sweep(), self.state_masks.sweep());
+        if !(spare.0.is_empty() && spare.1.is_empty() && spare.2.is_empty()) {
+            cx.chore(Urgency::Background, move || drop(spare));
+        }
+    }
+}
+
+fn unfit(error: impl std::fmt::Display) -> String {
+    format!("the ledger's stock does not fit this program's circuit: {error}")
+}

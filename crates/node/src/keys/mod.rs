@@ -1,0 +1,169 @@
+//! A node's keys, for every epoch that is in use.
+//!
+//! All of them follow from the ledger, the operator's secrets, and one file for each epoch. So a node with an empty
+//! disk gets them back without asking anyone.
+
+mod ceremony;
+mod epoch_key;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+pub(crate) use ceremony::open_dealings;
+pub(crate) use epoch_key::read_epoch_key;
+use qm_ledger::{EpochRecord, Ledger};
+use qm_market::{Account, MakerId, TraderId};
+use qm_mpc::{Accounts, ExchangeSecret, MacKey, NodeKeys, Point};
+use qm_protocol::{Epoch, Roster, Urgency, Venue};
+use rayon::prelude::*;
+
+use crate::chore::Later;
+use crate::context::Context;
+
+const NOBODY: Roster = Roster { traders: 0, makers: 0 };
+
+#[derive(Default)]
+pub(crate) struct Keys {
+    epochs: BTreeMap<Epoch, EpochKeys>,
+    /// By trader.
+    macs: Arc<Vec<MacKey>>,
+    more_macs: Option<Later<Arc<Vec<MacKey>>>>,
+    /// The keys of earlier epochs have been erased.
+    oldest: Epoch,
+}
+
+struct EpochKeys {
+    /// What this epoch's dealings are encrypted to, unless the file is lost.
+    secret: Later<Option<ExchangeSecret>>,
+    /// `Some(None)` if the keys are made and this node cannot open them.
+    node: Option<Option<NodeKeys>>,
+    agreed: Option<Agreed>,
+    agreeing: Option<Later<Agreed>>,
+}
+
+/// The keys that are shared with the accounts of a roster.
+#[derive(Clone)]
+struct Agreed {
+    roster: Roster,
+    accounts: Arc<Accounts>,
+}
+
+impl Keys {
+    /// This node's 15 secrets.
+    pub fn of_node(&self, epoch: Epoch) -> Option<&NodeKeys> {
+        self.epochs.get(&epoch)?.node.as_ref()?.as_ref()
+    }
+
+    /// The keys that it shares with accounts, once they cover `roster`.
+    pub fn of_accounts(&self, epoch: Epoch, roster: Roster) -> Option<&Arc<Accounts>> {
+        let agreed = self.epochs.get(&epoch)?.agreed.as_ref()?;
+        (agreed.roster.common(roster) == roster).then_some(&agreed.accounts)
+    }
+
+    /// The keys that traders tag their packets with, by trader.
+    pub fn macs(&self) -> &[MacKey] {
+        &self.macs
+    }
+
+    /// Whether it could take packets and do jobs in an epoch. It need not have caught up with the latest admissions.
+    pub fn are_ready(&self, venue: &Venue, epoch: Epoch) -> bool {
+        self.of_accounts(epoch, NOBODY).is_some() && self.macs.len() >= venue.genesis.traders.len()
+    }
+
+    pub fn pass(&mut self, cx: &mut Context) {
+        let in_use = Vec::from_iter(cx.ledger.epochs_in_use());
+        if let Some(oldest) = in_use.first().map(|record| record.epoch).filter(|&oldest| oldest > self.oldest) {
+            self.oldest = oldest;
+            self.epochs = self.epochs.split_off(&oldest);
+            let disk = cx.own.disk.clone();
+            cx.disk_chore(Urgency::Background, move || epoch_key::erase_before(&*disk, oldest));
+        }
+        for record in in_use {
+            if cx.serves(record) {
+                self.epochs.entry(record.epoch).or_insert_with(|| EpochKeys::new(cx, record)).advance(cx, record);
+            }
+        }
+        self.agree_macs(cx);
+    }
+
+    fn agree_macs(&mut self, cx: &mut Context) {
+        if let Some(macs) = self.more_macs.as_ref().and_then(Later::get) {
+            (self.macs, self.more_macs) = (macs.clone(), None);
+        }
+        let newcomers = self.macs.len() as u32..cx.ledger.roster().traders;
+        if newcomers.is_empty() || self.more_macs.is_some() {
+            return;
+        }
+        let points = Vec::from_iter(exchange_keys(cx.ledger, newcomers.map(|id| Account::Trader(TraderId(id)))));
+        let (own, earlier, is_opening) = (cx.own.clone(), self.macs.clone(), cx.ledger.schedule().is_none());
+        self.more_macs = Some(cx.vital_chore(Urgency::Background, move || {
+            // A venue that has opened has had this checked by five nodes, and a node that restarts is in a hurry.
+            if is_opening && earlier.is_empty() {
+                own.venue.check_accounts().map_err(|error| format!("the genesis file is bad: {error}"))?;
+            }
+            let agree = |(_, point): &(_, Point)| own.secrets.exchange.mac_key(&own.venue.id, point);
+            let more: Result<Vec<_>, _> = points.par_iter().map(agree).collect();
+            Ok(Arc::new([earlier.to_vec(), more.map_err(unusable_account)?].concat()))
+        }));
+    }
+}
+
+impl EpochKeys {
+    fn new(cx: &mut Context, record: &EpochRecord) -> Self {
+        let (own, seat, record) = (cx.own.clone(), cx.seat, record.clone());
+        let secret = cx.disk_chore(Urgency::Now, move || epoch_key::read_or_make(&own, seat, &record));
+        Self { secret, node: None, agreed: None, agreeing: None }
+    }
+
+    fn advance(&mut self, cx: &mut Context, record: &EpochRecord) {
+        let Some(on_file) = self.secret.get() else { return };
+        if record.keys.is_none() {
+            return ceremony::take_part(cx, record, on_file.as_ref());
+        }
+        let keys = self.node.get_or_insert_with(|| {
+            let keys = open_dealings(record, cx.seat, &cx.own.secrets, on_file.as_ref());
+            let epoch = record.epoch.0;
+            keys.inspect_err(|error| tracing::error!(epoch, "this node cannot serve until the next epoch: {error}"))
+                .ok()
+        });
+        if let Some(agreed) = self.agreeing.as_ref().and_then(Later::get) {
+            tracing::info!(epoch = record.epoch.0, traders = agreed.roster.traders, "keys agreed with all accounts");
+            (self.agreed, self.agreeing) = (Some(agreed.clone()), None);
+        }
+        let is_behind = self.agreed.as_ref().is_none_or(|agreed| agreed.roster != cx.ledger.roster());
+        if let Some(keys) = keys.as_ref().filter(|_| is_behind && self.agreeing.is_none()) {
+            self.agreeing = Some(agree(cx, keys.clone(), self.agreed.clone()));
+        }
+    }
+}
+
+/// Agrees keys with the accounts that `earlier` lacks. That is 15 multiplications on the curve for each.
+fn agree(cx: &mut Context, keys: NodeKeys, earlier: Option<Agreed>) -> Later<Agreed> {
+    let (from, roster) = (earlier.as_ref().map_or(NOBODY, |agreed| agreed.roster), cx.ledger.roster());
+    let traders = (from.traders..roster.traders).map(|id| Account::Trader(TraderId(id)));
+    let makers = (from.makers..roster.makers).map(|id| Account::Maker(MakerId(id)));
+    let (newcomers, venue) = (Vec::from_iter(exchange_keys(cx.ledger, traders.chain(makers))), cx.own.venue.clone());
+    cx.vital_chore(Urgency::Background, move || {
+        let empty = || Accounts::new(keys, venue.matching.parties());
+        let mut accounts = earlier.map_or_else(empty, |agreed| Arc::unwrap_or_clone(agreed.accounts));
+        accounts.admit(&newcomers).map_err(unusable_account)?;
+        Ok(Agreed { roster, accounts: Arc::new(accounts) })
+    })
+}
+
+/// Each account's party number and exchange key.
+fn exchange_keys(ledger: &Ledger, accounts: impl Iterator<Item = Account>) -> impl Iterator<Item = (usize, Point)> {
+    let matching = &ledger.venue().matching;
+    accounts.filter_map(|account| Some((matching.party(account), ledger.account(account)?.exchange)))
+}
+
+fn unusable_account(error: qm_mpc::KeyError) -> String {
+    format!("an account's exchange key is unusable: {error}")
+}
+
+/// The party numbers of a roster's accounts.
+pub(crate) fn parties(venue: &Venue, roster: Roster) -> [Range<usize>; 2] {
+    let first_maker = venue.trader_capacity();
+    [0..roster.traders as usize, first_maker..first_maker + usize::from(roster.makers)]
+}

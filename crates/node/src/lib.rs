@@ -1,0 +1,39 @@
+//! The compute node, as a [`Core`](qm_protocol::Core) with no socket, clock or thread.
+//!
+//! A node follows the ledger, and does what the ledger's *state* asks of it. After each event it makes one **pass**
+//! over its duties, and each holds what is wanted against what is under way. So starting afresh, restarting, jumping
+//! to a snapshot and running normally are all the same code. Whatever is slow goes to a worker.
+//!
+//! | module | duty |
+//! | --- | --- |
+//! | `life` | the away notice, which fixes what this life of the node may sign |
+//! | `keys` | making an epoch's keys, and agreeing keys with every account |
+//! | `receipts` | taking packets, and signing for them |
+//! | `lottery`, `release` | revealing a slot's lottery once it is sealed, and its nonces once it is settled |
+//! | `jobs` | its part in makings, runs, proofs and inquiries |
+//! | `blame` | demands, answers, and the search for whoever spoilt a tape |
+//! | `store`, `upkeep` | states, tapes, words and proofs: keeping, fetching, serving and pruning them |
+//!
+//! `docs/node.md` tells the same story at more length.
+
+mod balances;
+mod blame;
+mod chore;
+mod config;
+mod context;
+mod jobs;
+mod keys;
+mod life;
+mod lottery;
+mod mail;
+mod node;
+mod note;
+mod receipts;
+mod release;
+mod store;
+mod upkeep;
+
+pub use balances::{BalancesError, read_balances};
+pub use config::{Config, IDENTITY_PREFIX, STATE_PREFIX};
+pub use node::Node;
+pub use note::{Note, Private, Status};

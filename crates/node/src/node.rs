@@ -1,0 +1,233 @@
+//! The main core: it follows the ledger, hands each message to the duty that it concerns, and makes the passes.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use qm_ledger::{Followed, Follower};
+use qm_primitives::{NODES, NodeId, Time};
+use qm_protocol::{Action, Core, Disk, Endpoint, Event, Message, Peer, RelayId, Secrets, ValidatorId, Venue};
+use zeroize::Zeroizing;
+
+use crate::blame::{Demands, VoidTapes};
+use crate::context::{Context, Outbox, Own, seat_in};
+use crate::jobs::{Jobs, Progress};
+use crate::keys::Keys;
+use crate::life::Life;
+use crate::lottery::Lotteries;
+use crate::note::{Inner, Note, Private, Status};
+use crate::receipts::Receipts;
+use crate::release::Releases;
+use crate::store::Store;
+use crate::{Config, upkeep};
+
+const STATUS_EVERY: Duration = Duration::from_millis(500);
+
+type Actions = Vec<Action<Note>>;
+
+/// A compute node.
+pub struct Node {
+    own: Arc<Own>,
+    follower: Follower,
+    outbox: Outbox,
+    duties: Duties,
+    /// Whom the shell has been told holds each seat.
+    known: [Option<Endpoint>; NODES],
+}
+
+#[derive(Default)]
+struct Duties {
+    life: Life,
+    keys: Keys,
+    receipts: Receipts,
+    lotteries: Lotteries,
+    releases: Releases,
+    jobs: Jobs,
+    demands: Demands,
+    void_tapes: VoidTapes,
+    store: Store,
+    /// Whether it has held the ledger's current state at some time in this life.
+    has_had_state: bool,
+    is_ready: bool,
+    status_at: Option<Time>,
+}
+
+impl Node {
+    /// A node that will start from whatever `disk` holds, even nothing. `entropy` must be secret, and fresh at every
+    /// start.
+    pub fn new(
+        venue: Arc<Venue>,
+        secrets: Secrets,
+        disk: Arc<dyn Disk>,
+        config: Config,
+        entropy: [u8; 32],
+    ) -> io::Result<Self> {
+        let duties = Duties { store: Store::open(&*disk)?, ..Duties::default() };
+        let key = secrets.identity.public();
+        let first_source = venue.genesis.nodes.iter().position(|node| node.endpoint.key == key).unwrap_or_default();
+        let follower = Follower::of_validators(venue.clone(), first_source);
+        let own = Arc::new(Own { venue, secrets, disk, config, entropy: Zeroizing::new(entropy) });
+        Ok(Self { own, follower, outbox: Outbox::default(), duties, known: Default::default() })
+    }
+
+    /// The ledger, as far as the node has followed it.
+    pub fn ledger(&self) -> &qm_ledger::Ledger {
+        self.follower.ledger()
+    }
+
+    /// A newcomer has no seat until it has read of its appointment.
+    fn seat(&self) -> Option<NodeId> {
+        self.ledger().epochs().iter().rev().find_map(|record| seat_in(record, &self.own.secrets))
+    }
+
+    fn with_duties(&mut self, now: Time, out: &mut Actions, work: impl FnOnce(&mut Duties, &mut Context)) {
+        let Some(seat) = self.seat() else { return };
+        let ledger = self.follower.ledger();
+        work(&mut self.duties, &mut Context { now, own: &self.own, seat, ledger, outbox: &mut self.outbox, out });
+        for transaction in self.outbox.transactions.drain(..) {
+            self.follower.submit(now, transaction, out);
+        }
+    }
+
+    /// Relays call the nodes, and not the other way round.
+    fn introduce_services(&self, out: &mut Actions) {
+        let genesis = &self.own.venue.genesis;
+        let validators = (0..=u8::MAX).map(|id| (Peer::Validator(ValidatorId(id)), true)).zip(&genesis.validators);
+        let relays = (0..=u16::MAX).map(|id| (Peer::Relay(RelayId(id)), false)).zip(&genesis.relays);
+        let know = |((peer, dial), endpoint): (_, &Endpoint)| Action::Know { peer, endpoint: endpoint.clone(), dial };
+        out.extend(validators.chain(relays).map(know));
+    }
+
+    fn introduce_nodes(&mut self, out: &mut Actions) {
+        let own_seat = self.seat();
+        for (seat, operator) in NodeId::all().zip(&self.follower.ledger().latest_epoch().nodes) {
+            let known = &mut self.known[seat.index()];
+            if Some(seat) != own_seat && known.as_ref() != Some(&operator.endpoint) {
+                let endpoint = known.insert(operator.endpoint.clone()).clone();
+                out.push(Action::Know { peer: Peer::Node(seat), endpoint, dial: true });
+            }
+        }
+    }
+
+    /// Applies the blocks that have come, and says whether there were any.
+    fn read_blocks(&mut self, now: Time, out: &mut Actions) -> bool {
+        let height = self.ledger().height();
+        while let Some(Followed::Block(block)) = self.follower.advance(now, out).into_iter().next() {
+            self.with_duties(now, out, |duties, cx| duties.demands.on_block(cx, &duties.jobs, &block.block));
+        }
+        self.ledger().height() > height
+    }
+
+    /// Says whether the event may have changed what is to be done.
+    fn take(&mut self, now: Time, event: Event<Note>, out: &mut Actions) -> bool {
+        match event {
+            Event::Start => self.introduce_services(out),
+            Event::Tick => drop(self.follower.tick(now, out)),
+            Event::Connected { peer: Peer::Node(node), .. } => self.outbox.linked.insert(node),
+            Event::Disconnected(Peer::Node(node)) => self.outbox.linked.remove(node),
+            Event::Connected { peer: peer @ Peer::Validator(_), .. } => {
+                self.follower.connected(now, peer, out);
+                self.duties.receipts.send_again();
+                self.duties.jobs.send_again();
+            }
+            Event::Disconnected(peer @ Peer::Validator(_)) => self.follower.disconnected(now, peer, out),
+            Event::Connected { .. } | Event::Disconnected(_) => return false,
+            Event::Message(peer, Message::Ledger(message)) => {
+                let jumped = self.follower.receive(now, peer, message).is_some();
+                return self.read_blocks(now, out) || jumped;
+            }
+            Event::Message(peer, message) => {
+                let is_news = matches!(message, Message::Lottery(..) | Message::Seeds(..) | Message::Fetched(..));
+                self.with_duties(now, out, |duties, cx| duties.on_message(cx, peer, message));
+                return is_news && matches!(peer, Peer::Node(_));
+            }
+            Event::Note(Note::Private(Private(Inner::Chore(worker, done)))) => match done {
+                Ok(deliver) => {
+                    deliver();
+                    out.push(Action::Stop(worker));
+                }
+                Err(reason) => out.push(Action::Halt(reason)),
+            },
+            Event::Note(Note::Private(Private(Inner::Progress(job, progress)))) => {
+                self.with_duties(now, out, |duties, cx| match *progress {
+                    Progress::Demand(demand) => duties.demands.on_found(cx, demand),
+                    Progress::Answer(owed, header) => duties.demands.on_answer(owed, header),
+                    progress => duties.jobs.on_progress(cx, &mut duties.store, job, progress),
+                });
+            }
+            Event::Note(_) => return false,
+        }
+        true
+    }
+}
+
+impl Core for Node {
+    type Note = Note;
+
+    fn handle(&mut self, now: Time, event: Event<Note>, out: &mut Actions) {
+        if self.take(now, event, out) {
+            self.introduce_nodes(out);
+            self.outbox.wake_at = None;
+            self.with_duties(now, out, Duties::pass);
+        }
+    }
+
+    fn wake_at(&self) -> Option<Time> {
+        self.follower.wake_at().into_iter().chain(self.outbox.wake_at).min()
+    }
+}
+
+impl Duties {
+    fn on_message(&mut self, cx: &mut Context, from: Peer, message: Message) {
+        match (from, message) {
+            (Peer::Node(node), Message::Work(_, message)) => self.jobs.on_message(cx, node, message),
+            (Peer::Node(node), Message::Lottery(slot, reveal)) => self.lotteries.on_reveal(cx, node, slot, reveal),
+            (Peer::Node(node), Message::Seeds(job, reveal)) => self.void_tapes.on_seeds(node, job, &reveal),
+            (Peer::Node(node), Message::Fetched(digest, bytes)) => self.store.on_fetched(cx, node, digest, bytes),
+            (Peer::Relay(_), Message::Packets(batch)) => self.receipts.on_packets(cx, self.keys.macs(), &batch),
+            (_, Message::Fetch(digest)) => self.store.on_fetch(cx, from, digest),
+            _ => tracing::debug!(%from, "a message that is not for a node was dropped"),
+        }
+    }
+
+    /// What traders are waiting for comes first.
+    fn pass(&mut self, cx: &mut Context) {
+        if let Some(mark) = self.life.mark(cx) {
+            self.keys.pass(cx);
+            self.releases.pass(cx, &self.keys);
+            self.lotteries.pass(cx, &self.keys);
+            self.jobs.pass(cx, mark, &self.keys, &self.lotteries, &mut self.store);
+            self.has_had_state |= upkeep::fetch_state(cx, &mut self.store);
+            let serving = cx.ledger.epoch_of(cx.ledger.next_seal());
+            self.is_ready =
+                self.has_had_state && cx.serves(serving) && self.keys.are_ready(&cx.own.venue, serving.epoch);
+            self.receipts.pass(cx, mark, self.is_ready);
+            self.demands.pass(cx, &self.jobs);
+            self.void_tapes.pass(cx, &self.keys, &self.jobs);
+            if self.is_ready {
+                upkeep::fetch_tapes(cx, &mut self.store);
+            }
+            // Only a ledger that is newer than every file can say which are not needed.
+            upkeep::prune(cx, &mut self.store);
+        }
+        self.store.serve(cx);
+        if cx.repeat(&mut self.status_at, STATUS_EVERY) {
+            cx.out.push(Action::Report(Note::Status(self.status(cx))));
+        }
+    }
+
+    fn status(&self, cx: &Context) -> Status {
+        let (ledger, bond) = (cx.ledger, cx.ledger.bond(&cx.own.secrets.identity.public()));
+        Status {
+            seat: cx.serves(ledger.latest_epoch()).then_some(cx.seat),
+            ready: self.is_ready,
+            height: ledger.height(),
+            next_seal: ledger.next_seal(),
+            tapes: ledger.tapes(ledger.epoch_of(ledger.next_seal()).epoch).count(),
+            backlog: ledger.backlog(),
+            jobs: self.jobs.working(),
+            bond: bond.map_or(0, |bond| bond.left),
+            absences: bond.map_or(0, |bond| bond.absences()),
+        }
+    }
+}

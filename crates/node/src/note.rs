@@ -1,0 +1,64 @@
+//! What passes inside a node's process.
+
+use std::fmt;
+
+use qm_market::Slot;
+use qm_mpc::JobId;
+use qm_primitives::NodeId;
+use qm_protocol::WorkerId;
+
+use crate::chore::Delivery;
+use crate::jobs::{Order, Progress};
+
+/// A node's [`Core::Note`](qm_protocol::Core::Note).
+#[derive(Debug)]
+pub enum Note {
+    /// Reported a few times a second at most, for metrics and health checks.
+    Status(Status),
+    /// Between the main core and its workers.
+    Private(Private),
+}
+
+/// How a node is doing. Nothing in it depends on a secret.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Status {
+    /// Its seat, unless it has none or has lost it.
+    pub seat: Option<NodeId>,
+    /// Whether it has its keys and the state, and so asks to be named in crews.
+    pub ready: bool,
+    /// The height of its ledger.
+    pub height: u64,
+    /// The next slot to be sealed.
+    pub next_seal: Slot,
+    /// The unused tapes of the epoch that is serving.
+    pub tapes: usize,
+    /// The results that lack their proofs.
+    pub backlog: usize,
+    /// The jobs that it is working on.
+    pub jobs: usize,
+    /// What is left of its bond.
+    pub bond: u64,
+    /// Its recent absences.
+    pub absences: usize,
+}
+
+/// A note that only the node itself reads.
+pub struct Private(pub(crate) Inner);
+
+pub(crate) enum Inner {
+    Chore(WorkerId, Result<Delivery, String>),
+    Order(Box<Order>),
+    Progress(JobId, Box<Progress>),
+}
+
+impl From<Inner> for Note {
+    fn from(inner: Inner) -> Self {
+        Self::Private(Private(inner))
+    }
+}
+
+impl fmt::Debug for Private {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Private(..)")
+    }
+}

@@ -1,0 +1,101 @@
+//! Taking packets, and signing for them.
+//!
+//! A slot's table takes packets until the close, by this node's clock. Its receipt is signed once, and only when the
+//! slot before it is sealed, which is what lets a later life know where it may begin.
+//!
+//! The clock decides only how useful a receipt is. What the node *owes* it reads from the ledger: whenever a slot is
+//! sealed without it, it sends a late receipt. So neither a pause nor a wrong clock can make it silent.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use qm_ledger::AwayMark;
+use qm_market::Slot;
+use qm_mpc::MacKey;
+use qm_primitives::Time;
+use qm_protocol::{FullReceipt, Message, Packet, PacketBatch, PacketTable, Transaction};
+
+use crate::context::Context;
+
+/// Tables pile up only while the ledger is stalled, and it will refuse slots that are older than this.
+const MAX_TABLES: usize = 16;
+
+#[derive(Default)]
+pub(crate) struct Receipts {
+    tables: BTreeMap<Slot, PacketTable>,
+    /// Every receipt of this life for a slot that it may still be asked about, and when to send it again.
+    signed: BTreeMap<Slot, (FullReceipt, Option<Time>)>,
+}
+
+impl Receipts {
+    /// Keeps each trader's first packet with a good tag. Nothing else in a batch changes anything.
+    pub fn on_packets(&mut self, cx: &Context, keys: &[MacKey], batch: &PacketBatch) {
+        let (Some(schedule), slot) = (cx.ledger.schedule(), batch.slot) else { return };
+        let first = schedule.open_slot(cx.now).max(cx.ledger.next_seal());
+        if !(first..=first.next()).contains(&slot) || self.signed.contains_key(&slot) {
+            return;
+        }
+        let epoch = cx.ledger.epoch_of(slot).epoch;
+        let table = self.tables.entry(slot).or_insert_with(|| PacketTable::new(cx.own.venue.trader_capacity()));
+        for &(trader, words, tag) in &batch.packets {
+            let is_tagged = |key: &MacKey| key.verifies(&Packet::tagged(epoch, slot, trader, words), &tag);
+            if table.get(trader).is_none() && keys.get(trader.0 as usize).is_some_and(is_tagged) {
+                table.insert(trader, words);
+            }
+        }
+        while self.tables.len() > MAX_TABLES {
+            self.tables.pop_first();
+        }
+    }
+
+    /// A receipt for the latest slot also asks to be named in crews, so it is given only if the node is `ready`.
+    pub fn pass(&mut self, cx: &mut Context, mark: AwayMark, ready: bool) {
+        let next = cx.ledger.next_seal();
+        if ready && self.may_sign(cx, mark, next) {
+            self.sign_at_close(cx, next);
+        }
+        // A node that is not ready stays a slot behind. That counts as an absence, and not as a gap.
+        let late = next.0.checked_sub(if ready { 1 } else { 2 }).map(Slot);
+        if let Some(slot) = late.filter(|&slot| self.may_sign(cx, mark, slot) && is_owed(cx, slot)) {
+            let receipt = self.sign(cx, slot).0.receipt.clone();
+            cx.submit(Transaction::LateReceipt(receipt));
+        }
+        let oldest = Slot(next.0.saturating_sub(2));
+        self.tables = self.tables.split_off(&oldest);
+        self.signed = self.signed.split_off(&oldest);
+    }
+
+    /// A validator may have lost the receipt with its link.
+    pub fn send_again(&mut self) {
+        self.signed.values_mut().for_each(|(_, timer)| *timer = None);
+    }
+
+    fn may_sign(&self, cx: &Context, mark: AwayMark, slot: Slot) -> bool {
+        slot >= mark.first_slot && cx.ledger.schedule().is_some() && cx.serves(cx.ledger.epoch_of(slot))
+    }
+
+    fn sign_at_close(&mut self, cx: &mut Context, slot: Slot) {
+        if !cx.ledger.schedule().is_some_and(|schedule| cx.is_due(schedule.close(slot))) {
+            return;
+        }
+        let is_new = !self.signed.contains_key(&slot);
+        let (receipt, timer) = self.sign(cx, slot);
+        if cx.repeat(timer, cx.slots(1)) {
+            let relays = cx.relays().filter(|_| is_new);
+            cx.send(cx.validators().chain(relays), Message::Receipt(receipt.clone()));
+            tracing::debug!(%slot, ms = cx.since_close_ms(slot), "receipt sent");
+        }
+    }
+
+    fn sign(&mut self, cx: &Context, slot: Slot) -> &mut (FullReceipt, Option<Time>) {
+        self.signed.entry(slot).or_insert_with(|| {
+            let (own, epoch) = (cx.own, cx.ledger.epoch_of(slot).epoch);
+            let table = self.tables.remove(&slot).unwrap_or_else(|| PacketTable::new(own.venue.trader_capacity()));
+            (FullReceipt::sign(&own.venue.id, &own.secrets.identity, epoch, slot, cx.seat, Arc::new(table)), None)
+        })
+    }
+}
+
+fn is_owed(cx: &Context, slot: Slot) -> bool {
+    cx.ledger.bond(&cx.own.secrets.identity.public()).is_some_and(|bond| bond.owes_from() <= slot)
+}

@@ -1,0 +1,133 @@
+//! What the store holds, and how each kind is named, encoded and checked.
+
+use std::sync::Arc;
+
+use qm_ledger::{HiddenState, StockItem};
+use qm_market::Slot;
+use qm_mpc::{JobId, RunWords, TapeWords, hash_words};
+use qm_primitives::{Digest, Words, encode};
+use qm_protocol::{Claim, Venue, proof_digest};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Kind {
+    /// The masked balances that a run left.
+    State,
+    /// A tape's public words.
+    Tape,
+    /// All the words that a run opened.
+    Words,
+    /// The proof of a slot, a making or a join.
+    Proof,
+}
+
+/// What something is called.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Label {
+    pub kind: Kind,
+    /// What pruning goes by: a proof's slot, or the tape that anything else belongs to.
+    pub number: u64,
+    /// Its hash, which is on the ledger.
+    pub digest: Digest,
+}
+
+/// A clone shares the contents.
+#[derive(Clone)]
+pub(crate) enum Goods {
+    State(Words),
+    Tape(TapeWords),
+    Words(Arc<RunWords>),
+    Proof(Arc<Vec<u8>>),
+}
+
+impl Kind {
+    const ALL: [Self; 4] = [Self::State, Self::Tape, Self::Words, Self::Proof];
+
+    fn name(self) -> &'static str {
+        ["state", "tape", "words", "proof"][self as usize]
+    }
+
+    /// A run's words are several times the size of its state, and a rerun can open them again.
+    pub fn is_durable(self) -> bool {
+        self != Self::Words
+    }
+}
+
+impl Label {
+    /// The opening balances have none, as they are in the genesis file.
+    pub fn of_state(state: &HiddenState) -> Option<Self> {
+        state.tape.map(|(_, tape)| Self { kind: Kind::State, number: tape.0, digest: state.digest })
+    }
+
+    pub fn of_tape(tape: &StockItem) -> Self {
+        Self { kind: Kind::Tape, number: tape.id.0, digest: tape.words }
+    }
+
+    pub fn of_words(tape: JobId, claim: &Claim) -> Self {
+        Self { kind: Kind::Words, number: tape.0, digest: rounds_digest(&claim.rounds) }
+    }
+
+    pub fn of_proof(slot: Slot, proof: &[u8]) -> Self {
+        Self { kind: Kind::Proof, number: slot.0, digest: proof_digest(proof) }
+    }
+
+    pub fn file_name(&self) -> String {
+        format!("{}-{:012}-{}", self.kind.name(), self.number, self.digest)
+    }
+
+    pub fn from_file_name(name: &str) -> Option<Self> {
+        let mut parts = name.splitn(3, '-');
+        let (kind, number, digest) = (parts.next()?, parts.next()?, parts.next()?);
+        let kind = Kind::ALL.into_iter().find(|it| it.name() == kind)?;
+        Some(Self { kind, number: number.parse().ok()?, digest: Digest(hex::FromHex::from_hex(digest).ok()?) })
+    }
+
+    /// Decodes bytes from a disk or a peer, if they are what this label names.
+    pub fn check(&self, venue: &Venue, bytes: Arc<Vec<u8>>) -> Option<Goods> {
+        let goods = match self.kind {
+            Kind::State => Goods::State(borsh::from_slice(&bytes).ok()?),
+            Kind::Tape => Goods::Tape(borsh::from_slice(&bytes).ok()?),
+            Kind::Words => Goods::Words(Arc::new(RunWords::new(venue.circuit(), borsh::from_slice(&bytes).ok()?)?)),
+            Kind::Proof => Goods::Proof(bytes),
+        };
+        (goods.digest() == self.digest).then_some(goods)
+    }
+}
+
+impl Goods {
+    pub fn encode(&self) -> Arc<Vec<u8>> {
+        match self {
+            Self::State(words) => Arc::new(encode(words)),
+            Self::Tape(words) => Arc::new(encode(words)),
+            Self::Words(words) => Arc::new(encode(words.rounds())),
+            Self::Proof(bytes) => bytes.clone(),
+        }
+    }
+
+    fn digest(&self) -> Digest {
+        match self {
+            Self::State(words) => hash_words(words),
+            Self::Tape(words) => words.digest(),
+            Self::Words(words) => rounds_digest(&words.digests()),
+            Self::Proof(bytes) => proof_digest(bytes),
+        }
+    }
+}
+
+fn rounds_digest(rounds: &[Digest]) -> Digest {
+    Digest::of("quillmark run words", rounds)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_name_gives_back_its_label_and_other_files_have_none() {
+        for kind in Kind::ALL {
+            let label = Label { kind, number: 77, digest: Digest([9; 32]) };
+            assert_eq!(Label::from_file_name(&label.file_name()), Some(label));
+        }
+        assert_eq!(Label::from_file_name("identity-epoch-0"), None);
+        assert_eq!(Label::from_file_name("tape-1-00"), None);
+    }
+}

@@ -1,0 +1,129 @@
+//! The bulky things that a node holds: states, tapes, the words of runs, and proofs. None of them is secret.
+//!
+//! A duty asks for one by its [`Label`], which has the hash that the ledger knows it by. If it is not in memory the
+//! store reads it from disk, and failing that fetches it from a peer. Wherever it comes from, it is checked against
+//! that hash, so an old, empty or damaged disk costs only time.
+
+mod goods;
+mod search;
+mod serve;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+
+pub(crate) use goods::{Goods, Kind, Label};
+use qm_mpc::JobId;
+use qm_primitives::{Digest, NodeId};
+use qm_protocol::{Disk, Urgency};
+use search::Search;
+
+use crate::chore::Later;
+use crate::context::Context;
+
+#[derive(Default)]
+pub(crate) struct Store {
+    in_memory: BTreeMap<Digest, (Label, Goods)>,
+    on_disk: BTreeMap<Digest, Label>,
+    writing: BTreeMap<Digest, (Label, Later<()>)>,
+    searches: BTreeMap<Digest, Search>,
+    /// What has been asked for since the last sweep.
+    wanted: BTreeSet<Digest>,
+    /// The tapes whose goods this node's own workers are about to make, so that they are not fetched.
+    expected: BTreeSet<JobId>,
+    serving: serve::Serving,
+}
+
+impl Store {
+    /// Takes stock of the disk.
+    pub fn open(disk: &dyn Disk) -> io::Result<Self> {
+        let labels = disk.list("")?.into_iter().filter_map(|name| Label::from_file_name(&name));
+        Ok(Self { on_disk: labels.map(|label| (label.digest, label)).collect(), ..Self::default() })
+    }
+
+    /// The goods, if they are in memory. If not, they are looked for as long as each pass asks again.
+    pub fn need(&mut self, cx: &mut Context, label: Label) -> Option<Goods> {
+        self.wanted.insert(label.digest);
+        if !self.in_memory.contains_key(&label.digest) && !self.expected.contains(&JobId(label.number)) {
+            self.search(cx, label);
+        }
+        self.in_memory.get(&label.digest).map(|(_, goods)| goods.clone())
+    }
+
+    /// Puts off looking for what belongs to these tapes.
+    pub fn expect(&mut self, tapes: BTreeSet<JobId>) {
+        self.expected = tapes;
+    }
+
+    fn search(&mut self, cx: &mut Context, label: Label) {
+        let on_disk = self.on_disk.contains_key(&label.digest);
+        let search = self.searches.entry(label.digest).or_insert_with(|| Search::new(cx, label, on_disk));
+        let found = search.advance(cx);
+        if !search.is_on_disk() {
+            self.on_disk.remove(&label.digest);
+        }
+        if let Some(goods) = found {
+            self.searches.remove(&label.digest);
+            self.put(cx, label, goods, Urgency::Background);
+        }
+    }
+
+    /// Takes goods into memory, and starts to write them if they are of a kind that is kept on disk.
+    pub fn put(&mut self, cx: &mut Context, label: Label, goods: Goods, urgency: Urgency) {
+        let digest = label.digest;
+        if label.kind.is_durable() && !self.on_disk.contains_key(&digest) && !self.writing.contains_key(&digest) {
+            let (disk, goods) = (cx.own.disk.clone(), goods.clone());
+            let write = move || disk.write(&label.file_name(), &goods.encode());
+            self.writing.insert(digest, (label, cx.disk_chore(urgency, write)));
+        }
+        self.wanted.insert(digest);
+        self.in_memory.insert(digest, (label, goods));
+    }
+
+    /// Whether the goods would survive a power cut.
+    pub fn is_on_disk(&self, digest: &Digest) -> bool {
+        self.on_disk.contains_key(digest) || self.writing.get(digest).is_some_and(|(_, write)| write.get().is_some())
+    }
+
+    /// Whether the goods are here, in memory or on disk.
+    pub fn has(&self, digest: &Digest) -> bool {
+        self.in_memory.contains_key(digest) || self.on_disk.contains_key(digest)
+    }
+
+    /// Whether every peer has been asked for the goods in vain.
+    pub fn is_lost(&self, digest: &Digest) -> bool {
+        self.searches.get(digest).is_some_and(Search::has_asked_all)
+    }
+
+    /// Takes a peer's answer to a fetch. One that was not asked for is dropped.
+    pub fn on_fetched(&mut self, cx: &mut Context, from: NodeId, digest: Digest, bytes: Option<Arc<Vec<u8>>>) {
+        if let Some(search) = self.searches.get_mut(&digest) {
+            search.on_answer(cx, from, bytes);
+        }
+    }
+
+    /// Ends a pass. Memory keeps what was asked for, and the states and words that are `live`. The disk keeps all
+    /// that is `live`.
+    pub fn sweep(&mut self, cx: &mut Context, live: impl Fn(&Label) -> bool) {
+        let written = self.writing.extract_if(.., |_, (_, write)| write.get().is_some());
+        self.on_disk.extend(written.map(|(digest, (label, _))| (digest, label)));
+
+        let wanted = std::mem::take(&mut self.wanted);
+        self.searches.retain(|digest, _| wanted.contains(digest));
+        let is_spare = |digest: &Digest, (label, _): &mut (Label, Goods)| {
+            let is_soon_needed = matches!(label.kind, Kind::State | Kind::Words) && live(label);
+            !wanted.contains(digest) && !is_soon_needed && !self.writing.contains_key(digest)
+        };
+        let spare = Vec::from_iter(self.in_memory.extract_if(.., is_spare));
+        let dead =
+            Vec::from_iter(self.on_disk.extract_if(.., |digest, label| !wanted.contains(digest) && !live(label)));
+        if !spare.is_empty() || !dead.is_empty() {
+            let disk = cx.own.disk.clone();
+            cx.disk_chore(Urgency::Background, move || {
+                // Giving megabytes back to the system is slow too.
+                drop(spare);
+                dead.iter().try_for_each(|(_, label)| disk.remove(&label.file_name()))
+            });
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! Keeping the store in step with the ledger: fetching what this node missed, and pruning what nobody needs.
+
+use std::collections::BTreeSet;
+
+use qm_ledger::Ledger;
+use qm_mpc::JobId;
+use qm_protocol::Task;
+
+use crate::context::Context;
+use crate::store::{Kind, Label, Store};
+
+/// Fetches the current state, and says whether it is here.
+pub(crate) fn fetch_state(cx: &mut Context, store: &mut Store) -> bool {
+    let Some(label) = Label::of_state(cx.ledger.hidden_state()) else { return true };
+    store.need(cx, label).is_some()
+}
+
+/// Fetches missing tapes, one at a time and oldest first, so that any three nodes can go on with the whole stock.
+pub(crate) fn fetch_tapes(cx: &mut Context, store: &mut Store) {
+    let mut unused = cx.ledger.stock().filter(|item| item.sheet_of.is_none() && item.assigned.is_none());
+    if let Some(tape) = unused.find(|tape| !store.has(&tape.words)) {
+        store.need(cx, Label::of_tape(tape));
+    }
+}
+
+pub(crate) fn prune(cx: &mut Context, store: &mut Store) {
+    let (ledger, config) = (cx.ledger, &cx.own.config);
+    let (runs, states) = runs_in_use(ledger);
+    // A tape is proved long before the slot that uses it, and that slot's proof stands on it.
+    let keep_slots = config.keep_proofs_slots.saturating_add(cx.own.venue.genesis.terms.stock_slots.into());
+    store.sweep(cx, |label| {
+        let tape = JobId(label.number);
+        match label.kind {
+            Kind::State => runs.contains(&tape) || states.contains(&tape),
+            Kind::Words => runs.contains(&tape),
+            Kind::Tape => {
+                let is_being_made = ledger.job(tape).is_some_and(|work| matches!(work.job.task, Task::MakeTape(_)));
+                let is_unspent = ledger.stock_item(tape).is_some_and(|item| item.assigned.is_none());
+                is_being_made || is_unspent || runs.contains(&tape) || states.contains(&tape)
+            }
+            Kind::Proof => {
+                let is_of_stock = || ledger.stock().flat_map(|item| &item.makings).any(|it| it.proof == label.digest);
+                label.number.saturating_add(keep_slots) >= ledger.next_seal().0 || is_of_stock()
+            }
+        }
+    });
+}
+
+/// The tapes of the attempts that may still be run, proved or looked into, and those of the states that are needed.
+fn runs_in_use(ledger: &Ledger) -> (BTreeSet<JobId>, BTreeSet<JobId>) {
+    let unproved = ledger.slots().filter(|record| record.proof.is_none()).filter_map(|record| record.attempt.as_ref());
+    let failed = ledger.failed_jobs().filter(|failed| failed.work.attempt.is_some());
+    // A report that a job was spoilt may come after its end, and an inquiry with it.
+    let open_to_inquiry = failed.filter(|failed| failed.inquiries_left > 0 || !failed.spoilt);
+    let attempts = Vec::from_iter(unproved.chain(open_to_inquiry.filter_map(|failed| failed.work.attempt.as_ref())));
+    let parents = attempts.iter().map(|attempt| &attempt.parent).chain([ledger.hidden_state()]);
+    (attempts.iter().map(|attempt| attempt.tape).collect(), parents.filter_map(|it| Some(it.tape?.1)).collect())
+}
