@@ -86,7 +86,7 @@ impl Command {
             Self::Demo(demo) => demo.run().await,
             Self::Up(up) => up.run().await,
             Self::Replay(replay) => replay.run().await,
-            Self::Node(home) => bail!("no node is linked in to run {}", home.folder.display()),
+            Self::Node(home) => Server::open(Folder(home.folder))?.run_node(|node| node).await,
             Self::Relay(home) => Server::open(Folder(home.folder))?.run_relay().await,
             Self::Validator(home) => Server::open(Folder(home.folder))?.run_validator().await,
             Self::Perform { machine, member } => stage::perform(&machine, member).await,

@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use prometheus_client::registry::Registry;
-use qm_net::{Settings, Shell, serve_monitor};
-use qm_protocol::{Endpoint, Secrets, Venue};
+use qm_net::{FolderDisk, Settings, Shell, serve_monitor};
+use qm_node::Node;
+use qm_protocol::{Core, Endpoint, Secrets, Venue};
 use qm_relay::Relay;
 use tracing::info;
 
@@ -39,6 +40,30 @@ impl Server {
         let mut settings = Settings::new(secrets.identity.clone(), venue.id);
         settings.bounds.guests = config.guests.unwrap_or(settings.bounds.guests);
         Ok(Self { settings, folder, config, venue, secrets })
+    }
+
+    /// Runs the core that `wrap` makes of the node.
+    pub async fn run_node<C: Core<Note = qm_node::Note>>(mut self, wrap: impl FnOnce(Node) -> C) -> Result<()> {
+        let venue = self.venue.clone();
+        let gauges = self.take_place("node", venue.genesis.nodes.iter().map(|node| &node.endpoint))?;
+        let disk = Arc::new(FolderDisk::open(self.folder.data())?);
+        let node = Node::new(venue, self.secrets, disk, qm_node::Config::default(), rand::random())?;
+        let mut shell = Shell::start(wrap(node), self.settings)?;
+        loop {
+            if let qm_node::Note::Status(status) = shell.report().await? {
+                let readings = [
+                    ("next_seal", "The next slot to be sealed", status.next_seal.0),
+                    ("tapes", "Unused tapes in stock", status.tapes as u64),
+                    ("backlog", "Results that lack their proofs", status.backlog as u64),
+                    ("jobs", "Jobs that this node is working on", status.jobs as u64),
+                    ("bond", "What is left of this node's bond", status.bond),
+                    ("absences", "Recent slots from which this node was absent", status.absences as u64),
+                ];
+                let unseated = status.seat.is_none().then_some("this node has no seat");
+                let unready = (!status.ready).then_some("this node lacks its keys or the state");
+                gauges.set(status.height, unseated.or(unready), &readings);
+            }
+        }
     }
 
     pub async fn run_relay(mut self) -> Result<()> {

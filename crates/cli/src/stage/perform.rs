@@ -7,8 +7,9 @@ use std::time::Duration;
 use anyhow::Result;
 use qm_net::{Cable, Meter};
 use qm_primitives::Time;
+use qm_sim::adversary::{Misbehaviour, Scripted};
 
-use super::{Member, Part, Plan, Role, crowd, recorder};
+use super::{Harm, Member, Part, Plan, Role, crowd, recorder};
 use crate::folder::Folder;
 use crate::server::{Server, allow_many_sockets, set_threads};
 
@@ -35,7 +36,7 @@ pub async fn perform(machine: &Path, member: Member) -> Result<()> {
         match member.role {
             Role::Validator => server()?.run_validator().await,
             Role::Relay => server()?.run_relay().await,
-            Role::Node => std::future::pending().await,
+            Role::Node => run_node(server()?, &plan, member).await,
             Role::Traders | Role::Makers | Role::Prices => crowd::play(&folder, member, &plan, &part, &meter).await,
             Role::Recorder => recorder::record(folder.venue()?, plan.slots.unwrap_or(u64::MAX), &part, &meter).await,
         }
@@ -63,6 +64,23 @@ fn obey_host(cable: Cable) -> Result<()> {
         std::process::exit(1)
     })?;
     Ok(())
+}
+
+async fn run_node(server: Server, plan: &Plan, member: Member) -> Result<()> {
+    let misbehaviour = |harm| match harm {
+        Harm::Lie => Some(Misbehaviour::Lie),
+        Harm::LieTape => Some(Misbehaviour::LieOnTape),
+        Harm::Equivocate => Some(Misbehaviour::Equivocate),
+        Harm::Withhold => Some(Misbehaviour::Withhold),
+        Harm::Kill | Harm::Wipe | Harm::Pause | Harm::Partition => None,
+    };
+    let own = plan.faults.iter().filter(|fault| fault.target == member);
+    let script: Vec<_> = own.filter_map(|fault| Some((fault.span(), misbehaviour(fault.action)?))).collect();
+    if script.is_empty() {
+        return server.run_node(|node| node).await;
+    }
+    let (identity, venue) = (server.settings.identity.clone(), server.settings.venue);
+    server.run_node(|node| Scripted::new(node, identity, venue, script)).await
 }
 
 async fn save_counts(meter: &Meter, part: &Part, member: Member) -> Result<()> {

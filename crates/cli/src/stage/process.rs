@@ -130,7 +130,7 @@ impl Process {
             let entry = entry?;
             if entry.file_type()?.is_dir() {
                 fs::remove_dir_all(entry.path())?;
-            } else if !entry.file_name().to_string_lossy().starts_with("identity-") {
+            } else if !entry.file_name().to_string_lossy().starts_with(qm_node::IDENTITY_PREFIX) {
                 fs::remove_file(entry.path())?;
             }
         }

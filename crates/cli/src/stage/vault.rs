@@ -8,6 +8,7 @@ use anyhow::Result;
 use qm_ledger::Ledger;
 use qm_market::{Account, Balances};
 use qm_net::FolderDisk;
+use qm_node::{IDENTITY_PREFIX, STATE_PREFIX};
 use qm_protocol::Disk;
 
 use crate::folder::Folder;
@@ -17,7 +18,7 @@ pub fn copy(node: &Folder, vault: &Path) -> Result<()> {
     let vault = Folder(vault.into());
     let (from, to) = (FolderDisk::open(node.data())?, FolderDisk::open(vault.data())?);
     fs::copy(node.0.join("key"), vault.0.join("key"))?;
-    for name in [from.list("identity-")?, from.list("state-")?].concat() {
+    for name in [from.list(IDENTITY_PREFIX)?, from.list(STATE_PREFIX)?].concat() {
         from.read(&name)?.map_or(Ok(()), |bytes| to.write(&name, &bytes))?;
     }
     Ok(())
@@ -27,5 +28,5 @@ pub fn copy(node: &Folder, vault: &Path) -> Result<()> {
 pub fn read_balances(ledger: &Ledger, vaults: Vec<PathBuf>) -> Result<Vec<(Account, Balances)>> {
     let open = |vault: Folder| Ok((vault.secrets()?, Arc::new(FolderDisk::open(vault.data())?) as Arc<dyn Disk>));
     let nodes = vaults.into_iter().map(Folder).map(open).collect::<Result<Vec<_>>>()?;
-    anyhow::bail!("no node is linked in to read {} disks at block {}", nodes.len(), ledger.height())
+    Ok(qm_node::read_balances(ledger, &nodes)?)
 }
