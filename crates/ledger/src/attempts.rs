@@ -147,7 +147,8 @@ impl Ledger {
         let (crew, tape) = if present.len() >= FULL_CREW && !stuck {
             (Crew { members: answering, mode: Mode::Vouched }, tape)
         } else {
-            let provers = present & sheet.makers() & parent.map_or(NodeSet::ALL, |(_, tape)| self.makers_of(tape));
+            let can_open = |item| if self.openings_left(item) > 0 { self.makers_of(item) } else { NodeSet::EMPTY };
+            let provers = present & can_open(sheet.id) & parent.map_or(NodeSet::ALL, |(_, tape)| can_open(tape));
             match self.small_crew(record, provers) {
                 Ok((triple, tape)) => (whole(triple), tape),
                 Err(refusal) => return Plan::Refuse(refusal),
@@ -219,7 +220,7 @@ impl Ledger {
             match attempt.crew.mode {
                 // An attempt that started late is not its crew's fault.
                 _ if self.since(attempt.opened) < self.span(self.terms().deadline_slots) / 2 => {}
-                Mode::Whole => self.blame(attempt.crew.members),
+                Mode::Whole => self.blame(attempt.crew.members, attempt.opened),
                 Mode::Vouched if attempt.crew.members.len() < NODES => {
                     self.state.crews.stuck = Some(attempt.crew.members);
                 }

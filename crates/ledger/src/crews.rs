@@ -70,12 +70,12 @@ impl Crews {
         self.conflicts.retain(|conflict| !conflict.nodes.contains(seat));
     }
 
-    /// At least one of `nodes` has spoilt or stalled a job.
-    pub fn blame(&mut self, nodes: NodeSet, now: Time, slot: Duration) {
+    /// At least one of `nodes` has spoilt or stalled a job that was `opened` then.
+    pub fn blame(&mut self, nodes: NodeSet, opened: Time, now: Time, slot: Duration) {
         self.triple.take_if(|triple| triple.covers(nodes));
         let earlier = self.conflicts.iter().filter(|conflict| conflict.nodes == nodes);
         // One stall ends several jobs.
-        if nodes.is_empty() || earlier.clone().any(|conflict| now.since(conflict.at) < slot / 4) {
+        if nodes.is_empty() || earlier.clone().any(|conflict| conflict.at > opened) {
             return;
         }
         let heeded_until = now + slot * (1 << earlier.count().min(MAX_DOUBLINGS));
@@ -150,5 +150,28 @@ impl Ledger {
         let just_back =
             NodeId::all().filter(|&node| self.away_height(epoch, node) == Some(self.state.height)).collect();
         (record.members() & (heard | newcomers)) - just_back
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The most tries that `faulty` can force, if each failure may leave any conflict that is true.
+    fn worst_tries(crews: &Crews, faulty: NodeSet, tries: u64) -> u64 {
+        let triple = crews.triple(NodeSet::ALL, |_| true).unwrap();
+        let conflicts = (1..=SMALL_CREW).flat_map(|size| triple.subsets(size)).filter(|&it| !(it & faulty).is_empty());
+        let after = |conflict| {
+            let mut crews = crews.clone();
+            crews.blame(conflict, Time(tries), Time(tries), Duration::ZERO);
+            worst_tries(&crews, faulty, tries + 1)
+        };
+        assert!(tries < 10);
+        conflicts.map(after).max().unwrap_or(tries)
+    }
+
+    #[test]
+    fn a_clean_triple_comes_within_five_tries_whatever_two_nodes_do() {
+        assert_eq!(NodeSet::ALL.subsets(2).map(|faulty| worst_tries(&Crews::default(), faulty, 1)).max(), Some(5));
     }
 }

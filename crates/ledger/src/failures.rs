@@ -89,7 +89,8 @@ impl Ledger {
                     self.finish(id);
                 }
             } else if let Some(conflicts) = self.why_hopeless(work, waited) {
-                conflicts.into_iter().for_each(|nodes| self.blame(nodes));
+                let opened = work.job.opened;
+                conflicts.into_iter().for_each(|nodes| self.blame(nodes, opened));
                 self.fail(id);
             }
         }
@@ -153,9 +154,9 @@ impl Ledger {
         reports.into_iter().flat_map(conflicts).collect()
     }
 
-    pub(crate) fn blame(&mut self, nodes: NodeSet) {
+    pub(crate) fn blame(&mut self, nodes: NodeSet, opened: Time) {
         let slot = self.span(1);
-        self.state.crews.blame(nodes, self.state.time, slot);
+        self.state.crews.blame(nodes, opened, self.state.time, slot);
     }
 
     /// Ends a job that has made nothing.
@@ -170,10 +171,21 @@ impl Ledger {
             Task::Inquire(failed) => self.count_failed_inquiry(failed),
             _ => {}
         }
+        if matches!(work.job.task, Task::Prove(_)) {
+            self.recall_provers(work.job.crew);
+        }
         self.state.crews.rest_until = self.state.time + self.span(1) / 8;
         self.remember_failure(work, run);
         if spoilt {
             self.mark_spoilt(id);
+        }
+    }
+
+    /// A triple that has failed gets no permit for its other proofs, as each would waste an opening.
+    fn recall_provers(&mut self, crew: Crew) {
+        let theirs = self.jobs().filter(|it| it.job.crew == crew && matches!(it.job.task, Task::Prove(_)));
+        for id in Vec::from_iter(theirs.filter(|it| it.permit.is_none() && !self.is_urgent(it)).map(|it| it.job.id)) {
+            self.state.jobs.remove(&id).into_iter().for_each(|work| self.remember_failure(work, None));
         }
     }
 

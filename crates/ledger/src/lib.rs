@@ -25,6 +25,8 @@ mod rejection;
 mod results;
 mod slots;
 mod stock;
+#[cfg(feature = "testing")]
+pub mod testing;
 
 pub use accounts::{Instructed, SettledTransfer};
 pub use attempts::{Attempt, HiddenState};

@@ -1,0 +1,331 @@
+//! A ledger on virtual time, with every other part acted. Keys, signatures and certificates are real. No share is
+//! computed, so the tapes, results and proofs that it reports are only names.
+
+#![allow(clippy::unwrap_used, reason = "a test that cannot be staged should stop")]
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use qm_market::{Balances, Limits, Slot, TraderId};
+use qm_matching::Shape;
+use qm_mpc::{Dealing, Mode, NodeKeys, Pair, PairSet, PartyKeys, Point, Purpose, Reveal, Revealed};
+use qm_primitives::{Digest, FULL_CREW, NODES, NodeId, NodeSet, Time, Word};
+use qm_proof::{Params, Roots, SlotCommitments};
+use qm_protocol::*;
+
+use crate::{Applied, Ledger, OpenJob, PairKey};
+
+/// The time from one block to the next. A slot lasts a second.
+pub const BLOCK_TIME: Duration = Duration::from_millis(50);
+
+/// A small venue, and everybody in it.
+pub struct Stage {
+    /// The venue.
+    pub venue: Arc<Venue>,
+    /// Everybody's secrets.
+    pub keyring: Keyring,
+    /// The ledger after the last block.
+    pub ledger: Ledger,
+    /// Every block so far.
+    pub blocks: Vec<FinalBlock>,
+    /// Every checkpoint so far.
+    pub snapshots: Vec<Snapshot>,
+    /// The time of the next block.
+    pub now: Time,
+    /// The nodes that act at all.
+    pub up: NodeSet,
+    /// A whole crew with any of these in it reports its job spoilt: a proof after its permit, as late as can be.
+    pub spoilers: NodeSet,
+    /// Nobody works on the jobs that this picks.
+    pub hold: fn(&Job) -> bool,
+    /// The traders below this send packets.
+    pub senders: u32,
+    /// What runs say of their transfers.
+    pub covered: bool,
+    keys: BTreeMap<(Epoch, NodeId), NodeKeys>,
+    operators: Vec<Secrets>,
+}
+
+/// The seats with these numbers.
+pub fn nodes(seats: impl IntoIterator<Item = usize>) -> NodeSet {
+    seats.into_iter().map(node).collect()
+}
+
+/// The seat with this number.
+pub fn node(seat: usize) -> NodeId {
+    NodeId::new(seat).unwrap()
+}
+
+impl Stage {
+    /// A venue with room for 8 traders and 3 makers, of which 6 and 2 are admitted, before its first block.
+    pub fn new(adjust: impl FnOnce(&mut Blueprint)) -> Self {
+        let limits = Limits { assets: 2, ..Limits::default() };
+        let mut blueprint = Blueprint::new(limits, Shape::for_peak(8, 3, 2, 2).unwrap(), Params::toy());
+        let funds = Balances { cash: 1000, ..Balances::default() };
+        (blueprint.traders, blueprint.makers) = (vec![funds.clone(); 6], vec![funds; 2]);
+        (blueprint.terms.opening_stock_slots, blueprint.terms.stock_slots) = (8, 8);
+        adjust(&mut blueprint);
+        let keyring = Keyring::new(&[7; 32]);
+        let venue = Arc::new(Venue::new(blueprint.found(&keyring)).unwrap());
+        Self {
+            ledger: Ledger::new(Arc::clone(&venue)),
+            operators: (0..10).map(|i| keyring.node(i)).collect(),
+            senders: venue.genesis.traders.len() as u32,
+            venue,
+            keyring,
+            blocks: Vec::new(),
+            snapshots: Vec::new(),
+            now: Time(1_000_000_000),
+            up: NodeSet::ALL,
+            spoilers: NodeSet::EMPTY,
+            hold: |_| false,
+            covered: true,
+            keys: BTreeMap::new(),
+        }
+    }
+
+    /// The usual venue, with its keys and stock made, and slot 0 still open.
+    pub fn opened() -> Self {
+        Self::new(|_| {}).open()
+    }
+
+    /// Goes on until the venue has opened.
+    pub fn open(mut self) -> Self {
+        self.until(|ledger| ledger.schedule().is_some());
+        self
+    }
+
+    /// Applies and certifies a block of just these transactions.
+    pub fn block(&mut self, transactions: Vec<Transaction>) -> Applied {
+        let block = Arc::new(Block { time: self.now, transactions });
+        let applied = self.ledger.apply(&block);
+        let certificate = self.certify(applied.header.clone());
+        self.snapshots
+            .extend(applied.snapshot.clone().map(|state| Snapshot { certificate: certificate.clone(), state }));
+        self.blocks.push(FinalBlock { certificate, block });
+        self.now = self.now + BLOCK_TIME;
+        applied
+    }
+
+    /// A quorum's signatures on any header.
+    pub fn certify(&self, header: Header) -> Certificate {
+        let sign = |i| (ValidatorId(i as u8), self.keyring.validator(i).identity.signature(&self.venue.id, &header));
+        Certificate { signatures: (0..self.venue.quorum()).map(sign).collect(), header }
+    }
+
+    /// Applies a block of all that the nodes would say now, and the seal if it is due.
+    pub fn step(&mut self) -> Applied {
+        let mut transactions = self.notices();
+        let runs = self.ledger.jobs().filter(|work| matches!(work.job.task, Task::Run(_)) && !(self.hold)(&work.job));
+        let can_finish =
+            |work: &&OpenJob| (work.job.crew.members & self.up).len() >= work.job.crew.members.len().min(FULL_CREW);
+        transactions.extend(runs.filter(can_finish).map(|work| Transaction::Result(self.result(work, self.up))));
+        let slot = self.ledger.next_seal();
+        if self.ledger.schedule().is_some_and(|schedule| schedule.close(slot) <= self.now) {
+            transactions.push(self.seal(slot, self.up));
+        }
+        self.block(transactions)
+    }
+
+    /// Takes steps until `done`, which must be within ten virtual minutes.
+    pub fn until(&mut self, done: impl Fn(&Ledger) -> bool) {
+        let limit = self.now + Duration::from_secs(600);
+        while !done(&self.ledger) {
+            assert!(self.now < limit, "it never happened");
+            self.step();
+        }
+    }
+
+    /// Takes steps until `count` more slots are sealed, and the next is about to be.
+    pub fn slots(&mut self, count: u64) {
+        let close = self.ledger.schedule().unwrap().close(Slot(self.ledger.next_seal().0 + count));
+        while self.now < close {
+            self.step();
+        }
+    }
+
+    /// Every bulletin so far.
+    pub fn bulletins(&self) -> impl Iterator<Item = &Bulletin> {
+        self.blocks.iter().flat_map(|block| &block.certificate.header.bulletins)
+    }
+
+    /// Every refusal so far.
+    pub fn refusals(&self) -> Vec<(u64, Refusal)> {
+        let refusal = |it: &Bulletin| match *it {
+            Bulletin::Verdict(slot, Verdict::Refused(why)) => Some((slot.0, why)),
+            _ => None,
+        };
+        self.bulletins().filter_map(refusal).collect()
+    }
+
+    /// The secrets of whoever holds a seat. Replacements are the keyring's nodes 7 to 9.
+    pub fn operator(&self, epoch: Epoch, node: NodeId) -> &Secrets {
+        let exchange = self.ledger.epoch(epoch).unwrap().nodes[node.index()].exchange;
+        self.operators.iter().find(|secrets| secrets.exchange.public() == exchange).unwrap()
+    }
+
+    /// A node's notice.
+    pub fn says(&self, epoch: Epoch, node: NodeId, says: Says) -> Transaction {
+        Transaction::Notice(self.operator(epoch, node).identity.sign(&self.venue.id, Notice { epoch, node, says }))
+    }
+
+    /// The custodian's next instruction.
+    pub fn instruct(&self, command: Command, consenting: &[Secrets]) -> Transaction {
+        let instruction = Instruction { sequence: self.ledger.next_instruction(), command };
+        let consents = consenting.iter().map(|it| it.identity.signature(&self.venue.id, &instruction)).collect();
+        Transaction::Instruction {
+            instruction: self.keyring.custodian().identity.sign(&self.venue.id, instruction),
+            consents,
+        }
+    }
+
+    /// A node's receipt for the senders' packets.
+    pub fn receipt(&self, slot: Slot, node: NodeId) -> FullReceipt {
+        let (mut table, epoch) = (PacketTable::new(self.venue.trader_capacity()), self.ledger.epoch_of(slot).epoch);
+        (0..self.senders).for_each(|trader| _ = table.insert(TraderId(trader), [trader, slot.0 as u32, 1]));
+        FullReceipt::sign(&self.venue.id, &self.operator(epoch, node).identity, epoch, slot, node, Arc::new(table))
+    }
+
+    /// A seal with the receipts of those of `nodes` that are members.
+    pub fn seal(&self, slot: Slot, nodes: NodeSet) -> Transaction {
+        let signers = nodes & self.ledger.epoch_of(slot).members();
+        let receipts: Vec<_> = signers.iter().map(|node| self.receipt(slot, node)).collect();
+        Transaction::Seal(Seal::new(slot, self.venue.trader_capacity(), &receipts))
+    }
+
+    /// Reveals that give all 21 values.
+    pub fn reveals(&self, epoch: Epoch, purpose: Purpose) -> Vec<Reveal> {
+        let triple = nodes(0..3);
+        triple.iter().map(|it| self.keys[&(epoch, it)].reveal(purpose, PairSet::led_by(it, triple))).collect()
+    }
+
+    /// A result for a run, signed by those of `voters` that are in its crew.
+    pub fn result(&self, run: &OpenJob, voters: NodeSet) -> SlotResult {
+        let (attempt, matching) = (run.attempt.as_ref().unwrap(), &self.venue.matching);
+        let (epoch, slot, party) = (attempt.epoch, attempt.slot, matching.public_party());
+        let revealed = |purpose| {
+            let reveals = self.reveals(epoch, purpose);
+            (Revealed::from_reveals(self.keys[&(epoch, node(0))].public(), purpose, &reveals).unwrap(), reveals)
+        };
+        let mut outcomes = vec![Word::default(); matching.outcomes_len()];
+        if !attempt.transfers.is_empty() {
+            let verdicts = &mut outcomes[matching.outcome_range(party)];
+            let masks =
+                PartyKeys::public(party).outcome_masks(&revealed(Purpose::Nonce(attempt.tape)).0, verdicts.len());
+            verdicts
+                .iter_mut()
+                .zip(masks.masks())
+                .for_each(|(word, &mask)| *word = mask + Word::new(self.covered.into()));
+        }
+        let (outcomes, (drawn, lottery)) = (outcomes.into(), revealed(Purpose::Lottery(slot.0)));
+        let claim = Claim {
+            epoch,
+            slot,
+            attempt: attempt.job,
+            parent: attempt.parent.digest,
+            state: Digest::of("staged state", &attempt.tape),
+            outcomes: outcome_pages(&outcomes).root(),
+            lottery: drawn.digest(),
+            rounds: Vec::new(),
+        };
+        let vote = |node| (node, self.operator(epoch, node).identity.signature(&self.venue.id, &claim));
+        SlotResult { signatures: (voters & attempt.crew.members).iter().map(vote).collect(), claim, outcomes, lottery }
+    }
+
+    /// What a crew reports when it finishes any job but a run.
+    pub fn product(&self, work: &OpenJob) -> Product {
+        let (name, crew) = (|id| Digest::of("staged", &id), work.job.crew.members);
+        let stock = |id, makers| Product::Stock {
+            words: name(id),
+            roots: Roots::placeholder(name(id), makers),
+            proof: name(work.job.id),
+        };
+        match (&work.job.task, work.attempt.as_ref().zip(work.result.as_ref())) {
+            (Task::MakeTape(_) | Task::MakeSheet(..), _) => stock(work.job.id, crew),
+            (Task::Join(id), _) => stock(*id, crew | self.ledger.stock_item(*id).unwrap().makers()),
+            (Task::Prove(_), Some((attempt, result))) => {
+                let parent_state = attempt.parent.tape.map(|(_, tape)| name(tape));
+                let commitments = SlotCommitments { parent_state, state: name(attempt.tape), ..Default::default() };
+                Product::Proof { claim: result.claim.digest(), commitments, proof: name(work.job.id) }
+            }
+            _ => Product::Nothing,
+        }
+    }
+
+    /// All the notices that the nodes which are up would post now.
+    pub fn notices(&mut self) -> Vec<Transaction> {
+        self.open_dealings();
+        let latest = self.ledger.latest_epoch();
+        let mut said = Vec::new();
+        for node in (self.up & latest.members()).iter().filter(|_| latest.keys.is_none()) {
+            said.extend(self.ceremony_notices(node).into_iter().map(|says| (latest.epoch, node, says)));
+        }
+        for work in self.ledger.jobs().filter(|work| !(self.hold)(&work.job)) {
+            let members = (work.job.crew.members & self.up).iter().filter(|&node| !work.has_reported(node));
+            said.extend(members.filter_map(|node| Some((work.job.epoch, node, self.job_notice(work, node)?))));
+        }
+        for record in self.ledger.slots().filter(|it| it.is_settled() && !it.missing_nonces().is_empty()) {
+            let (epoch, purpose) = (record.epoch, Purpose::Nonce(record.attempt.as_ref().unwrap().tape));
+            let team: NodeSet = (self.up & self.ledger.members(epoch)).iter().take(3).collect();
+            let release =
+                |it| Says::Release(record.slot, self.keys[&(epoch, it)].reveal(purpose, PairSet::led_by(it, team)));
+            said.extend(team.iter().map(|node| (epoch, node, release(node))));
+        }
+        said.into_iter().map(|(epoch, node, says)| self.says(epoch, node, says)).collect()
+    }
+
+    fn job_notice(&self, work: &OpenJob, node: NodeId) -> Option<Says> {
+        let Job { id, ref task, crew, .. } = work.job;
+        let spoilt = crew.mode == Mode::Whole && !(crew.members & self.spoilers).is_empty();
+        match task {
+            Task::Run(_) => None,
+            _ if crew.mode == Mode::Whole && !self.up.covers(crew.members) => None,
+            Task::Rerun(_) | Task::Inquire(_) => Some(Says::Done(id, Product::Nothing)),
+            _ if !work.asked.contains_key(&node) => Some(Says::AskPermit(id, Digest::default())),
+            _ if work.permit.is_none() => None,
+            _ if spoilt => (!self.spoilers.contains(node) || self.spoilers.covers(crew.members))
+                .then_some(Says::Failed(id, Failure::Spoilt(crew.members))),
+            _ => Some(Says::Done(id, self.product(work))),
+        }
+    }
+
+    /// Each node's key for an epoch is just its exchange key.
+    fn ceremony_notices(&self, node: NodeId) -> Vec<Says> {
+        let (epoch, ceremony) = (self.ledger.latest_epoch().epoch, &self.ledger.latest_epoch().ceremony);
+        if ceremony.pairs.is_empty() && !ceremony.posted.contains(node) {
+            return vec![Says::EpochKey(self.operator(epoch, node).exchange.public())];
+        }
+        let turns =
+            Pair::all().zip(&ceremony.pairs).filter(|(pair, turn)| (pair.holders() - turn.accepted).contains(node));
+        let notice = |(pair, turn): (Pair, &PairKey)| match &turn.dealing {
+            Some(dealing) => Some(Says::Accept(pair, dealing.key)),
+            None => (turn.dealer == node).then(|| Says::Deal(pair, self.deal(pair, &ceremony.exchange))),
+        };
+        turns.filter_map(notice).collect()
+    }
+
+    /// What the present dealer for `pair` would deal, to holders with these keys.
+    pub fn deal(&self, pair: Pair, exchange: &[Point; NODES]) -> Dealing {
+        let record = self.ledger.latest_epoch();
+        let place = record.ceremony.place(self.ledger.scope(record.epoch), pair).unwrap();
+        Dealing::new(&place, exchange, &Digest::of("staged dealing", &place).0).unwrap()
+    }
+
+    /// Every node, up or not, finds its keys on the ledger.
+    fn open_dealings(&mut self) {
+        let record = self.ledger.latest_epoch();
+        let Some(public) = record.keys.as_ref().filter(|_| !self.keys.contains_key(&(record.epoch, node(0)))) else {
+            return;
+        };
+        for node in NodeId::all() {
+            let secret = |pair: Pair| {
+                let dealing = record.ceremony.pairs[pair.index()].dealing.as_ref().unwrap();
+                let place = record.ceremony.place(public.scope, pair).unwrap();
+                (pair, dealing.open(&place, node, &self.operator(record.epoch, node).exchange).unwrap().unwrap())
+            };
+            let keys = NodeKeys::new(node, public.clone(), PairSet::held_by(node).iter().map(secret)).unwrap();
+            self.keys.insert((record.epoch, node), keys);
+        }
+    }
+}

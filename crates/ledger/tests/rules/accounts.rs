@@ -1,0 +1,124 @@
+use qm_ledger::testing::Stage;
+use qm_market::{Account, Asset, Direction, Holding, MakerId, Price, Rule, Slot, TraderId, Transfer};
+use qm_protocol::{Command, References, Rules, Transaction};
+
+use crate::*;
+
+const TRADER: Account = Account::Trader(TraderId(0));
+
+fn transfer(stage: &Stage, holding: Holding, direction: Direction, amount: u64) -> Transaction {
+    let owner = Vec::from_iter((direction == Direction::Withdrawal).then(|| stage.keyring.trader(0)));
+    stage.instruct(Command::Transfer(Transfer { account: TRADER, holding, amount, direction }), &owner)
+}
+
+fn rules(stage: &Stage, sequence: u64, from: u64, asset: u8, spread: i32) -> Transaction {
+    let rule = Rule { asset: Asset(asset), terms: [[qm_market::Terms { spread, fills: 1 }; 4]; 2], expiry: Slot(4) };
+    let rules = Rules { maker: MakerId(0), sequence, from: Slot(from), rules: vec![rule] };
+    Transaction::Rules(stage.keyring.maker(0).identity.sign(&stage.venue.id, rules))
+}
+
+fn spreads(stage: &Stage, slot: u64) -> Vec<i32> {
+    stage.ledger.slot(Slot(slot)).unwrap().quotes.rules().map(|(_, rule)| rule.terms[0][0].spread).collect()
+}
+
+#[test]
+fn rules_take_effect_at_their_slots_seal_whatever_order_they_came_in_and_lapse() {
+    let mut stage = Stage::opened();
+    for (sequence, from, asset, spread) in [(3, 1, 0, 30), (2, 0, 0, 20), (1, 0, 1, 10)] {
+        let rules = rules(&stage, sequence, from, asset, spread);
+        accept(&mut stage, rules);
+    }
+    stage.slots(2);
+    assert_eq!([spreads(&stage, 0), spreads(&stage, 1)], [[20, 10], [30, 10]]);
+    assert!(is_obsolete(&stage, &rules(&stage, 2, 0, 0, 20)), "an old rule cannot be replayed");
+    stage.slots(3);
+    assert_eq!((spreads(&stage, 3).len(), spreads(&stage, 4).len()), (2, 0));
+}
+
+#[test]
+fn a_rule_out_of_bounds_or_by_another_is_refused_with_the_reason() {
+    let stage = Stage::new(|_| {});
+    let why = stage.ledger.check(&rules(&stage, 0, 0, 0, 50_001)).unwrap_err().to_string();
+    assert!(why.contains("50001") && why.contains("50000"), "{why}");
+    assert!(is_invalid(&stage, &rules(&stage, 0, 0, 2, 0)));
+    assert!(is_early(&stage, &rules(&stage, 0, 1000, 0, 0)));
+    let Transaction::Rules(mut signed) = rules(&stage, 0, 0, 0, 0) else { unreachable!() };
+    signed.body.maker = MakerId(1);
+    assert!(is_invalid(&stage, &Transaction::Rules(signed)));
+}
+
+#[test]
+fn a_reference_comes_from_the_price_source_and_goes_stale() {
+    let mut stage = Stage::new(|it| it.terms.reference_life_slots = 2).open();
+    let references = References { from: Slot(1), prices: vec![(Asset(1), Price(500))] };
+    let signed_by = |secrets: qm_protocol::Secrets| {
+        Transaction::References(secrets.identity.sign(&stage.venue.id, references.clone()))
+    };
+    assert!(is_invalid(&stage, &signed_by(stage.keyring.maker(0))));
+    let references = signed_by(stage.keyring.price_source());
+    accept(&mut stage, references.clone());
+    stage.slots(4);
+    let seen = stage.ledger.slots().map(|record| record.quotes.reference(Asset(1)));
+    assert_eq!(Vec::from_iter(seen), [None, Some(Price(500)), Some(Price(500)), None]);
+    assert!(is_obsolete(&stage, &references));
+}
+
+#[test]
+fn a_deposit_cannot_pass_the_cap_and_a_withdrawal_frees_room_only_once_it_has_taken_effect() {
+    let (mut stage, lots) = (Stage::opened(), Holding::Lots(Asset(0)));
+    assert!(is_invalid(&stage, &transfer(&stage, lots, Direction::Deposit, lots.bound())));
+    assert!(is_invalid(&stage, &transfer(&stage, Holding::Lots(Asset(2)), Direction::Deposit, 1)));
+    let deposit = transfer(&stage, lots, Direction::Deposit, lots.bound() - 1);
+    accept(&mut stage, deposit);
+    stage.slots(1);
+    for covered in [false, true] {
+        stage.covered = covered;
+        let withdrawal = transfer(&stage, lots, Direction::Withdrawal, 5);
+        accept(&mut stage, withdrawal);
+        assert!(is_invalid(&stage, &transfer(&stage, lots, Direction::Deposit, 1)));
+        stage.slots(1);
+    }
+    assert_eq!(Vec::from_iter(stage.ledger.settled_transfers().map(|it| it.took_effect)), [true, false, true]);
+    assert_eq!(stage.ledger.total(lots), lots.bound() - 6);
+}
+
+#[test]
+fn a_withdrawal_needs_its_owner_too() {
+    let stage = Stage::new(|_| {});
+    let withdrawal = Transfer { account: TRADER, holding: Holding::Cash, amount: 1, direction: Direction::Withdrawal };
+    assert!(is_invalid(&stage, &stage.instruct(Command::Transfer(withdrawal), &[])));
+    assert!(is_invalid(&stage, &stage.instruct(Command::Transfer(withdrawal), &[stage.keyring.trader(1)])));
+}
+
+#[test]
+fn transfers_of_one_balance_go_in_different_slots_and_each_is_applied_once_despite_refusals() {
+    let mut stage = Stage::opened();
+    for amount in [1, 2] {
+        stage.block(vec![transfer(&stage, Holding::Cash, Direction::Deposit, amount)]);
+    }
+    stage.hold = |job| job.task == Task::Run(Slot(0));
+    stage.slots(9);
+    let settled = Vec::from_iter(stage.ledger.settled_transfers());
+    assert_eq!(Vec::from_iter(settled.iter().map(|it| it.instructed.transfer.amount)), [1, 2]);
+    assert!(Slot(0) < settled[0].slot && settled[0].slot < settled[1].slot);
+}
+
+#[test]
+fn an_account_takes_part_once_the_stock_has_turned_over() {
+    let mut stage = Stage::opened();
+    let admit = |stage: &Stage, id, secrets: usize| {
+        stage.instruct(Command::Admit(Account::Trader(TraderId(id)), stage.keyring.trader(secrets).account_keys()), &[])
+    };
+    assert!(is_invalid(&stage, &admit(&stage, 7, 7)) && is_invalid(&stage, &admit(&stage, 6, 0)));
+    let mut stolen = stage.keyring.trader(6).account_keys();
+    stolen.exchange = stage.keyring.trader(7).exchange.public();
+    assert!(is_invalid(&stage, &stage.instruct(Command::Admit(Account::Trader(TraderId(6)), stolen), &[])));
+    for id in [6, 7] {
+        let admission = admit(&stage, id, id as usize);
+        accept(&mut stage, admission);
+    }
+    assert!(is_invalid(&stage, &admit(&stage, 8, 8)), "there is no more room");
+    stage.slots(9);
+    let roster = |slot| stage.ledger.slot(Slot(slot)).unwrap().attempt.as_ref().unwrap().roster.traders;
+    assert_eq!([roster(7), roster(8)], [6, 8]);
+}

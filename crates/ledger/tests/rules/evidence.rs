@@ -1,0 +1,174 @@
+use qm_ledger::testing::{Stage, node, nodes};
+use qm_market::Slot;
+use qm_mpc::{Demand, Header, JobId, Kind, WrongShare, hash_chunks};
+use qm_primitives::{Digest, NodeSet, Signed, Word};
+use qm_protocol::{Command, Evidence, Ground, Offence, Receipt, Says, Transaction};
+
+use crate::*;
+
+fn receipts(stage: &Stage, seat: usize, change: impl FnOnce(&mut Receipt)) -> [Signed<Receipt>; 2] {
+    let first = stage.receipt(Slot(0), node(seat)).receipt;
+    let mut other = first.body.clone();
+    change(&mut other);
+    [first, stage.operator(FIRST, node(seat)).identity.sign(&stage.venue.id, other)]
+}
+
+fn accuse(both: [Signed<Receipt>; 2]) -> Transaction {
+    Transaction::Evidence(FIRST, Evidence::TwoReceipts(Box::new(both)))
+}
+
+fn equivocation(stage: &Stage, seat: usize) -> Transaction {
+    accuse(receipts(stage, seat, |it| it.root = Digest::default()))
+}
+
+/// Every honest node's share is 7: the constant polynomial.
+fn header(stage: &Stage, job: JobId, seat: usize, kind: Kind, share: u32) -> Signed<Header> {
+    let hashes = hash_chunks(&[Word::new(share)]);
+    let header = Header { job, round: 0, author: node(seat), transcript: Digest::default(), kind, hashes };
+    stage.operator(FIRST, node(seat)).identity.sign(&stage.venue.id, header)
+}
+
+fn wrong_share(stage: &Stage, job: JobId, witnesses: [(usize, u32); 5], accused: (usize, u32)) -> Transaction {
+    let wrong = WrongShare {
+        accused: header(stage, job, accused.0, Kind::Shares, accused.1),
+        witnesses: witnesses.map(|(seat, share)| header(stage, job, seat, Kind::Shares, share)),
+        chunk: 0,
+        shares: [0, 1, 2].map(|at| vec![Word::new(witnesses[at].1)].into()),
+    };
+    Transaction::Evidence(FIRST, Evidence::Engine(Box::new(qm_mpc::Evidence::WrongShare(Box::new(wrong)))))
+}
+
+const HONEST: [(usize, u32); 5] = [(0, 7), (1, 7), (2, 7), (3, 7), (4, 7)];
+
+#[test]
+fn a_liar_loses_exactly_its_whole_bond_once_and_is_never_charged_for_silence_afterwards() {
+    let mut stage = Stage::opened();
+    stage.up = nodes(0..6);
+    stage.slots(13);
+    let evidence = equivocation(&stage, 6);
+    accept(&mut stage, evidence);
+    assert!(is_obsolete(&stage, &wrong_share(&stage, JobId(0), HONEST, (6, 8))));
+    stage.slots(25);
+    let taken = Vec::from_iter(stage.ledger.slashings().iter().map(|it| (it.offence, it.amount)));
+    assert_eq!(taken, [(Offence::Silence, 100_000), (Offence::Equivocation, 900_000)]);
+}
+
+#[test]
+fn an_ejected_node_is_in_no_crew_from_that_block_on() {
+    let mut stage = Stage::opened();
+    next_job(&mut stage, is_proof);
+    let evidence = equivocation(&stage, 0);
+    accept(&mut stage, evidence);
+    while stage.ledger.next_seal() < Slot(4) {
+        assert!(stage.ledger.jobs().all(|work| !work.job.crew.members.contains(node(0))));
+        stage.step();
+    }
+    stage.slots(0);
+    assert_eq!((stage.refusals(), stage.ledger.backlog()), (vec![], 0));
+    assert!(is_obsolete(&stage, &stage.says(FIRST, node(0), Says::Away([0; 16]))));
+}
+
+#[test]
+fn a_wrong_share_is_named_for_the_job_that_it_was_sent_in() {
+    let mut stage = Stage::opened();
+    let jobs = [is_run, is_tape].map(|kind| next_job(&mut stage, kind).job.id);
+    stage.block(vec![wrong_share(&stage, jobs[0], HONEST, (5, 8)), wrong_share(&stage, jobs[1], HONEST, (6, 8))]);
+    let taken = Vec::from_iter(stage.ledger.slashings().iter().map(|it| (it.node, it.offence)));
+    assert_eq!(taken, [(node(5), Offence::WrongShare), (node(6), Offence::WrongTape)]);
+}
+
+#[test]
+fn nothing_that_two_corrupt_nodes_can_put_together_frames_an_honest_one() {
+    let mut stage = Stage::opened();
+    let run = next_job(&mut stage, is_run);
+    let forged = |mut both: [Signed<Receipt>; 2]| {
+        both[1] = stage.operator(FIRST, node(1)).identity.sign(&stage.venue.id, both[1].body.clone());
+        accuse(both)
+    };
+    let mut altered = receipts(&stage, 6, |_| {});
+    altered[1].body.root = Digest::default();
+    let mut elsewhere = receipts(&stage, 6, |it| it.root = Digest::default());
+    elsewhere[1] = stage.operator(FIRST, node(6)).identity.sign(&Digest::default(), elsewhere[1].body.clone());
+    let claims = [run.job.id, JobId(run.job.id.0 + 2)].map(|attempt| {
+        let claim = qm_protocol::Claim { attempt, ..stage.result(&run, NodeSet::ALL).claim };
+        (claim.clone(), stage.operator(FIRST, node(6)).identity.signature(&stage.venue.id, &claim))
+    });
+    let frames = [
+        accuse(receipts(&stage, 6, |_| {})),
+        accuse(receipts(&stage, 6, |it| it.slot = Slot(1))),
+        forged(receipts(&stage, 6, |it| it.root = Digest::default())),
+        accuse(altered),
+        accuse(elsewhere),
+        Transaction::Evidence(FIRST, Evidence::TwoClaims(node(6), Box::new(claims))),
+        wrong_share(&stage, run.job.id, HONEST, (6, 7)),
+        wrong_share(&stage, run.job.id, [(0, 9), (1, 9), (2, 7), (3, 7), (4, 7)], (6, 7)),
+        wrong_share(&stage, run.job.id, [(0, 9), (1, 9), (0, 9), (1, 9), (0, 9)], (6, 7)),
+    ];
+    assert!(frames.iter().all(|frame| is_invalid(&stage, frame)));
+    stage.block(frames.into());
+    assert_eq!(stage.ledger.slashings(), []);
+}
+
+#[test]
+fn a_replaced_operator_answers_for_its_past_until_its_bond_is_released_and_its_successor_never_does() {
+    let mut stage = Stage::new(|it| it.terms.tolerance_slots = 1).open();
+    let (newcomer, evidence) = (stage.keyring.node(7), equivocation(&stage, 6));
+    stage.block(vec![stage.instruct(Command::NewEpoch(vec![(node(6), newcomer.operator("new:1"))]), &[newcomer])]);
+    stage.slots(30);
+    let Transaction::Evidence(_, inner) = evidence.clone() else { unreachable!() };
+    assert!(is_invalid(&stage, &Transaction::Evidence(Epoch(1), inner)));
+
+    let mut ledger = stage.ledger.clone();
+    ledger.apply(&qm_protocol::Block { time: stage.now, transactions: vec![evidence.clone()] });
+    assert_eq!((ledger.slashings().len(), ledger.latest_epoch().out), (1, NodeSet::EMPTY));
+    stage.senders = 0;
+    stage.slots(60);
+    assert!(is_obsolete(&stage, &evidence));
+}
+
+/// Node 0 demands the first message of nodes 5 and 6 in a run that then fails.
+fn demanded() -> (Stage, Demand) {
+    let mut stage = Stage::opened();
+    stage.hold = |job| job.task == Task::Run(Slot(0));
+    let job = next_job(&mut stage, is_run).job.id;
+    let demand = Demand {
+        accused: nodes([5, 6]),
+        headers: (0..5).map(|seat| header(&stage, job, seat, Kind::Shares, 7)).collect(),
+    };
+    let thin = Demand { headers: demand.headers[..2].to_vec(), ..demand.clone() };
+    assert!(
+        is_invalid(&stage, &stage.says(FIRST, node(0), Says::Demand(thin))),
+        "two nodes cannot demand the impossible"
+    );
+    let notice = stage.says(FIRST, node(0), Says::Demand(demand.clone()));
+    accept(&mut stage, notice);
+    (stage, demand)
+}
+
+#[test]
+fn a_demand_that_goes_unanswered_is_silence_once() {
+    let (mut stage, demand) = demanded();
+    let owed = demand.owed().unwrap();
+    let answer =
+        |by, of| stage.says(FIRST, node(by), Says::Answer(owed, Some(header(&stage, owed.job, of, Kind::Shares, 7))));
+    assert!(is_invalid(&stage, &answer(6, 5)));
+    let answer = answer(5, 5);
+    accept(&mut stage, answer);
+    assert!(is_obsolete(&stage, &stage.says(FIRST, node(1), Says::Demand(demand))));
+    stage.slots(11);
+    assert_eq!(stage.ledger.slashings(), []);
+    stage.slots(15);
+    assert_eq!(
+        Vec::from_iter(stage.ledger.slashings().iter().map(|it| (it.node, it.ground))),
+        [(node(6), Ground::Unanswered(owed))]
+    );
+}
+
+#[test]
+fn a_node_that_no_longer_has_a_demanded_message_can_say_so() {
+    let (mut stage, demand) = demanded();
+    let forgot = stage.says(FIRST, node(5), Says::Answer(demand.owed().unwrap(), None));
+    stage.block(vec![forgot, stage.says(FIRST, node(6), Says::Away([0; 16]))]);
+    stage.slots(15);
+    assert_eq!(stage.ledger.slashings(), []);
+}

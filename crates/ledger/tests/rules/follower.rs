@@ -1,0 +1,112 @@
+use std::sync::Arc;
+use std::time::Duration;
+
+use qm_ledger::testing::{Stage, node, nodes};
+use qm_ledger::{Followed, Follower, Ledger};
+use qm_primitives::Time;
+use qm_protocol::{Action, Block, FinalBlock, LedgerMessage, Message, Peer, Says, ValidatorId};
+
+use crate::*;
+
+fn validator(id: u8) -> Peer {
+    Peer::Validator(ValidatorId(id))
+}
+
+fn follower(stage: &Stage, out: &mut Vec<Action<()>>) -> Follower {
+    let mut follower = Follower::of_validators(Arc::clone(&stage.venue), 0);
+    (0..4).for_each(|id| follower.connected(stage.now, validator(id), out));
+    follower
+}
+
+fn give(follower: &mut Follower, now: Time, block: &FinalBlock, out: &mut Vec<Action<()>>) -> Vec<Followed> {
+    follower.receive(now, validator(0), LedgerMessage::Block(block.clone()));
+    std::iter::repeat_with(|| follower.advance(now, out)).take_while(|it| !it.is_empty()).flatten().collect()
+}
+
+fn sent(out: &mut Vec<Action<()>>) -> Vec<(Vec<Peer>, LedgerMessage)> {
+    out.drain(..)
+        .filter_map(|it| if let Action::Send(to, Message::Ledger(it)) = it { Some((to, it)) } else { None })
+        .collect()
+}
+
+#[test]
+fn a_ledger_restored_from_any_checkpoint_goes_on_exactly_as_the_original() {
+    let mut stage = Stage::opened();
+    stage.slots(25);
+    (stage.up, stage.spoilers) = (nodes(0..4), nodes([0]));
+    stage.slots(10);
+    stage.up = nodes(0..7);
+    stage.slots(30);
+    assert_eq!(stage.snapshots.len(), 2);
+    for snapshot in &stage.snapshots {
+        let mut ledger = Ledger::restore(Arc::clone(&stage.venue), snapshot).unwrap();
+        for block in &stage.blocks[ledger.height() as usize..] {
+            assert_eq!(ledger.apply(&block.block).header, block.certificate.header);
+        }
+    }
+}
+
+#[test]
+fn blocks_are_applied_once_each_in_order_however_they_come() {
+    let (stage, mut out) = (Stage::opened(), Vec::new());
+    let mut follower = follower(&stage, &mut out);
+    let followed = [2, 0, 0, 3, 1].map(|at| give(&mut follower, stage.now, &stage.blocks[at], &mut out).len());
+    assert_eq!(followed, [0, 1, 0, 0, 3]);
+}
+
+#[test]
+fn only_what_a_quorum_certified_is_taken() {
+    let (mut stage, mut out) = (Stage::opened(), Vec::new());
+    stage.slots(31);
+    let mut follower = follower(&stage, &mut out);
+    let changes: [fn(&mut FinalBlock); 4] = [
+        |it| it.certificate.signatures.truncate(2),
+        |it| it.certificate.signatures[2] = it.certificate.signatures[1],
+        |it| it.certificate.header.time = Time(0),
+        |it| it.block = Arc::new(Block { time: it.block.time, transactions: Vec::new() }),
+    ];
+    for change in changes {
+        let mut block = stage.blocks[0].clone();
+        change(&mut block);
+        assert!(give(&mut follower, stage.now, &block, &mut out).is_empty());
+    }
+    let mut snapshot = stage.snapshots[0].clone();
+    snapshot.state[0] ^= 1;
+    assert!(follower.receive(stage.now, validator(0), LedgerMessage::Snapshot(Arc::new(snapshot))).is_none());
+    assert_eq!(follower.ledger().height(), 0);
+
+    follower.receive(stage.now, validator(0), LedgerMessage::Snapshot(Arc::new(stage.snapshots[0].clone())));
+    let next = &stage.blocks[stage.snapshots[0].certificate.header.height as usize];
+    assert_eq!(give(&mut follower, stage.now, next, &mut out).len(), 1);
+}
+
+#[test]
+fn sources_that_are_silent_or_only_repeat_old_blocks_are_replaced() {
+    let (stage, mut out) = (Stage::opened(), Vec::new());
+    let mut follower = follower(&stage, &mut out);
+    let asked = |out: &mut _| sent(out).into_iter().flat_map(|(to, _)| to).collect::<Vec<_>>();
+    assert_eq!(asked(&mut out), [validator(0), validator(1)]);
+    for tenths in 0..=5 {
+        let now = stage.now + Duration::from_millis(100) * tenths;
+        give(&mut follower, now, &stage.blocks[0], &mut out);
+        follower.tick(now, &mut out);
+        assert!(follower.wake_at() > Some(now));
+    }
+    assert_eq!(asked(&mut out), [validator(2), validator(3)]);
+}
+
+#[test]
+fn a_transaction_is_sent_again_until_it_is_applied() {
+    let (mut stage, mut out) = (Stage::new(|_| {}), Vec::new());
+    let mut follower = follower(&stage, &mut out);
+    let away = stage.says(FIRST, node(0), Says::Away([0; 16]));
+    let id = follower.submit(stage.now, away.clone(), &mut out);
+    out.clear();
+    follower.receive(stage.now, validator(0), LedgerMessage::Rejected(id, "a lie".into()));
+    follower.tick(follower.wake_at().unwrap(), &mut out);
+    assert_eq!(sent(&mut out), [((0..4).map(validator).collect(), LedgerMessage::Submit(away.clone()))]);
+    stage.block(vec![away]);
+    let followed = give(&mut follower, stage.now, &stage.blocks[0], &mut out);
+    assert!(matches!(followed[..], [Followed::Block(_), Followed::Ended(ended, None)] if ended == id));
+    assert!(!follower.is_pending(&id));
+}

@@ -1,0 +1,54 @@
+//! The ledger's rules, each shown on a staged venue.
+
+#![allow(clippy::unwrap_used, reason = "these are tests")]
+
+mod accounts;
+mod attempts;
+mod epochs;
+mod evidence;
+mod follower;
+mod proofs;
+mod silence;
+mod stock;
+
+use qm_ledger::testing::Stage;
+use qm_ledger::{OpenJob, Rejection};
+use qm_protocol::{Epoch, Task, Transaction};
+
+const FIRST: Epoch = Epoch(0);
+
+/// Applies a block of one transaction, which must take effect, and only once.
+fn accept(stage: &mut Stage, transaction: Transaction) {
+    assert_eq!(stage.block(vec![transaction.clone()]).rejected, []);
+    assert!(stage.ledger.check(&transaction).is_err());
+}
+
+fn is_invalid(stage: &Stage, transaction: &Transaction) -> bool {
+    matches!(stage.ledger.check(transaction), Err(Rejection::Invalid(_)))
+}
+
+fn is_obsolete(stage: &Stage, transaction: &Transaction) -> bool {
+    matches!(stage.ledger.check(transaction), Err(Rejection::Obsolete(_)))
+}
+
+fn is_early(stage: &Stage, transaction: &Transaction) -> bool {
+    matches!(stage.ledger.check(transaction), Err(Rejection::Early(_)))
+}
+
+/// Takes steps until a job of some kind is open, and gives the oldest.
+fn next_job(stage: &mut Stage, kind: fn(&Task) -> bool) -> OpenJob {
+    stage.until(|ledger| ledger.jobs().any(|work| kind(&work.job.task)));
+    stage.ledger.jobs().find(|work| kind(&work.job.task)).unwrap().clone()
+}
+
+fn is_run(task: &Task) -> bool {
+    matches!(task, Task::Run(_))
+}
+
+fn is_proof(task: &Task) -> bool {
+    matches!(task, Task::Prove(_))
+}
+
+fn is_tape(task: &Task) -> bool {
+    matches!(task, Task::MakeTape(_))
+}

@@ -1,0 +1,108 @@
+use qm_ledger::testing::{Stage, node, nodes};
+use qm_market::Slot;
+use qm_primitives::{Digest, NodeSet};
+use qm_protocol::{Failure, Product, Refusal, Says, Task};
+
+use crate::*;
+
+#[test]
+fn slots_are_refused_while_proofs_are_too_far_behind() {
+    let mut stage = Stage::new(|blueprint| blueprint.terms.backlog_slots = 3).open();
+    stage.hold = |job| is_proof(&job.task);
+    stage.slots(6);
+    stage.hold = |_| false;
+    stage.slots(3);
+    assert_eq!(stage.refusals(), [4, 5, 6].map(|slot| (slot, Refusal::Backlog)));
+    assert_eq!(stage.ledger.backlog(), 0);
+}
+
+#[test]
+fn a_proof_must_be_of_the_claim_and_link_to_its_neighbours_whichever_comes_first() {
+    for (first, second) in [(0, 1), (1, 0)] {
+        let mut stage = Stage::opened();
+        stage.hold = |job| is_proof(&job.task);
+        stage.slots(2);
+        let proofs = Vec::from_iter(stage.ledger.jobs().filter(|work| is_proof(&work.job.task)).cloned());
+        let all_say =
+            |stage: &Stage, says: Says| Vec::from_iter((0..3).map(|seat| stage.says(FIRST, node(seat), says.clone())));
+        for work in &proofs {
+            stage.block(all_say(&stage, Says::AskPermit(work.job.id, Digest::default())));
+        }
+        stage.block(all_say(&stage, Says::Done(proofs[first].job.id, stage.product(&proofs[first]))));
+
+        let Product::Proof { claim, commitments, proof } = stage.product(&proofs[second]) else { unreachable!() };
+        let done = |claim, commitments| {
+            stage.says(FIRST, node(0), Says::Done(proofs[second].job.id, Product::Proof { claim, commitments, proof }))
+        };
+        let mut broken = commitments;
+        *(if second == 0 { &mut broken.state } else { broken.parent_state.as_mut().unwrap() }) = Digest::default();
+        assert!(is_invalid(&stage, &done(claim, broken)));
+        broken = commitments;
+        broken.parent_state = broken.parent_state.xor(Some(Digest::default()));
+        assert!(is_invalid(&stage, &done(claim, broken)), "only the first result starts from the opening balances");
+        assert!(is_invalid(&stage, &done(Digest::default(), commitments)));
+        assert_eq!(stage.ledger.check(&done(claim, commitments)), Ok(()));
+    }
+}
+
+#[test]
+fn an_opening_is_counted_only_when_the_whole_crew_asks_on_one_transcript() {
+    let mut stage = Stage::opened();
+    stage.hold = |job| is_proof(&job.task);
+    let proof = next_job(&mut stage, is_proof);
+    let ask = |seat: usize| stage.says(FIRST, node(seat), Says::AskPermit(proof.job.id, Digest([seat as u8 / 2; 32])));
+    assert!(is_invalid(&stage, &ask(5)));
+    stage.block((0..3).map(ask).collect());
+    assert!(stage.ledger.job(proof.job.id).is_none());
+    assert_eq!(stage.ledger.stock_item(proof.attempt.unwrap().tape).unwrap().openings, 1);
+}
+
+#[test]
+fn no_two_nodes_can_use_up_a_commitments_padding_or_keep_a_result_unproved() {
+    for spoilers in NodeSet::ALL.subsets(2) {
+        let mut stage = Stage::opened();
+        // Proofs that overlap are the worst case, as one bad triple then opens a tape twice.
+        stage.hold = |job| is_proof(&job.task);
+        stage.slots(3);
+        stage.spoilers = spoilers;
+        stage.hold = |job| !is_proof(&job.task) && !is_run(&job.task);
+        while stage.ledger.next_seal() < Slot(7) {
+            stage.step();
+            assert!(stage.ledger.stock().all(|item| item.openings <= 8));
+        }
+        stage.slots(0);
+        assert_eq!(stage.ledger.backlog(), 0, "{spoilers:?}");
+    }
+}
+
+#[test]
+fn a_commitment_whose_padding_is_used_up_is_never_opened_again() {
+    let mut stage = Stage::opened();
+    stage.spoilers = nodes(0..5);
+    stage.hold = |job| !is_proof(&job.task) && !is_run(&job.task);
+    let tape = next_job(&mut stage, is_proof).attempt.unwrap().tape;
+    stage.slots(8);
+    assert_eq!(stage.ledger.stock_item(tape).unwrap().openings, 8);
+}
+
+#[test]
+fn lost_words_are_opened_again_on_the_same_tape_against_the_claim() {
+    let mut stage = Stage::opened();
+    let proof = next_job(&mut stage, is_proof);
+    let lost = stage.says(FIRST, node(0), Says::Failed(proof.job.id, Failure::WordsLost));
+    accept(&mut stage, lost);
+    let rerun = next_job(&mut stage, |task| matches!(task, Task::Rerun(_)));
+    assert_eq!((rerun.attempt, rerun.result), (proof.attempt, proof.result));
+    assert_eq!(next_job(&mut stage, is_proof).job.crew, rerun.job.crew);
+}
+
+#[test]
+fn the_tape_of_the_balances_is_kept_through_any_number_of_refusals() {
+    let mut stage = Stage::opened();
+    stage.slots(1);
+    stage.senders = 0;
+    stage.slots(20);
+    stage.senders = 6;
+    stage.slots(1);
+    assert!(stage.ledger.slot(Slot(21)).unwrap().proof.is_some());
+}

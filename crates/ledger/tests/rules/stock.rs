@@ -1,0 +1,142 @@
+use std::collections::BTreeMap;
+
+use qm_ledger::testing::{Stage, node, nodes};
+use qm_market::Slot;
+use qm_primitives::{Digest, NodeSet};
+use qm_proof::Roots;
+use qm_protocol::{Failure, Job, Product, Says, Task, Transaction};
+
+use crate::*;
+
+/// Runs some slots, and gives every job that was opened.
+fn jobs_of(stage: &mut Stage, slots: u64) -> Vec<Job> {
+    let (end, mut jobs) =
+        (stage.ledger.schedule().unwrap().close(Slot(stage.ledger.next_seal().0 + slots)), Vec::new());
+    while stage.now < end {
+        let height = stage.step().header.height;
+        jobs.extend(stage.ledger.jobs().filter(|work| work.height == height).map(|work| work.job.clone()));
+    }
+    jobs
+}
+
+#[test]
+fn every_healthy_slot_has_the_same_four_jobs_with_the_same_crews() {
+    let mut stage = Stage::opened();
+    let mut by_slot = BTreeMap::<_, Vec<_>>::new();
+    for job in jobs_of(&mut stage, 40) {
+        by_slot.entry(job.slot).or_default().push((std::mem::discriminant(&job.task), job.crew));
+    }
+    assert_eq!((by_slot.len(), by_slot[&Slot(0)].len()), (40, 4));
+    assert!(by_slot.values().all(|jobs| *jobs == by_slot[&Slot(0)]));
+    assert!(stage.ledger.stock().count() <= 2 * (8 + 6) && stage.ledger.slots().count() <= 5, "the rest is pruned");
+}
+
+#[test]
+fn a_receipt_that_is_only_late_for_the_seal_ends_no_job() {
+    let mut stage = Stage::opened();
+    stage.hold = |job| is_tape(&job.task);
+    stage.slots(1);
+    let (making, seal) = (next_job(&mut stage, is_tape).job.id, stage.seal(Slot(1), nodes(0..6)));
+    stage.block(vec![seal]);
+    let late = Transaction::LateReceipt(stage.receipt(Slot(1), node(6)).receipt);
+    accept(&mut stage, late);
+    stage.slots(1);
+    assert!(stage.ledger.job(making).is_some());
+    assert_eq!(stage.ledger.failed_jobs().count(), 0);
+}
+
+#[test]
+fn a_node_that_missed_makings_joins_them_so_that_any_triple_can_go_on() {
+    let mut stage = Stage::opened();
+    stage.up = nodes(0..5);
+    stage.slots(9);
+    stage.up = NodeSet::ALL;
+    stage.slots(4);
+    assert!(stage.ledger.tapes(FIRST).all(|tape| tape.makers() == NodeSet::ALL));
+    stage.up = nodes([0, 5, 6]);
+    stage.slots(6);
+    assert_eq!((stage.refusals(), stage.ledger.backlog()), (vec![], 0));
+}
+
+#[test]
+fn a_tape_that_every_answering_node_has_committed_to_is_used_first() {
+    let mut stage = Stage::new(|_| {});
+    stage.up = nodes(0..5);
+    stage = stage.open();
+    stage.up = NodeSet::ALL;
+    stage.hold = |job| matches!(job.task, Task::Join(_));
+    stage.slots(1);
+    let tape = next_job(&mut stage, is_run).attempt.unwrap().tape;
+    assert_eq!(stage.ledger.stock_item(tape).unwrap().makers(), NodeSet::ALL);
+}
+
+#[test]
+fn a_making_counts_only_after_its_permit_and_on_the_word_of_five() {
+    let mut stage = Stage::opened();
+    stage.hold = |job| is_tape(&job.task);
+    let work = next_job(&mut stage, is_tape);
+    let (id, product) = (work.job.id, stage.product(&work));
+    let done = |stage: &Stage, seat, product: &Product| stage.says(FIRST, node(seat), Says::Done(id, product.clone()));
+    assert!(is_early(&stage, &done(&stage, 0, &product)));
+    for seat in 0..7 {
+        assert_eq!(stage.ledger.job(id).unwrap().permit, None);
+        let ask = stage.says(FIRST, node(seat), Says::AskPermit(id, Digest::default()));
+        accept(&mut stage, ask);
+    }
+    let roots = Roots::placeholder(Digest::default(), nodes(0..5));
+    assert!(is_invalid(
+        &stage,
+        &done(&stage, 0, &Product::Stock { words: Digest::default(), roots, proof: Digest::default() })
+    ));
+    stage.block((0..4).map(|seat| done(&stage, seat, &product)).collect());
+    stage.slots(2);
+    assert!(stage.ledger.stock_item(id).is_none());
+    stage.block(vec![done(&stage, 4, &product)]);
+    assert!(stage.ledger.stock_item(id).is_some());
+}
+
+#[test]
+fn only_a_tape_that_never_entered_the_stock_can_be_void_and_it_never_does() {
+    let mut stage = Stage::opened();
+    let spoilt = |stage: &Stage, id| stage.says(FIRST, node(0), Says::Failed(id, Failure::Spoilt(nodes([1]))));
+    let used = next_job(&mut stage, is_run).attempt.unwrap().tape;
+    let in_stock = stage.ledger.next_tape().unwrap().id;
+    assert!(is_obsolete(&stage, &spoilt(&stage, used)) && is_obsolete(&stage, &spoilt(&stage, in_stock)));
+
+    stage.hold = |job| !is_run(&job.task);
+    let jobs = [is_tape, |task: &Task| task.sheet_slot().is_some(), is_proof].map(|kind| next_job(&mut stage, kind));
+    stage.block(jobs.iter().map(|work| spoilt(&stage, work.job.id)).collect());
+    stage.until(|ledger| ledger.failed_jobs().count() == 3);
+    let void = stage.ledger.failed_jobs().filter(|failed| failed.is_void()).map(|failed| failed.work.job.id);
+    assert_eq!(Vec::from_iter(void), [jobs[0].job.id], "a sheet's or a proof's seeds would expose live pads");
+    assert!(is_obsolete(&stage, &stage.says(FIRST, node(2), Says::Done(jobs[0].job.id, stage.product(&jobs[0])))));
+}
+
+#[test]
+fn two_nodes_that_spoil_every_job_and_are_never_convicted_cannot_drain_the_stock() {
+    let mut stage = Stage::new(|it| (it.terms.opening_stock_slots, it.terms.stock_slots) = (30, 30)).open();
+    stage.spoilers = nodes([0, 4]);
+    stage.slots(100);
+    assert_eq!(stage.refusals(), []);
+    assert!(stage.ledger.tapes(FIRST).count() >= 20 && stage.ledger.backlog() <= 2);
+}
+
+#[test]
+fn a_node_that_keeps_accusing_others_is_the_one_left_out() {
+    let mut stage = Stage::opened();
+    let mut spoilt = 0;
+    while stage.ledger.next_seal() < Slot(60) {
+        let victim = nodes([stage.blocks.len() % 6]);
+        let own = stage.ledger.jobs().filter(|work| is_tape(&work.job.task) && work.job.crew.members.contains(node(6)));
+        let accuse = |work: &OpenJob| stage.says(FIRST, node(6), Says::Failed(work.job.id, Failure::Stalled(victim)));
+        let accusations: Vec<_> = own.filter(|work| !work.has_reported(node(6))).map(accuse).collect();
+        spoilt += accusations.len();
+        if accusations.is_empty() {
+            stage.step()
+        } else {
+            stage.block(accusations)
+        };
+    }
+    assert_eq!(stage.refusals(), []);
+    assert!(spoilt <= 30, "it spoilt {spoilt} makings");
+}
