@@ -4,7 +4,7 @@ use p3_field::PrimeCharacteristicRing;
 use qm_primitives::{Digest, NODES, NodeId, NodeSet, SMALL_CREW, Signed, Word, Words};
 use rayon::prelude::*;
 
-use super::{CHUNK_WORDS, Header, Kind, hash_chunk, hash_of_chunks};
+use super::{CHUNK_WORDS, Header, Kind, hash_chunk, hash_chunks, hash_of_chunks};
 use crate::shares::combine;
 use crate::{interpolate, lagrange, point};
 
@@ -76,6 +76,10 @@ impl Polynomial {
 
     pub fn fits(&self, header: &Header) -> bool {
         header.kind == Kind::Shares && header.hashes == self.hashes[header.author.index()]
+    }
+
+    pub fn has_shares(&self, node: NodeId, shares: &[Word]) -> bool {
+        hash_chunks(shares) == self.hashes[node.index()]
     }
 
     /// A chunk that shows a header to be wrong. For one of the wrong shape, any will do.

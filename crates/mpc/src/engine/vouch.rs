@@ -1,6 +1,6 @@
 //! Deciding a round of degree-2 shares.
 
-use qm_primitives::{FULL_CREW, NodeSet, Words};
+use qm_primitives::{FULL_CREW, NodeId, NodeSet, Words};
 
 use super::chase::Chase;
 use super::exchange::{Exchange, Round};
@@ -13,7 +13,7 @@ impl Round {
         self.in_step() & self.those(|part| polynomial.fits(&part.header.body))
     }
 
-    fn shares(&self, node: qm_primitives::NodeId) -> Option<&Words> {
+    fn shares(&self, node: NodeId) -> Option<&Words> {
         self.parts[node.index()].as_ref()?.payload.words()
     }
 }
@@ -88,9 +88,10 @@ impl Exchange {
         let round = self.rounds.entry(number).or_default();
         let (fitting, suppliers) = (round.fitting(&polynomial), polynomial.nodes());
         let misfits = round.in_step() - fitting;
-        // A source that has supplied shares and is passed over sent wrong ones, whatever its header says.
-        let passed_over = if chase.tried.is_empty() { NodeSet::EMPTY } else { self.sources - suppliers };
-        self.slow = self.slow | passed_over;
+        // Shares that were passed over may be wrong under a right header, and would mislead every later round.
+        let doubtful = chase.tried.iter().fold(self.sources, |nodes, tried| nodes | tried.nodes()) - suppliers;
+        let is_wrong = |&node: &NodeId| round.shares(node).is_some_and(|shares| !polynomial.has_shares(node, shares));
+        self.wrong = self.wrong | doubtful.iter().filter(is_wrong).collect();
 
         let headers = round.parts.iter().flatten().filter(|_| whole).map(|part| part.header.clone()).collect();
         let (words, basis) = (std::mem::take(&mut polynomial.words), polynomial.basis.clone());

@@ -79,10 +79,12 @@ fn a_lie_that_comes_after_the_run_is_convicted_on_one_chunk() {
 }
 
 #[test]
-fn wrong_shares_under_a_right_header_cost_two_hops() {
+fn wrong_shares_under_a_right_header_are_asked_around_once() {
     let (world, liars) = (World::new(3), nodes(&[2, 3]));
     let mut network = world.start(ALL);
     network.settle_with(|mut envelope| {
+        let asks_again = matches!(envelope.message, Message::Ask(_, 1.., Want::Shares));
+        assert!(!asks_again || liars.contains(envelope.from), "{envelope:?}");
         if let Some(Part { payload: Payload::Words(words), .. }) = envelope.message.part_mut()
             && liars.contains(envelope.from)
         {
