@@ -7,12 +7,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use qm_ledger::{Ledger, SlotRecord};
-use qm_market::{Account, Board, Book, Lots, MakerId, Order, Outcome, Price, Slot, Status};
+use qm_market::{Account, Asset, Board, Book, Lots, MakerId, Order, Outcome, Price, Slot, Status};
 use qm_matching::{Garbled, PACKET_WORDS};
 use qm_mpc::{OutcomeMasks, PartyKeys};
 use qm_primitives::{Digest, Word};
 use qm_proof::{Fingerprint, FingerprintWeights, fingerprints};
-use qm_protocol::{Epoch, FinalBlock, PacketWords, Seal, Transaction, ViewingKeys};
+use qm_protocol::{Epoch, FinalBlock, Genesis, PacketWords, Seal, Transaction, ViewingKeys};
 
 /// Something that the account did.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,6 +45,33 @@ pub enum Line {
         /// Whether the slot's proof was at hand, and its fingerprint fits.
         fingerprinted: bool,
     },
+}
+
+impl Line {
+    /// The line in words, with the venue's symbols and decimals.
+    pub fn describe(&self, genesis: &Genesis) -> String {
+        let symbol = |asset: Asset| genesis.symbols.get(asset.index()).map_or("an unlisted asset", String::as_str);
+        let cash = |price: Price| {
+            let (digits, unit) = (usize::from(genesis.cash_decimals), 10u32.pow(genesis.cash_decimals.into()));
+            if digits == 0 { price.to_string() } else { format!("{}.{:0digits$}", price.0 / unit, price.0 % unit) }
+        };
+        let (slot, what, fingerprinted) = match *self {
+            Self::Order { slot, order: Order { asset, side, size, limit }, receipts, outcome, fingerprinted } => {
+                let fill = outcome.fill.map(|it| format!(" at {} by maker {}", cash(it.price), it.maker));
+                let asked = format!("{side} {size} {}, limit {}, on {receipts} receipts", symbol(asset), cash(limit));
+                (slot, format!("{asked}: {}{}", outcome.status, fill.unwrap_or_default()), fingerprinted)
+            }
+            Self::Quote { slot, book, fills, lots, price, fingerprinted } => {
+                let what =
+                    format!("{fills} orders to {} {}: {lots} lots at {}", book.side, symbol(book.asset), cash(price));
+                (slot, what, fingerprinted)
+            }
+        };
+        format!(
+            "slot {slot}: {what}{}",
+            if fingerprinted { "; the proof's fingerprint fits" } else { "; no proof at hand" }
+        )
+    }
 }
 
 /// Why a slot cannot be read, or reads wrongly.

@@ -1,5 +1,6 @@
 //! The commands of the `quillmark` program.
 
+mod audit;
 mod client;
 mod demo;
 mod folder;
@@ -40,6 +41,10 @@ enum Command {
     Up(up::Up),
     /// Run a workload on real processes, and write a record of what the clients saw
     Replay(replay::Replay),
+    /// Check a record, or a running venue: every block, proof and piece of evidence
+    Audit(audit::Audit),
+    /// Check one piece of evidence offline, and explain it
+    Verify(audit::Verify),
     /// Run a compute node
     Node(Home),
     /// Run a relay
@@ -62,7 +67,8 @@ impl Cli {
     pub fn run(self) -> Result<()> {
         use Command::{Node, Perform, Relay, Up, Validator};
         let is_service = matches!(self.command, Node(_) | Relay(_) | Validator(_) | Perform { .. });
-        let runs_until_stopped = is_service || matches!(self.command, Up(_));
+        let runs_until_stopped =
+            is_service || matches!(self.command, Up(_) | Command::Audit(audit::Audit { follow: true, .. }));
         start_logs(if is_service { "info,commonware=warn" } else { "error" }, self.log_json);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let done = runtime.block_on(async {
@@ -86,6 +92,8 @@ impl Command {
             Self::Demo(demo) => demo.run().await,
             Self::Up(up) => up.run().await,
             Self::Replay(replay) => replay.run().await,
+            Self::Audit(audit) => audit.run().await,
+            Self::Verify(verify) => verify.run(),
             Self::Node(home) => Server::open(Folder(home.folder))?.run_node(|node| node).await,
             Self::Relay(home) => Server::open(Folder(home.folder))?.run_relay().await,
             Self::Validator(home) => Server::open(Folder(home.folder))?.run_validator().await,

@@ -30,4 +30,14 @@ impl ViewingKeys {
         let key = |committee: &Committee| Ok((committee.epoch, ViewingKey::new(&committee.keys, &secrets.exchange)?));
         Ok(Self { venue, account, keys: committees.into_iter().map(key).collect::<Result<_, _>>()? })
     }
+
+    /// The text of a file that holds them.
+    pub fn to_text(&self) -> String {
+        hex::encode(qm_primitives::encode(self)) + "\n"
+    }
+
+    /// Reads such a file.
+    pub fn from_text(text: &str) -> Option<Self> {
+        borsh::from_slice(&hex::decode(text.trim()).ok()?).ok()
+    }
 }
