@@ -1,6 +1,8 @@
 //! How long a relay and a client take over each step of a slot. Links, and the encoding for them, are left out.
 //!
 //!     cargo run --release -p qm-client --example fan_out -- TRADERS CLIENTS
+//!
+//! With no clients, the relay is given a link for each trader, with nobody at the other end.
 #![allow(clippy::unwrap_used, dead_code, unused_imports, reason = "it borrows the tests' rig")]
 
 #[path = "../tests/client/rig/mod.rs"]
@@ -13,7 +15,7 @@ use std::time::{Duration, Instant};
 use qm_client::Config;
 use qm_matching::Shape;
 use qm_primitives::Time;
-use qm_protocol::{Action, Core, Event, Message, ToClient, ToRelay};
+use qm_protocol::{Action, Core, Event, Mandate, Message, Peer, Position, ToClient, ToRelay};
 use qm_relay::Relay;
 use qm_sim::world::Weather;
 use rig::{Rig, TRADERS};
@@ -53,7 +55,17 @@ fn main() {
     let number = |nth, otherwise| std::env::args().nth(nth).map_or(otherwise, |it| it.parse().unwrap());
     let (traders, clients, times): (u32, u32, _) = (number(1, 40_000), number(2, 4), Times::default());
     let mut rig = Rig::with(Shape::for_peak(traders, 1, 1, 8).unwrap(), traders, Weather::FAIR);
-    rig.world.start(rig.relays[0], Timed("relay", Relay::new(rig.venue.clone(), Default::default()), times.clone()));
+    let mut relay = Relay::new(rig.venue.clone(), Default::default());
+    for (account, secrets) in rig.traders(TRADERS..if clients == 0 { traders } else { 0 }) {
+        let key = secrets.identity.public();
+        let peer = Peer::Guest(u64::MAX - rig.venue.matching.party(account) as u64);
+        let carry = ToRelay::Carry(vec![(account, secrets.identity.signature(&rig.venue.id, &Mandate(key)))]);
+        let said = [carry, ToRelay::Position(Position::default())].map(|it| Event::Message(peer, Message::ToRelay(it)));
+        for event in [Event::Connected { peer, key }].into_iter().chain(said) {
+            relay.handle(rig.world.now(), event, &mut Vec::new());
+        }
+    }
+    rig.world.start(rig.relays[0], Timed("relay", relay, times.clone()));
     let mut machines = Vec::new();
     for nth in 0..clients {
         let (machine, bound) = (rig.machine(), |nth| (u64::from(traders) * u64::from(nth) / u64::from(clients)) as u32);
@@ -69,7 +81,7 @@ fn main() {
     times.lock().unwrap().clear();
     rig.run_to(SLOTS.into(), -100);
     assert!(machines.iter().all(|&machine| rig.proved(machine).len() == SLOTS as usize));
-    println!("ms in each slot, with {traders} traders on {clients} links:");
+    println!("ms in each slot, with {traders} traders and {clients} clients:");
     for (step, total) in times.lock().unwrap().iter() {
         println!("{:8.2}  {step}", 1000.0 * total.as_secs_f64() / f64::from(SLOTS));
     }

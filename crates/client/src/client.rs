@@ -97,6 +97,8 @@ pub(crate) struct RelayState {
     pub up: bool,
     /// How many wrong things it has sent in this slot.
     pub faults: u32,
+    /// How many of its remarks, which cannot be checked, have been passed on in this slot.
+    pub remarks: u32,
     /// It says that it has nothing before this slot, and first said so at this time.
     pub kept_from: Option<(Slot, Time)>,
 }
@@ -257,7 +259,7 @@ impl Client {
     fn tick(&mut self, now: Time, out: &mut Out) {
         let Some(Clock { schedule, .. }) = self.clock else {
             self.ask_at = now + Duration::from_millis(self.venue.genesis.terms.slot_ms.into());
-            self.relays.values_mut().for_each(|state| state.faults = 0);
+            self.relays.values_mut().for_each(|state| (state.faults, state.remarks) = (0, 0));
             return self.to_relays(self.position(false), out);
         };
         if now >= schedule.send_time(self.outbox.slot()) {

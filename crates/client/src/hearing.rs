@@ -13,6 +13,8 @@ use crate::inbox::Inbox;
 use crate::{Client, Out, RelayFault, Report, Trouble};
 
 const MOST_FAULTS: u32 = 4;
+const MOST_REMARKS: u32 = 256;
+const MOST_REASON_CHARS: usize = 300;
 /// A client that is catching up still takes receipts for this many of its latest packets.
 const RECENT_SLOTS: u64 = 4;
 const MOST_SLASHINGS: usize = 1024;
@@ -25,7 +27,8 @@ impl Client {
         let heard = match message {
             Message::ToClient(message) => self.take(now, relay, message, out),
             Message::Ledger(LedgerMessage::Rejected(id, why)) => {
-                out.push(report(Report::Rejected(id, why)));
+                let why = why.chars().filter(|it| !it.is_control()).take(MOST_REASON_CHARS).collect();
+                self.remark(relay, Report::Rejected(id, why), out);
                 Ok(())
             }
             _ => Err(RelayFault::Unexpected),
@@ -39,6 +42,13 @@ impl Client {
     pub(crate) fn blame(&mut self, relay: RelayId, fault: RelayFault, out: &mut Out) {
         self.relays.entry(relay).and_modify(|state| state.faults += 1);
         out.push(report(Report::Trouble(Trouble::Relay { relay, fault })));
+    }
+
+    fn remark(&mut self, relay: RelayId, remark: Report, out: &mut Out) {
+        if let Some(state) = self.relays.get_mut(&relay).filter(|state| state.remarks < MOST_REMARKS) {
+            state.remarks += 1;
+            out.push(report(remark));
+        }
     }
 
     fn take(&mut self, now: Time, relay: RelayId, message: ToClient, out: &mut Out) -> Result<(), RelayFault> {
@@ -73,7 +83,7 @@ impl Client {
                 self.introduce(relay, out);
             }
             ToClient::Grievance(complaint) => {
-                out.push(report(Report::Trouble(Trouble::Complaint { relay, complaint })))
+                self.remark(relay, Report::Trouble(Trouble::Complaint { relay, complaint }), out)
             }
         }
         Ok(())

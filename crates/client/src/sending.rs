@@ -62,7 +62,7 @@ impl Client {
         let board = self.config.board_every_slots.is_some_and(|every| slot.0.is_multiple_of(every.get().into()));
         self.to_relays(self.position(board), out);
         out.push(report(Report::Sent(slot)));
-        self.relays.values_mut().for_each(|state| state.faults = 0);
+        self.relays.values_mut().for_each(|state| (state.faults, state.remarks) = (0, 0));
         while self.sent.len() > MOST_UNSETTLED_SLOTS {
             self.sent.pop_first();
         }

@@ -11,7 +11,8 @@ use qm_protocol::{ACCOUNTS_PER_MESSAGE, Action, Grievance, Message, Peer, Positi
 
 use crate::Out;
 
-/// A link is cut off at this many grievances in one slot. A client whose clock is off earns one for each message.
+/// A link is cut off at this many grievances in one slot. One with many accounts sends many messages, and may earn
+/// one more for each.
 const MOST_GRIEVANCES: u32 = 8;
 
 #[derive(Default)]
@@ -106,7 +107,7 @@ impl Guests {
         let Some(guest) = self.links.get_mut(&link) else { return };
         out.push(tell(link, ToClient::Grievance(grievance)));
         guest.spent.grievances += 1;
-        let messages = guest.accounts.len() / ACCOUNTS_PER_MESSAGE;
+        let messages = 2 * (guest.accounts.len() / ACCOUNTS_PER_MESSAGE);
         if guest.spent.grievances >= MOST_GRIEVANCES + messages as u32 {
             self.hang_up(link, out);
         }

@@ -93,10 +93,10 @@ impl Core for Mouth {
     fn handle(&mut self, now: Time, event: Event<()>, out: &mut Vec<Action<()>>) {
         let stage = &mut *self.backstage.lock().unwrap();
         match (self.me, event) {
-            (_, Event::Connected { peer, .. }) => drop(self.links.insert(peer, None)),
-            (_, Event::Disconnected(peer)) => drop(self.links.remove(&peer)),
+            (_, Event::Connected { peer, .. }) => _ = self.links.insert(peer, None),
+            (_, Event::Disconnected(peer)) => _ = self.links.remove(&peer),
             (_, Event::Message(peer, Message::Ledger(LedgerMessage::Follow(from)))) => {
-                drop(self.links.insert(peer, Some(from)))
+                _ = self.links.insert(peer, Some(from))
             }
             (_, Event::Message(_, Message::Ledger(LedgerMessage::Submit(new)))) if !stage.pool.contains(&new) => {
                 stage.pool.push(new)
@@ -114,9 +114,9 @@ impl Core for Mouth {
                 out.extend(mine.map(|(_, message)| Action::Send(self.links.keys().copied().collect(), message)));
                 for (&peer, next) in &mut self.links {
                     let Some(next) = next else { continue };
-                    let pruned =
+                    let mut pruned =
                         stage.snapshot.iter().filter(|it| stage.pruning && it.certificate.header.height > *next + 8);
-                    if let Some(snapshot) = pruned.cloned().next() {
+                    if let Some(snapshot) = pruned.next().cloned() {
                         *next = snapshot.certificate.header.height + 1;
                         out.push(Action::Send(vec![peer], Message::Ledger(LedgerMessage::Snapshot(snapshot))));
                     }
