@@ -3,6 +3,7 @@
 //! The simulator and `quillmark replay` use the same ones.
 
 mod equivocator;
+mod garbler;
 mod liar;
 mod withholder;
 
@@ -11,7 +12,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use qm_market::Slot;
 use qm_primitives::{Digest, SigningKey, Time};
-use qm_protocol::{Action, Bulletin, Core, Event, LedgerMessage, Message, Peer, Schedule, Urgency};
+use qm_protocol::{Action, Bulletin, Core, Event, LedgerMessage, Message, Offence, Peer, Schedule, Urgency};
 
 /// A way to misbehave.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,15 +25,33 @@ pub enum Misbehaviour {
     Equivocate,
     /// A process runs, but sends nothing.
     Withhold,
+    /// A process damages and repeats what it sends, without signing for it.
+    Garble,
 }
 
 impl Misbehaviour {
+    /// Those that a node can show.
+    pub const OF_NODES: [Self; 5] = [Self::Lie, Self::LieOnTape, Self::Equivocate, Self::Withhold, Self::Garble];
+    /// Those that a relay or a validator can show.
+    pub const OF_SERVERS: [Self; 2] = [Self::Withhold, Self::Garble];
+
+    /// What a node forfeits its whole bond for, if this is such a thing.
+    pub fn offence(self) -> Option<Offence> {
+        match self {
+            Self::Lie => Some(Offence::WrongShare),
+            Self::LieOnTape => Some(Offence::WrongTape),
+            Self::Equivocate => Some(Offence::Equivocation),
+            Self::Withhold | Self::Garble => None,
+        }
+    }
+
     fn adversary(self) -> Box<dyn Adversary> {
         match self {
             Self::Lie => Box::new(liar::Liar::new(liar::Target::Run)),
             Self::LieOnTape => Box::new(liar::Liar::new(liar::Target::Tape)),
             Self::Equivocate => Box::new(equivocator::Equivocator),
             Self::Withhold => Box::new(withholder::Withholder),
+            Self::Garble => Box::new(garbler::Garbler::new()),
         }
     }
 }

@@ -30,6 +30,8 @@ pub type AnyNote = Box<dyn Any + Send>;
 pub enum Happening {
     /// A main core reported a note.
     Report(MachineId, AnyNote),
+    /// A core sent a message, whether or not it arrives.
+    Sent(MachineId, Box<Message>),
     /// A core halted its process.
     Halt(MachineId, String),
 }
@@ -45,6 +47,12 @@ struct Machine {
     /// When each of its cores was last given something, so that each sees its input in order.
     busy_until: BTreeMap<Option<WorkerId>, Time>,
     alarms: BTreeMap<Option<WorkerId>, Time>,
+}
+
+impl Machine {
+    fn is_answering(&self) -> bool {
+        self.process.is_some() && self.backlog.is_none()
+    }
 }
 
 enum Entry {
@@ -129,9 +137,9 @@ impl World {
         self.network.forget(id);
     }
 
-    /// Whether a process runs on it, even a paused one.
-    pub fn is_up(&self, id: MachineId) -> bool {
-        self.machines[id.0].process.is_some()
+    /// Whether a process runs on `id`, is not paused, and is not cut off from `from`.
+    pub fn answers(&self, id: MachineId, from: MachineId) -> bool {
+        self.machines[id.0].is_answering() && !self.network.apart(id, from)
     }
 
     /// Freezes a process.
@@ -148,7 +156,12 @@ impl World {
 
     /// Puts a machine on one side of a partition. All start on side 0.
     pub fn set_side(&mut self, id: MachineId, side: usize) {
-        self.network.set_side(id, side);
+        self.network.sides.insert(id, side);
+    }
+
+    /// Puts a machine in a clique. Members of different cliques cannot reach each other, but can reach everyone else.
+    pub fn set_clique(&mut self, id: MachineId, clique: usize) {
+        self.network.cliques.insert(id, clique);
     }
 
     /// Sets a machine's clock ahead of the true time, or behind it.
@@ -180,7 +193,7 @@ impl World {
         self.give(id, None, Input::Note(Box::new(note)), delay);
     }
 
-    /// Runs until something is reported, or until `end`. It returns nothing only at `end`.
+    /// Runs until something happens, or until `end`. It returns nothing only at `end`.
     pub fn run_until(&mut self, end: Time) -> Vec<Happening> {
         while self.happenings.is_empty() {
             let Some(next) = self.queue.first_entry().filter(|next| next.key().0 <= end) else {
@@ -228,8 +241,7 @@ impl World {
                 }
             }
             Entry::Dial => {
-                let answering = |machine: &Machine| machine.process.is_some() && machine.backlog.is_none();
-                let keys: Vec<_> = self.machines.iter().map(|each| answering(each).then_some(each.key)).collect();
+                let keys: Vec<_> = self.machines.iter().map(|each| each.is_answering().then_some(each.key)).collect();
                 for (to, input) in self.network.mend(self.now, &keys) {
                     let life = self.machines[to.0].life;
                     self.enter(self.now, Entry::Input { to, life, core: None, input });
@@ -245,7 +257,10 @@ impl World {
         let _span = tracing::info_span!("on", machine = id.0, ms = self.now.0 / 1000 % 1_000_000).entered();
         for effect in process.feed(Time(self.now.0.saturating_add_signed(machine.skew_us)), core, input) {
             match effect {
-                Effect::Send(peers, message) => self.send(id, &peers, &message),
+                Effect::Send(peers, message) => {
+                    self.send(id, &peers, &message);
+                    self.happenings.push(Happening::Sent(id, Box::new(message)));
+                }
                 Effect::Know { peer, key, dial } => self.network.know(id, peer, key, dial),
                 Effect::Hangup(peer) => self.network.hang_up(id, peer),
                 Effect::Give(core, input) => {

@@ -69,7 +69,8 @@ pub struct Network {
     ends: BTreeMap<(MachineId, Peer), End>,
     /// What each machine calls the other end of each link.
     names: BTreeMap<(LinkId, MachineId), Peer>,
-    sides: BTreeMap<MachineId, usize>,
+    pub sides: BTreeMap<MachineId, usize>,
+    pub cliques: BTreeMap<MachineId, usize>,
     links_made: u64,
     /// Ends that were closed by their own side, which has yet to be told.
     closed: Vec<(MachineId, Peer)>,
@@ -77,16 +78,13 @@ pub struct Network {
 
 impl Network {
     pub fn new(weather: Weather) -> Self {
-        let (known, ends, names, sides, closed) = Default::default();
-        Self { weather, trace: None, known, ends, names, sides, links_made: 0, closed }
+        let (known, ends, names, sides, cliques, closed) = Default::default();
+        Self { weather, trace: None, known, ends, names, sides, cliques, links_made: 0, closed }
     }
 
-    pub fn set_side(&mut self, id: MachineId, side: usize) {
-        self.sides.insert(id, side);
-    }
-
-    fn apart(&self, a: MachineId, b: MachineId) -> bool {
+    pub fn apart(&self, a: MachineId, b: MachineId) -> bool {
         self.sides.get(&a).unwrap_or(&0) != self.sides.get(&b).unwrap_or(&0)
+            || self.cliques.get(&a).zip(self.cliques.get(&b)).is_some_and(|(a, b)| a != b)
     }
 
     pub fn know(&mut self, id: MachineId, peer: Peer, key: VerifyingKey, dial: bool) {

@@ -1,0 +1,212 @@
+//! The venue that is simulated: who is in it, and how each process is started.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use qm_client::Client;
+use qm_market::{Account, Balances, Limits, Lots, MakerId, Slot, TraderId};
+use qm_matching::Shape;
+use qm_node::{IDENTITY_PREFIX, Node};
+use qm_primitives::{Digest, NODES, NodeId};
+use qm_proof::Params;
+use qm_protocol::{Blueprint, Core, Disk, Keyring, MemoryDisk, Secrets, Venue};
+use qm_relay::Relay;
+use qm_validator::Validator;
+
+use crate::adversary::Scripted;
+use crate::plan::SLOT_MS;
+use crate::world::{MachineId, World};
+use crate::{Harm, Leftovers, Plan};
+
+pub(crate) const VALIDATORS: usize = 4;
+pub(crate) const RELAYS: usize = 2;
+pub(crate) const TRADER_CLIENTS: usize = 3;
+/// The last of them is admitted after the opening.
+pub(crate) const TRADERS: u32 = 9;
+pub(crate) const MAKERS: u16 = 3;
+pub(crate) const ASSETS: u8 = 2;
+/// Low enough that orders often find no lane.
+const PEAK_ORDERS: u32 = 4;
+
+/// A process of the venue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Role {
+    /// The first holder of a seat.
+    Node(NodeId),
+    /// Whoever takes a seat over in a new epoch.
+    Newcomer(NodeId),
+    /// One of four.
+    Validator(usize),
+    /// One of two.
+    Relay(usize),
+    /// One of three clients, with three traders each.
+    Traders(usize),
+    /// The client of all the makers.
+    Makers,
+    /// The client of the price source and the custodian.
+    Feed,
+}
+
+impl Role {
+    /// The first holders of these seats.
+    pub fn nodes(seats: impl IntoIterator<Item = usize>) -> impl Iterator<Item = Self> {
+        seats.into_iter().filter_map(NodeId::new).map(Self::Node)
+    }
+
+    pub(crate) fn of(trader: TraderId) -> Self {
+        Self::Traders(trader.0 as usize % TRADER_CLIENTS)
+    }
+
+    pub(crate) fn accounts(self) -> Vec<Account> {
+        match self {
+            Self::Traders(_) => (0..TRADERS).map(TraderId).filter(|&t| Self::of(t) == self).map(Account::Trader).collect(),
+            Self::Makers => (0..MAKERS).map(MakerId).map(Account::Maker).collect(),
+            _ => Vec::new(),
+        }
+    }
+}
+
+struct Member {
+    machine: MachineId,
+    disk: MemoryDisk,
+    backup: MemoryDisk,
+    starts: u32,
+}
+
+pub(crate) struct Cast {
+    pub venue: Arc<Venue>,
+    pub keyring: Keyring,
+    members: BTreeMap<Role, Member>,
+    roles: Vec<Role>,
+}
+
+/// Some accounts are rich, and some so thin that trading changes what they can do.
+fn opening_balances(index: usize, rich: u32) -> Balances {
+    let lots = if index % 3 == 2 { rich / 200 } else { rich };
+    let mut balances = Balances { cash: u64::from(lots) * 2000, ..Balances::default() };
+    balances.lots[..ASSETS.into()].fill(Lots(lots));
+    balances
+}
+
+impl Cast {
+    pub fn new(plan: &Plan, world: &mut World) -> Self {
+        let keyring = Keyring::new(&Digest::of("quillmark simulator keys", &plan.seed).0);
+        let shape = Shape::for_peak(TRADERS, MAKERS, ASSETS, PEAK_ORDERS).expect("the tiny market has a shape");
+        let mut blueprint = Blueprint::new(Limits { assets: ASSETS, ..Limits::default() }, shape, Params::toy());
+        blueprint.terms.opening_stock_slots = plan.stock_slots;
+        blueprint.terms.stock_slots = plan.stock_slots;
+        blueprint.traders = (0..TRADERS as usize - 1).map(|i| opening_balances(i, 20_000)).collect();
+        blueprint.makers = (0..MAKERS.into()).map(|i| opening_balances(i, 1_000_000)).collect();
+        let venue = Arc::new(Venue::new(blueprint.found(&keyring)).expect("the tiny venue is valid"));
+
+        let newcomers = plan.new_epoch.iter().flat_map(|(_, seats)| seats.iter()).map(Role::Newcomer);
+        let servers = (0..VALIDATORS).map(Role::Validator).chain((0..RELAYS).map(Role::Relay));
+        let clients = (0..TRADER_CLIENTS).map(Role::Traders).chain([Role::Makers, Role::Feed]);
+        let roles = Role::nodes(0..NODES).chain(servers).chain(clients).chain(newcomers).collect();
+        let mut cast = Self { venue, keyring, members: BTreeMap::new(), roles };
+        for role in cast.roles.clone() {
+            let machine = world.add_machine(cast.secrets(role).identity.public());
+            let (disk, backup) = Default::default();
+            cast.members.insert(role, Member { machine, disk, backup, starts: 0 });
+        }
+        cast
+    }
+
+    /// In the order of their machines.
+    pub fn roles(&self) -> &[Role] {
+        &self.roles
+    }
+
+    pub fn machine(&self, role: Role) -> MachineId {
+        self.members[&role].machine
+    }
+
+    pub fn disk(&self, role: Role) -> &MemoryDisk {
+        &self.members[&role].disk
+    }
+
+    pub fn secrets_of(&self, account: Account) -> Secrets {
+        match account {
+            Account::Trader(trader) => self.keyring.trader(trader.0 as usize),
+            Account::Maker(maker) => self.keyring.maker(maker.0.into()),
+        }
+    }
+
+    pub fn secrets(&self, role: Role) -> Secrets {
+        match role {
+            Role::Node(seat) => self.keyring.node(seat.index()),
+            Role::Newcomer(seat) => self.keyring.node(NODES + seat.index()),
+            Role::Validator(index) => self.keyring.validator(index),
+            Role::Relay(index) => self.keyring.relay(index),
+            Role::Traders(_) | Role::Makers => self.secrets_of(role.accounts()[0]),
+            Role::Feed => self.keyring.price_source(),
+        }
+    }
+
+    /// Starts a role's process. A client reports from the slot `resume`.
+    pub fn start(&mut self, world: &mut World, plan: &Plan, role: Role, resume: Slot) {
+        let (venue, secrets) = (self.venue.clone(), self.secrets(role));
+        let Some(member) = self.members.get_mut(&role) else { return };
+        member.starts += u32::from(!plan.stale_entropy);
+        let entropy = Digest::of("quillmark simulator entropy", &(secrets.seed(), member.starts)).0;
+        let disk: Arc<dyn Disk> = Arc::new(member.disk.clone());
+        match role {
+            Role::Node(_) | Role::Newcomer(_) => {
+                self.launch(world, plan, role, Node::new(venue, secrets, disk, qm_node::Config::default(), entropy));
+            }
+            Role::Validator(_) => {
+                let core = Validator::new(venue, secrets.identity, disk, qm_validator::Config::default());
+                self.launch(world, plan, role, core.expect("the validator is in the genesis file"));
+            }
+            Role::Relay(_) => self.launch(world, plan, role, Relay::new(venue, qm_relay::Config::default())),
+            Role::Traders(_) | Role::Makers | Role::Feed => {
+                let accounts = role.accounts().into_iter().map(|account| (account, self.secrets_of(account))).collect();
+                let config = qm_client::Config { resume: Some(resume), send_invalid_orders: true, ..Default::default() };
+                let core = Client::new(venue, secrets.identity.public(), accounts, config, Some(disk), entropy);
+                self.launch(world, plan, role, core.expect("the client is set up right"));
+            }
+        }
+    }
+
+    fn launch(&self, world: &mut World, plan: &Plan, role: Role, honest: impl Core) {
+        let slot_open_at = |ms: u64| Slot(ms / SLOT_MS + 1);
+        let script = plan.faults_of(role).filter_map(|fault| match fault.harm {
+            Harm::Misbehave(how) => Some((slot_open_at(fault.ms.start)..slot_open_at(fault.ms.end), how)),
+            _ => None,
+        });
+        let script: Vec<_> = script.collect();
+        if script.is_empty() {
+            world.start(self.machine(role), honest);
+        } else {
+            world.start(self.machine(role), Scripted::new(honest, self.secrets(role).identity, self.venue.id, script));
+        }
+    }
+
+    /// Copies every disk, for [`Leftovers::Old`].
+    pub fn back_up(&mut self) {
+        self.members.values_mut().for_each(|member| member.backup = member.disk.copy());
+    }
+
+    /// Damages a dead process's disk.
+    pub fn leave(&self, role: Role, leftovers: Leftovers) -> std::io::Result<()> {
+        let Member { disk, backup, .. } = &self.members[&role];
+        let data = |disk: &MemoryDisk| -> std::io::Result<Vec<String>> {
+            Ok(disk.list("")?.into_iter().filter(|name| !name.starts_with(IDENTITY_PREFIX)).collect())
+        };
+        for name in data(disk)? {
+            match (leftovers, disk.read(&name)?) {
+                (Leftovers::Everything, _) => {}
+                (Leftovers::Garbled, Some(mut bytes)) if !bytes.is_empty() => {
+                    let middle = bytes.len() / 2;
+                    bytes[middle] ^= 1;
+                    disk.write(&name, &bytes)?;
+                }
+                _ => disk.remove(&name)?,
+            }
+        }
+        for name in if leftovers == Leftovers::Old { data(backup)? } else { Vec::new() } {
+            disk.write(&name, &backup.read(&name)?.unwrap_or_default())?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,213 @@
+//! What goes wrong in a run, and when.
+
+use std::ops::Range;
+
+use qm_primitives::{NodeId, NodeSet};
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::adversary::Misbehaviour;
+use crate::cast::{RELAYS, TRADER_CLIENTS, VALIDATORS};
+use crate::world::Weather;
+use crate::{Demand, Role};
+
+/// The length of a slot.
+pub(crate) const SLOT_MS: u64 = 1000;
+
+/// All that decides a run.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// Draws the keys, the market and the network's delays.
+    pub seed: u64,
+    /// How many slots have orders. The run goes on until the venue has recovered.
+    pub slots: u64,
+    /// The tapes and sheets that the nodes keep.
+    pub stock_slots: u32,
+    /// The network.
+    pub weather: Weather,
+    /// What traders ask for.
+    pub demand: Demand,
+    /// Nodes that do not start until the venue has opened.
+    pub latecomers: NodeSet,
+    /// The slot in which the custodian starts a new epoch, and the seats that it gives to new operators.
+    pub new_epoch: Option<(u64, NodeSet)>,
+    /// Whether to keep what an observer of every link sees.
+    pub tapped: bool,
+    /// Whether every offender must be caught, even one that offends while many nodes are down.
+    pub catch_all: bool,
+    /// A planted bug: a process that starts again draws the same random numbers as before.
+    pub stale_entropy: bool,
+    /// In any order. Those of one role must not overlap.
+    pub faults: Vec<Fault>,
+}
+
+/// One thing that goes wrong.
+#[derive(Clone, Debug)]
+pub struct Fault {
+    /// When it starts and ends, from the close of slot 0.
+    pub ms: Range<u64>,
+    /// Whom it strikes.
+    pub role: Role,
+    /// What it is.
+    pub harm: Harm,
+}
+
+/// What can go wrong with a process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Harm {
+    /// It is killed, and later started with what is left on its disk.
+    Kill(Leftovers),
+    /// It is frozen.
+    Pause,
+    /// It is cut off from everyone but those on the same side.
+    Partition(usize),
+    /// A node is cut off from the nodes on other sides, and from nobody else.
+    SplitFromNodes(usize),
+    /// Its clock is off by this many milliseconds.
+    Skew(i64),
+    /// Its disk is full. If it halts, it is started again at the end.
+    FullDisk,
+    /// It is corrupt.
+    Misbehave(Misbehaviour),
+}
+
+/// What a restarted process finds on its disk. It always has its identity.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Leftovers {
+    /// All that it wrote.
+    Everything,
+    /// A backup from when the venue opened.
+    Old,
+    /// Files whose contents are wrong, though their checksums pass.
+    Garbled,
+    /// Nothing.
+    Nothing,
+}
+
+impl Harm {
+    /// Whether the process may be unheard while it lasts.
+    pub(crate) fn silences(self) -> bool {
+        match self {
+            Self::Kill(_) | Self::Pause | Self::Partition(_) | Self::FullDisk => true,
+            Self::SplitFromNodes(_) | Self::Skew(_) => false,
+            Self::Misbehave(how) => how.offence().is_none(),
+        }
+    }
+}
+
+impl Plan {
+    /// A run in which nothing goes wrong.
+    pub fn calm(seed: u64, slots: u64) -> Self {
+        Self {
+            seed,
+            slots,
+            stock_slots: 4,
+            weather: Weather::FAIR,
+            demand: Demand::Mixed,
+            latecomers: NodeSet::EMPTY,
+            new_epoch: None,
+            tapped: false,
+            catch_all: false,
+            stale_entropy: false,
+            faults: Vec::new(),
+        }
+    }
+
+    /// The plan with one more fault, for each of `roles`.
+    #[must_use]
+    pub fn with(mut self, ms: Range<u64>, roles: impl IntoIterator<Item = Role>, harm: Harm) -> Self {
+        self.faults.extend(roles.into_iter().map(|role| Fault { ms: ms.clone(), role, harm }));
+        self
+    }
+
+    /// A mix of faults, drawn from `seed`. At most two nodes are corrupt or lose their disks, and at most one
+    /// validator does. Any number may be down at once.
+    pub fn drawn(seed: u64) -> Self {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed ^ 0x706c_616e);
+        let mut plan = Self { stock_slots: rng.random_range(3..8), ..Self::calm(seed, 12) };
+        let mut nodes: Vec<_> = NodeId::all().collect();
+        nodes.shuffle(rng);
+        let (unlucky, others) = nodes.split_at(2);
+
+        plan.weather = if rng.random_ratio(1, 4) { Weather::FOUL } else { Weather::FAIR };
+        match rng.random_range(0..12) {
+            0 => plan.latecomers = unlucky.iter().copied().collect(),
+            1 => plan.new_epoch = Some((rng.random_range(0..6), NodeSet::EMPTY)),
+            2 => plan.new_epoch = Some((rng.random_range(0..6), unlucky[0].into())),
+            _ => {}
+        }
+        let absent = plan.latecomers | plan.new_epoch.map_or(NodeSet::EMPTY, |(_, replaced)| replaced);
+        for &node in unlucky.iter().filter(|&&node| !absent.contains(node)) {
+            let misbehaviour = Misbehaviour::OF_NODES.choose(rng).copied().filter(|_| rng.random_ratio(2, 5));
+            let harm = misbehaviour.map_or_else(|| any_accident(rng), Harm::Misbehave);
+            let is_long = harm.silences() && harm != Harm::Misbehave(Misbehaviour::Garble) && rng.random_ratio(1, 8);
+            plan = plan.with(span(rng, if is_long { 16_000..18_000 } else { 200..6000 }), [Role::Node(node)], harm);
+        }
+
+        let (validators, relays) = ((0..VALIDATORS).map(Role::Validator), (0..RELAYS).map(Role::Relay));
+        let others = others.iter().copied().map(Role::Node);
+        match rng.random_range(0..10) {
+            // With the two unlucky ones, that can leave three nodes, or one.
+            0..3 => {
+                let (when, harm) = (span(rng, 500..7000), brief_accident(rng));
+                plan = plan.with(when, others.take(rng.random_range(2..=4)), harm);
+            }
+            3 => {
+                let everyone = NodeId::all().map(Role::Node).chain(validators).chain(relays);
+                let cut = Self { faults: Vec::new(), latecomers: NodeSet::EMPTY, new_epoch: None, ..plan };
+                return cut.with(span(rng, 100..4000), everyone, Harm::Kill(Leftovers::Everything));
+            }
+            4 => return plan.with(span(rng, 500..12_000), validators.take(2), brief_accident(rng)),
+            _ => {}
+        }
+        if rng.random_ratio(1, 3) {
+            let validator = Role::Validator(rng.random_range(0..VALIDATORS));
+            let misbehaviour = Misbehaviour::OF_SERVERS.choose(rng).copied().filter(|_| rng.random_ratio(1, 3));
+            let harm = misbehaviour.map_or_else(|| any_accident(rng), Harm::Misbehave);
+            plan = plan.with(span(rng, 200..6000), [validator], harm);
+        }
+        if rng.random_ratio(1, 3) {
+            let misbehaviour = Misbehaviour::OF_SERVERS.choose(rng).copied().filter(|_| rng.random());
+            let harm = misbehaviour.map_or_else(|| brief_accident(rng), Harm::Misbehave);
+            plan = plan.with(span(rng, 200..6000), [Role::Relay(rng.random_range(0..RELAYS))], harm);
+        }
+        if rng.random_ratio(1, 3) {
+            let traders = Role::Traders(rng.random_range(0..TRADER_CLIENTS));
+            plan = plan.with(span(rng, 100..4000), [traders], any_accident(rng));
+        }
+        plan
+    }
+
+    /// When the last fault ends.
+    pub(crate) fn healed_ms(&self) -> u64 {
+        self.faults.iter().map(|fault| fault.ms.end).max().unwrap_or(0)
+    }
+
+    /// The faults of one role.
+    pub(crate) fn faults_of(&self, role: Role) -> impl Iterator<Item = &Fault> + Clone {
+        self.faults.iter().filter(move |fault| fault.role == role)
+    }
+}
+
+fn span(rng: &mut ChaCha8Rng, length_ms: Range<u64>) -> Range<u64> {
+    // A healthy slot's work is over in its first quarter, so half of all faults start there.
+    let within = if rng.random() { SLOT_MS / 4 } else { SLOT_MS };
+    let start = rng.random_range(0..6) * SLOT_MS + rng.random_range(0..within);
+    start..start + rng.random_range(length_ms)
+}
+
+fn brief_accident(rng: &mut ChaCha8Rng) -> Harm {
+    [Harm::Kill(Leftovers::Everything), Harm::Pause, Harm::Partition(1)][rng.random_range(0..3)]
+}
+
+fn any_accident(rng: &mut ChaCha8Rng) -> Harm {
+    match rng.random_range(0..8) {
+        0 => Harm::Kill(Leftovers::Old),
+        1 => Harm::Kill(Leftovers::Garbled),
+        2 => Harm::Kill(Leftovers::Nothing),
+        3 => Harm::Skew(rng.random_range(-3000..3000)),
+        4 => Harm::FullDisk,
+        _ => brief_accident(rng),
+    }
+}

@@ -1,0 +1,52 @@
+//! A node that lies, equivocates or goes silent loses its bond. No honest node is slashed for gaps under the tolerance.
+
+use qm_primitives::NodeId;
+use qm_protocol::{Epoch, Offence, Slashing};
+
+use super::promise;
+use crate::plan::SLOT_MS;
+use crate::{Broken, Fault, Harm, Record, Role};
+
+fn offender(record: &Record, slashing: &Slashing) -> Role {
+    let is_new = slashing.epoch > Epoch(0) && record.plan.new_epoch.is_some_and(|(_, seats)| seats.contains(slashing.node));
+    if is_new { Role::Newcomer(slashing.node) } else { Role::Node(slashing.node) }
+}
+
+fn longest_gap_slots(record: &Record, role: Role) -> u64 {
+    let gaps = record.plan.faults_of(role).filter(|fault| fault.harm.silences());
+    gaps.map(|fault| (fault.ms.end - fault.ms.start) / SLOT_MS).max().unwrap_or(0)
+}
+
+fn tolerance(record: &Record) -> u64 {
+    record.ledger.venue().genesis.terms.tolerance_slots.into()
+}
+
+pub fn only_offenders_are_slashed(record: &Record, broken: &mut Vec<Broken>) {
+    for slashing in &record.slashings {
+        let role = offender(record, slashing);
+        let did_it = |harm| matches!(harm, Harm::Misbehave(how) if how.offence() == Some(slashing.offence));
+        let is_guilty = record.plan.faults_of(role).any(|fault| did_it(fault.harm))
+            || slashing.offence == Offence::Silence && longest_gap_slots(record, role) >= tolerance(record);
+        promise!(broken, "no honest node is slashed", is_guilty, "{slashing:?}");
+    }
+}
+
+pub fn offenders_are_slashed(record: &Record, broken: &mut Vec<Broken>) {
+    const CAUGHT: &str = "an offender loses its bond";
+    let ledger_stalls = record.plan.faults.iter().filter(|fault| matches!(fault.role, Role::Validator(_))).count() > 1;
+    // A brief lie may fall between two jobs, and one that is told while many are down may reach nobody.
+    let is_plain_offence = |fault: &Fault| {
+        matches!(fault.harm, Harm::Misbehave(how) if how.offence().is_some()) && fault.ms.end - fault.ms.start >= 3 * SLOT_MS
+    };
+    let struck = NodeId::all().filter(|&seat| record.plan.faults_of(Role::Node(seat)).next().is_some()).count();
+    let has_witnesses = record.plan.catch_all || struck <= 2 && !ledger_stalls;
+    for role in NodeId::all().map(Role::Node) {
+        let own = record.slashings.iter().filter(|slashing| offender(record, slashing) == role);
+        let lost: u64 = own.map(|slashing| slashing.amount).sum();
+        if record.plan.faults_of(role).any(is_plain_offence) && has_witnesses {
+            promise!(broken, CAUGHT, lost == record.ledger.venue().genesis.terms.bond, "{role:?} lost {lost}");
+        } else if longest_gap_slots(record, role) >= tolerance(record) + 5 && !ledger_stalls {
+            promise!(broken, CAUGHT, lost > 0, "{role:?} was silent, and lost nothing");
+        }
+    }
+}

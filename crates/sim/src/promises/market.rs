@@ -1,0 +1,87 @@
+//! A placed order fills exactly once, or expires with a signed no-quote, and either way as the market's rules say.
+//!
+//! The plain matcher runs every result again, from the opening balances. Each party's statement words hold the hidden
+//! balances to it.
+
+use std::collections::BTreeMap;
+
+use qm_client::{Report, TraderOutcome};
+use qm_market::plain::Accounts;
+use qm_market::{Account, Balances, Holding, Outcome, Slot, Status, TraderId};
+use qm_matching::Sealed;
+
+use super::promise;
+use crate::cast::{MAKERS, TRADER_CLIENTS, TRADERS};
+use crate::{Broken, Harm, Record, Role};
+
+const RULES: &str = "every answer follows the market's rules";
+
+pub fn answers_follow_the_rules(record: &Record, broken: &mut Vec<Broken>) {
+    let venue = record.ledger.venue();
+    let mut accounts = Accounts {
+        traders: vec![Balances::default(); TRADERS as usize],
+        makers: vec![Balances::default(); MAKERS.into()],
+    };
+    venue.genesis.accounts().for_each(|(account, (_, opening))| *accounts.of(account) = opening.clone());
+
+    for slot in (0..record.plan.slots).map(Slot) {
+        let of_slot = |client| record.settled(client).map(|(_, settled)| settled).find(|settled| settled.slot == slot);
+        let told: BTreeMap<TraderId, TraderOutcome> = (0..TRADER_CLIENTS)
+            .filter_map(|client| of_slot(Role::Traders(client)))
+            .flat_map(|settled| settled.traders.iter().map(|told| (told.trader, *told)))
+            .collect();
+        told.values().for_each(|told| order_is_the_traders_own(record, slot, told, broken));
+        let Some((attempt, lottery)) = record.runs.get(&slot) else {
+            for (trader, told) in &told {
+                let status = told.outcome.status;
+                promise!(broken, RULES, status == Status::Refused, "refused slot {slot} told {trader} {status}");
+            }
+            continue;
+        };
+
+        let order_of = |trader| told.get(&trader).and_then(|told| told.order);
+        let takes_part = |trader| trader < attempt.roster.traders && attempt.packets.get(TraderId(trader)).is_some();
+        let present: Vec<_> = (0..TRADERS).map(takes_part).collect();
+        let sealed = Sealed {
+            slot,
+            board: &attempt.board(venue),
+            present: &present,
+            transfers: &Vec::from_iter(attempt.transfers.iter().map(|instructed| instructed.transfer)),
+            lottery: *lottery,
+            parent: &attempt.parent.seating,
+        };
+        let Ok(answers) = venue.matching.run_plain(&sealed, &mut accounts, order_of) else {
+            return promise!(broken, RULES, false, "slot {slot} does not fit the circuit");
+        };
+        let mut is_true = |account, stated: Option<(Holding, u64)>| {
+            stated.is_none_or(|(holding, amount)| accounts.of(account).get(holding) == amount)
+        };
+        for (&trader, told) in &told {
+            let index = trader.0 as usize;
+            let due = if present[index] { answers.outcomes[index] } else { Outcome::unfilled(Status::Missed) };
+            promise!(broken, RULES, told.outcome == due, "slot {slot} told {trader} {:?}, not {due:?}", told.outcome);
+            let stated = is_true(Account::Trader(trader), told.statement);
+            promise!(broken, RULES, stated, "slot {slot} stated a false balance of trader {trader}");
+        }
+        for told in of_slot(Role::Makers).into_iter().flat_map(|settled| &settled.makers) {
+            let is_right = told.report == answers.reports[usize::from(told.maker.0)];
+            let stated = is_true(Account::Maker(told.maker), told.statement);
+            promise!(broken, RULES, is_right && stated, "slot {slot} told maker {} something false", told.maker);
+        }
+    }
+}
+
+fn order_is_the_traders_own(record: &Record, slot: Slot, told: &TraderOutcome, broken: &mut Vec<Broken>) {
+    const ONCE: &str = "a placed order is answered exactly once";
+    let (trader, client) = (told.trader, Role::of(told.trader));
+    let asked = record.asked.get(&(slot, trader)).copied();
+    promise!(broken, ONCE, told.order.is_none() || told.order == asked, "slot {slot} has an order that {trader} never gave");
+
+    let mut reports = record.reports.get(&client).into_iter().flatten();
+    let queued = reports.any(|(_, report)| matches!(*report, Report::Queued(who, at) if (who, at) == (trader, slot)));
+    // A client that crashed may have lost an order that it had not sent, or that was not in the slot.
+    let crashed = record.plan.faults_of(client).any(|fault| matches!(fault.harm, Harm::Kill(_)));
+    let is_forgotten = queued && told.order.is_none();
+    let is_excused = crashed && matches!(told.outcome.status, Status::Missed | Status::Refused);
+    promise!(broken, ONCE, !is_forgotten || is_excused, "trader {trader}'s order for slot {slot} was forgotten");
+}

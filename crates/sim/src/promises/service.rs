@@ -1,0 +1,97 @@
+//! Each slot yields one result. Clients see results in slot order, within a bounded number of slots, or get an
+//! explicit refusal. Faults cost only time.
+
+use qm_client::{Report, Trouble};
+use qm_market::Slot;
+use qm_primitives::NodeSet;
+use qm_protocol::Epoch;
+
+use super::promise;
+use crate::cast::TRADER_CLIENTS;
+use crate::plan::SLOT_MS;
+use crate::{Broken, Harm, Record, Role};
+
+fn clients() -> impl Iterator<Item = Role> {
+    (0..TRADER_CLIENTS).map(Role::Traders).chain([Role::Makers, Role::Feed])
+}
+
+pub fn one_result_in_order(record: &Record, broken: &mut Vec<Broken>) {
+    const ONE: &str = "each slot has one result, seen once and in order";
+    for (at, (slot, _)) in (0..).zip(&record.verdicts) {
+        promise!(broken, ONE, *slot == Slot(at), "the ledger's verdict number {at} is for slot {slot}");
+    }
+    for client in clients() {
+        for (at, (_, settled)) in record.settled(client).enumerate() {
+            let agrees = record.verdicts.get(at) == Some(&(settled.slot, settled.verdict.clone()));
+            promise!(broken, ONE, agrees, "{client:?} delivered {settled:?} in place {at}");
+        }
+    }
+}
+
+/// The bound holds while the ledger and one relay are up, for a client that is itself well. Otherwise the client must
+/// say by then that it does not know.
+pub fn answers_come_in_time(record: &Record, broken: &mut Vec<Broken>) {
+    let Some(schedule) = record.ledger.schedule() else { return };
+    let terms = &record.ledger.venue().genesis.terms;
+    let struck = |is: fn(&Role) -> bool| record.plan.faults.iter().filter(|fault| is(&fault.role)).count();
+    let served = struck(|role| matches!(role, Role::Validator(_))) < 2 && struck(|role| matches!(role, Role::Relay(_))) < 2;
+    for client in clients().filter(|&client| record.plan.faults_of(client).next().is_none()) {
+        for slot in (0..record.plan.slots).map(Slot) {
+            let bound = schedule.close(slot) + terms.span(terms.deadline_slots + 2);
+            let told = record.reports.get(&client).into_iter().flatten().any(|(at, report)| match report {
+                Report::Settled(settled) => settled.slot == slot && *at <= bound,
+                Report::Unknown(unknown) => *unknown == slot && *at <= bound && !served,
+                _ => false,
+            });
+            promise!(broken, "an answer comes within a bound", told, "{client:?} had none for slot {slot}");
+        }
+    }
+}
+
+pub fn nothing_is_amiss(record: &Record, broken: &mut Vec<Broken>) {
+    for (role, why) in &record.halts {
+        let has_cause = record.plan.faults_of(*role).any(|fault| fault.harm == Harm::FullDisk);
+        promise!(broken, "no process stops", has_cause, "{role:?} halted: {why}");
+    }
+    for (client, reports) in &record.reports {
+        for (_, report) in reports {
+            let is_alarm = match report {
+                Report::Mismatch(..) | Report::Lost(_) | Report::Trouble(Trouble::ForeignPacket(..)) => true,
+                Report::Trouble(Trouble::Relay { relay, .. }) => {
+                    let mut faults = record.plan.faults_of(Role::Relay(relay.0.into()));
+                    !faults.any(|fault| matches!(fault.harm, Harm::Misbehave(_)))
+                }
+                _ => false,
+            };
+            promise!(broken, "no client raises a false alarm", !is_alarm, "{client:?} reported {report:?}");
+        }
+    }
+}
+
+pub fn the_venue_recovers(record: &Record, broken: &mut Vec<Broken>) {
+    const RECOVERS: &str = "the venue recovers";
+    let (plan, ledger) = (&record.plan, &record.ledger);
+    let last = Slot(ledger.next_verdict().0.saturating_sub(1));
+    let Some((attempt, _)) = record.runs.get(&last).filter(|_| last.0 * SLOT_MS > plan.healed_ms()) else {
+        return promise!(broken, RECOVERS, false, "the last verdict is {:?}", record.verdicts.last());
+    };
+    let epoch = Epoch(plan.new_epoch.is_some().into());
+    let members = ledger.epoch(epoch).map_or(NodeSet::ALL, |epoch| epoch.members());
+    let is_whole = attempt.epoch == epoch && attempt.crew.members.covers(members);
+    promise!(broken, RECOVERS, is_whole, "slot {last} was run by {:?} of {:?}", attempt.crew, attempt.epoch);
+
+    for slot in record.runs.keys().filter(|slot| slot.0 < plan.slots) {
+        promise!(broken, "every result is proved", record.proved.contains(slot), "slot {slot} is not");
+    }
+    for client in clients() {
+        let seen = record.settled(client).count() as u64;
+        promise!(broken, "every order gets its answer", seen >= plan.slots, "{client:?} has seen only {seen} slots");
+        let checked = |slot: Slot| {
+            let mut reports = record.reports.get(&client).into_iter().flatten();
+            reports.any(|(_, report)| matches!(report, Report::Proved(proved) if *proved == slot))
+        };
+        let unchecked = record.runs.keys().find(|&&slot| slot.0 < plan.slots && !checked(slot));
+        let is_excused = plan.faults_of(client).next().is_some();
+        promise!(broken, "every fingerprint is checked", is_excused || unchecked.is_none(), "{client:?}: {unchecked:?}");
+    }
+}

@@ -1,0 +1,84 @@
+//! What honest processes must never send, whether or not anybody notices. These are the traps of `docs/security.md`.
+
+use std::collections::BTreeMap;
+
+use qm_market::{Slot, TraderId};
+use qm_mpc::{JobId, Kind};
+use qm_primitives::Digest;
+use qm_protocol::{LedgerMessage, Message, Says, Transaction};
+
+use super::promise;
+use crate::{Broken, Harm, Record, Role};
+
+/// Somewhere that only one thing may ever be said.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Place {
+    Packet(TraderId, Slot),
+    Receipt(Role, Slot),
+    Vote(Role, JobId),
+    Header(Role, JobId, u32),
+    /// Shared by all honest nodes: shares that follow from two transcripts give a secret away.
+    Transcript(JobId, u32),
+    /// The one attempt that a tape serves.
+    Tape(JobId),
+    /// A tape is either assigned or void.
+    Fate(JobId),
+}
+
+#[derive(Default)]
+pub struct Wire {
+    said: BTreeMap<Place, Digest>,
+    pub broken: Vec<Broken>,
+}
+
+impl Wire {
+    pub fn see(&mut self, record: &Record, from: Role, message: &Message) {
+        if record.plan.faults_of(from).any(|fault| matches!(fault.harm, Harm::Misbehave(_))) {
+            return;
+        }
+        let is_node = matches!(from, Role::Node(_) | Role::Newcomer(_));
+        match message {
+            Message::Packet(packet) => self.once(Place::Packet(packet.trader, packet.slot), &packet.words),
+            Message::Receipt(full) if is_node => self.once(Place::Receipt(from, full.receipt.body.slot), &full.receipt),
+            Message::Vote(vote) => self.once(Place::Vote(from, vote.claim.attempt), &vote.claim),
+            Message::Work(_, qm_mpc::Message::Part(_, part)) => {
+                let header = &part.header.body;
+                self.once(Place::Header(from, header.job, header.round), header);
+                if header.kind == Kind::Shares {
+                    self.once(Place::Transcript(header.job, header.round), &header.transcript);
+                }
+            }
+            Message::Lottery(slot, _) => {
+                let is_sealed = *slot < record.ledger.next_seal();
+                promise!(self.broken, "the lottery is drawn after the seal", is_sealed, "{from:?}, slot {slot}");
+                for attempt in record.ledger.jobs().filter_map(|open| open.attempt.as_ref()) {
+                    self.once(Place::Tape(attempt.tape), &attempt.job);
+                    self.once(Place::Fate(attempt.tape), &"assigned");
+                }
+            }
+            Message::Seeds(tape, _) => self.once(Place::Fate(*tape), &"void"),
+            Message::Release(slot, _) => self.release(record, from, *slot),
+            Message::Ledger(LedgerMessage::Submit(transaction)) if is_node => match transaction {
+                Transaction::LateReceipt(receipt) => self.once(Place::Receipt(from, receipt.body.slot), receipt),
+                Transaction::Notice(notice) => {
+                    if let Says::Release(slot, _) = notice.body.says {
+                        self.release(record, from, slot);
+                    }
+                }
+                _ => {}
+            },
+            _ => {}
+        }
+    }
+
+    fn release(&mut self, record: &Record, from: Role, slot: Slot) {
+        let is_final = record.runs.contains_key(&slot);
+        promise!(self.broken, "nonces come out only after the result", is_final, "{from:?}, slot {slot}");
+    }
+
+    fn once(&mut self, place: Place, what: &impl borsh::BorshSerialize) {
+        let what = Digest::of("quillmark simulator wire", what);
+        let first = *self.said.entry(place).or_insert(what);
+        promise!(self.broken, "one thing is said in one place", first == what, "two were in {place:?}");
+    }
+}

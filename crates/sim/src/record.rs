@@ -1,0 +1,84 @@
+//! What came of a run.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use qm_client::{Report, Settled};
+use qm_ledger::{Attempt, Ledger};
+use qm_market::{Order, Slot, TraderId};
+use qm_primitives::{Digest, Time};
+use qm_protocol::{Block, Bulletin, Slashing, Verdict};
+
+use crate::world::Transmission;
+use crate::{Broken, Plan, Role};
+
+/// All that is needed to judge a run. Its fields are public so that tests can plant faults in it.
+pub struct Record {
+    /// What was run.
+    pub plan: Plan,
+    /// An observer's ledger, which is given each block the moment that it is final.
+    pub ledger: Ledger,
+    /// The ledger's word on each slot, in the order given.
+    pub verdicts: Vec<(Slot, Verdict)>,
+    /// For each result, the attempt that made it, and what drew its lottery.
+    pub runs: BTreeMap<Slot, (Arc<Attempt>, Digest)>,
+    /// The results that have a proof.
+    pub proved: Vec<Slot>,
+    /// Every penalty.
+    pub slashings: Vec<Slashing>,
+    /// The orders that clients were given.
+    pub asked: BTreeMap<(Slot, TraderId), Order>,
+    /// What each client reported, and when.
+    pub reports: BTreeMap<Role, Vec<(Time, Report)>>,
+    /// Processes that stopped by themselves, and why.
+    pub halts: Vec<(Role, String)>,
+    /// Promises that were seen broken on the wire.
+    pub on_the_wire: Vec<Broken>,
+    /// What an observer of every link saw, if the plan asked for it.
+    pub trace: Vec<Transmission>,
+}
+
+impl Record {
+    pub(crate) fn new(plan: Plan, ledger: Ledger) -> Self {
+        let (verdicts, runs, proved, slashings, asked, reports, halts, on_the_wire, trace) = Default::default();
+        Self { plan, ledger, verdicts, runs, proved, slashings, asked, reports, halts, on_the_wire, trace }
+    }
+
+    pub(crate) fn apply(&mut self, block: &Block) {
+        for bulletin in self.ledger.apply(block).header.bulletins {
+            match bulletin {
+                Bulletin::Verdict(slot, verdict) => {
+                    let run = |record: &qm_ledger::SlotRecord| {
+                        Some((record.attempt.clone()?, record.result.as_ref()?.claim.lottery))
+                    };
+                    if let (Verdict::Result { .. }, Some(run)) = (&verdict, self.ledger.slot(slot).and_then(run)) {
+                        self.runs.insert(slot, run);
+                    }
+                    self.verdicts.push((slot, verdict));
+                }
+                Bulletin::Proved { slot, .. } => self.proved.push(slot),
+                Bulletin::Slashed(slashing) => self.slashings.push(slashing),
+                _ => {}
+            }
+        }
+    }
+
+    /// The slots that a client delivered, in the order in which it did, each with its time.
+    pub fn settled(&self, client: Role) -> impl DoubleEndedIterator<Item = (Time, &Settled)> {
+        self.reports.get(&client).into_iter().flatten().filter_map(|(at, report)| match report {
+            Report::Settled(settled) => Some((*at, &**settled)),
+            _ => None,
+        })
+    }
+
+    /// The slots with orders that the ledger refused.
+    pub fn refused(&self) -> Vec<Slot> {
+        (0..self.plan.slots).map(Slot).filter(|slot| !self.runs.contains_key(slot)).collect()
+    }
+
+    /// The longest that the makers' client waited for a slot with orders, from its close.
+    pub fn longest_wait_ms(&self) -> u128 {
+        let wait = |(at, settled): (Time, &Settled)| Some(at.since(self.ledger.schedule()?.close(settled.slot)));
+        self.settled(Role::Makers).take(self.plan.slots as usize).filter_map(wait).max().unwrap_or_default().as_millis()
+    }
+}

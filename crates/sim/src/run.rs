@@ -1,0 +1,245 @@
+//! Plays a [`Plan`].
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::{self, AtomicU64};
+use std::time::Duration;
+
+use qm_client::Command;
+use qm_ledger::Ledger;
+use qm_market::Slot;
+use qm_primitives::{Time, remembering_signatures};
+use qm_protocol::Schedule;
+
+use crate::cast::Cast;
+use crate::flow::Flow;
+use crate::ordering::Ordering;
+use crate::plan::SLOT_MS;
+use crate::promises::Wire;
+use crate::world::{Happening, World};
+use crate::{Broken, Fault, Harm, Leftovers, Plan, Record, Role};
+
+const START: Time = Time(1_800_000_000_000_000);
+/// A venue that has not opened by then never will.
+const OPENING_LIMIT: Duration = Duration::from_secs(60);
+/// A run ends as soon as the venue is well again, and at the latest this long after the last fault and order.
+const RECOVERY_LIMIT_SLOTS: u64 = 40;
+
+enum Cue {
+    Quotes(Slot),
+    Orders(Slot),
+    Start(Role),
+    Strike(Fault),
+    Heal(Fault),
+    BackUp,
+    /// Ends the run if the venue has recovered.
+    Look,
+}
+
+struct Run {
+    world: World,
+    cast: Cast,
+    ordering: Ordering,
+    flow: Flow,
+    wire: Wire,
+    cues: BTreeMap<(Time, usize), Cue>,
+    record: Record,
+}
+
+/// Runs a plan, on one thread. `RUST_LOG` turns on every process's log, marked with its machine and the virtual time.
+pub fn simulate(plan: &Plan) -> Record {
+    if std::env::var_os("RUST_LOG").is_some() {
+        let log = tracing_subscriber::fmt().without_time().with_ansi(false);
+        // Another run may have done it already.
+        let _ = log.with_env_filter(tracing_subscriber::EnvFilter::from_default_env()).try_init();
+    }
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("a thread can be started");
+    pool.install(|| remembering_signatures(|| Run::new(plan).play()))
+}
+
+/// Runs the plan drawn from each seed, on every core, and returns the first broken promise of each run that has one.
+pub fn explore(seeds: Range<u64>) -> Vec<(u64, Broken)> {
+    let next = AtomicU64::new(seeds.start);
+    let attempt = |seed| match catch_unwind(AssertUnwindSafe(|| simulate(&Plan::drawn(seed)).broken_promises())) {
+        Ok(broken) => broken.into_iter().next().map(|first| (seed, first)),
+        Err(_) => Some((seed, Broken { promise: "no process stops", how: "one panicked".to_owned() })),
+    };
+    let work = || -> Vec<_> {
+        let seeds = std::iter::repeat_with(|| next.fetch_add(1, atomic::Ordering::Relaxed)).take_while(|s| *s < seeds.end);
+        seeds.filter_map(attempt).collect()
+    };
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let mut failures: Vec<_> = std::thread::scope(|scope| {
+        let threads: Vec<_> = (0..cores).map(|_| scope.spawn(work)).collect();
+        threads.into_iter().flat_map(|thread| thread.join().expect("panics are caught")).collect()
+    });
+    failures.sort_by_key(|&(seed, _)| seed);
+    failures
+}
+
+impl Run {
+    fn new(plan: &Plan) -> Self {
+        let mut world = World::new(plan.seed, START, plan.weather);
+        if plan.tapped {
+            world.tap();
+        }
+        let cast = Cast::new(plan, &mut world);
+        Self {
+            ordering: Ordering::new(std::array::from_fn(|index| cast.machine(Role::Validator(index))), START),
+            flow: Flow::new(plan.seed),
+            wire: Wire::default(),
+            cues: BTreeMap::new(),
+            record: Record::new(plan.clone(), Ledger::new(cast.venue.clone())),
+            world,
+            cast,
+        }
+    }
+
+    fn play(mut self) -> Record {
+        for role in self.cast.roles().to_vec() {
+            if matches!(role, Role::Node(_) | Role::Newcomer(_)) {
+                self.world.set_clique(self.cast.machine(role), 0);
+            }
+            if !matches!(role, Role::Node(seat) if self.record.plan.latecomers.contains(seat)) {
+                self.start(role);
+            }
+        }
+        while self.record.ledger.schedule().is_none() && self.world.now() < START + OPENING_LIMIT {
+            self.step(START + OPENING_LIMIT);
+        }
+        if let Some(schedule) = self.record.ledger.schedule() {
+            self.write_cues(schedule);
+        }
+        while let Some(((at, _), cue)) = self.cues.pop_first() {
+            while self.world.now() < at {
+                self.step(at);
+            }
+            self.take(cue);
+        }
+        self.record.trace = self.world.trace().to_vec();
+        self.record.on_the_wire = self.wire.broken;
+        self.record
+    }
+
+    fn write_cues(&mut self, schedule: Schedule) {
+        let plan = self.record.plan.clone();
+        let at = |ms| schedule.first_close + Duration::from_millis(ms);
+        let mut cue = |at: Time, cue| drop(self.cues.insert((at, self.cues.len()), cue));
+        cue(at(0), Cue::BackUp);
+        for seat in plan.latecomers.iter() {
+            cue(at(SLOT_MS), Cue::Start(Role::Node(seat)));
+        }
+        for slot in 0..plan.slots {
+            cue(at(slot * SLOT_MS) - Duration::from_millis(SLOT_MS), Cue::Quotes(Slot(slot)));
+            cue(at(slot * SLOT_MS) - Duration::from_millis(SLOT_MS * 3 / 4), Cue::Orders(Slot(slot)));
+        }
+        for fault in &plan.faults {
+            cue(at(fault.ms.start), Cue::Strike(fault.clone()));
+            cue(at(fault.ms.end), Cue::Heal(fault.clone()));
+        }
+        let quiet = plan.slots.max(plan.healed_ms() / SLOT_MS + 2);
+        for slot in quiet..quiet + RECOVERY_LIMIT_SLOTS {
+            cue(at(slot * SLOT_MS + SLOT_MS * 9 / 10), Cue::Look);
+        }
+    }
+
+    fn take(&mut self, cue: Cue) {
+        match cue {
+            Cue::Quotes(slot) => {
+                for (role, command) in self.flow.commands(&self.cast, &self.record.plan, slot) {
+                    self.command(role, command);
+                }
+            }
+            Cue::Orders(slot) => {
+                for (trader, order) in self.flow.orders(self.record.plan.demand, slot) {
+                    self.record.asked.insert((slot, trader), order);
+                    self.command(Role::of(trader), Command::Order { trader, order, slot: Some(slot) });
+                }
+            }
+            Cue::Start(role) => self.start(role),
+            Cue::Strike(fault) => self.strike(&fault),
+            Cue::Heal(fault) => self.heal(&fault),
+            Cue::BackUp => self.cast.back_up(),
+            Cue::Look if self.record.has_recovered() => self.cues.clear(),
+            Cue::Look => {}
+        }
+    }
+
+    fn command(&mut self, client: Role, command: Command) {
+        self.world.tell(self.cast.machine(client), qm_client::Note::Command(command), Duration::ZERO);
+    }
+
+    fn start(&mut self, role: Role) {
+        let resume = self.record.settled(role).next_back().map_or(Slot(0), |(_, settled)| settled.slot.next());
+        self.cast.start(&mut self.world, &self.record.plan, role, resume);
+    }
+
+    fn strike(&mut self, &Fault { role, harm, .. }: &Fault) {
+        tracing::info!(?role, ?harm, "a fault starts");
+        let machine = self.cast.machine(role);
+        match harm {
+            Harm::Kill(_) => self.world.kill(machine),
+            Harm::Pause => self.world.pause(machine),
+            Harm::Partition(side) => self.world.set_side(machine, side),
+            Harm::SplitFromNodes(side) => self.world.set_clique(machine, side),
+            Harm::Skew(ms) => self.world.set_skew(machine, ms * 1000),
+            Harm::FullDisk => self.cast.disk(role).set_full(true),
+            Harm::Misbehave(_) => {}
+        }
+    }
+
+    fn heal(&mut self, &Fault { role, harm, .. }: &Fault) {
+        tracing::info!(?role, ?harm, "a fault ends");
+        let machine = self.cast.machine(role);
+        match harm {
+            Harm::Kill(leftovers) => self.restart(role, leftovers),
+            Harm::Pause => self.world.resume(machine),
+            Harm::Partition(_) => self.world.set_side(machine, 0),
+            Harm::SplitFromNodes(_) => self.world.set_clique(machine, 0),
+            Harm::Skew(_) => self.world.set_skew(machine, 0),
+            Harm::FullDisk => {
+                self.cast.disk(role).set_full(false);
+                if !self.world.answers(machine, machine) {
+                    self.restart(role, Leftovers::Everything);
+                }
+            }
+            Harm::Misbehave(_) => {}
+        }
+    }
+
+    fn restart(&mut self, role: Role, leftovers: Leftovers) {
+        self.cast.leave(role, leftovers).expect("a disk in memory that is not full never fails");
+        if let Role::Validator(index) = role {
+            self.ordering.restarted(index, leftovers != Leftovers::Everything);
+        }
+        self.start(role);
+    }
+
+    /// Runs until something happens, or until `end`.
+    fn step(&mut self, end: Time) {
+        for happening in self.world.run_until(end.min(self.ordering.wake_at())) {
+            match happening {
+                Happening::Sent(machine, message) => {
+                    self.wire.see(&self.record, self.cast.roles()[machine.0], &message);
+                }
+                Happening::Halt(machine, why) => self.record.halts.push((self.cast.roles()[machine.0], why)),
+                Happening::Report(machine, note) => match (self.cast.roles()[machine.0], note) {
+                    (Role::Validator(index), note) => {
+                        if let Ok(qm_validator::Note::Reply(reply)) = note.downcast().map(|note| *note)
+                            && let Some(block) = self.ordering.hear(&mut self.world, index, reply)
+                        {
+                            self.record.apply(&block);
+                        }
+                    }
+                    (role, note) => {
+                        if let Ok(qm_client::Note::Report(report)) = note.downcast().map(|note| *note) {
+                            self.record.reports.entry(role).or_default().push((self.world.now(), report));
+                        }
+                    }
+                },
+            }
+        }
+        self.ordering.tick(&mut self.world);
+    }
+}

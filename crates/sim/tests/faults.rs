@@ -1,0 +1,193 @@
+//! Named faults, each on the whole venue, and schedules drawn at random.
+
+use qm_client::Report;
+use qm_market::{Slot, Status};
+use qm_primitives::{NodeId, NodeSet};
+use qm_protocol::{Offence, Refusal, Verdict};
+use qm_sim::adversary::Misbehaviour;
+use qm_sim::world::Weather;
+use qm_sim::{Harm, Leftovers, Plan, Record, Role, explore, simulate};
+
+const KILL: Harm = Harm::Kill(Leftovers::Everything);
+
+#[track_caller]
+fn keeps_its_promises(plan: &Plan) -> Record {
+    let record = simulate(plan);
+    record.assert_promises_kept();
+    record
+}
+
+#[track_caller]
+fn costs_no_slot(plan: &Plan) -> Record {
+    let record = keeps_its_promises(plan);
+    assert_eq!(record.refused(), []);
+    assert!(record.longest_wait_ms() < 3000, "a client waited {} ms", record.longest_wait_ms());
+    record
+}
+
+fn offences(record: &Record) -> Vec<(usize, Offence)> {
+    let mut offences: Vec<_> = record.slashings.iter().map(|each| (each.node.index(), each.offence)).collect();
+    offences.dedup();
+    offences
+}
+
+fn seats(indices: &[usize]) -> NodeSet {
+    indices.iter().copied().filter_map(NodeId::new).collect()
+}
+
+#[test]
+fn a_calm_venue_gives_every_kind_of_answer() {
+    let record = costs_no_slot(&Plan::calm(1, 30));
+    let told = (0..3).flat_map(|client| record.settled(Role::Traders(client))).flat_map(|(_, slot)| &slot.traders);
+    let statuses: Vec<_> = told.map(|told| told.outcome.status).collect();
+    for status in Status::ALL.into_iter().filter(|&status| status != Status::Refused) {
+        assert!(statuses.contains(&status), "nobody was told {status}");
+    }
+    let verdicts: Vec<_> = record.ledger.settled_transfers().map(|transfer| transfer.took_effect).collect();
+    assert!(verdicts.contains(&true) && verdicts.contains(&false));
+}
+
+#[test]
+fn a_run_repeats_from_its_seed() {
+    let plan = Plan { tapped: true, ..Plan::drawn(3) };
+    assert!(simulate(&plan).trace == simulate(&plan).trace);
+}
+
+#[test]
+fn lost_doubled_and_reordered_messages_cost_no_slot() {
+    costs_no_slot(&Plan { weather: Weather::FOUL, ..Plan::calm(2, 12) });
+}
+
+#[test]
+fn a_three_second_pause_every_ten_seconds_costs_nothing() {
+    let pause = |plan: Plan, n: u64| plan.with(n * 10_007..n * 10_007 + 3000, Role::nodes([1]), Harm::Pause);
+    assert_eq!(offences(&costs_no_slot(&(0..6).fold(Plan::calm(3, 60), pause))), []);
+}
+
+#[test]
+fn two_dead_nodes_cost_no_slot_and_are_slashed_for_silence() {
+    let record = costs_no_slot(&Plan::calm(4, 20).with(2040..19_000, Role::nodes([1, 5]), KILL));
+    assert!(offences(&record).contains(&(1, Offence::Silence)) && offences(&record).contains(&(5, Offence::Silence)));
+}
+
+#[test]
+fn a_node_comes_back_from_any_disk() {
+    for leftovers in [Leftovers::Old, Leftovers::Garbled, Leftovers::Nothing] {
+        costs_no_slot(&Plan::calm(5, 10).with(3060..6000, Role::nodes([0, 2]), Harm::Kill(leftovers)));
+    }
+}
+
+#[test]
+fn a_clock_that_is_off_costs_nothing() {
+    let plan = Plan::calm(6, 20).with(0..18_000, Role::nodes([2]), Harm::Skew(2500));
+    costs_no_slot(&plan.with(0..18_000, Role::nodes([3]), Harm::Skew(-2500)));
+}
+
+#[test]
+fn a_ledger_that_stalls_slashes_nobody_and_clients_say_that_they_do_not_know() {
+    let record = keeps_its_promises(&Plan::calm(7, 8).with(2500..27_000, [0, 1].map(Role::Validator), Harm::Pause));
+    assert!(record.reports[&Role::Traders(0)].iter().any(|(_, report)| matches!(report, Report::Unknown(_))));
+}
+
+#[test]
+fn losing_a_validator_and_a_relay_costs_no_slot() {
+    let plan = Plan::calm(8, 10).with(1020..6000, [Role::Validator(0)], Harm::Kill(Leftovers::Nothing));
+    costs_no_slot(&plan.with(3000..8000, [Role::Relay(0)], KILL));
+}
+
+#[test]
+fn a_hostile_relay_and_a_hostile_validator_cost_no_slot() {
+    let hostile = [Role::Relay(1), Role::Validator(2)];
+    costs_no_slot(&Plan::calm(9, 10).with(0..9000, hostile, Harm::Misbehave(Misbehaviour::Garble)));
+}
+
+#[test]
+fn no_result_is_lost_when_everything_loses_power() {
+    for at_ms in (3000..3300).step_by(60) {
+        let everything = Role::nodes(0..7).chain((0..4).map(Role::Validator)).chain((0..2).map(Role::Relay));
+        keeps_its_promises(&Plan::calm(at_ms, 8).with(at_ms..at_ms + 1500, everything, KILL));
+    }
+}
+
+#[test]
+fn each_offence_costs_the_whole_bond_and_no_slot() {
+    for how in [Misbehaviour::Lie, Misbehaviour::LieOnTape, Misbehaviour::Equivocate] {
+        let record = costs_no_slot(&Plan::calm(10, 8).with(1000..4000, Role::nodes([3]), Harm::Misbehave(how)));
+        assert_eq!(offences(&record), Vec::from_iter(how.offence().map(|offence| (3, offence))));
+    }
+}
+
+/// Four die at some moment of a slot, after two of the three survivors have missed tapes.
+#[test]
+fn every_triple_trades_on_alone() {
+    std::thread::scope(|scope| {
+        for (n, triple) in (0..).zip(NodeSet::ALL.subsets(3)) {
+            let (dead, at_ms) = ((NodeSet::ALL - triple).iter().map(Role::Node), 6000 + n * n * 4 / 5);
+            let plan = Plan { stock_slots: 8, ..Plan::calm(n, 11) }
+                .with(500..2500, triple.iter().take(2).map(Role::Node), Harm::Pause)
+                .with(at_ms..11_500, dead, KILL);
+            scope.spawn(move || {
+                let record = keeps_its_promises(&plan);
+                assert!(record.refused().len() <= 1, "{triple:?} refused {:?}", record.refused());
+                assert_eq!(record.runs[&Slot(10)].0.crew.members, triple);
+            });
+        }
+    });
+}
+
+#[test]
+fn three_nodes_refuse_slots_once_the_stock_is_gone_and_trading_resumes_with_five() {
+    let record = keeps_its_promises(&Plan::calm(11, 16).with(1500..10_500, Role::nodes([0, 2, 3, 6]), KILL));
+    assert!(record.verdicts.iter().any(|(_, verdict)| *verdict == Verdict::Refused(Refusal::NoStock)));
+    assert!(record.runs.contains_key(&Slot(3)) && record.runs.contains_key(&Slot(15)));
+}
+
+#[test]
+fn a_liar_among_three_causes_no_wrong_answer_and_is_named_when_five_are_back() {
+    let plan = Plan { stock_slots: 12, catch_all: true, ..Plan::calm(12, 12) }
+        .with(1500..9500, Role::nodes([0, 2, 3, 6]), Harm::Pause)
+        .with(3000..6000, Role::nodes([1]), Harm::Misbehave(Misbehaviour::Lie));
+    assert_eq!(offences(&keeps_its_promises(&plan)), [(1, Offence::WrongShare)]);
+}
+
+/// Both triples reach the ledger, and neither reaches the other.
+#[test]
+fn two_disjoint_triples_never_yield_two_results() {
+    let plan = Plan { stock_slots: 12, ..Plan::calm(13, 10) }
+        .with(2030..8000, Role::nodes([0, 1, 2]), Harm::SplitFromNodes(1))
+        .with(2030..8000, Role::nodes([3, 4, 5]), Harm::SplitFromNodes(2));
+    keeps_its_promises(&plan);
+}
+
+#[test]
+fn keys_are_made_with_two_nodes_away() {
+    costs_no_slot(&Plan { latecomers: seats(&[0, 1]), ..Plan::calm(14, 8) });
+}
+
+#[test]
+fn keys_are_rotated_with_no_balance_lost() {
+    costs_no_slot(&Plan { new_epoch: Some((1, NodeSet::EMPTY)), ..Plan::calm(15, 24) });
+}
+
+#[test]
+fn an_ejected_node_is_replaced_with_no_balance_lost() {
+    let plan = Plan { new_epoch: Some((4, seats(&[4]))), ..Plan::calm(16, 24) };
+    costs_no_slot(&plan.with(0..3000, Role::nodes([4]), Harm::Misbehave(Misbehaviour::Lie)));
+}
+
+#[test]
+fn a_trader_that_crashes_learns_what_became_of_its_orders() {
+    for (seed, leftovers) in (17..).zip([Leftovers::Everything, Leftovers::Old, Leftovers::Nothing]) {
+        let plan = Plan::calm(seed, 10).with(2600..2700, [Role::Traders(0)], Harm::Kill(leftovers));
+        costs_no_slot(&plan.with(3600..7000, [Role::Traders(1)], Harm::Kill(leftovers)));
+    }
+}
+
+/// `QUILLMARK_SCHEDULES` says how many.
+#[test]
+fn schedules_of_mixed_faults_keep_every_promise() {
+    let count = std::env::var("QUILLMARK_SCHEDULES").map_or(8, |text| text.parse().unwrap());
+    let failures: Vec<_> = explore(0..count).iter().map(|(seed, broken)| format!("seed {seed}: {broken}")).collect();
+    let repeat = "to repeat one: cargo run --release -p qm-sim --example simulate -- SEED";
+    assert!(failures.is_empty(), "{}\n{repeat}", failures.join("\n"));
+}

@@ -1,0 +1,90 @@
+//! The checks can fail. Each test plants one bug in a sound run, and names the promise that must catch it.
+
+use std::sync::Arc;
+
+use qm_client::{Report, Settled};
+use qm_market::{Outcome, Status};
+use qm_sim::adversary::Misbehaviour;
+use qm_sim::{Demand, Harm, Leftovers, Plan, Record, Role, simulate};
+
+const CLIENT: Role = Role::Traders(0);
+
+fn plan() -> Plan {
+    Plan { demand: Demand::Flood, ..Plan::calm(1, 6) }
+}
+
+#[track_caller]
+fn is_caught_by(promise: &str, plan: &Plan, plant: impl FnOnce(&mut Record)) {
+    let mut record = simulate(plan);
+    record.assert_promises_kept();
+    plant(&mut record);
+    let broken = record.broken_promises();
+    assert!(broken.iter().any(|broken| broken.promise == promise), "{broken:?}");
+}
+
+fn reports(record: &mut Record) -> &mut Vec<(qm_primitives::Time, Report)> {
+    record.reports.entry(CLIENT).or_default()
+}
+
+fn each_slot(record: &mut Record, change: impl Fn(&mut Settled)) {
+    for (_, report) in reports(record) {
+        if let Report::Settled(settled) = report {
+            change(Arc::make_mut(settled));
+        }
+    }
+}
+
+#[test]
+fn a_fill_that_is_reported_as_no_quote() {
+    is_caught_by("every answer follows the market's rules", &plan(), |record| {
+        each_slot(record, |slot| {
+            let fills = slot.traders.iter_mut().filter(|told| told.outcome.status == Status::Filled);
+            fills.for_each(|told| told.outcome = Outcome::unfilled(Status::NoQuote));
+        });
+    });
+}
+
+#[test]
+fn a_balance_that_is_off_by_one() {
+    is_caught_by("every answer follows the market's rules", &plan(), |record| {
+        each_slot(record, |slot| slot.traders[0].statement.iter_mut().for_each(|(_, amount)| *amount += 1));
+    });
+}
+
+#[test]
+fn a_slot_that_is_delivered_twice() {
+    is_caught_by("each slot has one result, seen once and in order", &plan(), |record| {
+        let again = reports(record).iter().find(|(_, report)| matches!(report, Report::Settled(_))).cloned();
+        reports(record).extend(again);
+    });
+}
+
+#[test]
+fn answers_that_come_late() {
+    is_caught_by("an answer comes within a bound", &plan(), |record| {
+        reports(record).iter_mut().for_each(|(at, _)| at.0 += 7_000_000);
+    });
+}
+
+#[test]
+fn a_result_with_no_proof() {
+    is_caught_by("every result is proved", &plan(), |record| record.proved.retain(|slot| slot.0 != 2));
+}
+
+#[test]
+fn a_slashing_without_an_offence_and_an_offence_without_a_slashing() {
+    let liar = plan().with(0..3000, Role::nodes([2]), Harm::Misbehave(Misbehaviour::Lie));
+    is_caught_by("no honest node is slashed", &liar, |record| record.plan.faults.clear());
+    is_caught_by("an offender loses its bond", &liar, |record| record.slashings.clear());
+}
+
+/// With the same entropy after a restart, a node takes its old away notice for its new one, and goes back to a slot
+/// that it has signed for. The stall keeps that slot unsealed.
+#[test]
+fn a_node_that_forgets_what_it_signed() {
+    let plan = plan().with(2100..2101, Role::nodes([2]), Harm::Kill(Leftovers::Everything));
+    let plan = plan.with(1990..3500, [0, 1].map(Role::Validator), Harm::Pause);
+    simulate(&plan).assert_promises_kept();
+    let broken = simulate(&Plan { stale_entropy: true, ..plan }).broken_promises();
+    assert!(broken.iter().any(|broken| broken.promise == "one thing is said in one place"), "{broken:?}");
+}

@@ -1,0 +1,52 @@
+//! What an observer of every link sees does not depend on the orders.
+
+use qm_market::{Asset, Lots, Order, Price, Side};
+use qm_sim::adversary::Misbehaviour;
+use qm_sim::{Demand, Harm, Leftovers, Plan, Role, simulate};
+
+const BUY: Order = Order { asset: Asset(0), side: Side::Buy, size: Lots(10), limit: Price(1100) };
+
+/// One order that differs in each respect, and more orders than lanes.
+const DEMANDS: [Demand; 8] = [
+    Demand::One(BUY),
+    Demand::One(Order { asset: Asset(1), ..BUY }),
+    Demand::One(Order { side: Side::Sell, limit: Price(900), ..BUY }),
+    Demand::One(Order { size: Lots(900), ..BUY }),
+    Demand::One(Order { limit: Price(1), ..BUY }),
+    Demand::One(Order { size: Lots(60_000), ..BUY }),
+    Demand::Mixed,
+    Demand::Flood,
+];
+
+fn every_demand_looks_idle(plan: &Plan) {
+    let trace = |demand| simulate(&Plan { demand, tapped: true, ..plan.clone() }).trace;
+    let idle = trace(Demand::Idle);
+    assert!(idle.len() > 10_000);
+    std::thread::scope(|scope| {
+        for (demand, busy) in DEMANDS.map(|demand| (demand, scope.spawn(move || trace(demand)))) {
+            let busy = busy.join().expect("the run ends");
+            assert_eq!(idle.iter().zip(&busy).find(|(idle, busy)| idle != busy), None, "{demand:?}");
+            assert_eq!(idle.len(), busy.len(), "{demand:?}");
+        }
+    });
+}
+
+#[test]
+fn every_link_carries_the_same_trace_with_orders_and_without() {
+    every_demand_looks_idle(&Plan::calm(1, 5));
+}
+
+#[test]
+fn so_it_does_when_processes_fail() {
+    let plan = Plan::calm(2, 7)
+        .with(1050..3000, Role::nodes([0]), Harm::Kill(Leftovers::Nothing))
+        .with(0..3000, Role::nodes([1]), Harm::Misbehave(Misbehaviour::Lie))
+        .with(900..4000, [Role::Relay(0), Role::Validator(1)], Harm::Partition(1))
+        .with(600..2500, [Role::Traders(0)], Harm::Kill(Leftovers::Everything));
+    every_demand_looks_idle(&plan);
+}
+
+#[test]
+fn so_it_does_when_three_nodes_are_left() {
+    every_demand_looks_idle(&Plan::calm(3, 5).with(1050..4000, Role::nodes([0, 2, 3, 6]), Harm::Pause));
+}
