@@ -16,7 +16,12 @@ fn main() -> Result<ExitCode, Box<dyn Error>> {
             let plan = Plan::drawn(seed);
             println!("{plan:?}");
             let record = simulate(&plan);
-            println!("refused {:?}; longest wait {} ms; {:?}", record.refused(), record.longest_wait_ms(), record.slashings);
+            println!(
+                "refused {:?}; longest wait {} ms; {:?}",
+                record.refused(),
+                record.longest_wait_ms(),
+                record.slashings
+            );
             record.broken_promises().into_iter().map(|broken| (seed, broken)).collect()
         }
         _ => return Err("give one seed, or the first seed and the end".into()),

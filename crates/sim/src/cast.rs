@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use qm_client::Client;
+use qm_ledger::Ledger;
 use qm_market::{Account, Balances, Limits, Lots, MakerId, Slot, TraderId};
 use qm_matching::Shape;
 use qm_node::{IDENTITY_PREFIX, Node};
@@ -53,13 +54,19 @@ impl Role {
         seats.into_iter().filter_map(NodeId::new).map(Self::Node)
     }
 
+    pub(crate) fn is_node(self) -> bool {
+        matches!(self, Self::Node(_) | Self::Newcomer(_))
+    }
+
     pub(crate) fn of(trader: TraderId) -> Self {
         Self::Traders(trader.0 as usize % TRADER_CLIENTS)
     }
 
     pub(crate) fn accounts(self) -> Vec<Account> {
         match self {
-            Self::Traders(_) => (0..TRADERS).map(TraderId).filter(|&t| Self::of(t) == self).map(Account::Trader).collect(),
+            Self::Traders(_) => {
+                (0..TRADERS).map(TraderId).filter(|&t| Self::of(t) == self).map(Account::Trader).collect()
+            }
             Self::Makers => (0..MAKERS).map(MakerId).map(Account::Maker).collect(),
             _ => Vec::new(),
         }
@@ -152,7 +159,8 @@ impl Cast {
         let disk: Arc<dyn Disk> = Arc::new(member.disk.clone());
         match role {
             Role::Node(_) | Role::Newcomer(_) => {
-                self.launch(world, plan, role, Node::new(venue, secrets, disk, qm_node::Config::default(), entropy));
+                let core = Node::new(venue, secrets, disk, qm_node::Config::default(), entropy);
+                self.launch(world, plan, role, core.expect("a disk in memory can be read"));
             }
             Role::Validator(_) => {
                 let core = Validator::new(venue, secrets.identity, disk, qm_validator::Config::default());
@@ -161,7 +169,8 @@ impl Cast {
             Role::Relay(_) => self.launch(world, plan, role, Relay::new(venue, qm_relay::Config::default())),
             Role::Traders(_) | Role::Makers | Role::Feed => {
                 let accounts = role.accounts().into_iter().map(|account| (account, self.secrets_of(account))).collect();
-                let config = qm_client::Config { resume: Some(resume), send_invalid_orders: true, ..Default::default() };
+                let config =
+                    qm_client::Config { resume: Some(resume), send_invalid_orders: true, ..Default::default() };
                 let core = Client::new(venue, secrets.identity.public(), accounts, config, Some(disk), entropy);
                 self.launch(world, plan, role, core.expect("the client is set up right"));
             }
@@ -180,6 +189,13 @@ impl Cast {
         } else {
             world.start(self.machine(role), Scripted::new(honest, self.secrets(role).identity, self.venue.id, script));
         }
+    }
+
+    /// Every account's hidden balances, read with the keys and disks of all the nodes.
+    pub fn hidden_balances(&self, ledger: &Ledger) -> Option<Vec<(Account, Balances)>> {
+        let nodes = self.roles.iter().filter(|role| role.is_node());
+        let nodes = nodes.map(|&role| (self.secrets(role), Arc::new(self.disk(role).clone()) as Arc<dyn Disk>));
+        qm_node::read_balances(ledger, &Vec::from_iter(nodes)).ok()
     }
 
     /// Copies every disk, for [`Leftovers::Old`].

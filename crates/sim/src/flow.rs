@@ -44,8 +44,8 @@ impl Flow {
             Demand::Mixed => self.orders.random(),
             Demand::Flood => 1.0,
         };
-        let rng = &mut self.orders;
-        (0..TRADERS).filter_map(|trader| rng.random_bool(share).then(|| (TraderId(trader), order(rng)))).collect()
+        let asking: Vec<_> = (0..TRADERS).filter(|_| self.orders.random_bool(share)).collect();
+        asking.into_iter().map(|trader| (TraderId(trader), order(&mut self.orders))).collect()
     }
 
     /// All else that is said for one slot, and through which client.

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use qm_audit::{Clerk, Dossier};
 use qm_client::{Report, Settled};
 use qm_ledger::{Attempt, Ledger};
-use qm_market::{Order, Slot, TraderId};
+use qm_market::{Account, Balances, Order, Slot, TraderId};
 use qm_primitives::{Digest, Time};
-use qm_protocol::{Block, Bulletin, Slashing, Verdict};
+use qm_protocol::{Block, Bulletin, FinalBlock, Slashing, Verdict};
 
 use crate::world::Transmission;
 use crate::{Broken, Plan, Role};
@@ -26,6 +27,10 @@ pub struct Record {
     pub proved: Vec<Slot>,
     /// Every penalty.
     pub slashings: Vec<Slashing>,
+    /// The evidence file of each, as anyone who follows the ledger can make it.
+    pub dossiers: Vec<Dossier>,
+    /// The hidden balances after the last result, if they could be read.
+    pub balances: Option<Vec<(Account, Balances)>>,
     /// The orders that clients were given.
     pub asked: BTreeMap<(Slot, TraderId), Order>,
     /// What each client reported, and when.
@@ -36,12 +41,31 @@ pub struct Record {
     pub on_the_wire: Vec<Broken>,
     /// What an observer of every link saw, if the plan asked for it.
     pub trace: Vec<Transmission>,
+    clerk: Clerk,
+    filed_height: u64,
 }
 
 impl Record {
     pub(crate) fn new(plan: Plan, ledger: Ledger) -> Self {
         let (verdicts, runs, proved, slashings, asked, reports, halts, on_the_wire, trace) = Default::default();
-        Self { plan, ledger, verdicts, runs, proved, slashings, asked, reports, halts, on_the_wire, trace }
+        let (dossiers, balances, clerk) = (Vec::new(), None, Clerk::new(ledger.venue()));
+        Self {
+            dossiers,
+            balances,
+            clerk,
+            filed_height: 0,
+            plan,
+            ledger,
+            verdicts,
+            runs,
+            proved,
+            slashings,
+            asked,
+            reports,
+            halts,
+            on_the_wire,
+            trace,
+        }
     }
 
     pub(crate) fn apply(&mut self, block: &Block) {
@@ -60,6 +84,14 @@ impl Record {
                 Bulletin::Slashed(slashing) => self.slashings.push(slashing),
                 _ => {}
             }
+        }
+    }
+
+    /// Takes any block that a validator or relay has sent.
+    pub(crate) fn file_evidence(&mut self, block: &FinalBlock) {
+        if block.certificate.header.height == self.filed_height + 1 && block.verify(self.ledger.venue()).is_ok() {
+            self.filed_height += 1;
+            self.dossiers.extend(self.clerk.observe(block));
         }
     }
 

@@ -10,7 +10,7 @@ use qm_client::Command;
 use qm_ledger::Ledger;
 use qm_market::Slot;
 use qm_primitives::{Time, remembering_signatures};
-use qm_protocol::Schedule;
+use qm_protocol::{LedgerMessage, Message, Schedule};
 
 use crate::cast::Cast;
 use crate::flow::Flow;
@@ -66,7 +66,8 @@ pub fn explore(seeds: Range<u64>) -> Vec<(u64, Broken)> {
         Err(_) => Some((seed, Broken { promise: "no process stops", how: "one panicked".to_owned() })),
     };
     let work = || -> Vec<_> {
-        let seeds = std::iter::repeat_with(|| next.fetch_add(1, atomic::Ordering::Relaxed)).take_while(|s| *s < seeds.end);
+        let seeds =
+            std::iter::repeat_with(|| next.fetch_add(1, atomic::Ordering::Relaxed)).take_while(|s| *s < seeds.end);
         seeds.filter_map(attempt).collect()
     };
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
@@ -98,7 +99,7 @@ impl Run {
 
     fn play(mut self) -> Record {
         for role in self.cast.roles().to_vec() {
-            if matches!(role, Role::Node(_) | Role::Newcomer(_)) {
+            if role.is_node() {
                 self.world.set_clique(self.cast.machine(role), 0);
             }
             if !matches!(role, Role::Node(seat) if self.record.plan.latecomers.contains(seat)) {
@@ -117,6 +118,7 @@ impl Run {
             }
             self.take(cue);
         }
+        self.record.balances = self.cast.hidden_balances(&self.record.ledger);
         self.record.trace = self.world.trace().to_vec();
         self.record.on_the_wire = self.wire.broken;
         self.record
@@ -125,7 +127,7 @@ impl Run {
     fn write_cues(&mut self, schedule: Schedule) {
         let plan = self.record.plan.clone();
         let at = |ms| schedule.first_close + Duration::from_millis(ms);
-        let mut cue = |at: Time, cue| drop(self.cues.insert((at, self.cues.len()), cue));
+        let mut cue = |at: Time, cue| self.cues.insert((at, self.cues.len()), cue);
         cue(at(0), Cue::BackUp);
         for seat in plan.latecomers.iter() {
             cue(at(SLOT_MS), Cue::Start(Role::Node(seat)));
@@ -221,6 +223,9 @@ impl Run {
         for happening in self.world.run_until(end.min(self.ordering.wake_at())) {
             match happening {
                 Happening::Sent(machine, message) => {
+                    if let Message::Ledger(LedgerMessage::Block(block)) = &*message {
+                        self.record.file_evidence(block);
+                    }
                     self.wire.see(&self.record, self.cast.roles()[machine.0], &message);
                 }
                 Happening::Halt(machine, why) => self.record.halts.push((self.cast.roles()[machine.0], why)),

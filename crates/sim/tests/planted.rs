@@ -47,7 +47,7 @@ fn a_fill_that_is_reported_as_no_quote() {
 #[test]
 fn a_balance_that_is_off_by_one() {
     is_caught_by("every answer follows the market's rules", &plan(), |record| {
-        each_slot(record, |slot| slot.traders[0].statement.iter_mut().for_each(|(_, amount)| *amount += 1));
+        record.balances.iter_mut().for_each(|balances| balances[0].1.cash += 1);
     });
 }
 
@@ -75,6 +75,7 @@ fn a_result_with_no_proof() {
 fn a_slashing_without_an_offence_and_an_offence_without_a_slashing() {
     let liar = plan().with(0..3000, Role::nodes([2]), Harm::Misbehave(Misbehaviour::Lie));
     is_caught_by("no honest node is slashed", &liar, |record| record.plan.faults.clear());
+    is_caught_by("every slashing has evidence that anyone can check", &liar, |record| record.dossiers.clear());
     is_caught_by("an offender loses its bond", &liar, |record| record.slashings.clear());
 }
 

@@ -8,7 +8,8 @@ use crate::plan::SLOT_MS;
 use crate::{Broken, Fault, Harm, Record, Role};
 
 fn offender(record: &Record, slashing: &Slashing) -> Role {
-    let is_new = slashing.epoch > Epoch(0) && record.plan.new_epoch.is_some_and(|(_, seats)| seats.contains(slashing.node));
+    let is_new =
+        slashing.epoch > Epoch(0) && record.plan.new_epoch.is_some_and(|(_, seats)| seats.contains(slashing.node));
     if is_new { Role::Newcomer(slashing.node) } else { Role::Node(slashing.node) }
 }
 
@@ -32,11 +33,17 @@ pub fn only_offenders_are_slashed(record: &Record, broken: &mut Vec<Broken>) {
 }
 
 pub fn offenders_are_slashed(record: &Record, broken: &mut Vec<Broken>) {
+    for slashing in &record.slashings {
+        let is_shown = record.dossiers.iter().any(|file| file.verify(record.ledger.venue()).ok() == Some(slashing));
+        promise!(broken, "every slashing has evidence that anyone can check", is_shown, "{slashing:?}");
+    }
+
     const CAUGHT: &str = "an offender loses its bond";
     let ledger_stalls = record.plan.faults.iter().filter(|fault| matches!(fault.role, Role::Validator(_))).count() > 1;
     // A brief lie may fall between two jobs, and one that is told while many are down may reach nobody.
     let is_plain_offence = |fault: &Fault| {
-        matches!(fault.harm, Harm::Misbehave(how) if how.offence().is_some()) && fault.ms.end - fault.ms.start >= 3 * SLOT_MS
+        matches!(fault.harm, Harm::Misbehave(how) if how.offence().is_some())
+            && fault.ms.end - fault.ms.start >= 3 * SLOT_MS
     };
     let struck = NodeId::all().filter(|&seat| record.plan.faults_of(Role::Node(seat)).next().is_some()).count();
     let has_witnesses = record.plan.catch_all || struck <= 2 && !ledger_stalls;

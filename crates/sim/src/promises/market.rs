@@ -1,13 +1,13 @@
 //! A placed order fills exactly once, or expires with a signed no-quote, and either way as the market's rules say.
 //!
-//! The plain matcher runs every result again, from the opening balances. Each party's statement words hold the hidden
-//! balances to it.
+//! The plain matcher runs every result again, from the opening balances. At the end the hidden balances
+//! must be its own.
 
 use std::collections::BTreeMap;
 
 use qm_client::{Report, TraderOutcome};
 use qm_market::plain::Accounts;
-use qm_market::{Account, Balances, Holding, Outcome, Slot, Status, TraderId};
+use qm_market::{Balances, Outcome, Slot, Status, TraderId};
 use qm_matching::Sealed;
 
 use super::promise;
@@ -24,7 +24,7 @@ pub fn answers_follow_the_rules(record: &Record, broken: &mut Vec<Broken>) {
     };
     venue.genesis.accounts().for_each(|(account, (_, opening))| *accounts.of(account) = opening.clone());
 
-    for slot in (0..record.plan.slots).map(Slot) {
+    for slot in (0..record.ledger.next_verdict().0).map(Slot) {
         let of_slot = |client| record.settled(client).map(|(_, settled)| settled).find(|settled| settled.slot == slot);
         let told: BTreeMap<TraderId, TraderOutcome> = (0..TRADER_CLIENTS)
             .filter_map(|client| of_slot(Role::Traders(client)))
@@ -53,29 +53,31 @@ pub fn answers_follow_the_rules(record: &Record, broken: &mut Vec<Broken>) {
         let Ok(answers) = venue.matching.run_plain(&sealed, &mut accounts, order_of) else {
             return promise!(broken, RULES, false, "slot {slot} does not fit the circuit");
         };
-        let mut is_true = |account, stated: Option<(Holding, u64)>| {
-            stated.is_none_or(|(holding, amount)| accounts.of(account).get(holding) == amount)
-        };
         for (&trader, told) in &told {
             let index = trader.0 as usize;
             let due = if present[index] { answers.outcomes[index] } else { Outcome::unfilled(Status::Missed) };
             promise!(broken, RULES, told.outcome == due, "slot {slot} told {trader} {:?}, not {due:?}", told.outcome);
-            let stated = is_true(Account::Trader(trader), told.statement);
-            promise!(broken, RULES, stated, "slot {slot} stated a false balance of trader {trader}");
         }
         for told in of_slot(Role::Makers).into_iter().flat_map(|settled| &settled.makers) {
             let is_right = told.report == answers.reports[usize::from(told.maker.0)];
-            let stated = is_true(Account::Maker(told.maker), told.statement);
-            promise!(broken, RULES, is_right && stated, "slot {slot} told maker {} something false", told.maker);
+            promise!(broken, RULES, is_right, "slot {slot} told maker {} something false", told.maker);
         }
     }
+    let held = record.balances.iter().flatten();
+    let is_right = record.balances.is_some() && held.clone().all(|(account, held)| accounts.of(*account) == held);
+    promise!(broken, RULES, is_right, "the hidden balances are wrong or lost");
 }
 
 fn order_is_the_traders_own(record: &Record, slot: Slot, told: &TraderOutcome, broken: &mut Vec<Broken>) {
     const ONCE: &str = "a placed order is answered exactly once";
     let (trader, client) = (told.trader, Role::of(told.trader));
     let asked = record.asked.get(&(slot, trader)).copied();
-    promise!(broken, ONCE, told.order.is_none() || told.order == asked, "slot {slot} has an order that {trader} never gave");
+    promise!(
+        broken,
+        ONCE,
+        told.order.is_none() || told.order == asked,
+        "slot {slot} has an order that {trader} never gave"
+    );
 
     let mut reports = record.reports.get(&client).into_iter().flatten();
     let queued = reports.any(|(_, report)| matches!(*report, Report::Queued(who, at) if (who, at) == (trader, slot)));

@@ -34,7 +34,8 @@ pub fn answers_come_in_time(record: &Record, broken: &mut Vec<Broken>) {
     let Some(schedule) = record.ledger.schedule() else { return };
     let terms = &record.ledger.venue().genesis.terms;
     let struck = |is: fn(&Role) -> bool| record.plan.faults.iter().filter(|fault| is(&fault.role)).count();
-    let served = struck(|role| matches!(role, Role::Validator(_))) < 2 && struck(|role| matches!(role, Role::Relay(_))) < 2;
+    let served =
+        struck(|role| matches!(role, Role::Validator(_))) < 2 && struck(|role| matches!(role, Role::Relay(_))) < 2;
     for client in clients().filter(|&client| record.plan.faults_of(client).next().is_none()) {
         for slot in (0..record.plan.slots).map(Slot) {
             let bound = schedule.close(slot) + terms.span(terms.deadline_slots + 2);
@@ -92,6 +93,11 @@ pub fn the_venue_recovers(record: &Record, broken: &mut Vec<Broken>) {
         };
         let unchecked = record.runs.keys().find(|&&slot| slot.0 < plan.slots && !checked(slot));
         let is_excused = plan.faults_of(client).next().is_some();
-        promise!(broken, "every fingerprint is checked", is_excused || unchecked.is_none(), "{client:?}: {unchecked:?}");
+        promise!(
+            broken,
+            "every fingerprint is checked",
+            is_excused || unchecked.is_none(),
+            "{client:?}: {unchecked:?}"
+        );
     }
 }

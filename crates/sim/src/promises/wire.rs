@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use qm_market::{Slot, TraderId};
 use qm_mpc::{JobId, Kind};
 use qm_primitives::Digest;
-use qm_protocol::{LedgerMessage, Message, Says, Transaction};
+use qm_protocol::{LedgerMessage, Message, Says, ToRelay, Transaction};
 
 use super::promise;
 use crate::{Broken, Harm, Record, Role};
@@ -36,10 +36,13 @@ impl Wire {
         if record.plan.faults_of(from).any(|fault| matches!(fault.harm, Harm::Misbehave(_))) {
             return;
         }
-        let is_node = matches!(from, Role::Node(_) | Role::Newcomer(_));
         match message {
-            Message::Packet(packet) => self.once(Place::Packet(packet.trader, packet.slot), &packet.words),
-            Message::Receipt(full) if is_node => self.once(Place::Receipt(from, full.receipt.body.slot), &full.receipt),
+            Message::ToRelay(ToRelay::Packets(packets)) => {
+                packets.iter().for_each(|packet| self.once(Place::Packet(packet.trader, packet.slot), &packet.words));
+            }
+            Message::Receipt(full) if from.is_node() => {
+                self.once(Place::Receipt(from, full.receipt.body.slot), &full.receipt)
+            }
             Message::Vote(vote) => self.once(Place::Vote(from, vote.claim.attempt), &vote.claim),
             Message::Work(_, qm_mpc::Message::Part(_, part)) => {
                 let header = &part.header.body;
@@ -58,7 +61,7 @@ impl Wire {
             }
             Message::Seeds(tape, _) => self.once(Place::Fate(*tape), &"void"),
             Message::Release(slot, _) => self.release(record, from, *slot),
-            Message::Ledger(LedgerMessage::Submit(transaction)) if is_node => match transaction {
+            Message::Ledger(LedgerMessage::Submit(transaction)) if from.is_node() => match transaction {
                 Transaction::LateReceipt(receipt) => self.once(Place::Receipt(from, receipt.body.slot), receipt),
                 Transaction::Notice(notice) => {
                     if let Says::Release(slot, _) = notice.body.says {
