@@ -7,11 +7,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use qm_market::{Asset, Limits, Price, Slot};
-use qm_matching::Shape;
+use qm_ledger::testing::Stage;
+use qm_market::{Asset, Price, Slot};
 use qm_net::{Cable, Settings, Shell};
 use qm_primitives::{SigningKey, Time};
-use qm_proof::Params;
 use qm_protocol::*;
 use qm_validator::{Config, Process, ProcessError};
 use tokio::task::JoinHandle;
@@ -59,10 +58,11 @@ impl Cluster {
         let is_free = |port: u16| TcpListener::bind(("127.0.0.1", port)).is_ok();
         let bases = (0..200).map(|step| 12_000 + (std::process::id() as u16 % 200 + step) % 200 * 16 + lane * 8);
         let base = bases.into_iter().find(|&base| (base..base + 8).all(is_free)).unwrap();
-        let mut blueprint = Blueprint::new(Limits::default(), Shape::for_peak(16, 2, 32, 4).unwrap(), Params::toy());
-        blueprint.validators = (0..4).map(|index| format!("127.0.0.1:{}", base + 2 * index)).collect();
-        let keyring = Keyring::new(&[1; 32]);
-        let venue = Arc::new(Venue::new(blueprint.found(&keyring)).unwrap());
+        let addresses = (0..4).map(|index| format!("127.0.0.1:{}", base + 2 * index)).collect();
+        let Stage { venue, keyring, .. } = Stage::new(|blueprint| {
+            blueprint.validators = addresses;
+            blueprint.limits.assets = 16;
+        });
         let folder = tempfile::tempdir().unwrap();
         Self {
             venue,

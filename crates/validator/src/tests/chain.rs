@@ -1,0 +1,224 @@
+//! Transactions, certificates, restarts and followers, at a venue that has not opened.
+
+use std::time::Duration;
+
+use qm_ledger::testing::Stage;
+use qm_market::{Asset, Price, Slot};
+use qm_primitives::{NodeId, SigningKey};
+use qm_protocol::*;
+
+use super::bench::{Bench, MS};
+use crate::Config;
+use crate::pool::{MOST_IN_A_BLOCK, Pool};
+
+const GUEST: Peer = Peer::Guest(1);
+const SECOND: Duration = Duration::from_secs(1);
+
+fn bench(keep_blocks: Option<u64>) -> Bench {
+    Bench::new(&Stage::new(|_| {}), Config { keep_blocks })
+}
+
+fn references(bench: &Bench, key: &SigningKey, price: u32) -> Transaction {
+    let references = References { from: Slot(0), prices: vec![(Asset(0), Price(price))] };
+    Transaction::References(key.sign(&bench.venue.id, references))
+}
+
+fn submit(transaction: &Transaction) -> Message {
+    Message::Ledger(LedgerMessage::Submit(transaction.clone()))
+}
+
+fn follow(bench: &mut Bench, peer: Peer, index: usize, height: u64) {
+    bench.received.remove(&peer);
+    bench.send(peer, [index], Message::Ledger(LedgerMessage::Follow(height)));
+}
+
+/// The heights that `peer` was sent, each checked, and whether each was a snapshot.
+fn heights(bench: &Bench, peer: Peer) -> Vec<(u64, bool)> {
+    let height = |(_, message): &(_, LedgerMessage)| match message {
+        LedgerMessage::Block(block) => (block.verify(&bench.venue).unwrap().height, false),
+        LedgerMessage::Snapshot(snapshot) => (snapshot.verify(&bench.venue).unwrap().height, true),
+        other => panic!("{other:?}"),
+    };
+    bench.received.get(&peer).into_iter().flatten().map(height).collect()
+}
+
+fn assert_serves_from(bench: &mut Bench, index: usize, first: u64) {
+    follow(bench, GUEST, index, first);
+    bench.run(SECOND);
+    let tip = bench.chain.len() as u64;
+    assert_eq!(heights(bench, GUEST), (first..=tip).map(|height| (height, false)).collect::<Vec<_>>());
+    follow(bench, GUEST, index, u64::MAX);
+}
+
+#[test]
+fn time_moves_when_nothing_happens() {
+    let mut bench = bench(None);
+    bench.run(SECOND);
+    assert_eq!(bench.chain.len(), 20);
+    assert_serves_from(&mut bench, 2, 1);
+}
+
+#[test]
+fn a_transaction_outlives_a_block_that_fails_and_is_recorded_once() {
+    let mut bench = bench(None);
+    let transaction = references(&bench, &bench.keyring.price_source().identity, 100);
+    // The first leader's clock is so far off that its block is refused.
+    bench.seats[1].skew = 5_000;
+    for _ in 0..3 {
+        bench.send(GUEST, 0..4, submit(&transaction));
+        bench.run(SECOND);
+    }
+    assert!(bench.failed > 0);
+    assert_eq!(bench.chain.iter().filter(|block| block.transactions.contains(&transaction)).count(), 1);
+    assert!(bench.core(0).ledger().time() <= bench.now);
+    assert!(bench.received.is_empty());
+}
+
+#[test]
+fn an_invalid_transaction_is_rejected_with_its_reason() {
+    let mut bench = bench(None);
+    let forged = references(&bench, &bench.keyring.custodian().identity, 100);
+    let seal = Transaction::Seal(Seal::new(Slot(0), 16, []));
+    for (transaction, reason) in [(forged, "not signed by the price source"), (seal, "only validators")] {
+        bench.send(GUEST, [0], submit(&transaction));
+        let (_, LedgerMessage::Rejected(id, why)) = bench.received.remove(&GUEST).unwrap().remove(0) else { panic!() };
+        assert!(id == transaction.id() && why.contains(reason), "{why}");
+    }
+    bench.run(SECOND);
+    assert!(bench.chain.iter().all(|block| block.transactions.is_empty()));
+}
+
+#[test]
+fn a_flood_of_guests_neither_fills_the_pool_nor_crowds_out_a_node() {
+    let bench = bench(None);
+    let (key, mut pool) = (bench.keyring.price_source().identity, Pool::default());
+    let flood: Vec<_> = (0..2 * MOST_IN_A_BLOCK as u32).map(|price| references(&bench, &key, price)).collect();
+    (0..).zip(&flood).for_each(|(guest, it)| pool.add(Peer::Guest(guest), it.id(), it.clone()));
+    assert_eq!(flood.iter().filter(|it| pool.contains(&it.id())).count(), MOST_IN_A_BLOCK);
+
+    let wanted = references(&bench, &key, u32::MAX);
+    pool.add(Peer::Node(NodeId::new(6).unwrap()), wanted.id(), wanted.clone());
+    let chosen = pool.choose(&[].into());
+    assert!(chosen.len() == MOST_IN_A_BLOCK && chosen.contains(&wanted));
+    assert!(!pool.choose(&[wanted.id()].into()).contains(&wanted), "it is in a parent already");
+}
+
+#[test]
+fn clocks_may_differ_a_little_and_a_leader_cannot_set_the_time() {
+    let mut bench = bench(None);
+    bench.kill(3);
+    (bench.seats[0].skew, bench.seats[1].skew) = (200, -200);
+    // The turn that is under way sees its clock step back, and lasts that much longer.
+    bench.run_until(|bench| bench.chain.len() == 1);
+    bench.run(2 * SECOND);
+    assert_eq!((bench.chain.len(), bench.failed), (41, 0));
+    assert!(!bench.forge(SECOND, Vec::new(), |_| {}));
+}
+
+#[test]
+fn lost_signatures_are_sent_again() {
+    let mut bench = bench(None);
+    follow(&mut bench, GUEST, 0, 1);
+    bench.lose_attests = true;
+    bench.run(SECOND);
+    assert!(heights(&bench, GUEST).is_empty());
+    bench.lose_attests = false;
+    bench.run(300 * MS);
+    assert_eq!(heights(&bench, GUEST).len(), bench.chain.len());
+}
+
+#[test]
+fn what_was_certified_but_not_stored_is_certified_again_after_all_lose_power() {
+    let mut bench = bench(None);
+    follow(&mut bench, GUEST, 0, 1);
+    bench.run(1300 * MS);
+    let before = bench.received.remove(&GUEST).unwrap();
+    (0..4).for_each(|index| bench.kill(index));
+    bench.run(SECOND);
+    (0..3).for_each(|index| bench.start(index));
+    assert_serves_from(&mut bench, 1, 1);
+
+    follow(&mut bench, GUEST, 2, 1);
+    bench.run(SECOND);
+    for ((_, before), (_, after)) in before.iter().zip(&bench.received[&GUEST]) {
+        let (LedgerMessage::Block(before), LedgerMessage::Block(after)) = (before, after) else { panic!() };
+        assert_eq!(before.certificate.header, after.certificate.header);
+    }
+}
+
+#[test]
+fn a_validator_with_an_old_or_damaged_disk_fetches_what_it_lacks() {
+    let mut bench = bench(None);
+    bench.run(2 * SECOND);
+    let old = bench.seats[3].disk.copy();
+    bench.run(3 * SECOND);
+    let damaged = bench.seats[3].disk.copy();
+    let file = &damaged.list("blocks").unwrap()[2];
+    let mut bytes = damaged.read(file).unwrap().unwrap();
+    bytes[200] ^= 1;
+    damaged.write(file, &bytes).unwrap();
+    for disk in [old, damaged] {
+        bench.kill(3);
+        bench.run(SECOND);
+        bench.seats[3].disk = disk;
+        bench.skip_to_tip(3);
+        bench.start(3);
+        bench.run(SECOND);
+        assert_serves_from(&mut bench, 3, 1);
+    }
+}
+
+#[test]
+fn old_blocks_give_way_to_a_snapshot() {
+    let mut bench = bench(Some(100));
+    let snapshots = |bench: &Bench| bench.seats[0].disk.list("snapshot").unwrap();
+    let mut used = Vec::new();
+    for _ in 0..4 {
+        let before = snapshots(&bench);
+        let height = bench.chain.len();
+        bench.run_until(|bench| bench.chain.len() > height + 2000 && snapshots(bench) != before);
+        used.push(bench.seats[0].disk.used_bytes());
+    }
+    assert!(used[3] < used[2] * 11 / 10, "{used:?}");
+
+    bench.kill(3);
+    bench.seats[3].disk = MemoryDisk::default();
+    bench.skip_to_tip(3);
+    bench.start(3);
+    bench.run(SECOND);
+    // It goes on from the snapshot that it fetched, and is then needed for every certificate.
+    bench.kill(3);
+    bench.start(3);
+    bench.kill(0);
+    follow(&mut bench, GUEST, 3, 1);
+    bench.run(2 * SECOND);
+    let sent = heights(&bench, GUEST);
+    assert!(sent[0].1, "{:?}", sent[0]);
+    assert!(sent[1..].iter().copied().eq((sent[0].0 + 1..=bench.chain.len() as u64).map(|height| (height, false))));
+}
+
+#[test]
+fn guests_that_ask_for_everything_share_one_rate_and_delay_no_live_block() {
+    let mut bench = bench(None);
+    bench.run(20 * SECOND);
+    let (node, tip) = (Peer::Node(NodeId::new(0).unwrap()), bench.chain.len() as u64);
+    follow(&mut bench, node, 0, tip + 1);
+    for _ in 0..100 {
+        (10..30).for_each(|guest| bench.send(Peer::Guest(guest), [0], Message::Ledger(LedgerMessage::Follow(1))));
+        bench.run(10 * MS);
+    }
+    let to_guests: usize = bench.received.iter().filter(|(peer, _)| **peer != node).map(|(_, sent)| sent.len()).sum();
+    assert!((1000..7000).contains(&to_guests), "{to_guests}");
+    let sent: Vec<_> = bench.received[&node].iter().map(|(at, _)| *at).collect();
+    assert_eq!(sent, bench.chain[tip as usize..].iter().map(|block| block.time).collect::<Vec<_>>());
+}
+
+#[test]
+fn a_full_disk_stops_one_validator_with_a_clear_reason() {
+    let mut bench = bench(None);
+    bench.seats[2].disk.set_full(true);
+    bench.run(2 * SECOND);
+    let reason = bench.seats[2].halted.as_deref().unwrap();
+    assert!(reason.starts_with("cannot keep the ledger's blocks on disk: no storage space"), "{reason}");
+    assert_serves_from(&mut bench, 0, 1);
+}

@@ -1,0 +1,3 @@
+mod bench;
+mod chain;
+mod slots;

@@ -1,0 +1,231 @@
+//! Seals, results and evidence, at a venue that has opened, with one-second slots.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use qm_ledger::testing::{Stage, node, nodes};
+use qm_market::{Slot, TraderId};
+use qm_primitives::{Digest, NodeSet, Time};
+use qm_protocol::*;
+
+use super::bench::{Bench, MS};
+use crate::Config;
+
+const ALL: Range<usize> = 0..4;
+
+struct Slots {
+    /// Only signs things.
+    stage: Stage,
+    bench: Bench,
+}
+
+impl Slots {
+    /// Slot 0 has been sealed with all seven receipts.
+    fn new() -> Self {
+        let stage = Stage::opened();
+        let mut slots = Self { bench: Bench::new(&stage, Config::default()), stage };
+        assert_eq!(slots.play(0, 0..7), (NodeSet::ALL, Duration::ZERO));
+        slots
+    }
+
+    fn close(&self, slot: u64) -> Time {
+        self.stage.ledger.schedule().unwrap().close(Slot(slot))
+    }
+
+    fn send_receipts(&mut self, slot: u64, seats: impl IntoIterator<Item = usize>, to: Range<usize>) {
+        for node in seats.into_iter().map(node) {
+            self.bench.send(Peer::Node(node), to.clone(), Message::Receipt(self.stage.receipt(Slot(slot), node)));
+        }
+    }
+
+    /// These nodes sign at the close. Gives who is in the seal, and how long after the close it came.
+    fn play(&mut self, slot: u64, seats: Range<usize>) -> (NodeSet, Duration) {
+        self.bench.run_to(self.close(slot));
+        self.send_receipts(slot, seats, ALL);
+        self.sealed(slot)
+    }
+
+    fn sealed(&mut self, slot: u64) -> (NodeSet, Duration) {
+        self.bench.run_until(|bench| bench.core(0).ledger().next_seal() > Slot(slot));
+        let record = self.bench.core(0).ledger().slot(Slot(slot)).unwrap();
+        (record.receipts, self.bench.now.since(self.close(slot)))
+    }
+
+    /// The votes for the open attempt, one message each.
+    fn votes(&self) -> Vec<SlotResult> {
+        let run = self.bench.core(0).ledger().jobs().find(|work| matches!(work.job.task, Task::Run(_))).unwrap();
+        NodeSet::ALL.iter().map(|voter| self.stage.result(run, voter.into())).collect()
+    }
+
+    fn vote(&mut self, vote: &SlotResult, to: Range<usize>) {
+        self.bench.send(Peer::Node(vote.signatures[0].0), to, Message::Vote(vote.clone()));
+    }
+
+    fn count(&self, wanted: impl Fn(&Transaction) -> bool) -> usize {
+        self.bench.chain.iter().flat_map(|block| &block.transactions).filter(|it| wanted(it)).count()
+    }
+
+    fn slashed(&self) -> Vec<(usize, Offence)> {
+        self.bench.core(0).ledger().slashings().iter().map(|it| (it.node.index(), it.offence)).collect()
+    }
+
+    fn other_receipt(&self, slot: u64, seat: usize) -> FullReceipt {
+        let (venue, key) = (&self.stage.venue, self.stage.keyring.node(seat).identity);
+        let mut table = PacketTable::new(venue.trader_capacity());
+        table.insert(TraderId(0), [1, 2, 3]);
+        FullReceipt::sign(&venue.id, &key, Epoch(0), Slot(slot), node(seat), Arc::new(table))
+    }
+}
+
+#[test]
+fn a_dead_node_delays_one_seal_and_gets_in_again_when_it_is_back() {
+    let mut slots = Slots::new();
+    assert_eq!(slots.play(1, 0..6), (nodes(0..6), 250 * MS));
+    assert_eq!(slots.play(2, 0..6), (nodes(0..6), Duration::ZERO));
+
+    // It is back, and always a little slower than the others.
+    for (slot, sealed) in [(3, (nodes(0..6), 20 * MS)), (4, (NodeSet::ALL, 20 * MS))] {
+        slots.bench.run_to(slots.close(slot));
+        slots.send_receipts(slot, 0..6, ALL);
+        slots.bench.run(20 * MS);
+        slots.send_receipts(slot, [6], ALL);
+        assert_eq!(slots.sealed(slot), sealed);
+    }
+    assert_eq!(slots.count(|it| matches!(it, Transaction::LateReceipt(_))), 1);
+    assert_eq!(slots.bench.failed, 0);
+}
+
+#[test]
+fn a_node_that_is_always_late_delays_nobody_and_its_receipts_are_recorded() {
+    let mut slots = Slots::new();
+    for slot in 1..20 {
+        assert_eq!(slots.play(slot, 0..6).1, if slot == 1 { 250 * MS } else { Duration::ZERO });
+        slots.bench.run_to(slots.close(slot) + 400 * MS);
+        slots.send_receipts(slot, [6], ALL);
+    }
+    slots.bench.run(100 * MS);
+    assert_eq!(slots.count(|it| matches!(it, Transaction::LateReceipt(_))), 19);
+    assert_eq!(slots.slashed(), []);
+}
+
+#[test]
+fn every_slot_is_sealed_in_time_with_no_node_up() {
+    let mut slots = Slots::new();
+    for slot in 1..8 {
+        let (sealed, delay) = slots.play(slot, 0..0);
+        assert!(sealed.is_empty() && delay <= 750 * MS);
+    }
+    assert_eq!(slots.play(8, 0..7), (NodeSet::ALL, Duration::ZERO));
+}
+
+#[test]
+fn after_a_stall_each_seal_waits_for_the_nodes_to_see_the_one_before() {
+    let mut slots = Slots::new();
+    slots.bench.kill(2);
+    slots.bench.kill(3);
+    slots.bench.run_to(slots.close(1));
+    slots.send_receipts(1, 0..7, 0..2);
+    slots.bench.run_to(slots.close(9));
+    slots.bench.start(2);
+    assert_eq!(slots.sealed(1).0, NodeSet::ALL);
+    for slot in 2..10 {
+        slots.bench.run(100 * MS);
+        slots.send_receipts(slot, 0..7, ALL);
+        assert_eq!(slots.sealed(slot).0, NodeSet::ALL);
+    }
+}
+
+#[test]
+fn a_hostile_leader_can_neither_leave_out_a_receipt_nor_seal_before_it_comes() {
+    let mut slots = Slots::new();
+    let [empty, partial] = [0..0, 0..5].map(|seats| slots.stage.seal(Slot(1), nodes(seats)));
+    let next = slots.stage.seal(Slot(2), NodeSet::EMPTY);
+    assert!(!slots.bench.forge(Duration::ZERO, vec![empty.clone()], |_| {}), "the slot is open");
+    slots.bench.run_to(slots.close(1));
+    assert!(!slots.bench.forge(Duration::ZERO, vec![slots.stage.seal(Slot(1), NodeSet::ALL), next], |_| {}));
+
+    let receipts: Vec<_> = NodeSet::ALL.iter().map(|node| (node, slots.stage.receipt(Slot(1), node))).collect();
+    let arrive = |bench: &mut Bench| {
+        bench.run(100 * MS);
+        receipts.into_iter().for_each(|(node, full)| bench.send(Peer::Node(node), ALL, Message::Receipt(full)));
+    };
+    assert!(!slots.bench.forge(Duration::ZERO, vec![partial], arrive));
+    assert_eq!(slots.sealed(1), (NodeSet::ALL, 100 * MS));
+}
+
+#[test]
+fn receipts_that_reach_only_one_validator_each_do_not_stop_the_seal() {
+    let mut slots = Slots::new();
+    slots.bench.kill(3);
+    slots.bench.run_to(slots.close(1));
+    slots.send_receipts(1, 0..5, ALL);
+    slots.send_receipts(1, [5], 0..1);
+    slots.send_receipts(1, [6], 1..2);
+    assert_eq!(slots.sealed(1).0, NodeSet::ALL);
+}
+
+#[test]
+fn a_receipt_with_the_wrong_table_is_not_sealed() {
+    let mut slots = Slots::new();
+    slots.bench.run_to(slots.close(1));
+    let table = slots.other_receipt(1, 6).table;
+    let wrong = FullReceipt { table, ..slots.stage.receipt(Slot(1), node(6)) };
+    slots.bench.send(Peer::Node(node(6)), ALL, Message::Receipt(wrong));
+    assert_eq!(slots.play(1, 0..6).0, nodes(0..6));
+}
+
+#[test]
+fn the_fifth_good_vote_makes_the_result() {
+    let mut slots = Slots::new();
+    let mut votes = slots.votes();
+    // The first has the right claim, but other outcomes. A guest then spoils a copy of the second.
+    votes[0].outcomes = Vec::new().into();
+    slots.vote(&votes[0], ALL);
+    let spoilt = SlotResult { lottery: Vec::new(), ..votes[1].clone() };
+    slots.bench.send(Peer::Guest(1), ALL, Message::Vote(spoilt));
+    for vote in &votes[1..5] {
+        slots.vote(vote, ALL);
+        slots.vote(vote, ALL);
+    }
+    slots.bench.run(200 * MS);
+    assert_eq!(slots.bench.core(0).ledger().next_verdict(), Slot(0));
+
+    slots.vote(&votes[5], ALL);
+    assert!(slots.bench.core(0).ledger().slot(Slot(0)).unwrap().is_settled());
+    slots.vote(&votes[6], ALL);
+    slots.bench.run(200 * MS);
+    assert_eq!((slots.count(|it| matches!(it, Transaction::Result(_))), slots.slashed()), (1, Vec::new()));
+}
+
+#[test]
+fn a_node_that_gives_validators_different_receipts_is_slashed() {
+    let mut slots = Slots::new();
+    slots.bench.run_to(slots.close(1));
+    slots.bench.send(Peer::Node(node(6)), 0..2, Message::Receipt(slots.other_receipt(1, 6)));
+    slots.send_receipts(1, [6], 2..4);
+    slots.play(1, 0..6);
+    slots.bench.run(200 * MS);
+    assert_eq!(slots.slashed(), [(6, Offence::Equivocation)]);
+
+    // Another does so long after the seal, to one validator.
+    (2..6).for_each(|slot| _ = slots.play(slot, 0..6));
+    slots.bench.send(Peer::Node(node(5)), 3..4, Message::Receipt(slots.other_receipt(0, 5)));
+    slots.bench.run(200 * MS);
+    assert_eq!(slots.slashed(), [(6, Offence::Equivocation), (5, Offence::Equivocation)]);
+}
+
+#[test]
+fn a_node_that_signs_a_second_claim_after_the_result_is_slashed() {
+    let mut slots = Slots::new();
+    let votes = slots.votes();
+    votes[..5].iter().for_each(|vote| slots.vote(vote, 0..3));
+    slots.bench.run(200 * MS);
+
+    // This validator knows the first claim only from the block.
+    let claim = Claim { state: Digest([1; 32]), ..votes[2].claim.clone() };
+    let signature = slots.stage.keyring.node(2).identity.signature(&slots.stage.venue.id, &claim);
+    slots.vote(&SlotResult { claim, signatures: vec![(node(2), signature)], ..votes[2].clone() }, 3..4);
+    slots.bench.run(200 * MS);
+    assert_eq!(slots.slashed(), [(2, Offence::Equivocation)]);
+}
