@@ -90,7 +90,8 @@ impl Bench {
     /// Starts a validator, which consensus gives the blocks that it had not stored in its last life.
     pub fn start(&mut self, index: usize) {
         let key = self.keyring.validator(index).identity;
-        let core = Validator::new(self.venue.clone(), key, Arc::new(self.seats[index].disk.clone()), self.config.clone());
+        let core =
+            Validator::new(self.venue.clone(), key, Arc::new(self.seats[index].disk.clone()), self.config.clone());
         self.events.push_back((index, Event::Start));
         for other in self.running() {
             for (to, from) in [(index, other), (other, index)] {
@@ -126,7 +127,12 @@ impl Bench {
     }
 
     /// Has a hostile leader propose these now, stamped `ahead` of the time. Says whether the block became final.
-    pub fn forge(&mut self, ahead: Duration, transactions: Vec<Transaction>, meanwhile: impl FnOnce(&mut Self)) -> bool {
+    pub fn forge(
+        &mut self,
+        ahead: Duration,
+        transactions: Vec<Transaction>,
+        meanwhile: impl FnOnce(&mut Self),
+    ) -> bool {
         let block = Block { time: self.now + ahead, transactions };
         self.forged = Some(block.clone());
         self.next_view();
@@ -170,7 +176,8 @@ impl Bench {
     /// Dead leaders are skipped.
     fn next_view(&mut self) {
         let running = self.running();
-        let number = (self.view.number + 1..).find(|number| running.is_empty() || running.contains(&(*number as usize % 4)));
+        let number =
+            (self.view.number + 1..).find(|number| running.is_empty() || running.contains(&(*number as usize % 4)));
         self.view = View { number: number.unwrap(), since: self.now, ..View::default() };
         let ticket = self.view.number;
         match self.forged.take() {
