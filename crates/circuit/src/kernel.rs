@@ -7,11 +7,12 @@ type Packed = <Word as Field>::Packing;
 
 /// Below this many terms, handing work to another thread costs more than it saves.
 const PARALLEL_TERMS: usize = 1 << 18;
-/// The output is computed in tiles that stay in registers.
+/// This many rows are computed together, so that each vector of the right factor is loaded once for all of them.
 const TILE_ROWS: usize = 4;
-const TILE_COLS: usize = 8;
-/// Four products of words, and what [`fold`] leaves, just fit in 64 bits.
-const TERMS_PER_FOLD: usize = 4;
+/// Small matrices are taken about this many words at a time.
+const BATCH_WORDS: usize = 2048;
+/// Four products of words fit in 64 bits, so they can be added before they are reduced.
+const TERMS_PER_STEP: usize = 4;
 
 /// The sizes in `out[b, i, j] += sum(left[b, i, k] * right[b, k, j])`.
 #[derive(Clone, Copy, Debug)]
@@ -114,7 +115,7 @@ pub(crate) fn wide(word: Word) -> u64 {
     word.as_canonical_u32().into()
 }
 
-/// A congruent number below 2^34 - 4.
+/// A congruent number below 2^34.
 #[inline(always)]
 fn fold(x: u64) -> u64 {
     (x & u64::from(MODULUS)) + (x >> 31)
@@ -127,59 +128,49 @@ pub(crate) fn reduce(x: u64) -> Word {
     Word::new_checked(((folded & MODULUS) + (folded >> 31)) & MODULUS).unwrap_or(Word::ZERO)
 }
 
+/// Works on padded copies, so that every step is on whole vectors. A row's last vector may run past the row's end. It
+/// then reads and writes the start of the next row, which is written properly afterwards.
 fn add_tiled(Dims { rows, inner, cols, .. }: Dims, left: &[Word], right: &[Word], out: &mut [Word]) {
-    // Both factors are copied out as plain integers, with zeros up to whole tiles and whole folds.
-    let depth = inner.next_multiple_of(TERMS_PER_FOLD);
-    let mut panels = vec![[0u32; TILE_COLS]; cols.div_ceil(TILE_COLS) * depth];
-    let mut band = vec![0u32; TILE_ROWS * depth];
-    let factors = left.chunks_exact(rows * inner).zip(right.chunks_exact(inner * cols));
-    for (out, (left, right)) in out.chunks_exact_mut(rows * cols).zip(factors) {
-        for (k, row) in right.chunks_exact(cols).enumerate() {
-            let (whole, rest) = row.as_chunks::<TILE_COLS>();
-            for (panel, words) in whole.iter().enumerate() {
-                panels[panel * depth + k] = words.map(|word| word.as_canonical_u32());
-            }
-            for (j, word) in rest.iter().enumerate() {
-                panels[whole.len() * depth + k][j] = word.as_canonical_u32();
-            }
-        }
-        for (out, left) in out.chunks_mut(TILE_ROWS * cols).zip(left.chunks(TILE_ROWS * inner)) {
-            for (integers, words) in band.chunks_exact_mut(depth).zip(left.chunks_exact(inner)) {
-                integers.iter_mut().zip(words).for_each(|(integer, word)| *integer = word.as_canonical_u32());
-            }
-            for (first, panel) in (0..).step_by(TILE_COLS).zip(panels.chunks_exact(depth)) {
-                if left.len() == TILE_ROWS * inner {
-                    add_tile::<TILE_ROWS>(&band, panel, first, cols, out);
-                } else {
-                    for (out, row) in out.chunks_exact_mut(cols).zip(band.chunks_exact(depth)) {
-                        add_tile::<1>(row, panel, first, cols, out);
-                    }
-                }
+    let matrices = BATCH_WORDS.div_ceil(inner * cols + rows * cols);
+    let [mut padded, mut products] = [inner, rows].map(|len| Word::zero_vec(matrices * len * cols + Packed::WIDTH));
+    let factors = left.chunks(matrices * rows * inner).zip(right.chunks(matrices * inner * cols));
+    for (out, (left, right)) in out.chunks_mut(matrices * rows * cols).zip(factors) {
+        padded[..right.len()].copy_from_slice(right);
+        for (matrix, left) in left.chunks_exact(rows * inner).enumerate() {
+            let (right, mut row) = (&padded[matrix * inner * cols..], 0);
+            while row < rows {
+                let (left, products) = (&left[row * inner..], &mut products[(matrix * rows + row) * cols..]);
+                row += match rows - row {
+                    TILE_ROWS.. => multiply::<TILE_ROWS>(inner, cols, left, right, products),
+                    _ => multiply::<1>(inner, cols, left, right, products),
+                };
             }
         }
+        add_scaled(Word::ONE, &products[..out.len()], out);
     }
 }
 
-/// Adds `ROWS` rows of `band` times `panel` to the columns of `out` from `first` on.
+/// Writes the first `ROWS` rows of a product, and returns that number.
 #[inline(always)]
-fn add_tile<const ROWS: usize>(band: &[u32], panel: &[[u32; TILE_COLS]], first: usize, cols: usize, out: &mut [Word]) {
-    let steps = panel.as_chunks::<TERMS_PER_FOLD>().0;
-    let rows: [&[[u32; TERMS_PER_FOLD]]; ROWS] =
-        std::array::from_fn(|i| &band[i * panel.len()..].as_chunks().0[..steps.len()]);
-    let mut sums = [[0u64; TILE_COLS]; ROWS];
-    for (step, right) in steps.iter().enumerate() {
-        for (sums, row) in sums.iter_mut().zip(rows) {
-            let left = row[step].map(u64::from);
-            *sums = std::array::from_fn(|j| {
-                (0..TERMS_PER_FOLD).fold(fold(sums[j]), |sum, k| sum + left[k] * u64::from(right[k][j]))
-            });
+fn multiply<const ROWS: usize>(inner: usize, cols: usize, left: &[Word], right: &[Word], out: &mut [Word]) -> usize {
+    let left: [_; ROWS] = std::array::from_fn(|row| left[row * inner..][..inner].as_chunks::<TERMS_PER_STEP>());
+    let steps = inner / TERMS_PER_STEP;
+    for first in (0..cols.div_ceil(Packed::WIDTH)).rev().map(|vector| vector * Packed::WIDTH) {
+        let right = |k: usize| *Packed::from_slice(&right[k * cols + first..][..Packed::WIDTH]);
+        let mut sums = [Packed::ZERO; ROWS];
+        for step in 0..steps {
+            let right: [_; TERMS_PER_STEP] = std::array::from_fn(|k| right(step * TERMS_PER_STEP + k));
+            for (sum, (left, _)) in sums.iter_mut().zip(left) {
+                *sum += Packed::dot_product(&left[step].map(Packed::from), &right);
+            }
+        }
+        for k in 0..inner % TERMS_PER_STEP {
+            let right = right(steps * TERMS_PER_STEP + k);
+            sums.iter_mut().zip(left).for_each(|(sum, (_, rest))| *sum += right * rest[k]);
+        }
+        for (row, sum) in sums.iter().enumerate() {
+            out[row * cols + first..][..Packed::WIDTH].copy_from_slice(sum.as_slice());
         }
     }
-    for (out, sums) in out.chunks_exact_mut(cols).zip(sums) {
-        let words = sums.map(reduce);
-        match out[first..].first_chunk_mut::<TILE_COLS>() {
-            Some(out) => *out = std::array::from_fn(|j| out[j] + words[j]),
-            None => out[first..].iter_mut().zip(words).for_each(|(out, word)| *out += word),
-        }
-    }
+    ROWS
 }

@@ -44,7 +44,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         (0..shape.traders).flat_map(|trader| matching.encode(None, u64::from(trader) << 40)).collect();
     let (circuit, mut dice) = (matching.circuit(), Loaded { rng: ChaCha8Rng::seed_from_u64(0), ones: 0.5 });
     let run = evaluate(&circuit, matching.public_inputs(&sealed)?, &packets, &matching.opening_state([]), &mut dice);
-    print_times(&circuit, &run);
+    // Nodes run inside their pool, where a join costs far less than it does from outside.
+    rayon::scope(|_| print_times(&circuit, &run));
     Ok(())
 }
 

@@ -57,6 +57,7 @@ pub(crate) enum Input {
     MakerCodes,
     NewPlaces,
     TraderStatement,
+    TraderStatementHigh,
     MakerStatement,
 }
 

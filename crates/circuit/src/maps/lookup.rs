@@ -69,7 +69,15 @@ impl Key {
 pub(crate) struct Table {
     pub key: Key,
     pub first_row: usize,
-    pub rows: Vec<Vec<(usize, Arc<[Word]>)>>,
+    pub rows: Vec<Terms>,
+}
+
+type Terms = Vec<(usize, Arc<[Word]>)>;
+
+impl Table {
+    fn terms(&self) -> usize {
+        self.rows.iter().map(Vec::len).sum()
+    }
 }
 
 /// `out[row, i] += sum(coefficients[key[i]] * x[source_row, i])`. As a constant, its source is a row of ones.
@@ -82,20 +90,30 @@ pub(crate) struct Lookup {
 
 impl Lookup {
     fn add_table(&self, table: &Table, known: &dyn Known, x: &[Word], out: &mut [Word]) {
-        let (keys, mut looked_up) = (table.key.read(known), Word::zero_vec(self.columns));
-        for (out, terms) in out.chunks_exact_mut(self.columns).zip(&table.rows) {
+        let keys = table.key.read(known);
+        let add_row = |(out, terms): (&mut [Word], &Terms)| {
             for (row, coefficients) in terms {
-                look_up(&keys, coefficients, &mut looked_up);
-                kernel::add_entrywise(&looked_up, &x[row * self.columns..][..self.columns], out);
+                add_looked_up(&keys, coefficients, &x[row * self.columns..][..self.columns], out);
             }
+        };
+        if table.terms() * self.columns > PARALLEL_WORDS {
+            out.par_chunks_exact_mut(self.columns).zip(&table.rows).for_each(add_row);
+        } else {
+            out.chunks_exact_mut(self.columns).zip(&table.rows).for_each(add_row);
         }
     }
 }
 
-fn look_up(keys: &[u32], coefficients: &[Word], out: &mut [Word]) {
+/// `out[i] += coefficients[keys[i]] * x[i]`.
+fn add_looked_up(keys: &[u32], coefficients: &[Word], x: &[Word], out: &mut [Word]) {
+    const STRETCH: usize = 256;
     // Keys are in range. Saying so with `min` leaves no check in the loop.
     let Some(last) = coefficients.len().checked_sub(1) else { return };
-    out.iter_mut().zip(keys).for_each(|(out, &key)| *out = coefficients[last.min(key as usize)]);
+    let mut found = [Word::ZERO; STRETCH];
+    for (keys, (x, out)) in keys.chunks(STRETCH).zip(x.chunks(STRETCH).zip(out.chunks_mut(STRETCH))) {
+        found.iter_mut().zip(keys).for_each(|(found, &key)| *found = coefficients[last.min(key as usize)]);
+        kernel::add_entrywise(&found[..x.len()], x, out);
+    }
 }
 
 impl Map for Lookup {
@@ -104,7 +122,7 @@ impl Map for Lookup {
     }
 
     fn add_image(&self, known: &dyn Known, x: &[Word], mut out: &mut [Word]) {
-        let large = 4 * out.len() > PARALLEL_WORDS;
+        let large = self.tables.iter().map(Table::terms).sum::<usize>() * self.columns > PARALLEL_WORDS;
         let rows = |table: &Table| out.split_off_mut(..table.rows.len() * self.columns).unwrap_or_default();
         let parts: Vec<_> = self.tables.iter().zip(self.tables.iter().map(rows)).collect();
         if large {
@@ -115,13 +133,11 @@ impl Map for Lookup {
     }
 
     fn add_transposed(&self, known: &dyn Known, weights: &[Word], out: &mut [Word]) {
-        let mut looked_up = Word::zero_vec(self.columns);
         for table in &self.tables {
             let keys = table.key.read(known);
             for (weights, terms) in weights.chunks_exact(self.columns).skip(table.first_row).zip(&table.rows) {
                 for (row, coefficients) in terms {
-                    look_up(&keys, coefficients, &mut looked_up);
-                    kernel::add_entrywise(&looked_up, weights, &mut out[row * self.columns..][..self.columns]);
+                    add_looked_up(&keys, coefficients, weights, &mut out[row * self.columns..][..self.columns]);
                 }
             }
         }

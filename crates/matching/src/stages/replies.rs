@@ -33,7 +33,8 @@ pub fn to_traders<'b>(
     let by_place = (lanes.back_to_places(&lanes.back_to_seats(&by_lane).wire()) + busy).wire();
 
     let by_trader = by_place.map(&[matching.traders(), 2], Input::NewPlaces.rows(0, 2));
-    let statement = table.map(&[matching.traders(), 1], Input::TraderStatement.entries());
+    let [word, high] = [Input::TraderStatement, Input::TraderStatementHigh].map(|picks| table.map(&[matching.traders(), 1], picks.rows(0, 1)));
+    let statement = word + high * (1 << HIGH_BITS);
     Quadratic::from(Secret::concat(1, &[by_trader, statement])).outcome(0);
 }
 
@@ -65,20 +66,13 @@ pub fn to_everybody(matching: &Matching, verdicts: &Secret) {
 pub fn publish(matching: &Matching, sealed: &Sealed, places: &[usize], inputs: &mut Inputs) {
     let (layout, places) = (matching.layout(), &places[..matching.traders()]);
     inputs.numbers(Input::NewPlaces, places.iter().copied());
-    let weights: &[(usize, i64)] = match Turn::of(sealed.slot, matching.assets()) {
-        Turn::Lots(asset) => &[(asset, 1)],
-        Turn::CashResidue => &[(layout.low, 1), (layout.high, 1 << HIGH_BITS)],
-        Turn::CashRoughly => &[(layout.high, 1)],
+    let columns: &[usize] = match Turn::of(sealed.slot, matching.assets()) {
+        Turn::Lots(asset) => &[asset],
+        Turn::CashResidue => &[layout.low, layout.high],
+        Turn::CashRoughly => &[layout.high],
     };
-    for &(column, weight) in weights {
-        for (trader, &place) in places.iter().enumerate() {
-            inputs.entry(
-                Input::TraderStatement,
-                trader,
-                matching.shape.row_of(place) * layout.account + column,
-                weight,
-            );
-        }
+    for (&column, (picks, weight)) in columns.iter().zip([(Input::TraderStatement, 1), (Input::TraderStatementHigh, 1 << HIGH_BITS)]) {
+        inputs.numbers(picks, places.iter().map(|&place| matching.shape.row_of(place) * layout.account + column));
         for maker in 0..matching.makers() {
             inputs.entry(Input::MakerStatement, maker, maker * layout.account + column, weight);
         }
