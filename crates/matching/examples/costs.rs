@@ -1,6 +1,8 @@
 //! Prints what one slot's circuit costs, stage by stage.
 //!
 //!     cargo run --release -p qm-matching --example costs -- [TRADERS MAKERS ASSETS PEAK]
+//!
+//! To try another layout, set `SHAPE` to a shape in JSON, as the first line of the output has it.
 
 use std::time::Instant;
 
@@ -15,10 +17,14 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         given.try_into().map_err(|_| "give four numbers: traders, makers, assets and peak")?
     };
     let start = Instant::now();
-    let shape = Shape::for_peak(traders, makers.try_into()?, assets.try_into()?, peak)?;
+    let shape = match std::env::var("SHAPE") {
+        Ok(json) => serde_json::from_str(&json)?,
+        Err(_) => Shape::for_peak(traders, makers.try_into()?, assets.try_into()?, peak)?,
+    };
     let chosen = start.elapsed();
     let circuit = Matching::new(shape, Limits { assets: assets.try_into()?, ..Limits::default() })?.circuit();
-    println!("{shape:?}\n{} lanes, at most {:.2}% busy at the peak", shape.lanes(), 100.0 * shape.busy_share(peak));
+    println!("{}", serde_json::to_string(&shape)?);
+    println!("{} lanes, at most {:.2}% busy at the peak", shape.lanes(), 100.0 * shape.busy_share(peak));
     println!(
         "chosen in {chosen:.0?}, built in {:.0?}, {} words of state\n",
         start.elapsed() - chosen,

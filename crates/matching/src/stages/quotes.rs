@@ -71,12 +71,17 @@ pub fn find_live<'b>(matching: &Matching, makers: &Secret<'b>) -> Quotes<'b> {
 pub fn publish(matching: &Matching, Sealed { board, lottery, .. }: &Sealed, inputs: &mut Inputs) {
     let (width, packing, assets) = (matching.shape.width(), Packing::of(matching), matching.assets());
     let mut turn = vec![0; matching.makers()];
-    maker_draw(&matching.shape, lottery).iter().enumerate().for_each(|(at, maker)| turn[usize::from(maker.0)] = at as u64);
+    maker_draw(&matching.shape, lottery)
+        .iter()
+        .enumerate()
+        .for_each(|(at, maker)| turn[usize::from(maker.0)] = at as u64);
 
     let mut needs = vec![0; matching.makers() * (assets + 1)];
     for book in matching.limits.books() {
         let mut quotes = board.quotes(book).to_vec();
-        quotes.sort_by_cached_key(|quote| u64::from(key(book.side, quote.price.0)) << 16 | turn[usize::from(quote.maker.0)]);
+        quotes.sort_by_cached_key(|quote| {
+            u64::from(key(book.side, quote.price.0)) << 16 | turn[usize::from(quote.maker.0)]
+        });
         let holding = match book.maker_pays() {
             Holding::Cash => 0,
             Holding::Lots(asset) => 1 + asset.index(),

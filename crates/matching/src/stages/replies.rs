@@ -33,7 +33,8 @@ pub fn to_traders<'b>(
     let by_place = (lanes.back_to_places(&lanes.back_to_seats(&by_lane).wire()) + busy).wire();
 
     let by_trader = by_place.map(&[matching.traders(), 2], Input::NewPlaces.rows(0, 2));
-    let [word, high] = [Input::TraderStatement, Input::TraderStatementHigh].map(|picks| table.map(&[matching.traders(), 1], picks.rows(0, 1)));
+    let [word, high] = [Input::TraderStatement, Input::TraderStatementHigh]
+        .map(|picks| table.map(&[matching.traders(), 1], picks.rows(0, 1)));
     let statement = word + high * (1 << HIGH_BITS);
     Quadratic::from(Secret::concat(1, &[by_trader, statement])).outcome(0);
 }
@@ -71,7 +72,9 @@ pub fn publish(matching: &Matching, sealed: &Sealed, places: &[usize], inputs: &
         Turn::CashResidue => &[layout.low, layout.high],
         Turn::CashRoughly => &[layout.high],
     };
-    for (&column, (picks, weight)) in columns.iter().zip([(Input::TraderStatement, 1), (Input::TraderStatementHigh, 1 << HIGH_BITS)]) {
+    for (&column, (picks, weight)) in
+        columns.iter().zip([(Input::TraderStatement, 1), (Input::TraderStatementHigh, 1 << HIGH_BITS)])
+    {
         inputs.numbers(picks, places.iter().map(|&place| matching.shape.row_of(place) * layout.account + column));
         for maker in 0..matching.makers() {
             inputs.entry(Input::MakerStatement, maker, maker * layout.account + column, weight);

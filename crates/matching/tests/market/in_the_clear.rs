@@ -128,3 +128,10 @@ fn the_most_makers_fit_in_a_word_with_their_tickets() {
 fn a_full_size_slot_is_right() {
     assert!(check(&for_peak(40_000, 120, 32, 500), [500; 3], 4)[&Status::Filled] > 100);
 }
+
+#[test]
+fn one_account_may_hold_all_that_the_venue_can() {
+    // With three accounts and two holdings, many of these openings have one at its bound.
+    let matching = for_peak(2, 1, 1, 2);
+    (0..80).for_each(|seed| drop(check(&matching, [2; 6], seed)));
+}

@@ -30,7 +30,7 @@ pub fn every_account(matching: &Matching) -> impl Iterator<Item = Account> + use
     traders.chain((0..matching.shape().makers).map(|maker| Account::Maker(MakerId(maker))))
 }
 
-/// Rich and poor accounts. Half of the venue's room is shared out, and a quarter goes to one account.
+/// Rich and poor accounts. In some holdings one account has nearly all that the venue may hold.
 pub fn opening_accounts(matching: &Matching, rng: &mut ChaCha8Rng) -> Accounts {
     let shape = matching.shape();
     let mut accounts = Accounts {
@@ -39,13 +39,18 @@ pub fn opening_accounts(matching: &Matching, rng: &mut ChaCha8Rng) -> Accounts {
     };
     let all: Vec<_> = every_account(matching).collect();
     for holding in Holding::all(matching.limits().assets) {
+        let (is_cornered, mut total) = (rng.random_ratio(1, 4), 0);
         for &account in &all {
             let peers = if matches!(account, Account::Trader(_)) { shape.traders } else { shape.makers.into() };
             let most = holding.bound() / 4 / u64::from(peers);
             let amount = one_of(&[0, most, most, most, rng.random_range(0..=most) >> rng.random_range(0..24)], rng);
+            let amount = if is_cornered { amount >> (holding.bound().ilog2() / 2) } else { amount };
             accounts.of(account).set(holding, amount);
+            total += amount;
         }
-        accounts.of(one_of(&all, rng)).set(holding, holding.bound() / 4);
+        let richest = accounts.of(one_of(&all, rng));
+        let gift = if is_cornered { holding.bound() - 1 - total } else { holding.bound() / 4 };
+        richest.set(holding, richest.get(holding) + gift);
     }
     accounts
 }
