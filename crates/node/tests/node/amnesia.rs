@@ -1,0 +1,84 @@
+use std::time::Duration;
+
+use qm_ledger::testing::Stage;
+use qm_market::Slot;
+use qm_protocol::{Epoch, LedgerMessage, MemoryDisk, Message, Says, Transaction};
+
+use crate::bench::{Bench, seat};
+use crate::packets::{forward, tagged};
+
+#[test]
+fn the_away_notice_goes_out_before_a_block_is_read() {
+    let is_away = |(_, message): &(_, Message)| matches!(message, Message::Ledger(LedgerMessage::Submit(Transaction::Notice(it))) if matches!(it.body.says, Says::Away(_)));
+    assert!(Bench::idle().sent.iter().any(is_away));
+}
+
+#[test]
+fn a_node_that_restarts_between_its_receipt_and_the_seal_does_not_sign_again() {
+    let mut bench = Bench::idle();
+    bench.run_to(bench.close(2) - Duration::from_millis(300));
+    let packet = tagged(&bench, 2, 0, [1, 2, 3]);
+    forward(&mut bench, 2, vec![packet]);
+    bench.run_to(bench.close(2));
+    bench.wake();
+    assert_eq!(bench.receipt(Slot(2)).unwrap().table.count(), 1);
+
+    // The ledger takes its new away notice, and leaves the slot unsealed for a while.
+    bench.restart();
+    for _ in 0..5 {
+        bench.block_without_seal();
+    }
+    bench.run(3000);
+    bench.assert_clean_record();
+    assert!(bench.receipt(Slot(3)).is_some());
+}
+
+#[test]
+fn a_pause_of_nearly_the_tolerance_costs_nothing() {
+    let mut bench = Bench::idle();
+    for _ in 0..3 {
+        bench.run(4300);
+        bench.is_paused = true;
+        bench.run(9500);
+        bench.is_paused = false;
+    }
+    bench.run(3000);
+    bench.assert_clean_record();
+}
+
+#[test]
+fn a_longer_pause_is_silence() {
+    let mut bench = Bench::idle();
+    bench.run(4300);
+    bench.is_paused = true;
+    bench.run(15_000);
+    assert!(!bench.stage.ledger.slashings().is_empty());
+}
+
+#[test]
+fn a_clock_that_is_far_off_or_jumps_costs_nothing() {
+    let mut bench = Bench::idle();
+    let clocks: [fn(_) -> _; 4] = [
+        |it| it + Duration::from_secs(60),
+        |it| it - Duration::from_secs(60),
+        |it| it + Duration::from_secs(2),
+        |it| it,
+    ];
+    for clock in clocks {
+        bench.clock = clock;
+        bench.run(25_000);
+    }
+    bench.assert_clean_record();
+}
+
+#[test]
+fn a_node_that_cannot_get_the_state_stays_out_of_crews_and_is_not_silent() {
+    let mut stage = Stage::opened();
+    stage.slots(3);
+    let mut bench = Bench::on(stage, MemoryDisk::default());
+    for _ in 0..25 {
+        bench.run(1000);
+        assert!(!bench.stage.ledger.present(Epoch(0)).contains(seat()));
+    }
+    bench.assert_clean_record();
+}

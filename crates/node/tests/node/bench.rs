@@ -1,0 +1,180 @@
+//! Drives the node on virtual time. Its workers run at once, and no peer ever answers it.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use qm_ledger::testing::{Stage, node};
+use qm_market::Slot;
+use qm_node::{Config, Node, Note};
+use qm_primitives::{NodeId, NodeSet, Time};
+use qm_protocol::{Action, Core, Event, FullReceipt, LedgerMessage, MemoryDisk, Message, Peer, Receipt, Seal, Task};
+use qm_protocol::{Transaction, ValidatorId};
+
+const VALIDATOR: Peer = Peer::Validator(ValidatorId(0));
+
+pub struct Bench {
+    pub stage: Stage,
+    pub disk: MemoryDisk,
+    /// All that the node has sent, in all its lives.
+    pub sent: Vec<(Vec<Peer>, Message)>,
+    pub halted: Option<String>,
+    /// What its clock says, given the true time.
+    pub clock: fn(Time) -> Time,
+    pub is_paused: bool,
+    node: Node,
+    lives: u8,
+    blocks_read: usize,
+    submitted: Vec<Transaction>,
+}
+
+/// The real node's seat.
+pub fn seat() -> NodeId {
+    node(6)
+}
+
+impl Bench {
+    /// A venue that has just opened. The others' receipts list no packets, so every slot is refused.
+    pub fn idle() -> Self {
+        let mut stage = Stage::opened();
+        stage.senders = 0;
+        Self::on(stage, MemoryDisk::default())
+    }
+
+    pub fn on(stage: Stage, disk: MemoryDisk) -> Self {
+        let node = Self::new_node(&stage, &disk, 0);
+        let (sent, submitted, clock) = (Vec::new(), Vec::new(), |time| time);
+        let mut bench = Self {
+            stage,
+            disk,
+            sent,
+            halted: None,
+            clock,
+            is_paused: false,
+            node,
+            lives: 0,
+            blocks_read: 0,
+            submitted,
+        };
+        bench.connect();
+        bench
+    }
+
+    fn new_node(stage: &Stage, disk: &MemoryDisk, life: u8) -> Node {
+        let secrets = stage.keyring.node(seat().index());
+        Node::new(stage.venue.clone(), secrets, Arc::new(disk.clone()), Config::default(), [life; 32]).unwrap()
+    }
+
+    fn connect(&mut self) {
+        self.give(Event::Start);
+        self.give(Event::Connected { peer: VALIDATOR, key: self.stage.venue.genesis.validators[0].key });
+    }
+
+    /// Kills the node, and starts it again on the same disk.
+    pub fn restart(&mut self) {
+        self.lives += 1;
+        (self.node, self.blocks_read) = (Self::new_node(&self.stage, &self.disk, self.lives), 0);
+        self.connect();
+    }
+
+    pub fn give(&mut self, event: Event<Note>) {
+        let (now, mut events) = ((self.clock)(self.stage.now), VecDeque::from([event]));
+        while let Some(event) = events.pop_front().filter(|_| self.halted.is_none()) {
+            let mut actions = Vec::new();
+            self.node.handle(now, event, &mut actions);
+            for action in actions {
+                match action {
+                    Action::Send(_, Message::Ledger(LedgerMessage::Submit(it))) if self.submitted.contains(&it) => {}
+                    Action::Send(to, message) => {
+                        if let Message::Ledger(LedgerMessage::Submit(transaction)) = &message {
+                            self.submitted.push(transaction.clone());
+                        }
+                        self.sent.push((to, message));
+                    }
+                    Action::Spawn(_, _, mut worker) => {
+                        let mut actions = Vec::new();
+                        worker.handle(now, Event::Start, &mut actions);
+                        let note =
+                            |action| if let Action::Report(note) = action { Some(Event::Note(note)) } else { None };
+                        events.extend(actions.into_iter().filter_map(note));
+                    }
+                    Action::Halt(reason) => self.halted = Some(reason),
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    /// Gives the node the blocks that it lacks, and its tick if that is due.
+    pub fn wake(&mut self) {
+        while let Some(block) = self.stage.blocks.get(self.blocks_read).cloned() {
+            self.blocks_read += 1;
+            self.give(Event::Message(VALIDATOR, Message::Ledger(LedgerMessage::Block(block))));
+        }
+        if self.node.wake_at().is_some_and(|at| at <= (self.clock)(self.stage.now)) {
+            self.give(Event::Tick);
+        }
+    }
+
+    /// One block: what the node has submitted, what the script says, and the seal if it is due.
+    pub fn step(&mut self) {
+        if !self.is_paused {
+            self.wake();
+        }
+        let mut transactions = [std::mem::take(&mut self.submitted), self.stage.notices()].concat();
+        let stage = &self.stage;
+        let runs = stage.ledger.jobs().filter(|it| matches!(it.job.task, Task::Run(_)) && !(stage.hold)(&it.job));
+        transactions.extend(runs.map(|run| Transaction::Result(stage.result(run, NodeSet::ALL - seat().into()))));
+        let slot = stage.ledger.next_seal();
+        if stage.ledger.schedule().is_some_and(|schedule| schedule.close(slot) <= stage.now) {
+            let others = (NodeSet::ALL - seat().into()).iter().map(|node| stage.receipt(slot, node));
+            let receipts = Vec::from_iter(others.chain(self.receipt(slot)));
+            transactions.push(Transaction::Seal(Seal::new(slot, stage.venue.trader_capacity(), &receipts)));
+        }
+        self.stage.block(transactions);
+    }
+
+    /// One block of only what the node has submitted.
+    pub fn block_without_seal(&mut self) {
+        self.wake();
+        self.stage.block(std::mem::take(&mut self.submitted));
+    }
+
+    pub fn run(&mut self, millis: u64) {
+        self.run_to(self.stage.now + Duration::from_millis(millis));
+    }
+
+    pub fn run_to(&mut self, time: Time) {
+        while self.stage.now < time {
+            self.step();
+        }
+    }
+
+    pub fn close(&self, slot: u64) -> Time {
+        self.stage.ledger.schedule().unwrap().close(Slot(slot))
+    }
+
+    /// The receipt that the node sent at a slot's close.
+    pub fn receipt(&self, slot: Slot) -> Option<FullReceipt> {
+        self.sent.iter().find_map(|(_, message)| match message {
+            Message::Receipt(full) if full.receipt.body.slot == slot => Some(full.clone()),
+            _ => None,
+        })
+    }
+
+    /// Every receipt that it has signed, in time or late.
+    pub fn all_receipts(&self) -> Vec<Receipt> {
+        let body = |(_, message): &(_, Message)| match message {
+            Message::Receipt(FullReceipt { receipt, .. })
+            | Message::Ledger(LedgerMessage::Submit(Transaction::LateReceipt(receipt))) => Some(receipt.body.clone()),
+            _ => None,
+        };
+        self.sent.iter().filter_map(body).collect()
+    }
+
+    pub fn assert_clean_record(&self) {
+        assert_eq!(self.stage.ledger.slashings(), []);
+        let receipts = self.all_receipts();
+        assert!(receipts.iter().all(|a| receipts.iter().all(|b| a.slot != b.slot || a == b)), "it signed twice");
+    }
+}

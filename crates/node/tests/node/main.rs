@@ -1,0 +1,10 @@
+//! One real node, against a real ledger on which the other six are played by a script. What takes several real nodes
+//! is tested in the simulator.
+
+#![allow(clippy::unwrap_used)]
+
+mod amnesia;
+mod bench;
+mod disk;
+mod packets;
+mod reveals;

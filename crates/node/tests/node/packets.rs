@@ -1,0 +1,58 @@
+use std::time::Duration;
+
+use qm_market::{Slot, TraderId};
+use qm_primitives::MODULUS;
+use qm_protocol::{Epoch, Event, Message, Packet, PacketBatch, PacketWords, Peer, RelayId, Tag};
+
+use crate::bench::{Bench, seat};
+
+type Entry = (TraderId, PacketWords, Tag);
+
+/// A packet that `trader` has tagged for `slot`.
+pub fn tagged(bench: &Bench, slot: u64, trader: u32, words: PacketWords) -> Entry {
+    let (venue, id) = (&bench.stage.venue, TraderId(trader));
+    let node = &venue.genesis.nodes[seat().index()].exchange;
+    let key = bench.stage.keyring.trader(trader as _).exchange.mac_key(&venue.id, node).unwrap();
+    (id, words, key.tag(&Packet::tagged(Epoch(0), Slot(slot), id, words)))
+}
+
+pub fn forward(bench: &mut Bench, slot: u64, packets: Vec<Entry>) {
+    bench.give(Event::Message(Peer::Relay(RelayId(0)), Message::Packets(PacketBatch { slot: Slot(slot), packets })));
+}
+
+fn listed(bench: &Bench, slot: u64) -> Vec<(u32, PacketWords)> {
+    bench.receipt(Slot(slot)).unwrap().table.packets().map(|(trader, words)| (trader.0, words)).collect()
+}
+
+#[test]
+fn a_receipt_lists_each_traders_first_good_packet_and_nothing_else() {
+    let mut bench = Bench::idle();
+    bench.run_to(bench.close(2) - Duration::from_millis(300));
+    let forged = (TraderId(0), [9, 9, 9], tagged(&bench, 2, 1, [9, 9, 9]).2);
+    let packets = vec![
+        forged,
+        tagged(&bench, 2, 0, [1, 2, 3]),
+        tagged(&bench, 2, 0, [4, 5, 6]),
+        // Replayed from an earlier slot, not a word, not admitted, and beyond the venue's capacity.
+        tagged(&bench, 1, 1, [1, 1, 1]),
+        tagged(&bench, 2, 2, [MODULUS, 0, 0]),
+        tagged(&bench, 2, 7, [1, 1, 1]),
+        tagged(&bench, 2, u32::MAX, [1, 1, 1]),
+        tagged(&bench, 2, 3, [7, 8, 9]),
+    ];
+    forward(&mut bench, 2, packets);
+    bench.run(1000);
+    assert_eq!(listed(&bench, 2), [(0, [1, 2, 3]), (3, [7, 8, 9])]);
+}
+
+#[test]
+fn a_packet_that_is_late_or_far_too_early_is_in_no_receipt() {
+    let mut bench = Bench::idle();
+    bench.run_to(bench.close(2));
+    for slot in [2, 6] {
+        let packet = tagged(&bench, slot, 0, [1, 2, 3]);
+        forward(&mut bench, slot, vec![packet]);
+    }
+    bench.run(5000);
+    assert!((2..=6).all(|slot| listed(&bench, slot).is_empty()));
+}
