@@ -12,8 +12,11 @@ use qm_protocol::{ACCOUNTS_PER_MESSAGE, Action, Grievance, Message, Peer, Positi
 use crate::Out;
 
 /// A link is cut off at this many grievances in one slot. One with many accounts sends many messages, and may earn
-/// one more for each.
+/// more for each.
 const MOST_GRIEVANCES: u32 = 8;
+
+/// A relay that wakes from a pause finds this many slots' messages at once, through no fault of its clients.
+pub(crate) const BUNCHED_SLOTS: u32 = 16;
 
 #[derive(Default)]
 pub(crate) struct Guests {
@@ -38,6 +41,7 @@ pub(crate) struct Guest {
 #[derive(Default)]
 pub(crate) struct Spent {
     grievances: u32,
+    late: u32,
     pub positions: u32,
     pub requests: u32,
 }
@@ -106,9 +110,12 @@ impl Guests {
     pub fn complain(&mut self, link: u64, grievance: Grievance, out: &mut Out) {
         let Some(guest) = self.links.get_mut(&link) else { return };
         out.push(tell(link, ToClient::Grievance(grievance)));
-        guest.spent.grievances += 1;
-        let messages = 2 * (guest.accounts.len() / ACCOUNTS_PER_MESSAGE);
-        if guest.spent.grievances >= MOST_GRIEVANCES + messages as u32 {
+        let (spent, more_messages) = (&mut guest.spent, (guest.accounts.len() / ACCOUNTS_PER_MESSAGE) as u32);
+        match grievance {
+            Grievance::Late(_) if spent.late < BUNCHED_SLOTS * (1 + more_messages) => spent.late += 1,
+            _ => spent.grievances += 1,
+        }
+        if spent.grievances >= MOST_GRIEVANCES + 2 * more_messages {
             self.hang_up(link, out);
         }
     }

@@ -8,11 +8,11 @@ use qm_primitives::{Time, encode};
 use qm_protocol::{ACCOUNTS_PER_MESSAGE, CATCH_UP_SLOTS, Grievance, MOST_NAMED, Packet, Position, ToClient, ToRelay};
 
 use crate::archive::Chapter;
-use crate::guests::tell;
+use crate::guests::{BUNCHED_SLOTS, tell};
 use crate::relay::spend;
 use crate::{Out, Relay};
 
-/// A client sends one position in each slot, and one when its link comes up. A pause may bunch a few together.
+/// A client sends one position in each slot, and one when its link comes up.
 const ANSWERED_POSITIONS: u32 = 3;
 const ASSURED_SLOTS: usize = 2;
 
@@ -50,7 +50,8 @@ impl Relay {
         }
         guest.spent.positions += 1;
         if guest.spent.positions > ANSWERED_POSITIONS {
-            return Err(Grievance::TooMuch);
+            guest.position = Some(position);
+            return if guest.spent.positions > BUNCHED_SLOTS { Err(Grievance::TooMuch) } else { Ok(()) };
         }
         if guest.checking == 0 && guest.accounts.len() < position.accounts as usize {
             out.push(tell(link, ToClient::CarryAgain));

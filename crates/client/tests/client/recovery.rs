@@ -112,6 +112,18 @@ fn an_order_whose_moment_passes_in_a_pause_is_missed() {
 }
 
 #[test]
+fn a_relay_that_wakes_from_a_pause_cuts_no_client_off() {
+    let mut rig = Rig::new();
+    rig.run_to(0, 0);
+    rig.world.pause(rig.relays[0]);
+    rig.run_to(10, 0);
+    rig.world.resume(rig.relays[0]);
+    rig.run_to(12, -100);
+    assert!(rig.picked(rig.crowd, |it| matches!(it, Report::Link(_, false)).then_some(())).is_empty());
+    rig.assert_settled(rig.crowd, 0..12);
+}
+
+#[test]
 fn a_full_disk_is_reported_and_costs_no_order() {
     let (mut rig, disk) = (Rig::new(), MemoryDisk::default());
     disk.set_full(true);
