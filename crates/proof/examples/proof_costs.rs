@@ -17,6 +17,10 @@ use qm_primitives::{Digest, NodeId, NodeSet, Word};
 use qm_proof::testing::{Proving, State, World};
 use qm_proof::{Params, ParentState, Prover, SlotWitness, Stock};
 
+/// The allocator of the `quillmark` program.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn timed<T>(work: impl FnOnce() -> T) -> (T, Duration) {
     let start = Instant::now();
     (work(), start.elapsed())
