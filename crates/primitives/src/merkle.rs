@@ -4,7 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::Digest;
 
-const LEAF_KEY: &[u8; 32] = b"quillmark merkle leaf...........";
+/// A leaf's hash is keyed BLAKE3, with this key.
+pub const LEAF_KEY: &[u8; 32] = b"quillmark merkle leaf...........";
 const BRANCH_KEY: &[u8; 32] = b"quillmark merkle branch.........";
 
 /// The hash of a leaf's bytes. It can never be taken for a branch.

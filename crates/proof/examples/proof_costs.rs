@@ -44,14 +44,15 @@ fn main() -> Result<(), Box<dyn Error>> {
     let sealed = Sealed { slot: Slot(1), board, present: &[], transfers: &[], lottery: Digest::default(), parent };
     let public = matching.public_inputs(&sealed)?;
     let world = World::new(Dealer::new(1, 0), circuit.clone(), params);
-    let (five, three): (NodeSet, NodeSet) = (NodeId::all().take(5).collect(), NodeId::all().take(3).collect());
+    let three: NodeSet = NodeId::all().take(3).collect();
+    let parent_tape = world.make_tape(NodeSet::ALL)?;
     let (tape, making) = timed(|| world.make_tape(NodeSet::ALL));
     let (sheet, sheet_time) = timed(|| world.make_sheet(NodeSet::ALL, 1));
     let (tape, sheet) = (tape?, sheet?);
     let (bare, bare_making) = timed(|| world.make_bare_tape(NodeSet::ALL));
     bare?;
 
-    let parent = State { words: vec![Word::default(); circuit.state_len()].into(), tape: Some(world.make_tape(five)?) };
+    let parent = State { words: vec![Word::default(); circuit.state_len()].into(), tape: Some(parent_tape) };
     let packets = vec![Word::default(); circuit.senders * circuit.input_words];
     let play = Arc::new(qm_proof::testing::Play { tape, sheet, parent, packets, public });
     let run = Arc::new(world.run(three, &play)?);

@@ -134,7 +134,8 @@ impl Claim {
             left: Side { tiles: left, within_tile: merge },
             right: Side { tiles: right, within_tile: Vector(folded.0.map(<[_]>::to_vec)) },
         };
-        let Functional { blocks, constant } = rules.functional(&self.weights, &point);
+        // Thousands of short parallel steps are much cheaper to start from inside the pool.
+        let Functional { blocks, constant } = rayon::scope(|_| rules.functional(&self.weights, &point));
         self.sum -= constant;
         blocks
     }

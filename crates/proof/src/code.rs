@@ -6,6 +6,7 @@
 //! - For odd `t`, the first `t` basis functions span a Reed-Solomon code exactly. So if the first `t` coefficients are
 //!   uniform, then so are any `t` columns. For even `t` that is false, and so a row's padding has odd length.
 
+use std::array;
 use std::sync::OnceLock;
 
 use p3_field::extension::{Complex, ComplexExtendable};
@@ -20,14 +21,19 @@ pub const MAX_LOG_COLUMNS: u8 = 20;
 /// Below this many values, a transform goes layer by layer.
 const SHORT: usize = 64;
 
-/// The code of one length. It works on [`Lanes::WIDTH`] rows at once.
+/// The code of one length.
+///
+/// The columns are cut into as many runs as there are lanes, and each lane evaluates the row on its own run. So
+/// entry `i` of an encoded row holds column `lane * run + i` in each lane, and no step moves a word between lanes.
 pub struct Code {
-    /// For each bit of an index, the value of that bit's function on each run of columns that it splits in two.
-    twiddles: Vec<Vec<Word>>,
+    /// For each low bit of an index, that bit's function on each stretch of a run that the bit splits in two.
+    twiddles: Vec<Vec<Lanes>>,
+    /// For each value of the high bits, the product of their functions, which is constant on a run.
+    high: Vec<Lanes>,
 }
 
 impl Code {
-    /// The code with `columns` columns, a power of two from 4 up to the longest.
+    /// The code with `columns` columns, a power of two from 32 up to the longest.
     pub fn of_length(columns: usize) -> &'static Self {
         static CODES: [OnceLock<Code>; MAX_LOG_COLUMNS as usize + 1] = [const { OnceLock::new() }; _];
         let bits = columns.ilog2() as usize;
@@ -36,49 +42,109 @@ impl Code {
 
     fn new(bits: usize) -> Self {
         let points = even_points(bits);
-        let mut twiddles = vec![points.iter().map(Complex::imag).collect::<Vec<_>>()];
-        twiddles.push(points.iter().step_by(2).map(Complex::real).collect());
+        let mut functions = vec![points.iter().map(Complex::imag).collect::<Vec<_>>()];
+        functions.push(points.iter().step_by(2).map(Complex::real).collect());
         for bit in 2..bits {
-            twiddles.push(twiddles[bit - 1].iter().step_by(2).map(|x| x.square().double() - Word::ONE).collect());
+            functions.push(functions[bit - 1].iter().step_by(2).map(|x| x.square().double() - Word::ONE).collect());
         }
-        Self { twiddles }
+        let (low, high) = functions.split_at(bits - Lanes::WIDTH.ilog2() as usize);
+        let by_run = |values: &Vec<Word>| {
+            let each = values.len() / Lanes::WIDTH;
+            (0..each).map(|at| Lanes::from_fn(|lane| values[lane * each + at])).collect()
+        };
+        let on_run = |index: usize, run: usize| {
+            let bits = high.iter().enumerate().filter(|(bit, _)| index >> bit & 1 == 1);
+            bits.map(
+                |(bit, values)| if run >> bit & 1 == 0 { values[run >> (bit + 1)] } else { -values[run >> (bit + 1)] },
+            )
+            .product()
+        };
+        let high = (0..Lanes::WIDTH).map(|index| Lanes::from_fn(|run| on_run(index, run))).collect();
+        Self { twiddles: low.iter().map(by_run).collect(), high }
     }
 
-    /// Turns `values.len()` coefficients into that many columns: the `run`th such run of them.
-    pub fn evaluate(&self, values: &mut [Lanes], run: usize) {
+    /// The columns in one run, and so the entries in an encoded row.
+    pub fn run(&self) -> usize {
+        1 << self.twiddles.len()
+    }
+
+    /// Encodes the row with these coefficients, whose number is a power of two.
+    pub fn encode(&self, row: &[Word], values: &mut [Lanes]) {
+        self.spread(row, values);
+        self.transform(values, 0);
+    }
+
+    /// The row's columns at `queries`. `values` is room to work in.
+    pub fn columns(&self, row: &[Word], queries: &Queries, values: &mut [Lanes]) -> Vec<Word> {
+        self.spread(row, values);
+        self.transform_at(values, 0, &queries.entries);
+        queries.columns.iter().map(|column| values[column % self.run()].as_slice()[column / self.run()]).collect()
+    }
+
+    /// Prepares to ask for some columns of many rows.
+    pub fn queries<'a>(&self, columns: &'a [usize]) -> Queries<'a> {
+        let mut entries: Vec<_> = columns.iter().map(|column| column % self.run()).collect();
+        entries.sort_unstable();
+        Queries { columns, entries }
+    }
+
+    /// Sums out the high bits, which leaves each lane the coefficients of the row on its own run.
+    fn spread(&self, row: &[Word], values: &mut [Lanes]) {
+        let (run, high) = (self.run(), &self.high);
+        if row.len() == 4 * run {
+            // The usual case, in one pass.
+            let (parts, high) =
+                (array::from_fn::<_, 3, _>(|i| &row[(i + 1) * run..][..run]), array::from_fn(|i| high[i + 1]));
+            for (at, (value, &first)) in values.iter_mut().zip(&row[..run]).enumerate() {
+                *value = Lanes::dot_product(&high, &parts.map(|part| part[at].into())) + first;
+            }
+            return;
+        }
+        values.fill(Lanes::ZERO);
+        for (part, &high) in row.chunks(run).zip(high) {
+            values.iter_mut().zip(part).for_each(|(value, &word)| *value += high * word);
+        }
+    }
+
+    /// Turns the coefficients for the `stretch`th stretch of this length into its columns.
+    fn transform(&self, values: &mut [Lanes], stretch: usize) {
         if values.len() > SHORT {
-            let (low, high) = self.split(values, run);
-            self.evaluate(low, 2 * run);
-            return self.evaluate(high, 2 * run + 1);
+            let (low, high) = self.split(values, stretch);
+            self.transform(low, 2 * stretch);
+            return self.transform(high, 2 * stretch + 1);
         }
         for bit in (0..values.len().ilog2() as usize).rev() {
-            let twiddles = &self.twiddles[bit][run * (values.len() >> (bit + 1))..];
-            for (pair, &twiddle) in values.chunks_exact_mut(2 << bit).zip(twiddles) {
-                butterflies(pair, twiddle);
-            }
+            let twiddles = &self.twiddles[bit][stretch * (values.len() >> (bit + 1))..];
+            values.chunks_exact_mut(2 << bit).zip(twiddles).for_each(|(pair, &twiddle)| butterflies(pair, twiddle));
         }
     }
 
-    /// As [`Self::evaluate`], but only the `wanted` columns come out right. They are sorted, and all in the run.
-    pub fn evaluate_at(&self, values: &mut [Lanes], run: usize, wanted: &[usize]) {
+    /// As [`Self::transform`], but only the `wanted` entries come out right. They are sorted, and all in the stretch.
+    fn transform_at(&self, values: &mut [Lanes], stretch: usize, wanted: &[usize]) {
         if values.len() > 1 && !wanted.is_empty() {
-            let (low, high) = self.split(values, run);
-            let (below, above) = wanted.split_at(wanted.partition_point(|&at| at < (2 * run + 1) * low.len()));
-            self.evaluate_at(low, 2 * run, below);
-            self.evaluate_at(high, 2 * run + 1, above);
+            let (low, high) = self.split(values, stretch);
+            let (below, above) = wanted.split_at(wanted.partition_point(|&at| at < (2 * stretch + 1) * low.len()));
+            self.transform_at(low, 2 * stretch, below);
+            self.transform_at(high, 2 * stretch + 1, above);
         }
     }
 
-    /// Turns the coefficients for one run into those for each of its halves.
-    fn split<'a>(&self, values: &'a mut [Lanes], run: usize) -> (&'a mut [Lanes], &'a mut [Lanes]) {
-        butterflies(values, self.twiddles[values.len().ilog2() as usize - 1][run]);
+    /// Turns the coefficients for one stretch into those for each of its halves.
+    fn split<'a>(&self, values: &'a mut [Lanes], stretch: usize) -> (&'a mut [Lanes], &'a mut [Lanes]) {
+        butterflies(values, self.twiddles[values.len().ilog2() as usize - 1][stretch]);
         values.split_at_mut(values.len() / 2)
     }
 }
 
+/// Some columns, and the entries of an encoded row that hold them.
+pub struct Queries<'a> {
+    columns: &'a [usize],
+    entries: Vec<usize>,
+}
+
 #[inline(always)]
-fn butterflies(values: &mut [Lanes], twiddle: Word) {
-    let (twiddle, (low, high)) = (Lanes::from(twiddle), values.split_at_mut(values.len() / 2));
+fn butterflies(values: &mut [Lanes], twiddle: Lanes) {
+    let (low, high) = values.split_at_mut(values.len() / 2);
     for (a, b) in low.iter_mut().zip(high) {
         let product = *b * twiddle;
         (*a, *b) = (*a + product, *a - product);
@@ -91,11 +157,6 @@ fn even_points(bits: usize) -> Vec<Complex<Word>> {
         let step = Word::circle_two_adic_generator(bit);
         points.into_iter().flat_map(|point| [point, point * step]).collect()
     })
-}
-
-/// Puts `words` in one lane of `values`, from the start.
-pub fn set_lane(values: &mut [Lanes], lane: usize, words: &[Word]) {
-    values.iter_mut().zip(words).for_each(|(value, &word)| value.as_slice_mut()[lane] = word);
 }
 
 #[cfg(test)]
@@ -115,18 +176,17 @@ mod tests {
 
     #[test]
     fn the_transform_evaluates_the_basis() {
-        let (bits, row) = (10, 256);
-        for index in [0, 1, 2, 77, row - 1] {
-            let expected = basis_function(bits, index);
-            for run in 0..4 {
-                let mut all = vec![Lanes::ZERO; row];
-                all[index] = Lanes::ONE;
-                let mut some = all.clone();
-                Code::of_length(1 << bits).evaluate(&mut all, run);
-                Code::of_length(1 << bits).evaluate_at(&mut some, run, &[run * row + 5, run * row + 200]);
-                assert!(all.iter().map(|value| value.as_slice()[0]).eq(expected[run * row..][..row].iter().copied()));
-                assert_eq!((some[5], some[200]), (all[5], all[200]));
-            }
+        let (bits, code, all) = (12, Code::of_length(1 << 12), Vec::from_iter(0..1 << 12));
+        for (len, index) in [(1024, 0), (1024, 1), (1024, 2), (1024, 777), (1024, 1023), (2048, 2047), (64, 37)] {
+            let (expected, mut row, mut values) =
+                (basis_function(bits, index), Word::zero_vec(len), Lanes::zero_vec(code.run()));
+            row[index] = Word::ONE;
+            code.encode(&row, &mut values);
+            assert!(all.iter().all(|&at| values[at % code.run()].as_slice()[at / code.run()] == expected[at]));
+            assert_eq!(
+                code.columns(&row, &code.queries(&[4000, 5, 4000]), &mut values),
+                [4000, 5, 4000].map(|at| expected[at])
+            );
         }
     }
 

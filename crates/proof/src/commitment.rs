@@ -17,14 +17,12 @@ use qm_primitives::{Digest, Word, Words};
 use rayon::prelude::*;
 
 use crate::Params;
-use crate::code::{Code, set_lane};
-use crate::vector::{DEGREE, Ext, Lanes, Vector, View, element};
+use crate::code::Code;
+use crate::leaves::{BLOCK_WORDS, LeafHasher};
+use crate::vector::{Ext, Lanes, Vector, View, element, wipe};
 
 /// The words of salt in a secret block's column.
 pub const SALT: usize = 4;
-
-/// Leaves are hashed this many at a time.
-const LEAF_BATCH: usize = 64;
 
 /// The size of a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -109,18 +107,14 @@ impl Block {
         self.salts.get(column * SALT..(column + 1) * SALT).unwrap_or_default()
     }
 
-    /// The coefficients of the rows, with as many rows in one group as there are lanes.
-    fn group(&self, params: &Params, group: usize) -> Vec<Lanes> {
-        let mut values = Lanes::zero_vec(params.row());
-        let rows: Vec<_> = self.words.chunks(params.width()).skip(group * Lanes::WIDTH).take(Lanes::WIDTH).collect();
-        let (padding, words) = values.split_at_mut(params.padding());
-        for lane in 0..rows.len() {
-            set_lane(padding, lane, self.padding(params, group * Lanes::WIDTH + lane));
+    /// Writes out one row's coefficients.
+    fn read_row(&self, params: &Params, row: usize, coefficients: &mut [Word]) {
+        let parts = coefficients.split_at_mut(params.padding());
+        for (out, words) in [(parts.0, self.padding(params, row)), (parts.1, &self.words[row * params.width()..])] {
+            let (used, rest) = out.split_at_mut(words.len().min(out.len()));
+            used.copy_from_slice(&words[..used.len()]);
+            rest.fill(Word::ZERO);
         }
-        for (words, start) in words.chunks_mut(LEAF_BATCH).zip((0..).step_by(LEAF_BATCH)) {
-            rows.iter().enumerate().for_each(|(lane, row)| set_lane(words, lane, row.get(start..).unwrap_or_default()));
-        }
-        values
     }
 
     /// A commitment that has no true root, and cannot be opened.
@@ -131,26 +125,26 @@ impl Block {
     /// Encodes the block, and hashes its columns.
     pub fn commit(self, params: &Params) -> Commitment {
         let (code, shape) = (Code::of_length(params.columns()), self.shape(params));
-        let groups = (0..shape.rows().div_ceil(Lanes::WIDTH)).into_par_iter();
-        let coefficients: Vec<_> = groups.map(|group| self.group(params, group)).collect();
-        let mut encoded = vec![Vec::new(); coefficients.len()];
-        let mut leaves = vec![Digest::default(); params.columns()];
-        for (run, leaves) in leaves.chunks_mut(params.row()).enumerate() {
-            encoded.par_iter_mut().zip(&coefficients).for_each(|(values, coefficients)| {
-                values.clone_from(coefficients);
-                code.evaluate(values, run);
-            });
-            leaves.par_chunks_mut(LEAF_BATCH).enumerate().with_min_len(4).for_each(|(batch, leaves)| {
-                let mut column = Vec::with_capacity(shape.rows() + SALT + Lanes::WIDTH);
-                for (at, leaf) in (batch * LEAF_BATCH..).zip(leaves) {
-                    column.clear();
-                    encoded.iter().for_each(|values| column.extend(values[at].as_slice().iter().map(bytes)));
-                    column.truncate(shape.rows());
-                    column.extend(self.salt(run * params.row() + at).iter().map(bytes));
-                    *leaf = merkle::leaf(column.as_flattened());
+        // A column is its rows and then its salt, so the salts are hashed as if they were more rows.
+        let height = shape.rows() + shape.salt();
+        let mut hashers = vec![LeafHasher::new(height); code.run()];
+        let mut rooms: Vec<_> = (0..BLOCK_WORDS.min(height)).map(|_| Room::new(params)).collect();
+        for first in (0..height.max(1)).step_by(BLOCK_WORDS) {
+            let rooms = &mut rooms[..BLOCK_WORDS.min(height - first)];
+            rooms.par_iter_mut().enumerate().with_min_len(rows_a_task(params)).for_each(|(i, room)| {
+                if let Some(word) = (first + i).checked_sub(shape.rows()) {
+                    let salts = |at| Lanes::from_fn(|lane| self.salt(lane * code.run() + at)[word]);
+                    room.values.iter_mut().enumerate().for_each(|(at, value)| *value = salts(at));
+                } else {
+                    self.read_row(params, first + i, &mut room.coefficients);
+                    code.encode(&room.coefficients, &mut room.values);
                 }
             });
+            let hashers = hashers.par_iter_mut().enumerate().with_min_len(256);
+            hashers.for_each(|(at, hasher)| hasher.absorb(rooms.iter().map(|room| &room.values[at])));
         }
+        let leaf = |column: usize| hashers[column % code.run()].digest(column / code.run());
+        let leaves: Vec<_> = (0..params.columns()).into_par_iter().with_min_len(4096).map(leaf).collect();
         let subtrees = leaves.par_chunks(subtree_leaves(params)).map(Tree::new).collect();
         Commitment { block: self, subtrees }
     }
@@ -167,10 +161,17 @@ impl Commitment {
 
     /// Shows the columns at `queries`.
     pub fn open(&self, params: &Params, queries: &[usize]) -> Opening {
-        let (block, shape) = (&self.block, self.block.shape(params));
-        let groups = (0..shape.rows().div_ceil(Lanes::WIDTH)).into_par_iter();
-        let groups: Vec<_> = groups.map(|group| columns_of(params, &block.group(params, group), queries)).collect();
-        let column = |i: usize| groups.iter().flat_map(move |values| values[i].as_slice()).take(shape.rows()).copied();
+        let (block, code) = (&self.block, Code::of_length(params.columns()));
+        let (rows, wanted) = (0..block.shape(params).rows(), code.queries(queries));
+        let rows = rows.into_par_iter().with_min_len(4 * rows_a_task(params)).map_init(
+            || Room::new(params),
+            |room, row| {
+                block.read_row(params, row, &mut room.coefficients);
+                code.columns(&room.coefficients, &wanted, &mut room.values)
+            },
+        );
+        let rows: Vec<_> = rows.collect();
+        let column = |i: usize| rows.iter().map(move |row| row[i]);
         let leaves = subtree_leaves(params);
         let paths = Paths {
             cap: self.cap(),
@@ -220,28 +221,32 @@ impl Paths {
 
 /// The columns at `queries` of one row over the extension field.
 pub fn evaluate(params: &Params, row: View, queries: &[usize]) -> Vec<Ext> {
-    let groups = row.0.chunks(Lanes::WIDTH).map(|planes| {
-        let mut values = Lanes::zero_vec(params.row());
-        planes.iter().enumerate().for_each(|(lane, plane)| set_lane(&mut values, lane, plane));
-        columns_of(params, &values, queries)
-    });
-    let groups: Vec<_> = groups.take(DEGREE).collect();
-    (0..queries.len()).map(|i| element(|c| groups[c / Lanes::WIDTH][i].as_slice()[c % Lanes::WIDTH])).collect()
+    let (code, mut room) = (Code::of_length(params.columns()), Room::new(params));
+    let planes = row.0.map(|plane| code.columns(plane, &code.queries(queries), &mut room.values));
+    (0..queries.len()).map(|i| element(|c| planes[c][i])).collect()
 }
 
-fn columns_of(params: &Params, coefficients: &[Lanes], queries: &[usize]) -> Vec<Lanes> {
-    let (mut columns, mut values) = (Lanes::zero_vec(queries.len()), Vec::new());
-    for run in 0..params.columns() / params.row() {
-        let in_run = |query: &usize| query / params.row() == run;
-        let mut wanted: Vec<_> = queries.iter().copied().filter(in_run).collect();
-        wanted.sort_unstable();
-        coefficients.clone_into(&mut values);
-        Code::of_length(params.columns()).evaluate_at(&mut values, run, &wanted);
-        for (column, query) in columns.iter_mut().zip(queries).filter(|(_, query)| in_run(query)) {
-            *column = values[query % params.row()];
-        }
+/// Room to encode one row in.
+struct Room {
+    coefficients: Shares,
+    values: Vec<Lanes>,
+}
+
+impl Room {
+    fn new(params: &Params) -> Self {
+        Self { coefficients: Shares::zeros(params.row()), values: Lanes::zero_vec(params.columns() / Lanes::WIDTH) }
     }
-    columns
+}
+
+impl Drop for Room {
+    fn drop(&mut self) {
+        wipe(&mut self.values);
+    }
+}
+
+/// The fewest rows that are worth handing to another thread.
+fn rows_a_task(params: &Params) -> usize {
+    (1usize << 14).div_ceil(params.columns())
 }
 
 /// The leaves under each hash of the cap. A cap is the cheapest when it has about one hash for each query.

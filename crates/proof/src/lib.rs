@@ -5,7 +5,7 @@
 //!
 //! | module | subject |
 //! | --- | --- |
-//! | `code`, `commitment` | how a node commits to its shares |
+//! | `code`, `leaves`, `commitment` | how a node commits to its shares |
 //! | `layout`, `statement`, `rules` | what is committed, and what is proved of it |
 //! | `sumcheck`, `claim` | how the rules become one linear claim about one row |
 //! | `verifier` | how that claim is checked |
@@ -18,6 +18,7 @@ mod commitment;
 mod evidence;
 mod fingerprint;
 mod layout;
+mod leaves;
 mod params;
 mod prover;
 mod roots;

@@ -5,7 +5,7 @@
 //! challenge `t`, each `f` tiles fold into one: `sum(t^i * left[i])`, and `sum(t^-j * right[j])`. The new claim is
 //! `sum + sum(t^d * C[d])`. If the old claim was false, the new one is true for at most `2f - 2` challenges.
 //!
-//! A round costs `f - 1` products for each entry. So the first is narrow, and the later ones, on short vectors, are
+//! A round costs `f - 1` products for each entry. So the first two are narrow, and the later ones, on short vectors, are
 //! wide: that saves exchanges.
 
 use p3_field::{Field, PrimeCharacteristicRing};
@@ -23,7 +23,7 @@ pub const MAX_PADS: usize = 2 * 9 * (2 * MAX_ARITY - 2);
 pub fn arities(mut tiles: usize, until: usize) -> Vec<usize> {
     let mut arities = Vec::new();
     while tiles > until {
-        let arity = (4 << arities.len()).min(MAX_ARITY).min(tiles.div_ceil(until));
+        let arity = (4 << arities.len().saturating_sub(1)).min(MAX_ARITY).min(tiles.div_ceil(until));
         arities.push(arity);
         tiles = tiles.div_ceil(arity);
     }

@@ -124,7 +124,14 @@ impl FromIterator<Ext> for Vector {
 impl Vector {
     /// `len` zeros.
     pub fn zero(len: usize) -> Self {
-        Self(array::from_fn(|_| Word::zero_vec(len)))
+        let mut vector = Self::default();
+        vector.par_planes(len).for_each(|plane| *plane = Word::zero_vec(len));
+        vector
+    }
+
+    /// The planes, for a thread each if `len` entries are worth that.
+    pub fn par_planes(&mut self, len: usize) -> impl IndexedParallelIterator<Item = &mut Vec<Word>> {
+        self.0.par_iter_mut().with_min_len(if len < 8 * STRIPE { DEGREE } else { 1 })
     }
 
     /// Borrows it.
@@ -158,7 +165,7 @@ impl Vector {
 
     /// Overwrites shares that are no longer needed.
     pub fn wipe(&mut self) {
-        self.0.iter_mut().for_each(|plane| wipe(plane));
+        self.par_planes(self.view().len()).for_each(|plane| wipe(plane));
     }
 
     /// The planes one after another, as [`View::of_planes`] reads them.
@@ -228,19 +235,29 @@ pub fn add_combination<'a>(mut out: ViewMut, terms: impl IntoIterator<Item = (Ex
 
 /// `out += sum(weight * plane)`, for planes of one length.
 fn add_planes<const N: usize>(out: &mut ViewMut, terms: [(Ext, &[Word]); N]) {
-    fn add<P: PackedField<Scalar = Word>, const N: usize>(out: &mut [P], weights: [Word; N], planes: [&[P]; N]) {
-        let (weights, planes) = (weights.map(P::from), planes.map(|plane| &plane[..out.len()]));
-        for (i, out) in out.iter_mut().enumerate() {
-            *out += P::dot_product(&weights, &array::from_fn(|n| planes[n][i]));
+    fn add<P: PackedField<Scalar = Word>, const N: usize>(
+        out: [&mut [P]; DEGREE],
+        weights: [Ext; N],
+        planes: [&[P]; N],
+    ) {
+        let len = planes[0].len();
+        if len == 0 {
+            return;
+        }
+        let (mut out, planes) = (out.map(|plane| &mut plane[..len]), planes.map(|plane| &plane[..len]));
+        let weights: [[P; N]; DEGREE] = array::from_fn(|c| weights.map(|weight| coordinates(weight)[c].into()));
+        for at in 0..len {
+            let words: [P; N] = array::from_fn(|n| planes[n][at]);
+            for (out, weights) in out.iter_mut().zip(&weights) {
+                out[at] += if N == 1 { weights[0] * words[0] } else { P::dot_product(weights, &words) };
+            }
         }
     }
-    let planes = terms.map(|(_, plane)| Lanes::pack_slice_with_suffix(plane));
-    for (c, out) in out.iter_mut().enumerate() {
-        let weights = terms.map(|(weight, _)| coordinates(weight)[c]);
-        let (lanes, rest) = Lanes::pack_slice_with_suffix_mut(&mut out[..terms[0].1.len()]);
-        add(lanes, weights, planes.map(|plane| plane.0));
-        add(rest, weights, planes.map(|plane| plane.1));
-    }
+    let (weights, planes) =
+        (terms.map(|(weight, _)| weight), terms.map(|(_, plane)| Lanes::pack_slice_with_suffix(plane)));
+    let [p, q, r, s] = out.each_mut().map(|out| Lanes::pack_slice_with_suffix_mut(&mut out[..terms[0].1.len()]));
+    add([p.0, q.0, r.0, s.0], weights, planes.map(|plane| plane.0));
+    add([p.1, q.1, r.1, s.1], weights, planes.map(|plane| plane.1));
 }
 
 /// `out[i] += a[i] * b[i]`. All twelve planes are equally long.

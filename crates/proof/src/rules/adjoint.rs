@@ -3,7 +3,7 @@
 use qm_circuit::{Circuit, Known, Sum, TensorId};
 use rayon::prelude::*;
 
-use crate::vector::{STRIPE, Vector};
+use crate::vector::Vector;
 
 /// A weight on each entry of each tensor. Most are zero at any moment, and those take no room.
 pub struct Adjoint<'a> {
@@ -38,8 +38,7 @@ impl<'a> Adjoint<'a> {
     pub fn push_back(&mut self, sum: &Sum, known: &dyn Known, weights: &Vector) {
         for (term, map) in &sum.terms {
             let out = self.on(*term);
-            let together = if weights.view().len().max(out.view().len()) < STRIPE { out.0.len() } else { 1 };
-            let planes = out.0.par_iter_mut().zip(&weights.0).with_min_len(together);
+            let planes = out.par_planes(weights.view().len().max(out.view().len())).zip(&weights.0);
             planes.for_each(|(out, weights)| map.add_transposed(known, weights, out));
         }
     }

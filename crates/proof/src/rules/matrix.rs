@@ -1,11 +1,12 @@
 //! The sums over a gate's rows and columns, and their transposes.
 
+use qm_circuit::kernel::{Dims, add_matmul};
 use qm_circuit::{Gate, Product, TensorId};
 use qm_primitives::Word;
 use rayon::prelude::*;
 
 use super::RuleWeights;
-use crate::vector::{Ext, STRIPE, Vector, View, add_combination, add_products, dot, par_chunks};
+use crate::vector::{DEGREE, Ext, STRIPE, Vector, View, add_combination, add_products, par_chunks};
 
 /// The weights `u[b, i] * v[j]` on one gate's outputs.
 pub struct GateWeights<'a> {
@@ -28,16 +29,11 @@ impl<'a> GateWeights<'a> {
 
     /// `out[b, k] = sum(u[b, i] * left[b, i, k])`.
     pub fn sum_left(&self, product: &Product, left: &[Word]) -> Vector {
-        let (rows, inner) = (self.gate.rows, product.inner);
-        let mut sums = Vector::zero(self.gate.batch * inner);
-        sums.0.par_iter_mut().zip(&self.u.0).for_each(|(sums, u)| {
-            for ((sums, u), left) in sums.chunks_mut(inner).zip(u.chunks(rows)).zip(left.chunks(rows * inner)) {
-                for (&u, left) in u.iter().zip(left.chunks(inner)) {
-                    sums.iter_mut().zip(left).for_each(|(sum, &left)| *sum += u * left);
-                }
-            }
-        });
-        sums
+        let dims = Dims { batch: self.gate.batch, rows: 1, inner: self.gate.rows, cols: product.inner };
+        if (dims.inner, dims.cols) == (1, 1) {
+            return scale(self.u.clone(), left);
+        }
+        each_plane(&self.u, dims.batch * dims.cols, |u, sums| add_matmul(dims, u, left, sums))
     }
 
     /// `out[b, k] = sum(right[b, k, j] * v[j])`.
@@ -45,9 +41,8 @@ impl<'a> GateWeights<'a> {
         if self.gate.cols == 1 {
             return right.to_vec().into();
         }
-        Vector(
-            self.v.0.each_ref().map(|v| right.par_chunks(v.len()).with_min_len(256).map(|row| dot(row, v)).collect()),
-        )
+        let dims = Dims { batch: 1, rows: right.len() / self.gate.cols, inner: self.gate.cols, cols: 1 };
+        each_plane(&self.v, dims.rows, |v, sums| add_matmul(dims, right, v, sums))
     }
 
     /// `out[b, i, k] += u[b, i] * weights[b, k]`.
@@ -95,10 +90,26 @@ fn add_outer_products(out: &mut Vector, a: View, rows: usize, c: View, cols: usi
     if (rows, cols) == (1, 1) {
         return add_pointwise(out, a, c);
     }
-    par_chunks(out.view_mut(), STRIPE).enumerate().for_each(|(stripe, out)| {
-        let at = stripe * STRIPE..stripe * STRIPE + out[0].len();
-        let a = Vector(a.0.map(|a| at.clone().map(|at| a[at / cols]).collect()));
-        let c = Vector(c.0.map(|c| at.clone().map(|at| c[at / cols / rows * cols + at % cols]).collect()));
-        add_products(out, a.view(), c.view());
+    let room = || [Vector::zero(STRIPE), Vector::zero(STRIPE)];
+    par_chunks(out.view_mut(), STRIPE).enumerate().for_each_init(room, |[left, right], (stripe, out)| {
+        // Both factors are written out in full, a row at a time, so that they can be multiplied entry by entry.
+        let (len, mut at) = (out[0].len(), 0);
+        let (mut row, mut col) = (stripe * STRIPE / cols, stripe * STRIPE % cols);
+        while at < len {
+            let (run, from) = ((cols - col).min(len - at), row / rows * cols + col);
+            for plane in 0..DEGREE {
+                left.0[plane][at..][..run].fill(a.0[plane][row]);
+                right.0[plane][at..][..run].copy_from_slice(&c.0[plane][from..][..run]);
+            }
+            (at, row, col) = (at + run, row + 1, 0);
+        }
+        add_products(out, left.view().slice(0..len), right.view().slice(0..len));
     });
+}
+
+/// Applies a map with word coefficients, and `len` outputs, to each plane of `vector`.
+fn each_plane(vector: &Vector, len: usize, add_image: impl Fn(&[Word], &mut [Word]) + Sync) -> Vector {
+    let mut image = Vector::zero(len);
+    image.par_planes(len.max(vector.view().len())).zip(&vector.0).for_each(|(image, plane)| add_image(plane, image));
+    image
 }

@@ -1,9 +1,10 @@
 //! True statements have proofs.
 
+use qm_circuit::{Builder, Quadratic};
 use qm_mpc::Purpose;
 
 use super::*;
-use crate::{Fingerprint, FingerprintWeights, Stock, fingerprints};
+use crate::{Fingerprint, FingerprintWeights, Rejected, Stock, fingerprints};
 
 fn verify_stock(world: &World, play: &Play) {
     let (tape, sheet) = (&play.tape, &play.sheet);
@@ -32,6 +33,31 @@ fn two_slots_verify_whoever_makes_and_proves_them() {
             world.verify_slot(&play, &run.outcomes(), &proving).unwrap();
             assert!(proving.proved.commitments.follows(parent.as_ref()));
             (state, parent) = (play.state_after(&run), Some(proving.proved.commitments));
+        }
+    }
+}
+
+#[test]
+fn gates_of_every_shape_verify_and_an_error_in_one_entry_does_not() {
+    // The long ones span several stripes, tiles and rows, and the number of tiles is at times a power of two.
+    for (batch, rows, inner, cols) in
+        [(1, 1, 64, 1), (3, 5, 1, 7), (2, 1, 19, 3), (5, 4, 33, 1), (2, 45, 37, 34), (2500, 1, 1, 1)]
+    {
+        let builder = Builder::default();
+        let (input, state) = (builder.input(SENDERS, 2).sum(1), builder.carry(SENDERS));
+        let left = builder.units(&[batch, rows, inner]).0;
+        let right = builder.bits(&[batch, inner, cols]);
+        let (left, right) = (left.times(&left).wire(), right.times(&right).wire());
+        let product = left.matmul(&right).wire().tensor();
+        Quadratic::from(input + state).state();
+        let world =
+            World::new(Dealer::new(1, SENDERS + 1), Arc::new(builder.finish(SENDERS + 1, SENDERS)), Params::toy());
+        let (play, crew) = (play(&world, nodes(&[0, 1, 2, 4, 6]), 0, opening()), nodes(&[0, 1, 2]));
+        verify_stock(&world, &play);
+        let forged = world.forge(&play, &mut |id, values| values[values.len() / 2] += Word::from_bool(id == product));
+        for (run, verdict) in [(honest_run(&world, &play), Ok(())), (forged, Err(Rejected::Response))] {
+            let proving = world.prove_slot(crew, &play, &run, Conduct::Persistent).unwrap();
+            assert_eq!(world.verify_slot(&play, &run.outcomes(), &proving), verdict);
         }
     }
 }

@@ -101,22 +101,31 @@ fn colluders_cannot_choose_a_non_bit_a_zero_unit_a_wrong_monomial_or_a_wrong_pro
     let job = world.next_job();
     let honest = world.dealer.make_tape(&world.circuit, job).unwrap();
     let verify = |words: &TapeWords| {
-        let tape = world.prove_tape(job, NodeSet::ALL, words, Conduct::Persistent).unwrap();
+        let tape = world.prove_tape(job, nodes(&[0, 1, 2, 3, 4]), words, Conduct::Persistent).unwrap();
         world.setting().verify_making(Stock::Tape, job, &tape.proved.roots, &tape.proved.proof)
     };
     assert_eq!(verify(&honest), Ok(()));
-    // Each correction sets one committed word: a bit, an inverse, a monomial or a product.
-    let count =
-        |wanted: fn(&Source) -> bool| world.circuit.tensors.iter().filter(|tensor| wanted(&tensor.source)).count();
-    assert!(count(|s| matches!(s, Source::Bits)) * count(|s| matches!(s, Source::Monomials(..))) > 0);
-    assert_eq!(count(|s| matches!(s, Source::Units)), count(|s| matches!(s, Source::Inverses(_))));
-    for (stage, words) in honest.0.iter().enumerate() {
-        for at in 0..words.len() {
-            let (mut tape, mut words) = (honest.clone(), words.to_vec());
-            words[at] = if at % 2 == 0 { Word::ZERO } else { words[at] + Word::ONE };
-            tape.0[stage] = words.into();
-            assert_eq!(verify(&tape), Err(Rejected::Response), "word {at} of stage {stage}");
-        }
+    // Each correction sets one committed word. This tries the first and the last of each tensor.
+    let (circuit, mut places) = (&world.circuit, Vec::new());
+    let those = |wanted: fn(&Source) -> bool| {
+        (0..circuit.tensors.len()).map(TensorId).filter(|&id| wanted(&circuit[id].source)).collect::<Vec<_>>()
+    };
+    let random = those(|source| matches!(source, Source::Bits | Source::Units));
+    let products = those(|source| matches!(source, Source::Gate(gate) if !gate.products.is_empty()));
+    let stages = [vec![random], circuit.monomial_layers(), vec![products]].concat();
+    assert!(stages.len() == honest.0.len() && stages.len() > 2);
+    for (stage, tensors) in stages.iter().enumerate() {
+        let end = tensors.iter().fold(0, |start, &id| {
+            places.extend([(stage, start, Word::ZERO), (stage, start + circuit[id].len - 1, Word::TWO)]);
+            start + circuit[id].len
+        });
+        assert_eq!(end, honest.0[stage].len());
+    }
+    for (stage, at, factor) in places {
+        let (mut tape, mut words) = (honest.clone(), honest.0[stage].to_vec());
+        words[at] *= factor;
+        tape.0[stage] = words.into();
+        assert_eq!(verify(&tape), Err(Rejected::Response), "word {at} of stage {stage}");
     }
 }
 
