@@ -65,6 +65,7 @@ fn measure() -> Outcome<()> {
     };
     let public = timed("public inputs", 1, || matching.public_inputs(&sealed))?;
     let words = play("making a tape", dealer.start_tape(&circuit, tape, NodeSet::ALL))?;
+    println!("{:<24} {:?}", "", words.0);
 
     let start = |me: NodeId, crew: Crew| -> Outcome<_> {
         let (accounts, prss) = (Accounts::new(dealer.node(me).clone(), circuit.parties), dealer.node(me).prss(tape));

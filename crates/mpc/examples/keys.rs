@@ -28,10 +28,15 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let (prss, tables) = (keys.prss(job), PairTables::new(&dealer.keys)?);
     let (reveals, nonces) = (dealer.reveals(purpose), dealer.revealed(purpose));
     let newcomers = Vec::from_iter((0..100).map(|party| (party, secret.public())));
+    let header = Header { job, round: 0, author: me, transcript: prss.name(), kind: Kind::Shares, hashes: Vec::new() };
+    let sign = || dealer.identities[0].sign(&dealer.committee.venue, header.clone());
+    let signed = sign();
 
     rayon::ThreadPoolBuilder::new().num_threads(1).build()?.install(|| {
         time("a random share (15 keys)", 1 << 20, || prss.random(Label("bench", 0), 1 << 20));
         time("a share of zero", 1 << 20, || prss.zero(Label("bench", 0), 1 << 20));
+        time("signing a header", 1, sign);
+        time("checking a header", 1, || dealer.committee.verify(&signed));
         time("a job's seeds", 1, || keys.prss(job));
         time("node: one party's pad shares", PARTIES, || accounts.pad_shares(&circuit, 0, &dealer.everyone()));
         time("node: one party's outcome shares", PARTIES, || dealer.outcome_shares(me, &circuit, job));

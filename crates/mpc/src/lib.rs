@@ -1,4 +1,11 @@
 //! Computing on secret shares among seven nodes, of which two may be corrupt. This crate knows no market.
+//!
+//! - [`NodeKeys`], [`PartyKeys`] and [`Reveal`] are the keys, and [`Prss`] turns them into shares of random words.
+//! - A [`Session`] plays one node's part in a job, whose program talks to its crew through a [`Link`].
+//! - [`make_tape`] and [`run()`] are the two programs that evaluate a circuit.
+//! - [`Evidence`] and [`Demand`] are what a ledger checks.
+//!
+//! `docs/engine.md` is the map, and each module's opening comment says why it is safe.
 
 /// Gives types that hold secrets a `Debug` that shows nothing.
 macro_rules! opaque_debug {
