@@ -27,7 +27,9 @@ pub(crate) const SIZE_AT: usize = 10;
 /// Stands for every order that cannot be served.
 const INVALID: Order = Order { asset: Asset(0), side: Side::Buy, size: Lots(0), limit: Price(0) };
 
-/// A price, turned over for sellers, so that a lower key is better for the trader on either side. It is its own inverse.
+/// A price, turned over for sellers, so that a lower key is better for the trader on either side.
+///
+/// It is its own inverse.
 pub(crate) fn key(side: Side, price: u32) -> u32 {
     price ^ (side as u32 * (PRICE_BOUND - 1))
 }

@@ -14,7 +14,7 @@ pub struct Sealed<'a> {
     pub slot: Slot,
     /// The quotes in force.
     pub board: &'a Board,
-    /// By trader, whether its packet is in the slot. Traders past the end are absent, and an absent one counts as cover.
+    /// By trader, whether its packet is in the slot. Those past the end are absent, which counts as cover.
     pub present: &'a [bool],
     /// At most `Shape::transfers`, of which no two clash.
     pub transfers: &'a [Transfer],

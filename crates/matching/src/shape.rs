@@ -6,13 +6,14 @@ use serde::{Deserialize, Serialize};
 
 /// A maker's number and a count of its fills must fit in one word together.
 const MAX_MAKERS: u16 = 1000;
-const MAX_PLACES: u64 = 1 << 22;
+pub(crate) const MAX_PLACES: u64 = 1 << 22;
 /// A maker's cash is summed over all lanes before any carry is taken.
 pub(crate) const MAX_LANES: u32 = 6000;
 /// A lane's number in its group is read as two short digits.
 pub(crate) const MAX_GROUP_LANES: u32 = 512;
 pub(crate) const MAX_BLOCK: u32 = 256;
 const MAX_TRANSFERS: u32 = 4096;
+pub(crate) const TOO_MANY_PLACES: &str = "there is room for at most 4,194,304 traders";
 
 /// A venue's capacity, and how its circuit is laid out. [`Shape::for_peak`] chooses one.
 ///
@@ -66,7 +67,7 @@ impl Shape {
         let places = [self.block, self.blocks, self.groups].into_iter().map(u64::from).fold(1, u64::saturating_mul);
         need((1..=MAX_MAKERS).contains(&self.makers), "there must be room for 1 to 1,000 makers")?;
         need(self.traders > 0 && u64::from(self.traders) <= places, "there must be traders, and a place for each")?;
-        need(places <= MAX_PLACES, "there is room for at most 4,194,304 traders")?;
+        need(places <= MAX_PLACES, TOO_MANY_PLACES)?;
         need((1..=MAX_TRANSFERS).contains(&self.transfers), "a slot takes from 1 to 4,096 transfers")?;
         need(self.block.is_power_of_two() && self.block <= MAX_BLOCK, "a block is a power of two, at most 256")?;
         need((1..=self.block).contains(&self.seats), "a block has from one seat to one for each place")?;

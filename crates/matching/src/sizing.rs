@@ -5,7 +5,7 @@
 
 use qm_market::BOOKS_PER_ASSET;
 
-use crate::shape::{MAX_BLOCK, MAX_GROUP_LANES, MAX_LANES};
+use crate::shape::{MAX_BLOCK, MAX_GROUP_LANES, MAX_LANES, MAX_PLACES, TOO_MANY_PLACES};
 use crate::{Shape, ShapeError};
 
 /// A little under the promised half of a percent.
@@ -19,6 +19,9 @@ const ROUNDS_PER_STEP: f64 = 9.0;
 impl Shape {
     /// The cheapest shape in which under 0.5% of orders are `busy` when `peak` traders send one in the same slot.
     pub fn for_peak(traders: u32, makers: u16, assets: u8, peak: u32) -> Result<Self, ShapeError> {
+        if u64::from(traders) > MAX_PLACES {
+            return Err(ShapeError::Size(TOO_MANY_PLACES));
+        }
         let transfers = (traders / 8).clamp(2, 32);
         let (peak, mut best) = (peak.min(traders).max(1), None::<(f64, Self)>);
         for block in (0..=MAX_BLOCK.ilog2()).map(|bits| 1 << bits).filter(|&block| block / 2 < traders) {

@@ -76,8 +76,8 @@ impl<'b> Split<'b> {
         (self.difference(0..k) - &self.wrapped).reshape(&self.shape)
     }
 
-    /// One-hot, along a new last axis of length `count`, of the `width` bits of a small `x` above a guard. For any other
-    /// `x` it is the one-hot of some number, cut to that length. It takes no round, but is not early.
+    /// One-hot, along a new last axis of length `count`, of the `width` bits of a small `x` above a guard. For any
+    /// other `x` it is the one-hot of some number, cut to that length. It takes no round, but is not early.
     pub fn digit(&self, guard: usize, width: usize, count: usize) -> Secret<'b> {
         let bits = guard..guard + width + 1;
         assert!(bits.end <= SMALL_BITS);

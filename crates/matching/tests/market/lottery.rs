@@ -58,7 +58,8 @@ fn there_is_a_shape_for_every_size_of_venue() {
         }
     }
     assert!(Shape::for_peak(0, 1, 1, 1).is_err() && Shape::for_peak(9, 0, 1, 1).is_err());
-    assert!(Shape::for_peak(40_000, 1, 1, 20_000).is_err() && Shape::for_peak(u32::MAX, u16::MAX, 1, 1).is_err());
+    assert!(Shape::for_peak(40_000, 1, 1, 20_000).is_err() && Shape::for_peak(u32::MAX, 1, 1, 1).is_err());
+    assert!(Shape::for_peak(9, u16::MAX, 1, 1).is_err());
 }
 
 #[test]
