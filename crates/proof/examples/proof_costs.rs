@@ -2,12 +2,12 @@
 //!
 //!     RAYON_NUM_THREADS=1 cargo run --release -p qm-proof --example proof_costs -- [TRADERS MAKERS ASSETS PEAK [LOG_ROW LOG_BLOWUP]]
 //!
-//! The nodes take turns in one process, so a node's time is the total over their number. With one thread that is its
-//! processor time. It includes signing and checking messages, and no waiting.
+//! The nodes take turns in one process, so a node's time is the total over their number. It includes
+//! signing and checking messages, and no waiting.
 
 use std::error::Error;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use qm_market::{Board, Limits, Slot};
 use qm_matching::{Matching, Sealed, Seating, Shape};
@@ -21,9 +21,14 @@ use qm_proof::{Params, ParentState, Prover, SlotWitness, Stock};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-fn timed<T>(work: impl FnOnce() -> T) -> (T, Duration) {
-    let start = Instant::now();
-    (work(), start.elapsed())
+/// Milliseconds on the clock, and of this process's processor time where the system says.
+fn timed<T>(work: impl FnOnce() -> T) -> (T, [f64; 2]) {
+    let processor_ms = || {
+        let stat = std::fs::read_to_string("/proc/self/stat").unwrap_or_default();
+        10.0 * stat.split(' ').skip(13).take(2).filter_map(|ticks| ticks.parse::<f64>().ok()).sum::<f64>()
+    };
+    let (start, used) = (Instant::now(), processor_ms());
+    (work(), [start.elapsed().as_secs_f64() * 1e3, processor_ms() - used])
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
@@ -83,16 +88,19 @@ fn main() -> Result<(), Box<dyn Error>> {
         timed(|| world.verify_slot(&play, &outcomes, &proving)),
     ];
     let proofs = [
-        ("tape", &tape.proved.proof, making.saturating_sub(bare_making) / 7),
-        ("sheet", &sheet.proved.proof, sheet_time / 7),
-        ("slot", &proving.proved.proof, slot_time / 3),
+        ("tape", &tape.proved.proof, [0, 1].map(|i| (making[i] - bare_making[i]) / 7.0)),
+        ("sheet", &sheet.proved.proof, sheet_time.map(|ms| ms / 7.0)),
+        ("slot", &proving.proved.proof, slot_time.map(|ms| ms / 3.0)),
     ];
-    println!("{:8}{:>12}{:>12}{:>12}", "", "bytes", "a node", "verifier");
-    for ((name, proof, proving), (verdict, verifying)) in proofs.into_iter().zip(checks) {
+    println!("{:8}{:>10}{:>22}{:>22}", "", "bytes", "a node: ms, CPU ms", "verifier: ms, CPU ms");
+    for ((name, proof, [wall, cpu]), (verdict, verifying)) in proofs.into_iter().zip(checks) {
         verdict?;
-        println!("{name:8}{:12}{:9} ms{:9} ms", proof.len(), proving.as_millis(), verifying.as_millis());
+        println!("{name:8}{:10}{wall:14.0}{cpu:8.0}{:14.0}{:8.0}", proof.len(), verifying[0], verifying[1]);
     }
-    println!("The sheet's time includes deriving the pads. Making the tape takes {:.0?} more.", bare_making / 7);
+    println!(
+        "The sheet's time includes deriving the pads. Making the tape takes {:.0} CPU ms more.",
+        bare_making[1] / 7.0
+    );
     println!("The slot proof carries {} opened words.", run.opened().len());
     Ok(())
 }

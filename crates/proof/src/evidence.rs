@@ -64,6 +64,7 @@ impl Evidence {
             == (pledge.row_weights, pledge.response)
             && (self.row_weights.len(), self.response.len()) == (DEGREE * rows.sum::<usize>(), DEGREE * params.row())
             && self.openings.len() == pledge.blocks.len()
+            && column[0] < params.columns()
             && blocks
                 .all(|((shape, root), opening)| opening.paths.show(params, root, *shape, &column, &opening.columns));
         if !as_pledged {

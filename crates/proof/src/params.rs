@@ -11,6 +11,9 @@ use crate::sumcheck::{MAX_ARITY, MAX_PADS};
 /// The strength that a real venue needs.
 const SECURE_BITS: f64 = 100.0;
 
+/// A tape is opened by its own proof, by its slot's, and by the next slot's.
+const FEWEST_OPENINGS: u8 = 3;
+
 /// A little under the logarithm of the number of challenges.
 const CHALLENGE_BITS: f64 = 123.99;
 
@@ -56,6 +59,7 @@ impl Params {
         self.log_row.saturating_add(self.log_blowup) <= MAX_LOG_COLUMNS
             && (4..self.log_row).contains(&self.log_tile)
             && self.row() >= self.padding() + self.tile() + MAX_PADS
+            && self.openings >= FEWEST_OPENINGS
             && self.soundness_bits() >= SECURE_BITS
     }
 
@@ -98,5 +102,28 @@ impl Params {
 
     pub(crate) fn queries(&self) -> usize {
         self.queries.into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_workable_parameters_of_a_hundred_bits_are_secure() {
+        let full = Params { log_row: 14, log_blowup: 2, log_tile: 10, queries: 148, openings: 8 };
+        assert!(full.is_secure() && (100.2..100.3).contains(&full.soundness_bits()));
+        let others = [
+            Params { queries: 147, ..full },
+            Params { log_blowup: 1, ..full },
+            Params { log_blowup: 0, ..full },
+            Params { log_row: 11, ..full },
+            Params { log_row: 255, log_blowup: 255, ..full },
+            Params { log_tile: 255, ..full },
+            Params { openings: 2, ..full },
+            Params { openings: 255, ..full },
+            Params::toy(),
+        ];
+        assert_eq!(others.iter().find(|params| params.is_secure()), None);
     }
 }

@@ -53,10 +53,15 @@ impl Secret {
 }
 
 impl Prover<'_> {
-    /// A kit of `rows` random rows. It serves this proof alone.
-    fn kit(&self, rows: usize) -> Block {
+    /// A kit of `rows` random rows. It must serve this proof alone: the columns of a blinder that were opened in one
+    /// proof would expose other blocks' columns in the next.
+    fn kit(&mut self, rows: usize) -> Result<Block, Fault> {
+        if (self.prss.job(), self.prss.node()) != (self.link.job(), self.link.me()) {
+            return Err(Fault::Unfit("the random words are another job's, or another node's"));
+        }
+        self.link.absorb(&self.prss.name());
         let params = &self.setting.params;
-        Secret::Kit.block(params, self.prss, self.prss.random(Label("kit", 0), rows * params.width()))
+        Ok(Secret::Kit.block(params, self.prss, self.prss.random(Label("kit", 0), rows * params.width())))
     }
 
     /// Commits to a block. A replay and an inquiry take the crew's roots as given, so they skip the secret blocks.

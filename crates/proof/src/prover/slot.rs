@@ -15,6 +15,7 @@ use crate::claim::{Claim, KIT_ROWS};
 use crate::commitment::{Block, Commitment};
 use crate::layout::Layout;
 use crate::rules::{SlotBlocks, SlotRules};
+use crate::statement::Held;
 use crate::verifier::{Proof, SlotProof};
 use crate::{Setting, SlotCommitments, SlotStatement, fingerprint};
 
@@ -67,6 +68,10 @@ impl Preface {
 }
 
 impl SlotWitness<'_> {
+    fn holdings(&self, slot: u64) -> [Holding<'_>; 2] {
+        [Holding::Tape(self.tape.0, self.tape.1), Holding::Sheet(slot, self.sheet.0, self.sheet.1)]
+    }
+
     /// The blocks, unless the witness is for another circuit.
     fn blocks(&self, setting: &Setting, layout: &Layout, slot: u64) -> Option<SlotBlocks<Block>> {
         let mut words = Shares::zeros(layout.words);
@@ -80,8 +85,9 @@ impl SlotWitness<'_> {
         let parent = self.parent.map(|ParentState { words, masks, prss }| {
             (Secret::StateMasks.block(&setting.params, prss, masks.clone()), Block::public(words.to_vec().into()))
         });
-        let [masks, state_masks] = Holding::Tape(self.tape.0, self.tape.1).blocks(setting).try_into().ok()?;
-        let pads = Holding::Sheet(slot, self.sheet.0, self.sheet.1).blocks(setting).pop()?;
+        let [tape, sheet] = self.holdings(slot);
+        let [masks, state_masks] = tape.blocks(setting).try_into().ok()?;
+        let pads = sheet.blocks(setting).pop()?;
         let (words, state_words) = (Block::public(words), Block::public(self.words.state().into_vec().into()));
         Some(SlotBlocks { masks, state_masks, pads, words, state_words, parent })
     }
@@ -110,11 +116,15 @@ impl Prover<'_> {
         let unfit = Fault::Unfit("the witness does not fit the circuit");
         let (blocks, opened) = (witness.blocks(&setting, layout, statement.slot).ok_or(unfit)?, witness.words.opened());
         let blocks: Vec<_> =
-            blocks.into_list().into_par_iter().chain([self.kit(KIT_ROWS)]).map(self.committer()).collect();
+            blocks.into_list().into_par_iter().chain([self.kit(KIT_ROWS)?]).map(self.committer()).collect();
         let named = SlotBlocks::from_list(&blocks[..blocks.len() - 1]).ok_or(unfit)?;
 
         let weights = statement.fingerprint_seed(&setting.venue);
-        self.link.absorb(&weights);
+        self.link.absorb(&(
+            weights,
+            witness.holdings(statement.slot).map(Holding::name),
+            witness.parent.map(|parent| parent.prss.name()),
+        ));
         let shares = fingerprint::shares(circuit, layout, &weights, &named.masks.block.words, &named.pads.block.words);
         let fingerprints = self.link.open(shares).await?.words;
         let commitments = SlotCommitments {
@@ -127,7 +137,7 @@ impl Prover<'_> {
         let instance = setting.slot(statement, &commitments, words, &opened)?;
         self.link.absorb(&instance.digest);
         let rank = instance.crew.iter().take_while(|&node| node != self.link.me()).count();
-        let is_mine = |(held, block): (&crate::statement::Held, &Commitment)| held.roots[rank] == block.root();
+        let is_mine = |(held, block): (&Held, &Commitment)| held.roots[rank] == block.root();
         if !self.link.announcements_are_fixed() && !instance.blocks.iter().zip(&blocks).all(is_mine) {
             return Err(Fault::Unfit("this node's shares are not those that it committed to"));
         }

@@ -44,6 +44,15 @@ impl Holding<'_> {
         }
     }
 
+    /// A public name for what the shares follow from. It goes in the link's transcript, so that a node with the wrong
+    /// tape or keys is only out of step, and is not taken for a liar.
+    pub(super) fn name(self) -> (Option<Digest>, Digest) {
+        match self {
+            Self::Tape(tape, prss) => (Some(tape.name()), prss.name()),
+            Self::Sheet(_, _, prss) => (None, prss.name()),
+        }
+    }
+
     pub(crate) fn blocks(self, setting: &Setting) -> Vec<Block> {
         match self {
             Self::Tape(tape, prss) => {
@@ -91,6 +100,7 @@ impl Prover<'_> {
     /// Adds the crew's commitments to an `earlier` tape or sheet. At least three members must be among its makers.
     pub async fn join(&mut self, holding: Holding<'_>, earlier: &Roots) -> Result<ProvedStock, Fault> {
         let crew = self.link.crew().members;
+        self.link.absorb(&holding.name());
         let committed = self.commit_stock(holding.blocks(&self.setting), DEGREE).await?;
         let mut roots = earlier.clone();
         crew.iter().for_each(|node| roots.seats[node.index()].clone_from(&committed.seats[node.index()]));
@@ -116,7 +126,7 @@ impl Prover<'_> {
     }
 
     pub(crate) async fn commit_stock(&mut self, mut blocks: Vec<Block>, kit_rows: usize) -> Result<Committed, Fault> {
-        blocks.push(self.kit(kit_rows));
+        blocks.push(self.kit(kit_rows)?);
         let blocks: Vec<_> = blocks.into_par_iter().map(self.committer()).collect();
         let (mut seats, mut kits) = (<[Vec<Digest>; NODES]>::default(), Vec::new());
         for (node, mut roots) in self.link.crew().members.iter().zip(self.announce_roots(&blocks).await?) {

@@ -10,6 +10,7 @@ use qm_primitives::{Words, encode};
 
 use super::*;
 use crate::claim::Reduced;
+use crate::evidence::Pledge;
 use crate::prover::Argued;
 use crate::vector::flatten;
 use crate::{Evidence, Holding, Prover, Rejected, Stock, replay_tape};
@@ -114,6 +115,11 @@ fn a_response_that_differs_from_its_own_columns_convicts_in_a_triple_and_a_true_
             "byte {at}"
         );
     }
+    // A corrupt node may sign anything, and that must not upset whoever checks it.
+    let empty = Pledge { blocks: Vec::new(), row_weights: hash_words(&[]), ..innocent.pledge.body.clone() };
+    let (pledge, row_weights) = (identity.sign(&committee.venue, empty), Words::default());
+    let absurd = Evidence { pledge, row_weights, column: u32::MAX, openings: Vec::new(), ..innocent.clone() };
+    assert_eq!(absurd.verify(&SMALL, committee), Err(Unproven::Words));
     let other_weights =
         Words::from(flatten(crate::vector::elements(&innocent.row_weights).map(|weight| weight.double())));
     assert_eq!(Evidence { row_weights: other_weights, ..innocent }.verify(&SMALL, committee), Err(Unproven::Words));
