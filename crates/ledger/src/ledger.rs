@@ -130,18 +130,10 @@ impl Ledger {
 
     /// Applies the next block. Any block can be applied: a transaction that does not pass [`Ledger::check`] is skipped.
     pub fn apply(&mut self, block: &Block) -> Applied {
-        self.state.height += 1;
-        self.state.time = self.state.time.max(block.time);
-        self.prune();
+        self.begin(block.time);
         let results = block.transactions.iter().map(|transaction| self.execute(transaction));
         let rejected = results.enumerate().filter_map(|(at, result)| Some((at, result.err()?))).collect();
-
-        self.advance_epochs();
-        self.end_hopeless_jobs();
-        self.advance_slots();
-        self.open_proofs();
-        self.open_stock_jobs();
-        self.open_inquiry();
+        self.react();
 
         let snapshot = self.checkpoint_is_due().then(|| self.take_checkpoint());
         let header = Header {
@@ -171,8 +163,20 @@ impl Ledger {
         Ok(())
     }
 
-    /// This comes at the start of a block, so whatever a header mentions can still be looked up after its block.
-    fn prune(&mut self) {
+    /// Draws the consequences of a block's transactions, and of its time.
+    pub(crate) fn react(&mut self) {
+        self.advance_epochs();
+        self.end_hopeless_jobs();
+        self.advance_slots();
+        self.open_proofs();
+        self.open_stock_jobs();
+        self.open_inquiry();
+    }
+
+    /// Pruning comes at the start of a block, so whatever a header mentions can still be looked up after its block.
+    pub(crate) fn begin(&mut self, time: Time) {
+        self.state.height += 1;
+        self.state.time = self.state.time.max(time);
         self.prune_slots();
         self.prune_failures();
         self.prune_stock();

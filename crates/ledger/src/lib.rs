@@ -18,6 +18,8 @@ mod follower;
 mod inputs;
 mod jobs;
 mod ledger;
+#[cfg(test)]
+mod models;
 mod notices;
 mod proofs;
 mod quotes;

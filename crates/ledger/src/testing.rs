@@ -10,7 +10,7 @@ use std::time::Duration;
 use qm_market::{Balances, Limits, Slot, TraderId};
 use qm_matching::Shape;
 use qm_mpc::{Dealing, Mode, NodeKeys, Pair, PairSet, PartyKeys, Point, Purpose, Reveal, Revealed};
-use qm_primitives::{Digest, FULL_CREW, NODES, NodeId, NodeSet, Time, Word};
+use qm_primitives::{Digest, FULL_CREW, NODES, NodeId, NodeSet, Time, Word, encode};
 use qm_proof::{Params, Roots, SlotCommitments};
 use qm_protocol::*;
 
@@ -233,21 +233,18 @@ impl Stage {
         SlotResult { signatures: (voters & attempt.crew.members).iter().map(vote).collect(), claim, outcomes, lottery }
     }
 
-    /// What a crew reports when it finishes any job but a run.
+    /// What a crew reports when it finishes any job but a run. Its proof is just the job's encoded id.
     pub fn product(&self, work: &OpenJob) -> Product {
         let (name, crew) = (|id| Digest::of("staged", &id), work.job.crew.members);
-        let stock = |id, makers| Product::Stock {
-            words: name(id),
-            roots: Roots::placeholder(name(id), makers),
-            proof: name(work.job.id),
-        };
+        let proof = proof_digest(&encode(&work.job.id));
+        let stock = |id, makers| Product::Stock { words: name(id), roots: Roots::placeholder(name(id), makers), proof };
         match (&work.job.task, work.attempt.as_ref().zip(work.result.as_ref())) {
             (Task::MakeTape(_) | Task::MakeSheet(..), _) => stock(work.job.id, crew),
             (Task::Join(id), _) => stock(*id, crew | self.ledger.stock_item(*id).unwrap().makers()),
             (Task::Prove(_), Some((attempt, result))) => {
                 let parent_state = attempt.parent.tape.map(|(_, tape)| name(tape));
                 let commitments = SlotCommitments { parent_state, state: name(attempt.tape), ..Default::default() };
-                Product::Proof { claim: result.claim.digest(), commitments, proof: name(work.job.id) }
+                Product::Proof { claim: result.claim.digest(), commitments, proof }
             }
             _ => Product::Nothing,
         }

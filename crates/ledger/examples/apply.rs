@@ -1,0 +1,87 @@
+//! Times the blocks that a trader waits for, at full size: `cargo run --release -p qm-ledger --example apply`.
+
+#![allow(clippy::unwrap_used, reason = "a benchmark that cannot be staged should stop")]
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use qm_ledger::Ledger;
+use qm_ledger::testing::Stage;
+use qm_market::{Asset, Balances, Limits, MakerId, Price, Rule, Slot, Terms, TraderId};
+use qm_matching::Shape;
+use qm_primitives::{NodeId, NodeSet, encode};
+use qm_protocol::{Block, FullReceipt, PacketTable, References, Rules, Seal, Transaction};
+
+const TRADERS: usize = 40_000;
+const MAKERS: u16 = 120;
+
+/// Applies a block as it would come off the wire, with no tree built.
+fn time(name: &str, stage: &Stage, transactions: Vec<Transaction>) {
+    let bytes = encode(&Block { time: stage.now, transactions });
+    let once = |_| {
+        let (mut ledger, block): (Ledger, Block) = (stage.ledger.clone(), borsh::from_slice(&bytes).unwrap());
+        let start = Instant::now();
+        assert_eq!(ledger.apply(&block).rejected, []);
+        start.elapsed()
+    };
+    let mut times: Vec<_> = (0..21).map(once).collect();
+    times.sort();
+    println!("{name:<44} {:>8} bytes  median {:>6.2} ms", bytes.len(), times[10].as_secs_f64() * 1e3);
+}
+
+/// A seal in which each node lacks `missing` packets that the others have.
+fn seal(stage: &Stage, missing: u32) -> Transaction {
+    let slot = stage.ledger.next_seal();
+    let receipt = |node: NodeId| {
+        let FullReceipt { receipt, table } = stage.receipt(slot, node);
+        let (mut table, epoch) = (PacketTable::clone(&table), receipt.body.epoch);
+        (0..missing).for_each(|i| _ = table.set(TraderId((i * 7 + node.index() as u32) * 7919 % TRADERS as u32), None));
+        FullReceipt::sign(&stage.venue.id, &stage.operator(epoch, node).identity, epoch, slot, node, Arc::new(table))
+    };
+    Transaction::Seal(Seal::new(slot, TRADERS, &Vec::from_iter(NodeId::all().map(receipt))))
+}
+
+fn quotes(stage: &Stage, from: Slot) -> Vec<Transaction> {
+    let rule = |asset| Rule { asset: Asset(asset), terms: [[Terms { spread: 500, fills: 2 }; 4]; 2], expiry: Slot(99) };
+    let rules = |maker| {
+        let rules = Rules { maker: MakerId(maker), sequence: from.0, from, rules: (0..32).map(rule).collect() };
+        Transaction::Rules(stage.keyring.maker(maker.into()).identity.sign(&stage.venue.id, rules))
+    };
+    let references = References { from, prices: (0..32).map(|asset| (Asset(asset), Price(10_000))).collect() };
+    let references = stage.keyring.price_source().identity.sign(&stage.venue.id, references);
+    (0..MAKERS).map(rules).chain([Transaction::References(references)]).collect()
+}
+
+fn main() {
+    let stage = Stage::new(|it| {
+        (it.limits, it.shape) = (Limits::default(), Shape::for_peak(TRADERS as u32, MAKERS, 32, 500).unwrap());
+        (it.traders, it.makers) = (vec![Balances::default(); TRADERS], vec![Balances::default(); MAKERS.into()]);
+        (it.terms.opening_stock_slots, it.terms.stock_slots) = (120, 120);
+    });
+    let mut stage = stage.open();
+    stage.block(quotes(&stage, Slot(0)));
+    stage.slots(5);
+    time("nothing", &stage, Vec::new());
+    time("every maker's rules", &stage, quotes(&stage, Slot(5)));
+    stage.block(quotes(&stage, Slot(5)));
+    for missing in [0, 10, 1000] {
+        time(&format!("a seal, each node lacking {missing} packets"), &stage, vec![seal(&stage, missing)]);
+    }
+    stage.block(vec![seal(&stage, 0)]);
+    let run = stage.ledger.jobs().find(|work| work.attempt.is_some()).unwrap();
+    time("a result", &stage, vec![Transaction::Result(stage.result(run, NodeSet::ALL))]);
+
+    stage.until(|ledger| ledger.next_seal() > Slot(30));
+    let snapshot = &stage.snapshots[0];
+    let mut ledger = Ledger::new(stage.venue.clone());
+    let (last, earlier) = stage.blocks[..snapshot.certificate.header.height as usize].split_last().unwrap();
+    earlier.iter().for_each(|block| drop(ledger.apply(&block.block)));
+    let start = Instant::now();
+    ledger.apply(&last.block);
+    println!(
+        "{:<44} {:>8} bytes  once   {:>6.2} ms",
+        "a checkpoint",
+        snapshot.state.len(),
+        start.elapsed().as_secs_f64() * 1e3
+    );
+}

@@ -1,0 +1,230 @@
+//! Two slots, in which nodes come and go, crews finish or fail, and the results of old attempts turn up late.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+
+use qm_market::Slot;
+use qm_mpc::{JobId, Mode};
+use qm_primitives::{Digest, NodeSet, Words, encode};
+use qm_protocol::{Bulletin, Claim, Failure, Seal, SlotResult, Task, Transaction, Verdict};
+use stateright::{Checker, Model, Property};
+
+use crate::testing::{Stage, nodes};
+use crate::{Attempt, Ledger, OpenJob};
+
+const SLOTS: u64 = 2;
+const DEADLINE_SLOTS: u32 = 2;
+const MAX_FAULTS: u8 = 3;
+
+struct Attempts {
+    stage: Stage,
+    /// For each slot: with all nodes, four, either of two triples that share none, and too few.
+    seals: Vec<Seal>,
+}
+
+#[derive(Clone)]
+struct World {
+    ledger: Ledger,
+    faults: u8,
+    attempts: BTreeMap<JobId, Arc<Attempt>>,
+    /// Each verdict, and for a result the attempt that it settles, and whether that was proved by then.
+    verdicts: Vec<(Slot, Option<(JobId, bool)>)>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+enum Event {
+    /// The next slot closes, and in it perhaps a deadline passes.
+    Close,
+    Seal(usize),
+    /// The votes for any attempt that was ever opened.
+    Votes(JobId),
+    Permit(JobId),
+    Proved(JobId),
+    /// This many of the crew give up.
+    GiveUp(JobId, usize),
+}
+
+impl Attempts {
+    fn new() -> Self {
+        let stage = Stage::new(|it| {
+            (it.terms.deadline_slots, it.terms.opening_stock_slots, it.terms.stock_slots) = (DEADLINE_SLOTS, 3, 3);
+        });
+        let stage = stage.open();
+        let crews = [NodeSet::ALL, nodes(0..4), nodes(0..3), nodes(4..7), nodes(0..2)];
+        let seals = (0..SLOTS).flat_map(|slot| crews.map(|crew| stage.seal(Slot(slot), crew)));
+        let seals = seals.filter_map(|it| if let Transaction::Seal(seal) = it { Some(seal) } else { None }).collect();
+        Self { stage, seals }
+    }
+
+    fn open_slot(&self, world: &World) -> Slot {
+        world.ledger.schedule().map_or(Slot(0), |schedule| schedule.open_slot(world.ledger.time()))
+    }
+
+    fn record(&self, world: &mut World, event: Event) -> Option<()> {
+        let ledger = &mut world.ledger;
+        let crew = |work: &OpenJob| work.job.crew.members.iter();
+        match event {
+            Event::Close => {}
+            Event::Seal(at) => ledger.record_seal(&self.seals[at]),
+            Event::Votes(id) => {
+                ledger.known_job(id).is_ok().then(|| ledger.record_result(&result_of(&world.attempts[&id])))?
+            }
+            Event::Permit(id) => crew(ledger.job(id)?).for_each(|node| ledger.record_ask(node, id, Digest::default())),
+            Event::Proved(id) => {
+                let (work, product) = ledger.job(id).map(|work| (work.clone(), self.stage.product(work)))?;
+                for node in crew(&work) {
+                    ledger.check_done(work.job.epoch, node, id, &product).ok()?;
+                    ledger.record_done(node, id, &product);
+                }
+            }
+            Event::GiveUp(id, count) => {
+                world.faults += 1;
+                let failure = Failure::Spoilt(ledger.job(id)?.job.crew.members);
+                crew(ledger.job(id)?).take(count).for_each(|node| ledger.record_failure(node, id, failure));
+            }
+        }
+        Some(())
+    }
+}
+
+fn result_of(attempt: &Attempt) -> SlotResult {
+    let (epoch, slot, parent, state) = (attempt.epoch, attempt.slot, attempt.parent.digest, state_of(attempt.job));
+    let (outcomes, lottery) = (Digest::default(), Digest::default());
+    let claim = Claim { epoch, slot, attempt: attempt.job, parent, state, outcomes, lottery, rounds: Vec::new() };
+    SlotResult { claim, signatures: Vec::new(), outcomes: Words::default(), lottery: Vec::new() }
+}
+
+fn state_of(attempt: JobId) -> Digest {
+    Digest::of("modelled state", &attempt)
+}
+
+impl World {
+    fn settled(&self) -> impl Iterator<Item = (&Attempt, bool)> {
+        self.verdicts.iter().filter_map(|&(_, result)| result.map(|(id, proved)| (&*self.attempts[&id], proved)))
+    }
+
+    fn observe(&mut self) {
+        let opened = self.ledger.jobs().filter_map(|work| work.attempt.clone());
+        self.attempts.extend(opened.map(|attempt| (attempt.job, attempt)));
+        for bulletin in std::mem::take(&mut self.ledger.bulletins) {
+            let Bulletin::Verdict(slot, verdict) = bulletin else { continue };
+            let is_claimed = |it: &&Arc<Attempt>| matches!(verdict, Verdict::Result { claim, .. } if claim == result_of(it).claim.digest());
+            let proved = self.ledger.slot(slot).is_some_and(|record| record.proof.is_some());
+            self.verdicts.push((slot, self.attempts.values().find(is_claimed).map(|attempt| (attempt.job, proved))));
+        }
+    }
+
+    fn identity(&self) -> Vec<u8> {
+        let state = &self.ledger.state;
+        let moving = (state.height, state.time, &state.slots, &state.stock, &state.jobs, &state.failed, &state.crews);
+        encode(&(moving, self.faults, &self.attempts, &self.verdicts))
+    }
+}
+
+impl Model for Attempts {
+    type State = World;
+    type Action = Event;
+
+    fn init_states(&self) -> Vec<World> {
+        vec![World { ledger: self.stage.ledger.clone(), faults: 0, attempts: BTreeMap::new(), verdicts: Vec::new() }]
+    }
+
+    fn actions(&self, world: &World, events: &mut Vec<Event>) {
+        let (ledger, open) = (&world.ledger, self.open_slot(world));
+        events.extend((open.0 < SLOTS + u64::from(DEADLINE_SLOTS)).then_some(Event::Close));
+        let due = self.seals.iter().enumerate().filter(|(_, seal)| seal.slot == ledger.next_seal() && seal.slot < open);
+        events.extend(due.map(|(at, _)| Event::Seal(at)).chain(world.attempts.keys().copied().map(Event::Votes)));
+        // The proofs of final results settle nothing, and would only multiply the orders.
+        for OpenJob { job, permit, .. } in
+            ledger.jobs().filter(|it| it.attempt.is_some() && it.job.slot >= ledger.next_verdict())
+        {
+            if matches!(job.task, Task::Prove(_)) {
+                events.push(if permit.is_some() { Event::Proved(job.id) } else { Event::Permit(job.id) });
+            }
+            let enough = if job.crew.mode == Mode::Whole { 1 } else { 3 };
+            events.extend((world.faults < MAX_FAULTS).then_some(Event::GiveUp(job.id, enough)));
+        }
+    }
+
+    fn next_state(&self, before: &World, event: Event) -> Option<World> {
+        let (mut world, schedule) = (before.clone(), before.ledger.schedule()?);
+        world.ledger.begin(if event == Event::Close {
+            schedule.close(self.open_slot(before))
+        } else {
+            before.ledger.time()
+        });
+        self.record(&mut world, event)?;
+        world.ledger.react();
+        world.observe();
+        Some(world)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always("a tape serves one attempt", |_, world: &World| {
+                world.attempts.values().map(|it| it.tape).collect::<BTreeSet<_>>().len() == world.attempts.len()
+            }),
+            Property::always("one attempt is under way at most", |_, world: &World| {
+                world
+                    .ledger
+                    .jobs()
+                    .filter(|it| it.attempt.is_some() && it.job.slot >= world.ledger.next_verdict())
+                    .count()
+                    <= 1
+            }),
+            Property::always("each slot has one verdict, in order", |_, world: &World| {
+                world.verdicts.iter().map(|(slot, _)| slot.0).eq(0..world.ledger.next_verdict().0)
+            }),
+            Property::always(
+                "a result is of its slot's last attempt, on the last result's state",
+                |_, world: &World| {
+                    let parents =
+                        std::iter::once(world.ledger.venue.id).chain(world.settled().map(|(it, _)| state_of(it.job)));
+                    let is_last = |it: &Attempt| {
+                        world.attempts.values().all(|other| other.slot != it.slot || other.job <= it.job)
+                    };
+                    world.settled().zip(parents).all(|((it, _), parent)| it.parent.digest == parent && is_last(it))
+                },
+            ),
+            Property::always("a triple's result is proved first", |_, world: &World| {
+                world.settled().all(|(attempt, proved)| proved || attempt.crew.mode == Mode::Vouched)
+            }),
+            Property::always("a sealed slot has its verdict by the deadline", |model: &Self, world: &World| {
+                let waiting = world.ledger.next_verdict();
+                waiting == world.ledger.next_seal() || model.open_slot(world).0 <= waiting.0 + u64::from(DEADLINE_SLOTS)
+            }),
+            Property::sometimes("a triple settles a slot that a disjoint one began", |_, world: &World| {
+                let began = |slot| world.attempts.values().any(|it| it.slot == slot && it.crew.members == nodes(0..3));
+                world.settled().any(|(it, _)| it.crew.members == nodes(4..7) && began(it.slot))
+            }),
+            Property::sometimes("both slots settle", |_, world: &World| world.settled().count() == 2),
+        ]
+    }
+}
+
+impl Hash for World {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.identity().hash(hasher);
+    }
+}
+
+impl PartialEq for World {
+    fn eq(&self, other: &Self) -> bool {
+        self.identity() == other.identity()
+    }
+}
+
+impl fmt::Debug for World {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?} from attempts {:?}", self.verdicts, self.attempts.keys())
+    }
+}
+
+#[test]
+fn in_every_order_of_events_a_slot_has_one_verdict_and_a_tape_one_attempt() {
+    let checker = Attempts::new().checker().threads(2).spawn_dfs().join();
+    println!("{} states", checker.unique_state_count());
+    checker.assert_properties();
+}
