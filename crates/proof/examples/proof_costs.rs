@@ -7,6 +7,7 @@
 
 use std::error::Error;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Instant;
 
 use qm_market::{Board, Limits, Slot};
@@ -48,10 +49,14 @@ fn main() -> Result<(), Box<dyn Error>> {
     let (board, parent) = (&Board::new(matching.limits(), Slot(1), |_| None, []), &Seating::opening(&shape));
     let sealed = Sealed { slot: Slot(1), board, present: &[], transfers: &[], lottery: Digest::default(), parent };
     let public = matching.public_inputs(&sealed)?;
-    let world = World::new(Dealer::new(1, 0), circuit.clone(), params);
+    let (mut world, last_opening) =
+        (World::new(Dealer::new(1, 0), circuit.clone(), params), Arc::new(AtomicUsize::new(0)));
+    let (seen, openings) = (last_opening.clone(), || last_opening.load(Ordering::Relaxed) + 1);
+    world.wire = Arc::new(move |_, count, _| seen.store(count, Ordering::Relaxed));
     let three: NodeSet = NodeId::all().take(3).collect();
     let parent_tape = world.make_tape(NodeSet::ALL)?;
     let (tape, making) = timed(|| world.make_tape(NodeSet::ALL));
+    let tape_openings = openings();
     let (sheet, sheet_time) = timed(|| world.make_sheet(NodeSet::ALL, 1));
     let (tape, sheet) = (tape?, sheet?);
     let (bare, bare_making) = timed(|| world.make_bare_tape(NodeSet::ALL));
@@ -100,6 +105,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     println!(
         "The sheet's time includes deriving the pads. Making the tape takes {:.0} CPU ms more.",
         bare_making[1] / 7.0
+    );
+    println!(
+        "Shares are opened {tape_openings} times for a tape with its making, and {} for a slot proof.",
+        openings()
     );
     println!("The slot proof carries {} opened words.", run.opened().len());
     Ok(())
