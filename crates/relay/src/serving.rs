@@ -20,7 +20,11 @@ impl Relay {
     pub(crate) fn serve(&mut self, now: Time, link: u64, message: ToRelay, out: &mut Out) -> Result<(), Grievance> {
         match message {
             ToRelay::Carry(named) => self.carry(link, &named, out),
-            ToRelay::Packets(packets) => self.take_packets(link, packets),
+            ToRelay::Packets(packets) => {
+                // After a pause, messages may come before the tick that is due.
+                self.intake.iter_mut().for_each(|intake| intake.tick(now, out));
+                self.take_packets(link, packets)
+            }
             ToRelay::Position(position) => self.take_position(now, link, position, out),
         }
     }

@@ -188,6 +188,7 @@ impl Rig {
             for happening in happenings {
                 match happening {
                     Happening::Halt(machine, why) => panic!("{machine:?} halted: {why}"),
+                    Happening::Sent(..) => {}
                     Happening::Report(machine, note) => match note.downcast::<Note>().map(|note| *note) {
                         Ok(Note::Report(report)) => self.reports.entry(machine).or_default().push(report),
                         Ok(note) => panic!("{note:?} left its process"),
