@@ -25,6 +25,7 @@ const MAX_MAKING: usize = 4;
 /// While slots are being served, a stock that is short grows by at most two a slot, so that runs keep their share of
 /// the processor.
 const MAX_MAKING_PER_SLOT: usize = 3;
+const STRAINED_BACKLOG: usize = 4;
 const MAX_JOINING: usize = 2;
 /// A join in the background leaves this many openings: two for proofs, and the rest for proofs that fail.
 const RESERVED_OPENINGS: usize = 5;
@@ -167,10 +168,16 @@ impl Ledger {
         }
     }
 
+    /// Whether runs or proofs are falling behind. Making up lost stock then waits, or it would keep them behind.
+    fn is_strained(&self) -> bool {
+        self.state.next_seal > self.state.next_verdict.next() || self.backlog() > STRAINED_BACKLOG
+    }
+
     fn next_making(&self, epoch: Epoch) -> Option<Task> {
         let has_room = |kind: fn(&Task) -> bool| {
             let this_slot = self.state.opened_since_seal.iter().filter(|(of, task)| *of == epoch && kind(task)).count();
-            self.making(epoch, kind).count() < MAX_MAKING && this_slot < MAX_MAKING_PER_SLOT
+            let most = if self.is_strained() { 1 } else { MAX_MAKING_PER_SLOT };
+            self.making(epoch, kind).count() < MAX_MAKING && this_slot < most
         };
         // Slots that are sealed and waiting will take tapes, and their share of the making is not put off until then.
         let waiting =
@@ -208,7 +215,8 @@ impl Ledger {
             .map(|(_, tape)| tape)
             .into_iter()
             .chain(self.stock().filter(is_unused).map(|it| it.id));
-        let next = needed.or_else(|| useful.find(|&id| can_join(id, RESERVED_OPENINGS)));
+        let next =
+            needed.or_else(|| useful.find(|&id| can_join(id, RESERVED_OPENINGS)).filter(|_| !self.is_strained()));
         next.filter(|_| joining.len() < MAX_JOINING).map(Task::Join)
     }
 

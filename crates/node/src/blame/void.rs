@@ -74,10 +74,10 @@ impl Case {
         if cx.repeat(&mut self.send_at, cx.slots(1)) {
             cx.send_to_nodes(job.crew.members, Message::Seeds(job.id, self.own.clone()));
         }
-        if let Some(found) = self.replay.as_ref().and_then(Later::get) {
+        if let Some(found) = self.replay.as_ref().and_then(Later::get).filter(|_| !self.is_closed) {
             found.iter().for_each(|evidence| cx.accuse(job.epoch, Evidence::Engine(Box::new(evidence.clone()))));
-            // The next case waits, as this one's conviction may well solve it.
             self.is_closed = true;
+            // Otherwise the next case goes on waiting, as this conviction may well solve it too.
             if found.is_empty() {
                 self.replay = None;
             }
