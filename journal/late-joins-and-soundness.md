@@ -16,7 +16,7 @@ This is a calculation. We did not mount the attack, and no test does.
 
 | | cost |
 | --- | --- |
-| more queries | 336 for two joins: over twice the columns and the padding |
+| more queries | 334 for two joins: over twice the columns and the padding |
 | let only triples from one making or join prove | most triples could not finish after a stall, which is what joins are for |
 | send all three shares of the response | 0.5 MB more in each proof |
 | **send a random combination of the three shares, and the claim's value on each** | 48 bytes, and no exchange |

@@ -13,7 +13,7 @@ other work throughout (a load of 16 to 230 on 32 cores), so take them as good to
 **Weights that factor** were there from the start. The circuit has 138 million product terms, and a slot's first sumcheck
 is 1.4 million entries long. A tape's is 3.6 million, of which 2.9 million are bits, inverses and monomials.
 
-**Hashing.** A column is about 2.5 KB, and BLAKE3's library fills its lanes only on inputs of 16 KB or so. Hashing was 11% of
+**Hashing.** A column is about 2.5 KB, and BLAKE3's library fills its lanes only on inputs of 16 KB or so. BLAKE3 was 11% of
 the whole benchmark, and gathering columns out of the encoded rows cost more on top. Now each lane of the transform holds a different
 run of columns of one row, so an encoded row is already in the order that a 16-lane hash wants. Sixteen rows are encoded
 and absorbed, and the encoded block is never stored. The price is our own copy of BLAKE3's compression, which a test holds to
