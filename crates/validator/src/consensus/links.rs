@@ -26,13 +26,19 @@ pub(super) type Channel<E> = (Switched<lookup::Sender<PublicKey, E>>, Switched<l
 
 pub(super) struct Links<E: Runtime> {
     pub oracle: lookup::Oracle<PublicKey>,
-    pub peers: NonEmptyVec<PublicKey>,
     pub votes: Channel<E>,
     pub certificates: Channel<E>,
     pub missing_certificates: Channel<E>,
-    pub blocks: Channel<E>,
-    pub missing_blocks: Channel<E>,
     pub status: Channel<E>,
+    pub blocks: BlockLinks<E>,
+}
+
+pub(super) struct BlockLinks<E: Runtime> {
+    pub me: PublicKey,
+    pub peers: NonEmptyVec<PublicKey>,
+    pub oracle: lookup::Oracle<PublicKey>,
+    pub proposed: Channel<E>,
+    pub missing: Channel<E>,
 }
 
 impl<E: Runtime> Links<E> {
@@ -40,7 +46,8 @@ impl<E: Runtime> Links<E> {
     pub fn start(context: &E, config: &Config, signer: PrivateKey) -> Result<(Self, Handle<()>), Stopped> {
         let addresses = config.validators.iter().map(|(key, host, port)| Ok((public_key(key)?, address(host, *port)?)));
         let addresses = Map::from_iter_dedup(addresses.collect::<Result<Vec<_>, Stopped>>()?);
-        let peers: Vec<_> = addresses.keys().iter().filter(|&key| *key != signer.public_key()).cloned().collect();
+        let me = signer.public_key();
+        let peers: Vec<_> = addresses.keys().iter().filter(|&key| *key != me).cloned().collect();
         let peers = NonEmptyVec::try_from(peers).map_err(|_| Stopped::Config("there is only one validator".into()))?;
 
         // Blocks, not handshakes, are where a wrong clock is noticed.
@@ -80,11 +87,15 @@ impl<E: Runtime> Links<E> {
             votes: channel(0, NZU32!(256)),
             certificates: channel(1, NZU32!(256)),
             missing_certificates: channel(2, NZU32!(64)),
-            blocks: channel(3, NZU32!(16)),
-            missing_blocks: channel(4, NZU32!(32)),
+            blocks: BlockLinks {
+                me,
+                peers,
+                oracle: oracle.clone(),
+                proposed: channel(3, NZU32!(16)),
+                missing: channel(4, NZU32!(32)),
+            },
             status: channel(5, NZU32!(16)),
             oracle,
-            peers,
         };
         Ok((links, network.start()))
     }

@@ -7,6 +7,7 @@
 //! A validator starts in three steps. It finds out from its peers in which views it can vote without contradicting an
 //! earlier life ([`rejoin`]). It waits until its core has caught up. Only then does it start the engine that votes.
 
+mod blocks;
 mod desk;
 mod entry;
 mod links;
@@ -19,23 +20,19 @@ use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
 
-use commonware_broadcast::buffered;
 use commonware_codec::DecodeExt;
-use commonware_consensus::marshal::standard::{Inline, Standard};
-use commonware_consensus::marshal::{self, resolver};
+use commonware_consensus::marshal::standard::Inline;
 use commonware_consensus::simplex::elector::RoundRobin;
 use commonware_consensus::simplex::types::Activity;
 use commonware_consensus::simplex::{self, Floor, ForwardPolicy, SkipBudget, SkipPolicy};
-use commonware_consensus::types::{Epoch, FixedEpocher, Height, ViewDelta};
+use commonware_consensus::types::{Epoch, FixedEpocher, ViewDelta};
 use commonware_consensus::{Reporter, Reporters};
-use commonware_cryptography::certificate::ConstantProvider;
-use commonware_cryptography::{Digestible, Signer, blake3, ed25519};
+use commonware_cryptography::{Digestible, blake3, ed25519};
 use commonware_parallel::Sequential;
-use commonware_runtime::{Clock, Handle, Metrics, Network, Resolver, Spawner, Storage};
+use commonware_runtime::{Clock, Metrics, Network, Resolver, Spawner, Storage};
 use commonware_utils::ordered::Set;
-use commonware_utils::vec::NonEmptyVec;
 use commonware_utils::{NZDuration, NZUsize};
-use futures::future::{FutureExt, select_all};
+use futures::future::{Either, FutureExt, select, select_all};
 use qm_primitives::{Digest, VerifyingKey};
 use qm_protocol::Secrets;
 use rand_core::CryptoRng;
@@ -59,14 +56,11 @@ const VIEW_TIMEOUT: Duration = Duration::from_millis(500);
 const SKIP_AFTER: Duration = Duration::from_millis(510);
 /// How often a vote to give up on a view is repeated, in case a link lost it.
 const RETRY: Duration = Duration::from_millis(200);
-/// How many final blocks are kept for peers. One that is further behind catches up through its core.
-const KEPT_BLOCKS: u64 = 1024;
-/// How far the core may get ahead, on blocks from its peers, before consensus skips to where it is.
-const SKIP_BLOCKS: u64 = 32;
+/// The validators never change.
+const ONE_EPOCH: FixedEpocher = FixedEpocher::new(NonZeroU64::MAX);
 
 type Scheme = simplex::scheme::ed25519::Scheme;
 type Hash = blake3::Digest;
-type Marshal<B> = marshal::core::Mailbox<Scheme, Standard<Entry<B>>>;
 
 /// What consensus needs of commonware's runtimes: the real one, or the deterministic one in tests.
 pub trait Runtime: Clock + CryptoRng + Metrics + Network + Resolver + Spawner + Storage {}
@@ -118,9 +112,8 @@ pub async fn run<E: Runtime, B: Payload>(context: E, config: Config, desk: Desk<
 
 async fn start<E: Runtime, B: Payload>(context: &E, config: &Config, desk: Desk<B>) -> Result<Stopped, Stopped> {
     let (signer, scheme) = signer(config)?;
-    let me = signer.public_key();
     let (links, network) = Links::start(context, config, signer)?;
-    let Links { oracle, peers, votes, certificates, missing_certificates, blocks, missing_blocks, status } = links;
+    let Links { oracle, votes, certificates, missing_certificates, status, blocks } = links;
     let partitions = Partitions::new(&config.partition);
     desk.reconnect();
 
@@ -130,9 +123,9 @@ async fn start<E: Runtime, B: Payload>(context: &E, config: &Config, desk: Desk<
     let mut network = network.map(|_| Stopped::Network(config.listen)).boxed();
     let entrance = {
         let entrance = rejoin.find_entrance(context.child("rejoin"), journal).boxed();
-        match futures::future::select(entrance, &mut network).await {
-            futures::future::Either::Left((entrance, _)) => entrance,
-            futures::future::Either::Right((stopped, _)) => return Ok(stopped),
+        match select(entrance, &mut network).await {
+            Either::Left((entrance, _)) => entrance,
+            Either::Right((stopped, _)) => return Ok(stopped),
         }
     };
     let answering = context.child("witness").spawn(|_| rejoin.answer_forever());
@@ -142,70 +135,12 @@ async fn start<E: Runtime, B: Payload>(context: &E, config: &Config, desk: Desk<
 
     let genesis = Entry::<B>::genesis(&config.venue);
     let floor = entrance.floor.clone().map_or(Floor::Genesis(genesis.digest()), Floor::Finalized);
-    let epocher = FixedEpocher::new(NonZeroU64::MAX);
-    let (marshal_actor, mut marshal, _) = marshal::core::Actor::<_, Standard<Entry<B>>, _, _, _, _, _>::init(
-        context.child("marshal"),
-        partitions.archive(context.child("finalizations"), "finalizations", scheme_codec(&scheme)).await?,
-        partitions.archive(context.child("blocks"), "blocks", ()).await?,
-        marshal::Config {
-            provider: ConstantProvider::<_, Epoch>::new(scheme.clone()),
-            epocher: epocher.clone(),
-            start: marshal::Start::Genesis(commonware_cryptography::Digested::compute(genesis, &Sequential).await),
-            partition_prefix: partitions.marshal(),
-            mailbox_size: NZUsize!(1024),
-            view_retention: ViewDelta::new(128),
-            prunable_items_per_section: storage::ITEMS_PER_SECTION,
-            page_cache: partitions.page_cache(),
-            replay_buffer: storage::BUFFER_BYTES,
-            key_write_buffer: storage::BUFFER_BYTES,
-            value_write_buffer: storage::BUFFER_BYTES,
-            block_codec_config: (),
-            max_repair: NZUsize!(16),
-            max_pending_acks: NZUsize!(256),
-            strategy: Sequential,
-        },
-    )
-    .await;
-    let (broadcast, buffer) = buffered::Engine::new(
-        context.child("broadcast"),
-        buffered::Config {
-            public_key: me.clone(),
-            mailbox_size: NZUsize!(1024),
-            deque_size: 8,
-            priority: false,
-            codec_config: (),
-            peer_provider: oracle.clone(),
-            strategy: Sequential,
-        },
-    );
-    let backfill = resolver::p2p::Config {
-        public_key: me,
-        peer_provider: oracle.clone(),
-        blocker: oracle.clone(),
-        mailbox_size: NZUsize!(1024),
-        fetch_timeout: NZDuration!(Duration::from_millis(500)),
-        fetch_retry_delay: Duration::from_millis(20),
-        priority_requests: false,
-        priority_responses: false,
-    };
-    let backfill = resolver::p2p::init(context.child("backfill"), backfill, missing_blocks);
-    let mut tasks: Vec<(&str, Handle<()>)> = vec![
-        ("witness", answering),
-        ("broadcast", broadcast.start(blocks)),
-        ("block store", marshal_actor.start(desk.clone(), buffer, backfill)),
-        (
-            "upkeep",
-            context.child("upkeep").spawn({
-                let (desk, marshal) = (desk.clone(), marshal.clone());
-                move |context| keep_pace_with_core(context, desk, marshal, peers)
-            }),
-        ),
-    ];
-
+    let (mut marshal, mut tasks) = blocks::start(context, &scheme, &partitions, genesis, blocks, &desk).await?;
+    tasks.push(("witness", answering));
     if let Some(finalization) = entrance.floor.clone() {
         marshal.report(Activity::Finalization(finalization));
     }
-    let inline = Inline::new(context.child("inline"), desk.clone(), marshal, epocher);
+    let inline = Inline::new(context.child("inline"), desk.clone(), marshal, ONE_EPOCH);
     let engine = simplex::Config {
         scheme,
         elector: RoundRobin::<blake3::Blake3>::default(),
@@ -261,48 +196,6 @@ fn public_key(key: &VerifyingKey) -> Result<ed25519::PublicKey, Stopped> {
 
 fn namespace(purpose: &str, venue: &Digest) -> Vec<u8> {
     [purpose.as_bytes(), &venue.0].concat()
-}
-
-/// The most signatures that a certificate can hold.
-fn scheme_codec(scheme: &Scheme) -> usize {
-    commonware_cryptography::certificate::Scheme::participants(scheme).len()
-}
-
-/// Prunes the blocks that the core has stored, and skips those that it has fetched for itself.
-///
-/// Skipping takes the proof that some block near the core's height was finalised. Not every block has one of its own,
-/// so it asks the peers for one height after another.
-async fn keep_pace_with_core<E: Runtime, B: Payload>(
-    context: E,
-    desk: Desk<B>,
-    marshal: Marshal<B>,
-    peers: NonEmptyVec<ed25519::PublicKey>,
-) {
-    let mut asked: Vec<Height> = Vec::new();
-    let mut pruned = 0;
-    loop {
-        context.sleep(Duration::from_millis(50)).await;
-        let (delivered, stored) = desk.heights();
-        let unneeded = delivered.min(stored).saturating_sub(KEPT_BLOCKS);
-        if unneeded >= pruned + storage::ITEMS_PER_SECTION.get() {
-            marshal.prune(Height::new(unneeded));
-            pruned = unneeded;
-        }
-        if stored <= delivered + SKIP_BLOCKS || asked.len() as u64 == SKIP_BLOCKS {
-            asked.clear();
-            continue;
-        }
-        for &height in asked.iter().rev() {
-            if let Some(finalization) = marshal.get_finalization(height).await {
-                marshal.set_floor(finalization);
-                asked.clear();
-                break;
-            }
-        }
-        let height = Height::new(stored - asked.len() as u64);
-        marshal.hint_finalized(height, peers.clone());
-        asked.push(height);
-    }
 }
 
 #[cfg(test)]

@@ -6,10 +6,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::SystemTime;
 
 use commonware_runtime::deterministic::{self, Context};
-use commonware_runtime::{Blob, Runner as _, Supervisor, WriteOptions};
+use commonware_runtime::{Blob, Handle, Runner as _, Supervisor, WriteOptions};
 use commonware_utils::sync::Mutex;
 use futures::StreamExt;
 
+use super::blocks::KEPT_BLOCKS;
 use super::*;
 use crate::{Reply, Request};
 
@@ -309,5 +310,17 @@ fn a_wipe_leaves_nothing() {
             Partitions::new(&format!("first{index}")).wipe(&venue.context).await.unwrap();
         }
         assert_eq!(venue.context.storage_audit(), empty);
+    });
+}
+
+#[test]
+fn a_disk_that_takes_no_more_writes_is_reported() {
+    let config = deterministic::Config::new().with_catch_panics(true).with_timeout(Some(60 * SECOND));
+    deterministic::Runner::new(config).start(|context| async move {
+        let mut venue = Venue::start(context, Arc::default(), &[0, 1, 2, 3]);
+        assert!(venue.blocks_in(3 * SECOND).await > 0);
+        venue.context.storage_fault_config().write().sync_rate = Some(commonware_utils::probability!(1.0));
+        let (stopped, ..) = select_all(venue.running.iter_mut().flatten()).await;
+        assert!(matches!(stopped, Ok(Stopped::Storage(_))), "{stopped:?}");
     });
 }

@@ -1,0 +1,130 @@
+//! Spreads proposals, keeps them on disk, fetches the missing ones, and gives the final ones to the core in order.
+//! Simplex itself votes only on their hashes. This is commonware's marshal, and its upkeep.
+
+use std::time::Duration;
+
+use commonware_broadcast::buffered;
+use commonware_consensus::marshal::standard::Standard;
+use commonware_consensus::marshal::{self, resolver};
+use commonware_consensus::types::{Epoch, Height, ViewDelta};
+use commonware_cryptography::certificate::{ConstantProvider, Scheme as _};
+use commonware_cryptography::{Digested, ed25519};
+use commonware_parallel::Sequential;
+use commonware_runtime::Handle;
+use commonware_utils::vec::NonEmptyVec;
+use commonware_utils::{NZDuration, NZUsize};
+
+use super::links::BlockLinks;
+use super::storage::{self, Partitions};
+use super::{Desk, Entry, ONE_EPOCH, Payload, Runtime, Scheme, Stopped};
+
+/// How many final blocks are kept for peers. One that is further behind catches up through its core.
+pub(super) const KEPT_BLOCKS: u64 = 1024;
+/// How far the core may get ahead, on blocks from its peers, before consensus skips to where it is.
+const SKIP_BLOCKS: u64 = 32;
+
+type Marshal<B> = marshal::core::Mailbox<Scheme, Standard<Entry<B>>>;
+
+/// Also gives its tasks, by name. None of them ends unless something has failed.
+pub(super) async fn start<E: Runtime, B: Payload>(
+    context: &E,
+    scheme: &Scheme,
+    partitions: &Partitions,
+    genesis: Entry<B>,
+    BlockLinks { me, peers, oracle, proposed, missing }: BlockLinks<E>,
+    desk: &Desk<B>,
+) -> Result<(Marshal<B>, Vec<(&'static str, Handle<()>)>), Stopped> {
+    let (store, marshal, _) = marshal::core::Actor::<_, Standard<Entry<B>>, _, _, _, _, _>::init(
+        context.child("marshal"),
+        partitions.archive(context.child("finalizations"), "finalizations", scheme.participants().len()).await?,
+        partitions.archive(context.child("blocks"), "blocks", ()).await?,
+        marshal::Config {
+            provider: ConstantProvider::<_, Epoch>::new(scheme.clone()),
+            epocher: ONE_EPOCH,
+            start: marshal::Start::Genesis(Digested::compute(genesis, &Sequential).await),
+            partition_prefix: partitions.marshal(),
+            mailbox_size: NZUsize!(1024),
+            view_retention: ViewDelta::new(128),
+            prunable_items_per_section: storage::ITEMS_PER_SECTION,
+            page_cache: partitions.page_cache(),
+            replay_buffer: storage::BUFFER_BYTES,
+            key_write_buffer: storage::BUFFER_BYTES,
+            value_write_buffer: storage::BUFFER_BYTES,
+            block_codec_config: (),
+            max_repair: NZUsize!(16),
+            max_pending_acks: NZUsize!(256),
+            strategy: Sequential,
+        },
+    )
+    .await;
+    let (broadcast, buffer) = buffered::Engine::new(
+        context.child("broadcast"),
+        buffered::Config {
+            public_key: me.clone(),
+            mailbox_size: NZUsize!(1024),
+            deque_size: 8,
+            priority: false,
+            codec_config: (),
+            peer_provider: oracle.clone(),
+            strategy: Sequential,
+        },
+    );
+    let backfill = resolver::p2p::Config {
+        public_key: me,
+        peer_provider: oracle.clone(),
+        blocker: oracle,
+        mailbox_size: NZUsize!(1024),
+        fetch_timeout: NZDuration!(Duration::from_millis(500)),
+        fetch_retry_delay: Duration::from_millis(20),
+        priority_requests: false,
+        priority_responses: false,
+    };
+    let backfill = resolver::p2p::init(context.child("backfill"), backfill, missing);
+    let upkeep = context.child("upkeep").spawn({
+        let (desk, marshal) = (desk.clone(), marshal.clone());
+        move |context| keep_pace_with_core(context, desk, marshal, peers)
+    });
+    let tasks = vec![
+        ("broadcast", broadcast.start(proposed)),
+        ("block store", store.start(desk.clone(), buffer, backfill)),
+        ("upkeep", upkeep),
+    ];
+    Ok((marshal, tasks))
+}
+
+/// Prunes the blocks that the core has stored, and skips those that it has fetched for itself.
+///
+/// Skipping takes the proof that some block near the core's height was finalised. Not every block has one of its own,
+/// so it asks the peers for one height after another.
+async fn keep_pace_with_core<E: Runtime, B: Payload>(
+    context: E,
+    desk: Desk<B>,
+    marshal: Marshal<B>,
+    peers: NonEmptyVec<ed25519::PublicKey>,
+) {
+    let mut asked: Vec<Height> = Vec::new();
+    let mut pruned = 0;
+    loop {
+        context.sleep(Duration::from_millis(50)).await;
+        let (delivered, stored) = desk.heights();
+        let unneeded = delivered.min(stored).saturating_sub(KEPT_BLOCKS);
+        if unneeded >= pruned + storage::ITEMS_PER_SECTION.get() {
+            marshal.prune(Height::new(unneeded));
+            pruned = unneeded;
+        }
+        if stored <= delivered + SKIP_BLOCKS || asked.len() as u64 == SKIP_BLOCKS {
+            asked.clear();
+            continue;
+        }
+        for &height in asked.iter().rev() {
+            if let Some(finalization) = marshal.get_finalization(height).await {
+                marshal.set_floor(finalization);
+                asked.clear();
+                break;
+            }
+        }
+        let height = Height::new(stored - asked.len() as u64);
+        marshal.hint_finalized(height, peers.clone());
+        asked.push(height);
+    }
+}
