@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use qm_client::{Command, Report, TraderOutcome};
-use qm_market::{Account, Asset, Lots, Order, Price, Side, Slot, Status, TraderId};
+use qm_client::{Command, Declined, Report, TraderOutcome};
+use qm_market::{Account, Asset, Lots, Order, Outcome, Price, Side, Slot, Status, TraderId};
 use qm_net::{Meter, Shell};
 use qm_primitives::{NodeId, Time};
 use qm_protocol::{PacketWords, Schedule, Transaction, Venue};
@@ -16,21 +16,21 @@ use crate::client::{next_report, start_client};
 use crate::observer::{self, start_observer};
 use crate::stage::{MarketSize, Staging};
 use crate::status_line::StatusLine;
-use crate::up::LocalVenue;
+use crate::up::{LocalVenue, local_slot_ms};
 
 /// Small enough for all of a venue's processes to share two cores.
 const SIZE: MarketSize = MarketSize { traders: 31, makers: 3, assets: 2, rate: 2 };
 const STOCK: u32 = 6;
 const ORDER: Order = Order { asset: Asset(0), side: Side::Buy, size: Lots(250), limit: Price(10_125) };
-/// An order that is `busy`, `missed` or `refused` has done nothing, so it is safe to send again.
+/// An order that has come back unfilled has done nothing, so it is safe to send again.
 const TRIES: usize = 10;
 const PATIENCE: Duration = Duration::from_secs(120);
 
 #[derive(clap::Args)]
 pub struct Demo {
-    /// The length of a slot, in milliseconds
-    #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(20..))]
-    slot_ms: u32,
+    /// The length of a slot, in milliseconds [default: 1000, or 2000 with fewer than four cores]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(20..))]
+    slot_ms: Option<u32>,
     /// Keep the processes' folders, with their logs, here [default: a temporary folder]
     #[arg(long)]
     dir: Option<PathBuf>,
@@ -56,7 +56,8 @@ struct Seen {
 
 impl Demo {
     pub async fn run(self) -> Result<()> {
-        let staging = Staging { stock: Some(STOCK), ..Staging::with_slots_of(self.slot_ms) };
+        let staging =
+            Staging { stock: Some(STOCK), ..Staging::with_slots_of(self.slot_ms.unwrap_or_else(local_slot_ms)) };
         let mut local = LocalVenue::start(SIZE, staging, self.dir.as_deref())?;
         let (venue, (trader, secrets)) = (local.host.venue.clone(), local.trader.clone());
         println!(
@@ -92,7 +93,9 @@ impl Audience {
                     self.show(slot, proved);
                     return Ok(());
                 }
-                Status::Busy | Status::Missed | Status::Refused => println!("It came back {}.", outcome.status),
+                Status::NoQuote | Status::Busy | Status::Missed | Status::Refused => {
+                    println!("It came back {}.", outcome.status)
+                }
                 status => bail!("the order came back {status}"),
             }
         }
@@ -122,6 +125,12 @@ impl Audience {
             }
             Report::Proved(slot) => self.slots.entry(slot).or_default().proved = Some(since_close(slot)),
             Report::Mismatch(slot, _) => bail!("the proof of slot {slot} is not about this trader's order"),
+            Report::Declined(_, Declined::TooLate(slot)) => {
+                let outcome = Outcome::unfilled(Status::Missed);
+                let unsent =
+                    TraderOutcome { trader: self.trader, order: Some(ORDER), outcome, receipts: 0, statement: None };
+                self.slots.entry(slot).or_default().by_trader = Some((unsent, Duration::ZERO));
+            }
             Report::Declined(_, why) => bail!("the client declined the order: {why}"),
             _ => {}
         }

@@ -15,9 +15,9 @@ use crate::status_line::StatusLine;
 pub struct Up {
     #[command(flatten)]
     size: MarketSize,
-    /// The length of a slot, in milliseconds
-    #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(20..))]
-    slot_ms: u32,
+    /// The length of a slot, in milliseconds [default: 1000, or 2000 with fewer than four cores]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(20..))]
+    slot_ms: Option<u32>,
     /// Keep the processes' folders, with their logs, here [default: a temporary folder]
     #[arg(long)]
     dir: Option<PathBuf>,
@@ -31,6 +31,11 @@ pub struct LocalVenue {
     // Fields are dropped in order, so the processes are gone before their ports and folders are let go.
     _layout: Layout,
     _scratch: TempDir,
+}
+
+/// Even the smallest venue takes about two and a half cores at one slot a second.
+pub fn local_slot_ms() -> u32 {
+    if std::thread::available_parallelism().is_ok_and(|cores| cores.get() >= 4) { 1000 } else { 2000 }
 }
 
 impl LocalVenue {
@@ -47,7 +52,8 @@ impl LocalVenue {
 
 impl Up {
     pub async fn run(self) -> Result<()> {
-        let mut local = LocalVenue::start(self.size, Staging::with_slots_of(self.slot_ms), self.dir.as_deref())?;
+        let staging = Staging::with_slots_of(self.slot_ms.unwrap_or_else(local_slot_ms));
+        let mut local = LocalVenue::start(self.size, staging, self.dir.as_deref())?;
         println!("The genesis file, and each process's folder and log: {}", local.folder.display());
         for member in &local.host.plan.members {
             if let Some(address) = Folder(local.folder.join(member.to_string())).config()?.monitor {
