@@ -13,7 +13,7 @@ pub enum Note {
     /// Asks one of the relays for the proof with this hash. There may be no answer.
     Fetch(RelayId, Digest),
     /// A relay's answer, unchecked.
-    Fetched(Digest, Arc<Vec<u8>>),
+    Fetched(RelayId, Digest, Arc<Vec<u8>>),
     /// A block that has been checked, and the ledger after it.
     Block(Box<(FinalBlock, Ledger)>),
     /// The validators no longer keep the blocks before this height.
@@ -52,8 +52,8 @@ impl Core for Observer {
                     out.push(Action::Report(Note::Block(Box::new((block, follower.ledger().clone())))));
                 }
             }
-            Event::Message(_, Message::Fetched(digest, Some(bytes))) => {
-                out.push(Action::Report(Note::Fetched(digest, bytes)))
+            Event::Message(Peer::Relay(relay), Message::Fetched(digest, Some(bytes))) => {
+                out.push(Action::Report(Note::Fetched(relay, digest, bytes)))
             }
             Event::Note(Note::Fetch(relay, digest)) => {
                 out.push(Action::Send(vec![Peer::Relay(relay)], Message::Fetch(digest)))

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use qm_market::{Account, Balances, Holding, Slot};
 use qm_net::SlotTraffic;
-use qm_primitives::{NODES, Time};
+use qm_primitives::Time;
 use qm_protocol::{Schedule, Venue};
 use serde_json::json;
 
@@ -46,8 +46,9 @@ pub fn collect(parts: &[Part], record: &Path) -> Result<()> {
     write_traffic(&authors, slots, record)?;
     write_usage(&authors, history.schedule, slots, record)?;
 
-    let vaults: Vec<_> = with_role(&authors, Role::Node).map(|(node, part)| part.vault(node)).collect();
-    ensure!(vaults.len() == NODES, "the parts of some nodes' machines are missing");
+    // A machine may have been lost for good. Any three nodes will do.
+    let vaults =
+        with_role(&authors, Role::Node).map(|(node, part)| part.vault(node)).filter(|it| it.exists()).collect();
     let balances = vault::read_balances(&history.ledger, vaults).context("cannot read the hidden balances")?;
     write_balances(&venue, &balances, record)
 }

@@ -31,6 +31,7 @@ const OPENING_PATIENCE: Duration = Duration::from_secs(3600);
 const CLOSING_PATIENCE_SLOTS: u32 = 90;
 /// For the other machines to see the end too, and the recorder to fetch the last proof.
 const LINGER: Duration = Duration::from_secs(2);
+const FETCHING_PATIENCE: Duration = Duration::from_secs(20);
 
 /// One machine's running processes. Dropping it kills them.
 pub struct Host {
@@ -120,13 +121,12 @@ impl Host {
             status.show(&format_args!("waiting for {awaited}"));
             self.step().await?;
         }
-        self.during(async {
-            tokio::time::sleep(LINGER).await;
-            Ok(())
-        })
-        .await?;
+        let (part, over) = (Part::of(&self.folder), Time::now());
+        while Time::now() < over + if part.fetching().exists() { FETCHING_PATIENCE } else { LINGER } {
+            status.show(&"waiting for the recorder");
+            self.step().await?;
+        }
 
-        let part = Part::of(&self.folder);
         self.processes.iter_mut().for_each(Process::kill);
         for ((process, before), after) in self.processes.iter().zip(before).zip(after) {
             let mut usage = part.writer("usage", process.member)?;

@@ -41,6 +41,11 @@ impl Part {
         self.0.join("ledger")
     }
 
+    /// A file that is there while the recorder lacks a proof.
+    pub fn fetching(&self) -> PathBuf {
+        self.0.join("fetching")
+    }
+
     /// Where a node's keys and hidden state are copied.
     pub fn vault(&self, node: Member) -> PathBuf {
         self.0.join(node.to_string())

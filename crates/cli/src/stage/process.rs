@@ -126,6 +126,8 @@ impl Process {
     }
 
     fn wipe(&self) -> Result<()> {
+        // A relay keeps nothing.
+        fs::create_dir_all(self.folder().data())?;
         for entry in fs::read_dir(self.folder().data())? {
             let entry = entry?;
             if entry.file_type()?.is_dir() {

@@ -1,6 +1,7 @@
 //! Keeps every block, and the proofs behind the last results.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::fs;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,8 +26,9 @@ pub async fn record(venue: Arc<Venue>, slots: u64, part: &Part, meter: &Meter) -
     let record = Record(part.ledger());
     let (mut blocks, mut observer) = (record.create()?, start_observer(&venue, meter)?);
     let mut latest = VecDeque::<Vec<Digest>>::new();
-    // For each proof that is wanted: when to ask next, and which relay.
-    let mut wanted = BTreeMap::<Digest, (Time, u16)>::new();
+    // For each proof that is wanted: when to ask next, and which relay was asked last.
+    let mut wanted = BTreeMap::<Digest, (Time, Option<RelayId>)>::new();
+    let mut last_to_answer = RelayId(0);
     loop {
         match observer.report().await? {
             Note::Block(followed) => {
@@ -38,13 +40,16 @@ pub async fn record(venue: Arc<Venue>, slots: u64, part: &Part, meter: &Meter) -
                         latest.drain(..latest.len().saturating_sub(KEPT_RESULTS));
                     }
                 }
-                // Fetching sooner would only load the venue with proofs that are thrown away.
-                if ledger.next_verdict().0 + KEPT_RESULTS as u64 / 2 >= slots {
+                // Fetching sooner would load the venue while it is being timed.
+                if ledger.next_verdict().0 >= slots {
                     let lacking = latest.drain(..).flatten().filter(|proof| !record.proof_path(proof).exists());
                     lacking.for_each(|proof| _ = wanted.entry(proof).or_default());
                 }
             }
-            Note::Fetched(digest, bytes) if proof_digest(&bytes) == digest && wanted.remove(&digest).is_some() => {
+            Note::Fetched(relay, digest, bytes)
+                if proof_digest(&bytes) == digest && wanted.remove(&digest).is_some() =>
+            {
+                last_to_answer = relay;
                 write_atomically(&record.proof_path(&digest), &[&bytes])?;
             }
             Note::Skipped(height) => bail!("the recorder started too late: the blocks before {height} are gone"),
@@ -54,9 +59,15 @@ pub async fn record(venue: Arc<Venue>, slots: u64, part: &Part, meter: &Meter) -
         let under_way = wanted.values().filter(|(due, _)| *due > now).count();
         let mut due = Vec::from_iter(wanted.iter_mut().filter(|(_, (due, _))| *due <= now));
         due.sort_by_key(|(_, (due, _))| *due);
-        for (&digest, (due, relay)) in due.into_iter().take(FETCHES_AT_ONCE.saturating_sub(under_way)) {
-            observer.notes().send(Note::Fetch(RelayId(*relay), digest)).await?;
-            (*due, *relay) = (now + ASK_AGAIN, 1 - *relay);
+        for (&digest, (due, asked)) in due.into_iter().take(FETCHES_AT_ONCE.saturating_sub(under_way)) {
+            let relay = *asked.insert(asked.map_or(last_to_answer, |relay| RelayId(1 - relay.0)));
+            observer.notes().send(Note::Fetch(relay, digest)).await?;
+            *due = now + ASK_AGAIN;
+        }
+        match (wanted.is_empty(), part.fetching().exists()) {
+            (true, true) => fs::remove_file(part.fetching())?,
+            (false, false) => fs::write(part.fetching(), [])?,
+            _ => {}
         }
     }
 }
