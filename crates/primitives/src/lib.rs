@@ -3,6 +3,7 @@
 //! Everything that is hashed, signed, sent or stored is encoded with Borsh. It has one encoding for each value, and
 //! its integers have a fixed width, so the size of a message never depends on the numbers in it.
 
+mod checks;
 mod digest;
 pub mod merkle;
 mod nodes;
@@ -11,9 +12,10 @@ mod signed;
 mod time;
 mod words;
 
+pub use checks::{check_once, remembering_checks};
 pub use digest::{Digest, encode};
 pub use nodes::{FULL_CREW, NODES, NodeId, NodeSet, SMALL_CREW};
 pub use pages::{Pages, Paging};
-pub use signed::{BadSignature, Signature, Signed, SigningKey, Statement, VerifyingKey, remembering_signatures};
+pub use signed::{BadSignature, Signature, Signed, SigningKey, Statement, VerifyingKey};
 pub use time::Time;
 pub use words::{MODULUS, Word, Words};

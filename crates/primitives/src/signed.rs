@@ -1,11 +1,10 @@
-use std::cell::RefCell;
-use std::collections::HashSet;
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ed25519_dalek::Signer;
 
 use crate::Digest;
+use crate::checks::{check_once, note_passed};
 
 /// Something that can be signed.
 pub trait Statement: BorshSerialize {
@@ -44,20 +43,6 @@ pub struct Signed<T> {
     pub signature: Signature,
 }
 
-thread_local! {
-    /// Only inside [`remembering_signatures`]: those that this thread has made, and so knows to be good.
-    static MADE_HERE: RefCell<Option<HashSet<(VerifyingKey, Digest, Signature)>>> = const { RefCell::new(None) };
-}
-
-/// Runs `work`, in which a signature that this very thread made is not checked again. Any other still is. It is for the
-/// simulator, where one thread plays every process.
-pub fn remembering_signatures<T>(work: impl FnOnce() -> T) -> T {
-    let outer = MADE_HERE.replace(Some(HashSet::new()));
-    let result = work();
-    MADE_HERE.set(outer);
-    result
-}
-
 impl SigningKey {
     /// The key with this seed.
     pub fn from_seed(seed: &[u8; 32]) -> Self {
@@ -73,7 +58,7 @@ impl SigningKey {
     pub fn signature(&self, venue: &Digest, statement: &impl Statement) -> Signature {
         let digest = statement.signed_digest(venue);
         let signature = Signature(self.0.sign(&digest.0).to_bytes());
-        MADE_HERE.with_borrow_mut(|made| made.as_mut().map(|made| made.insert((self.public(), digest, signature))));
+        note_passed(&("signature", self.public(), digest, signature));
         signature
     }
 
@@ -103,7 +88,8 @@ impl VerifyingKey {
         statement: &impl Statement,
         signature: &Signature,
     ) -> Result<(), BadSignature> {
-        self.verify_bytes(&statement.signed_digest(venue).0, signature)
+        let digest = statement.signed_digest(venue);
+        check_once(&("signature", self, digest, signature), || self.verify_bytes(&digest.0, signature))
     }
 }
 

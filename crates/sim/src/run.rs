@@ -9,7 +9,7 @@ use std::time::Duration;
 use qm_client::Command;
 use qm_ledger::Ledger;
 use qm_market::Slot;
-use qm_primitives::{Time, remembering_signatures};
+use qm_primitives::{Time, remembering_checks};
 use qm_protocol::{LedgerMessage, Message, Schedule};
 
 use crate::cast::Cast;
@@ -55,7 +55,7 @@ pub fn simulate(plan: &Plan) -> Record {
         let _ = log.with_env_filter(tracing_subscriber::EnvFilter::from_default_env()).try_init();
     }
     let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("a thread can be started");
-    pool.install(|| remembering_signatures(|| Run::new(plan).play()))
+    pool.install(|| remembering_checks(|| Run::new(plan).play()))
 }
 
 /// Runs the plan drawn from each seed, on every core, and returns the first broken promise of each run that has one.

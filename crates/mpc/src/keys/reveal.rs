@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use curve25519_dalek::{RistrettoPoint, Scalar};
-use qm_primitives::Digest;
+use qm_primitives::{Digest, check_once};
 use zeroize::Zeroizing;
 
 use super::curve::{LogProof, batch_weights, hash_to_point, weigh};
@@ -99,9 +99,11 @@ impl Reveal {
             return Err(KeyError::Pairs);
         }
         let claim = claim(keys, purpose, self.pairs, &self.values);
-        let weights = batch_weights(&claim, self.values.len());
-        let image = weigh(&weights, self.values.iter().copied())?;
-        self.proof.verify(&claim, &weigh(&weights, keys.of(self.pairs))?, Some([base, image]))
+        check_once(&("reveal", claim, self.proof), || {
+            let weights = batch_weights(&claim, self.values.len());
+            let image = weigh(&weights, self.values.iter().copied())?;
+            self.proof.verify(&claim, &weigh(&weights, keys.of(self.pairs))?, Some([base, image]))
+        })
     }
 }
 
