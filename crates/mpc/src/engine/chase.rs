@@ -16,6 +16,8 @@ pub(super) struct Chase {
     pub starved_since: Option<Time>,
     /// Whether all members have been asked for their shares.
     pub asked_all: bool,
+    /// Those that have been asked for a part that their next one overtook.
+    overtaken: NodeSet,
     /// Every polynomial that has been tried.
     pub tried: Vec<Polynomial>,
 }
@@ -37,7 +39,7 @@ const WANTS: [Want; 3] = [Want::Shares, Want::Follow, Want::Again];
 
 impl Chase {
     pub fn new(round: u32) -> Self {
-        Self { round, since: None, starved_since: None, asked_all: false, tried: Vec::new() }
+        Self { round, since: None, starved_since: None, asked_all: false, overtaken: NodeSet::EMPTY, tried: Vec::new() }
     }
 }
 
@@ -89,6 +91,7 @@ impl Exchange {
         for peer in self.setup.others().iter() {
             WANTS.into_iter().for_each(|want| self.serve(peer, want));
         }
+        self.ask_for_overtaken();
         if self.late_at().is_some_and(|at| at <= self.now) {
             self.ask_all_for_shares();
         }
@@ -143,6 +146,17 @@ impl Exchange {
             let round = chase.round;
             self.ask(unsupplied, round, Want::Shares);
         }
+    }
+
+    /// A link keeps its order. So if a member's next part has come, this round's is lost, and there is no need to wait.
+    fn ask_for_overtaken(&mut self) {
+        let needed = self.waiting_for() & self.setup.others();
+        let Some(chase) = self.chase.as_mut().filter(|_| self.setup.inquiry.is_none()) else { return };
+        let heard_in = |round| self.rounds.get(&round).map_or(NodeSet::EMPTY, |round| round.those(|_| true));
+        let round = chase.round;
+        let overtaken = (needed & heard_in(round + 1)) - heard_in(round) - chase.overtaken;
+        chase.overtaken = chase.overtaken | overtaken;
+        self.ask(overtaken, round, Want::Shares);
     }
 
     fn ask_again(&mut self) {
