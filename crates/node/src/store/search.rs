@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use qm_mpc::JobId;
 use qm_primitives::{NodeId, NodeSet, Time};
-use qm_protocol::{Message, Peer, Urgency};
+use qm_protocol::{Message, Peer, Task, Urgency};
 
 use super::{Goods, Label};
 use crate::chore::Later;
@@ -73,11 +74,12 @@ impl Search {
     }
 
     fn ask_next(&mut self, cx: &mut Context) {
-        // The nodes that took part in the last seal are the likeliest to be up. The hash spreads the load over them.
+        // The nodes that took part in the last seal are the likeliest to be up. The number spreads the load over them.
+        // The hash would too, but then the same faults would give other traffic with other orders.
         let unasked = cx.linked_nodes() - self.asked;
         let likely = unasked & cx.ledger.present(cx.ledger.latest_epoch().epoch);
         let choice = if likely.is_empty() { unasked } else { likely };
-        let turn = usize::from(self.label.digest.0[0]) + cx.seat.index();
+        let turn = usize::from(Task::serial(JobId(self.label.number)) as u8) + cx.seat.index();
         self.ask_at = cx.now + PATIENCE;
         match choice.iter().cycle().nth(turn) {
             Some(peer) => {
