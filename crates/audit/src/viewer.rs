@@ -63,7 +63,7 @@ impl Line {
             }
             Self::Quote { slot, book, fills, lots, price, fingerprinted } => {
                 let what =
-                    format!("{fills} orders to {} {}: {lots} lots at {}", book.side, symbol(book.asset), cash(price));
+                    format!("{} {}, {fills} filled: {lots} lots at {}", book.side, symbol(book.asset), cash(price));
                 (slot, what, fingerprinted)
             }
         };

@@ -2,6 +2,9 @@
 
 #![cfg(test)]
 
+#[path = "replay/audit.rs"]
+mod audit;
+
 use std::fs;
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -48,7 +51,7 @@ fn hidden_orders_are_matched_settled_and_proved_while_a_node_is_killed() {
     let record = folder.path().join("record");
     write_workload(folder.path());
     let mut replay = Command::new(PROGRAM);
-    replay.arg("replay").arg(folder.path()).arg("--record").arg(&record);
+    replay.arg("replay").arg(folder.path()).arg("--record").arg(&record).arg("--dir").arg(folder.path());
     assert!(replay.args(["--slot-ms", "3000", "--peak", "6", "--stock", "8"]).status().unwrap().success());
 
     let outcomes = ["0,0,filled,1,10010", "1,1,unfunded,,", "1,5,no_quote,,", "2,0,filled,0,10020", "3,4,invalid,,"];
@@ -61,6 +64,7 @@ fn hidden_orders_are_matched_settled_and_proved_while_a_node_is_killed() {
     assert_eq!(rows(&record, "slots", &[1]), ["result"; 4]);
     assert!(rows(&record, "slots", &[3]).iter().all(|proved_ms| !proved_ms.is_empty()));
     assert!(rows(&record, "slashings", &[1]).is_empty());
+    audit::holds_the_record_to_its_proofs_and_reads_it_with_a_viewing_key(folder.path(), &record);
 }
 
 #[cfg(target_os = "linux")]

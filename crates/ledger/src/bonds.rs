@@ -4,7 +4,7 @@
 //! of it, and silence a tenth. An operator with nothing left is ejected, and can lose nothing more.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, PoisonError};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;
@@ -235,11 +235,23 @@ impl Ledger {
     }
 
     pub(crate) fn check_evidence(&self, epoch: Epoch, evidence: &Evidence) -> Checked {
+        self.check_at_stake(epoch, evidence)?;
         let record = self.known_epoch(epoch)?;
+        let id = Some(Digest::of("quillmark proven", &(&record.nodes, &record.keys, evidence)));
+        let last_proven = || self.last_proven.lock().unwrap_or_else(PoisonError::into_inner);
+        if *last_proven() != id {
+            evidence.verify(&self.venue, &record.nodes, record.keys.as_ref()).map_err(Rejection::invalid)?;
+            *last_proven() = id;
+        }
+        Ok(())
+    }
+
+    /// Whether the accused has anything left to lose.
+    pub(crate) fn check_at_stake(&self, epoch: Epoch, evidence: &Evidence) -> Checked {
+        self.known_epoch(epoch)?;
         let bond = self.bond_of(epoch, evidence.accused());
         obsolete_if(bond.is_none_or(|bond| bond.left == 0), "the node has lost its whole bond already")?;
-        obsolete_if(bond.is_some_and(|bond| bond.released), "the node has retired, and its bond has been released")?;
-        evidence.verify(&self.venue, &record.nodes, record.keys.as_ref()).map_err(Rejection::invalid)
+        obsolete_if(bond.is_some_and(|bond| bond.released), "the node has retired, and its bond has been released")
     }
 
     pub(crate) fn record_evidence(&mut self, epoch: Epoch, evidence: &Evidence, id: Digest) {

@@ -122,11 +122,15 @@ impl Ledger {
         let heard_enough = members.len() == SMALL_CREW || gave_up.len() >= SMALL_CREW || waited >= self.span(1) / 4;
         let disagree = commonest(&work.asked).is_some_and(|(_, by)| by.len() < work.asked.len());
         let patience = if self.is_urgent(work) { self.span(2) } else { self.tolerance() };
+        let asked: NodeSet = work.asked.keys().copied().collect();
+        let kept_waiting = asked != members && work.first_ask.is_some_and(|at| self.since(at) >= patience);
         if !gone.is_empty() {
             Some((gone & self.members(work.job.epoch)).iter().map(NodeSet::from).collect())
         } else if !gave_up.is_empty() && heard_enough {
             Some(self.conflicts_of(work))
-        } else if disagree || timed_out || waited >= patience {
+        } else if kept_waiting && asked.len() >= SMALL_CREW {
+            Some((members - asked).iter().map(NodeSet::from).collect())
+        } else if kept_waiting || disagree || timed_out || waited >= patience {
             Some(vec![members])
         } else {
             None

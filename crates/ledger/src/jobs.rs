@@ -38,6 +38,8 @@ pub struct OpenJob {
     pub gave_up: BTreeMap<NodeId, Failure>,
     /// When the first member said that it was done, or had given up.
     pub(crate) first_report: Option<Time>,
+    /// When the first member asked for the permit.
+    pub(crate) first_ask: Option<Time>,
 }
 
 impl OpenJob {
@@ -101,6 +103,7 @@ impl Ledger {
             done: BTreeMap::new(),
             gave_up: BTreeMap::new(),
             first_report: None,
+            first_ask: None,
         })
     }
 
@@ -123,6 +126,7 @@ impl Ledger {
     pub(crate) fn record_ask(&mut self, node: NodeId, id: JobId, transcript: Digest) {
         if let Some(work) = self.state.jobs.get_mut(&id) {
             work.asked.insert(node, transcript);
+            work.first_ask.get_or_insert(self.state.time);
         }
     }
 

@@ -106,3 +106,13 @@ fn the_tape_of_the_balances_is_kept_through_any_number_of_refusals() {
     stage.slots(1);
     assert!(stage.ledger.slot(Slot(21)).unwrap().proof.is_some());
 }
+
+#[test]
+fn a_prover_that_never_asks_for_the_permit_holds_a_proof_up_for_one_tolerance_only() {
+    let mut stage = Stage::opened();
+    stage.hold = |job| is_proof(&job.task) && job.crew.members.contains(node(0));
+    let proof = next_job(&mut stage, is_proof).job.id;
+    stage.block(vec![stage.says(FIRST, node(1), Says::AskPermit(proof, Digest::default()))]);
+    stage.slots(14);
+    assert_eq!((stage.refusals(), stage.ledger.backlog()), (vec![], 0));
+}
