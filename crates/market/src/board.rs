@@ -17,6 +17,8 @@ pub struct Quote {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Board {
     limits: Limits,
+    /// By asset.
+    references: Vec<Option<Price>>,
     /// By book, each in the order of its makers.
     books: Vec<Vec<Quote>>,
 }
@@ -44,7 +46,12 @@ impl Board {
             quotes.sort_by_key(|quote| quote.maker);
             quotes.dedup_by_key(|quote| quote.maker);
         }
-        Self { limits: *limits, books }
+        Self { limits: *limits, references: (0..limits.assets).map(Asset).map(reference).collect(), books }
+    }
+
+    /// An asset's reference price, unless it is missing or stale.
+    pub fn reference(&self, asset: Asset) -> Option<Price> {
+        self.references.get(asset.index()).copied().flatten()
     }
 
     /// The venue's market parameters.

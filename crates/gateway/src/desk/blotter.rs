@@ -1,0 +1,238 @@
+//! The orders that may still change, and why none fills twice.
+//!
+//! A working order is bound to exactly one slot, and that is on disk before the client hears of it. The order moves to
+//! another slot on only two grounds:
+//! - the slot's certified verdict says that it did not fill;
+//! - the client, given the order in this same life, says that the slot had already gone without it.
+//!
+//! A restarted desk gives the client nothing. It waits for the verdict on each order's slot, which shows whether the
+//! earlier life sent it. Silence, a missing receipt and a timeout are never grounds.
+
+use std::collections::BTreeMap;
+
+use qm_client::{Command, Declined, Report, Settled};
+use qm_market::{Order, Outcome, Slot, Status, TraderId};
+use qm_primitives::Time;
+use qm_protocol::Verdict;
+
+use crate::line::Line;
+use crate::store::Entry;
+use crate::{Code, Event, Keeper, OrderRequest, OrderState, Problem, Proof, Reason, StoreError, Ticket};
+
+/// A trader has one order in each slot, so this is also about the longest that one waits for its turn.
+pub(super) const MOST_WORKING: usize = 32;
+
+/// What a [`Desk`](crate::Desk) keeps.
+pub struct Blotter {
+    trader: TraderId,
+    /// By the slot of their latest try.
+    open: BTreeMap<Slot, (Order, Ticket)>,
+}
+
+impl Blotter {
+    pub(crate) fn load(trader: TraderId, line: &mut Line) -> Result<Self, StoreError> {
+        let load = |&number| {
+            let ticket: Ticket = line.store.entry(number)?;
+            let Ticket { id, side, size, symbol, limit, retry_slots, .. } = ticket.clone();
+            let order = OrderRequest { id, side, size, symbol, limit, retry_slots }.order(&line.listing);
+            Ok((Slot(ticket.slot), (order.map_err(|_| StoreError::Damaged)?, ticket)))
+        };
+        Ok(Self { trader, open: line.mark.open.iter().map(load).collect::<Result<_, StoreError>>()? })
+    }
+
+    pub(crate) fn find(line: &Line, id: &str) -> Result<Ticket, Problem> {
+        line.store.named(id)?.ok_or_else(|| Code::NotFound.because("no order has that id, so it is safe to send"))
+    }
+
+    pub(crate) fn submit(
+        &mut self,
+        line: &mut Line,
+        now: Time,
+        request: OrderRequest,
+    ) -> Result<(Ticket, bool), Problem> {
+        let order = request.order(&line.listing)?;
+        if let Some(known) = line.store.named::<Ticket>(&request.id)? {
+            let same = (known.side, known.size, &known.symbol) == (request.side, request.size, &request.symbol)
+                && (&known.limit, known.retry_slots) == (&line.listing.cash(order.limit.0), request.retry_slots);
+            let in_use = || Code::IdInUse.because("that id names an order with other terms: give this one a new id");
+            return same.then_some((known, false)).ok_or_else(in_use);
+        }
+        if self.open.values().filter(|(_, ticket)| ticket.state.is_working()).count() >= MOST_WORKING {
+            let advice = format!("{MOST_WORKING} orders are working, and one goes in each slot: wait for one to end");
+            return Err(Code::TooMany.because(advice));
+        }
+        let slot = self.free_slot(line.next_to_send(now)?);
+        let ticket = new_ticket(line, now, request.id, order, slot, request.retry_slots);
+        self.send(line, order, ticket.clone());
+        Ok((ticket, true))
+    }
+
+    pub(crate) fn stop_retrying(&mut self, line: &mut Line, id: &str) -> Result<Ticket, Problem> {
+        let mut ticket = Self::find(line, id)?;
+        if ticket.state.is_working() {
+            ticket.last_slot = ticket.slot;
+            self.change(line, Slot(ticket.slot), |open| open.last_slot = open.slot);
+        }
+        Ok(ticket)
+    }
+
+    fn free_slot(&self, mut slot: Slot) -> Slot {
+        while self.open.contains_key(&slot) {
+            slot = slot.next();
+        }
+        slot
+    }
+
+    /// The first slot after `after` that an order could have, even while the links are down.
+    fn later_slot(&self, line: &Line, now: Time, after: Slot) -> Slot {
+        let by_the_clock = line.schedule.map(|schedule| schedule.open_slot(now));
+        self.free_slot(line.next_to_send(now).ok().or(by_the_clock).unwrap_or_default().max(after.next()))
+    }
+
+    fn send(&mut self, line: &mut Line, order: Order, ticket: Ticket) {
+        line.commands.push(Command::Order { trader: self.trader, order, slot: Some(Slot(ticket.slot)) });
+        self.keep(line, order, ticket);
+    }
+
+    fn keep(&mut self, line: &mut Line, order: Order, mut ticket: Ticket) {
+        ticket.done = !ticket.state.is_working() && ticket.proof != Some(Proof::Pending);
+        line.entries.push(Entry::new(ticket.number, Some(&ticket.id), &ticket));
+        line.events.push(Event::Order(ticket.clone()));
+        if !ticket.done {
+            self.open.insert(Slot(ticket.slot), (order, ticket));
+        }
+        line.mark.open = self.open.values().map(|(_, ticket)| ticket.number).collect();
+    }
+
+    fn change(&mut self, line: &mut Line, slot: Slot, change: impl FnOnce(&mut Ticket)) {
+        let Some((order, before)) = self.open.get(&slot).cloned() else { return };
+        let mut ticket = before.clone();
+        change(&mut ticket);
+        if ticket != before {
+            self.open.remove(&slot);
+            self.keep(line, order, ticket);
+        }
+    }
+
+    fn advance(&mut self, line: &mut Line, slot: Slot, state: OrderState, receipts: u8) {
+        self.change(line, slot, |ticket| {
+            if ticket.state.is_working() {
+                (ticket.state, ticket.receipts) = (state, ticket.receipts.max(receipts));
+            }
+        });
+    }
+
+    fn conclude(&mut self, line: &mut Line, slot: Slot, proof: Proof) {
+        self.change(line, slot, |ticket| ticket.proof = ticket.proof.map(|_| proof));
+    }
+
+    /// The slot had gone before the client got the order. That was no try, so the order's span moves with it, unless
+    /// the daemon has been asleep.
+    fn too_late(&mut self, line: &mut Line, now: Time, slot: Slot) {
+        let Some((order, mut ticket)) = self.open.remove(&slot) else { return };
+        let later = self.later_slot(line, now, slot).0;
+        if later - slot.0 > MOST_WORKING as u64 {
+            (ticket.state, ticket.reason) = (OrderState::Unfilled, Some(Reason::Missed));
+            return self.keep(line, order, ticket);
+        }
+        (ticket.slot, ticket.last_slot) = (later, ticket.last_slot + later - slot.0);
+        self.send(line, order, ticket);
+    }
+
+    fn settle(&mut self, line: &mut Line, now: Time, settled: &Settled) {
+        let slot = settled.slot;
+        let Some(own) = settled.traders.first() else { return self.advance(line, slot, OrderState::Lost, 0) };
+        line.tally.add_trader(slot, own);
+        let proof = matches!(settled.verdict, Verdict::Result { .. }).then_some(Proof::Pending);
+        let sent = self.open.remove(&slot);
+        // The slot may hold an order that these records lack, if they are an old copy.
+        let stranger = own.order.filter(|&held| sent.as_ref().is_none_or(|&(order, _)| order != held));
+        if let Some((order, mut ticket)) = sent {
+            let outcome = if stranger.is_some() { Outcome::unfilled(Status::Missed) } else { own.outcome };
+            record(line, &mut ticket, outcome, own.receipts, proof.filter(|_| stranger.is_none()));
+            let later = self.later_slot(line, now, slot).0;
+            let may_pass =
+                matches!(ticket.reason, Some(Reason::NoQuote | Reason::Busy | Reason::Missed | Reason::Refused));
+            if may_pass && later <= ticket.last_slot {
+                let tries = ticket.tries + 1;
+                self.send(
+                    line,
+                    order,
+                    Ticket { state: OrderState::Queued, slot: later, tries, receipts: 0, proof: None, ..ticket },
+                );
+            } else {
+                self.keep(line, order, ticket);
+            }
+        }
+        if let Some(order) = stranger {
+            let id = format!("found:{slot}:{:08x}", u32::from_le_bytes([0, 1, 2, 3].map(|at| settled.digest.0[at])));
+            let mut ticket = new_ticket(line, now, id, order, slot, 0);
+            record(line, &mut ticket, own.outcome, own.receipts, proof);
+            self.keep(line, order, ticket);
+        }
+    }
+}
+
+impl Keeper for Blotter {
+    fn hear(&mut self, line: &mut Line, now: Time, report: &Report) {
+        match *report {
+            Report::Declined(_, Declined::TooLate(slot)) => self.too_late(line, now, slot),
+            Report::Placed(slot, ref placed) => {
+                placed.iter().for_each(|it| self.advance(line, slot, OrderState::Placed, it.receipts));
+            }
+            Report::Unknown(slot) => self.advance(line, slot, OrderState::Unknown, 0),
+            Report::Settled(ref settled) if line.enter(settled.slot) => self.settle(line, now, settled),
+            Report::Proved(slot) => self.conclude(line, slot, Proof::Proved),
+            Report::Mismatch(slot, _) => self.conclude(line, slot, Proof::Mismatch),
+            Report::Unchecked(slot) => self.conclude(line, slot, Proof::Unchecked),
+            Report::Lost(ref slots) => {
+                for slot in
+                    Vec::from_iter(self.open.range(..slots.end).map(|(&slot, _)| slot).filter(|it| slots.contains(it)))
+                {
+                    self.advance(line, slot, OrderState::Lost, 0);
+                    self.conclude(line, slot, Proof::Unchecked);
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+fn new_ticket(line: &mut Line, now: Time, id: String, order: Order, slot: Slot, retry_slots: u32) -> Ticket {
+    Ticket {
+        number: line.number(),
+        id,
+        side: order.side,
+        size: order.size.0,
+        symbol: line.listing.symbol(order.asset).to_owned(),
+        limit: line.listing.cash(order.limit.0),
+        retry_slots,
+        taken_ms: now.since(Time(0)).as_millis() as u64,
+        state: OrderState::Queued,
+        slot: slot.0,
+        last_slot: slot.0 + u64::from(retry_slots),
+        tries: 1,
+        receipts: 0,
+        reason: None,
+        price: None,
+        maker: None,
+        proof: None,
+        done: false,
+    }
+}
+
+fn record(line: &Line, ticket: &mut Ticket, outcome: Outcome, receipts: u8, proof: Option<Proof>) {
+    ticket.reason = match outcome.status {
+        Status::Filled => None,
+        Status::NoQuote => Some(Reason::NoQuote),
+        Status::Unfunded => Some(Reason::Unfunded),
+        Status::Invalid => Some(Reason::Invalid),
+        Status::Busy => Some(Reason::Busy),
+        Status::Refused => Some(Reason::Refused),
+        // Cover went in its place, because the daemon was restarted before it was sent.
+        Status::Missed | Status::Cover => Some(Reason::Missed),
+    };
+    ticket.state = if ticket.reason.is_none() { OrderState::Filled } else { OrderState::Unfilled };
+    (ticket.price, ticket.maker) = outcome.fill.map(|fill| (line.listing.cash(fill.price.0), fill.maker.0)).unzip();
+    (ticket.receipts, ticket.proof) = (if outcome.status == Status::Cover { 0 } else { receipts }, proof);
+}

@@ -1,0 +1,47 @@
+//! A trader's order desk. Every door, whatever it speaks, goes through this.
+
+mod blotter;
+#[cfg(test)]
+mod tests;
+mod ticket;
+
+use qm_market::{Account, TraderId};
+use qm_primitives::Time;
+
+pub use blotter::Blotter;
+pub use ticket::{OrderRequest, OrderState, Proof, Reason, Ticket};
+
+use crate::{Office, Problem, Setup, SetupError};
+
+/// A running trader: it sends cover in every slot, and verifies all that it is told.
+///
+/// Each change to an order is also an [`Event::Order`](crate::Event), for those who [subscribe](Office::subscribe).
+pub type Desk = Office<Blotter>;
+
+impl Desk {
+    /// Starts the trader's client, and takes up the orders that an earlier life left open.
+    pub fn start(setup: Setup, trader: TraderId) -> Result<Self, SetupError> {
+        Self::open(setup, Account::Trader(trader), |line| Blotter::load(trader, line))
+    }
+
+    /// Takes an order, and answers once it is on disk. Asking again with the same id and terms, even after a crash,
+    /// gives that order as it now stands. The flag says whether the order is new.
+    pub async fn submit(&self, request: OrderRequest) -> Result<(Ticket, bool), Problem> {
+        self.call(|blotter, line| blotter.submit(line, Time::now(), request)).await
+    }
+
+    /// The order with this id.
+    pub async fn order(&self, id: String) -> Result<Ticket, Problem> {
+        self.call(move |_, line| Blotter::find(line, &id)).await
+    }
+
+    /// Makes an order's present try its last. That try cannot be called back, and may still fill.
+    pub async fn stop_retrying(&self, id: String) -> Result<Ticket, Problem> {
+        self.call(move |blotter, line| blotter.stop_retrying(line, &id)).await
+    }
+
+    /// The last `most` orders whose numbers are below `before`, newest first.
+    pub async fn history(&self, before: Option<u64>, most: usize) -> Result<Vec<Ticket>, Problem> {
+        self.call(move |_, line| Ok(line.store.latest(before.unwrap_or(u64::MAX), most)?)).await
+    }
+}

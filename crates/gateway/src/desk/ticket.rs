@@ -1,0 +1,164 @@
+//! An order as its trader writes it, and as the desk shows it.
+
+use std::fmt;
+
+use qm_market::{Lots, Order, Side};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{Code, Listing, Problem};
+
+const LONGEST_ID: usize = 64;
+const MOST_RETRY_SLOTS: u32 = 3600;
+
+/// A request to trade. It fills whole, at the limit or better, or not at all.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct OrderRequest {
+    /// The caller's own name for it: up to 64 letters, digits and `-_.:`. It names this order for good.
+    #[schema(example = "2027-0001")]
+    pub id: String,
+    /// `buy` or `sell`.
+    #[schema(value_type = String, pattern = "^(buy|sell)$", example = "buy")]
+    pub side: Side,
+    /// In whole lots.
+    #[schema(example = 250)]
+    pub size: u32,
+    /// The asset.
+    #[schema(example = "ACME")]
+    pub symbol: String,
+    /// The worst price that will do, as a decimal in a string.
+    #[schema(example = "101.25")]
+    pub limit: String,
+    /// For how many slots after its first it may try again. It still fills at most once.
+    #[serde(default)]
+    pub retry_slots: u32,
+}
+
+impl OrderRequest {
+    /// The order in the venue's own units, or what to change.
+    pub fn order(&self, listing: &Listing) -> Result<Order, Problem> {
+        let plain = self.id.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.:".contains(&byte));
+        if !plain || self.id.len() > LONGEST_ID || self.id.bytes().all(|byte| byte == b'.') {
+            return Err(Code::Malformed.because(format!("an id must be 1 to {LONGEST_ID} letters, digits and -_.:")));
+        }
+        if self.retry_slots > MOST_RETRY_SLOTS {
+            return Err(Code::Malformed.because(format!("an order may try again for at most {MOST_RETRY_SLOTS} slots")));
+        }
+        let (asset, limit) = (listing.asset(&self.symbol)?, listing.price(&self.limit)?);
+        let order = Order { asset, side: self.side, size: Lots(self.size), limit };
+        listing.limits.book_of(&order).map(|_| order).map_err(|error| Code::BadSize.because(error.to_string()))
+    }
+}
+
+/// An order, and what has become of it.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Ticket {
+    /// Counted from 1, in the order in which the desk took them.
+    pub number: u64,
+    /// As in the request.
+    pub id: String,
+    /// As in the request.
+    #[schema(value_type = String, pattern = "^(buy|sell)$")]
+    pub side: Side,
+    /// As in the request.
+    pub size: u32,
+    /// As in the request.
+    pub symbol: String,
+    /// As in the request, with all the venue's decimals.
+    pub limit: String,
+    /// As in the request.
+    pub retry_slots: u32,
+    /// When the desk took it, in milliseconds since 1970.
+    pub taken_ms: u64,
+    /// Where it has got to.
+    pub state: OrderState,
+    /// The slot of its latest try.
+    pub slot: u64,
+    /// The last slot in which it may try.
+    pub last_slot: u64,
+    /// Counted from 1.
+    pub tries: u32,
+    /// How many nodes' receipts the daemon holds for the latest try.
+    pub receipts: u8,
+    /// Why it did not fill. While it is trying again, why the try before did not.
+    pub reason: Option<Reason>,
+    /// For each lot, if it filled.
+    pub price: Option<String>,
+    /// The other party, if it filled.
+    pub maker: Option<u16>,
+    /// Null until it has ended, and for good if its slot was refused, since nothing was then computed.
+    pub proof: Option<Proof>,
+    /// Whether it will never change again.
+    pub done: bool,
+}
+
+/// Where an order has got to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum OrderState {
+    /// It is on disk, and has a slot. From here on it may fill.
+    Queued,
+    /// Three or more nodes have signed receipts for it.
+    Placed,
+    /// Nothing was heard of its slot in time. It may have filled, so do not replace it. The answer follows.
+    Unknown,
+    /// It traded and was settled.
+    Filled,
+    /// It did not trade, and never will.
+    Unfilled,
+    /// The daemon was away for longer than its relays keep slots. It may have filled: an audit with the viewing key tells.
+    Lost,
+}
+
+impl OrderState {
+    /// Whether the order's outcome is still to come.
+    pub fn is_working(self) -> bool {
+        matches!(self, Self::Queued | Self::Placed | Self::Unknown)
+    }
+}
+
+/// Why an order did not fill.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Reason {
+    /// No live quote within the limit was left.
+    NoQuote,
+    /// The balance did not cover it.
+    Unfunded,
+    /// The venue could not read it.
+    Invalid,
+    /// It found no lane.
+    Busy,
+    /// It was not in the sealed slot.
+    Missed,
+    /// The ledger refused the whole slot.
+    Refused,
+}
+
+impl fmt::Display for Reason {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::NoQuote => "no live quote within the limit was left",
+            Self::Unfunded => "the balance does not cover it",
+            Self::Invalid => "the venue could not read it",
+            Self::Busy => "the slot had no lane left for it",
+            Self::Missed => "it was not in the sealed slot",
+            Self::Refused => "the ledger refused the whole slot",
+        })
+    }
+}
+
+/// What is known of the proof of an order's last slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Proof {
+    /// The outcome is final, and its proof is on the way.
+    Pending,
+    /// The ledger has recorded the proof, and it is about this very order and outcome.
+    Proved,
+    /// The proof is about something else. Three or more nodes are corrupt.
+    Mismatch,
+    /// No relay supplied what it takes to check.
+    Unchecked,
+}

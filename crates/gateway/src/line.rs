@@ -1,0 +1,214 @@
+//! An account's line to the venue: what traders and makers alike know of it, and what is waiting to go out.
+//!
+//! Whoever keeps the account only leaves entries, commands and events here. [`Line::commit`] puts the entries on disk
+//! before it lets the rest go, so nothing is ever sent or told that a crash could make the daemon forget.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use qm_client::{Command, Report, Tally};
+use qm_market::{Account, BANDS, Board, Book, Holding, Side, Slot};
+use qm_primitives::Time;
+use qm_protocol::{RelayId, Schedule, Venue, Verdict};
+use tracing::{error, info, warn};
+
+use crate::store::{Entry, Mark, Store};
+use crate::{AssetQuotes, BandQuote, Code, Event, Holdings, Listing, Problem, Quotes, Status, StoreError};
+
+const KEPT_BOARDS: usize = 8;
+const TROUBLE_SHOWN: Duration = Duration::from_secs(60);
+
+/// See the module.
+pub struct Line {
+    pub(crate) listing: Listing,
+    pub(crate) store: Store,
+    pub(crate) mark: Mark,
+    pub(crate) tally: Tally,
+    pub(crate) schedule: Option<Schedule>,
+    pub(crate) boards: BTreeMap<Slot, Arc<Board>>,
+    pub(crate) entries: Vec<Entry>,
+    pub(crate) commands: Vec<Command>,
+    pub(crate) events: Vec<Event>,
+    status: Status,
+    links: BTreeSet<RelayId>,
+    unproved: BTreeSet<Slot>,
+    trouble_at: Time,
+    stored: Mark,
+    told: Option<Holdings>,
+}
+
+impl Line {
+    pub(crate) fn open(venue: &Venue, account: Account, file: &Path) -> Result<Self, StoreError> {
+        let (store, mark) = Store::open(file, format!("{account} of {}", venue.id))?;
+        let listing = Listing::of(&venue.genesis);
+        let status = Status {
+            venue: venue.genesis.name.clone(),
+            account: account.to_string(),
+            ready: false,
+            relays: 0,
+            slot_ms: venue.genesis.terms.slot_ms,
+            sent: None,
+            settled: None,
+            proved: None,
+            symbols: listing.symbols.clone(),
+            decimals: listing.decimals,
+            trouble: None,
+        };
+        Ok(Self {
+            tally: Tally::new(&listing.limits, mark.balances.as_ref()),
+            schedule: None,
+            boards: BTreeMap::new(),
+            entries: Vec::new(),
+            commands: Vec::new(),
+            events: Vec::new(),
+            links: BTreeSet::new(),
+            unproved: mark.unproved.into_iter().collect(),
+            trouble_at: Time(0),
+            stored: mark.clone(),
+            told: None,
+            listing,
+            store,
+            mark,
+            status,
+        })
+    }
+
+    /// Where the client is to go on from. It goes back for every awaited proof, and not only for those of slots with
+    /// orders, which would show the relays which those were.
+    pub(crate) fn resume(&self) -> Option<Slot> {
+        self.mark.unproved.into_iter().chain(self.mark.next).min()
+    }
+
+    /// Takes note of what is public in a report.
+    pub(crate) fn hear(&mut self, now: Time, report: &Report) {
+        match report {
+            Report::Link(relay, up) => {
+                info!(relay = relay.0, up, "link");
+                _ = if *up { self.links.insert(*relay) } else { self.links.remove(relay) };
+            }
+            Report::Ready(committee) => self.schedule = Some(committee.schedule),
+            Report::Sent(slot) => {
+                self.status.sent = Some(slot.0);
+                self.mark.next.get_or_insert(*slot);
+                self.status.trouble.take_if(|_| self.trouble_at + TROUBLE_SHOWN < now);
+                self.events.push(Event::Status(self.status()));
+            }
+            Report::Settled(settled) => {
+                self.status.settled = Some(settled.slot.0);
+                self.unproved.extend(matches!(settled.verdict, Verdict::Result { .. }).then_some(settled.slot));
+            }
+            Report::Proved(slot) => {
+                self.unproved.remove(slot);
+                self.status.proved = self.status.proved.max(Some(slot.0));
+            }
+            Report::Unchecked(slot) => {
+                self.unproved.remove(slot);
+                self.trouble(now, format!("no relay supplied the fingerprints of slot {slot}"));
+            }
+            Report::Mismatch(slot, _) => {
+                self.unproved.remove(slot);
+                error!(%slot, "the proof is not about this account's own outcome");
+                self.trouble(now, format!("slot {slot}'s proof is not about this account's outcome: stop trading"));
+            }
+            Report::Lost(slots) => {
+                self.unproved.retain(|slot| !slots.contains(slot));
+                if self.mark.next < Some(slots.end) {
+                    self.mark.next = Some(slots.end);
+                    self.tally = Tally::new(&self.listing.limits, None);
+                }
+                self.trouble(now, format!("the relays no longer have slots {} to {}", slots.start, slots.end.0 - 1));
+            }
+            Report::Board(slot, board) => {
+                self.boards.insert(*slot, board.clone());
+                if self.boards.len() > KEPT_BOARDS {
+                    self.boards.pop_first();
+                }
+                self.events.extend(self.quotes().ok().map(Event::Quotes));
+            }
+            Report::Trouble(trouble) => self.trouble(now, trouble.to_string()),
+            _ => {}
+        }
+    }
+
+    pub(crate) fn trouble(&mut self, now: Time, trouble: String) {
+        warn!(trouble);
+        (self.status.trouble, self.trouble_at) = (Some(trouble), now);
+    }
+
+    /// Whether a settled slot is new to the records, which from now on count it as theirs.
+    pub(crate) fn enter(&mut self, slot: Slot) -> bool {
+        let is_new = self.mark.next <= Some(slot);
+        self.mark.next = self.mark.next.max(Some(slot.next()));
+        is_new
+    }
+
+    /// The number for a new entry.
+    pub(crate) fn number(&mut self) -> u64 {
+        self.mark.entries += 1;
+        self.mark.entries
+    }
+
+    /// Writes what has changed, and then gives what may go to the client and to subscribers.
+    pub(crate) fn commit(&mut self) -> Result<(Vec<Command>, Vec<Event>), StoreError> {
+        (self.mark.unproved, self.mark.balances) = (self.unproved.first().copied(), self.tally.balances());
+        if self.mark != self.stored || !self.entries.is_empty() {
+            self.store.commit(&self.mark, &std::mem::take(&mut self.entries))?;
+            self.stored = self.mark.clone();
+            let holdings = self.holdings();
+            if self.told.replace(holdings.clone()).as_ref() != Some(&holdings) {
+                self.events.push(Event::Balances(holdings));
+            }
+        }
+        Ok((std::mem::take(&mut self.commands), std::mem::take(&mut self.events)))
+    }
+
+    /// The first slot whose packets have yet to go.
+    pub(crate) fn next_to_send(&self, now: Time) -> Result<Slot, Problem> {
+        let not_ready = |why: &str| Code::NotReady.because(format!("{why}. Nothing was sent: try again in a moment"));
+        if self.links.is_empty() {
+            return Err(not_ready("the daemon can reach none of its relays"));
+        }
+        let (schedule, sent) = self
+            .schedule
+            .zip(self.status.sent)
+            .ok_or_else(|| not_ready("the venue has not opened yet, or the daemon has only just started"))?;
+        Ok(Slot(sent).next().max(schedule.open_slot(now)))
+    }
+
+    pub(crate) fn status(&self) -> Status {
+        let ready = !self.links.is_empty() && self.status.sent.is_some();
+        Status { ready, relays: self.links.len(), ..self.status.clone() }
+    }
+
+    pub(crate) fn holdings(&self) -> Holdings {
+        let lots = |asset| (self.listing.symbol(asset).to_owned(), self.tally.get(Holding::Lots(asset)));
+        let cash = self.tally.get(Holding::Cash).map(|units| self.listing.cash(units));
+        Holdings { cash, lots: self.listing.assets().map(lots).collect() }
+    }
+
+    /// The latest quotes that the ledger sealed.
+    pub(crate) fn board(&self) -> Result<(Slot, &Board), Problem> {
+        let latest = self.boards.last_key_value().map(|(&slot, board)| (slot, &**board));
+        latest.ok_or_else(|| Code::NotReady.because("no quotes have come yet: try again in a few slots"))
+    }
+
+    pub(crate) fn quotes(&self) -> Result<Quotes, Problem> {
+        let ((slot, board), listing) = (self.board()?, &self.listing);
+        let of_asset = |asset| {
+            let best = |side, band| board.best(Book { asset, side, band }).map(|quote| listing.cash(quote.price.0));
+            let of_band = |band: u8| BandQuote {
+                up_to: listing.limits.bands[usize::from(band)].0,
+                bid: best(Side::Sell, band),
+                ask: best(Side::Buy, band),
+            };
+            AssetQuotes {
+                symbol: listing.symbol(asset).to_owned(),
+                reference: board.reference(asset).map(|price| listing.cash(price.0)),
+                bands: (0..BANDS as u8).map(of_band).collect(),
+            }
+        };
+        Ok(Quotes { slot: slot.0, assets: listing.assets().map(of_asset).collect() })
+    }
+}

@@ -1,0 +1,109 @@
+//! Symbols and decimal prices. No floating point comes near an amount.
+
+use qm_market::{Asset, Holding, Limits, PRICE_BOUND, Price};
+use qm_protocol::Genesis;
+
+use crate::{Code, Problem};
+
+/// How a venue's assets and amounts are written.
+#[derive(Clone, Debug)]
+pub struct Listing {
+    /// By asset.
+    pub symbols: Vec<String>,
+    /// How many digits of a cash amount come after the point.
+    pub decimals: u8,
+    /// The bounds on orders and rules.
+    pub limits: Limits,
+}
+
+impl Listing {
+    /// A venue's own.
+    pub fn of(genesis: &Genesis) -> Self {
+        Self { symbols: genesis.symbols.clone(), decimals: genesis.cash_decimals, limits: genesis.limits }
+    }
+
+    /// Every asset.
+    pub fn assets(&self) -> impl Iterator<Item = Asset> + use<> {
+        (0..self.limits.assets).map(Asset)
+    }
+
+    /// The asset with this symbol.
+    pub fn asset(&self, symbol: &str) -> Result<Asset, Problem> {
+        self.assets().find(|&asset| self.symbol(asset) == symbol).ok_or_else(|| {
+            Code::UnknownSymbol.because(format!("{symbol:?} is not listed: use one of {}", self.symbols.join(", ")))
+        })
+    }
+
+    /// An asset's symbol.
+    pub fn symbol(&self, asset: Asset) -> &str {
+        self.symbols.get(asset.index()).map_or("?", String::as_str)
+    }
+
+    /// A holding's name: a symbol, or `cash`.
+    pub fn holding(&self, holding: Holding) -> &str {
+        match holding {
+            Holding::Cash => "cash",
+            Holding::Lots(asset) => self.symbol(asset),
+        }
+    }
+
+    /// Reads a price. It is never rounded.
+    pub fn price(&self, text: &str) -> Result<Price, Problem> {
+        let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
+        let (fraction, places) = (fraction.trim_end_matches('0'), usize::from(self.decimals));
+        let bad = |advice: String| Code::BadPrice.because(format!("{text:?} {advice}"));
+        if whole.is_empty() || !whole.bytes().chain(fraction.bytes()).all(|byte| byte.is_ascii_digit()) {
+            return Err(bad(format!("is not a price: write a plain decimal, such as {}", self.cash(10_125u32))));
+        }
+        if fraction.len() > places {
+            return Err(bad(format!("has too many decimals: this venue's prices have at most {places}")));
+        }
+        let units =
+            format!("{whole}{fraction:0<places$}").parse().ok().filter(|units| (1..PRICE_BOUND).contains(units));
+        let range = || format!("is out of range: prices go from {} to {}", self.cash(1u32), self.cash(PRICE_BOUND - 1));
+        units.map(Price).ok_or_else(|| bad(range()))
+    }
+
+    /// Writes a price, or any other amount of cash units.
+    pub fn cash(&self, units: impl Into<u64>) -> String {
+        let (units, places, one) = (units.into(), usize::from(self.decimals), 10u64.pow(self.decimals.into()));
+        if places == 0 { units.to_string() } else { format!("{}.{:0places$}", units / one, units % one) }
+    }
+}
+
+#[cfg(test)]
+impl Listing {
+    pub(crate) fn example() -> Self {
+        Self {
+            symbols: vec!["ACME".into(), "BOLT".into()],
+            decimals: 2,
+            limits: Limits { assets: 2, ..Limits::default() },
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn prices_are_read_exactly() {
+        let listing = Listing::example();
+        for (text, units) in [("101.25", 10_125), ("101.2", 10_120), ("101", 10_100), ("0.01", 1), ("1.2500", 125)] {
+            assert_eq!(listing.price(text), Ok(Price(units)));
+            assert_eq!(listing.price(&listing.cash(units)), Ok(Price(units)));
+        }
+    }
+
+    #[test]
+    fn a_price_that_would_need_rounding_or_guessing_is_refused() {
+        let message = |text| Listing::example().price(text).unwrap_err().message;
+        assert!(message("101.255").contains("at most 2"));
+        for text in ["", "-1", "+1", "1e3", "1,5", ".5", "1.2.3", "١"] {
+            assert!(message(text).contains("such as 101.25"), "{text}");
+        }
+        for text in ["0", "671088.64", "99999999999999999999"] {
+            assert!(message(text).contains("from 0.01 to 671088.63"), "{text}");
+        }
+    }
+}

@@ -1,0 +1,252 @@
+//! The thread that keeps one account's records, between its client and whoever calls.
+//!
+//! It takes one thing at a time, a report or a call. Then it writes to disk, commands the client, tells the
+//! subscribers, and answers the caller, in that order.
+//!
+//! The client never waits for it, and is given no command that changes what it sends, or when. They do share a disk,
+//! and the client writes its journal just before it sends. So the office keeps still around that moment, in every slot.
+//! If its own disk fails it refuses all calls, and the client goes on sending cover.
+
+use std::collections::BTreeMap;
+use std::fs::DirBuilder;
+use std::num::NonZeroU32;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use qm_client::{Client, Config, Note, Report};
+use qm_market::{Account, Slot};
+use qm_net::{FolderDisk, Meter, Settings, Shell};
+use qm_primitives::{SigningKey, Time};
+use qm_protocol::{Committee, RelayId, Schedule, Secrets, Venue, ViewingKeys};
+use tokio::sync::{broadcast, mpsc, oneshot};
+use tracing::error;
+
+use crate::line::Line;
+use crate::{Code, Event, Holdings, Listing, Problem, Quotes, Status, StoreError, Traffic};
+
+const WAITING_CALLS: usize = 1024;
+/// A subscriber that is further behind than this is told so.
+const WAITING_EVENTS: usize = 1024;
+const KEPT_TRAFFIC_SLOTS: usize = 120;
+/// The office keeps still for this part of a slot on each side of the moment of sending.
+const HUSH_PART: u32 = 25;
+
+/// What a daemon needs.
+pub struct Setup {
+    /// The only thing that it trusts.
+    pub venue: Arc<Venue>,
+    /// The account's keys.
+    pub secrets: Secrets,
+    /// Where it keeps its records. Only its owner can enter it.
+    pub folder: PathBuf,
+    /// The relays that it uses, all at once.
+    pub relays: Vec<RelayId>,
+    /// How often it fetches the quotes, whether or not anybody looks at them.
+    pub quotes_every_slots: NonZeroU32,
+    /// Counts what passes on its links.
+    pub meter: Meter,
+}
+
+/// Why a daemon cannot start.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the sources say it")]
+pub enum SetupError {
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(transparent)]
+    Client(#[from] qm_client::SetupError),
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+}
+
+/// What is particular to a trader's records, or to a maker's.
+pub trait Keeper: Send + 'static {
+    /// Takes in a report, after the line has.
+    fn hear(&mut self, line: &mut Line, now: Time, report: &Report);
+}
+
+/// A handle on the thread. It stops, with its client, when the last clone is dropped.
+pub struct Office<K> {
+    calls: mpsc::Sender<Call<K>>,
+    events: broadcast::Sender<Event>,
+    listing: Arc<Listing>,
+}
+
+impl<K> Clone for Office<K> {
+    fn clone(&self) -> Self {
+        Self { calls: self.calls.clone(), events: self.events.clone(), listing: self.listing.clone() }
+    }
+}
+
+/// Does its work, and returns what answers the caller once that work is on disk.
+type Call<K> = Box<dyn FnOnce(&mut Clerk<K>) -> Box<dyn FnOnce() + Send> + Send>;
+
+struct Clerk<K> {
+    keeper: K,
+    line: Line,
+    setup: Setup,
+    account: Account,
+    committees: Vec<Arc<Committee>>,
+    traffic: BTreeMap<Slot, Traffic>,
+}
+
+impl<K: Keeper> Office<K> {
+    pub(crate) fn open(
+        setup: Setup,
+        account: Account,
+        keeper: impl FnOnce(&mut Line) -> Result<K, StoreError>,
+    ) -> Result<Self, SetupError> {
+        DirBuilder::new().recursive(true).mode(0o700).create(&setup.folder)?;
+        let mut line = Line::open(&setup.venue, account, &setup.folder.join("records"))?;
+        let keeper = keeper(&mut line)?;
+        let config = Config {
+            relays: setup.relays.clone(),
+            resume: line.resume(),
+            board_every_slots: Some(setup.quotes_every_slots),
+            ..Config::default()
+        };
+        let (link, journal) =
+            (SigningKey::from_seed(&rand::random()), Arc::new(FolderDisk::open(setup.folder.join("journal"))?));
+        let accounts = vec![(account, setup.secrets.clone())];
+        let client = Client::new(setup.venue.clone(), link.public(), accounts, config, Some(journal), rand::random())?;
+        let shell =
+            Shell::start(client, Settings { meter: setup.meter.clone(), ..Settings::new(link, setup.venue.id) })?;
+
+        let (calls, waiting) = mpsc::channel(WAITING_CALLS);
+        let office = Self { calls, events: broadcast::channel(WAITING_EVENTS).0, listing: line.listing.clone().into() };
+        let clerk = Clerk { keeper, line, setup, account, committees: Vec::new(), traffic: BTreeMap::new() };
+        let (runtime, events) = (tokio::runtime::Builder::new_current_thread().build()?, office.events.clone());
+        std::thread::Builder::new()
+            .name("office".into())
+            .spawn(move || runtime.block_on(clerk.run(shell, waiting, events)))?;
+        Ok(office)
+    }
+
+    async fn ask<R: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Clerk<K>) -> Result<R, Problem> + Send + 'static,
+    ) -> Result<R, Problem> {
+        let stopped = || Code::Stopped.because("the daemon cannot keep its records: see its log, and restart it");
+        let (answer, answered) = oneshot::channel();
+        let call: Call<K> = Box::new(move |clerk| {
+            let result = work(clerk);
+            Box::new(move || _ = answer.send(result))
+        });
+        self.calls.send(call).await.map_err(|_| stopped())?;
+        answered.await.map_err(|_| stopped())?
+    }
+
+    pub(crate) async fn call<R: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut K, &mut Line) -> Result<R, Problem> + Send + 'static,
+    ) -> Result<R, Problem> {
+        self.ask(|clerk| work(&mut clerk.keeper, &mut clerk.line)).await
+    }
+
+    /// The venue's symbols, decimals and bounds.
+    pub fn listing(&self) -> &Listing {
+        &self.listing
+    }
+
+    /// Everything that happens from now on. Subscribe before asking how things stand, and nothing falls between.
+    pub fn subscribe(&self) -> broadcast::Receiver<Event> {
+        self.events.subscribe()
+    }
+
+    /// How the daemon stands.
+    pub async fn status(&self) -> Result<Status, Problem> {
+        self.call(|_, line| Ok(line.status())).await
+    }
+
+    /// What the account holds.
+    pub async fn balances(&self) -> Result<Holdings, Problem> {
+        self.call(|_, line| Ok(line.holdings())).await
+    }
+
+    /// The best quotes. Asking sends nothing.
+    pub async fn quotes(&self) -> Result<Quotes, Problem> {
+        self.call(|_, line| line.quotes()).await
+    }
+
+    /// What the daemon sent for each recent slot, oldest first.
+    pub async fn traffic(&self) -> Result<Vec<Traffic>, Problem> {
+        self.ask(|clerk| Ok(clerk.traffic.values().copied().collect())).await
+    }
+
+    /// The text of a file that lets its holder read the account's history, and not trade.
+    pub async fn viewing_key(&self) -> Result<String, Problem> {
+        self.ask(|Clerk { setup, account, committees, .. }| {
+            let keys = ViewingKeys::new(setup.venue.id, *account, &setup.secrets, committees.iter().map(|it| &**it));
+            let keys = keys.ok().filter(|it| !it.keys.is_empty());
+            keys.map(|it| it.to_text()).ok_or_else(|| Code::NotReady.because("the venue's keys have not come yet"))
+        })
+        .await
+    }
+}
+
+impl<K: Keeper> Clerk<K> {
+    async fn run(
+        mut self,
+        mut shell: Shell<Note>,
+        mut calls: mpsc::Receiver<Call<K>>,
+        events: broadcast::Sender<Event>,
+    ) {
+        let failure = loop {
+            let (report, call) = tokio::select! {
+                biased;
+                report = shell.report() => match report {
+                    Ok(report) => (Some(report), None),
+                    Err(halted) => return error!(%halted, "the client has stopped"),
+                },
+                call = calls.recv() => if call.is_some() { (None, call) } else { return },
+            };
+            std::thread::sleep(self.line.schedule.map_or(Duration::ZERO, |schedule| hush(schedule, Time::now())));
+            if let Some(Note::Report(report)) = report {
+                self.hear(&report);
+            }
+            let answer = call.map(|call| call(&mut self));
+            let (commands, told) = match self.line.commit() {
+                Ok(released) => released,
+                Err(failure) => break failure,
+            };
+            for command in commands {
+                // A client that has stopped says so in its next report.
+                _ = shell.notes().send(Note::Command(command)).await;
+            }
+            told.into_iter().for_each(|event| _ = events.send(event));
+            answer.into_iter().for_each(|answer| answer());
+        };
+        error!(%failure, "refusing all calls until restarted");
+        tokio::select! {
+            _ = shell.halted() => {}
+            () = async { while calls.recv().await.is_some() {} } => {}
+        }
+    }
+
+    fn hear(&mut self, report: &Report) {
+        let now = Time::now();
+        self.line.hear(now, report);
+        self.keeper.hear(&mut self.line, now, report);
+        match report {
+            Report::Ready(committee) => self.committees.push(committee.clone()),
+            Report::Sent(_) => {
+                for (slot, counted) in self.setup.meter.take_traffic().into_iter().filter(|(_, it)| it.bytes_out > 0) {
+                    self.traffic.entry(slot).or_insert(Traffic { slot: slot.0, bytes_out: 0 }).bytes_out +=
+                        counted.bytes_out;
+                }
+                while self.traffic.len() > KEPT_TRAFFIC_SLOTS {
+                    self.traffic.pop_first();
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+/// How long to keep still, from `now`.
+fn hush(schedule: Schedule, now: Time) -> Duration {
+    let (sending, margin) = (schedule.send_time(schedule.open_slot(now)), schedule.slot_length() / HUSH_PART);
+    if now + margin >= sending { (sending + margin).since(now) } else { Duration::ZERO }
+}

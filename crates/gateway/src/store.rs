@@ -1,0 +1,133 @@
+//! A daemon's records: numbered entries, which may have names, and a mark that says how far they go.
+//!
+//! Entries and the mark change in one transaction. So after a crash each slot is either wholly in the records or is
+//! reported again. The file is locked, which keeps a second daemon off the same folder, and so off the same pads.
+
+use std::path::Path;
+
+use qm_market::{Balances, Slot};
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::{Code, Problem};
+
+const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
+const NAMES: TableDefinition<&str, u64> = TableDefinition::new("names");
+const MARK: TableDefinition<(), &[u8]> = TableDefinition::new("mark");
+
+const CACHE_BYTES: usize = 16 << 20;
+
+/// The records cannot be read or written.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum StoreError {
+    #[error("another daemon is using this folder: stop it first, as two for one account would use a pad twice")]
+    InUse,
+    #[error("these records are those of another account or venue: give this one a folder of its own")]
+    Foreign,
+    // The decoder's own error might quote an order.
+    #[error("a record is damaged: restore the folder from a backup, or move it aside")]
+    Damaged,
+    #[error("the disk failed: {0}")]
+    Disk(String),
+}
+
+impl From<StoreError> for Problem {
+    fn from(error: StoreError) -> Self {
+        Code::Stopped.because(error.to_string())
+    }
+}
+
+fn disk(error: impl Into<redb::Error>) -> StoreError {
+    match error.into() {
+        redb::Error::DatabaseAlreadyOpen => StoreError::InUse,
+        other => StoreError::Disk(other.to_string()),
+    }
+}
+
+/// How far the records go.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Mark {
+    /// The account and the venue.
+    pub owner: String,
+    /// The first slot that is not in them.
+    pub next: Option<Slot>,
+    /// The first result whose proof is awaited. It is the same with orders and without.
+    pub unproved: Option<Slot>,
+    /// Before `next`, if all were known.
+    pub balances: Option<Balances>,
+    /// How many entries there are. They are numbered from 1.
+    pub entries: u64,
+    /// The entries that may still change.
+    pub open: Vec<u64>,
+}
+
+/// An entry to be written.
+pub struct Entry {
+    number: u64,
+    name: Option<String>,
+    json: Vec<u8>,
+}
+
+impl Entry {
+    pub fn new(number: u64, name: Option<&str>, body: &impl Serialize) -> Self {
+        Self { number, name: name.map(str::to_owned), json: serde_json::to_vec(body).unwrap_or_default() }
+    }
+}
+
+pub struct Store(Database);
+
+impl Store {
+    pub fn open(file: &Path, owner: String) -> Result<(Self, Mark), StoreError> {
+        let store = Self(Database::builder().set_cache_size(CACHE_BYTES).create(file).map_err(disk)?);
+        let found = match store.0.begin_read().map_err(disk)?.open_table(MARK) {
+            Err(redb::TableError::TableDoesNotExist(_)) => None,
+            table => table.map_err(disk)?.get(()).map_err(disk)?.map(|json| decode(json.value())).transpose()?,
+        };
+        let mark = found.unwrap_or_else(|| Mark { owner: owner.clone(), ..Mark::default() });
+        if mark.owner != owner {
+            return Err(StoreError::Foreign);
+        }
+        store.commit(&mark, &[]).map(|()| (store, mark))
+    }
+
+    /// Once this returns, the change survives a power cut.
+    pub fn commit(&self, mark: &Mark, changed: &[Entry]) -> Result<(), StoreError> {
+        let transaction = self.0.begin_write().map_err(disk)?;
+        {
+            let mut entries = transaction.open_table(ENTRIES).map_err(disk)?;
+            let mut names = transaction.open_table(NAMES).map_err(disk)?;
+            for entry in changed {
+                entries.insert(entry.number, entry.json.as_slice()).map_err(disk)?;
+                if let Some(name) = &entry.name {
+                    names.insert(name.as_str(), entry.number).map_err(disk)?;
+                }
+            }
+            let json = serde_json::to_vec(mark).map_err(|_| StoreError::Damaged)?;
+            transaction.open_table(MARK).map_err(disk)?.insert((), json.as_slice()).map_err(disk)?;
+        }
+        transaction.commit().map_err(disk)
+    }
+
+    pub fn entry<T: DeserializeOwned>(&self, number: u64) -> Result<T, StoreError> {
+        let entries = self.0.begin_read().map_err(disk)?.open_table(ENTRIES).map_err(disk)?;
+        decode(entries.get(number).map_err(disk)?.ok_or(StoreError::Damaged)?.value())
+    }
+
+    pub fn named<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>, StoreError> {
+        let names = self.0.begin_read().map_err(disk)?.open_table(NAMES).map_err(disk)?;
+        names.get(name).map_err(disk)?.map(|number| self.entry(number.value())).transpose()
+    }
+
+    /// The last `most` entries with numbers below `before`, newest first.
+    pub fn latest<T: DeserializeOwned>(&self, before: u64, most: usize) -> Result<Vec<T>, StoreError> {
+        let entries = self.0.begin_read().map_err(disk)?.open_table(ENTRIES).map_err(disk)?;
+        let range = entries.range(..before).map_err(disk)?;
+        range.rev().take(most).map(|entry| decode(entry.map_err(disk)?.1.value())).collect()
+    }
+}
+
+fn decode<T: DeserializeOwned>(json: &[u8]) -> Result<T, StoreError> {
+    serde_json::from_slice(json).map_err(|_| StoreError::Damaged)
+}

@@ -1,0 +1,102 @@
+//! What a daemon shows of itself and its account. Cash amounts are decimal strings, and sizes are whole lots.
+//!
+//! Whatever would tell of an order or a balance has no `Debug`, so it cannot reach a log by accident.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{Problem, Ticket};
+
+/// How a daemon stands. Nothing in it depends on an order.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    /// The venue's name.
+    pub venue: String,
+    /// Whose daemon this is, such as `trader 7`.
+    pub account: String,
+    /// Whether it is in touch with the venue, and so takes orders or rules.
+    pub ready: bool,
+    /// How many of its relays it has links to.
+    pub relays: usize,
+    /// The length of a slot.
+    pub slot_ms: u32,
+    /// The last slot that it sent for.
+    pub sent: Option<u64>,
+    /// The last slot whose verdict it has checked.
+    pub settled: Option<u64>,
+    /// The last slot whose proof it has checked its own outcome against.
+    pub proved: Option<u64>,
+    /// The assets.
+    pub symbols: Vec<String>,
+    /// The most digits that a price has after the point.
+    pub decimals: u8,
+    /// What has lately gone wrong outside the daemon.
+    pub trouble: Option<String>,
+}
+
+/// What the account holds. The venue states one balance in each slot, so a new daemon takes a few to learn them all.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Holdings {
+    /// Null until it is known.
+    pub cash: Option<String>,
+    /// Lots, by symbol. Each is null until it is known.
+    pub lots: BTreeMap<String, Option<u64>>,
+}
+
+/// The best public quotes in a recent slot. They are indicative: a quote may not be live, or others may use it up.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Quotes {
+    /// The slot in which they were in force.
+    pub slot: u64,
+    /// One for each asset.
+    pub assets: Vec<AssetQuotes>,
+}
+
+/// One asset's best quotes.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct AssetQuotes {
+    /// The asset.
+    pub symbol: String,
+    /// Null if it is stale, and then nothing is quoted.
+    pub reference: Option<String>,
+    /// From the smallest sizes to the largest.
+    pub bands: Vec<BandQuote>,
+}
+
+/// The best prices for a range of sizes.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct BandQuote {
+    /// The largest size that the prices are for.
+    pub up_to: u32,
+    /// What a trader could sell at.
+    pub bid: Option<String>,
+    /// What a trader could buy at.
+    pub ask: Option<String>,
+}
+
+/// What passed on the daemon's links for one slot, as its own meter counted it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct Traffic {
+    /// The slot.
+    pub slot: u64,
+    /// To all its relays.
+    pub bytes_out: u64,
+}
+
+/// Something that a daemon tells its subscribers, once it is on disk.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum Event {
+    /// Once in each slot.
+    Status(Status),
+    /// An order has changed.
+    Order(Ticket),
+    /// A balance has changed, or become known.
+    Balances(Holdings),
+    /// Newer quotes have come.
+    Quotes(Quotes),
+    /// What this subscriber sent or did was refused.
+    Error(Problem),
+}
