@@ -50,6 +50,11 @@ impl Meter {
         self.sent_bytes.get()
     }
 
+    /// Counts bytes that the process sent on links of another kind.
+    pub fn add_sent(&self, bytes: usize) {
+        self.sent(None, bytes);
+    }
+
     /// How many links to named peers are up.
     pub fn peers(&self) -> usize {
         self.peers.get().try_into().unwrap_or(0)

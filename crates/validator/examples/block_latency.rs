@@ -90,6 +90,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             partition: "bench".into(),
             damaged: false,
             cut_off: Arc::new(|| false),
+            meter: qm_net::Meter::default(),
         };
         let ask = ask.clone();
         let desk = Desk::new(move |request| drop(ask.send((index, request))));

@@ -71,6 +71,7 @@ impl Process {
             partition: "simplex".into(),
             damaged: false,
             cut_off: Arc::new(move || !cable.is_plugged()),
+            meter: settings.meter.clone(),
         };
 
         let shell = Shell::start(core, settings.listen(address))?;

@@ -6,16 +6,20 @@ use std::num::{NonZeroU32, NonZeroUsize};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use commonware_actor::{Feedback, Unreliable};
 use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
 use commonware_cryptography::{ChaCha20Poly1305, Signer};
 use commonware_p2p::authenticated::lookup;
-use commonware_p2p::{Address, AddressableManager, Ingress, LimitedSender, Message, Receiver, Recipients};
-use commonware_runtime::{Handle, Quota};
+use commonware_p2p::{
+    Address, AddressableManager, CheckedSender, Ingress, LimitedSender, Message, Receiver, Recipients,
+};
+use commonware_runtime::{Handle, IoBufs, Quota};
 use commonware_stream::cups::{self, Cups};
 use commonware_stream::sake::{self, Sake};
 use commonware_utils::ordered::Map;
 use commonware_utils::vec::NonEmptyVec;
 use commonware_utils::{Hostname, NZU32, NZUsize};
+use qm_net::Meter;
 
 use super::{Config, MAX_BLOCK_BYTES, Runtime, Stopped, namespace, public_key};
 
@@ -81,7 +85,7 @@ impl<E: Runtime> Links<E> {
         // The burst is also how many of a peer's messages may wait, so it is small where they are long.
         let mut channel = |number, burst: NonZeroU32| {
             let (sender, receiver) = network.register(number, Quota::per_second(NZU32!(4096)).allow_burst(burst));
-            (Switched(sender, config.cut_off.clone()), Switched(receiver, config.cut_off.clone()))
+            (Switched::new(sender, config), Switched::new(receiver, config))
         };
         let links = Self {
             votes: channel(0, NZU32!(256)),
@@ -111,14 +115,38 @@ fn address(host: &str, port: u16) -> Result<Address, Stopped> {
 
 /// One end of a channel, which loses everything while the process is cut off.
 #[derive(Clone)]
-pub(super) struct Switched<T>(T, Arc<dyn Fn() -> bool + Send + Sync>);
+pub(super) struct Switched<T>(T, Arc<dyn Fn() -> bool + Send + Sync>, Meter);
+
+impl<T> Switched<T> {
+    fn new(end: T, config: &Config) -> Self {
+        Self(end, config.cut_off.clone(), config.meter.clone())
+    }
+}
+
+/// Adds what is sent to the process's count.
+pub(super) struct Counted<'a, T>(T, &'a Meter);
+
+impl<T: CheckedSender> CheckedSender for Counted<'_, T> {
+    type PublicKey = T::PublicKey;
+
+    fn recipients(&self) -> Vec<T::PublicKey> {
+        self.0.recipients()
+    }
+
+    fn send(self, message: impl Into<IoBufs> + Send, priority: bool) -> Unreliable<Feedback> {
+        let message = message.into();
+        self.1.add_sent(message.len() * self.0.recipients().len());
+        self.0.send(message, priority)
+    }
+}
 
 impl<T: LimitedSender> LimitedSender for Switched<T> {
     type PublicKey = T::PublicKey;
-    type Checked<'a> = T::Checked<'a>;
+    type Checked<'a> = Counted<'a, T::Checked<'a>>;
 
     fn check(&mut self, recipients: Recipients<T::PublicKey>) -> Result<Self::Checked<'_>, SystemTime> {
-        self.0.check(if (self.1)() { Recipients::Some(Vec::new()) } else { recipients })
+        let recipients = if (self.1)() { Recipients::Some(Vec::new()) } else { recipients };
+        self.0.check(recipients).map(|checked| Counted(checked, &self.2))
     }
 }
 

@@ -84,6 +84,8 @@ pub struct Config {
     pub damaged: bool,
     /// While this says so, nothing is sent or received.
     pub cut_off: Arc<dyn Fn() -> bool + Send + Sync>,
+    /// Counts what it sends.
+    pub meter: qm_net::Meter,
 }
 
 /// Why consensus has stopped.

@@ -66,6 +66,7 @@ impl Venue {
             partition: format!("{disk}{index}"),
             damaged,
             cut_off: Arc::new(move || cut.load(Ordering::Relaxed)),
+            meter: qm_net::Meter::default(),
         };
         let record = self.record.clone();
         let life = self.context.child("validator").with_attribute("index", index);
