@@ -18,7 +18,8 @@ pub(crate) fn fetch_state(cx: &mut Context, store: &mut Store) -> bool {
 /// Fetches missing tapes, one at a time and oldest first, so that any three nodes can go on with the whole stock.
 pub(crate) fn fetch_tapes(cx: &mut Context, store: &mut Store) {
     let mut unused = cx.ledger.stock().filter(|item| item.sheet_of.is_none() && item.assigned.is_none());
-    if let Some(tape) = unused.find(|tape| !store.has(&tape.words)) {
+    let serves = |epoch| cx.ledger.epoch(epoch).is_some_and(|record| cx.serves(record));
+    if let Some(tape) = unused.find(|tape| !store.has(&tape.words) && serves(tape.epoch)) {
         store.need(cx, Label::of_tape(tape));
     }
 }
