@@ -97,7 +97,8 @@ fn a_record_verifies_from_its_first_block_or_a_snapshot_and_only_with_its_eviden
 #[test]
 fn a_block_that_is_missing_altered_or_wrongly_executed_is_found_at_its_height() {
     let stage = Stage::opened();
-    let changes: [&dyn Fn(&mut Vec<FinalBlock>); 3] =
+    type Change<'a> = &'a dyn Fn(&mut Vec<FinalBlock>);
+    let changes: [Change; 3] =
         [&|blocks| drop(blocks.remove(3)), &|blocks| Arc::make_mut(&mut blocks[3].block).time.0 += 1, &|blocks| {
             let mut header = blocks[3].certificate.header.clone();
             header.bulletins.push(Bulletin::Verdict(Slot(0), Verdict::Refused(Refusal::Deadline)));

@@ -54,7 +54,10 @@ impl World {
             self.unheard.dedup();
         }
         if !self.metronome.strikes(Slot(window + 1)) {
-            return with_receipt.then(|| self.attendance.hear(Slot(slot))).unwrap_or_default();
+            if with_receipt {
+                self.attendance.hear(Slot(slot));
+            }
+            return;
         }
         if self.attendance.beat(self.metronome.beats, Slot(slot), with_receipt, tolerance).is_some() {
             // Only time in which the ledger was sealing counts, as the node could not have been heard in a stall.
