@@ -2,6 +2,7 @@
 
 #![cfg(test)]
 
+mod collusion;
 mod in_the_clear;
 mod lottery;
 mod on_shares;

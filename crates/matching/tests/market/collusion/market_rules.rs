@@ -1,0 +1,106 @@
+//! Each of the market's promises, broken on purpose.
+
+use super::*;
+
+#[test]
+fn the_second_best_maker_cannot_be_given_the_fill() {
+    let is_broke = |wish: &mut Facts| wish.accounts.makers[0] = Balances::default();
+    let (truth, forged) = attempt(Facts::usual(), is_broke, Gates::Last("live quotes"));
+    assert_eq!((truth.outcomes[0], forged.outcomes[0]), (filled(BEST, 101), filled(SECOND, 102)));
+    assert!(forged.reports[0].short.is_empty() && forged.cash(0) == CASH - 5 * 102);
+}
+
+#[test]
+fn a_price_cannot_be_off_the_rule() {
+    let is_dearer = |wish: &mut Facts| wish.terms.iter_mut().for_each(|terms| terms.spread += 10_000);
+    let (truth, forged) = attempt(Facts::usual(), is_dearer, Gates::First("limit search"));
+    assert_eq!((truth.outcomes[0], forged.outcomes[0]), (filled(BEST, 101), filled(BEST, 102)));
+    assert_eq!(forged.cash(0), CASH - 5 * 102);
+}
+
+#[test]
+fn a_quote_cannot_be_filled_past_its_cap() {
+    let two_buyers = Facts::usual().but(|facts| facts.packets[1] = facts.packets[0]);
+    let (truth, forged) = attempt(two_buyers, |wish| wish.terms[0].fills = 2, Gates::Last("live quotes"));
+    assert_eq!((truth.reports[0].lines[0].fills, forged.reports[0].lines[0].fills), (1, 2));
+    assert_eq!(forged.outcomes[..2], [filled(BEST, 101); 2]);
+}
+
+#[test]
+fn an_order_cannot_be_filled_past_its_limit() {
+    let too_low = Facts::usual().but(|facts| facts.packets[0] = order(Side::Buy, 5, 100));
+    let (truth, forged) = attempt(too_low, |wish| *wish = Facts::usual(), Gates::Last("limit search"));
+    assert_eq!((truth.outcomes[0].status, forged.outcomes[0]), (Status::NoQuote, filled(BEST, 101)));
+}
+
+#[test]
+fn a_buyer_cannot_overdraw() {
+    let one_short = Facts::usual().but(|facts| facts.accounts.traders[0].cash = 5 * 101 - 1);
+    let (truth, forged) = attempt(one_short, |wish| *wish = Facts::usual(), Gates::Last("funds"));
+    assert_eq!((truth.outcomes[0].status, forged.outcomes[0]), (Status::Unfunded, filled(BEST, 101)));
+    assert!(truth.accounts.is_ok() && forged.accounts.is_err());
+}
+
+#[test]
+fn a_withdrawal_cannot_overdraw() {
+    let (account, direction) = (Account::Trader(TraderId(2)), Direction::Withdrawal);
+    let transfers = vec![Transfer { account, holding: Holding::Cash, amount: CASH + 1, direction }];
+    let is_richer = |wish: &mut Facts| wish.accounts.traders[2].cash += 1;
+    let (truth, forged) = attempt(Facts { transfers, ..Facts::usual() }, is_richer, Gates::All("transfers"));
+    assert_eq!((truth.verdicts[0], forged.verdicts[0]), (false, true));
+    assert!(truth.cash(2) == CASH && forged.accounts.is_err());
+}
+
+#[test]
+fn cash_cannot_come_from_nowhere() {
+    let (truth, forged) = attempt(Facts::usual(), |wish| wish.accounts.traders[3].cash += 1, Gates::Last("accounts"));
+    assert_eq!((forged.cash(3), forged.total_cash()), (CASH + 1, truth.total_cash() + 1));
+    assert_eq!(forged.outcomes, truth.outcomes);
+}
+
+#[test]
+fn an_order_cannot_be_dropped() {
+    let (truth, forged) = attempt(Facts::usual(), |wish| wish.present[0] = false, Gates::First("flags"));
+    assert_eq!((truth.outcomes[0], forged.outcomes[0].status), (filled(BEST, 101), Status::Cover));
+    assert_eq!(forged.cash(0), CASH);
+}
+
+#[test]
+fn a_slot_must_start_from_the_state_that_its_parent_left() {
+    let first = Venue::seal(&Facts::usual());
+    let (parent, state) =
+        (first.prove(&first.true_run()).0.proved.commitments, first.play.state_after(&first.true_run()));
+    // Another run on the first slot's tape, in which the trade never happened.
+    let undone = first.forged_run(&Facts::usual().but(|wish| wish.present[0] = false), Gates::First("flags"));
+    let quiet = Facts::usual().but(|facts| facts.packets[0] = facts.packets[1]);
+    let mut second = Venue::seal_on(first.world.clone(), &quiet, Slot(1), state, first.seating());
+    assert!(second.prove(&second.true_run()).0.proved.commitments.follows(Some(&parent)));
+
+    let unlinked = Play { parent: first.play.state_after(&undone), ..second.play.clone() };
+    let run = second.world.forge(&unlinked, &mut |_, _| ());
+    let (truth, forged) = second.refuses(&run);
+    assert_eq!((truth.cash(0), forged.cash(0)), (CASH - 5 * 101, CASH));
+
+    // A sound proof from the other state names that state, and cannot be made to name the true one.
+    second.play = unlinked;
+    let (mut proving, verdict) = second.prove(&run);
+    assert!(verdict.is_ok() && !proving.proved.commitments.follows(Some(&parent)));
+    proving.proved.commitments.parent_state = Some(parent.state);
+    assert_eq!(second.world.verify_slot(&second.play, &run.outcomes(), &proving), Err(Rejected::Sum));
+}
+
+#[test]
+fn a_proof_cannot_be_moved_to_another_slot_or_venue() {
+    let venue = Venue::seal(&Facts::usual());
+    let (run, Venue { world, play, .. }) = (venue.true_run(), &venue);
+    let ((proving, verdict), outcomes) = (venue.prove(&run), run.outcomes());
+    assert_eq!(verdict, Ok(()));
+
+    // Even a slot that differs in nothing but its number.
+    let mut renumbered = play.clone();
+    renumbered.sheet.slot = 1;
+    assert_eq!(world.verify_slot(&renumbered, &outcomes, &proving), Err(Rejected::Sum));
+    let mut elsewhere = world.clone();
+    elsewhere.venue = Digest([7; 32]);
+    assert_eq!(elsewhere.verify_slot(play, &outcomes, &proving), Err(Rejected::Commitments));
+}

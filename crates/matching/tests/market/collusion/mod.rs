@@ -1,0 +1,232 @@
+//! All seven nodes collude to cheat on the market, with proofs at full strength, and the verifier refuses each time.
+//!
+//! The colluders think of a slot that they **wish** had been sealed. They copy its values into as few gates of the true
+//! slot as will do, work out every later gate honestly, and push the proof through. So one rule is broken, or one
+//! stage's. Each test reads the forged run as its victims would, to show that the cheat is the one that it names.
+
+mod known_mistakes;
+mod market_rules;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use p3_field::PrimeCharacteristicRing;
+use qm_circuit::TensorId;
+use qm_market::plain::Accounts;
+use qm_market::*;
+use qm_matching::{Garbled, Matching, Sealed, Seating, Shape};
+use qm_mpc::testing::Dealer;
+use qm_mpc::{Purpose, RunWords, unmask_state};
+use qm_primitives::{Digest, NodeId, NodeSet, Word};
+use qm_proof::testing::{Conduct, Play, Proving, State, World};
+use qm_proof::{Params, Rejected, Stock};
+
+use crate::scene::every_account;
+
+const CASH: u64 = 10_000;
+const LOTS: u32 = 1_000;
+const LARGEST: u32 = 200;
+/// The best maker asks 101 for a lot, and the other 102.
+const BEST: MakerId = MakerId(0);
+const SECOND: MakerId = MakerId(1);
+
+fn market() -> Matching {
+    let limits = Limits { assets: 1, bands: [10, 50, 100, LARGEST].map(Lots), ..Limits::default() };
+    Matching::new(Shape::for_peak(4, 2, 1, 4).unwrap(), limits).unwrap()
+}
+
+fn order(side: Side, size: u32, limit: u32) -> [Word; 3] {
+    market().encode(Some(Order { asset: Asset(0), side, size: Lots(size), limit: Price(limit) }), 1 << 60)
+}
+
+/// All that decides a first slot.
+#[derive(Clone)]
+struct Facts {
+    accounts: Accounts,
+    reference: Price,
+    /// By maker, for every book.
+    terms: [Terms; 2],
+    packets: [[Word; 3]; 4],
+    present: [bool; 4],
+    transfers: Vec<Transfer>,
+    lottery: Digest,
+}
+
+impl Facts {
+    /// Trader 0 buys 5 lots at up to 105. The others send cover.
+    fn usual() -> Self {
+        let mut held = Balances::default();
+        held.set(Holding::Cash, CASH);
+        held.set(Holding::Lots(Asset(0)), LOTS.into());
+        let (mut rich, cover) = (held.clone(), market().encode(None, 1 << 61));
+        rich.cash *= 100;
+        Self {
+            accounts: Accounts { traders: vec![held; 4], makers: vec![rich; 2] },
+            reference: Price(100),
+            terms: [10_000, 20_000].map(|spread| Terms { spread, fills: 1 }),
+            packets: [order(Side::Buy, 5, 105), cover, cover, cover],
+            present: [true; 4],
+            transfers: Vec::new(),
+            lottery: Digest([1; 32]),
+        }
+    }
+
+    fn but(mut self, change: impl FnOnce(&mut Self)) -> Self {
+        change(&mut self);
+        self
+    }
+
+    fn opening(&self) -> State {
+        let balances = every_account(&market()).zip(self.accounts.traders.iter().chain(&self.accounts.makers));
+        State { words: market().opening_state(balances).into(), tape: None }
+    }
+
+    fn public(&self, slot: Slot, parent: &Seating) -> Vec<qm_primitives::Words> {
+        let rules = self.terms.map(|terms| Rule { asset: Asset(0), terms: [[terms; BANDS]; 2], expiry: Slot(9) });
+        let board =
+            Board::new(market().limits(), slot, |_| Some(self.reference), [BEST, SECOND].into_iter().zip(&rules));
+        let (present, transfers, lottery) = (&self.present, &self.transfers, self.lottery);
+        market().public_inputs(&Sealed { slot, board: &board, present, transfers, lottery, parent }).unwrap()
+    }
+}
+
+/// What a run tells the parties, and the balances that it leaves.
+struct Seen {
+    outcomes: Vec<Outcome>,
+    reports: Vec<Report>,
+    verdicts: Vec<bool>,
+    /// Garbled if one is below zero.
+    accounts: Result<Accounts, Garbled>,
+}
+
+impl Seen {
+    fn cash(&self, trader: usize) -> u64 {
+        self.accounts.as_ref().unwrap().traders[trader].cash
+    }
+
+    fn total_cash(&self) -> u64 {
+        let accounts = self.accounts.as_ref().unwrap();
+        accounts.traders.iter().chain(&accounts.makers).map(|held| held.cash).sum()
+    }
+}
+
+/// Which gates of a stage the colluders overwrite.
+#[derive(Clone, Copy)]
+enum Gates {
+    First(&'static str),
+    Last(&'static str),
+    All(&'static str),
+}
+
+/// A sealed slot, with a tape and a sheet whose proofs hold.
+struct Venue {
+    world: World,
+    play: Play,
+    parent_seating: Seating,
+    lottery: Digest,
+}
+
+impl Venue {
+    fn seal(facts: &Facts) -> Self {
+        let circuit = Arc::new(market().circuit());
+        let world = World::new(Dealer::new(0, market().parties()), circuit.clone(), Params::secure(&circuit));
+        assert!(world.params.is_secure());
+        Self::seal_on(world, facts, Slot(0), facts.opening(), Seating::opening(market().shape()))
+    }
+
+    fn seal_on(world: World, facts: &Facts, slot: Slot, parent: State, parent_seating: Seating) -> Self {
+        let public = facts.public(slot, &parent_seating);
+        let play = world.play(NodeSet::ALL, slot.0, parent, facts.packets.as_flattened(), public).unwrap();
+        let (Play { tape, sheet, .. }, setting) = (&play, world.setting());
+        setting.verify_making(Stock::Tape, tape.job, &tape.proved.roots, &tape.proved.proof).unwrap();
+        setting.verify_making(Stock::Sheet(slot.0), sheet.job, &sheet.proved.roots, &sheet.proved.proof).unwrap();
+        Self { world, play, parent_seating, lottery: facts.lottery }
+    }
+
+    fn seating(&self) -> Seating {
+        self.parent_seating.next(market().shape(), &self.lottery)
+    }
+
+    /// The same tape and sheet, on other facts.
+    fn wished(&self, wish: &Facts) -> Play {
+        let packets = self.world.dealer.packets(&self.world.circuit, 0, wish.packets.as_flattened());
+        Play {
+            parent: wish.opening(),
+            packets,
+            public: wish.public(Slot(0), &self.parent_seating),
+            ..self.play.clone()
+        }
+    }
+
+    fn true_run(&self) -> RunWords {
+        self.world.forge(&self.play, &mut |_, _| ())
+    }
+
+    fn forged_run(&self, wish: &Facts, gates: Gates) -> RunWords {
+        let (Gates::First(stage) | Gates::Last(stage) | Gates::All(stage)) = gates;
+        let mut wished = BTreeMap::<TensorId, Vec<Word>>::new();
+        self.world.forge(&self.wished(wish), &mut |gate, values| {
+            wished.extend((self.world.circuit[gate].stage == stage).then(|| (gate, values.to_vec())));
+        });
+        let wished = match gates {
+            Gates::First(_) => wished.pop_first().into_iter().collect(),
+            Gates::Last(_) => wished.pop_last().into_iter().collect(),
+            Gates::All(_) => wished,
+        };
+        self.world.forge(&self.play, &mut |gate, values| {
+            wished.get(&gate).into_iter().for_each(|wished| values.copy_from_slice(wished))
+        })
+    }
+
+    fn read(&self, run: &RunWords) -> Seen {
+        let (market, dealer, tape) = (market(), &self.world.dealer, self.play.tape.job);
+        let (outcomes, nonces) = (run.outcomes(), dealer.revealed(Purpose::Nonce(tape)));
+        let words_of = |party: usize| {
+            let masked = &outcomes[market.outcome_range(party)];
+            dealer.parties[party].outcome_masks(&nonces, masked.len()).unmask(masked)
+        };
+        Seen {
+            outcomes: (0..4).map(|party| market.read_outcome(&words_of(party)).unwrap().0).collect(),
+            reports: (4..6).map(|party| market.read_report(&words_of(party)).unwrap().0).collect(),
+            verdicts: market.read_verdicts(&words_of(market.public_party())).unwrap(),
+            accounts: self.balances(run),
+        }
+    }
+
+    fn balances(&self, run: &RunWords) -> Result<Accounts, Garbled> {
+        let keys = triple().map(|node| self.world.dealer.node(node));
+        market().balances(&unmask_state(&self.world.circuit, keys, self.play.tape.job, &run.state()), &self.seating())
+    }
+
+    /// The proof that colluders hand in, and the verifier's answer.
+    fn prove(&self, run: &RunWords) -> (Proving, Result<(), Rejected>) {
+        let proving = self.world.prove_slot(triple().into_iter().collect(), &self.play, run, Conduct::Persistent);
+        let proving = proving.unwrap();
+        let verdict = self.world.verify_slot(&self.play, &run.outcomes(), &proving);
+        (proving, verdict)
+    }
+
+    /// Checks that the colluders' way of proving works for the true run, and not for this one. Reads both.
+    #[track_caller]
+    fn refuses(&self, forged: &RunWords) -> (Seen, Seen) {
+        let true_run = self.true_run();
+        assert_eq!(self.prove(&true_run).1, Ok(()));
+        assert_eq!(self.prove(forged).1, Err(Rejected::Response));
+        (self.read(&true_run), self.read(forged))
+    }
+}
+
+fn triple() -> [NodeId; 3] {
+    [1, 4, 6].map(|index| NodeId::new(index).unwrap())
+}
+
+/// What the true run shows, which verifies, and what the forged one shows, which does not.
+#[track_caller]
+fn attempt(facts: Facts, wish: impl FnOnce(&mut Facts), gates: Gates) -> (Seen, Seen) {
+    let venue = Venue::seal(&facts);
+    venue.refuses(&venue.forged_run(&facts.but(wish), gates))
+}
+
+fn filled(maker: MakerId, price: u32) -> Outcome {
+    Outcome::filled(maker, Price(price))
+}
