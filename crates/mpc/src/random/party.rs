@@ -20,16 +20,22 @@ pub(crate) enum PartyPurpose<'a> {
 
 impl PartyPurpose<'_> {
     /// A counter's low 32 bits are the position. Above them it names the party, since stand-ins share their keys.
+    ///
+    /// A nonce goes into the cipher's key, and not only its counter. A party knows its own key and can guess some of
+    /// its outcome, so it could run the cipher backwards, learn the counter, and read the rest before it is final.
     #[inline]
     fn source(&self, party: usize, (pair, weight): (Pair, i32), key: &[u8; 32]) -> Source {
-        let (stream, half, origin) = match *self {
-            Self::Pad(slot) => (Stream::Pad { party, slot }, 0, u128::from(slot) << 64 | (pair.index() as u128) << 56),
+        let half = |bytes: &[u8; 32], half: usize| u128::from_le_bytes(bytes.as_chunks().0[half]);
+        let (stream, key, origin) = match *self {
+            Self::Pad(slot) => {
+                (Stream::Pad { party, slot }, half(key, 0), u128::from(slot) << 64 | (pair.index() as u128) << 56)
+            }
             Self::Outcome(tape, nonces) => {
-                let nonce = u128::from_le_bytes(nonces[pair.index()].0.as_chunks().0[0]);
-                (Stream::Outcome { party, tape }, 1, nonce)
+                let nonce = &nonces[pair.index()].0;
+                (Stream::Outcome { party, tape }, half(key, 1) ^ half(nonce, 0), half(nonce, 1))
             }
         };
-        Source::new((pair, weight), stream, &key.as_chunks().0[half], origin ^ (party as u128) << 32)
+        Source::new((pair, weight), stream, &key.to_le_bytes(), origin ^ (party as u128) << 32)
     }
 }
 
@@ -46,5 +52,37 @@ pub(crate) fn party_words(
     for (start, out) in (0..).step_by(Batch::WORDS).zip(out.chunks_mut(Batch::WORDS)) {
         let sources = seat.weights.iter().zip(keys).map(|(&weight, key)| purpose.source(party, weight, key));
         scratch.mix(sources, hook, start, out);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use aes::Aes128;
+    use aes::cipher::{BlockCipherDecrypt, KeyInit};
+    use p3_field::PrimeField32;
+
+    use super::*;
+
+    /// Two corrupt nodes lack one pair's words. But a party has that pair's key, and the public party's is no secret.
+    /// From an outcome that they can guess, such as a spare transfer's verdict, they learn some of those words.
+    #[test]
+    fn a_partys_key_and_some_of_its_masks_do_not_give_away_the_nonce() {
+        let keys = [[3; 32], [4; 32]].map(PartyKey::new);
+        let one_pair = Seat { x: 0, weights: Seat::secret().weights[..1].to_vec() };
+        let masks = |party: usize, nonce: Point| {
+            let (purpose, mut words) = (PartyPurpose::Outcome(JobId(1), &[nonce; PAIRS]), [Word::default(); 4]);
+            party_words(&one_pair, &Hook::default(), party, &keys[party..], &purpose, &mut words);
+            words
+        };
+        let nonce = Point(qm_primitives::Digest::of("a nonce", &0).0);
+        // A word is 31 of a block's 32 bits, so there are 16 blocks to run the cipher backwards from.
+        for top_bits in 0..16 {
+            let seen = masks(0, nonce).map(|word| word.as_canonical_u32());
+            let block: [[u8; 4]; 4] = std::array::from_fn(|i| (seen[i] | (top_bits >> i & 1) << 31).to_le_bytes());
+            let mut block = <[u8; 16]>::try_from(block.as_flattened()).unwrap().into();
+            Aes128::new(&keys[0].as_chunks::<16>().0[1].into()).decrypt_block(&mut block);
+            let guess = Point(std::array::from_fn(|i| block[i % 16]));
+            assert_ne!(masks(1, guess), masks(1, nonce));
+        }
     }
 }
