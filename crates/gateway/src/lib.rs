@@ -3,20 +3,28 @@
 //! | to | use |
 //! | --- | --- |
 //! | trade for one account | [`Desk`], which every door shares |
+//! | quote for one account | [`Maker`], and a [`RuleSet`] |
+//! | offer either over HTTP and WebSocket | [`http`] |
+//! | show the public ledger | [`Console`] |
 //!
 //! A daemon's client runs on a thread of its own, and sends the same at the same moments whatever the daemon is asked.
 //! Everything that depends on an order happens on another thread, the [`Office`]'s.
 
+mod console;
 mod desk;
+pub mod http;
 mod line;
 mod listing;
+mod maker;
 mod office;
 mod problem;
 mod store;
 mod views;
 
+pub use console::Console;
 pub use desk::{Blotter, Desk, OrderRequest, OrderState, Proof, Reason, Ticket};
 pub use listing::Listing;
+pub use maker::{Fill, Maker, Quoter, Quoting, RuleCheck, RuleSet, RuleSpec, Shortfall, Sides, Standing};
 pub use office::{Keeper, Office, Setup, SetupError};
 pub use problem::{Code, Problem};
 pub use store::StoreError;

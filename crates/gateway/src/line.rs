@@ -9,13 +9,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qm_client::{Command, Report, Tally};
-use qm_market::{Account, BANDS, Board, Book, Holding, Side, Slot};
+use qm_market::{Account, Board, Holding, Slot};
 use qm_primitives::Time;
 use qm_protocol::{RelayId, Schedule, Venue, Verdict};
 use tracing::{error, info, warn};
 
 use crate::store::{Entry, Mark, Store};
-use crate::{AssetQuotes, BandQuote, Code, Event, Holdings, Listing, Problem, Quotes, Status, StoreError};
+use crate::{AssetQuotes, Code, Event, Holdings, Listing, Problem, Quotes, Status, StoreError};
 
 const KEPT_BOARDS: usize = 8;
 const TROUBLE_SHOWN: Duration = Duration::from_secs(60);
@@ -114,10 +114,6 @@ impl Line {
             }
             Report::Lost(slots) => {
                 self.unproved.retain(|slot| !slots.contains(slot));
-                if self.mark.next < Some(slots.end) {
-                    self.mark.next = Some(slots.end);
-                    self.tally = Tally::new(&self.listing.limits, None);
-                }
                 self.trouble(now, format!("the relays no longer have slots {} to {}", slots.start, slots.end.0 - 1));
             }
             Report::Board(slot, board) => {
@@ -142,6 +138,14 @@ impl Line {
         let is_new = self.mark.next <= Some(slot);
         self.mark.next = self.mark.next.max(Some(slot.next()));
         is_new
+    }
+
+    /// Gives up on the slots before `next`, and so on what the balances were.
+    pub(crate) fn skip_to(&mut self, next: Slot) {
+        if self.mark.next < Some(next) {
+            self.mark.next = Some(next);
+            self.tally = Tally::new(&self.listing.limits, None);
+        }
     }
 
     /// The number for a new entry.
@@ -196,19 +200,9 @@ impl Line {
 
     pub(crate) fn quotes(&self) -> Result<Quotes, Problem> {
         let ((slot, board), listing) = (self.board()?, &self.listing);
-        let of_asset = |asset| {
-            let best = |side, band| board.best(Book { asset, side, band }).map(|quote| listing.cash(quote.price.0));
-            let of_band = |band: u8| BandQuote {
-                up_to: listing.limits.bands[usize::from(band)].0,
-                bid: best(Side::Sell, band),
-                ask: best(Side::Buy, band),
-            };
-            AssetQuotes {
-                symbol: listing.symbol(asset).to_owned(),
-                reference: board.reference(asset).map(|price| listing.cash(price.0)),
-                bands: (0..BANDS as u8).map(of_band).collect(),
-            }
-        };
-        Ok(Quotes { slot: slot.0, assets: listing.assets().map(of_asset).collect() })
+        Ok(Quotes {
+            slot: slot.0,
+            assets: listing.assets().map(|asset| AssetQuotes::best(listing, board, asset)).collect(),
+        })
     }
 }

@@ -47,6 +47,11 @@ impl Listing {
         }
     }
 
+    /// Writes an amount of a holding.
+    pub fn amount(&self, holding: Holding, amount: u64) -> String {
+        if holding == Holding::Cash { self.cash(amount) } else { amount.to_string() }
+    }
+
     /// Reads a price. It is never rounded.
     pub fn price(&self, text: &str) -> Result<Price, Problem> {
         let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));

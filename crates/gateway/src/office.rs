@@ -58,6 +58,8 @@ pub enum SetupError {
     #[error(transparent)]
     Client(#[from] qm_client::SetupError),
     #[error(transparent)]
+    Rules(#[from] Problem),
+    #[error(transparent)]
     Io(#[from] std::io::Error),
 }
 
@@ -145,6 +147,11 @@ impl<K: Keeper> Office<K> {
         self.ask(|clerk| work(&mut clerk.keeper, &mut clerk.line)).await
     }
 
+    /// Returns once the thread has stopped, which it does only if its client has.
+    pub async fn stopped(&self) {
+        self.calls.closed().await;
+    }
+
     /// The venue's symbols, decimals and bounds.
     pub fn listing(&self) -> &Listing {
         &self.listing
@@ -229,6 +236,9 @@ impl<K: Keeper> Clerk<K> {
         let now = Time::now();
         self.line.hear(now, report);
         self.keeper.hear(&mut self.line, now, report);
+        if let Report::Lost(slots) = report {
+            self.line.skip_to(slots.end);
+        }
         match report {
             Report::Ready(committee) => self.committees.push(committee.clone()),
             Report::Sent(_) => {

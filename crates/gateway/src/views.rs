@@ -4,10 +4,11 @@
 
 use std::collections::BTreeMap;
 
+use qm_market::{Asset, Board, Book, Side};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Problem, Ticket};
+use crate::{Fill, Listing, Problem, Quoting, Ticket};
 
 /// How a daemon stands. Nothing in it depends on an order.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -65,6 +66,23 @@ pub struct AssetQuotes {
     pub bands: Vec<BandQuote>,
 }
 
+impl AssetQuotes {
+    pub(crate) fn best(listing: &Listing, board: &Board, asset: Asset) -> Self {
+        let best = |side, band| board.best(Book { asset, side, band }).map(|quote| listing.cash(quote.price.0));
+        let bands = listing.limits.bands.iter().zip(0..);
+        let bands = bands.map(|(top, band)| BandQuote {
+            up_to: top.0,
+            bid: best(Side::Sell, band),
+            ask: best(Side::Buy, band),
+        });
+        Self {
+            symbol: listing.symbol(asset).to_owned(),
+            reference: board.reference(asset).map(|price| listing.cash(price.0)),
+            bands: bands.collect(),
+        }
+    }
+}
+
 /// The best prices for a range of sizes.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct BandQuote {
@@ -97,6 +115,16 @@ pub enum Event {
     Balances(Holdings),
     /// Newer quotes have come.
     Quotes(Quotes),
+    /// One of a maker's quotes has traded.
+    Fill(Fill),
+    /// A maker's rules have changed, or which of them are in force or live.
+    Rules(Quoting),
     /// What this subscriber sent or did was refused.
-    Error(Problem),
+    Error {
+        /// The id of the order that it sent, if it had one.
+        id: Option<String>,
+        /// Why.
+        #[serde(flatten)]
+        problem: Problem,
+    },
 }

@@ -63,17 +63,17 @@ impl Blotter {
         }
         let slot = self.free_slot(line.next_to_send(now)?);
         let ticket = new_ticket(line, now, request.id, order, slot, request.retry_slots);
-        self.send(line, order, ticket.clone());
-        Ok((ticket, true))
+        self.send(line, order, ticket);
+        Ok((self.open[&slot].1.clone(), true))
     }
 
     pub(crate) fn stop_retrying(&mut self, line: &mut Line, id: &str) -> Result<Ticket, Problem> {
-        let mut ticket = Self::find(line, id)?;
-        if ticket.state.is_working() {
-            ticket.last_slot = ticket.slot;
-            self.change(line, Slot(ticket.slot), |open| open.last_slot = open.slot);
+        let ticket = Self::find(line, id)?;
+        if !ticket.state.is_working() {
+            return Ok(ticket);
         }
-        Ok(ticket)
+        self.change(line, Slot(ticket.slot), |open| open.last_slot = open.slot);
+        Ok(self.open.get(&Slot(ticket.slot)).map_or(ticket, |(_, changed)| changed.clone()))
     }
 
     fn free_slot(&self, mut slot: Slot) -> Slot {
@@ -95,6 +95,7 @@ impl Blotter {
     }
 
     fn keep(&mut self, line: &mut Line, order: Order, mut ticket: Ticket) {
+        ticket.revision += 1;
         ticket.done = !ticket.state.is_working() && ticket.proof != Some(Proof::Pending);
         line.entries.push(Entry::new(ticket.number, Some(&ticket.id), &ticket));
         line.events.push(Event::Order(ticket.clone()));
@@ -217,6 +218,7 @@ fn new_ticket(line: &mut Line, now: Time, id: String, order: Order, slot: Slot, 
         price: None,
         maker: None,
         proof: None,
+        revision: 0,
         done: false,
     }
 }

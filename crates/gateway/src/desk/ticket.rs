@@ -89,6 +89,8 @@ pub struct Ticket {
     pub maker: Option<u16>,
     /// Null until it has ended, and for good if its slot was refused, since nothing was then computed.
     pub proof: Option<Proof>,
+    /// Rises with each change.
+    pub revision: u32,
     /// Whether it will never change again.
     pub done: bool,
 }

@@ -1,0 +1,78 @@
+//! The paths that traders and makers share.
+
+use std::sync::Arc;
+
+use axum::extract::ws::{WebSocketUpgrade, rejection::WebSocketUpgradeRejection};
+use axum::extract::{Extension, State};
+use axum::{Json, Router, response::Response, routing::get};
+use utoipa::OpenApi;
+
+use super::extract::LARGEST_BODY;
+use super::guard::Guard;
+use super::stream::{self, Streamed};
+use crate::{Code, Event, Holdings, Keeper, Office, Problem, Quotes, Status, Traffic};
+
+#[derive(OpenApi)]
+#[openapi(paths(status, balances, quotes, traffic, viewing_key, stream))]
+pub struct Api;
+
+pub fn routes<K: Streamed>() -> Router<Office<K>> {
+    Router::new()
+        .route("/v1/status", get(status))
+        .route("/v1/balances", get(balances))
+        .route("/v1/quotes", get(quotes))
+        .route("/v1/traffic", get(traffic))
+        .route("/v1/viewing-key", get(viewing_key))
+        .route("/v1/stream", get(stream))
+}
+
+/// Whether the daemon is ready, and the venue's symbols and decimals.
+#[utoipa::path(get, path = "/v1/status", responses((status = 200, body = Status), (status = "default", body = Problem)))]
+async fn status<K: Keeper>(State(office): State<Office<K>>) -> Result<Json<Status>, Problem> {
+    office.status().await.map(Json)
+}
+
+/// What the account holds.
+#[utoipa::path(get, path = "/v1/balances", responses((status = 200, body = Holdings), (status = "default", body = Problem)))]
+async fn balances<K: Keeper>(State(office): State<Office<K>>) -> Result<Json<Holdings>, Problem> {
+    office.balances().await.map(Json)
+}
+
+/// The indicative best quotes. The daemon works them out itself, so asking tells nobody anything.
+#[utoipa::path(get, path = "/v1/quotes", responses((status = 200, body = Quotes), (status = "default", body = Problem)))]
+async fn quotes<K: Keeper>(State(office): State<Office<K>>) -> Result<Json<Quotes>, Problem> {
+    office.quotes().await.map(Json)
+}
+
+/// The bytes of packets that the daemon sent for each recent slot.
+#[utoipa::path(get, path = "/v1/traffic", responses((status = 200, body = [Traffic]), (status = "default", body = Problem)))]
+async fn traffic<K: Keeper>(State(office): State<Office<K>>) -> Result<Json<Vec<Traffic>>, Problem> {
+    office.traffic().await.map(Json)
+}
+
+/// A file for `quillmark audit --viewing-key`. It reads the account's history, and cannot trade.
+#[utoipa::path(get, path = "/v1/viewing-key", responses((status = 200, body = String), (status = "default", body = Problem)))]
+async fn viewing_key<K: Keeper>(State(office): State<Office<K>>) -> Result<String, Problem> {
+    office.viewing_key().await
+}
+
+/// A WebSocket of events, one JSON object in each message.
+///
+/// A trader may send it what `POST /v1/orders` takes, and a maker what `POST /v1/rules` takes. A browser gives the
+/// token by offering two protocols: `bearer`, and the token.
+#[utoipa::path(get, path = "/v1/stream", responses((status = 101, body = Event), (status = "default", body = Problem)))]
+async fn stream<K: Streamed>(
+    State(office): State<Office<K>>,
+    Extension(guard): Extension<Arc<Guard>>,
+    upgrade: Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
+) -> Result<Response, Problem> {
+    let upgrade =
+        upgrade.map_err(|error| Code::Malformed.because(format!("open this path as a WebSocket: {error}")))?;
+    // Subscribing before the answer means that nothing is missed which happens after the caller sees the stream open.
+    let (place, events) = (guard.admit_stream()?, office.subscribe());
+    let upgrade = upgrade.protocols(["bearer"]).max_message_size(LARGEST_BODY).max_frame_size(LARGEST_BODY);
+    Ok(upgrade.on_upgrade(async move |socket| {
+        stream::run(socket, office, events, guard).await;
+        drop(place);
+    }))
+}

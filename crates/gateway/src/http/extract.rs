@@ -1,0 +1,67 @@
+//! Reads bodies and queries, with errors that say where they are wrong.
+
+use axum::extract::{FromRequest, FromRequestParts, Query, Request};
+use axum::http::request::Parts;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use utoipa::IntoParams;
+
+use super::serve::PATIENCE;
+use crate::{Code, Problem};
+
+pub const LARGEST_BODY: usize = 64 << 10;
+const LARGEST_PAGE: usize = 1000;
+
+/// A JSON body, whatever its content type is said to be.
+pub struct Body<T>(pub T);
+
+impl<T: DeserializeOwned, S: Sync> FromRequest<S> for Body<T> {
+    type Rejection = Problem;
+
+    async fn from_request(request: Request, _: &S) -> Result<Self, Problem> {
+        let slow =
+            |_| Code::TooSlow.because(format!("the body did not come within {PATIENCE:?}: check its Content-Length"));
+        let large = |_| Code::Malformed.because(format!("the body must come whole, and be under {LARGEST_BODY} bytes"));
+        let bytes = tokio::time::timeout(PATIENCE, axum::body::to_bytes(request.into_body(), LARGEST_BODY)).await;
+        parse(&bytes.map_err(slow)?.map_err(large)?).map(Self)
+    }
+}
+
+pub fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Problem> {
+    let not_json = |error| Code::Malformed.because(format!("that is not JSON: {error}"));
+    let mut reader = serde_json::Deserializer::from_slice(bytes);
+    let value = serde_path_to_error::deserialize(&mut reader).map_err(|error| match error.inner().is_data() {
+        true => Code::Malformed.because(format!("{error}. /openapi.json describes each field")),
+        false => not_json(error.into_inner()),
+    })?;
+    reader.end().map(|()| value).map_err(not_json)
+}
+
+/// A query string.
+pub struct Options<T>(pub T);
+
+impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Options<T> {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
+        Query::try_from_uri(&parts.uri)
+            .map(|Query(it)| Self(it))
+            .map_err(|error| Code::Malformed.because(error.body_text()))
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Page {
+    /// Only those with lower numbers.
+    pub before: Option<u64>,
+    /// How many: 100 unless this says otherwise, and 1000 at most.
+    count: Option<usize>,
+}
+
+impl Page {
+    pub fn count(&self) -> usize {
+        self.count.unwrap_or(100).min(LARGEST_PAGE)
+    }
+}

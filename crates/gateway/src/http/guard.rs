@@ -1,0 +1,150 @@
+//! Who may call, and how often.
+
+use std::fs::{self, OpenOptions};
+use std::io::{self, Write};
+use std::net::IpAddr;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::Path;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
+
+use axum::extract::{Request, State};
+use axum::http::{HeaderMap, HeaderName, header, uri::Authority};
+use axum::{middleware::Next, response::Response};
+use subtle::ConstantTimeEq;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
+use zeroize::Zeroizing;
+
+use crate::{Code, Problem};
+
+pub(super) const CALLS_A_SECOND: u32 = 200;
+const MOST_STREAMS: usize = 64;
+const SHORTEST_TOKEN: usize = 16;
+
+/// The secret that callers show.
+#[derive(Clone)]
+pub struct Token(Zeroizing<String>);
+
+impl Token {
+    /// Reads a token file, which only its owner may be able to read.
+    pub fn read(file: &Path) -> io::Result<Self> {
+        let text = Zeroizing::new(fs::read_to_string(file)?);
+        let token = Zeroizing::new(text.trim().to_owned());
+        if fs::metadata(file)?.permissions().mode() & 0o077 != 0 {
+            Err(io::Error::other("others can read it: run chmod 600 on it"))
+        } else if token.len() < SHORTEST_TOKEN || !token.bytes().all(|byte| byte.is_ascii_alphanumeric()) {
+            Err(io::Error::other(format!(
+                "it needs {SHORTEST_TOKEN} or more letters and digits: delete it to get a new one"
+            )))
+        } else {
+            Ok(Self(token))
+        }
+    }
+
+    /// The same, but a missing file is made.
+    pub fn read_or_make(file: &Path) -> io::Result<Self> {
+        if !file.exists() {
+            let token = Zeroizing::new(hex::encode(rand::random::<[u8; 24]>()));
+            OpenOptions::new().write(true).create_new(true).mode(0o600).open(file)?.write_all(token.as_bytes())?;
+        }
+        Self::read(file)
+    }
+
+    /// For showing it to a daemon, or to its owner.
+    pub fn expose(&self) -> &str {
+        &self.0
+    }
+}
+
+/// Who may call a daemon.
+pub struct Access {
+    /// What they must show.
+    pub token: Token,
+    /// The names that they may call it by, besides `localhost` and any IP address.
+    pub names: Vec<String>,
+}
+
+pub(super) struct Guard {
+    access: Access,
+    /// When all the calls so far would have been made, at the allowed rate. It may run a second ahead.
+    paid_until: Mutex<Instant>,
+    streams: Arc<Semaphore>,
+}
+
+impl Guard {
+    pub fn new(access: Access) -> Arc<Self> {
+        Arc::new(Self {
+            access,
+            paid_until: Mutex::new(Instant::now()),
+            streams: Arc::new(Semaphore::new(MOST_STREAMS)),
+        })
+    }
+
+    /// Counts one call against the rate.
+    pub fn pace(&self) -> Result<(), Problem> {
+        let (mut paid_until, now) = (self.paid_until.lock().unwrap_or_else(PoisonError::into_inner), Instant::now());
+        if *paid_until >= now + Duration::from_secs(1) {
+            let advice =
+                format!("over {CALLS_A_SECOND} calls a second: nothing was done, so slow down, or use /v1/stream");
+            return Err(Code::TooMany.because(advice));
+        }
+        *paid_until = now.max(*paid_until) + Duration::from_secs(1) / CALLS_A_SECOND;
+        Ok(())
+    }
+
+    pub fn admit_stream(&self) -> Result<OwnedSemaphorePermit, Problem> {
+        let full = |_| Code::TooMany.because(format!("{MOST_STREAMS} streams are open: close one"));
+        self.streams.clone().try_acquire_owned().map_err(full)
+    }
+}
+
+fn text(headers: &HeaderMap, name: HeaderName) -> Option<&str> {
+    headers.get(name).map(|value| value.to_str().unwrap_or_default())
+}
+
+pub(super) async fn check_site(
+    State(guard): State<Arc<Guard>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
+    let host = text(request.headers(), header::HOST).unwrap_or_default();
+    // Only a name can be rebound, so any address will do.
+    let is_ours = host.parse::<Authority>().is_ok_and(|authority| {
+        let name = authority.host().trim_matches(['[', ']']);
+        let mut names = guard.access.names.iter().map(String::as_str).chain(["localhost"]);
+        name.parse::<IpAddr>().is_ok() || names.any(|ours| ours.eq_ignore_ascii_case(name))
+    });
+    if !is_ours {
+        return Err(
+            Code::Forbidden.because("call the daemon by its address, or start it with --host-name and this name")
+        );
+    }
+    let origin = text(request.headers(), header::ORIGIN);
+    if origin.is_some_and(|origin| origin.split_once("://").is_none_or(|(_, site)| site != host)) {
+        return Err(
+            Code::Forbidden.because("pages of other sites may not call: use the daemon's own, or send no Origin")
+        );
+    }
+    Ok(next.run(request).await)
+}
+
+/// Calls without the token do not count against the rate, so they cannot use it up.
+pub(super) async fn check_token(
+    State(guard): State<Arc<Guard>>,
+    mut request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
+    let bearer = text(request.headers(), header::AUTHORIZATION).and_then(|it| it.split_once(' '));
+    // A browser can set no other header on a WebSocket.
+    let protocols = text(request.headers(), header::SEC_WEBSOCKET_PROTOCOL).and_then(|it| it.split_once(','));
+    let shown = bearer.or(protocols).filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
+    let advice = "send `Authorization: Bearer <token>`, with the contents of the file `token` in the daemon's folder";
+    let (_, shown) = shown.ok_or_else(|| Code::Unauthorized.because(format!("there is no token: {advice}")))?;
+    if !bool::from(shown.trim().as_bytes().ct_eq(guard.access.token.expose().as_bytes())) {
+        return Err(Code::Unauthorized.because(format!("the token is wrong: {advice}")));
+    }
+    guard.pace()?;
+    request.extensions_mut().insert(guard);
+    Ok(next.run(request).await)
+}

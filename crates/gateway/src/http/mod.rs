@@ -1,0 +1,80 @@
+//! A daemon's HTTP and WebSocket interface. It describes itself at `/openapi.json`.
+//!
+//! | what could go wrong | what stops it | where |
+//! | --- | --- | --- |
+//! | another user of the machine calls | a bearer token. There are no cookies, so a browser adds nothing by itself | `guard` |
+//! | a web page calls from another site | its `Origin` is refused | `guard` |
+//! | a web page's name is rebound to this machine | its `Host` is refused | `guard` |
+//! | a caller floods | a rate for calls with the token, and a bound on connections and streams | `guard`, `serve` |
+//! | a caller is slow to send or to read | deadlines. A stream that falls behind is told, and closed | `serve`, `stream` |
+
+mod account;
+mod extract;
+mod guard;
+mod maker;
+pub(crate) mod pages;
+mod serve;
+mod stream;
+#[cfg(test)]
+mod tests;
+mod trader;
+
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use axum::{Json, Router, middleware, routing::get};
+use utoipa::OpenApi;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
+
+pub use guard::{Access, Token};
+pub use serve::{listen, serve};
+
+use crate::{Code, Desk, Maker, Problem};
+
+/// A trader's interface and page.
+pub fn trader(desk: Desk, access: Access) -> Router {
+    let routes = trader::routes().merge(account::routes()).with_state(desk);
+    assemble(routes, pages::trader(), trader::Api::openapi(), access)
+}
+
+/// A maker's interface.
+pub fn maker(maker: Maker, access: Access) -> Router {
+    assemble(maker::routes().merge(account::routes()).with_state(maker), Router::new(), maker::Api::openapi(), access)
+}
+
+fn assemble(private: Router, pages: Router, mut api: utoipa::openapi::OpenApi, access: Access) -> Router {
+    api.merge(account::Api::openapi());
+    api.info.license = None;
+    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    api.components.get_or_insert_default().add_security_scheme("token", bearer);
+    api.security = Some(vec![SecurityRequirement::new("token", [""; 0])]);
+
+    let guard = guard::Guard::new(access);
+    let unknown = async || Code::NotFound.because("this daemon has no such path and method: see /openapi.json");
+    private
+        .route_layer(middleware::from_fn_with_state(guard.clone(), guard::check_token))
+        .merge(pages)
+        .route("/openapi.json", get(async || Json(api)))
+        .fallback(unknown)
+        .method_not_allowed_fallback(unknown)
+        .layer(middleware::from_fn_with_state(guard, guard::check_site))
+        .layer(middleware::map_response(pages::confine))
+}
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> Response {
+        let status = match self.code {
+            Code::Malformed => StatusCode::BAD_REQUEST,
+            Code::UnknownSymbol | Code::BadPrice | Code::BadSize | Code::BadRule => StatusCode::UNPROCESSABLE_ENTITY,
+            Code::IdInUse => StatusCode::CONFLICT,
+            Code::NotFound => StatusCode::NOT_FOUND,
+            Code::Unauthorized => {
+                return (StatusCode::UNAUTHORIZED, [("www-authenticate", "Bearer")], Json(self)).into_response();
+            }
+            Code::Forbidden => StatusCode::FORBIDDEN,
+            Code::TooSlow => StatusCode::REQUEST_TIMEOUT,
+            Code::TooMany => StatusCode::TOO_MANY_REQUESTS,
+            Code::NotReady | Code::Stopped => StatusCode::SERVICE_UNAVAILABLE,
+        };
+        (status, Json(self)).into_response()
+    }
+}

@@ -1,0 +1,75 @@
+//! Takes connections, with a bound on how many there are and on how long each may idle.
+
+use std::convert::Infallible;
+use std::io::{self, ErrorKind};
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+use tracing::warn;
+
+use crate::Code;
+
+const MOST_CONNECTIONS: usize = 512;
+/// For a request's head, for its body, and for a stream to take a message.
+pub(super) const PATIENCE: Duration = Duration::from_secs(5);
+/// A connection is then asked to end, and has as long again. That frees those whose callers never read.
+const LIFE: Duration = Duration::from_secs(60);
+const TURNING_AWAY: usize = 64;
+
+/// Listens, or says what to change.
+pub async fn listen(address: &str) -> io::Result<TcpListener> {
+    TcpListener::bind(address).await.map_err(|error| {
+        let advice = match error.kind() {
+            ErrorKind::AddrInUse => "the port is in use: stop what has it, or choose another with --listen".into(),
+            _ => format!("{error}: give --listen an address of this machine and a port, such as 127.0.0.1:7700"),
+        };
+        io::Error::new(error.kind(), format!("cannot listen on {address}: {advice}"))
+    })
+}
+
+/// Serves until it is dropped.
+pub async fn serve(listener: TcpListener, routes: Router) -> Infallible {
+    let crowded = || async { Code::TooMany.because(format!("{MOST_CONNECTIONS} connections are open: close some")) };
+    let doors = [(MOST_CONNECTIONS, routes, true), (TURNING_AWAY, Router::new().fallback(crowded), false)];
+    let doors = doors.map(|(most, routes, keep)| (Arc::new(Semaphore::new(most)), routes, keep));
+    loop {
+        match listener.accept().await {
+            Ok((socket, _)) => {
+                let mut open = doors.iter().filter_map(|(room, routes, keep)| {
+                    Some((room.clone().try_acquire_owned().ok()?, routes.clone(), *keep))
+                });
+                if let Some((place, routes, keep_alive)) = open.next() {
+                    tokio::spawn(async move {
+                        converse(socket, routes, keep_alive).await;
+                        drop(place);
+                    });
+                }
+            }
+            Err(error) => {
+                warn!(%error, "cannot take a connection");
+                sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+}
+
+/// A connection that breaks harms only its caller, so how it ended is not looked at.
+async fn converse(socket: TcpStream, routes: Router, keep_alive: bool) {
+    _ = socket.set_nodelay(true);
+    let mut http = http1::Builder::new();
+    http.timer(TokioTimer::new()).header_read_timeout(PATIENCE).max_buf_size(64 << 10).keep_alive(keep_alive);
+    let mut connection =
+        pin!(http.serve_connection(TokioIo::new(socket), TowerToHyperService::new(routes)).with_upgrades());
+    if timeout(LIFE, connection.as_mut()).await.is_err() {
+        connection.as_mut().graceful_shutdown();
+        _ = timeout(LIFE, connection).await;
+    }
+}

@@ -1,0 +1,87 @@
+//! A trader's own paths.
+
+use std::time::Duration;
+
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use serde::Deserialize;
+use utoipa::{IntoParams, OpenApi};
+
+use super::extract::{Body, Options, Page};
+use crate::{Desk, Event, OrderRequest, Problem, Ticket};
+
+const LONGEST_WAIT: Duration = Duration::from_secs(20);
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "Quillmark trader", description = "One trader's own daemon. Nothing leaves it unmasked."),
+    paths(submit, history, order, stop)
+)]
+pub struct Api;
+
+pub fn routes() -> Router<Desk> {
+    Router::new()
+        .route("/v1/orders", get(history).post(submit))
+        .route("/v1/orders/{id}", get(order))
+        .route("/v1/orders/{id}/stop", post(stop))
+}
+
+/// Takes an order. If no answer comes, send the very same request again: an id is never traded twice.
+#[utoipa::path(post, path = "/v1/orders", request_body = OrderRequest, responses(
+    (status = 201, body = Ticket, description = "The order is new, and is on disk"),
+    (status = 200, body = Ticket, description = "The daemon had this order already"),
+    (status = "default", body = Problem),
+))]
+async fn submit(
+    State(desk): State<Desk>,
+    Body(request): Body<OrderRequest>,
+) -> Result<(StatusCode, Json<Ticket>), Problem> {
+    let (ticket, is_new) = desk.submit(request).await?;
+    Ok((if is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(ticket)))
+}
+
+/// The orders, newest first.
+#[utoipa::path(get, path = "/v1/orders", params(Page), responses((status = 200, body = [Ticket]), (status = "default", body = Problem)))]
+async fn history(State(desk): State<Desk>, Options(page): Options<Page>) -> Result<Json<Vec<Ticket>>, Problem> {
+    desk.history(page.before, page.count()).await.map(Json)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct Wait {
+    /// Wait, for up to 20 seconds, until the order is done or its revision is higher than this.
+    after: Option<u32>,
+}
+
+/// One order.
+#[utoipa::path(get, path = "/v1/orders/{id}", params(("id" = String, Path), Wait), responses(
+    (status = 200, body = Ticket),
+    (status = "default", body = Problem),
+))]
+async fn order(
+    State(desk): State<Desk>,
+    Path(id): Path<String>,
+    Options(wait): Options<Wait>,
+) -> Result<Json<Ticket>, Problem> {
+    let mut events = desk.subscribe();
+    let ticket = desk.order(id.clone()).await?;
+    if ticket.done || wait.after < Some(ticket.revision) {
+        return Ok(Json(ticket));
+    }
+    let change =
+        async { while events.recv().await.is_ok_and(|event| !matches!(event, Event::Order(it) if it.id == id)) {} };
+    _ = tokio::time::timeout(LONGEST_WAIT, change).await;
+    desk.order(id).await.map(Json)
+}
+
+/// Makes an order's present try its last. That try cannot be called back, and may still fill.
+#[utoipa::path(post, path = "/v1/orders/{id}/stop", params(("id" = String, Path)), responses(
+    (status = 200, body = Ticket),
+    (status = "default", body = Problem),
+))]
+async fn stop(State(desk): State<Desk>, Path(id): Path<String>) -> Result<Json<Ticket>, Problem> {
+    desk.stop_retrying(id).await.map(Json)
+}
