@@ -2,6 +2,7 @@
 
 mod audit;
 mod client;
+mod daemon;
 mod demo;
 mod folder;
 mod gauges;
@@ -10,6 +11,7 @@ mod replay;
 mod server;
 mod stage;
 mod status_line;
+mod trading;
 mod up;
 
 use std::io::IsTerminal;
@@ -39,6 +41,14 @@ enum Command {
     Demo(demo::Demo),
     /// Run a whole venue on this machine, with simulated traders and makers, until Ctrl-C
     Up(up::Up),
+    /// Run a trader's daemon: it keeps the keys, sends cover in every slot, and verifies all that it is told
+    Trader(daemon::RunTrader),
+    /// Run a maker's daemon: it keeps rules in force, and reads the maker's private reports
+    Maker(daemon::RunMaker),
+    #[command(flatten)]
+    Trading(trading::Trading),
+    /// Serve the public web console of a venue
+    Console(daemon::RunConsole),
     /// Run a workload on real processes, and write a record of what the clients saw
     Replay(replay::Replay),
     /// Check a record, or a running venue: every block, proof and piece of evidence
@@ -66,7 +76,8 @@ impl Cli {
     /// Runs the command on this thread, until it is done or a signal stops it.
     pub fn run(self) -> Result<()> {
         use Command::{Node, Perform, Relay, Up, Validator};
-        let is_service = matches!(self.command, Node(_) | Relay(_) | Validator(_) | Perform { .. });
+        let is_service = matches!(self.command, Node(_) | Relay(_) | Validator(_) | Perform { .. })
+            || matches!(self.command, Command::Trader(_) | Command::Maker(_) | Command::Console(_));
         let runs_until_stopped =
             is_service || matches!(self.command, Up(_) | Command::Audit(audit::Audit { follow: true, .. }));
         start_logs(if is_service { "info,commonware=warn" } else { "error" }, self.log_json);
@@ -91,6 +102,10 @@ impl Command {
         match self {
             Self::Demo(demo) => demo.run().await,
             Self::Up(up) => up.run().await,
+            Self::Trader(trader) => trader.run().await,
+            Self::Maker(maker) => maker.run().await,
+            Self::Trading(trading) => trading.run().await,
+            Self::Console(console) => console.run().await,
             Self::Replay(replay) => replay.run().await,
             Self::Audit(audit) => audit.run().await,
             Self::Verify(verify) => verify.run(),

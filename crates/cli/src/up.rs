@@ -1,14 +1,18 @@
 //! `quillmark up`: a whole venue on this machine.
 
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
-use qm_market::TraderId;
+use anyhow::{Context, Result};
+use qm_gateway::Desk;
+use qm_gateway::http::Token;
+use qm_market::{Balances, Holding, TraderId};
 use qm_protocol::{Keyring, Secrets};
 use tempfile::TempDir;
 
-use crate::folder::Folder;
-use crate::stage::{Host, Layout, MarketSize, Staging, Workload, prepare};
+use crate::daemon::{CONSOLE_ADDRESS, MAKER_ADDRESS, Premises, RunConsole, RunMaker, RunTrader, TRADER_ADDRESS};
+use crate::folder::{Config, Folder};
+use crate::stage::{Fault, Host, Layout, MarketSize, Staging, Workload, prepare};
 use crate::status_line::StatusLine;
 
 #[derive(clap::Args)]
@@ -21,6 +25,9 @@ pub struct Up {
     /// Keep the processes' folders, with their logs, here [default: a temporary folder]
     #[arg(long)]
     dir: Option<PathBuf>,
+    /// Harm a process, as a row of a workload's faults.csv does: 30,lie,node3,2 makes node 3 lie in slots 30 and 31
+    #[arg(long = "fault", value_name = "SLOT,HARM,PROCESS,SLOTS", value_parser = parse_fault)]
+    faults: Vec<Fault>,
 }
 
 /// A running venue with a made-up market, and one more funded trader whom nobody plays. Dropping it stops it.
@@ -40,11 +47,20 @@ pub fn local_slot_ms() -> u32 {
 
 impl LocalVenue {
     pub fn start(size: MarketSize, staging: Staging, dir: Option<&Path>) -> Result<Self> {
-        let (workload, keyring) = (Workload::synthetic(size, 1), Keyring::new(&rand::random()));
+        Self::play(&Workload::synthetic(size, 1), &Keyring::new(&rand::random()), size, staging, dir)
+    }
+
+    fn play(
+        workload: &Workload,
+        keyring: &Keyring,
+        size: MarketSize,
+        staging: Staging,
+        dir: Option<&Path>,
+    ) -> Result<Self> {
         let layout = Layout::loopback(size.traders, false)?;
         let scratch = tempfile::Builder::new().prefix("quillmark-").tempdir()?;
-        let staging = Staging { peak: Some(size.rate + 1), ..staging };
-        let folder = prepare(&workload, &layout, &staging, &keyring, dir.unwrap_or(scratch.path()))?.remove(0);
+        let staging = Staging { peak: Some(size.rate + workload.own_traders), ..staging };
+        let folder = prepare(workload, &layout, &staging, keyring, dir.unwrap_or(scratch.path()))?.remove(0);
         let trader = (TraderId(size.traders), keyring.trader(size.traders as usize));
         Ok(Self { host: Host::start(&folder)?, trader, folder, _layout: layout, _scratch: scratch })
     }
@@ -52,19 +68,100 @@ impl LocalVenue {
 
 impl Up {
     pub async fn run(self) -> Result<()> {
-        let staging = Staging::with_slots_of(self.slot_ms.unwrap_or_else(local_slot_ms));
-        let mut local = LocalVenue::start(self.size, staging, self.dir.as_deref())?;
-        println!("The genesis file, and each process's folder and log: {}", local.folder.display());
+        let (staging, keyring) =
+            (Staging::with_slots_of(self.slot_ms.unwrap_or_else(local_slot_ms)), Keyring::new(&rand::random()));
+        let mut local = LocalVenue::play(&self.workload(), &keyring, self.size, staging, self.dir.as_deref())?;
+        let folder = std::path::absolute(&local.folder)?;
+        println!("The genesis file, and each process's folder and log: {}", folder.display());
         for member in &local.host.plan.members {
-            if let Some(address) = Folder(local.folder.join(member.to_string())).config()?.monitor {
+            if let Some(address) = Folder(folder.join(member.to_string())).config()?.monitor {
                 println!("  {:<11} http://{address}/metrics", member.to_string());
             }
         }
-        println!("Ctrl-C stops all of it.");
+
+        self.make_homes(&folder, &keyring)?;
+        let premises = |name, usual| Premises::at(folder.join(name), free_or_any(usual));
+        let console =
+            RunConsole { genesis: folder.join("genesis.json"), listen: free_or_any(CONSOLE_ADDRESS), monitor: None };
+        let mut console = console.start().await?;
+        let trader = RunTrader { premises: premises("trader", TRADER_ADDRESS), quotes_every_slots: NonZeroU32::MIN };
+        let (mut trader, desk) = trader.start().await?;
+        let (mut maker, _) = RunMaker { premises: premises("maker", MAKER_ADDRESS), rules: None }.start().await?;
+
+        let mut status = StatusLine::default();
+        local.host.open(&mut status).await?;
+        local.host.during(can_trade(&desk)).await?;
+        drop(status);
+        let (program, token) =
+            (std::env::args().next().unwrap_or_default(), Token::read(&folder.join("trader/token"))?);
+        let folder = folder.display();
+        println!("\nThe venue is open.");
+        println!("  console     http://{}/", console.address);
+        println!("  trader      http://{}/#{}", trader.address, token.expose());
+        println!("  maker       http://{}/openapi.json", maker.address);
+        println!(
+            "Their folders are `trader` and `maker`. `spare-trader` and `spare-maker` are funded, and yours to run."
+        );
+        println!("\nIn another terminal:\n  export QUILLMARK_DAEMON={folder}/trader");
+        println!("  {program} order buy 250 ACME --limit 101.25\n\nCtrl-C stops all of it.");
+
         let mut status = StatusLine::default();
         loop {
-            local.host.step().await?;
+            tokio::select! {
+                stepped = local.host.step() => stepped?,
+                failed = console.run() => return failed.context("the console"),
+                failed = trader.run() => return failed.context("the trader's daemon"),
+                failed = maker.run() => return failed.context("the maker's daemon"),
+            }
             status.show(&local.host.progress);
         }
     }
+
+    /// The made-up market, with two traders and two makers whom it does not play.
+    fn workload(&self) -> Workload {
+        let funds = |cash, lots| {
+            let mut balances = Balances::default();
+            Holding::all(self.size.assets).for_each(|holding| balances.set(holding, lots));
+            Balances { cash, ..balances }
+        };
+        let mut workload = Workload {
+            own_traders: 2,
+            own_makers: 2,
+            faults: self.faults.clone(),
+            ..Workload::synthetic(self.size, 0)
+        };
+        workload.traders.extend(vec![funds(1_000_000_000, 10_000); 2]);
+        workload.makers.extend(vec![funds(2_000_000_000, 100_000); 2]);
+        workload
+    }
+
+    fn make_homes(&self, folder: &Path, keyring: &Keyring) -> Result<()> {
+        let config = Config { genesis: "../genesis.json".into(), ..Config::default() };
+        for (nth, prefix) in ["", "spare-"].into_iter().enumerate() {
+            let (trader, maker) = (self.size.traders as usize + nth, usize::from(self.size.makers) + nth);
+            Folder::create(folder.join(format!("{prefix}trader")), &config, &[keyring.trader(trader)])?;
+            Folder::create(folder.join(format!("{prefix}maker")), &config, &[keyring.maker(maker)])?;
+        }
+        Ok(std::fs::write(folder.join("maker/rules.toml"), include_str!("../../../examples/rules.toml"))?)
+    }
+}
+
+/// Waits until the desk takes orders, and there are quotes for them.
+async fn can_trade(desk: &Desk) -> Result<()> {
+    let mut events = desk.subscribe();
+    let is_quoted = |quotes: qm_gateway::Quotes| quotes.assets.iter().any(|asset| asset.bands[0].ask.is_some());
+    while !(desk.status().await?.ready && desk.quotes().await.is_ok_and(is_quoted)) {
+        _ = events.recv().await;
+    }
+    Ok(())
+}
+
+/// The usual address, or any free port if another venue has it.
+fn free_or_any(usual: &str) -> String {
+    if std::net::TcpListener::bind(usual).is_ok() { usual } else { "127.0.0.1:0" }.to_owned()
+}
+
+fn parse_fault(row: &str) -> Result<Fault> {
+    let mut reader = csv::ReaderBuilder::new().has_headers(false).from_reader(row.as_bytes());
+    Ok(reader.deserialize().next().context("it is empty")??)
 }

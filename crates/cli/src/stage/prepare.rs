@@ -185,7 +185,7 @@ fn write_member(
             (mine.into_par_iter().map(|id| keyring.trader(id)).collect(), script)
         }
         Role::Makers => {
-            let mine = share(workload.makers.len());
+            let mine = share(workload.makers.len() - usize::from(workload.own_makers));
             let ids = MakerId(mine.start as u16)..MakerId(mine.end as u16);
             let rules = |cue: &Cue| cue.rules.range(ids.clone()).map(|(&id, rules)| (id, rules.clone())).collect();
             let script = script(mine.start, &|cue| Cue { rules: rules(cue), ..Cue::default() });

@@ -45,6 +45,7 @@ impl Workload {
             limits,
             traders: rich(size.traders + own_traders),
             own_traders,
+            own_makers: 0,
             makers: rich(size.makers.into()),
             cues,
             faults: vec![],

@@ -34,6 +34,8 @@ pub struct Workload {
     pub traders: Vec<Balances>,
     /// How many of the last traders are left for a person to run.
     pub own_traders: u32,
+    /// And how many of the last makers.
+    pub own_makers: u16,
     /// Each maker's opening balances.
     pub makers: Vec<Balances>,
     /// One for each slot.
@@ -59,6 +61,7 @@ impl Workload {
             limits: Limits { assets: venue.assets, bands: venue.bands, ..Limits::default() },
             traders: vec![Balances::default(); venue.traders as usize],
             own_traders: 0,
+            own_makers: 0,
             makers: vec![Balances::default(); venue.makers.into()],
             cues: vec![Cue::default(); venue.slots as usize],
             faults: Vec::new(),

@@ -21,10 +21,11 @@ mod trader;
 
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use axum::{Json, Router, middleware, routing::get};
+use axum::{Json, middleware, routing::get};
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
 
+pub use axum::Router;
 pub use guard::{Access, Token};
 pub use serve::{listen, serve};
 

@@ -1,0 +1,270 @@
+//! `quillmark trader`, `maker` and `console`.
+
+use std::io::IsTerminal;
+use std::net::SocketAddr;
+use std::num::NonZeroU32;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use prometheus_client::registry::Registry;
+use qm_gateway::http::{self, Access, Token};
+use qm_gateway::{Console, Desk, Event, Keeper, Listing, Maker, Office, RuleSet, Setup};
+use qm_market::{Account, MakerId, TraderId};
+use qm_net::{Meter, serve_monitor};
+use qm_protocol::{RelayId, Secrets, Venue};
+use tokio::net::TcpListener;
+use tokio::sync::broadcast::error::RecvError;
+use tokio::task::JoinSet;
+use tracing::info;
+
+use crate::folder::{Folder, read_text, read_venue};
+use crate::gauges::Gauges;
+use crate::trading::show;
+
+pub const TRADER_ADDRESS: &str = "127.0.0.1:7700";
+pub const MAKER_ADDRESS: &str = "127.0.0.1:7701";
+pub const CONSOLE_ADDRESS: &str = "127.0.0.1:7702";
+
+/// Relays serve 256 sets of quotes in a slot, and makers need theirs in every one.
+const TRADER_QUOTES_EVERY_SLOTS: NonZeroU32 = NonZeroU32::new(5).expect("it is not zero");
+
+/// What a trader's daemon and a maker's have in common.
+#[derive(clap::Args)]
+pub struct Premises {
+    /// The folder with its config.toml and its key
+    folder: PathBuf,
+    /// Where to serve HTTP [default: `listen` in config.toml, or 127.0.0.1:7700 for a trader and :7701 for a maker]
+    #[arg(long)]
+    listen: Option<String>,
+    /// Allow an address other than loopback. It is plain HTTP, so put TLS in front of it
+    #[arg(long)]
+    allow_remote: bool,
+    /// A name by which callers may reach it, besides localhost and IP addresses
+    #[arg(long = "host-name")]
+    host_names: Vec<String>,
+    /// The relays to use, by their places in the genesis file [default: two, chosen by the account's number]
+    #[arg(long, value_delimiter = ',')]
+    relays: Vec<u16>,
+}
+
+#[derive(clap::Args)]
+pub struct RunTrader {
+    #[command(flatten)]
+    pub premises: Premises,
+    /// Fetch the indicative quotes this often, whether or not anybody looks
+    #[arg(long, default_value_t = TRADER_QUOTES_EVERY_SLOTS)]
+    pub quotes_every_slots: NonZeroU32,
+}
+
+#[derive(clap::Args)]
+pub struct RunMaker {
+    #[command(flatten)]
+    pub premises: Premises,
+    /// The rules to keep in force [default: rules.toml in its folder, if there is one]
+    #[arg(long)]
+    pub rules: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+pub struct RunConsole {
+    /// The venue's genesis file
+    #[arg(long)]
+    pub genesis: PathBuf,
+    /// Where to serve the pages. They are public, and need no token
+    #[arg(long, default_value = CONSOLE_ADDRESS)]
+    pub listen: String,
+    /// Where to serve /metrics and /health
+    #[arg(long)]
+    pub monitor: Option<String>,
+}
+
+/// Something that has started, and serves until it is dropped.
+pub struct Serving {
+    pub address: SocketAddr,
+    tasks: JoinSet<Result<()>>,
+}
+
+impl Serving {
+    /// Returns only if it fails. It is safe to cancel.
+    pub async fn run(&mut self) -> Result<()> {
+        self.tasks.join_next().await.context("nothing is running")??
+    }
+}
+
+/// A daemon's folder, read and checked, and its port.
+struct Opened {
+    account: Account,
+    setup: Setup,
+    access: Access,
+    listener: TcpListener,
+}
+
+impl Premises {
+    /// The defaults, at this address.
+    pub fn at(folder: PathBuf, listen: String) -> Self {
+        Self { folder, listen: Some(listen), allow_remote: false, host_names: Vec::new(), relays: Vec::new() }
+    }
+
+    async fn open(&self, usual_address: &str, quotes_every_slots: NonZeroU32) -> Result<Opened> {
+        let folder = Folder(self.folder.clone());
+        let (config, venue, secrets) = (folder.config()?, folder.venue()?, folder.secrets()?);
+        let listener =
+            http::listen(self.listen.as_deref().or(config.listen.as_deref()).unwrap_or(usual_address)).await?;
+        ensure!(
+            self.allow_remote || listener.local_addr()?.ip().is_loopback(),
+            "orders and the token would cross the network in the clear: listen on 127.0.0.1, or give --allow-remote"
+        );
+        let file = self.folder.join("token");
+        let token = Token::read_or_make(&file).with_context(|| format!("cannot use {}", file.display()))?;
+        let account = find_account(&venue, &secrets).await?;
+        let relays = if self.relays.is_empty() { usual_relays(&venue, account) } else { self.relays.clone() };
+        let relays = relays.into_iter().map(RelayId).collect();
+        let setup =
+            Setup { venue, secrets, folder: folder.data(), relays, quotes_every_slots, meter: Meter::default() };
+        Ok(Opened { account, setup, access: Access { token, names: self.host_names.clone() }, listener })
+    }
+
+    /// Leaves the address in the folder, where the other commands look for it.
+    fn serve<K: Keeper>(
+        &self,
+        office: Office<K>,
+        (venue, meter): (&Venue, &Meter),
+        listener: TcpListener,
+        routes: http::Router,
+    ) -> Result<Serving> {
+        let gauges = monitor(venue, meter, Folder(self.folder.clone()).config()?.monitor.as_deref())?;
+        let mut serving = start_serving(listener, routes)?;
+        std::fs::write(self.folder.join("address"), format!("{}\n", serving.address))?;
+        serving.tasks.spawn(async move {
+            loop {
+                tokio::select! {
+                    () = office.stopped() => bail!("the client has stopped"),
+                    () = tokio::time::sleep(Duration::from_secs(1)) => {}
+                }
+                // Nothing here depends on an order.
+                match office.status().await {
+                    Ok(status) => {
+                        let readings = [
+                            ("relays", "Links up to relays", status.relays as u64),
+                            ("proved", "The last slot whose proof was checked", status.proved.unwrap_or(0)),
+                        ];
+                        let trouble = (!status.ready).then_some("not in touch with the venue");
+                        gauges.set(status.settled.map_or(0, |slot| slot + 1), trouble, &readings);
+                    }
+                    Err(_) => gauges.set(0, Some("the records cannot be kept"), &[]),
+                }
+            }
+        });
+        Ok(serving)
+    }
+}
+
+impl RunTrader {
+    pub async fn start(&self) -> Result<(Serving, Desk)> {
+        let Opened { account, setup, access, listener } =
+            self.premises.open(TRADER_ADDRESS, self.quotes_every_slots).await?;
+        let Account::Trader(trader) = account else { bail!("that is the key of {account}: run `quillmark maker`") };
+        let (venue, meter) = (setup.venue.clone(), setup.meter.clone());
+        let desk = Desk::start(setup, trader)?;
+        let routes = http::trader(desk.clone(), access);
+        Ok((self.premises.serve(desk.clone(), (&venue, &meter), listener, routes)?, desk))
+    }
+
+    pub async fn run(self) -> Result<()> {
+        let (mut serving, _desk) = self.start().await?;
+        info!(address = %serving.address, "serving. `quillmark page` gives the address of the trader's page");
+        serving.run().await
+    }
+}
+
+impl RunMaker {
+    pub async fn start(&self) -> Result<(Serving, Maker)> {
+        let Opened { account, setup, access, listener } = self.premises.open(MAKER_ADDRESS, NonZeroU32::MIN).await?;
+        let Account::Maker(id) = account else { bail!("that is the key of {account}: run `quillmark trader`") };
+        let (venue, meter) = (setup.venue.clone(), setup.meter.clone());
+        let file = self.rules.clone().or(Some(self.premises.folder.join("rules.toml")).filter(|file| file.exists()));
+        let rules = file.map(|file| read_rules(&file, &Listing::of(&venue.genesis))).transpose()?;
+        let maker = Maker::start(setup, id, &rules.unwrap_or_default())?;
+        let routes = http::maker(maker.clone(), access);
+        Ok((self.premises.serve(maker.clone(), (&venue, &meter), listener, routes)?, maker))
+    }
+
+    pub async fn run(self) -> Result<()> {
+        let (mut serving, maker) = self.start().await?;
+        info!(address = %serving.address, "serving");
+        // A service's output ends up in a log, where fills do not belong.
+        let (mut events, is_watched) = (maker.subscribe(), std::io::stdout().is_terminal());
+        loop {
+            tokio::select! {
+                failed = serving.run() => return failed,
+                event = events.recv(), if is_watched => match event {
+                    Ok(Event::Fill(fill)) => println!("slot {}: {}", fill.slot, show::fill(&fill)),
+                    Ok(Event::Rules(quoting)) => print!("{}", show::quoting(&quoting)),
+                    Ok(_) | Err(RecvError::Lagged(_)) => {}
+                    Err(RecvError::Closed) => bail!("the client has stopped"),
+                },
+            }
+        }
+    }
+}
+
+impl RunConsole {
+    pub async fn start(&self) -> Result<Serving> {
+        let (venue, meter) = (read_venue(&self.genesis)?, Meter::default());
+        let (gauges, console) = (monitor(&venue, &meter, self.monitor.as_deref())?, Console::new(venue));
+        let mut serving = start_serving(http::listen(&self.listen).await?, console.routes())?;
+        serving
+            .tasks
+            .spawn(async move { Err(console.follow(meter, |height| gauges.set(height, None, &[])).await.into()) });
+        Ok(serving)
+    }
+
+    pub async fn run(self) -> Result<()> {
+        let mut serving = self.start().await?;
+        info!("the console is at http://{}/", serving.address);
+        serving.run().await
+    }
+}
+
+fn start_serving(listener: TcpListener, routes: http::Router) -> Result<Serving> {
+    let mut serving = Serving { address: listener.local_addr()?, tasks: JoinSet::new() };
+    serving.tasks.spawn(async { match http::serve(listener, routes).await {} });
+    Ok(serving)
+}
+
+fn monitor(venue: &Venue, meter: &Meter, address: Option<&str>) -> Result<Gauges> {
+    let mut registry = Registry::with_prefix("quillmark");
+    meter.register(&mut registry);
+    let gauges = Gauges::new(&mut registry, venue.genesis.terms.span(2 * venue.genesis.terms.deadline_slots));
+    if let Some(address) = address {
+        let gauges = gauges.clone();
+        serve_monitor(address, registry, move || gauges.health())?;
+    }
+    Ok(gauges)
+}
+
+/// Reads a rule file, and checks its bounds.
+pub fn read_rules(file: &Path, listing: &Listing) -> Result<RuleSet> {
+    let rules = RuleSet::from_toml(&read_text(file)?).and_then(|rules| rules.rules(listing).map(|_| rules));
+    rules.with_context(|| format!("{} is wrong", file.display()))
+}
+
+async fn find_account(venue: &Arc<Venue>, secrets: &Secrets) -> Result<Account> {
+    let (genesis, key) = (&venue.genesis, secrets.identity.public());
+    let [trader, maker] =
+        [&genesis.traders, &genesis.makers].map(|all| all.iter().position(|(keys, _)| keys.identity == key));
+    let founding =
+        trader.map(|at| Account::Trader(TraderId(at as u32))).or(maker.map(|at| Account::Maker(MakerId(at as u16))));
+    founding.context("the genesis file has no account with this folder's key")
+}
+
+/// Spreads accounts over the relays.
+fn usual_relays(venue: &Venue, account: Account) -> Vec<u16> {
+    let number = match account {
+        Account::Trader(trader) => trader.0 as usize,
+        Account::Maker(maker) => maker.0.into(),
+    };
+    [0, 1].map(|nth| ((2 * number + nth) % venue.genesis.relays.len()) as u16).to_vec()
+}

@@ -1,0 +1,100 @@
+//! The commands that talk to a trader's or a maker's own daemon.
+
+mod order;
+mod remote;
+mod rule;
+pub mod show;
+
+use std::fs::OpenOptions;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use qm_gateway::{Fill, Quotes, Status, Ticket};
+
+use self::remote::{Remote, Target};
+
+#[derive(clap::Subcommand)]
+pub enum Trading {
+    /// Send an order through a trader's daemon, and follow it until it is proved
+    ///
+    /// It exits with 0 if the order filled, and with 3 if it did not.
+    Order(order::Order),
+    /// Show what a trader or maker holds
+    Balances(Target),
+    /// Show a trader's orders, or a maker's fills
+    History {
+        /// How many
+        #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..=1000))]
+        count: u32,
+        /// Only those with lower numbers
+        #[arg(long)]
+        before: Option<u64>,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Show the indicative best quotes, which the daemon works out itself
+    Quotes {
+        /// Only this asset
+        symbol: Option<String>,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Write a key that reads an account's history and cannot trade, for `quillmark audit --viewing-key`
+    ViewingKey {
+        /// A new file
+        file: PathBuf,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Print the address of a trader's own web page. It holds the token
+    Page(Target),
+    /// Check, send or show a maker's rules
+    #[command(subcommand)]
+    Rule(rule::Rule),
+}
+
+impl Trading {
+    pub async fn run(self) -> Result<()> {
+        tokio::task::spawn_blocking(move || self.run_blocking()).await?
+    }
+
+    fn run_blocking(self) -> Result<()> {
+        match self {
+            Self::Order(order) => order.run(),
+            Self::Rule(rule) => rule.run(),
+            Self::Balances(target) => target.print(&target.connect()?.get("/v1/balances")?, show::holdings),
+            Self::History { count, before, target } => {
+                let (remote, page) =
+                    (target.connect()?, format!("count={count}&before={}", before.unwrap_or(u64::MAX)));
+                if remote.is_maker()? {
+                    target.print(&remote.get::<Vec<Fill>>(&format!("/v1/fills?{page}"))?, |it| show::fills(it))
+                } else {
+                    target.print(&remote.get::<Vec<Ticket>>(&format!("/v1/orders?{page}"))?, |it| show::orders(it))
+                }
+            }
+            Self::Quotes { symbol, target } => {
+                let mut quotes: Quotes = target.connect()?.get("/v1/quotes")?;
+                let listed = Vec::from_iter(quotes.assets.iter().map(|asset| asset.symbol.clone())).join(", ");
+                quotes.assets.retain(|asset| symbol.as_ref().is_none_or(|symbol| *symbol == asset.symbol));
+                anyhow::ensure!(!quotes.assets.is_empty(), "that symbol is not listed: use one of {listed}");
+                target.print(&quotes, |it| format!("Indicative, from slot {}.\n{}", it.slot, show::prices(&it.assets)))
+            }
+            Self::ViewingKey { file, target } => {
+                let text = target.connect()?.text("/v1/viewing-key", None)?;
+                let written = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&file);
+                let written = written.and_then(|mut file| file.write_all(text.as_bytes()));
+                written.with_context(|| format!("cannot make {}: name a new file", file.display()))?;
+                target.print(&file, |file| format!("Whoever has {} can read this account's history.\n", file.display()))
+            }
+            Self::Page(target) => target.print(&target.connect()?.page(), |page| format!("{page}\n")),
+        }
+    }
+}
+
+impl Remote {
+    fn is_maker(&self) -> Result<bool> {
+        Ok(self.get::<Status>("/v1/status")?.account.starts_with("maker"))
+    }
+}

@@ -1,0 +1,102 @@
+//! `quillmark order`.
+
+use std::time::Instant;
+
+use anyhow::{Result, bail, ensure};
+use qm_gateway::{Code, OrderRequest, OrderState, Problem, Proof, Ticket};
+use qm_market::Side;
+use qm_primitives::SMALL_CREW;
+
+use super::remote::Target;
+use super::show;
+
+const NOT_FILLED: i32 = 3;
+
+#[derive(clap::Args)]
+pub struct Order {
+    #[arg(value_parser = ["buy", "sell"])]
+    side: String,
+    /// In whole lots
+    size: u32,
+    /// The asset, such as ACME
+    symbol: String,
+    /// The worst price that will do, such as 101.25
+    #[arg(long)]
+    limit: String,
+    /// If it does not fill, try again for this many slots. It still fills at most once
+    #[arg(long, default_value_t = 0)]
+    retry_slots: u32,
+    /// Your own name for it. The same command with the same id shows that order, and sends nothing [default: a new one]
+    #[arg(long)]
+    id: Option<String>,
+    /// Stop at the outcome, without waiting for the proof
+    #[arg(long)]
+    no_proof: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Order {
+    pub fn run(self) -> Result<()> {
+        let remote = self.target.connect()?;
+        ensure!(!remote.is_maker()?, "that is a maker's daemon: name a trader's folder with --daemon");
+        let id = self.id.unwrap_or_else(|| hex::encode(rand::random::<[u8; 6]>()));
+        let side = if self.side == "buy" { Side::Buy } else { Side::Sell };
+        let Self { size, symbol, limit, retry_slots, .. } = self;
+        let request = OrderRequest { id: id.clone(), side, size, symbol, limit, retry_slots };
+        let advise = |error: anyhow::Error| match error.downcast_ref::<Problem>() {
+            Some(problem) if problem.code != Code::Stopped => error,
+            _ => error.context(format!("the order may still fill. To find out safely, run this again with --id {id}")),
+        };
+
+        let (start, mut told) = (Instant::now(), Vec::new());
+        let mut ticket: Ticket = remote.post("/v1/orders", &request).map_err(advise)?;
+        loop {
+            let is_last = ticket.done || (self.no_proof && !ticket.state.is_working());
+            let (steps, seconds) = (steps(&ticket), start.elapsed().as_secs_f64());
+            let news = steps.iter().filter(|step| !told.contains(*step));
+            let news = news.map(|(name, words)| format!("{seconds:>5.1} s  {name:<9} {words}\n"));
+            self.target.print(&ticket, |_| news.collect())?;
+            told = steps;
+            if is_last {
+                break;
+            }
+            ticket = remote.get(&format!("/v1/orders/{id}?after={}", ticket.revision)).map_err(advise)?;
+        }
+        match (ticket.state, ticket.proof) {
+            (_, Some(Proof::Mismatch)) => {
+                bail!("the venue's proof is false: stop trading, and keep the daemon's folder")
+            }
+            (OrderState::Filled, _) => Ok(()),
+            (OrderState::Unfilled, _) => std::process::exit(NOT_FILLED),
+            _ => bail!("the outcome is lost: see `quillmark balances`, or audit a record with the viewing key"),
+        }
+    }
+}
+
+/// All that has happened in an order's latest try. A step that passed between two looks is still told.
+fn steps(ticket: &Ticket) -> Vec<(&'static str, String)> {
+    let Ticket { id, side, size, symbol, limit, slot, .. } = ticket;
+    let mut steps = vec![match ticket.reason.filter(|_| ticket.state.is_working()) {
+        Some(reason) => ("again", format!("in slot {slot}, as {reason}")),
+        None => ("queued", format!("{side} {size} {symbol}, limit {limit}, for slot {slot}. Its id is {id}")),
+    }];
+    if ticket.tries > 1 && !ticket.state.is_working() {
+        steps.clear();
+    }
+    if usize::from(ticket.receipts) >= SMALL_CREW {
+        steps.push(("placed", format!("three or more nodes have signed receipts for slot {slot}")));
+    }
+    if !matches!(ticket.state, OrderState::Queued | OrderState::Placed) {
+        steps.push(show::outcome(ticket));
+    }
+    steps.extend(match ticket.proof {
+        Some(Proof::Proved) => {
+            Some(("proved", format!("slot {slot}'s proof is on the ledger, and is about this outcome")))
+        }
+        Some(Proof::Mismatch) => Some(("MISMATCH", format!("slot {slot}'s proof is not about this order and outcome"))),
+        Some(Proof::Unchecked) => Some(("unchecked", "no relay supplied what it takes to check the proof".into())),
+        Some(Proof::Pending) | None => None,
+    });
+    steps
+}

@@ -1,0 +1,81 @@
+//! Finds a daemon by its folder, and calls it.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use qm_gateway::Problem;
+use qm_gateway::http::Token;
+use serde::{Serialize, de::DeserializeOwned};
+
+/// Longer than the daemon's longest wait.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+#[derive(clap::Args)]
+pub struct Target {
+    /// The folder of the running daemon
+    #[arg(long, env = "QUILLMARK_DAEMON", default_value = ".")]
+    pub daemon: PathBuf,
+    /// Print JSON, one value on a line
+    #[arg(long)]
+    pub json: bool,
+}
+
+pub struct Remote {
+    agent: ureq::Agent,
+    address: String,
+    token: Token,
+}
+
+impl Target {
+    pub fn connect(&self) -> Result<Remote> {
+        let address = std::fs::read_to_string(self.daemon.join("address")).ok().with_context(|| {
+            format!(
+                "no daemon has run in {:?}: start one, and name its folder with --daemon or QUILLMARK_DAEMON",
+                self.daemon
+            )
+        })?;
+        let file = self.daemon.join("token");
+        let token = Token::read(&file).with_context(|| format!("cannot use {}", file.display()))?;
+        // A proxy named in the environment must not see orders.
+        let config =
+            ureq::Agent::config_builder().proxy(None).http_status_as_error(false).timeout_global(Some(PATIENCE));
+        Ok(Remote { agent: config.build().into(), address: address.trim().to_owned(), token })
+    }
+
+    pub fn print<T: Serialize>(&self, value: &T, in_words: impl FnOnce(&T) -> String) -> Result<()> {
+        print!("{}", if self.json { serde_json::to_string(value)? + "\n" } else { in_words(value) });
+        Ok(())
+    }
+}
+
+impl Remote {
+    pub fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        Ok(serde_json::from_str(&self.text(path, None)?)?)
+    }
+
+    pub fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T> {
+        Ok(serde_json::from_str(&self.text(path, Some(serde_json::to_string(body)?))?)?)
+    }
+
+    /// If the daemon refuses, the error is a [`Problem`].
+    pub fn text(&self, path: &str, body: Option<String>) -> Result<String> {
+        let (url, bearer) = (format!("http://{}{path}", self.address), format!("Bearer {}", self.token.expose()));
+        let sent = match body {
+            Some(body) => self.agent.post(url).header("authorization", bearer).send(body),
+            None => self.agent.get(url).header("authorization", bearer).call(),
+        };
+        let silent = || format!("no answer from {}: check that the daemon is running", self.address);
+        let mut response = sent.with_context(silent)?;
+        let text = response.body_mut().read_to_string().with_context(silent)?;
+        if response.status().is_success() {
+            return Ok(text);
+        }
+        Err(serde_json::from_str::<Problem>(&text).with_context(silent)?.into())
+    }
+
+    /// A browser does not send the part after `#`, so the token reaches no log.
+    pub fn page(&self) -> String {
+        format!("http://{}/#{}", self.address, self.token.expose())
+    }
+}

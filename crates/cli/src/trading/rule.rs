@@ -1,0 +1,129 @@
+//! `quillmark rule`.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use qm_gateway::{AssetQuotes, Holdings, Listing, Quotes, RuleSet};
+use qm_market::{Asset, Holding, Price};
+use serde::Serialize;
+
+use super::remote::Target;
+use super::show;
+use crate::daemon::read_rules;
+use crate::folder::{Folder, read_text, read_venue};
+
+#[derive(clap::Subcommand)]
+pub enum Rule {
+    /// Say whether a rule file is in bounds, what it would quote, and what the maker must hold for it to be live
+    Check(Check),
+    /// Send a file's rules through a maker's daemon. They stand for its `life_slots`, and are not renewed
+    Send {
+        /// The rule file
+        file: PathBuf,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Show a maker's rules, and whether they are in force and live
+    Show(Target),
+}
+
+#[derive(clap::Args)]
+pub struct Check {
+    /// The rule file
+    file: PathBuf,
+    /// Check against this genesis file, and ask no daemon for reference prices or balances
+    #[arg(long)]
+    genesis: Option<PathBuf>,
+    /// A reference price to assume, such as ACME=100.00
+    #[arg(long = "reference")]
+    references: Vec<String>,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(Serialize)]
+struct Checked {
+    prices: Vec<AssetQuotes>,
+    needs: Vec<Need>,
+}
+
+#[derive(Serialize)]
+struct Need {
+    holding: String,
+    needs: String,
+    holds: Option<String>,
+    enough: Option<bool>,
+}
+
+impl Rule {
+    pub fn run(self) -> Result<()> {
+        match self {
+            Self::Check(check) => check.run(),
+            Self::Send { file, target } => {
+                let rules =
+                    RuleSet::from_toml(&read_text(&file)?).with_context(|| format!("{} is wrong", file.display()))?;
+                target.print(&target.connect()?.post("/v1/rules", &rules)?, show::quoting)
+            }
+            Self::Show(target) => target.print(&target.connect()?.get("/v1/rules")?, show::quoting),
+        }
+    }
+}
+
+impl Check {
+    fn run(self) -> Result<()> {
+        let own =
+            || Folder(self.target.daemon.clone()).venue().context("give --genesis, or a maker's folder with --daemon");
+        let venue = self.genesis.as_deref().map_or_else(own, read_venue)?;
+        let listing = Listing::of(&venue.genesis);
+        let rules = read_rules(&self.file, &listing)?;
+
+        // A daemon that is not running only leaves the references and balances unknown.
+        let remote = self.target.connect().ok().filter(|_| self.genesis.is_none());
+        let quotes = remote.as_ref().and_then(|remote| remote.get::<Quotes>("/v1/quotes").ok());
+        let held = remote.as_ref().and_then(|remote| remote.get::<Holdings>("/v1/balances").ok());
+        let references = self.references(&listing, quotes)?;
+        let check = rules.check(&listing, |asset| references.get(&asset).copied())?;
+
+        let need = |&(holding, needs): &(Holding, u64)| {
+            let holds = held.as_ref().and_then(|held| match holding {
+                Holding::Cash => held.cash.as_ref()?.replace('.', "").parse().ok(),
+                Holding::Lots(asset) => *held.lots.get(listing.symbol(asset))?,
+            });
+            Need {
+                holding: listing.holding(holding).to_owned(),
+                needs: listing.amount(holding, needs),
+                holds: holds.map(|holds| listing.amount(holding, holds)),
+                enough: holds.map(|holds| holds >= needs),
+            }
+        };
+        self.target.print(&Checked { needs: check.needs.iter().map(need).collect(), prices: check.prices }, in_words)
+    }
+
+    fn references(&self, listing: &Listing, quotes: Option<Quotes>) -> Result<BTreeMap<Asset, Price>> {
+        let current =
+            quotes.into_iter().flat_map(|quotes| quotes.assets).filter_map(|it| Some(Ok((it.symbol, it.reference?))));
+        let given = self.references.iter().map(|text| {
+            let (symbol, price) = text.split_once('=').context("write a reference as SYMBOL=PRICE")?;
+            anyhow::Ok((symbol.to_owned(), price.to_owned()))
+        });
+        let read = |(symbol, price): (String, String)| Ok((listing.asset(&symbol)?, listing.price(&price)?));
+        current.chain(given).map(|pair| pair.and_then(read)).collect()
+    }
+}
+
+fn in_words(Checked { prices, needs }: &Checked) -> String {
+    let row = |need: &Need| {
+        let verdict = need.enough.map_or("", |enough| if enough { "enough" } else { "NOT ENOUGH" });
+        [need.holding.clone(), need.needs.clone(), need.holds.clone().unwrap_or("?".into()), verdict.into()]
+    };
+    let mut text = format!(
+        "The rules are in bounds. They would quote:\n{}\nTo be live, the maker must hold:\n{}",
+        show::prices(prices),
+        show::table(["<holding", "needs", "holds", "<"], needs.iter().map(row))
+    );
+    for AssetQuotes { symbol, .. } in prices.iter().filter(|asset| asset.reference.is_none()) {
+        text += &format!("Bids for {symbol} need cash that is not counted here: give --reference {symbol}=PRICE.\n");
+    }
+    text
+}

@@ -1,0 +1,108 @@
+//! A daemon's answers, in words and tables.
+
+use qm_gateway::{AssetQuotes, Fill, Holdings, OrderState, Proof, Quoting, Sides, Standing, Ticket};
+use qm_market::Side;
+
+/// Columns are set to the right, but for those whose heads start with `<`.
+pub fn table<const N: usize>(heads: [&str; N], rows: impl Iterator<Item = [String; N]>) -> String {
+    let rows = Vec::from_iter([heads.map(|head| head.trim_start_matches('<').to_owned())].into_iter().chain(rows));
+    let widths: [usize; N] = std::array::from_fn(|at| rows.iter().map(|row| row[at].len()).max().unwrap_or(0));
+    let line = |row: &[String; N]| {
+        let cells = row.iter().zip(widths).zip(heads).map(|((cell, width), head)| match head.starts_with('<') {
+            true => format!("{cell:<width$}  "),
+            false => format!("{cell:>width$}  "),
+        });
+        cells.collect::<String>().trim_end().to_owned() + "\n"
+    };
+    rows.iter().map(line).collect()
+}
+
+fn or_dash(text: &Option<String>) -> String {
+    text.clone().unwrap_or("-".into())
+}
+
+fn traded(side: Side) -> &'static str {
+    if side == Side::Buy { "bought" } else { "sold" }
+}
+
+pub fn holdings(holdings: &Holdings) -> String {
+    let lots = holdings.lots.iter().map(|(symbol, lots)| (symbol.clone(), lots.map(|lots| lots.to_string())));
+    let all = [("cash".to_owned(), holdings.cash.clone())].into_iter().chain(lots);
+    table(["<holding", "balance"], all.map(|(name, amount)| [name, amount.unwrap_or("not stated yet".into())]))
+}
+
+pub fn prices(assets: &[AssetQuotes]) -> String {
+    let rows = assets.iter().flat_map(|asset| {
+        let is_quoted = |at: usize| at == 0 || asset.bands[at].bid.is_some() || asset.bands[at].ask.is_some();
+        asset.bands.iter().enumerate().filter(move |&(at, _)| is_quoted(at)).map(|(at, band)| {
+            let [symbol, reference] =
+                if at == 0 { [asset.symbol.clone(), or_dash(&asset.reference)] } else { Default::default() };
+            [symbol, reference, band.up_to.to_string(), or_dash(&band.bid), or_dash(&band.ask)]
+        })
+    });
+    table(["<symbol", "reference", "lots up to", "bid", "ask"], rows)
+}
+
+/// An order's state, and what it means.
+pub fn outcome(ticket: &Ticket) -> (&'static str, String) {
+    let Ticket { size, symbol, side, .. } = ticket;
+    match ticket.state {
+        OrderState::Queued => ("queued", String::new()),
+        OrderState::Placed => ("placed", String::new()),
+        OrderState::Unknown => ("unknown", "no word yet. It may have filled, so do not replace it".into()),
+        OrderState::Lost => ("lost", "the relays no longer have its slot. It may have filled".into()),
+        OrderState::Unfilled => ("unfilled", ticket.reason.map(|reason| reason.to_string()).unwrap_or_default()),
+        OrderState::Filled => {
+            let (price, maker) = (or_dash(&ticket.price), ticket.maker.unwrap_or_default());
+            ("filled", format!("{} {size} {symbol} at {price}, with maker {maker}", traded(*side)))
+        }
+    }
+}
+
+pub fn orders(tickets: &[Ticket]) -> String {
+    let row = |ticket: &Ticket| {
+        let (Ticket { number, id, slot, side, size, symbol, limit, .. }, (state, words)) = (ticket, outcome(ticket));
+        let proof = ticket.proof.map_or("", |proof| match proof {
+            Proof::Pending => "pending",
+            Proof::Proved => "proved",
+            Proof::Mismatch => "MISMATCH",
+            Proof::Unchecked => "unchecked",
+        });
+        let order = format!("{side} {size} {symbol}");
+        [number.to_string(), id.clone(), slot.to_string(), order, limit.clone(), state.into(), proof.into(), words]
+    };
+    table(["no.", "<id", "slot", "<order", "limit", "<state", "<proof", "<"], tickets.iter().rev().map(row))
+}
+
+pub fn fill(fill: &Fill) -> String {
+    let price = fill.price.as_deref().unwrap_or("a price that the daemon did not see");
+    format!("{} {} {} at {price}", traded(fill.side), fill.lots, fill.symbol)
+}
+
+pub fn fills(fills: &[Fill]) -> String {
+    let row = |it: &Fill| [it.number.to_string(), it.slot.to_string(), it.orders.to_string(), fill(it)];
+    table(["no.", "slot", "orders", "<"], fills.iter().rev().map(row))
+}
+
+pub fn quoting(quoting: &Quoting) -> String {
+    let row = |Standing { rule, lapses, in_force }: &Standing| {
+        let [spread, widen, skew] = [rule.spread_bps, rule.widen_bps, rule.skew_bps].map(|bps| bps.to_string());
+        let sides = match rule.sides {
+            Sides::Both => "both",
+            Sides::Bid => "bid",
+            Sides::Ask => "ask",
+        };
+        let life = lapses.map_or("renewed".into(), |slot| format!("lapses in slot {slot}"));
+        let state = format!("{}, {life}", if *in_force { "in force" } else { "not in force yet" });
+        [rule.symbol.clone(), spread, widen, skew, format!("{:?}", rule.fills), sides.into(), state]
+    };
+    let mut text =
+        table(["<symbol", "spread", "widen", "skew", "<fills", "<sides", "<"], quoting.rules.iter().map(row));
+    for short in &quoting.not_live {
+        let quotes =
+            if short.holding == "cash" { "all bids".into() } else { format!("the asks for {}", short.holding) };
+        let needs = short.needs.as_deref().unwrap_or("more");
+        text += &format!("NOT LIVE: {quotes}. They need {needs} {}: deposit more, or lower `fills`.\n", short.holding);
+    }
+    text
+}
