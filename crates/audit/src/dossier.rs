@@ -77,7 +77,7 @@ impl Dossier {
 
     fn verify_evidence(&self, venue: &Venue, evidence: &Evidence) -> Result<(), DossierError> {
         let Slashing { epoch, node, offence, ground, .. } = self.slashing;
-        let id = Transaction::Evidence(epoch, evidence.clone()).id();
+        let id = evidence.id(epoch);
         let bench = self.certificate.header.bulletins.iter().find_map(|bulletin| match bulletin {
             Bulletin::Accused(bench) if bench.epoch == epoch => Some(bench),
             _ => None,
@@ -219,10 +219,8 @@ impl Clerk {
     }
 
     fn draw_up(&self, block: &FinalBlock, slashing: &Slashing) -> Dossier {
-        let evidence = block.block.transactions.iter().find_map(|transaction| match transaction {
-            Transaction::Evidence(_, it) if slashing.ground == Ground::Evidence(transaction.id()) => Some(it.clone()),
-            _ => None,
-        });
+        let mut brought = block.block.transactions.iter().filter_map(Transaction::evidence);
+        let evidence = brought.find(|&(_, id)| slashing.ground == Ground::Evidence(id)).map(|(it, _)| it.clone());
         let mut exhibits: Vec<_> = self.exhibits.iter().filter(|it| shows(&it.header, slashing)).cloned().collect();
         // A ledger that catches up seals many slots at once. A few for each slot's length are enough to show a gap.
         if matches!(slashing.ground, Ground::Gap(_)) {

@@ -2,6 +2,10 @@
 //!
 //! A bond belongs to an identity key, and so follows its operator from epoch to epoch. Evidence takes all that is left
 //! of it, and silence a tenth. An operator with nothing left is ejected, and can lose nothing more.
+//!
+//! Evidence of a wrong tape takes every validator and follower seconds to check. So only a node may bring it, over its
+//! own signature, and it is checked only when its block is applied. Then the accused loses its bond, or else the accuser
+//! loses the right to accuse. So each operator can cause two such checks in its life.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, PoisonError};
@@ -9,7 +13,7 @@ use std::sync::{Arc, PoisonError};
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;
 use qm_mpc::{Demand, Header, JobId, Owed};
-use qm_primitives::{Digest, NodeId, NodeSet, Signed, Time, VerifyingKey};
+use qm_primitives::{NodeId, NodeSet, Signed, Time, VerifyingKey};
 use qm_protocol::{Bench, Bulletin, Epoch, Evidence, Genesis, Ground, Offence, Slashing};
 
 use crate::attendance::{Attendance, Metronome, WINDOW_TOLERANCES};
@@ -31,6 +35,8 @@ pub struct Bond {
     pub released: bool,
     /// The operator's latest away notice.
     pub away: Option<AwayMark>,
+    /// Whether it has brought false evidence that needed a replay.
+    pub accused_falsely: bool,
     nonces: VecDeque<[u8; 16]>,
     attendance: Attendance,
     /// Since when no epoch in use has had the operator in a seat.
@@ -40,7 +46,15 @@ pub struct Bond {
 impl Bond {
     fn new(amount: u64) -> Self {
         let attendance = Attendance::default();
-        Self { left: amount, released: false, away: None, nonces: VecDeque::new(), attendance, retired: None }
+        Self {
+            left: amount,
+            released: false,
+            away: None,
+            accused_falsely: false,
+            nonces: VecDeque::new(),
+            attendance,
+            retired: None,
+        }
     }
 
     /// The first slot for which it has given neither a receipt nor an excuse. A receipt for the last sealed slot
@@ -235,29 +249,44 @@ impl Ledger {
     }
 
     pub(crate) fn check_evidence(&self, epoch: Epoch, evidence: &Evidence) -> Checked {
-        self.check_at_stake(epoch, evidence)?;
-        let record = self.known_epoch(epoch)?;
-        let id = Some(Digest::of("quillmark proven", &(&record.nodes, &record.keys, evidence)));
-        let last_proven = || self.last_proven.lock().unwrap_or_else(PoisonError::into_inner);
-        if *last_proven() != id {
-            evidence.verify(&self.venue, &record.nodes, record.keys.as_ref()).map_err(Rejection::invalid)?;
-            *last_proven() = id;
-        }
-        Ok(())
+        valid_if(!evidence.needs_replay(), "only a node may bring evidence of a wrong tape, in a notice")?;
+        self.check_at_stake(epoch, evidence.accused())?;
+        self.verify_evidence(epoch, evidence)
     }
 
-    /// Whether the accused has anything left to lose.
-    pub(crate) fn check_at_stake(&self, epoch: Epoch, evidence: &Evidence) -> Checked {
+    pub(crate) fn check_accusation(&self, epoch: Epoch, by: NodeId, evidence: &Evidence) -> Checked {
+        valid_if(evidence.needs_replay(), "that evidence needs no accuser")?;
+        obsolete_if(
+            self.bond_of(epoch, by).is_none_or(|it| it.accused_falsely),
+            "the node has accused falsely before",
+        )?;
+        self.check_at_stake(epoch, evidence.accused())
+    }
+
+    fn check_at_stake(&self, epoch: Epoch, accused: NodeId) -> Checked {
         self.known_epoch(epoch)?;
-        let bond = self.bond_of(epoch, evidence.accused());
+        let bond = self.bond_of(epoch, accused);
         obsolete_if(bond.is_none_or(|bond| bond.left == 0), "the node has lost its whole bond already")?;
         obsolete_if(bond.is_some_and(|bond| bond.released), "the node has retired, and its bond has been released")
     }
 
-    pub(crate) fn record_evidence(&mut self, epoch: Epoch, evidence: &Evidence, id: Digest) {
+    fn verify_evidence(&self, epoch: Epoch, evidence: &Evidence) -> Checked {
+        let record = self.known_epoch(epoch)?;
+        evidence.verify(&self.venue, &record.nodes, record.keys.as_ref()).map_err(Rejection::invalid)
+    }
+
+    pub(crate) fn record_accusation(&mut self, epoch: Epoch, by: NodeId, evidence: &Evidence) {
+        if self.verify_evidence(epoch, evidence).is_ok() {
+            self.record_evidence(epoch, evidence);
+        } else if let Some(bond) = self.bond_mut(epoch, by) {
+            bond.accused_falsely = true;
+        }
+    }
+
+    pub(crate) fn record_evidence(&mut self, epoch: Epoch, evidence: &Evidence) {
         let bench = self.epoch(epoch).map(|it| Bench { epoch, nodes: it.nodes.clone(), keys: it.keys.clone() });
         self.bulletins.extend(bench.map(|bench| Bulletin::Accused(Arc::new(bench))));
-        self.slash(epoch, evidence.accused(), evidence.offence(), Ground::Evidence(id));
+        self.slash(epoch, evidence.accused(), evidence.offence(), Ground::Evidence(evidence.id(epoch)));
     }
 
     fn slash(&mut self, epoch: Epoch, node: NodeId, offence: Offence, ground: Ground) {

@@ -167,7 +167,7 @@ impl Ledger {
             Transaction::Rules(rules) => self.state.quotes.queue_rules(&rules.body),
             Transaction::References(references) => self.state.quotes.queue_references(&references.body),
             Transaction::Instruction { instruction, .. } => self.record_instruction(&instruction.body),
-            Transaction::Evidence(epoch, evidence) => self.record_evidence(*epoch, evidence, transaction.id()),
+            Transaction::Evidence(epoch, evidence) => self.record_evidence(*epoch, evidence),
         }
         Ok(())
     }

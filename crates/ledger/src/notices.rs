@@ -31,6 +31,7 @@ impl Ledger {
             Says::Release(slot, reveal) => self.check_release(*slot, reveal),
             Says::Demand(demand) => self.check_demand(epoch, node, demand),
             Says::Answer(owed, header) => self.check_answer(node, owed, header.as_ref()),
+            Says::Accuse(evidence) => self.check_accusation(epoch, node, evidence),
         }
     }
 
@@ -51,6 +52,7 @@ impl Ledger {
             Says::Release(slot, reveal) => self.record_release(*slot, reveal),
             Says::Demand(demand) => self.record_demand(epoch, node, demand),
             Says::Answer(owed, header) => self.record_answer(epoch, node, owed, header.is_some()),
+            Says::Accuse(evidence) => self.record_accusation(epoch, node, evidence),
         }
         self.note_life(node);
     }

@@ -154,7 +154,11 @@ impl Context<'_> {
         let accused = evidence.accused();
         if self.ledger.bond_of(epoch, accused).is_some_and(|bond| bond.left > 0) {
             tracing::warn!(%accused, offence = evidence.offence().name(), "submitting evidence");
-            self.submit(Transaction::Evidence(epoch, evidence));
+            if evidence.needs_replay() {
+                self.say(epoch, Says::Accuse(evidence));
+            } else {
+                self.submit(Transaction::Evidence(epoch, evidence));
+            }
         }
     }
 

@@ -2,9 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_mpc::{JobId, PairKeys, Unproven};
-use qm_primitives::{NODES, NodeId, Signature, Signed};
+use qm_primitives::{Digest, NODES, NodeId, Signature, Signed};
 
-use crate::{Claim, Operator, Receipt, Task, Venue};
+use crate::{Claim, Epoch, Operator, Receipt, Task, Transaction, Venue};
 
 /// Proof that a node lied or equivocated. Silence needs none, as the ledger sees it for itself.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -28,6 +28,16 @@ impl Evidence {
             Self::Engine(evidence) => evidence.accused().body.author,
             Self::Proof(evidence) => evidence.accused(),
         }
+    }
+
+    /// Its name in a slashing.
+    pub fn id(&self, epoch: Epoch) -> Digest {
+        Transaction::Evidence(epoch, self.clone()).id()
+    }
+
+    /// Whether checking it means making a tape again, which takes seconds.
+    pub fn needs_replay(&self) -> bool {
+        matches!(self, Self::Engine(evidence) if matches!(**evidence, qm_mpc::Evidence::WrongTape(_)))
     }
 
     /// What it accuses the node of.

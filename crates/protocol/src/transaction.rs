@@ -29,7 +29,8 @@ pub enum Transaction {
         /// On the same instruction: the owner's signature for a withdrawal, or each newcomer's for a new epoch.
         consents: Vec<Signature>,
     },
-    /// Against a member of this epoch's committee. Anyone may submit it.
+    /// Against a member of this epoch's committee. Anyone may submit it, unless it [needs a
+    /// replay](Evidence::needs_replay).
     Evidence(Epoch, Evidence),
 }
 
@@ -37,6 +38,17 @@ impl Transaction {
     /// Its name, in a pool or a rejection.
     pub fn id(&self) -> Digest {
         Digest::of("quillmark transaction", self)
+    }
+
+    /// The evidence that it brings, if any, and the name that a slashing knows that by.
+    pub fn evidence(&self) -> Option<(&Evidence, Digest)> {
+        match self {
+            Self::Evidence(epoch, evidence)
+            | Self::Notice(Signed { body: Notice { epoch, says: Says::Accuse(evidence), .. }, .. }) => {
+                Some((evidence, evidence.id(*epoch)))
+            }
+            _ => None,
+        }
     }
 }
 
@@ -116,10 +128,12 @@ pub enum Says {
     Failed(JobId, Failure),
     /// Nonces of the tape of a slot whose result is final.
     Release(Slot, Reveal),
-    /// It demands other nodes' messages, in a job that has not succeeded.
+    /// It demands other nodes' messages, in a job that has not succeeded or a full crew's run that just has.
     Demand(Demand),
     /// The message of its own that was demanded, or word that it no longer has it, which counts as an absence.
     Answer(Owed, Option<Signed<qm_mpc::Header>>),
+    /// Evidence that [needs a replay](Evidence::needs_replay). If it is false, no more is taken from this node.
+    Accuse(Evidence),
 }
 
 impl Statement for Rules {

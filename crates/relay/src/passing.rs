@@ -152,7 +152,7 @@ impl Relay {
         }
     }
 
-    /// Evidence can take seconds to check, which is left to the validators.
+    /// Evidence can be large, and checking it is left to the validators.
     fn submit_evidence(&mut self, link: u64, evidence: Transaction, out: &mut Out) -> Result<(), Grievance> {
         self.request(link)?;
         spend(&mut self.allowance.evidence)?;

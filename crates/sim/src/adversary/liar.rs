@@ -100,7 +100,7 @@ impl Adversary for Liar {
                 true
             }
             // Its honest half would give it away, by answering with the true header or by reporting the false one.
-            Message::Ledger(LedgerMessage::Submit(Transaction::Evidence(..))) => self.lies.is_empty(),
+            Message::Ledger(LedgerMessage::Submit(it)) if it.evidence().is_some() => self.lies.is_empty(),
             Message::Ledger(LedgerMessage::Submit(Transaction::Notice(notice))) => {
                 if let Says::Answer(_, Some(header)) = &mut notice.body.says
                     && self.retell(header).is_some()
