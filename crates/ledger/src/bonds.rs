@@ -12,19 +12,15 @@ use std::sync::{Arc, PoisonError};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;
-use qm_mpc::{Demand, Header, JobId, Owed};
-use qm_primitives::{NodeId, NodeSet, Signed, Time, VerifyingKey};
+use qm_primitives::{NodeId, NodeSet, Time, VerifyingKey};
 use qm_protocol::{Bench, Bulletin, Epoch, Evidence, Genesis, Ground, Offence, Slashing};
 
 use crate::attendance::{Attendance, Metronome, WINDOW_TOLERANCES};
-use crate::ledger::State;
 use crate::rejection::{Checked, obsolete_if, valid_if};
 use crate::{AwayMark, EpochRecord, Ledger, Rejection};
 
 /// Replaying an away notice older than these costs its node one absence.
 const KEPT_NONCES: usize = 1024;
-/// The most demands that one node may have on record.
-const MAX_DEMANDS: usize = 32;
 
 /// What an operator has at stake.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -69,26 +65,10 @@ impl Bond {
     }
 }
 
-/// A message that some nodes must put on the ledger.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct OpenDemand {
-    /// The committee that they sit on.
-    pub epoch: Epoch,
-    /// The message.
-    pub owed: Owed,
-    /// The nodes that have not answered.
-    pub owing: NodeSet,
-    accused: NodeSet,
-    by: NodeId,
-    beat: u64,
-}
-
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Bonds {
     by_key: BTreeMap<VerifyingKey, Bond>,
     metronome: Metronome,
-    /// Answered ones stay as long as their job, so that none can be made twice.
-    demands: Vec<OpenDemand>,
     /// At most eleven for each operator.
     slashings: Vec<Slashing>,
 }
@@ -96,12 +76,7 @@ pub(crate) struct Bonds {
 impl Bonds {
     pub fn new(genesis: &Genesis) -> Self {
         let by_key = genesis.nodes.iter().map(|node| (node.endpoint.key, Bond::new(genesis.terms.bond))).collect();
-        Self { by_key, metronome: Metronome::default(), demands: Vec::new(), slashings: Vec::new() }
-    }
-
-    /// A job has succeeded, so nobody was harmed by a message that it lacked.
-    pub fn drop_demands(&mut self, job: JobId) {
-        self.demands.retain(|demand| demand.owed.job != job);
+        Self { by_key, metronome: Metronome::default(), slashings: Vec::new() }
     }
 }
 
@@ -119,11 +94,6 @@ impl Ledger {
     /// Every penalty so far, oldest first.
     pub fn slashings(&self) -> &[Slashing] {
         &self.state.bonds.slashings
-    }
-
-    /// The demands that somebody has still to answer.
-    pub fn demands(&self) -> impl Iterator<Item = &OpenDemand> {
-        self.state.bonds.demands.iter().filter(|demand| !demand.owing.is_empty())
     }
 
     fn bond_mut(&mut self, epoch: Epoch, node: NodeId) -> Option<&mut Bond> {
@@ -169,11 +139,27 @@ impl Ledger {
         if first_slot > Slot(0) {
             bond.attendance.excuse(first_slot);
         }
-        self.state.bonds.demands.iter_mut().for_each(|demand| demand.owing.remove(node));
+        self.state.demands.excuse(node);
+    }
+
+    /// Counts an absence against a node that has no answer to a demand.
+    pub(crate) fn count_absence(&mut self, epoch: Epoch, node: NodeId) {
+        if let Some(bond) = self.bond_mut(epoch, node) {
+            bond.attendance.excuse(Slot(0));
+        }
+    }
+
+    pub(crate) fn away_height(&self, epoch: Epoch, node: NodeId) -> Option<u64> {
+        Some(self.bond_of(epoch, node)?.away?.height)
+    }
+
+    pub(crate) fn beats(&self) -> u64 {
+        self.state.bonds.metronome.beats
     }
 
     /// Counts a seal towards silence.
     pub(crate) fn take_attendance(&mut self, epoch: Epoch, slot: Slot, receipts: NodeSet) {
+        self.state.demands.seal(receipts);
         let open = self.state.schedule.map_or(slot, |schedule| schedule.open_slot(self.state.time));
         if !self.state.bonds.metronome.strikes(open) {
             return receipts.iter().for_each(|node| self.hear(epoch, node, slot));
@@ -187,64 +173,10 @@ impl Ledger {
         for node in self.members(epoch).iter() {
             let attendance = self.bond_mut(epoch, node).map(|bond| &mut bond.attendance);
             let by_gap = attendance.and_then(|it| it.beat(beat, slot, receipts.contains(node), tolerance));
-            let overdue = |it: &&OpenDemand| it.owing.contains(node) && beat > it.beat + u64::from(tolerance) + 1;
-            let by_demand = self.demands().find(overdue).map(|demand| Ground::Unanswered(demand.owed));
-            if let Some(ground) = by_gap.or(by_demand) {
-                self.state.bonds.demands.iter_mut().for_each(|demand| demand.owing.remove(node));
+            if let Some(ground) = by_gap.or_else(|| self.overdue_demand(node).map(Ground::Unanswered)) {
+                self.state.demands.excuse(node);
                 self.slash(epoch, node, Offence::Silence, ground);
             }
-        }
-        let State { bonds, jobs, failed, .. } = &mut self.state;
-        let job_is_known = |job| jobs.contains_key(&job) || failed.contains_key(&job);
-        bonds.demands.retain(|demand| !demand.owing.is_empty() || job_is_known(demand.owed.job));
-    }
-
-    pub(crate) fn check_demand(&self, epoch: Epoch, by: NodeId, demand: &Demand) -> Checked {
-        let owed = demand.owed().ok_or_else(|| Rejection::invalid("the demand shows no round"))?;
-        let lately_failed = self.failed_job(owed.job).filter(|it| self.since(it.ended) < self.tolerance());
-        let job = &lately_failed.map_or_else(|| self.known_job(owed.job), |failed| Ok(&failed.work))?.job;
-        valid_if(job.epoch == epoch && job.crew.members.contains(by), "only a member of the crew may demand")?;
-        obsolete_if(self.newly_accused(epoch, demand).is_empty(), "that has been demanded already")?;
-        let on_record = self.state.bonds.demands.iter().filter(|other| other.by == by).count();
-        obsolete_if(on_record >= MAX_DEMANDS, "the node has too many demands on record")?;
-        let signers = self.signers(epoch).ok_or(Rejection::Early("that epoch has not begun"))?;
-        demand.verify(&signers, job.crew).map(drop).map_err(Rejection::invalid)
-    }
-
-    /// A node is asked for one message of a job at most, and not at all if it has since said that it was away.
-    fn newly_accused(&self, epoch: Epoch, demand: &Demand) -> NodeSet {
-        let job = demand.owed().map(|owed| owed.job);
-        let earlier = self.state.bonds.demands.iter().filter(|other| Some(other.owed.job) == job);
-        let work = job.and_then(|job| self.job(job).or(self.failed_job(job).map(|failed| &failed.work)));
-        let forgot = |&node: &NodeId| self.away_height(epoch, node) > work.map(|work| work.height);
-        let excused = demand.accused.iter().filter(forgot).collect();
-        earlier.fold((demand.accused & self.members(epoch)) - excused, |accused, other| accused - other.accused)
-    }
-
-    pub(crate) fn away_height(&self, epoch: Epoch, node: NodeId) -> Option<u64> {
-        Some(self.bond_of(epoch, node)?.away?.height)
-    }
-
-    pub(crate) fn record_demand(&mut self, epoch: Epoch, by: NodeId, demand: &Demand) {
-        let (Some(owed), accused) = (demand.owed(), self.newly_accused(epoch, demand)) else { return };
-        let beat = self.state.bonds.metronome.beats;
-        self.state.bonds.demands.push(OpenDemand { epoch, owed, owing: accused, accused, by, beat });
-        self.bulletins.push(Bulletin::Demanded(epoch, accused, owed));
-    }
-
-    pub(crate) fn check_answer(&self, node: NodeId, owed: &Owed, answer: Option<&Signed<Header>>) -> Checked {
-        let demand = self.demands().find(|demand| demand.owed == *owed && demand.owing.contains(node));
-        let signers =
-            demand.and_then(|it| self.signers(it.epoch)).ok_or(Rejection::Obsolete("the node does not owe that"))?;
-        let author =
-            answer.map(|header| owed.verify_answer(&signers, header)).transpose().map_err(Rejection::invalid)?;
-        valid_if(author.is_none_or(|author| author == node), "the message is another node's")
-    }
-
-    pub(crate) fn record_answer(&mut self, epoch: Epoch, node: NodeId, owed: &Owed, supplied: bool) {
-        self.state.bonds.demands.iter_mut().filter(|it| it.owed == *owed).for_each(|it| it.owing.remove(node));
-        if let Some(bond) = self.bond_mut(epoch, node).filter(|_| !supplied) {
-            bond.attendance.excuse(Slot(0));
         }
     }
 
@@ -308,7 +240,7 @@ impl Ledger {
         let seat_in = |record: &EpochRecord| NodeId::all().find(|it| record.nodes[it.index()].endpoint.key == key);
         if let Some(seat) = seat_in(self.latest_epoch()) {
             self.state.crews.forget(seat);
-            self.state.bonds.demands.iter_mut().for_each(|demand| demand.owing.remove(seat));
+            self.state.demands.excuse(seat);
         }
         for record in &mut self.state.epochs {
             record.out = record.out | seat_in(record).into_iter().collect();

@@ -189,7 +189,7 @@ impl Ledger {
 
     /// Ends a job with no blame on anyone.
     pub(crate) fn close_job(&mut self, id: JobId) -> Option<OpenJob> {
-        self.state.bonds.drop_demands(id);
+        self.state.demands.close(id);
         self.state.jobs.remove(&id)
     }
 }

@@ -15,6 +15,7 @@ use qm_protocol::{
 use crate::accounts::Accounts;
 use crate::bonds::Bonds;
 use crate::crews::Crews;
+use crate::demands::Demands;
 use crate::quotes::QuoteBook;
 use crate::rejection::Checked;
 use crate::{EpochRecord, FailedJob, HiddenState, OpenJob, Rejection, SlotRecord, StockItem};
@@ -48,6 +49,7 @@ pub(crate) struct State {
     /// By number.
     pub epochs: Vec<EpochRecord>,
     pub bonds: Bonds,
+    pub demands: Demands,
     pub accounts: Accounts,
     pub quotes: QuoteBook,
     pub next_seal: Slot,
@@ -95,6 +97,7 @@ impl Ledger {
             schedule: None,
             epochs: vec![EpochRecord::first(genesis)],
             bonds: Bonds::new(genesis),
+            demands: Demands::default(),
             accounts: Accounts::new(genesis),
             quotes: QuoteBook::default(),
             next_seal: Slot(0),
@@ -188,6 +191,7 @@ impl Ledger {
         self.state.time = self.state.time.max(time);
         self.prune_slots();
         self.prune_failures();
+        self.prune_demands();
         self.prune_stock();
         self.release_bonds();
     }

@@ -68,7 +68,10 @@ impl Ledger {
         record.result = Some(Arc::new(result.clone()));
         run.result = record.result.clone();
         match run.job.crew.mode {
-            Mode::Vouched => self.settle(),
+            Mode::Vouched => {
+                self.remember_finished_run(run);
+                self.settle();
+            }
             Mode::Whole => {
                 let triple = run.job.crew.members;
                 record.candidate_run = Some(run);

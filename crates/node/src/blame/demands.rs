@@ -1,4 +1,4 @@
-//! Demanding, on the ledger, the message for want of which a job failed, and answering such demands.
+//! Demanding, on the ledger, a message that a member kept back, and answering such demands.
 //!
 //! A node that still gives receipts and only withholds its part in jobs is caught this way. It must put its header on
 //! the ledger, where a wrong one is evidence, or admit an absence, or be slashed for silence.
@@ -11,15 +11,18 @@ use qm_primitives::{Signed, Time};
 use qm_protocol::{Block, Failure, Says, Transaction};
 
 use crate::context::Context;
-use crate::jobs::{Jobs, Order};
+use crate::jobs::{Jobs, Order, Post};
 
 /// How long a node that is still working on a job takes to reach the round that is demanded, before it gives up.
 /// Without this, liars could run up a slower node's absences by demanding each round the moment that five have signed.
 const CATCH_UP_SLOTS: u32 = 2;
+/// How long after a run has succeeded a member's missing header is demanded. In a healthy run none is missing by then,
+/// so healthy slots do not differ in their traffic.
+const GRACE_SLOTS: u32 = 2;
 
 #[derive(Default)]
 pub(crate) struct Demands {
-    /// The failed jobs that have been searched for something to demand.
+    /// The jobs that have been searched for something to demand.
     searched: BTreeSet<JobId>,
     debts: BTreeMap<Owed, Debt>,
 }
@@ -61,18 +64,18 @@ impl Demands {
     /// A block may also hold demands that the ledger rejected, and one of those must not stand in for a good one.
     fn on_demand(&mut self, cx: &Context, demand: &Demand) -> Option<()> {
         let open = cx.ledger.demands().find(|open| Some(open.owed) == demand.owed() && open.owing.contains(cx.seat))?;
-        let work = cx.ledger.job(open.owed.job).or(cx.ledger.failed_job(open.owed.job).map(|failed| &failed.work))?;
-        demand.verify(&cx.ledger.signers(open.epoch)?, work.job.crew).ok()?;
+        demand.verify(&cx.ledger.signers(open.epoch)?, cx.ledger.demandable(open.owed.job)?.crew).ok()?;
         self.debts.entry(open.owed).or_insert_with(|| Debt::new(Some(demand.clone()), cx.now));
         Some(())
     }
 
     /// A session has found something to demand. Nodes that give no receipts are being counted silent already.
     pub fn on_found(&mut self, cx: &mut Context, mut demand: Demand) {
-        let Some(failed) = demand.owed().and_then(|owed| cx.ledger.failed_job(owed.job)) else { return };
-        demand.accused = demand.accused & cx.ledger.present(failed.work.job.epoch);
+        let Some(job) = demand.owed().and_then(|owed| cx.ledger.demandable(owed.job)) else { return };
+        let finished = cx.ledger.finished_runs().find(|run| run.job.id == job.id);
+        demand.accused = demand.accused & finished.map_or(cx.ledger.present(job.epoch), |run| run.steady);
         if !demand.accused.is_empty() {
-            cx.say(failed.work.job.epoch, Says::Demand(demand));
+            cx.say(job.epoch, Says::Demand(demand));
         }
     }
 
@@ -90,13 +93,14 @@ impl Demands {
             self.debts.entry(demand.owed).or_insert_with(|| Debt::new(None, cx.now)).pay(cx, jobs, demand);
         }
 
-        self.searched.retain(|&job| ledger.failed_job(job).is_some());
+        self.searched.retain(|&job| jobs.post(job).is_some());
         let stalled = |failure: &Failure| matches!(failure, Failure::Stalled(_));
-        for failed in ledger.failed_jobs().filter(|failed| failed.work.gave_up.values().any(stalled)) {
-            let id = failed.work.job.id;
+        let failed = ledger.failed_jobs().filter(|failed| failed.work.gave_up.values().any(stalled));
+        // What was only slow gets some time in which to come.
+        let failed = failed.map(|failed| (failed.work.job.id, 1));
+        for (id, grace_slots) in failed.chain(ledger.finished_runs().map(|run| (run.job.id, GRACE_SLOTS))) {
             let Some((worker, closed)) = jobs.post(id).and_then(|post| post.worker.zip(post.closed)) else { continue };
-            // What was only slow gets a slot in which to come.
-            if cx.is_due(closed + cx.slots(1)) && self.searched.insert(id) {
+            if cx.is_due(closed + cx.slots(grace_slots)) && self.searched.insert(id) {
                 cx.tell(worker, Order::FindDemand);
             }
         }
@@ -106,7 +110,8 @@ impl Demands {
 impl Debt {
     fn pay(&mut self, cx: &mut Context, jobs: &Jobs, open: &OpenDemand) {
         let worker = jobs.post(open.owed.job).and_then(|post| post.worker);
-        let may_yet_sign = cx.ledger.job(open.owed.job).is_some() && !cx.is_due(self.since + cx.slots(CATCH_UP_SLOTS));
+        let is_at_it = cx.ledger.job(open.owed.job).is_some() || jobs.post(open.owed.job).is_some_and(Post::is_working);
+        let may_yet_sign = is_at_it && !cx.is_due(self.since + cx.slots(CATCH_UP_SLOTS));
         match (&self.answer, worker.zip(self.demand.as_ref())) {
             (Some(Some(header)), _) => cx.say(open.epoch, Says::Answer(open.owed, Some(header.clone()))),
             (Some(None), _) | (_, None) if !may_yet_sign => cx.say(open.epoch, Says::Answer(open.owed, None)),

@@ -161,7 +161,7 @@ impl Post {
         }
         let is_candidate =
             ledger.slot(ledger.next_verdict()).and_then(|it| it.attempt.as_ref()).is_some_and(|it| it.job == id);
-        let is_demanded = ledger.demands().any(|demand| demand.owed.job == id);
+        let is_demanded = ledger.demands().any(|demand| demand.owed.job == id) || ledger.demandable(id).is_some();
         let slots = if failed.is_some() { cx.own.venue.genesis.terms.tolerance_slots + 1 } else { LINGER_SLOTS };
         if !is_candidate && !is_demanded && cx.is_due(closed + cx.slots(slots)) {
             cx.out.extend(self.worker.take().map(Action::Stop));

@@ -1,0 +1,160 @@
+//! Demands: how a node that gives receipts, and keeps back its part in jobs, is made to speak or to pay.
+//!
+//! A member may demand another's header for one round, if it can show that the round exists. The accused must put the
+//! header on the ledger, where a wrong one is evidence, or admit an absence. If it does neither within the tolerance,
+//! that is silence.
+//!
+//! A job can be demanded while it is open, and for a tolerance after it has failed. A full crew's run succeeds without
+//! two of its members, so it can be demanded for a few slots after that too. Every other job that succeeds has had all
+//! its members' headers.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qm_mpc::{Demand, Header, JobId, Owed};
+use qm_primitives::{NodeId, NodeSet, Signed, Time};
+use qm_protocol::{Bulletin, Epoch, Job};
+
+use crate::rejection::{Checked, obsolete_if, valid_if};
+use crate::{Ledger, OpenJob, Rejection};
+
+/// The most demands that one node may have on record.
+const MAX_DEMANDS: usize = 32;
+/// How long a run that has succeeded can be demanded. Its members keep their sessions for so long.
+const FINISHED_RUN_SLOTS: u32 = 3;
+
+/// A message that some nodes must put on the ledger.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OpenDemand {
+    /// The committee that they sit on.
+    pub epoch: Epoch,
+    /// The message.
+    pub owed: Owed,
+    /// The nodes that have not answered.
+    pub owing: NodeSet,
+    accused: NodeSet,
+    by: NodeId,
+    beat: u64,
+}
+
+/// A full crew's run that has just succeeded.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FinishedRun {
+    /// The job.
+    pub job: Job,
+    /// The members that have been in every seal from the run's own. Any other has an absence to answer for already.
+    pub steady: NodeSet,
+    height: u64,
+    ended: Time,
+}
+
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Demands {
+    /// Answered ones stay as long as their job can be demanded, so that none can be made twice.
+    made: Vec<OpenDemand>,
+    finished_runs: BTreeMap<JobId, FinishedRun>,
+}
+
+impl Demands {
+    /// A job has succeeded, and what was demanded while it was open is no longer owed.
+    pub fn close(&mut self, job: JobId) {
+        self.made.retain(|demand| demand.owed.job != job);
+    }
+
+    /// The node owes nothing more.
+    pub fn excuse(&mut self, node: NodeId) {
+        self.made.iter_mut().for_each(|demand| demand.owing.remove(node));
+    }
+
+    pub fn seal(&mut self, receipts: NodeSet) {
+        self.finished_runs.values_mut().for_each(|run| run.steady = run.steady & receipts);
+    }
+}
+
+impl Ledger {
+    /// The demands that somebody has still to answer.
+    pub fn demands(&self) -> impl Iterator<Item = &OpenDemand> {
+        self.state.demands.made.iter().filter(|demand| !demand.owing.is_empty())
+    }
+
+    /// The runs that have succeeded, and can still be demanded.
+    pub fn finished_runs(&self) -> impl Iterator<Item = &FinishedRun> {
+        self.state.demands.finished_runs.values()
+    }
+
+    /// A job whose messages can be demanded now.
+    pub fn demandable(&self, id: JobId) -> Option<&Job> {
+        self.demandable_from(id).map(|(job, _)| job)
+    }
+
+    /// The same, and the block that opened it.
+    fn demandable_from(&self, id: JobId) -> Option<(&Job, u64)> {
+        let lately_failed = self.failed_job(id).filter(|it| self.since(it.ended) < self.tolerance());
+        let unfinished = self.job(id).or(lately_failed.map(|failed| &failed.work));
+        let finished = self.state.demands.finished_runs.get(&id);
+        unfinished.map(|work| (&work.job, work.height)).or(finished.map(|run| (&run.job, run.height)))
+    }
+
+    pub(crate) fn remember_finished_run(&mut self, OpenJob { job, height, .. }: OpenJob) {
+        let steady = self.slot(job.slot).map_or(NodeSet::EMPTY, |record| record.receipts) & self.present(job.epoch);
+        self.state.demands.finished_runs.insert(job.id, FinishedRun { job, steady, height, ended: self.state.time });
+    }
+
+    pub(crate) fn prune_demands(&mut self) {
+        let (now, kept) = (self.state.time, self.span(FINISHED_RUN_SLOTS));
+        self.state.demands.finished_runs.retain(|_, run| now.since(run.ended) < kept);
+        let mut made = std::mem::take(&mut self.state.demands.made);
+        made.retain(|demand| !demand.owing.is_empty() || self.demandable(demand.owed.job).is_some());
+        self.state.demands.made = made;
+    }
+
+    /// A message that the node has owed for longer than the tolerance.
+    pub(crate) fn overdue_demand(&self, node: NodeId) -> Option<Owed> {
+        let is_overdue = |it: &OpenDemand| self.beats() > it.beat + u64::from(self.terms().tolerance_slots) + 1;
+        self.demands().find(|it| it.owing.contains(node) && is_overdue(it)).map(|demand| demand.owed)
+    }
+
+    pub(crate) fn check_demand(&self, epoch: Epoch, by: NodeId, demand: &Demand) -> Checked {
+        let owed = demand.owed().ok_or_else(|| Rejection::invalid("the demand shows no round"))?;
+        let job = self.demandable(owed.job).map_or_else(|| self.known_job(owed.job).map(|work| &work.job), Ok)?;
+        valid_if(job.epoch == epoch && job.crew.members.contains(by), "only a member of the crew may demand")?;
+        obsolete_if(self.newly_accused(epoch, demand).is_empty(), "that has been demanded already")?;
+        let on_record = self.state.demands.made.iter().filter(|other| other.by == by).count();
+        obsolete_if(on_record >= MAX_DEMANDS, "the node has too many demands on record")?;
+        let signers = self.signers(epoch).ok_or(Rejection::Early("that epoch has not begun"))?;
+        demand.verify(&signers, job.crew).map(drop).map_err(Rejection::invalid)
+    }
+
+    /// A node is asked for one message of a job at most, and not at all if it has since said that it was away.
+    fn newly_accused(&self, epoch: Epoch, demand: &Demand) -> NodeSet {
+        let job = demand.owed().map(|owed| owed.job);
+        let earlier = self.state.demands.made.iter().filter(|other| Some(other.owed.job) == job);
+        let opened = job.and_then(|job| self.demandable_from(job)).map(|(_, height)| height);
+        let forgot = |&node: &NodeId| self.away_height(epoch, node) > opened;
+        let excused = demand.accused.iter().filter(forgot).collect();
+        earlier.fold((demand.accused & self.members(epoch)) - excused, |accused, other| accused - other.accused)
+    }
+
+    pub(crate) fn record_demand(&mut self, epoch: Epoch, by: NodeId, demand: &Demand) {
+        let (Some(owed), accused) = (demand.owed(), self.newly_accused(epoch, demand)) else { return };
+        let beat = self.beats();
+        self.state.demands.made.push(OpenDemand { epoch, owed, owing: accused, accused, by, beat });
+        self.bulletins.push(Bulletin::Demanded(epoch, accused, owed));
+    }
+
+    pub(crate) fn check_answer(&self, node: NodeId, owed: &Owed, answer: Option<&Signed<Header>>) -> Checked {
+        let demand = self.demands().find(|demand| demand.owed == *owed && demand.owing.contains(node));
+        let signers =
+            demand.and_then(|it| self.signers(it.epoch)).ok_or(Rejection::Obsolete("the node does not owe that"))?;
+        let author =
+            answer.map(|header| owed.verify_answer(&signers, header)).transpose().map_err(Rejection::invalid)?;
+        valid_if(author.is_none_or(|author| author == node), "the message is another node's")
+    }
+
+    pub(crate) fn record_answer(&mut self, epoch: Epoch, node: NodeId, owed: &Owed, supplied: bool) {
+        self.state.demands.made.iter_mut().filter(|it| it.owed == *owed).for_each(|it| it.owing.remove(node));
+        if !supplied {
+            self.count_absence(epoch, node);
+        }
+    }
+}
