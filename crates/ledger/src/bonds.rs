@@ -8,7 +8,7 @@
 //! loses the right to accuse. So each operator can cause two such checks in its life.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::{Arc, PoisonError};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;

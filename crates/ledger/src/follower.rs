@@ -23,8 +23,6 @@ const SILENCE: Duration = Duration::from_millis(500);
 /// The longest that it is given, when no source sends anything. A snapshot may be on its way.
 const LONGEST_SILENCE: Duration = Duration::from_secs(2);
 const RESEND: Duration = Duration::from_millis(300);
-/// Evidence is sent this often before the follower suspects that it is false.
-const EVIDENCE_RESENDS: u32 = 30;
 /// A follower whose last block is older than this is catching up.
 const FRESH: Duration = Duration::from_secs(1);
 /// Blocks that have overtaken others are kept up to this far ahead.
@@ -62,7 +60,6 @@ struct Pending {
     id: Digest,
     transaction: Transaction,
     resend: Time,
-    resends: u32,
 }
 
 /// What a follower tells its owner.
@@ -128,7 +125,7 @@ impl Follower {
             if self.pending.len() == MAX_PENDING {
                 self.pending.remove(0);
             }
-            self.pending.push(Pending { id, transaction, resend: now + RESEND, resends: 0 });
+            self.pending.push(Pending { id, transaction, resend: now + RESEND });
         }
         id
     }
@@ -228,21 +225,14 @@ impl Follower {
             if pending.resend > now {
                 return true;
             }
-            let checked = match &pending.transaction {
-                // Checking it in full can mean replaying a tape, which would hold up the owner.
-                Transaction::Evidence(epoch, evidence) if pending.resends < EVIDENCE_RESENDS => {
-                    self.ledger.check_at_stake(*epoch, evidence)
-                }
-                transaction => self.ledger.check(transaction),
-            };
-            match checked {
+            match self.ledger.check(&pending.transaction) {
                 Err(why) if matches!(why, Rejection::Obsolete(_)) || (why.is_final() && caught_up) => {
                     followed.push(Followed::Ended(pending.id, Some(why)));
                     return false;
                 }
                 _ => send(peers.clone(), LedgerMessage::Submit(pending.transaction.clone()), out),
             }
-            (pending.resend, pending.resends) = (now + RESEND, pending.resends.saturating_add(1));
+            pending.resend = now + RESEND;
             true
         });
         followed

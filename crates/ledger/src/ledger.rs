@@ -1,7 +1,7 @@
 //! Applying blocks, and taking snapshots.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -33,9 +33,6 @@ pub struct Ledger {
     head: Digest,
     /// Those of the block that is being applied.
     pub(crate) bulletins: Vec<Bulletin>,
-    /// The hash of the last evidence that verified. Replaying a tape is slow, and a validator checks a transaction
-    /// several times before it applies it. No answer depends on this.
-    pub(crate) last_proven: Arc<Mutex<Option<Digest>>>,
 }
 
 /// All that a snapshot holds.
@@ -111,19 +108,13 @@ impl Ledger {
             failed: BTreeMap::new(),
             crews: Crews::default(),
         };
-        Self { head: venue.id, venue, state, bulletins: Vec::new(), last_proven: Arc::default() }
+        Self { head: venue.id, venue, state, bulletins: Vec::new() }
     }
 
     /// The ledger at a certified checkpoint.
     pub fn restore(venue: Arc<Venue>, snapshot: &Snapshot) -> Result<Self, RestoreError> {
         let head = snapshot.verify(&venue)?.digest();
-        Ok(Self {
-            venue,
-            state: borsh::from_slice(&snapshot.state)?,
-            head,
-            bulletins: Vec::new(),
-            last_proven: Arc::default(),
-        })
+        Ok(Self { venue, state: borsh::from_slice(&snapshot.state)?, head, bulletins: Vec::new() })
     }
 
     /// Whether a transaction would take effect at the start of the next block.
