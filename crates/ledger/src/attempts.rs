@@ -220,7 +220,7 @@ impl Ledger {
             match attempt.crew.mode {
                 // An attempt that started late is not its crew's fault.
                 _ if self.since(attempt.opened) < self.span(self.terms().deadline_slots) / 2 => {}
-                Mode::Whole => self.blame(attempt.crew.members, attempt.opened),
+                Mode::Whole => self.blame(attempt.crew.members, attempt.opened, Duration::ZERO),
                 Mode::Vouched if attempt.crew.members.len() < NODES => {
                     self.state.crews.stuck = Some(attempt.crew.members);
                 }

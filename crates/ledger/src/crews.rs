@@ -3,8 +3,9 @@
 //! A failed job rarely shows who is at fault, but it gives a **conflict**: some nodes of which at least one is. Nothing
 //! here ever costs a bond, so it may rest on one node's word. The conflict then includes that node.
 //!
-//! - A crew that makes stock is as large as it can be without holding a whole conflict. A conflict is heeded twice as
-//!   long each time that it recurs, so an honest node is soon back, and one that keeps spoiling jobs is not.
+//! - A crew that makes stock is as large as it can be without holding a whole conflict. A conflict is heeded for as
+//!   long as its job took, and twice as long each time that it recurs. So an honest node is soon back, and one that keeps
+//!   spoiling or stalling jobs leaves the others time to make up the stock.
 //! - A triple is kept until it fails. The next is the one that is clean in the most cases, of all the ways in which
 //!   two faulty nodes could explain the conflicts. Among seven that finds a clean triple within five tries.
 
@@ -71,14 +72,15 @@ impl Crews {
     }
 
     /// At least one of `nodes` has spoilt or stalled a job that was `opened` then.
-    pub fn blame(&mut self, nodes: NodeSet, opened: Time, now: Time, slot: Duration) {
+    pub fn blame(&mut self, nodes: NodeSet, opened: Time, now: Time, slot: Duration, wasted: Duration) {
         self.triple.take_if(|triple| triple.covers(nodes));
         let earlier = self.conflicts.iter().filter(|conflict| conflict.nodes == nodes);
         // One stall ends several jobs.
         if nodes.is_empty() || earlier.clone().any(|conflict| conflict.at > opened) {
             return;
         }
-        let heeded_until = now + slot * (1 << earlier.count().min(MAX_DOUBLINGS));
+        let heeded_until =
+            now + (slot.max(wasted) * (1 << earlier.count().min(MAX_DOUBLINGS))).min(slot * (1 << MAX_DOUBLINGS));
         if self.conflicts.len() == MAX_CONFLICTS {
             self.conflicts.pop_front();
         }
@@ -163,7 +165,7 @@ mod tests {
         let conflicts = (1..=SMALL_CREW).flat_map(|size| triple.subsets(size)).filter(|&it| !(it & faulty).is_empty());
         let after = |conflict| {
             let mut crews = crews.clone();
-            crews.blame(conflict, Time(tries), Time(tries), Duration::ZERO);
+            crews.blame(conflict, Time(tries), Time(tries), Duration::ZERO, Duration::ZERO);
             worst_tries(&crews, faulty, tries + 1)
         };
         assert!(tries < 10);

@@ -8,6 +8,7 @@
 //! sheet or a join is never void, as its seeds would strip the padding from live commitments. A spoilt run or proof
 //! gets an **inquiry**, once five nodes answer.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -46,6 +47,13 @@ impl FailedJob {
     pub fn is_void(&self) -> bool {
         self.spoilt && matches!(self.work.job.task, Task::MakeTape(_))
     }
+}
+
+/// A conflict for each of `among` that has not said what most have. Of three who say the same, one is honest.
+fn dissenters<T: PartialEq>(said: &BTreeMap<NodeId, T>, among: NodeSet) -> Vec<NodeSet> {
+    let most = commonest(said).map_or(NodeSet::EMPTY, |(_, by)| by);
+    let doubted = if most.len() >= SMALL_CREW { NodeSet::EMPTY } else { most };
+    (among - most).iter().map(|node| doubted | node.into()).collect()
 }
 
 impl Ledger {
@@ -89,8 +97,10 @@ impl Ledger {
                     self.finish(id);
                 }
             } else if let Some(conflicts) = self.why_hopeless(work, waited) {
-                let opened = work.job.opened;
-                conflicts.into_iter().for_each(|nodes| self.blame(nodes, opened));
+                // Whoever has gone is seen to have gone at once, and wastes little.
+                let (opened, has_wasted) = (work.job.opened, self.gone_from(work).is_empty());
+                let wasted = if has_wasted { self.since(opened) } else { Duration::ZERO };
+                conflicts.into_iter().for_each(|nodes| self.blame(nodes, opened, wasted));
                 self.fail(id);
             }
         }
@@ -118,19 +128,27 @@ impl Ledger {
         if mode == Mode::Vouched {
             return ((members - gone - gave_up).len() < FULL_CREW || timed_out).then(Vec::new);
         }
-        // A triple is replaced at once. In a larger crew the others get a moment to say whom they suspect.
-        let heard_enough = members.len() == SMALL_CREW || gave_up.len() >= SMALL_CREW || waited >= self.span(1) / 4;
-        let disagree = commonest(&work.asked).is_some_and(|(_, by)| by.len() < work.asked.len());
+        // A triple is replaced at once. In a larger crew the others get a moment to say whom they suspect, and so does
+        // one that is said to have stalled.
+        let has_stalled = work.gave_up.values().any(|failure| matches!(failure, Failure::Stalled(_)));
+        let is_plain = members.len() == SMALL_CREW || (gave_up.len() >= SMALL_CREW && !has_stalled);
+        let heard_enough = is_plain || waited >= self.span(1) / 4;
+        let dissent = dissenters(&work.asked, work.asked.keys().copied().collect());
         let patience = if self.is_urgent(work) { self.span(2) } else { self.tolerance() };
-        let asked: NodeSet = work.asked.keys().copied().collect();
-        let kept_waiting = asked != members && work.first_ask.is_some_and(|at| self.since(at) >= patience);
+        // Members ask for a permit within moments of each other, as all have just confirmed the transcript.
+        let asked_for = work.first_ask.map_or(Duration::ZERO, |at| self.since(at));
+        let is_held_up = work.asked.len() < members.len() && asked_for >= patience.min(self.tolerance() / 2);
         if !gone.is_empty() {
             Some((gone & self.members(work.job.epoch)).iter().map(NodeSet::from).collect())
         } else if !gave_up.is_empty() && heard_enough {
             Some(self.conflicts_of(work))
-        } else if kept_waiting && asked.len() >= SMALL_CREW {
-            Some((members - asked).iter().map(NodeSet::from).collect())
-        } else if kept_waiting || disagree || timed_out || waited >= patience {
+        } else if !dissent.is_empty() {
+            Some(dissent)
+        } else if is_held_up {
+            Some(dissenters(&work.asked, members))
+        } else if waited >= patience {
+            Some(dissenters(&work.done, members))
+        } else if timed_out {
             Some(vec![members])
         } else {
             None
@@ -142,7 +160,18 @@ impl Ledger {
         let reports = work.gave_up.iter().map(|(&node, &failure)| (NodeSet::from(node), failure));
         // Of three who say the same, one is honest.
         let corroborated = commonest(&work.gave_up).filter(|(_, by)| by.len() >= SMALL_CREW);
-        let reports: Vec<_> = corroborated.map_or_else(|| reports.collect(), |(&said, _)| vec![(NodeSet::EMPTY, said)]);
+        let reports: Vec<_> = match corroborated {
+            // A member that keeps its part from one peer alone makes all the rest wait for that peer.
+            Some((&Failure::Stalled(nodes), _)) if !(nodes & members).is_empty() => {
+                let excuse = |node: NodeId| match work.gave_up.get(&node) {
+                    Some(&own @ Failure::Stalled(_)) => (node.into(), own),
+                    _ => (NodeSet::EMPTY, Failure::Stalled(node.into())),
+                };
+                (nodes & members).iter().map(excuse).collect()
+            }
+            Some((&said, _)) => vec![(NodeSet::EMPTY, said)],
+            None => reports.collect(),
+        };
         let first_loss = matches!(work.job.task, Task::Prove(slot) if self.slot(slot).is_some_and(|it| !it.was_rerun));
         let conflicts = |(reporter, failure): (NodeSet, Failure)| match failure {
             Failure::Stalled(nodes) if !(nodes & members).is_empty() => {
@@ -158,9 +187,10 @@ impl Ledger {
         reports.into_iter().flat_map(conflicts).collect()
     }
 
-    pub(crate) fn blame(&mut self, nodes: NodeSet, opened: Time) {
+    /// The nodes are not put together again for at least as long as they have `wasted`.
+    pub(crate) fn blame(&mut self, nodes: NodeSet, opened: Time, wasted: Duration) {
         let slot = self.span(1);
-        self.state.crews.blame(nodes, opened, self.state.time, slot);
+        self.state.crews.blame(nodes, opened, self.state.time, slot, wasted);
     }
 
     /// Ends a job that has made nothing.
