@@ -129,11 +129,17 @@ impl Outbox {
         if slot <= self.slot {
             return BTreeMap::new();
         }
-        let mut skipped = self.take_before(slot);
-        let drafted = self.draft.take().into_iter().flat_map(|draft| draft.orders).enumerate();
-        skipped.extend(drafted.filter_map(|(trader, order)| Some(((self.slot, trader), order?))));
+        let skipped = self.withdraw_before(slot);
         self.slot = slot;
         skipped
+    }
+
+    /// Takes back the orders that are waiting for slots before `slot`.
+    pub fn withdraw_before(&mut self, slot: Slot) -> BTreeMap<(Slot, usize), Order> {
+        let mut withdrawn = self.take_before(slot);
+        let drafted = self.draft.take_if(|_| self.slot < slot).into_iter().flat_map(|draft| draft.orders).enumerate();
+        withdrawn.extend(drafted.filter_map(|(trader, order)| Some(((self.slot, trader), order?))));
+        withdrawn
     }
 
     fn take_before(&mut self, slot: Slot) -> BTreeMap<(Slot, usize), Order> {

@@ -5,7 +5,9 @@
 //! all of these: the end of that wait, half a slot after the ledger's latest time during it, and the last on its disk.
 //! A pad could be used twice only if the disk, the clock and every relay failed it together.
 
-use qm_market::{Account, Slot};
+use std::collections::BTreeMap;
+
+use qm_market::{Account, Order, Slot};
 use qm_primitives::Time;
 use qm_protocol::{ACCOUNTS_PER_MESSAGE, Epoch, Message, Schedule, ToRelay};
 
@@ -71,8 +73,22 @@ impl Client {
     /// Leaves out the slots before `first`. Their orders end as `missed`, unless an earlier life may have sent others
     /// in their place.
     fn skip_to(&mut self, first: Slot, out: &mut Out) {
+        let skipped = self.outbox.skip_to(first);
+        self.end_unsent(skipped, out);
+    }
+
+    /// A clock that is slow may not have reached a slot's send time when its verdict comes. The slot's orders must be
+    /// answered with it all the same.
+    pub(crate) fn overtake(&mut self, decided: Slot, out: &mut Out) {
+        if self.outbox.slot() <= decided {
+            let overtaken = self.outbox.withdraw_before(decided.next());
+            self.end_unsent(overtaken, out);
+        }
+    }
+
+    fn end_unsent(&mut self, orders: BTreeMap<(Slot, usize), Order>, out: &mut Out) {
         let traders = self.wallet.traders.len();
-        for ((slot, trader), order) in self.outbox.skip_to(first) {
+        for ((slot, trader), order) in orders {
             if self.clock.is_some_and(|clock| clock.has_sent) && slot >= self.next {
                 let unsent = || Sent { epoch: Epoch(0), words: vec![None; traders], orders: None };
                 let sent = self.sent.entry(slot).or_insert_with(unsent);

@@ -37,10 +37,14 @@ impl Client {
     /// Reports every slot that is complete, in order.
     pub(crate) fn deliver(&mut self, now: Time, out: &mut Out) {
         while let Some(inbox) = self.inboxes.get_mut(&self.next) {
+            let is_decided = inbox.verdict.is_some();
             for relay in inbox.check_nonces(&self.epochs) {
                 self.blame(relay, RelayFault::Nonces, out);
             }
             let slot = self.next;
+            if is_decided {
+                self.overtake(slot, out);
+            }
             let Some(reading) = self.reading(slot) else { return };
             let (keys, (settled, troubles)) = (reading.keys(), reading.read(now));
             out.push(report(Report::Settled(Arc::new(settled))));
