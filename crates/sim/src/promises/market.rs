@@ -72,17 +72,16 @@ fn order_is_the_traders_own(record: &Record, slot: Slot, told: &TraderOutcome, b
     const ONCE: &str = "a placed order is answered exactly once";
     let (trader, client) = (told.trader, Role::of(told.trader));
     let asked = record.asked.get(&(slot, trader)).copied();
-    promise!(
-        broken,
-        ONCE,
-        told.order.is_none() || told.order == asked,
-        "slot {slot} has an order that {trader} never gave"
-    );
+    let crashed = record.plan.faults_of(client).any(|fault| matches!(fault.harm, Harm::Kill(_)));
+    // A client that crashed reads the order back from its packet, where one that is out of bounds has lost its fields.
+    let matching = &record.ledger.venue().matching;
+    let as_sent = matching.decode(matching.encode(asked, 0));
+    let is_own = told.order.is_none() || told.order == asked || crashed && told.order == as_sent;
+    promise!(broken, ONCE, is_own, "slot {slot} has {:?}, which {trader} never gave", told.order);
 
     let mut reports = record.reports.get(&client).into_iter().flatten();
     let queued = reports.any(|(_, report)| matches!(*report, Report::Queued(who, at) if (who, at) == (trader, slot)));
     // A client that crashed may have lost an order that it had not sent, or that was not in the slot.
-    let crashed = record.plan.faults_of(client).any(|fault| matches!(fault.harm, Harm::Kill(_)));
     let is_forgotten = queued && told.order.is_none();
     let is_excused = crashed && matches!(told.outcome.status, Status::Missed | Status::Refused);
     promise!(broken, ONCE, !is_forgotten || is_excused, "trader {trader}'s order for slot {slot} was forgotten");
