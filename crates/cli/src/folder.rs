@@ -1,5 +1,6 @@
 //! A process's folder: `config.toml`, `key`, and `data/`.
 
+use std::collections::BTreeMap;
 use std::fs::{self, OpenOptions};
 use std::io::Write;
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
@@ -25,6 +26,9 @@ pub struct Config {
     pub threads: Option<usize>,
     /// How many callers may be connected, besides the venue's own servers.
     pub guests: Option<usize>,
+    /// For some of the addresses in the genesis file, what to dial instead, such as a proxy.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub via: BTreeMap<String, String>,
 }
 
 /// Everything that one process keeps.
@@ -35,7 +39,7 @@ impl Folder {
     /// Makes a folder with these settings and keys.
     pub fn create(path: PathBuf, config: &Config, secrets: &[Secrets]) -> Result<Self> {
         fs::create_dir_all(&path).with_context(|| format!("cannot make {}", path.display()))?;
-        fs::write(path.join("config.toml"), toml::to_string(config)?)?;
+        Self(path.clone()).configure(config)?;
         let mut text = Zeroizing::new(String::with_capacity(65 * secrets.len()));
         for secret in secrets {
             text.push_str(&Zeroizing::new(hex::encode(secret.seed())));
@@ -44,6 +48,11 @@ impl Folder {
         let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path.join("key"))?;
         file.write_all(text.as_bytes())?;
         Ok(Self(path))
+    }
+
+    /// Writes `config.toml`.
+    pub fn configure(&self, config: &Config) -> Result<()> {
+        Ok(fs::write(self.0.join("config.toml"), toml::to_string(config)?)?)
     }
 
     /// Reads `config.toml`.

@@ -1,6 +1,7 @@
 //! The commands of the `quillmark` program.
 
 mod audit;
+mod capture;
 mod client;
 mod daemon;
 mod demo;
@@ -55,6 +56,8 @@ enum Command {
     Audit(audit::Audit),
     /// Check one piece of evidence offline, and explain it
     Verify(audit::Verify),
+    /// Record the traffic of a trader, a maker, a relay and a node, and try to tell orders from cover
+    Capture(capture::Capture),
     /// Run a compute node
     Node(Home),
     /// Run a relay
@@ -64,6 +67,9 @@ enum Command {
     /// One process of a staged venue, which its host may harm
     #[command(hide = true)]
     Perform { machine: PathBuf, member: stage::Member },
+    /// One trader of a capture
+    #[command(hide = true)]
+    Subject(Home),
 }
 
 #[derive(clap::Args)]
@@ -109,6 +115,8 @@ impl Command {
             Self::Replay(replay) => replay.run().await,
             Self::Audit(audit) => audit.run().await,
             Self::Verify(verify) => verify.run(),
+            Self::Capture(capture) => capture.run().await,
+            Self::Subject(home) => capture::trade(Folder(home.folder)).await,
             Self::Node(home) => Server::open(Folder(home.folder))?.run_node(|node| node).await,
             Self::Relay(home) => Server::open(Folder(home.folder))?.run_relay().await,
             Self::Validator(home) => Server::open(Folder(home.folder))?.run_validator().await,

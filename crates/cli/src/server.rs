@@ -39,6 +39,7 @@ impl Server {
         allow_many_sockets();
         let mut settings = Settings::new(secrets.identity.clone(), venue.id);
         settings.bounds.guests = config.guests.unwrap_or(settings.bounds.guests);
+        settings.via = config.via.clone();
         Ok(Self { settings, folder, config, venue, secrets })
     }
 

@@ -153,7 +153,8 @@ async fn dial(links: &Arc<Links>, peer: Peer, endpoint: &Endpoint) -> io::Result
 
 /// A connection to the holder of the endpoint's key, and to nobody else.
 async fn call(links: &Links, endpoint: &Endpoint) -> io::Result<Stream> {
-    let addresses: Vec<_> = within(PATIENCE, tokio::net::lookup_host(&endpoint.address)).await?.collect();
+    let address = links.via.get(&endpoint.address).unwrap_or(&endpoint.address);
+    let addresses: Vec<_> = within(PATIENCE, tokio::net::lookup_host(address)).await?.collect();
     let socket = within(SYN_PATIENCE, TcpStream::connect(&*addresses)).await?;
     match within(PATIENCE, links.tls.connect(socket)).await? {
         (stream, key) if key == endpoint.key => Ok(stream),

@@ -3,7 +3,7 @@
 //! Every event is passed to the core while the table is locked. So the core sees `Connected`, a link's messages and
 //! `Disconnected` in that order, and never a message of an old link after the start of a new one.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::sync::Arc;
 
@@ -34,6 +34,7 @@ pub(crate) struct Links {
     pub venue: Digest,
     /// A process that listens is a server, and its calls have a bulk lane.
     pub is_server: bool,
+    pub via: BTreeMap<String, String>,
     pub tls: Tls,
     pub cable: Cable,
     pub meter: Meter,
@@ -71,6 +72,7 @@ impl Links {
             key: settings.identity.public(),
             venue: settings.venue,
             is_server: settings.listen.is_some(),
+            via: settings.via,
             tls: Tls::new(settings.identity).map_err(io::Error::other)?,
             cable: settings.cable,
             meter: settings.meter,

@@ -1,5 +1,6 @@
 //! The handle that a program holds on a running core.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, mpsc::Sender, mpsc::channel};
 
@@ -51,6 +52,8 @@ pub struct Settings {
     pub venue: Digest,
     /// The `host:port` at which it takes calls. A client has none.
     pub listen: Option<String>,
+    /// For some peers' listed addresses, what to dial instead, such as a proxy. The peer must still prove its key.
+    pub via: BTreeMap<String, String>,
     /// Its limits.
     pub bounds: Bounds,
     /// Keep a clone to cut the process off.
@@ -66,6 +69,7 @@ impl Settings {
             identity,
             venue,
             listen: None,
+            via: BTreeMap::new(),
             bounds: Bounds::default(),
             cable: Cable::default(),
             meter: Meter::default(),

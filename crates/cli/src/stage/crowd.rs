@@ -16,7 +16,7 @@ use tracing::{info, warn};
 
 use super::prepare::Script;
 use super::{Member, Part, Plan, Role};
-use crate::client::{next_report, start_client};
+use crate::client::{next_report, start_client_via};
 use crate::folder::Folder;
 
 /// One client's report, and when it came.
@@ -61,9 +61,10 @@ pub async fn play(folder: &Folder, member: Member, plan: &Plan, part: &Part, met
     };
 
     let (reporter, mut reports) = mpsc::channel::<Heard>(1024);
-    let mut clients = Vec::new();
+    let (mut clients, via) = (Vec::new(), folder.config()?.via);
     for (number, wallet) in wallets.into_iter().enumerate() {
-        let (mut client, reporter) = (start_client(&venue, wallet, member.index + number, meter)?, reporter.clone());
+        let mut client = start_client_via(&venue, wallet, member.index + number, meter, via.clone())?;
+        let reporter = reporter.clone();
         clients.push(client.notes());
         tokio::spawn(async move {
             loop {

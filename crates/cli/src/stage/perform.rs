@@ -55,7 +55,7 @@ fn share_of_cores(plan: &Plan) -> usize {
 }
 
 /// Also makes sure that this process ends with its host.
-fn obey_host(cable: Cable) -> Result<()> {
+pub fn obey_host(cable: Cable) -> Result<()> {
     // The end of the pipe would do, but not for a process that is paused.
     #[cfg(target_os = "linux")]
     rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;

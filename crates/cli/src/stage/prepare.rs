@@ -119,10 +119,10 @@ pub fn prepare(
         for &member in &machine.members {
             let config = Config {
                 genesis: "../genesis.json".into(),
-                listen: None,
                 monitor: machine.port(member).map(|port| format!("127.0.0.1:{}", port + 2)),
                 threads: staging.threads,
                 guests: (member.role == Role::Relay).then_some(workload.traders.len() + workload.makers.len() + 2_000),
+                ..Config::default()
             };
             write_member(workload, layout, keyring, member, &config, &folder)?;
         }
