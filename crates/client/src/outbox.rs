@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use qm_market::{Order, Slot};
+use qm_market::{Asset, Lots, Order, Price, Side, Slot};
 use qm_matching::{Matching, PACKET_WORDS};
 use qm_mpc::Shares;
 use qm_protocol::{Epoch, Packet, PacketWords};
@@ -28,7 +28,24 @@ pub(crate) struct Sent {
     /// `None` for a packet that never went.
     pub words: Vec<Option<PacketWords>>,
     /// `None` if an earlier life sent the packets. Its orders are then their words less the pads.
-    pub orders: Option<Vec<Option<Order>>>,
+    pub orders: Option<Orders>,
+}
+
+/// Each trader's order for one slot, or `None` for cover. It is wiped when dropped.
+pub(crate) struct Orders(pub Vec<Option<Order>>);
+
+impl Orders {
+    pub fn none(traders: usize) -> Self {
+        Self(vec![None; traders])
+    }
+}
+
+impl Drop for Orders {
+    fn drop(&mut self) {
+        // `None` would overwrite only the tag.
+        self.0.fill(Some(Order { asset: Asset(0), side: Side::Buy, size: Lots(0), limit: Price(0) }));
+        zeroize::optimization_barrier(self.0.as_slice());
+    }
 }
 
 pub(crate) struct Outbox {
@@ -45,7 +62,7 @@ pub(crate) struct Outbox {
 struct Draft {
     /// One for each trader, whether it goes into cover or an order.
     salts: Vec<u64>,
-    orders: Vec<Option<Order>>,
+    orders: Orders,
     words: Shares,
     pads: Option<(Epoch, Vec<Shares>)>,
 }
@@ -76,7 +93,7 @@ impl Outbox {
             return Err(Declined::TooLate(slot));
         }
         match self.draft.as_mut().filter(|_| slot == self.slot) {
-            Some(draft) if draft.orders[trader].is_some() => return Err(Declined::Taken(slot)),
+            Some(draft) if draft.orders.0[trader].is_some() => return Err(Declined::Taken(slot)),
             Some(draft) => draft.write(&self.matching, trader, Some(order)),
             None if self.later.contains_key(&(slot, trader)) => return Err(Declined::Taken(slot)),
             None if self.later.len() >= MOST_LATER => return Err(Declined::Full),
@@ -97,14 +114,14 @@ impl Outbox {
     fn new_draft(&mut self) -> Draft {
         let mut draft = Draft {
             salts: (0..self.traders).map(|_| self.random.next_u64()).collect(),
-            orders: vec![None; self.traders],
+            orders: Orders::none(self.traders),
             words: Shares::zeros(self.traders * PACKET_WORDS),
             pads: None,
         };
-        (0..self.traders).for_each(|trader| draft.write(&self.matching, trader, None));
         for ((_, trader), order) in self.take_before(self.slot.next()) {
-            draft.write(&self.matching, trader, Some(order));
+            draft.orders.0[trader] = Some(order);
         }
+        (0..self.traders).for_each(|trader| draft.write(&self.matching, trader, draft.orders.0[trader]));
         draft
     }
 
@@ -137,7 +154,8 @@ impl Outbox {
     /// Takes back the orders that are waiting for slots before `slot`.
     pub fn withdraw_before(&mut self, slot: Slot) -> BTreeMap<(Slot, usize), Order> {
         let mut withdrawn = self.take_before(slot);
-        let drafted = self.draft.take_if(|_| self.slot < slot).into_iter().flat_map(|draft| draft.orders).enumerate();
+        let draft = self.draft.take_if(|_| self.slot < slot);
+        let drafted = draft.iter().flat_map(|draft| &draft.orders.0).copied().enumerate();
         withdrawn.extend(drafted.filter_map(|(trader, order)| Some(((self.slot, trader), order?))));
         withdrawn
     }
@@ -152,14 +170,14 @@ impl Draft {
     fn write(&mut self, matching: &Matching, trader: usize, order: Option<Order>) {
         let words = matching.encode(order, self.salts[trader]);
         self.words[trader * PACKET_WORDS..][..PACKET_WORDS].copy_from_slice(&words);
-        self.orders[trader] = order;
+        self.orders.0[trader] = order;
     }
 
     /// The pads under these keys. Those made ahead are thrown away if a new committee has been heard of since.
     fn pad(&mut self, slot: Slot, keys: &EpochKeys) -> &Vec<Shares> {
         let epoch = keys.committee.epoch;
         self.pads.take_if(|(made_for, _)| *made_for != epoch);
-        let traders = keys.parties[..self.orders.len()].par_iter().with_min_len(GRAIN);
+        let traders = keys.parties[..self.salts.len()].par_iter().with_min_len(GRAIN);
         &self.pads.get_or_insert_with(|| (epoch, traders.map(|keys| keys.pad(slot.0, PACKET_WORDS)).collect())).1
     }
 }

@@ -112,7 +112,7 @@ impl Reading<'_> {
     fn order(&self, index: usize) -> Option<Order> {
         let (own, sealed) = (self.own(index), self.sealed(index));
         let (words, keys) = match self.sent.filter(|_| sealed.is_none() || sealed == own) {
-            Some(Sent { orders: Some(orders), .. }) => return orders[index],
+            Some(Sent { orders: Some(orders), .. }) => return orders.0[index],
             Some(sent) => (own?, self.client.epochs.keys(sent.epoch)?),
             None => (sealed?, self.result.as_ref()?.keys),
         };

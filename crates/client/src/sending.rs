@@ -12,7 +12,7 @@ use qm_primitives::Time;
 use qm_protocol::{ACCOUNTS_PER_MESSAGE, Epoch, Message, Schedule, ToRelay};
 
 use crate::client::{Clock, report};
-use crate::outbox::Sent;
+use crate::outbox::{Orders, Sent};
 use crate::{Client, Declined, Out, Report, Trouble};
 
 /// A client that hears nothing forgets what it sent this long ago. Relays do not keep slots for so long.
@@ -92,7 +92,7 @@ impl Client {
             if self.clock.is_some_and(|clock| clock.has_sent) && slot >= self.next {
                 let unsent = || Sent { epoch: Epoch(0), words: vec![None; traders], orders: None };
                 let sent = self.sent.entry(slot).or_insert_with(unsent);
-                sent.orders.get_or_insert_with(|| vec![None; traders])[trader] = Some(order);
+                sent.orders.get_or_insert_with(|| Orders::none(traders)).0[trader] = Some(order);
             } else {
                 let account = Account::Trader(self.wallet.traders[trader]);
                 out.push(report(Report::Declined(account, Declined::TooLate(slot))));

@@ -8,6 +8,7 @@
 //!
 //! The list of all outcomes is the parties' words in the order of their numbers.
 
+use std::hint::black_box;
 use std::ops::Range;
 
 use p3_field::{PrimeCharacteristicRing, PrimeField32};
@@ -69,23 +70,22 @@ impl Matching {
     }
 
     /// A maker's report, and its word for a [`crate::StatementReader`].
+    ///
+    /// No branch depends on what traded. A relay chooses when a client reads this, and so could time it.
     pub fn read_report(&self, words: &[Word]) -> Result<(Report, Word), Garbled> {
         let (&statement, rest) = words.split_last().filter(|_| words.len() == self.report_words()).ok_or(Garbled)?;
         let (books, short) = rest.split_at(self.limits.book_count());
-        let mut report = Report::default();
-        for (book, word) in self.limits.books().zip(books) {
+        let mut is_sound = true;
+        let lines = keep_flagged(self.limits.books().zip(books).map(|(book, word)| {
             let (fills, lots) = (word.as_canonical_u32() % FILL_COUNTS, word.as_canonical_u32() / FILL_COUNTS);
             let (least, most) = self.limits.sizes(book);
-            if !(fills * least.0..=fills * most.0).contains(&lots) {
-                return Err(Garbled);
-            }
-            report.lines.extend((fills > 0).then_some(ReportLine { book, fills: fills as u8, lots: Lots(lots) }));
-        }
+            is_sound &= black_box(lots.wrapping_sub(fills * least.0) <= fills * (most.0 - least.0));
+            (ReportLine { book, fills: fills as u8, lots: Lots(lots) }, fills > 0)
+        }));
         let is_short =
             |at: usize| short[at / SHORT_BITS_PER_WORD].as_canonical_u32() >> (at % SHORT_BITS_PER_WORD) & 1 == 1;
-        let holdings = Holding::all(self.limits.assets).enumerate();
-        report.short = holdings.filter_map(|(at, holding)| is_short(at).then_some(holding)).collect();
-        Ok((report, statement))
+        let short = keep_flagged(Holding::all(self.limits.assets).enumerate().map(|(at, it)| (it, is_short(at))));
+        is_sound.then_some((Report { lines, short }, statement)).ok_or(Garbled)
     }
 
     /// From the public party's words: whether each of the slot's transfers took effect. Spare entries are true.
@@ -93,4 +93,16 @@ impl Matching {
         let is_sound = words.len() == self.shape.transfers as usize && words.iter().all(|&word| word <= Word::ONE);
         is_sound.then(|| words.iter().map(|&word| word == Word::ONE).collect()).ok_or(Garbled)
     }
+}
+
+/// The items whose flags are set, in order. It allocates as much, and writes as often, however many those are.
+fn keep_flagged<T: Copy>(flagged: impl Iterator<Item = (T, bool)>) -> Vec<T> {
+    let (mut items, flags): (Vec<T>, Vec<bool>) = flagged.unzip();
+    let mut kept = 0;
+    for (at, flag) in flags.into_iter().enumerate() {
+        items[kept] = items[at];
+        kept += black_box(usize::from(flag));
+    }
+    items.truncate(kept);
+    items
 }

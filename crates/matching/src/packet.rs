@@ -8,6 +8,8 @@
 //!
 //! Guards are zero. They let the circuit read the fields above them in one round.
 
+use std::hint::black_box;
+
 use p3_field::{PrimeCharacteristicRing, PrimeField32};
 use qm_circuit::kernel::quadratic_characters;
 use qm_market::{Asset, BANDS, Book, Lots, MAX_ASSETS, Order, PRICE_BOUND, Price, Side};
@@ -40,7 +42,10 @@ impl Matching {
     /// `random` must be fresh, secret and uniform. An order outside the venue's limits comes back `invalid`.
     pub fn encode(&self, order: Option<Order>, random: u64) -> [Word; PACKET_WORDS] {
         let is_real = Choice::from(u8::from(order.is_some()));
-        let Order { asset, side, size: Lots(size), limit: Price(limit) } = order.unwrap_or(INVALID);
+        // `unwrap_or` on the order itself compiles to a jump. A choice between two addresses on the stack does not.
+        let stand_in = black_box(INVALID);
+        let &Order { asset, side, size: Lots(size), limit: Price(limit) } =
+            black_box(order.as_ref().unwrap_or(&stand_in));
         let root = Word::new(1 + ((u128::from(random) * u128::from(MODULUS - 1)) >> 64) as u32);
         let flag = root.square() * Word::new(u32::conditional_select(&1, &(MODULUS - 1), is_real));
 
