@@ -2,6 +2,17 @@
 //!
 //! `docs/market.md` states the rules in words, and [`plain`] states them in code.
 
+/// Orders and what came of them are the very things that the venue hides, so they must not reach a log by accident.
+macro_rules! opaque_debug {
+    ($($name:ident),+) => {$(
+        impl std::fmt::Debug for $name {
+            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                f.write_str(concat!(stringify!($name), "(..)"))
+            }
+        }
+    )+};
+}
+
 mod account;
 mod board;
 mod order;

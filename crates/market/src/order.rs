@@ -97,12 +97,7 @@ impl Order {
     }
 }
 
-/// An order is the very thing that the venue hides, so it must not reach a log by accident.
-impl fmt::Debug for Order {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("Order(..)")
-    }
-}
+opaque_debug!(Order);
 
 /// Why an order would come back `invalid`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -56,8 +56,10 @@ impl fmt::Display for Status {
     }
 }
 
+opaque_debug!(Fill, Outcome, ReportLine, Report);
+
 /// With whom, and at what price, an order traded.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Fill {
     /// The other party.
     pub maker: MakerId,
@@ -66,7 +68,7 @@ pub struct Fill {
 }
 
 /// A trader's answer for one slot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Outcome {
     /// What became of its order.
     pub status: Status,
@@ -87,7 +89,7 @@ impl Outcome {
 }
 
 /// What one of a maker's quotes traded in one slot, at the quote's price.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct ReportLine {
     /// The quote's book.
     pub book: Book,
@@ -98,7 +100,7 @@ pub struct ReportLine {
 }
 
 /// A maker's answer for one slot. It never says who traded.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Report {
     /// The quotes that traded, in the order of their books.
     pub lines: Vec<ReportLine>,

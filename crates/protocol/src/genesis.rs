@@ -75,7 +75,7 @@ pub struct Terms {
 }
 
 impl Terms {
-    /// The usual terms, for slots of this length.
+    /// The usual terms, for slots of this length. The floor is the least that means anything: see [`Self::usual_floor`].
     pub fn new(slot_ms: u32) -> Self {
         let slots_in = |ms: u32, least: u32| ms.div_ceil(slot_ms.max(1)).max(least);
         Self {
@@ -89,6 +89,14 @@ impl Terms {
             floor_traders: 2,
             bond: 1_000_000,
         }
+    }
+
+    /// The usual floor for a venue that opens with this many traders: a quarter of them.
+    ///
+    /// Relays can shut out all but the floor, so it should be well above the number of accounts that one party could
+    /// control. But the venue stops when fewer are connected.
+    pub fn usual_floor(traders: u32) -> u32 {
+        (traders / 4).max(2).min(traders)
     }
 
     /// The length of this many slots.

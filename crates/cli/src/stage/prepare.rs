@@ -146,7 +146,7 @@ fn blueprint(workload: &Workload, layout: &Layout, staging: &Staging, peak: u32)
         terms: Terms {
             opening_stock_slots: stock,
             stock_slots: stock,
-            floor_traders: terms.floor_traders.min(traders),
+            floor_traders: Terms::usual_floor(traders),
             ..terms
         },
         nodes: layout.addresses(Role::Node).try_into().ok().context("a venue has seven nodes")?,

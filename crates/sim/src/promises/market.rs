@@ -56,7 +56,8 @@ pub fn answers_follow_the_rules(record: &Record, broken: &mut Vec<Broken>) {
         for (&trader, told) in &told {
             let index = trader.0 as usize;
             let due = if present[index] { answers.outcomes[index] } else { Outcome::unfilled(Status::Missed) };
-            promise!(broken, RULES, told.outcome == due, "slot {slot} told {trader} {:?}, not {due:?}", told.outcome);
+            let [was, right] = [told.outcome, due].map(|it| (it.status, it.fill.map(|fill| (fill.maker, fill.price))));
+            promise!(broken, RULES, told.outcome == due, "slot {slot} told {trader} {was:?}, not {right:?}");
         }
         for told in of_slot(Role::Makers).into_iter().flat_map(|settled| &settled.makers) {
             let is_right = told.report == answers.reports[usize::from(told.maker.0)];
