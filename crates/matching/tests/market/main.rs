@@ -6,6 +6,7 @@ mod collusion;
 mod in_the_clear;
 mod lottery;
 mod on_shares;
+mod privacy;
 mod scene;
 mod structure;
 mod words;

@@ -1,0 +1,164 @@
+//! Chooses the words of the key that a pair lacks, so that other orders look exactly like the true ones.
+//!
+//! Each step moves one kind of word by an amount that does not depend on that word, or flips or scales it. So it is
+//! one to one, and the other orders are exactly as likely as the true ones.
+//!
+//! | what must stay the same | what is moved |
+//! | --- | --- |
+//! | a packet, or a masked word | its pad or mask |
+//! | a value that is opened under random bits | the bits. Negating a bit's word flips it, and keeps its square |
+//! | a flag that is opened times a signed square | the sign, the square's root, and the root's partner |
+//! | a product of masks, opened under a random word | that word |
+//! | each node's share of those | the two words of its sharing of zero |
+
+use std::collections::BTreeMap;
+
+use p3_field::{Field, PrimeCharacteristicRing, PrimeField32};
+use qm_circuit::clear::{Dice, Evaluation, evaluate};
+use qm_circuit::{Circuit, Role, Source, TensorId};
+use qm_market::Order;
+use qm_matching::PACKET_WORDS;
+use qm_mpc::{BLINDER_WORDS, Label, Stream, point};
+use qm_primitives::Word;
+
+use super::venue::{Played, SUBJECT, Venue, tape_job};
+
+pub fn arrange(venue: &Venue, truth: &[Played; 2], orders: [Option<Order>; 2]) {
+    let mut states = [venue.opening_state(), venue.opening_state()];
+    for (played, order) in truth.iter().zip(orders) {
+        let inputs = venue.inputs(played.slot, order);
+        let real = in_the_clear(&venue.circuit, played, &played.inputs, &states[0], &played.dice);
+        let told = with_same_openings(venue, played, &inputs, &states[1], &real);
+        let pad = gaps(&played.inputs, &inputs).skip(SUBJECT * PACKET_WORDS).take(PACKET_WORDS);
+        venue.shift(Stream::Pad { party: SUBJECT, slot: played.slot }, 0, pad);
+        move_masks(venue, played, &real, &told);
+        move_product_masks(venue, played);
+        move_zeros(venue, played);
+        states = [real.state, told.state];
+    }
+}
+
+fn gaps<'a>(wanted: &'a [Word], got: &'a [Word]) -> impl Iterator<Item = Word> + 'a {
+    wanted.iter().zip(got).map(|(&wanted, &got)| wanted - got)
+}
+
+/// Bits and units that were thrown beforehand, in the circuit's order.
+struct Thrown(std::vec::IntoIter<Word>);
+
+impl Dice for Thrown {
+    fn bit(&mut self) -> bool {
+        self.unit() == Word::ONE
+    }
+
+    fn unit(&mut self) -> Word {
+        self.0.next().unwrap()
+    }
+}
+
+fn in_the_clear(circuit: &Circuit, played: &Played, inputs: &[Word], state: &[Word], dice: &[Vec<Word>]) -> Evaluation {
+    let thrown = circuit.tensors.iter().zip(dice).filter(|(it, _)| matches!(it.source, Source::Bits | Source::Units));
+    let thrown = Vec::from_iter(thrown.flat_map(|(_, values)| values.clone()));
+    evaluate(circuit, played.public.clone(), inputs, state, &mut Thrown(thrown.into_iter()))
+}
+
+/// A run on other inputs, with bits and units such that every open gate shows what it showed in the `real` one.
+fn with_same_openings(
+    venue: &Venue,
+    played: &Played,
+    inputs: &[Word],
+    state: &[Word],
+    real: &Evaluation,
+) -> Evaluation {
+    let (circuit, mut dice) = (&*venue.circuit, played.dice.clone());
+    for (TensorId(gate), _) in circuit.gates().filter(|(_, gate)| gate.role == Role::Open) {
+        let (wanted, got) = (&real.values[gate], &in_the_clear(circuit, played, inputs, state, &dice).values[gate]);
+        // A gadget throws its dice just before it opens anything.
+        let latest = |test: fn(&Source) -> bool| (0..gate).rfind(|&it| test(&circuit.tensors[it].source)).unwrap();
+        let (bits, len) = (latest(|it| matches!(it, Source::Bits)), wanted.len());
+        for (at, (&wanted, &got)) in wanted.iter().zip(got).enumerate() {
+            if dice[bits].len() == 31 * len {
+                let mask: Word = (0..31).map(|bit| dice[bits][bit * len + at] * Word::new(1 << bit)).sum();
+                let mask = (mask + wanted - got).as_canonical_u32();
+                (0..31).for_each(|bit| dice[bits][bit * len + at] = Word::new(mask >> bit & 1));
+            } else {
+                // This squares to the ratio if that is a square, and otherwise to minus the ratio.
+                let root = (wanted / got).exp_power_of_2(29);
+                dice[latest(|it| matches!(it, Source::Units))][at] *= root;
+                let run = venue.matching.shape().block.min(4) as usize;
+                let sign = &mut dice[bits][at % run * (len / run) + at / run];
+                *sign = if root.square() * got == wanted { *sign } else { Word::ONE - *sign };
+            }
+        }
+    }
+    in_the_clear(circuit, played, inputs, state, &dice)
+}
+
+/// Makes the tape hold the bits and units of `told`, and masks under which its values give the real words.
+fn move_masks(venue: &Venue, played: &Played, real: &Evaluation, told: &Evaluation) {
+    let (tape, mut outcomes_before) = (tape_job(played.slot), BTreeMap::<usize, usize>::new());
+    venue.shift(Stream::Random(tape, Label("state mask", 0)), 0, gaps(&real.state, &told.state));
+    for (id, tensor) in venue.circuit.tensors.iter().enumerate() {
+        let (real, told) = (&real.values[id], &told.values[id]);
+        let shift = |name, by: Vec<Word>| venue.shift(Stream::Random(tape, Label(name, id as u64)), 0, by);
+        let scale = |name, factor: &dyn Fn(usize) -> Word| {
+            let shares =
+                |node| venue.dealer.node(node).prss(tape).random(Label(name, id as u64), tensor.len).into_vec();
+            let words = venue.dealer.reconstruct(shares);
+            shift(name, words.iter().enumerate().map(|(at, &word)| word * factor(at) - word).collect());
+        };
+        match &tensor.source {
+            Source::Bits => scale("mask", &|at| if real[at] == told[at] { Word::ONE } else { Word::NEG_ONE }),
+            Source::Units => {
+                scale("mask", &|at| told[at] / real[at]);
+                scale("inverse", &|at| real[at] / told[at]);
+            }
+            Source::Monomials(..) => shift("mask", gaps(told, real).collect()),
+            Source::Gate(gate) => match gate.role {
+                Role::Wire => shift("mask", gaps(real, told).collect()),
+                Role::Open | Role::State => {}
+                Role::Outcome { first_party, words_each } => {
+                    for (party, (real, told)) in
+                        (first_party..).zip(real.chunks(words_each).zip(told.chunks(words_each)))
+                    {
+                        // The pair may so hold the keys of everybody but the trader and the maker who quotes.
+                        assert!(real == told || [SUBJECT, 5].contains(&party), "party {party} would notice");
+                        let before = outcomes_before.entry(party).or_default();
+                        venue.shift(Stream::Outcome { party, tape }, BLINDER_WORDS + *before, gaps(real, told));
+                        *before += words_each;
+                    }
+                }
+            },
+            _ => {}
+        }
+    }
+}
+
+/// The last round of a making opens every gate's product of masks.
+fn move_product_masks(venue: &Venue, played: &Played) {
+    let (made, ..) = venue.make_tape(played.slot);
+    let mut gaps = gaps(played.view.tape.0.last().unwrap(), made.0.last().unwrap());
+    for (id, _) in venue.circuit.gates().filter(|(_, gate)| !gate.products.is_empty()) {
+        let stream = Stream::Random(tape_job(played.slot), Label("product", id.0 as u64));
+        venue.shift(stream, 0, gaps.by_ref().take(venue.circuit[id].len));
+    }
+}
+
+/// A polynomial of degree four is now right at zero and at the pair's two points. Two more points settle it.
+fn move_zeros(venue: &Venue, played: &Played) {
+    let (_, made, _) = venue.make_tape(played.slot);
+    assert!(made != played.making, "the sharings of zero are needed");
+    let others = Vec::from_iter(venue.pair.holders().iter().take(2));
+    let (x, y) = (point(others[0]), point(others[1]));
+    // At a node's point `x` the two words count as `weight(x) * (first + x * second)`.
+    let weight = |x: Word| x * venue.pair.members().iter().map(|it| Word::ONE - x / point(it)).product::<Word>();
+    for round in 0..played.view.tape.0.len() {
+        let [at_x, at_y] = [others[0], others[1]].map(|node| {
+            let over = weight(point(node)).inverse();
+            Vec::from_iter(gaps(&played.making[&node][round], &made[&node][round]).map(|gap| gap * over))
+        });
+        let second = Vec::from_iter(gaps(&at_y, &at_x).map(|gap| gap / (y - x)));
+        let stream = |power| Stream::Zero(tape_job(played.slot), Label("tape zero", round as u64), power);
+        venue.shift(stream(1), 0, at_x.iter().zip(&second).map(|(&sum, &second)| sum - x * second));
+        venue.shift(stream(2), 0, second);
+    }
+}

@@ -1,0 +1,184 @@
+//! A small market, played by seven nodes on shares, in which the words of one key can be changed.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, RwLock};
+
+use qm_circuit::Circuit;
+use qm_market::*;
+use qm_matching::{Matching, Sealed, Seating};
+use qm_mpc::testing::{Dealer, Envelope};
+use qm_mpc::{Crew, Fault, Inputs, JobId, Link, Message, Mode, OutcomeShares, Pair, Purpose, RunWords, Shares, Stream};
+use qm_mpc::{TapeWords, make_tape, run, state_masks};
+use qm_primitives::{Digest, NodeId, NodeSet, Word, Words};
+
+use crate::scene::every_account;
+
+/// The trader whose orders are in question.
+pub const SUBJECT: usize = 1;
+
+/// Another trader's, in every slot.
+const NEIGHBOURS_ORDER: Order = Order { asset: Asset(1), side: Side::Buy, size: Lots(5), limit: Price(1100) };
+
+/// By node, the lists of shares that it opened in a job, one after another.
+pub type Opened = BTreeMap<NodeId, Vec<Vec<Word>>>;
+
+pub struct Venue {
+    pub matching: Matching,
+    pub circuit: Arc<Circuit>,
+    pub dealer: Arc<Dealer>,
+    pub pair: Pair,
+    /// What is added to each word of the key that the pair lacks.
+    shifts: Arc<RwLock<BTreeMap<(Stream, usize), Word>>>,
+}
+
+/// All that is sent or stored in one slot, by any node.
+#[derive(PartialEq)]
+pub struct View {
+    pub packets: Vec<Word>,
+    pub tape: TapeWords,
+    /// With the new state, and the outcomes.
+    pub run: RunWords,
+    messages: Vec<(NodeId, NodeId, Message)>,
+}
+
+/// One slot: what was seen, and what lay behind it.
+pub struct Played {
+    pub slot: u64,
+    pub view: View,
+    pub public: Vec<Words>,
+    pub making: Opened,
+    /// The values of the tape's bits and units, by tensor.
+    pub dice: Vec<Vec<Word>>,
+    pub inputs: Vec<Word>,
+}
+
+/// The job that makes a slot's tape. The next runs it.
+pub fn tape_job(slot: u64) -> JobId {
+    JobId(2 * slot + 1)
+}
+
+impl Venue {
+    pub fn lacking(pair: Pair) -> Self {
+        let (matching, shifts) = (crate::for_peak(4, 2, 2, 2), Arc::<RwLock<BTreeMap<_, Word>>>::default());
+        let read = shifts.clone();
+        let tweak = move |key, stream, index, word: Word| {
+            let shift = if key == pair { read.read().unwrap().get(&(stream, index)).copied() } else { None };
+            word + shift.unwrap_or_default()
+        };
+        let dealer = Dealer::with_tweak(pair.index() as u64, matching.parties(), Arc::new(tweak)).into();
+        Self { matching, circuit: matching.circuit().into(), dealer, pair, shifts }
+    }
+
+    /// Adds to the missing key's words in a stream, from `start` on. Each adds as much to the secret that is shared.
+    pub fn shift(&self, stream: Stream, start: usize, by: impl IntoIterator<Item = Word>) {
+        let by = Vec::from_iter(by);
+        let mut shifts = self.shifts.write().unwrap();
+        (start..).zip(by).for_each(|(index, by)| *shifts.entry((stream, index)).or_default() += by);
+    }
+
+    pub fn forget_shifts(&self) {
+        self.shifts.write().unwrap().clear();
+    }
+
+    pub fn pads(&self, node: NodeId, slot: u64) -> Shares {
+        self.dealer.accounts[node.index()].pad_shares(&self.circuit, slot, &self.dealer.everyone()).unwrap()
+    }
+
+    /// What the subject reads.
+    pub fn status(&self, played: &Played) -> Status {
+        let masked = &played.view.run.outcomes()[self.matching.outcome_range(SUBJECT)];
+        let nonces = self.dealer.revealed(Purpose::Nonce(tape_job(played.slot)));
+        let words = self.dealer.parties[SUBJECT].outcome_masks(&nonces, masked.len()).unmask(masked);
+        self.matching.read_outcome(&words).unwrap().0.status
+    }
+
+    pub fn opening_state(&self) -> Vec<Word> {
+        let mut balances = Balances { cash: 10_000_000, ..Balances::default() };
+        balances.lots[..2].fill(Lots(5_000));
+        self.matching.opening_state(every_account(&self.matching).map(|account| (account, &balances)))
+    }
+
+    /// Every trader's words.
+    pub fn inputs(&self, slot: u64, order: Option<Order>) -> Vec<Word> {
+        let mut orders = [Some(NEIGHBOURS_ORDER), None, None, None];
+        orders[SUBJECT] = order;
+        let salt = |trader: u64| u64::from_le_bytes(Digest::of("salt", &(slot, trader)).0.as_chunks().0[0]);
+        (0..).zip(orders).flat_map(|(trader, order)| self.matching.encode(order, salt(trader))).collect()
+    }
+
+    /// Plays slots 0 and 1, with these orders from the subject.
+    pub fn play(&self, orders: [Option<Order>; 2]) -> [Played; 2] {
+        let (shape, limits) = (self.matching.shape(), self.matching.limits());
+        let terms = [[2, 2, 0, 0].map(|fills| Terms { spread: 10_000, fills }); 2];
+        let rules = [0, 1].map(|asset| Rule { asset: Asset(asset), terms, expiry: Slot(9) });
+        let (mut state, mut seating) = (Words::from(self.opening_state()), Seating::opening(shape));
+        [0, 1].map(|slot: u64| {
+            let board = Board::new(limits, Slot(slot), |_| Some(Price(1000)), rules.iter().map(|it| (MakerId(1), it)));
+            let (lottery, present) = (Digest::of("lottery", &slot), &[true; 4]);
+            let sealed = Sealed { slot: Slot(slot), board: &board, present, transfers: &[], lottery, parent: &seating };
+            let public = self.matching.public_inputs(&sealed).unwrap();
+            let played = self.play_slot(slot, &state, public, self.inputs(slot, orders[slot as usize]));
+            (state, seating) = (played.view.run.state(), seating.next(shape, &lottery));
+            played
+        })
+    }
+
+    fn play_slot(&self, slot: u64, state: &Words, public: Vec<Words>, inputs: Vec<Word>) -> Played {
+        let (job, packets) = (tape_job(slot), self.dealer.packets(&self.circuit, slot, &inputs));
+        let (tape, making, mut messages) = self.make_tape(slot);
+        let (run, _, of_run) = self.work(JobId(job.0 + 1), Mode::Vouched, |mut link| {
+            let (me, circuit) = (link.me(), self.circuit.clone());
+            let masks = match slot.checked_sub(1) {
+                Some(parent) => state_masks(&circuit, &self.dealer.node(me).prss(tape_job(parent))),
+                None => Shares::zeros(state.len()),
+            };
+            let (tape, pads) = (self.dealer.expand(me, &circuit, job, &tape), self.pads(me, slot));
+            let (state, packets, public) = (state.clone(), packets.clone(), public.clone());
+            async move {
+                let (state, state_masks, packets, pads, public) = (&state, &masks, &packets, &pads, &public);
+                let inputs = Inputs { state, state_masks, packets, pads, public, rerun: None };
+                Ok(run(&mut link, &circuit, tape, inputs).await?.words)
+            }
+        });
+        messages.extend(of_run);
+        let tapes = Vec::from_iter(NodeId::all().take(3).map(|it| self.dealer.expand(it, &self.circuit, job, &tape)));
+        let values =
+            |id| self.dealer.reconstruct(|it| tapes[it.index()].shares().mask(id).iter().map(|&m| -m).collect());
+        let dice = (0..self.circuit.tensors.len()).map(qm_circuit::TensorId).map(values).collect();
+        Played { slot, view: View { packets, tape, run, messages }, public, making, dice, inputs }
+    }
+
+    pub fn make_tape(&self, slot: u64) -> (TapeWords, Opened, Vec<(NodeId, NodeId, Message)>) {
+        self.work(tape_job(slot), Mode::Whole, |mut link| {
+            let (circuit, prss) = (self.circuit.clone(), self.dealer.node(link.me()).prss(link.job()));
+            async move {
+                let tape = make_tape(&mut link, &circuit, &prss, OutcomeShares::zeros(&circuit)).await?;
+                Ok(tape.shares().words().clone())
+            }
+        })
+    }
+
+    /// Has all seven do a job, and listens in.
+    fn work<T: Send + 'static, F: Future<Output = Result<T, Fault>> + Send + 'static>(
+        &self,
+        job: JobId,
+        mode: Mode,
+        program: impl Fn(Link) -> F,
+    ) -> (T, Opened, Vec<(NodeId, NodeId, Message)>) {
+        let (opened, mut messages) = (Arc::new(Mutex::new(Opened::new())), Vec::new());
+        let mut network = self.dealer.start(job, Crew { members: NodeSet::ALL, mode }, |mut link| {
+            let (me, opened) = (link.me(), opened.clone());
+            link.lie(Box::new(move |shares| {
+                opened.lock().unwrap().entry(me).or_default().push(shares.clone());
+                shares
+            }));
+            program(link)
+        });
+        network.settle_with(|envelope: Envelope| {
+            messages.push((envelope.from, envelope.to, envelope.message.clone()));
+            vec![envelope]
+        });
+        let made = network.results().into_values().next().unwrap().unwrap();
+        (made, std::mem::take(&mut opened.lock().unwrap()), messages)
+    }
+}
