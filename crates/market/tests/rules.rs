@@ -108,3 +108,10 @@ fn a_withdrawal_takes_effect_only_if_it_is_covered() {
         |amount| Transfer { account, holding: Holding::Lots(Asset(0)), amount, direction: Direction::Withdrawal };
     assert_eq!([1_001, 1_000, 1].map(|amount| accounts.transfer(&take(amount))), [false, true, false]);
 }
+
+#[test]
+fn debug_shows_nothing_of_an_order_or_of_what_came_of_it() {
+    let order = Order { asset: Asset(3), side: Side::Sell, size: Lots(77), limit: Price(1234) };
+    let shown = format!("{order:?} {:?} {:?}", Outcome::filled(MakerId(5), Price(1240)), Report::default());
+    assert_eq!(shown, "Order(..) Outcome(..) Report(..)");
+}

@@ -151,7 +151,7 @@ fn move_zeros(venue: &Venue, played: &Played) {
     let (x, y) = (point(others[0]), point(others[1]));
     // At a node's point `x` the two words count as `weight(x) * (first + x * second)`.
     let weight = |x: Word| x * venue.pair.members().iter().map(|it| Word::ONE - x / point(it)).product::<Word>();
-    for round in 0..played.view.tape.0.len() {
+    for (round, _) in played.view.tape.0.iter().enumerate() {
         let [at_x, at_y] = [others[0], others[1]].map(|node| {
             let over = weight(point(node)).inverse();
             Vec::from_iter(gaps(&played.making[&node][round], &made[&node][round]).map(|gap| gap * over))
