@@ -1,0 +1,82 @@
+// What both pages draw with. Text only ever goes in as text, never as markup.
+
+export const $ = (id) => document.getElementById(id);
+
+export function el(tag, classes, ...children) {
+  const element = document.createElement(tag);
+  if (classes) element.className = classes;
+  element.append(...children);
+  return element;
+}
+
+export function svg(tag, attributes, ...children) {
+  const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  element.append(...children);
+  return element;
+}
+
+/** Groups the digits of a number, or of a decimal in a string, without rounding it. */
+export const grouped = (amount) => String(amount).replace(/^\d+/, (whole) => whole.replace(/\B(?=(\d{3})+$)/g, ","));
+
+export const pill = (tone, text) => el("span", `pill ${tone}`, text);
+
+/** Leaves alone what has not changed, so that a click or a selection survives. */
+export function fill(parent, children) {
+  children.forEach((child, at) => {
+    const old = parent.children[at];
+    if (!old) parent.append(child);
+    else if (!old.isEqualNode(child)) old.replaceWith(child);
+  });
+  while (parent.children.length > children.length) parent.lastElementChild.remove();
+}
+
+/** Each cell takes its column's class from the table's head. */
+export function rows(id, cells, ifEmpty) {
+  const heads = $(id).tHead.rows[0].cells;
+  const row = (values) => el("tr", "", ...values.map((value, at) => el("td", heads[at].className, value)));
+  const empty = el("tr", "", Object.assign(el("td", "empty", ifEmpty), { colSpan: heads.length }));
+  fill($(id).tBodies[0], cells.length ? cells.map(row) : [empty]);
+}
+
+export function showLink(tone, text) {
+  Object.assign($("link"), { className: `pill ${tone}`, textContent: text });
+}
+
+const GUTTER = 58;
+const COLUMN = 13;
+
+/** Readies a chart with one column for each slot up to `last`, and labels the slots under it. */
+export function timeline(id, height, last) {
+  const chart = $(id);
+  chart.setAttribute("height", height + 20);
+  const width = chart.getBoundingClientRect().width;
+  const columns = Math.max(1, Math.floor((width - GUTTER) / COLUMN));
+  const first = Math.max(0, last + 1 - columns);
+  const x = (slot) => GUTTER + (slot - first + 0.5) * COLUMN;
+  const slots = Array.from({ length: columns }, (_, at) => first + at);
+  const labelled = slots.filter((slot) => slot % 10 === 0 && x(slot) < width - 16);
+  const labels = labelled.map((slot) => svg("text", { x: x(slot), y: height + 15, "text-anchor": "middle" }, slot));
+  return { first, slots, x, width, draw: (...parts) => chart.replaceChildren(...labels, ...parts) };
+}
+
+/** Draws lines of [slot, bytes] from a zero baseline. A slot with no figure is a gap. `marked` slots get a dot. */
+export function lines(id, height, last, series, marked = new Set()) {
+  const { first, x, width, draw } = timeline(id, height, last);
+  const most = Math.max(1, ...series.flatMap(({ points }) => points.map(([, bytes]) => bytes)));
+  const step = 10 ** Math.floor(Math.log10(most));
+  const top = Math.ceil((most * 1.15) / step) * step;
+  const y = (bytes) => height - (bytes / top) * (height - 8);
+  const size = (bytes) => (bytes >= 1e6 ? `${bytes / 1e6} MB` : bytes >= 1e3 ? `${bytes / 1e3} kB` : `${bytes} B`);
+  const axes = [0, top / 2, top].flatMap((bytes) => [
+    svg("line", { class: "axis", x1: GUTTER, x2: width, y1: y(bytes), y2: y(bytes) }),
+    svg("text", { x: 0, y: y(bytes) + 4 }, size(bytes)),
+  ]);
+  const drawn = series.flatMap(({ tone, points }) => {
+    const shown = points.filter(([slot]) => slot >= first);
+    const stroke = ([slot, bytes], at) => `${shown[at - 1]?.[0] === slot - 1 ? "L" : "M"}${x(slot) - COLUMN / 2} ${y(bytes)}h${COLUMN}`;
+    const dot = ([slot, bytes]) => svg("circle", { class: "solid warn", cx: x(slot), cy: y(bytes), r: 4.5 });
+    return [svg("path", { class: `line ${tone}`, d: shown.map(stroke).join("") }), ...shown.filter(([slot]) => marked.has(slot)).map(dot)];
+  });
+  draw(...axes, ...drawn);
+}

@@ -1,0 +1,139 @@
+// The trader's page. It loads how things stand each time that its stream opens, and then follows the events.
+
+import { $, el, grouped, lines, pill, rows, showLink } from "./common.js";
+
+const REASONS = {
+  no_quote: "no live quote within the limit",
+  unfunded: "the balance does not cover it",
+  invalid: "the venue could not read it",
+  busy: "the slot had no lane left",
+  missed: "it was not in the sealed slot",
+  refused: "the ledger refused the slot",
+};
+const TONES = { filled: "good", proved: "good", placed: "other", unfilled: "warn", unknown: "bad", lost: "bad", mismatch: "bad" };
+const SHOWN_ORDERS = 50;
+
+// The token comes after the "#", which is never sent. It is moved out of the address bar, and kept for this tab alone.
+if (location.hash) sessionStorage.token = location.hash.slice(1);
+history.replaceState(null, "", location.pathname);
+addEventListener("hashchange", () => location.reload());
+
+const orders = new Map();
+const form = $("ticket");
+// It changes only once the daemon has answered, so sending again after a silence cannot trade twice.
+let nextId = newId();
+
+function newId() {
+  return `web-${Array.from(crypto.getRandomValues(new Uint32Array(2)), (part) => part.toString(36)).join("")}`;
+}
+
+async function call(path, body) {
+  const headers = { authorization: `Bearer ${sessionStorage.token ?? ""}` };
+  const answer = await fetch(`v1/${path}`, { headers, ...(body && { method: "POST", body: JSON.stringify(body) }) });
+  const value = await answer.json();
+  if (!answer.ok) throw value;
+  return value;
+}
+
+function say(id, text) {
+  Object.assign($(id), { textContent: text ?? "", hidden: !text });
+}
+
+function showStatus(status) {
+  $("subtitle").textContent = `${status.account} · ${status.venue}`;
+  if (status.ready) showLink("good", `slot ${grouped(status.sent)} · ${status.relays} relays`);
+  else showLink("warn", "not in touch with the venue");
+  say("notice", status.trouble);
+  $("send").disabled = !status.ready;
+  if (!form.symbol.length) form.symbol.append(...status.symbols.map((symbol) => el("option", "", symbol)));
+  call("traffic").then(showTraffic, () => {});
+}
+
+function showTraffic(slots) {
+  const points = slots.map(({ slot, bytes_out }) => [slot, bytes_out]);
+  lines("traffic", 64, points.at(-1)?.[0] ?? 0, [{ tone: "good", points }], new Set([...orders.values()].map((it) => it.slot)));
+}
+
+function showBalances({ cash, lots }) {
+  const cells = ([name, amount]) => [name, amount == null ? el("span", "faint", "not stated yet") : grouped(amount)];
+  rows("balances", [["cash", cash], ...Object.entries(lots)].map(cells), "");
+}
+
+function showQuotes({ assets }) {
+  assets[0].bands.forEach((band, at) => ($("quotes").tHead.rows[0].cells[2 + at].textContent = `up to ${grouped(band.up_to)}`));
+  const prices = ({ bid, ask }) => (bid || ask ? `${bid ?? "–"} / ${ask ?? "–"}` : "–");
+  rows("quotes", assets.map((it) => [el("b", "", it.symbol), el("span", "faint", it.reference ?? "stale"), ...it.bands.map(prices)]), "");
+}
+
+function outcome(order) {
+  if (order.state === "filled") return `at ${order.price}, with maker ${order.maker}`;
+  if (order.state === "unfilled") return REASONS[order.reason];
+  if (order.state === "unknown" || order.state === "lost") return "it may have filled: do not replace it";
+  if (order.slot >= order.last_slot) return order.receipts ? `${order.receipts} receipts` : "";
+  const stop = el("button", "", "stop trying");
+  stop.dataset.stop = order.id;
+  return el("span", "", `try ${order.tries} `, stop);
+}
+
+function showOrders(...changed) {
+  for (const order of changed) {
+    if (order.revision > (orders.get(order.number)?.revision ?? 0)) orders.set(order.number, order);
+  }
+  const latest = [...orders.values()].sort((a, b) => b.number - a.number);
+  latest.splice(SHOWN_ORDERS).forEach((order) => orders.delete(order.number));
+  const cells = (it) => [
+    el("span", "faint", new Date(it.taken_ms).toLocaleTimeString("en-GB")), grouped(it.slot), `${it.side} ${grouped(it.size)} ${it.symbol}`,
+    it.limit, pill(TONES[it.state] ?? "faint", it.state), outcome(it), it.proof ? pill(TONES[it.proof] ?? "faint", it.proof) : "",
+  ];
+  rows("blotter", latest.map(cells), "No orders yet. Cover goes out in every slot all the same.");
+}
+
+form.addEventListener("submit", async (event) => {
+  event.preventDefault();
+  const { side, size, symbol, limit, retry_slots } = Object.fromEntries(new FormData(form));
+  try {
+    showOrders(await call("orders", { id: nextId, side, size: Number(size), symbol, limit: limit.trim(), retry_slots: Number(retry_slots) }));
+    nextId = newId();
+    form.size.value = "";
+    say("refusal");
+  } catch (problem) {
+    if (problem.error === "id_in_use") {
+      nextId = newId();
+      say("refusal", "Your last order did get through: see the blotter. This one was not sent.");
+    } else {
+      say("refusal", problem.error ? problem.message : "The daemon did not answer. It is safe to send the same order again.");
+    }
+  }
+});
+
+$("blotter").addEventListener("click", ({ target }) => {
+  if (target.dataset.stop) call(`orders/${target.dataset.stop}/stop`, {}).then(showOrders, (problem) => say("notice", problem.message));
+});
+
+async function follow() {
+  showStatus(await call("status"));
+  const socket = new WebSocket(new URL("v1/stream", location.href.replace(/^http/, "ws")), ["bearer", sessionStorage.token]);
+  const show = { status: showStatus, order: showOrders, balances: showBalances, quotes: showQuotes };
+  socket.onmessage = ({ data }) => {
+    const event = JSON.parse(data);
+    show[event.type]?.(event);
+  };
+  socket.onopen = () => {
+    call("quotes").then(showQuotes, () => {});
+    const loads = [call("balances").then(showBalances), call(`orders?count=${SHOWN_ORDERS}`).then((all) => showOrders(...all))];
+    Promise.all(loads).catch(() => socket.close());
+  };
+  await new Promise((closed) => (socket.onclose = closed));
+}
+
+for (;;) {
+  const problem = await follow().catch((problem) => problem);
+  $("send").disabled = true;
+  if (problem?.error === "unauthorized") {
+    showLink("bad", "no token");
+    say("notice", "This page needs the daemon's token. Run “quillmark page”, and open the address that it prints.");
+    break;
+  }
+  showLink("bad", "the daemon does not answer");
+  await new Promise((resume) => setTimeout(resume, 1000));
+}

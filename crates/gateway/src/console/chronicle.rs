@@ -64,6 +64,7 @@ struct SlotRow {
     slot: u64,
     receipts: Vec<usize>,
     absent: Vec<usize>,
+    ejected: Vec<usize>,
     packets: usize,
     packet_bytes: usize,
     outcome_bytes: Option<usize>,
@@ -142,8 +143,14 @@ impl Chronicle {
             Bulletin::Sealed { slot, receipts, .. } => {
                 let packets = ledger.slot(slot)?.packets.count();
                 let packet_bytes = packets * size_of::<PacketWords>();
-                let row =
-                    SlotRow { slot: slot.0, receipts: numbers(receipts), packets, packet_bytes, ..SlotRow::default() };
+                let row = SlotRow {
+                    slot: slot.0,
+                    receipts: numbers(receipts),
+                    ejected: numbers(ledger.epoch_of(slot).out),
+                    packets,
+                    packet_bytes,
+                    ..SlotRow::default()
+                };
                 self.slots.insert(slot, row);
             }
             Bulletin::Verdict(slot, ref verdict) => {

@@ -1,0 +1,46 @@
+#!/usr/bin/env python3
+"""Buys through a trader's daemon, at the indicative price plus 0.5%, and follows the order until it is proved.
+
+    python3 examples/trade.py DAEMON_FOLDER ACME 250
+"""
+import json
+import sys
+import time
+import urllib.error
+import urllib.request
+import uuid
+from decimal import Decimal
+from pathlib import Path
+
+folder, symbol, size = Path(sys.argv[1]), sys.argv[2], int(sys.argv[3])
+direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))  # no proxy may see an order
+
+
+def call(path, body=None):
+    """Every call is safe to repeat, an order too, because an id is never traded twice."""
+    for _ in range(60):
+        address, token = ((folder / name).read_text().strip() for name in ("address", "token"))
+        data = body and json.dumps(body).encode()
+        request = urllib.request.Request(f"http://{address}/v1/{path}", data, {"Authorization": f"Bearer {token}"})
+        try:
+            with direct.open(request, timeout=30) as answer:
+                return json.load(answer)
+        except urllib.error.HTTPError as refusal:
+            if refusal.code not in (429, 503):
+                sys.exit(json.load(refusal)["message"])
+        except OSError:
+            pass  # the daemon may be restarting
+        time.sleep(1)
+    sys.exit("the daemon is not ready: look at `quillmark history` before sending the order again")
+
+
+bands = [band for asset in call("quotes")["assets"] if asset["symbol"] == symbol for band in asset["bands"]]
+ask = next((band["ask"] for band in bands if size <= band["up_to"]), None) or sys.exit("nobody quotes that")
+limit = (Decimal(ask) * Decimal("1.005")).quantize(Decimal(ask))
+
+order = {"id": str(uuid.uuid4()), "side": "buy", "size": size, "symbol": symbol, "limit": str(limit), "retry_slots": 30}
+order = call("orders", order)
+while not order["done"]:
+    order = call(f"orders/{order['id']}?after={order['revision']}")  # waits for the next change
+    print(f"slot {order['slot']}: {order['state']}", order["price"] or order["reason"] or "", order["proof"] or "")
+sys.exit(order["state"] != "filled")
