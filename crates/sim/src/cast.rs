@@ -15,7 +15,6 @@ use qm_relay::Relay;
 use qm_validator::Validator;
 
 use crate::adversary::Scripted;
-use crate::plan::SLOT_MS;
 use crate::world::{MachineId, World};
 use crate::{Harm, Leftovers, Plan};
 
@@ -28,6 +27,8 @@ pub(crate) const MAKERS: u16 = 3;
 pub(crate) const ASSETS: u8 = 2;
 /// Low enough that orders often find no lane.
 const PEAK_ORDERS: u32 = 4;
+/// About as many as a calm slot has.
+const BLOCKS_PER_SLOT: u64 = 30;
 
 /// A process of the venue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -139,6 +140,10 @@ impl Cast {
         }
     }
 
+    fn accounts(&self, role: Role) -> Vec<(Account, Secrets)> {
+        role.accounts().into_iter().map(|account| (account, self.secrets_of(account))).collect()
+    }
+
     pub fn secrets(&self, role: Role) -> Secrets {
         match role {
             Role::Node(seat) => self.keyring.node(seat.index()),
@@ -159,16 +164,20 @@ impl Cast {
         let disk: Arc<dyn Disk> = Arc::new(member.disk.clone());
         match role {
             Role::Node(_) | Role::Newcomer(_) => {
-                let core = Node::new(venue, secrets, disk, qm_node::Config::default(), entropy);
+                let mut config = qm_node::Config::default();
+                config.keep_proofs_slots = plan.history_slots.unwrap_or(config.keep_proofs_slots);
+                let core = Node::new(venue, secrets, disk, config, entropy);
                 self.launch(world, plan, role, core.expect("a disk in memory can be read"));
             }
             Role::Validator(_) => {
-                let core = Validator::new(venue, secrets.identity, disk, qm_validator::Config::default());
+                let mut config = qm_validator::Config::default();
+                config.keep_blocks = plan.history_slots.map(|slots| slots * BLOCKS_PER_SLOT).or(config.keep_blocks);
+                let core = Validator::new(venue, secrets.identity, disk, config);
                 self.launch(world, plan, role, core.expect("the validator is in the genesis file"));
             }
             Role::Relay(_) => self.launch(world, plan, role, Relay::new(venue, qm_relay::Config::default())),
             Role::Traders(_) | Role::Makers | Role::Feed => {
-                let accounts = role.accounts().into_iter().map(|account| (account, self.secrets_of(account))).collect();
+                let accounts = self.accounts(role);
                 let config =
                     qm_client::Config { resume: Some(resume), send_invalid_orders: true, ..Default::default() };
                 let core = Client::new(venue, secrets.identity.public(), accounts, config, Some(disk), entropy);
@@ -178,16 +187,16 @@ impl Cast {
     }
 
     fn launch(&self, world: &mut World, plan: &Plan, role: Role, honest: impl Core) {
-        let slot_open_at = |ms: u64| Slot(ms / SLOT_MS + 1);
         let script = plan.faults_of(role).filter_map(|fault| match fault.harm {
-            Harm::Misbehave(how) => Some((slot_open_at(fault.ms.start)..slot_open_at(fault.ms.end), how)),
+            Harm::Misbehave(how) => Some((fault.slots(), how)),
             _ => None,
         });
         let script: Vec<_> = script.collect();
         if script.is_empty() {
             world.start(self.machine(role), honest);
         } else {
-            world.start(self.machine(role), Scripted::new(honest, self.secrets(role).identity, self.venue.id, script));
+            let corrupt = Scripted::new(honest, self.secrets(role).identity, self.venue.id, script);
+            world.start(self.machine(role), corrupt.holding(self.accounts(role)));
         }
     }
 
@@ -196,6 +205,15 @@ impl Cast {
         let nodes = self.roles.iter().filter(|role| role.is_node());
         let nodes = nodes.map(|&role| (self.secrets(role), Arc::new(self.disk(role).clone()) as Arc<dyn Disk>));
         qm_node::read_balances(ledger, &Vec::from_iter(nodes)).ok()
+    }
+
+    /// The bytes on each disk.
+    pub fn weigh_disks(&self) -> BTreeMap<Role, usize> {
+        let weigh = |disk: &MemoryDisk| {
+            let names = disk.list("").unwrap_or_default();
+            names.iter().filter_map(|name| disk.read(name).ok()?).map(|bytes| bytes.len()).sum()
+        };
+        self.members.iter().map(|(&role, member)| (role, weigh(&member.disk))).collect()
     }
 
     /// Copies every disk, for [`Leftovers::Old`].

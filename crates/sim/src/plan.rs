@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use qm_market::Slot;
 use qm_primitives::{NodeId, NodeSet};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
@@ -32,6 +33,8 @@ pub struct Plan {
     pub latecomers: NodeSet,
     /// The slot in which the custodian starts a new epoch, and the seats that it gives to new operators.
     pub new_epoch: Option<(u64, NodeSet)>,
+    /// How many slots' proofs and blocks are kept, if not as many as usual. Every disk is then weighed in every slot.
+    pub history_slots: Option<u64>,
     /// Whether to keep what an observer of every link sees.
     pub tapped: bool,
     /// Whether every offender must be caught, even one that offends while many nodes are down.
@@ -85,13 +88,20 @@ pub enum Leftovers {
     Nothing,
 }
 
+impl Fault {
+    /// The slots that take packets while it lasts. An adversary acts in these.
+    pub(crate) fn slots(&self) -> Range<Slot> {
+        Slot(self.ms.start / SLOT_MS + 1)..Slot(self.ms.end / SLOT_MS + 1)
+    }
+}
+
 impl Harm {
     /// Whether the process may be unheard while it lasts.
     pub(crate) fn silences(self) -> bool {
         match self {
             Self::Kill(_) | Self::Pause | Self::Partition(_) | Self::FullDisk => true,
             Self::SplitFromNodes(_) | Self::Skew(_) => false,
-            Self::Misbehave(how) => how.offence().is_none(),
+            Self::Misbehave(how) => matches!(how, Misbehaviour::Withhold | Misbehaviour::Garble | Misbehaviour::Shirk),
         }
     }
 }
@@ -107,6 +117,7 @@ impl Plan {
             demand: Demand::Mixed,
             latecomers: NodeSet::EMPTY,
             new_epoch: None,
+            history_slots: None,
             tapped: false,
             catch_all: false,
             stale_entropy: false,
@@ -129,6 +140,7 @@ impl Plan {
         let mut nodes: Vec<_> = NodeId::all().collect();
         nodes.shuffle(rng);
         let (unlucky, others) = nodes.split_at(2);
+        let victim = others[rng.random_range(0..others.len())];
 
         plan.weather = if rng.random_ratio(1, 4) { Weather::FOUL } else { Weather::FAIR };
         match rng.random_range(0..12) {
@@ -139,7 +151,7 @@ impl Plan {
         }
         let absent = plan.latecomers | plan.new_epoch.map_or(NodeSet::EMPTY, |(_, replaced)| replaced);
         for &node in unlucky.iter().filter(|&&node| !absent.contains(node)) {
-            let misbehaviour = Misbehaviour::OF_NODES.choose(rng).copied().filter(|_| rng.random_ratio(2, 5));
+            let misbehaviour = Misbehaviour::of_nodes(victim).choose(rng).copied().filter(|_| rng.random_ratio(3, 5));
             let harm = misbehaviour.map_or_else(|| any_accident(rng), Harm::Misbehave);
             let is_long = harm.silences() && harm != Harm::Misbehave(Misbehaviour::Garble) && rng.random_ratio(1, 8);
             plan = plan.with(span(rng, if is_long { 16_000..18_000 } else { 200..6000 }), [Role::Node(node)], harm);
@@ -161,20 +173,27 @@ impl Plan {
             4 => return plan.with(span(rng, 500..12_000), validators.take(2), brief_accident(rng)),
             _ => {}
         }
-        if rng.random_ratio(1, 3) {
+        if rng.random() {
             let validator = Role::Validator(rng.random_range(0..VALIDATORS));
-            let misbehaviour = Misbehaviour::OF_SERVERS.choose(rng).copied().filter(|_| rng.random_ratio(1, 3));
+            let misbehaviour = Misbehaviour::of_validators(victim).choose(rng).copied().filter(|_| rng.random());
             let harm = misbehaviour.map_or_else(|| any_accident(rng), Harm::Misbehave);
             plan = plan.with(span(rng, 200..6000), [validator], harm);
         }
         if rng.random_ratio(1, 3) {
-            let misbehaviour = Misbehaviour::OF_SERVERS.choose(rng).copied().filter(|_| rng.random());
+            let misbehaviour = Misbehaviour::OF_RELAYS.choose(rng).copied().filter(|_| rng.random());
             let harm = misbehaviour.map_or_else(|| brief_accident(rng), Harm::Misbehave);
             plan = plan.with(span(rng, 200..6000), [Role::Relay(rng.random_range(0..RELAYS))], harm);
         }
         if rng.random_ratio(1, 3) {
             let traders = Role::Traders(rng.random_range(0..TRADER_CLIENTS));
             plan = plan.with(span(rng, 100..4000), [traders], any_accident(rng));
+        } else if rng.random_ratio(1, 3) {
+            let (client, ways) = match rng.random_range(0..=TRADER_CLIENTS) {
+                TRADER_CLIENTS => (Role::Makers, &Misbehaviour::OF_MAKERS[..]),
+                traders => (Role::Traders(traders), &Misbehaviour::OF_TRADERS[..]),
+            };
+            let harm = Harm::Misbehave(ways[rng.random_range(0..ways.len())]);
+            plan = plan.with(span(rng, 1000..6000), [client], harm);
         }
         plan
     }
@@ -182,6 +201,11 @@ impl Plan {
     /// When the last fault ends.
     pub(crate) fn healed_ms(&self) -> u64 {
         self.faults.iter().map(|fault| fault.ms.end).max().unwrap_or(0)
+    }
+
+    /// Whether a role misbehaves at any time.
+    pub(crate) fn is_corrupt(&self, role: Role) -> bool {
+        self.faults_of(role).any(|fault| matches!(fault.harm, Harm::Misbehave(_)))
     }
 
     /// The faults of one role.

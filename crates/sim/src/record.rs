@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use qm_audit::{Clerk, Dossier};
 use qm_client::{Report, Settled};
-use qm_ledger::{Attempt, Ledger};
+use qm_ledger::{Applied, Attempt, Ledger, Rejection};
 use qm_market::{Account, Balances, Order, Slot, TraderId};
-use qm_primitives::{Digest, Time};
-use qm_protocol::{Block, Bulletin, FinalBlock, Slashing, Verdict};
+use qm_primitives::{Digest, NodeSet, Time};
+use qm_protocol::{Block, Bulletin, FinalBlock, Slashing, Task, Verdict};
 
 use crate::world::Transmission;
 use crate::{Broken, Plan, Role};
@@ -41,6 +41,16 @@ pub struct Record {
     pub on_the_wire: Vec<Broken>,
     /// What an observer of every link saw, if the plan asked for it.
     pub trace: Vec<Transmission>,
+    /// The bytes on each disk, slot by slot, if the plan limits their history.
+    pub disk_bytes: Vec<BTreeMap<Role, usize>>,
+    /// The nodes that were named to prove each slot.
+    pub provers: BTreeMap<Slot, NodeSet>,
+    /// How many demands the ledger took.
+    pub demands: usize,
+    /// How many times it replayed the making of a tape.
+    pub replays: usize,
+    /// How many invalid transactions were in final blocks.
+    pub invalid: usize,
     clerk: Clerk,
     filed_height: u64,
 }
@@ -54,6 +64,11 @@ impl Record {
             balances,
             clerk,
             filed_height: 0,
+            disk_bytes: Vec::new(),
+            provers: BTreeMap::new(),
+            demands: 0,
+            replays: 0,
+            invalid: 0,
             plan,
             ledger,
             verdicts,
@@ -69,7 +84,15 @@ impl Record {
     }
 
     pub(crate) fn apply(&mut self, block: &Block) {
-        for bulletin in self.ledger.apply(block).header.bulletins {
+        let Applied { header, rejected, .. } = self.ledger.apply(block);
+        self.invalid += rejected.iter().filter(|(_, why)| matches!(why, Rejection::Invalid(_))).count();
+        let taken = block.transactions.iter().enumerate().filter(|(at, _)| rejected.iter().all(|it| it.0 != *at));
+        self.replays += taken.filter_map(|(_, it)| it.evidence()).filter(|(it, _)| it.needs_replay()).count();
+        for job in self.ledger.jobs().map(|work| &work.job).filter(|job| matches!(job.task, Task::Prove(_))) {
+            let provers = self.provers.entry(job.slot).or_default();
+            *provers = *provers | job.crew.members;
+        }
+        for bulletin in header.bulletins {
             match bulletin {
                 Bulletin::Verdict(slot, verdict) => {
                     let run = |record: &qm_ledger::SlotRecord| {
@@ -81,6 +104,7 @@ impl Record {
                     self.verdicts.push((slot, verdict));
                 }
                 Bulletin::Proved { slot, .. } => self.proved.push(slot),
+                Bulletin::Demanded(..) => self.demands += 1,
                 Bulletin::Slashed(slashing) => self.slashings.push(slashing),
                 _ => {}
             }

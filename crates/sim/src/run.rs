@@ -149,6 +149,7 @@ impl Run {
     fn take(&mut self, cue: Cue) {
         match cue {
             Cue::Quotes(slot) => {
+                self.record.disk_bytes.extend(self.record.plan.history_slots.map(|_| self.cast.weigh_disks()));
                 for (role, command) in self.flow.commands(&self.cast, &self.record.plan, slot) {
                     self.command(role, command);
                 }

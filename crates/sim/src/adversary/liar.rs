@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use p3_field::PrimeCharacteristicRing;
 use qm_mpc::{CHUNK_WORDS, Header, JobId, Kind, Part, Payload, hash_chunks};
 use qm_primitives::{Digest, Signed, Word};
-use qm_protocol::{LedgerMessage, Message, Says, Transaction, Urgency};
+use qm_protocol::{LedgerMessage, Message, Says, Task, Transaction, Urgency};
 
 use super::{Adversary, Scene, Sent};
 
@@ -17,6 +17,7 @@ use super::{Adversary, Scene, Sent};
 pub enum Target {
     Run,
     Tape,
+    Proof,
 }
 
 /// One round's falsehood.
@@ -47,16 +48,19 @@ impl Liar {
         Self { target, lies: BTreeMap::new() }
     }
 
-    fn aims_at(&self, scene: &Scene<'_>, kind: Kind) -> bool {
+    fn aims_at(&self, scene: &Scene<'_>, &Header { job, kind, .. }: &Header) -> bool {
         match self.target {
             Target::Run => kind == Kind::Shares && scene.worker == Some(Urgency::Now),
             Target::Tape => kind == Kind::Products,
+            Target::Proof => {
+                kind == Kind::Shares && scene.worker == Some(Urgency::Background) && !Task::commits_to_stock(job)
+            }
         }
     }
 
     fn invent(&mut self, scene: &Scene<'_>, part: &Part) -> Option<()> {
         let (honest, Payload::Words(words)) = (&part.header.body, &part.payload) else { return None };
-        if !self.aims_at(scene, honest.kind) || self.lies.contains_key(&(honest.job, honest.round)) {
+        if !self.aims_at(scene, honest) || self.lies.contains_key(&(honest.job, honest.round)) {
             return None;
         }
         let (chunk, mut told) = (first_chunk(words)?, honest.clone());

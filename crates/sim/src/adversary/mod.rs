@@ -1,18 +1,33 @@
 //! Corrupt processes. Each wraps an honest core and changes what comes out, so honest code never knows of them.
 //!
-//! The simulator and `quillmark replay` use the same ones.
+//! The simulator and `quillmark replay` use the same ones. `docs/testing.md` says which test mounts each.
 
+mod accuser;
+mod censor;
+mod dawdler;
+mod double_voter;
 mod equivocator;
+mod flooder;
+mod framer;
 mod garbler;
 mod liar;
+mod mad_maker;
+mod scene;
+mod scribbler;
+mod scripted;
+mod shirker;
+mod smuggler;
+mod snubber;
+mod splitter;
+mod squanderer;
+mod time_warper;
+mod two_faced;
 mod withholder;
 
-use std::ops::Range;
-use std::sync::{Arc, Mutex, PoisonError};
-
-use qm_market::Slot;
-use qm_primitives::{Digest, SigningKey, Time};
-use qm_protocol::{Action, Bulletin, Core, Event, LedgerMessage, Message, Offence, Peer, Schedule, Urgency};
+use qm_primitives::NodeId;
+use qm_protocol::{Block, Message, Offence, Peer};
+use scene::{Scene, Sent};
+pub use scripted::Scripted;
 
 /// A way to misbehave.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,27 +36,74 @@ pub enum Misbehaviour {
     Lie,
     /// A node sends wrong shares while making tapes.
     LieOnTape,
+    /// A node sends wrong shares in slot proofs.
+    LieInProof,
+    /// A node sends right shares to some peers, and wrong ones to the others.
+    TwoFaced,
     /// A node signs two receipts for a slot.
     Equivocate,
+    /// A node signs two results for an attempt.
+    VoteTwice,
+    /// A node gives receipts, and does nothing else.
+    Shirk,
+    /// A node keeps its part in each job from one peer.
+    Snub,
+    /// A node does its part in each job, and then keeps the ledger waiting.
+    Dawdle,
+    /// A node has each opening of columns counted, and then falls silent.
+    Squander,
+    /// A node says that this one has spoilt every job.
+    Accuse(NodeId),
+    /// A node tries to get this one slashed.
+    Frame(NodeId),
+    /// A validator leaves out of its blocks all that this node says.
+    Censor(NodeId),
+    /// A validator puts in its blocks whatever it is sent, unchecked.
+    Smuggle,
+    /// A validator gives its blocks false times.
+    WarpTime,
+    /// A trader sends random words, with good tags.
+    Scribble,
+    /// A trader gives different packets to different relays and nodes.
+    Split,
+    /// A maker signs rules that are out of bounds, out of order, or not its own.
+    MakeMadRules,
     /// A process runs, but sends nothing.
     Withhold,
     /// A process damages and repeats what it sends, without signing for it.
     Garble,
+    /// A process sends everything many times, and again long after.
+    Flood,
 }
 
 impl Misbehaviour {
-    /// Those that a node can show.
-    pub const OF_NODES: [Self; 5] = [Self::Lie, Self::LieOnTape, Self::Equivocate, Self::Withhold, Self::Garble];
-    /// Those that a relay or a validator can show.
-    pub const OF_SERVERS: [Self; 2] = [Self::Withhold, Self::Garble];
+    /// Those that a relay can show.
+    pub const OF_RELAYS: [Self; 3] = [Self::Withhold, Self::Garble, Self::Flood];
+    /// Those that a client of traders can show.
+    pub const OF_TRADERS: [Self; 4] = [Self::Scribble, Self::Split, Self::Garble, Self::Flood];
+    /// Those that a client of makers can show.
+    pub const OF_MAKERS: [Self; 3] = [Self::MakeMadRules, Self::Garble, Self::Flood];
 
-    /// What a node forfeits its whole bond for, if this is such a thing.
-    pub fn offence(self) -> Option<Offence> {
+    /// Those that a node can show.
+    pub fn of_nodes(victim: NodeId) -> Vec<Self> {
+        let lies = [Self::Lie, Self::LieOnTape, Self::LieInProof, Self::TwoFaced, Self::Equivocate, Self::VoteTwice];
+        let stalls = [Self::Shirk, Self::Snub, Self::Dawdle, Self::Squander];
+        [&lies[..], &stalls, &[Self::Accuse(victim), Self::Frame(victim)], &Self::OF_RELAYS].concat()
+    }
+
+    /// Those that a validator can show.
+    pub fn of_validators(victim: NodeId) -> Vec<Self> {
+        [[Self::Censor(victim), Self::Smuggle, Self::WarpTime], Self::OF_RELAYS].concat()
+    }
+
+    /// What a node may forfeit its whole bond for, if this is such a thing.
+    pub fn offences(self) -> &'static [Offence] {
         match self {
-            Self::Lie => Some(Offence::WrongShare),
-            Self::LieOnTape => Some(Offence::WrongTape),
-            Self::Equivocate => Some(Offence::Equivocation),
-            Self::Withhold | Self::Garble => None,
+            Self::Lie | Self::LieInProof => &[Offence::WrongShare],
+            Self::LieOnTape => &[Offence::WrongTape],
+            Self::TwoFaced => &[Offence::WrongShare, Offence::Equivocation],
+            Self::Equivocate | Self::VoteTwice => &[Offence::Equivocation],
+            _ => &[],
         }
     }
 
@@ -49,109 +111,36 @@ impl Misbehaviour {
         match self {
             Self::Lie => Box::new(liar::Liar::new(liar::Target::Run)),
             Self::LieOnTape => Box::new(liar::Liar::new(liar::Target::Tape)),
+            Self::LieInProof => Box::new(liar::Liar::new(liar::Target::Proof)),
+            Self::TwoFaced => Box::new(two_faced::TwoFaced(liar::Liar::new(liar::Target::Run))),
             Self::Equivocate => Box::new(equivocator::Equivocator),
+            Self::VoteTwice => Box::new(double_voter::DoubleVoter),
+            Self::Shirk => Box::new(shirker::Shirker),
+            Self::Snub => Box::new(snubber::Snubber),
+            Self::Dawdle => Box::new(dawdler::Dawdler),
+            Self::Squander => Box::new(squanderer::Squanderer::default()),
+            Self::Accuse(victim) => Box::new(accuser::Accuser::new(victim)),
+            Self::Frame(victim) => Box::new(framer::Framer::new(victim)),
+            Self::Censor(victim) => Box::new(censor::Censor(victim)),
+            Self::Smuggle => Box::new(smuggler::Smuggler::default()),
+            Self::WarpTime => Box::new(time_warper::TimeWarper::default()),
+            Self::Scribble => Box::new(scribbler::Scribbler),
+            Self::Split => Box::new(splitter::Splitter),
+            Self::MakeMadRules => Box::new(mad_maker::MadMaker::default()),
             Self::Withhold => Box::new(withholder::Withholder),
             Self::Garble => Box::new(garbler::Garbler::new()),
+            Self::Flood => Box::new(flooder::Flooder::default()),
         }
-    }
-}
-
-/// One message, and whom it is for.
-type Sent = (Vec<Peer>, Message);
-
-/// What an adversary knows when it acts.
-struct Scene<'a> {
-    venue: &'a Digest,
-    key: &'a SigningKey,
-    /// The slots in which it is to misbehave.
-    slots: &'a Range<Slot>,
-    /// The slot that is taking packets, once the venue has opened.
-    open_slot: Option<Slot>,
-    /// The kind of worker that is sending, or `None` for the main core.
-    worker: Option<Urgency>,
-}
-
-impl Scene<'_> {
-    /// Whether the clock is in the adversary's slots.
-    fn is_on(&self) -> bool {
-        self.open_slot.is_some_and(|slot| self.slots.contains(&slot))
     }
 }
 
 trait Adversary: Send {
+    /// Sees a message before the honest core does.
+    fn hear(&mut self, _scene: &Scene<'_>, _from: Peer, _message: &Message) {}
+
     /// Changes all that the honest core sent in answer to one event.
-    fn rewrite(&mut self, scene: &Scene<'_>, sent: &mut Vec<Sent>);
-}
+    fn rewrite(&mut self, _scene: &Scene<'_>, _sent: &mut Vec<Sent>) {}
 
-/// What the main core and its workers share.
-struct Plot {
-    venue: Digest,
-    key: SigningKey,
-    schedule: Option<Schedule>,
-    script: Vec<(Range<Slot>, Box<dyn Adversary>)>,
-}
-
-/// An honest core that misbehaves in some slots.
-pub struct Scripted<Note> {
-    honest: Box<dyn Core<Note = Note>>,
-    worker: Option<Urgency>,
-    plot: Arc<Mutex<Plot>>,
-}
-
-impl<Note> Scripted<Note> {
-    /// Wraps `honest`, whose identity key is `key`.
-    pub fn new(
-        honest: impl Core<Note = Note>,
-        key: SigningKey,
-        venue: Digest,
-        script: Vec<(Range<Slot>, Misbehaviour)>,
-    ) -> Self {
-        let script = script.into_iter().map(|(slots, how)| (slots, how.adversary())).collect();
-        let plot = Arc::new(Mutex::new(Plot { venue, key, schedule: None, script }));
-        Self { honest: Box::new(honest), worker: None, plot }
-    }
-}
-
-fn schedule_in<Note>(event: &Event<Note>) -> Option<Schedule> {
-    let certificate = match event {
-        Event::Message(_, Message::Ledger(LedgerMessage::Block(block))) => &block.certificate,
-        Event::Message(_, Message::Ledger(LedgerMessage::Snapshot(snapshot))) => &snapshot.certificate,
-        _ => return None,
-    };
-    certificate.header.bulletins.iter().find_map(|bulletin| match bulletin {
-        Bulletin::Committee(committee) => Some(committee.schedule),
-        _ => None,
-    })
-}
-
-impl<Note: Send + 'static> Core for Scripted<Note> {
-    type Note = Note;
-
-    fn handle(&mut self, now: Time, event: Event<Note>, out: &mut Vec<Action<Note>>) {
-        let announced = schedule_in(&event);
-        let (mut actions, mut sent) = (Vec::new(), Vec::new());
-        self.honest.handle(now, event, &mut actions);
-        for action in actions {
-            match action {
-                Action::Send(peers, message) => sent.push((peers, message)),
-                Action::Spawn(id, urgency, honest) => {
-                    let worker = Self { honest, worker: Some(urgency), plot: self.plot.clone() };
-                    out.push(Action::Spawn(id, urgency, Box::new(worker)));
-                }
-                other => out.push(other),
-            }
-        }
-
-        let Plot { venue, key, schedule, script } = &mut *self.plot.lock().unwrap_or_else(PoisonError::into_inner);
-        *schedule = schedule.or(announced);
-        let open_slot = schedule.map(|schedule| schedule.open_slot(now));
-        for (slots, adversary) in script {
-            adversary.rewrite(&Scene { venue, key, slots, open_slot, worker: self.worker }, &mut sent);
-        }
-        out.extend(sent.into_iter().map(|(peers, message)| Action::Send(peers, message)));
-    }
-
-    fn wake_at(&self) -> Option<Time> {
-        self.honest.wake_at()
-    }
+    /// Changes a block that a validator proposes in the adversary's slots.
+    fn propose(&mut self, _block: &mut Block) {}
 }

@@ -4,6 +4,7 @@ use qm_primitives::NodeId;
 use qm_protocol::{Epoch, Offence, Slashing};
 
 use super::promise;
+use crate::adversary::Misbehaviour;
 use crate::plan::SLOT_MS;
 use crate::{Broken, Fault, Harm, Record, Role};
 
@@ -25,7 +26,7 @@ fn tolerance(record: &Record) -> u64 {
 pub fn only_offenders_are_slashed(record: &Record, broken: &mut Vec<Broken>) {
     for slashing in &record.slashings {
         let role = offender(record, slashing);
-        let did_it = |harm| matches!(harm, Harm::Misbehave(how) if how.offence() == Some(slashing.offence));
+        let did_it = |harm| matches!(harm, Harm::Misbehave(how) if how.offences().contains(&slashing.offence));
         let is_guilty = record.plan.faults_of(role).any(|fault| did_it(fault.harm))
             || slashing.offence == Offence::Silence && longest_gap_slots(record, role) >= tolerance(record);
         promise!(broken, "no honest node is slashed", is_guilty, "{slashing:?}");
@@ -41,9 +42,16 @@ pub fn offenders_are_slashed(record: &Record, broken: &mut Vec<Broken>) {
     const CAUGHT: &str = "an offender loses its bond";
     let ledger_stalls = record.plan.faults.iter().filter(|fault| matches!(fault.role, Role::Validator(_))).count() > 1;
     // A brief lie may fall between two jobs, and one that is told while many are down may reach nobody.
+    let had_the_chance = |fault: &Fault| match (fault.harm, fault.role) {
+        (Harm::Misbehave(Misbehaviour::LieInProof), Role::Node(seat)) => {
+            record.provers.range(fault.slots()).any(|(_, provers)| provers.contains(seat))
+        }
+        _ => true,
+    };
     let is_plain_offence = |fault: &Fault| {
-        matches!(fault.harm, Harm::Misbehave(how) if how.offence().is_some())
+        matches!(fault.harm, Harm::Misbehave(how) if !how.offences().is_empty())
             && fault.ms.end - fault.ms.start >= 3 * SLOT_MS
+            && had_the_chance(fault)
     };
     let struck = NodeId::all().filter(|&seat| record.plan.faults_of(Role::Node(seat)).next().is_some()).count();
     let has_witnesses = record.plan.catch_all || struck <= 2 && !ledger_stalls;

@@ -30,7 +30,8 @@ pub fn answers_follow_the_rules(record: &Record, broken: &mut Vec<Broken>) {
             .filter_map(|client| of_slot(Role::Traders(client)))
             .flat_map(|settled| settled.traders.iter().map(|told| (told.trader, *told)))
             .collect();
-        told.values().for_each(|told| order_is_the_traders_own(record, slot, told, broken));
+        let honest = told.values().filter(|told| !record.plan.is_corrupt(Role::of(told.trader)));
+        honest.for_each(|told| order_is_the_traders_own(record, slot, told, broken));
         let Some((attempt, lottery)) = record.runs.get(&slot) else {
             for (trader, told) in &told {
                 let status = told.outcome.status;

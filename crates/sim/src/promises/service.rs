@@ -54,14 +54,11 @@ pub fn nothing_is_amiss(record: &Record, broken: &mut Vec<Broken>) {
         let has_cause = record.plan.faults_of(*role).any(|fault| fault.harm == Harm::FullDisk);
         promise!(broken, "no process stops", has_cause, "{role:?} halted: {why}");
     }
-    for (client, reports) in &record.reports {
+    for (client, reports) in record.reports.iter().filter(|(client, _)| !record.plan.is_corrupt(**client)) {
         for (_, report) in reports {
             let is_alarm = match report {
                 Report::Mismatch(..) | Report::Lost(_) | Report::Trouble(Trouble::ForeignPacket(..)) => true,
-                Report::Trouble(Trouble::Relay { relay, .. }) => {
-                    let mut faults = record.plan.faults_of(Role::Relay(relay.0.into()));
-                    !faults.any(|fault| matches!(fault.harm, Harm::Misbehave(_)))
-                }
+                Report::Trouble(Trouble::Relay { relay, .. }) => !record.plan.is_corrupt(Role::Relay(relay.0.into())),
                 _ => false,
             };
             promise!(broken, "no client raises a false alarm", !is_alarm, "{client:?} reported {report:?}");

@@ -8,7 +8,7 @@ use qm_primitives::Digest;
 use qm_protocol::{LedgerMessage, Message, Says, ToRelay, Transaction};
 
 use super::promise;
-use crate::{Broken, Harm, Record, Role};
+use crate::{Broken, Record, Role};
 
 /// Somewhere that only one thing may ever be said.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,7 +33,7 @@ pub struct Wire {
 
 impl Wire {
     pub fn see(&mut self, record: &Record, from: Role, message: &Message) {
-        if record.plan.faults_of(from).any(|fault| matches!(fault.harm, Harm::Misbehave(_))) {
+        if record.plan.is_corrupt(from) {
             return;
         }
         match message {

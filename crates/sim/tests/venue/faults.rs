@@ -2,38 +2,13 @@
 
 use qm_client::Report;
 use qm_market::{Slot, Status};
-use qm_primitives::{NodeId, NodeSet};
+use qm_primitives::NodeSet;
 use qm_protocol::{Offence, Refusal, Verdict};
 use qm_sim::adversary::Misbehaviour;
 use qm_sim::world::Weather;
-use qm_sim::{Harm, Leftovers, Plan, Record, Role, explore, simulate};
+use qm_sim::{Demand, Harm, Leftovers, Plan, Role, explore, simulate};
 
-const KILL: Harm = Harm::Kill(Leftovers::Everything);
-
-#[track_caller]
-fn keeps_its_promises(plan: &Plan) -> Record {
-    let record = simulate(plan);
-    record.assert_promises_kept();
-    record
-}
-
-#[track_caller]
-fn costs_no_slot(plan: &Plan) -> Record {
-    let record = keeps_its_promises(plan);
-    assert_eq!(record.refused(), []);
-    assert!(record.longest_wait_ms() < 3000, "a client waited {} ms", record.longest_wait_ms());
-    record
-}
-
-fn offences(record: &Record) -> Vec<(usize, Offence)> {
-    let mut offences: Vec<_> = record.slashings.iter().map(|each| (each.node.index(), each.offence)).collect();
-    offences.dedup();
-    offences
-}
-
-fn seats(indices: &[usize]) -> NodeSet {
-    indices.iter().copied().filter_map(NodeId::new).collect()
-}
+use crate::{KILL, costs_no_slot, keeps_its_promises, offences, seats};
 
 #[test]
 fn a_calm_venue_gives_every_kind_of_answer() {
@@ -113,7 +88,7 @@ fn no_result_is_lost_when_everything_loses_power() {
 fn each_offence_costs_the_whole_bond_and_no_slot() {
     for how in [Misbehaviour::Lie, Misbehaviour::LieOnTape, Misbehaviour::Equivocate] {
         let record = costs_no_slot(&Plan::calm(10, 8).with(1000..4000, Role::nodes([3]), Harm::Misbehave(how)));
-        assert_eq!(offences(&record), Vec::from_iter(how.offence().map(|offence| (3, offence))));
+        assert_eq!(offences(&record), [(3, how.offences()[0])]);
     }
 }
 
@@ -180,6 +155,26 @@ fn a_trader_that_crashes_learns_what_became_of_its_orders() {
     for (seed, leftovers) in (17..).zip([Leftovers::Everything, Leftovers::Old, Leftovers::Nothing]) {
         let plan = Plan::calm(seed, 10).with(2600..2700, [Role::Traders(0)], Harm::Kill(leftovers));
         costs_no_slot(&plan.with(3600..7000, [Role::Traders(1)], Harm::Kill(leftovers)));
+    }
+}
+
+#[test]
+fn a_trader_whose_clock_is_slow_is_told_with_each_slot_that_its_order_missed() {
+    costs_no_slot(&Plan { demand: Demand::Flood, ..Plan::calm(20, 6) }.with(
+        2044..4449,
+        [Role::Traders(1)],
+        Harm::Skew(-1191),
+    ));
+}
+
+#[test]
+fn disks_stay_flat() {
+    let record = costs_no_slot(&Plan { history_slots: Some(10), ..Plan::calm(21, 130) });
+    // A client keeps 64 slots, and a validator prunes at its checkpoints, which are 30 apart.
+    let (earlier, later) = record.disk_bytes[70..].split_at(30);
+    for role in record.disk_bytes[0].keys() {
+        let [earlier, later] = [earlier, later].map(|slots| slots.iter().map(|disks| disks[role]).max().unwrap_or(0));
+        assert!(later <= earlier + earlier / 20, "the disk of {role:?} grew from {earlier} bytes to {later}");
     }
 }
 

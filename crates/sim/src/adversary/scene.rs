@@ -1,0 +1,68 @@
+//! What an adversary knows and holds when it acts.
+
+use std::ops::Range;
+
+use qm_market::{Account, Slot, TraderId};
+use qm_primitives::{Digest, NodeId, SigningKey};
+use qm_protocol::{Committee, LedgerMessage, Message, Notice, Packet, PacketWords, Peer, Says, Secrets, Transaction};
+use qm_protocol::{Urgency, ValidatorId};
+
+use crate::cast::VALIDATORS;
+
+/// One message, and whom it is for.
+pub type Sent = (Vec<Peer>, Message);
+
+pub struct Scene<'a> {
+    pub venue: &'a Digest,
+    pub key: &'a SigningKey,
+    /// The accounts of a client.
+    pub accounts: &'a [(Account, Secrets)],
+    /// The latest that it has heard of.
+    pub committee: Option<&'a Committee>,
+    /// The slots in which it is to misbehave.
+    pub slots: &'a Range<Slot>,
+    /// The slot that is taking packets, once the venue has opened.
+    pub open_slot: Option<Slot>,
+    /// The kind of worker that is sending, or `None` for the main core.
+    pub worker: Option<Urgency>,
+}
+
+impl Scene<'_> {
+    /// Whether the clock is in the adversary's slots.
+    pub fn is_on(&self) -> bool {
+        self.open_slot.is_some_and(|slot| self.slots.contains(&slot))
+    }
+
+    pub fn seat(&self) -> Option<NodeId> {
+        let (nodes, key) = (&self.committee?.nodes, self.key.public());
+        NodeId::all().find(|seat| nodes[seat.index()].endpoint.key == key)
+    }
+
+    pub fn notice(&self, says: Says) -> Option<Transaction> {
+        let notice = Notice { epoch: self.committee?.epoch, node: self.seat()?, says };
+        Some(Transaction::Notice(self.key.sign(self.venue, notice)))
+    }
+
+    pub fn secrets_of(&self, account: Account) -> Option<&Secrets> {
+        self.accounts.iter().find(|(own, _)| *own == account).map(|(_, secrets)| secrets)
+    }
+
+    /// A packet of one of its own traders, with good tags.
+    pub fn packet(&self, slot: Slot, trader: TraderId, words: PacketWords) -> Option<Packet> {
+        let (committee, secrets) = (self.committee?, self.secrets_of(Account::Trader(trader))?);
+        let keys = committee.nodes.iter().filter_map(|node| secrets.exchange.mac_key(self.venue, &node.exchange).ok());
+        Some(Packet::new(&Vec::from_iter(keys).try_into().ok()?, committee.epoch, slot, trader, words))
+    }
+}
+
+/// From a node to the validators.
+pub fn submit(transaction: Transaction) -> Sent {
+    let validators = (0..VALIDATORS as u8).map(|id| Peer::Validator(ValidatorId(id)));
+    (validators.collect(), Message::Ledger(LedgerMessage::Submit(transaction)))
+}
+
+/// What a message tells the ledger, if it is a node's notice.
+pub fn said(message: &Message) -> Option<&Says> {
+    let Message::Ledger(LedgerMessage::Submit(Transaction::Notice(notice))) = message else { return None };
+    Some(&notice.body.says)
+}

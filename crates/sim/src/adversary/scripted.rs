@@ -1,0 +1,120 @@
+//! The wrapper that puts adversaries between an honest core and the world.
+
+use std::any::Any;
+use std::ops::Range;
+use std::sync::{Arc, Mutex, PoisonError};
+
+use qm_market::{Account, Slot};
+use qm_primitives::{Digest, SigningKey, Time};
+use qm_protocol::{Action, Bulletin, Committee, Core, Event, LedgerMessage, Message, Secrets, ToClient, Urgency};
+use qm_validator::Reply;
+
+use super::{Adversary, Misbehaviour, Scene};
+
+/// An honest core that misbehaves in some slots.
+pub struct Scripted<Note> {
+    honest: Box<dyn Core<Note = Note>>,
+    worker: Option<Urgency>,
+    plot: Arc<Mutex<Plot>>,
+}
+
+/// What the main core and its workers share.
+struct Plot {
+    venue: Digest,
+    key: SigningKey,
+    accounts: Vec<(Account, Secrets)>,
+    committee: Option<Arc<Committee>>,
+    script: Vec<(Range<Slot>, Box<dyn Adversary>)>,
+}
+
+impl<Note> Scripted<Note> {
+    /// Wraps `honest`, whose identity key is `key`.
+    pub fn new(
+        honest: impl Core<Note = Note>,
+        key: SigningKey,
+        venue: Digest,
+        script: Vec<(Range<Slot>, Misbehaviour)>,
+    ) -> Self {
+        let script = script.into_iter().map(|(slots, how)| (slots, how.adversary())).collect();
+        let plot = Arc::new(Mutex::new(Plot { venue, key, accounts: Vec::new(), committee: None, script }));
+        Self { honest: Box::new(honest), worker: None, plot }
+    }
+
+    /// Gives the adversaries the keys of a client's accounts.
+    #[must_use]
+    pub fn holding(self, accounts: Vec<(Account, Secrets)>) -> Self {
+        self.plot.lock().unwrap_or_else(PoisonError::into_inner).accounts = accounts;
+        self
+    }
+
+    fn each(&self, now: Time, mut act: impl FnMut(&mut dyn Adversary, &Scene<'_>)) {
+        let Plot { venue, key, accounts, committee, script } =
+            &mut *self.plot.lock().unwrap_or_else(PoisonError::into_inner);
+        let (committee, worker) = (committee.as_deref(), self.worker);
+        let open_slot = committee.map(|committee| committee.schedule.open_slot(now));
+        for (slots, adversary) in script {
+            act(&mut **adversary, &Scene { venue, key, accounts, committee, slots, open_slot, worker });
+        }
+    }
+
+    /// A validator learns of a committee from what it sends, and every other process from what it is sent.
+    fn learn(&self, message: &Message) {
+        let certificate = match message {
+            Message::Ledger(LedgerMessage::Block(block)) => &block.certificate,
+            Message::Ledger(LedgerMessage::Snapshot(snapshot)) => &snapshot.certificate,
+            Message::ToClient(ToClient::Certificate(certificate)) => &**certificate,
+            _ => return,
+        };
+        for bulletin in &certificate.header.bulletins {
+            if let Bulletin::Committee(committee) = bulletin {
+                self.plot.lock().unwrap_or_else(PoisonError::into_inner).committee = Some(committee.clone());
+            }
+        }
+    }
+
+    /// A corrupt validator changes its own blocks, and votes for everybody else's.
+    fn reply(&self, now: Time, note: &mut dyn Any) {
+        let Some(qm_validator::Note::Reply(reply)) = note.downcast_mut() else { return };
+        self.each(now, |adversary, scene| match reply {
+            Reply::Proposed { block, .. } if scene.is_on() => adversary.propose(Arc::make_mut(block)),
+            Reply::Vetted { sound, .. } => *sound |= scene.is_on(),
+            _ => {}
+        });
+    }
+}
+
+impl<Note: Send + 'static> Core for Scripted<Note> {
+    type Note = Note;
+
+    fn handle(&mut self, now: Time, event: Event<Note>, out: &mut Vec<Action<Note>>) {
+        if let Event::Message(from, message) = &event {
+            self.learn(message);
+            self.each(now, |adversary, scene| adversary.hear(scene, *from, message));
+        }
+        let (mut actions, mut sent) = (Vec::new(), Vec::new());
+        self.honest.handle(now, event, &mut actions);
+        for action in actions {
+            match action {
+                Action::Send(peers, message) => {
+                    self.learn(&message);
+                    sent.push((peers, message));
+                }
+                Action::Spawn(id, urgency, honest) => {
+                    let worker = Self { honest, worker: Some(urgency), plot: self.plot.clone() };
+                    out.push(Action::Spawn(id, urgency, Box::new(worker)));
+                }
+                Action::Report(mut note) => {
+                    self.reply(now, &mut note);
+                    out.push(Action::Report(note));
+                }
+                other => out.push(other),
+            }
+        }
+        self.each(now, |adversary, scene| adversary.rewrite(scene, &mut sent));
+        out.extend(sent.into_iter().map(|(peers, message)| Action::Send(peers, message)));
+    }
+
+    fn wake_at(&self) -> Option<Time> {
+        self.honest.wake_at()
+    }
+}

@@ -1,0 +1,19 @@
+//! Gives every receipt, so that it is named in every crew, and takes no part in any job. It answers no demand.
+
+use qm_protocol::{Message, Says};
+
+use super::scene::said;
+use super::{Adversary, Scene, Sent};
+
+pub struct Shirker;
+
+impl Adversary for Shirker {
+    fn rewrite(&mut self, scene: &Scene<'_>, sent: &mut Vec<Sent>) {
+        let keeps_up_appearances = |message: &Message| match message {
+            Message::Receipt(_) | Message::Fetch(_) => true,
+            Message::Ledger(_) => said(message).is_none_or(|says| matches!(says, Says::Away(_))),
+            _ => false,
+        };
+        sent.retain(|(_, message)| !scene.is_on() || keeps_up_appearances(message));
+    }
+}

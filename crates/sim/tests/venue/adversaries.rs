@@ -1,0 +1,149 @@
+//! Each adversary, on the whole venue. Where its attack fails without a trace, the test shows that it was made.
+
+use qm_client::{Report, Trouble};
+use qm_market::{Slot, Status};
+use qm_primitives::NodeId;
+use qm_protocol::{Epoch, Ground, Offence};
+use qm_sim::adversary::Misbehaviour;
+use qm_sim::{Demand, Harm, Plan, Record, Role};
+
+use crate::{KILL, costs_no_slot, keeps_its_promises, offences, seats};
+
+fn node(seat: usize) -> NodeId {
+    NodeId::new(seat).expect("there are seven seats")
+}
+
+/// Some processes misbehave in every slot with orders but the first.
+fn attack(plan: Plan, roles: impl IntoIterator<Item = Role>, how: Misbehaviour) -> Plan {
+    let ms = 0..plan.slots * 1000;
+    plan.with(ms, roles, Harm::Misbehave(how))
+}
+
+/// A stall is reported after six slots, so this is a stock that one cannot drain, and three in a row would.
+fn stocked(seed: u64, slots: u64) -> Plan {
+    Plan { stock_slots: 14, ..Plan::calm(seed, slots) }
+}
+
+fn statuses(record: &Record, client: Role) -> Vec<Status> {
+    record.settled(client).flat_map(|(_, slot)| &slot.traders).map(|told| told.outcome.status).collect()
+}
+
+#[test]
+fn a_liar_that_tells_different_peers_different_things_loses_its_bond_and_costs_no_slot() {
+    let record = costs_no_slot(&attack(Plan::calm(1, 5), Role::nodes([3]), Misbehaviour::TwoFaced));
+    assert!(matches!(offences(&record)[..], [(3, _)]));
+}
+
+#[test]
+fn so_it_does_in_a_triple_where_it_cannot_bring_about_two_transcripts() {
+    let plan = Plan { catch_all: true, ..stocked(2, 10) }
+        .with(1500..8500, Role::nodes([0, 2, 3, 6]), Harm::Pause)
+        .with(3000..6000, Role::nodes([1]), Harm::Misbehave(Misbehaviour::TwoFaced));
+    assert!(matches!(offences(&keeps_its_promises(&plan))[..], [(1, _)]));
+}
+
+#[test]
+fn a_liar_in_a_slot_proof_loses_its_bond_and_the_slot_is_proved_without_it() {
+    let record = costs_no_slot(&attack(Plan::calm(3, 5), Role::nodes([1]), Misbehaviour::LieInProof));
+    assert_eq!(offences(&record), [(1, Offence::WrongShare)]);
+}
+
+#[test]
+fn a_node_that_signs_two_results_loses_its_bond_and_costs_no_slot() {
+    let record = costs_no_slot(&attack(Plan::calm(4, 4), Role::nodes([5]), Misbehaviour::VoteTwice));
+    assert_eq!(offences(&record), [(5, Offence::Equivocation)]);
+}
+
+#[test]
+fn nodes_that_give_only_receipts_are_slashed_for_unanswered_demands_and_cost_no_slot() {
+    let record = costs_no_slot(&attack(stocked(5, 24), Role::nodes([0, 4]), Misbehaviour::Shirk));
+    assert_eq!(offences(&record), [(0, Offence::Silence), (4, Offence::Silence)]);
+    assert!(record.slashings.iter().all(|slashing| matches!(slashing.ground, Ground::Unanswered(_))));
+}
+
+#[test]
+fn nothing_is_demanded_in_a_calm_venue() {
+    assert_eq!(costs_no_slot(&Plan::calm(6, 6)).demands, 0);
+}
+
+#[test]
+fn a_node_that_snubs_one_peer_at_a_time_cannot_drain_the_stock() {
+    let record = costs_no_slot(&attack(stocked(7, 32), Role::nodes([1]), Misbehaviour::Snub));
+    assert!(record.demands > 0);
+}
+
+#[test]
+fn a_node_that_keeps_the_ledger_waiting_cannot_drain_the_stock() {
+    let record = costs_no_slot(&attack(stocked(8, 32), Role::nodes([2]), Misbehaviour::Dawdle));
+    assert!(!record.provers[&Slot(31)].contains(node(2)));
+}
+
+#[test]
+fn two_nodes_that_squander_openings_keep_no_result_unproved() {
+    let record = costs_no_slot(&attack(stocked(9, 24), Role::nodes([0, 3]), Misbehaviour::Squander));
+    assert!(record.provers.values().any(|provers| provers.len() > 3));
+}
+
+#[test]
+fn a_flood_of_false_reports_and_evidence_costs_one_replay_and_no_slot() {
+    let plan = attack(Plan::calm(10, 10), Role::nodes([6]), Misbehaviour::Accuse(node(1)));
+    let record = costs_no_slot(&attack(plan, [Role::Validator(0)], Misbehaviour::Smuggle));
+    assert_eq!((record.replays, offences(&record)), (1, vec![]));
+    assert!(record.invalid > 0);
+}
+
+#[test]
+fn two_nodes_and_a_validator_cannot_get_an_honest_node_slashed_or_run_up_its_absences() {
+    let victim = node(2);
+    let mut plan = attack(Plan::calm(11, 26), Role::nodes([0, 5]), Misbehaviour::Frame(victim));
+    for how in [Misbehaviour::Censor(victim), Misbehaviour::Smuggle, Misbehaviour::WarpTime] {
+        plan = attack(plan, [Role::Validator(3)], how);
+    }
+    let record = keeps_its_promises(&plan);
+    assert!(record.demands > 10 && record.invalid > 10);
+    assert_eq!((record.refused(), offences(&record)), (vec![], vec![]));
+    assert_eq!(record.ledger.bond_of(Epoch(0), victim).map(|bond| bond.absences()), Some(0));
+
+    let troubled =
+        plan.with(2020..11_000, [Role::Node(victim)], Harm::Pause).with(15_020..20_000, [Role::Node(victim)], KILL);
+    assert_eq!(offences(&keeps_its_promises(&troubled)), []);
+}
+
+#[test]
+fn a_validator_cannot_keep_a_node_out_of_a_seal() {
+    let record = costs_no_slot(&attack(Plan::calm(12, 10), [Role::Validator(1)], Misbehaviour::Censor(node(4))));
+    assert!(record.runs.values().all(|(attempt, _)| attempt.crew.members == seats(&[0, 1, 2, 3, 4, 5, 6])));
+}
+
+#[test]
+fn a_validator_that_proposes_false_times_costs_no_slot() {
+    costs_no_slot(&attack(Plan::calm(13, 10), [Role::Validator(2)], Misbehaviour::WarpTime));
+}
+
+#[test]
+fn junk_in_a_packet_is_answered_by_the_rules_and_harms_nobody_else() {
+    let (plan, client) = (Plan { demand: Demand::Idle, ..Plan::calm(14, 10) }, Role::Traders(0));
+    let statuses = statuses(&costs_no_slot(&attack(plan, [client], Misbehaviour::Scribble)), client);
+    assert!(statuses.contains(&Status::Invalid) && statuses.contains(&Status::Missed));
+}
+
+#[test]
+fn of_a_traders_two_packets_at_most_one_is_in_the_slot() {
+    let (plan, client) = (Plan { demand: Demand::Flood, ..Plan::calm(15, 10) }, Role::Traders(1));
+    let record = costs_no_slot(&attack(plan, [client], Misbehaviour::Split));
+    assert!(record.reports[&client].iter().any(|(_, it)| matches!(it, Report::Trouble(Trouble::ForeignPacket(..)))));
+}
+
+#[test]
+fn floods_and_replays_cost_others_nothing() {
+    let flooders = [Role::Traders(2), Role::Relay(0), Role::Validator(1), Role::Node(node(3))];
+    let record = costs_no_slot(&attack(Plan::calm(16, 6), flooders, Misbehaviour::Flood));
+    let mut told = record.settled(Role::Traders(0)).flat_map(|(_, slot)| &slot.traders);
+    assert!(told.all(|told| told.outcome.status != Status::Missed));
+}
+
+#[test]
+fn a_makers_mad_rules_are_turned_away_or_followed_to_the_letter() {
+    let record = costs_no_slot(&attack(Plan::calm(17, 10), [Role::Makers], Misbehaviour::MakeMadRules));
+    assert!(record.reports[&Role::Makers].iter().any(|(_, it)| matches!(it, Report::Trouble(_))));
+}
