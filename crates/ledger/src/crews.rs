@@ -3,8 +3,8 @@
 //! A failed job rarely shows who is at fault, but it gives a **conflict**: some nodes of which at least one is. Nothing
 //! here ever costs a bond, so it may rest on one node's word. The conflict then includes that node.
 //!
-//! - A crew that makes stock is as large as it can be without holding a whole conflict. A conflict is heeded for as
-//!   long as its job took, and twice as long each time that it recurs. So an honest node is soon back, and one that keeps
+//! - A crew that makes stock is as large as it can be without holding a whole conflict. A conflict is heeded for
+//!   longer than its job took, and twice as long each time that it recurs. So an honest node is soon back, and one that keeps
 //!   spoiling or stalling jobs leaves the others time to make up the stock.
 //! - A triple is kept until it fails. The next is the one that is clean in the most cases, of all the ways in which
 //!   two faulty nodes could explain the conflicts. Among seven that finds a clean triple within five tries.
@@ -23,6 +23,9 @@ const MAX_FAULTY: usize = 2;
 const MAX_CONFLICTS: usize = 128;
 /// A conflict is heeded for at most 2 to this power slots, and remembered for twice as long.
 const MAX_DOUBLINGS: usize = 8;
+/// It is first heeded for this many times as long as its job took. Were it one, two nodes could take turns to stall
+/// every making.
+const REST_FACTOR: u32 = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 struct Conflict {
@@ -79,8 +82,9 @@ impl Crews {
         if nodes.is_empty() || earlier.clone().any(|conflict| conflict.at > opened) {
             return;
         }
-        let heeded_until =
-            now + (slot.max(wasted) * (1 << earlier.count().min(MAX_DOUBLINGS))).min(slot * (1 << MAX_DOUBLINGS));
+        let heeded_until = now
+            + (slot.max(wasted * REST_FACTOR) * (1 << earlier.count().min(MAX_DOUBLINGS)))
+                .min(slot * (1 << MAX_DOUBLINGS));
         if self.conflicts.len() == MAX_CONFLICTS {
             self.conflicts.pop_front();
         }

@@ -164,7 +164,9 @@ impl Ledger {
             // A member that keeps its part from one peer alone makes all the rest wait for that peer.
             Some((&Failure::Stalled(nodes), _)) if !(nodes & members).is_empty() => {
                 let excuse = |node: NodeId| match work.gave_up.get(&node) {
-                    Some(&own @ Failure::Stalled(_)) => (node.into(), own),
+                    Some(&Failure::Stalled(by)) if !((by & members) - nodes).is_empty() => {
+                        (node.into(), Failure::Stalled(by - nodes))
+                    }
                     _ => (NodeSet::EMPTY, Failure::Stalled(node.into())),
                 };
                 (nodes & members).iter().map(excuse).collect()
@@ -187,7 +189,7 @@ impl Ledger {
         reports.into_iter().flat_map(conflicts).collect()
     }
 
-    /// The nodes are not put together again for at least as long as they have `wasted`.
+    /// The nodes are not put together again for several times as long as they have `wasted`.
     pub(crate) fn blame(&mut self, nodes: NodeSet, opened: Time, wasted: Duration) {
         let slot = self.span(1);
         self.state.crews.blame(nodes, opened, self.state.time, slot, wasted);
