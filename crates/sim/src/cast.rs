@@ -1,7 +1,7 @@
 //! The venue that is simulated: who is in it, and how each process is started.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use qm_client::Client;
 use qm_ledger::Ledger;
@@ -10,7 +10,7 @@ use qm_matching::Shape;
 use qm_node::{IDENTITY_PREFIX, Node};
 use qm_primitives::{Digest, NODES, NodeId};
 use qm_proof::Params;
-use qm_protocol::{Blueprint, Core, Disk, Keyring, MemoryDisk, Secrets, Venue};
+use qm_protocol::{Blueprint, Core, Disk, Keyring, MemoryDisk, Schedule, Secrets, Venue};
 use qm_relay::Relay;
 use qm_validator::Validator;
 
@@ -84,6 +84,8 @@ struct Member {
 pub(crate) struct Cast {
     pub venue: Arc<Venue>,
     pub keyring: Keyring,
+    /// For the adversaries.
+    pub schedule: Arc<OnceLock<Schedule>>,
     members: BTreeMap<Role, Member>,
     roles: Vec<Role>,
 }
@@ -111,7 +113,7 @@ impl Cast {
         let servers = (0..VALIDATORS).map(Role::Validator).chain((0..RELAYS).map(Role::Relay));
         let clients = (0..TRADER_CLIENTS).map(Role::Traders).chain([Role::Makers, Role::Feed]);
         let roles = Role::nodes(0..NODES).chain(servers).chain(clients).chain(newcomers).collect();
-        let mut cast = Self { venue, keyring, members: BTreeMap::new(), roles };
+        let mut cast = Self { venue, keyring, schedule: Arc::default(), members: BTreeMap::new(), roles };
         for role in cast.roles.clone() {
             let machine = world.add_machine(cast.secrets(role).identity.public());
             let (disk, backup) = Default::default();
@@ -196,7 +198,7 @@ impl Cast {
             world.start(self.machine(role), honest);
         } else {
             let corrupt = Scripted::new(honest, self.secrets(role).identity, self.venue.id, script);
-            world.start(self.machine(role), corrupt.holding(self.accounts(role)));
+            world.start(self.machine(role), corrupt.briefed(self.accounts(role), self.schedule.clone()));
         }
     }
 

@@ -20,6 +20,8 @@ const VIEW_TIMEOUT: Duration = Duration::from_millis(300);
 const SKIP_TIMEOUT: Duration = Duration::from_millis(20);
 
 pub(crate) struct Ordering {
+    /// How many votes have been against a block.
+    pub objections: usize,
     machines: [MachineId; VALIDATORS],
     /// The block at height `h` is at `h - 1`.
     chain: Vec<Arc<Block>>,
@@ -33,7 +35,16 @@ pub(crate) struct Ordering {
 
 impl Ordering {
     pub fn new(machines: [MachineId; VALIDATORS], now: Time) -> Self {
-        Self { machines, chain: Vec::new(), view: 0, view_ends: now, proposal: None, given: [0; _], stored: [0; _] }
+        Self {
+            objections: 0,
+            machines,
+            chain: Vec::new(),
+            view: 0,
+            view_ends: now,
+            proposal: None,
+            given: [0; _],
+            stored: [0; _],
+        }
     }
 
     pub fn wake_at(&self) -> Time {
@@ -75,6 +86,7 @@ impl Ordering {
                     return self.chain.last().cloned();
                 }
             }
+            Reply::Vetted { sound: false, .. } => self.objections += 1,
             _ => {}
         }
         None

@@ -51,6 +51,8 @@ pub struct Record {
     pub replays: usize,
     /// How many invalid transactions were in final blocks.
     pub invalid: usize,
+    /// How many times a validator voted against a block.
+    pub objections: usize,
     clerk: Clerk,
     filed_height: u64,
 }
@@ -69,6 +71,7 @@ impl Record {
             demands: 0,
             replays: 0,
             invalid: 0,
+            objections: 0,
             plan,
             ledger,
             verdicts,

@@ -110,6 +110,7 @@ impl Run {
             self.step(START + OPENING_LIMIT);
         }
         if let Some(schedule) = self.record.ledger.schedule() {
+            self.cast.schedule.get_or_init(|| schedule);
             self.write_cues(schedule);
         }
         while let Some(((at, _), cue)) = self.cues.pop_first() {
@@ -119,6 +120,7 @@ impl Run {
             self.take(cue);
         }
         self.record.balances = self.cast.hidden_balances(&self.record.ledger);
+        self.record.objections = self.ordering.objections;
         self.record.trace = self.world.trace().to_vec();
         self.record.on_the_wire = self.wire.broken;
         self.record

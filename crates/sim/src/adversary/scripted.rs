@@ -2,11 +2,13 @@
 
 use std::any::Any;
 use std::ops::Range;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use qm_market::{Account, Slot};
 use qm_primitives::{Digest, SigningKey, Time};
-use qm_protocol::{Action, Bulletin, Committee, Core, Event, LedgerMessage, Message, Secrets, ToClient, Urgency};
+use qm_protocol::{
+    Action, Bulletin, Committee, Core, Event, LedgerMessage, Message, Schedule, Secrets, ToClient, Urgency,
+};
 use qm_validator::Reply;
 
 use super::{Adversary, Misbehaviour, Scene};
@@ -23,6 +25,7 @@ struct Plot {
     venue: Digest,
     key: SigningKey,
     accounts: Vec<(Account, Secrets)>,
+    schedule: Arc<OnceLock<Schedule>>,
     committee: Option<Arc<Committee>>,
     script: Vec<(Range<Slot>, Box<dyn Adversary>)>,
 }
@@ -36,28 +39,37 @@ impl<Note> Scripted<Note> {
         script: Vec<(Range<Slot>, Misbehaviour)>,
     ) -> Self {
         let script = script.into_iter().map(|(slots, how)| (slots, how.adversary())).collect();
-        let plot = Arc::new(Mutex::new(Plot { venue, key, accounts: Vec::new(), committee: None, script }));
+        let plot = Arc::new(Mutex::new(Plot {
+            venue,
+            key,
+            accounts: Vec::new(),
+            schedule: Arc::default(),
+            committee: None,
+            script,
+        }));
         Self { honest: Box::new(honest), worker: None, plot }
     }
 
-    /// Gives the adversaries the keys of a client's accounts.
-    #[must_use]
-    pub fn holding(self, accounts: Vec<(Account, Secrets)>) -> Self {
-        self.plot.lock().unwrap_or_else(PoisonError::into_inner).accounts = accounts;
+    /// Gives the adversaries the keys of a client's accounts, and the schedule once there is one. A validator is sent
+    /// no header from which to learn it.
+    pub(crate) fn briefed(self, accounts: Vec<(Account, Secrets)>, schedule: Arc<OnceLock<Schedule>>) -> Self {
+        let mut plot = self.plot.lock().unwrap_or_else(PoisonError::into_inner);
+        (plot.accounts, plot.schedule) = (accounts, schedule);
+        drop(plot);
         self
     }
 
     fn each(&self, now: Time, mut act: impl FnMut(&mut dyn Adversary, &Scene<'_>)) {
-        let Plot { venue, key, accounts, committee, script } =
+        let Plot { venue, key, accounts, schedule, committee, script } =
             &mut *self.plot.lock().unwrap_or_else(PoisonError::into_inner);
         let (committee, worker) = (committee.as_deref(), self.worker);
-        let open_slot = committee.map(|committee| committee.schedule.open_slot(now));
+        let schedule = schedule.get().or(committee.map(|committee| &committee.schedule));
+        let open_slot = schedule.map(|schedule| schedule.open_slot(now));
         for (slots, adversary) in script {
             act(&mut **adversary, &Scene { venue, key, accounts, committee, slots, open_slot, worker });
         }
     }
 
-    /// A validator learns of a committee from what it sends, and every other process from what it is sent.
     fn learn(&self, message: &Message) {
         let certificate = match message {
             Message::Ledger(LedgerMessage::Block(block)) => &block.certificate,
@@ -95,10 +107,7 @@ impl<Note: Send + 'static> Core for Scripted<Note> {
         self.honest.handle(now, event, &mut actions);
         for action in actions {
             match action {
-                Action::Send(peers, message) => {
-                    self.learn(&message);
-                    sent.push((peers, message));
-                }
+                Action::Send(peers, message) => sent.push((peers, message)),
                 Action::Spawn(id, urgency, honest) => {
                     let worker = Self { honest, worker: Some(urgency), plot: self.plot.clone() };
                     out.push(Action::Spawn(id, urgency, Box::new(worker)));

@@ -2,12 +2,12 @@
 
 use qm_client::{Report, Trouble};
 use qm_market::{Slot, Status};
-use qm_primitives::NodeId;
+use qm_primitives::{NodeId, NodeSet};
 use qm_protocol::{Epoch, Ground, Offence};
 use qm_sim::adversary::Misbehaviour;
 use qm_sim::{Demand, Harm, Plan, Record, Role};
 
-use crate::{KILL, costs_no_slot, keeps_its_promises, offences, seats};
+use crate::{KILL, costs_no_slot, keeps_its_promises, offences};
 
 fn node(seat: usize) -> NodeId {
     NodeId::new(seat).expect("there are seven seats")
@@ -100,7 +100,7 @@ fn two_nodes_and_a_validator_cannot_get_an_honest_node_slashed_or_run_up_its_abs
         plan = attack(plan, [Role::Validator(3)], how);
     }
     let record = keeps_its_promises(&plan);
-    assert!(record.demands > 10 && record.invalid > 10);
+    assert!(record.demands > 10 && record.invalid > 10, "{} demands, {} invalid", record.demands, record.invalid);
     assert_eq!((record.refused(), offences(&record)), (vec![], vec![]));
     assert_eq!(record.ledger.bond_of(Epoch(0), victim).map(|bond| bond.absences()), Some(0));
 
@@ -112,12 +112,14 @@ fn two_nodes_and_a_validator_cannot_get_an_honest_node_slashed_or_run_up_its_abs
 #[test]
 fn a_validator_cannot_keep_a_node_out_of_a_seal() {
     let record = costs_no_slot(&attack(Plan::calm(12, 10), [Role::Validator(1)], Misbehaviour::Censor(node(4))));
-    assert!(record.runs.values().all(|(attempt, _)| attempt.crew.members == seats(&[0, 1, 2, 3, 4, 5, 6])));
+    assert!(record.runs.values().all(|(attempt, _)| attempt.crew.members == NodeSet::ALL));
+    assert!(record.objections > 0);
 }
 
 #[test]
 fn a_validator_that_proposes_false_times_costs_no_slot() {
-    costs_no_slot(&attack(Plan::calm(13, 10), [Role::Validator(2)], Misbehaviour::WarpTime));
+    let record = costs_no_slot(&attack(Plan::calm(13, 10), [Role::Validator(2)], Misbehaviour::WarpTime));
+    assert!(record.objections > 0);
 }
 
 #[test]
