@@ -16,7 +16,7 @@ use crate::world::{MachineId, World};
 const QUORUM: usize = VALIDATORS - (VALIDATORS - 1) / 3;
 const HOP: Duration = Duration::from_millis(2);
 /// How long a leader has, and how long it takes to pass over one that is down.
-const VIEW_TIMEOUT: Duration = Duration::from_millis(300);
+const VIEW_TIMEOUT: Duration = Duration::from_millis(500);
 const SKIP_TIMEOUT: Duration = Duration::from_millis(20);
 
 pub(crate) struct Ordering {
