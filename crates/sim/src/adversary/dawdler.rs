@@ -16,7 +16,7 @@ impl Adversary for Dawdler {
         }
         for (peers, message) in std::mem::take(sent) {
             match said(&message) {
-                Some(&Says::AskPermit(job, _)) if Task::serial(job) % 3 == 0 => {}
+                Some(&Says::AskPermit(job, _)) if Task::serial(job).is_multiple_of(3) => {}
                 Some(&Says::AskPermit(job, _)) if Task::serial(job) % 3 == 1 => {
                     sent.extend(scene.notice(Says::AskPermit(job, Digest::default())).map(submit));
                 }
