@@ -1,5 +1,6 @@
 //! A node that lies, equivocates or goes silent loses its bond. No honest node is slashed for gaps under the tolerance.
 
+use qm_mpc::Mode;
 use qm_primitives::NodeId;
 use qm_protocol::{Epoch, Offence, Slashing};
 
@@ -21,6 +22,20 @@ fn longest_gap_slots(record: &Record, role: Role) -> u64 {
 
 fn tolerance(record: &Record) -> u64 {
     record.ledger.venue().genesis.terms.tolerance_slots.into()
+}
+
+/// A node that gives its receipts can be silent only by leaving a demand unanswered, and nothing can be demanded of
+/// it until five others have finished a run without it.
+fn is_plain_silence(record: &Record, fault: &Fault) -> bool {
+    let long = tolerance(record) + 5;
+    match (fault.harm, fault.role) {
+        (Harm::Misbehave(Misbehaviour::Shirk), Role::Node(seat)) => {
+            let (first, end) = (fault.ms.start / SLOT_MS, fault.ms.end / SLOT_MS);
+            let mut runs = record.runs.iter().filter(|(slot, _)| first <= slot.0 && slot.0 + long <= end);
+            runs.any(|(_, (attempt, _))| attempt.crew.mode == Mode::Vouched && attempt.crew.members.contains(seat))
+        }
+        (harm, _) => harm.silences() && (fault.ms.end - fault.ms.start) / SLOT_MS >= long,
+    }
 }
 
 pub fn only_offenders_are_slashed(record: &Record, broken: &mut Vec<Broken>) {
@@ -60,7 +75,7 @@ pub fn offenders_are_slashed(record: &Record, broken: &mut Vec<Broken>) {
         let lost: u64 = own.map(|slashing| slashing.amount).sum();
         if record.plan.faults_of(role).any(is_plain_offence) && has_witnesses {
             promise!(broken, CAUGHT, lost == record.ledger.venue().genesis.terms.bond, "{role:?} lost {lost}");
-        } else if longest_gap_slots(record, role) >= tolerance(record) + 5 && !ledger_stalls {
+        } else if record.plan.faults_of(role).any(|fault| is_plain_silence(record, fault)) && !ledger_stalls {
             promise!(broken, CAUGHT, lost > 0, "{role:?} was silent, and lost nothing");
         }
     }
