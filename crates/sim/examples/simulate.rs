@@ -8,10 +8,6 @@ use std::process::ExitCode;
 
 use qm_sim::{Plan, explore, simulate};
 
-/// The system's allocator takes a seventh of a run.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 fn main() -> Result<ExitCode, Box<dyn Error>> {
     let seeds: Vec<u64> = std::env::args().skip(1).map(|text| text.parse()).collect::<Result<_, _>>()?;
     let failures = match seeds[..] {

@@ -9,10 +9,6 @@ use qm_primitives::{NodeId, NodeSet};
 use qm_protocol::Offence;
 use qm_sim::{Harm, Leftovers, Plan, Record, simulate};
 
-/// The system's allocator takes a seventh of a run.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 const KILL: Harm = Harm::Kill(Leftovers::Everything);
 
 #[track_caller]
