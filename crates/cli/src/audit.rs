@@ -110,11 +110,15 @@ fn start_record(record: &Record, venue: &Venue) -> Result<BlockWriter> {
 
 impl Verify {
     pub fn run(self) -> Result<()> {
-        let (venue, shown) = (read_venue(&self.genesis)?, self.file.display());
-        let bytes = fs::read(&self.file).with_context(|| format!("cannot read {shown}"))?;
-        let verified =
-            Dossier::from_bytes(&bytes).and_then(|dossier| dossier.verify(&venue).map(|_| dossier.explain(&venue)));
-        println!("{}\nThe evidence verifies.", verified.with_context(|| format!("{shown} does not verify"))?);
-        Ok(())
+        explain_evidence(&self.file, &self.genesis).map(|explanation| println!("{explanation}"))
     }
+}
+
+/// What a piece of evidence shows, if it verifies.
+pub fn explain_evidence(file: &Path, genesis: &Path) -> Result<String> {
+    let (venue, shown) = (read_venue(genesis)?, file.display());
+    let bytes = fs::read(file).with_context(|| format!("cannot read {shown}"))?;
+    let verified =
+        Dossier::from_bytes(&bytes).and_then(|dossier| dossier.verify(&venue).map(|_| dossier.explain(&venue)));
+    Ok(verified.with_context(|| format!("{shown} does not verify"))? + "\nThe evidence verifies.")
 }

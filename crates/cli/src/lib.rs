@@ -38,7 +38,7 @@ pub struct Cli {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Start a small venue, place an order, and show what the trader saw beside what a node saw
+    /// Start a small venue, trade on it, and watch it outlast a node that pauses, one that lies and four that die
     Demo(demo::Demo),
     /// Run a whole venue on this machine, with simulated traders and makers, until Ctrl-C
     Up(up::Up),

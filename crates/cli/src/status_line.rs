@@ -6,6 +6,8 @@ use std::time::{Duration, Instant};
 use indicatif::{ProgressBar, ProgressStyle};
 
 const ON_A_TERMINAL: Duration = Duration::from_millis(100);
+/// A wait that is shorter than this leaves nothing in a log.
+const BRIEF: Duration = Duration::from_secs(2);
 const IN_A_LOG: Duration = Duration::from_secs(5);
 
 /// A line on stderr: one that is rewritten on a terminal, and otherwise a new one every few seconds.
@@ -26,7 +28,8 @@ impl StatusLine {
     /// Shows how things stand, unless that was done a moment ago.
     pub fn show(&mut self, status: &impl Display) {
         let gap = if self.spinner.is_hidden() { IN_A_LOG } else { ON_A_TERMINAL };
-        if self.shown.is_some_and(|shown| shown.elapsed() < gap) {
+        let is_brief = self.spinner.is_hidden() && self.spinner.elapsed() < BRIEF;
+        if is_brief || self.shown.is_some_and(|shown| shown.elapsed() < gap) {
             return;
         }
         self.shown = Some(Instant::now());

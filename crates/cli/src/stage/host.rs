@@ -5,7 +5,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use qm_client::Note;
@@ -17,7 +17,7 @@ use tokio::time::{Interval, MissedTickBehavior};
 
 use super::faults::harms;
 use super::process::Process;
-use super::{Fault, Part, Plan, Progress, Role};
+use super::{Fault, Harm, Member, Part, Plan, Progress, Role};
 use crate::client::{next_report, start_client};
 use crate::folder::read_venue;
 use crate::status_line::StatusLine;
@@ -39,8 +39,10 @@ pub struct Host {
     pub venue: Arc<Venue>,
     /// What the ledger has said so far.
     pub progress: Progress,
-    /// Faults may be added while it runs.
+    /// What it is to do.
     pub plan: Plan,
+    /// Harms that go by the clock and not by the plan: since when, and for how long.
+    inflicted: Vec<(Member, Harm, Instant, Duration)>,
     folder: PathBuf,
     processes: Vec<Process>,
     /// A client with no accounts.
@@ -62,6 +64,7 @@ impl Host {
             processes: plan.members.iter().map(|&member| Process::new(folder, member)).collect(),
             watcher: start_client(&venue, Vec::new(), 0, &Meter::default())?,
             progress: Progress::default(),
+            inflicted: Vec::new(),
             folder: folder.to_owned(),
             venue,
             plan,
@@ -88,6 +91,24 @@ impl Host {
                 stepped = self.step() => stepped?,
             }
         }
+    }
+
+    /// Harms a process from outside, starting at the next step.
+    pub fn inflict(&mut self, member: Member, harm: Harm, length: Duration) {
+        self.inflicted.push((member, harm, Instant::now(), length));
+    }
+
+    /// Restarts a node as one that commits this crime whenever it can.
+    pub fn corrupt(&mut self, node: Member, crime: Harm) -> Result<()> {
+        self.plan.faults.push(Fault {
+            slot: Slot(self.progress.decided),
+            action: crime,
+            target: node,
+            slots: u32::MAX,
+        });
+        self.plan.write(&self.folder)?;
+        self.processes.iter_mut().filter(|process| process.member == node).for_each(Process::kill);
+        Ok(())
     }
 
     /// Tends the processes until the venue has opened.
@@ -169,9 +190,12 @@ impl Host {
             let late = Time::now() - schedule.slot_length() * self.plan.fault_phase / 100;
             (late + schedule.slot_length() >= schedule.first_close).then(|| schedule.open_slot(late))
         });
+        self.inflicted.retain(|&(.., since, length)| since.elapsed() < length);
         let faults: &[Fault] = &self.plan.faults;
         self.processes.iter_mut().try_for_each(|process| {
-            let harms: Vec<_> = slot.into_iter().flat_map(|slot| harms(faults, process.member, slot)).collect();
+            let planned = slot.into_iter().flat_map(|slot| harms(faults, process.member, slot));
+            let inflicted = self.inflicted.iter().filter(|it| it.0 == process.member).map(|it| it.1);
+            let harms: Vec<_> = planned.chain(inflicted).collect();
             process.suffer(&harms)
         })
     }

@@ -43,7 +43,7 @@ pub async fn perform(machine: &Path, member: Member) -> Result<()> {
     };
     tokio::select! {
         played = play => played,
-        failed = save_counts(&meter, &part, member), if plan.slots.is_some() => failed,
+        failed = save_counts(&meter, &part, member), if plan.slots.is_some() || plan.count_traffic => failed,
     }
 }
 

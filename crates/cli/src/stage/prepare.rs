@@ -40,12 +40,23 @@ pub struct Staging {
     /// Give each simulated trader connections of its own
     #[arg(long)]
     pub own_connections: bool,
+    /// Has each process write down its traffic, even if the run is not recorded.
+    #[arg(skip)]
+    pub count_traffic: bool,
 }
 
 impl Staging {
     /// The defaults, with slots of this length.
     pub fn with_slots_of(slot_ms: u32) -> Self {
-        Self { slot_ms, peak: None, stock: None, fault_phase: 10, threads: None, own_connections: false }
+        Self {
+            slot_ms,
+            peak: None,
+            stock: None,
+            fault_phase: 10,
+            threads: None,
+            own_connections: false,
+            count_traffic: false,
+        }
     }
 }
 
@@ -64,12 +75,19 @@ pub struct Plan {
     pub fault_phase: u32,
     /// See [`Staging::own_connections`].
     pub own_connections: bool,
+    /// See [`Staging::count_traffic`].
+    pub count_traffic: bool,
 }
 
 impl Plan {
     /// Reads the plan in a machine's folder.
     pub fn read(machine: &Path) -> Result<Self> {
         serde_json::from_str(&read_text(&machine.join("plan.json"))?).context("plan.json")
+    }
+
+    /// Puts the plan in a machine's folder.
+    pub fn write(&self, machine: &Path) -> Result<()> {
+        Ok(fs::write(machine.join("plan.json"), serde_json::to_string_pretty(self)?)?)
     }
 }
 
@@ -113,8 +131,9 @@ pub fn prepare(
             faults: workload.faults.clone(),
             fault_phase: staging.fault_phase,
             own_connections: staging.own_connections,
+            count_traffic: staging.count_traffic,
         };
-        fs::write(folder.join("plan.json"), serde_json::to_string_pretty(&plan)?)?;
+        plan.write(&folder)?;
         fs::write(folder.join("genesis.json"), &genesis)?;
         for &member in &machine.members {
             let config = Config {
