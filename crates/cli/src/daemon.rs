@@ -8,11 +8,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use prometheus_client::registry::Registry;
 use qm_gateway::http::{self, Access, Token};
 use qm_gateway::{Console, Desk, Event, Keeper, Listing, Maker, Office, RuleSet, Setup};
 use qm_market::{Account, MakerId, TraderId};
-use qm_net::{Meter, serve_monitor};
+use qm_net::Meter;
 use qm_protocol::{RelayId, Secrets, Venue};
 use tokio::net::TcpListener;
 use tokio::sync::broadcast::error::RecvError;
@@ -21,6 +20,7 @@ use tracing::info;
 
 use crate::folder::{Folder, read_text, read_venue};
 use crate::gauges::Gauges;
+use crate::reader::Reader;
 use crate::trading::show;
 
 pub const TRADER_ADDRESS: &str = "127.0.0.1:7700";
@@ -134,7 +134,7 @@ impl Premises {
         listener: TcpListener,
         routes: http::Router,
     ) -> Result<Serving> {
-        let gauges = monitor(venue, meter, Folder(self.folder.clone()).config()?.monitor.as_deref())?;
+        let gauges = Gauges::serve(venue, meter, Folder(self.folder.clone()).config()?.monitor.as_deref())?;
         let mut serving = start_serving(listener, routes)?;
         std::fs::write(self.folder.join("address"), format!("{}\n", serving.address))?;
         serving.tasks.spawn(async move {
@@ -213,7 +213,7 @@ impl RunMaker {
 impl RunConsole {
     pub async fn start(&self) -> Result<Serving> {
         let (venue, meter) = (read_venue(&self.genesis)?, Meter::default());
-        let (gauges, console) = (monitor(&venue, &meter, self.monitor.as_deref())?, Console::new(venue));
+        let (gauges, console) = (Gauges::serve(&venue, &meter, self.monitor.as_deref())?, Console::new(venue));
         let mut serving = start_serving(http::listen(&self.listen).await?, console.routes())?;
         serving
             .tasks
@@ -234,17 +234,6 @@ fn start_serving(listener: TcpListener, routes: http::Router) -> Result<Serving>
     Ok(serving)
 }
 
-fn monitor(venue: &Venue, meter: &Meter, address: Option<&str>) -> Result<Gauges> {
-    let mut registry = Registry::with_prefix("quillmark");
-    meter.register(&mut registry);
-    let gauges = Gauges::new(&mut registry, venue.genesis.terms.span(2 * venue.genesis.terms.deadline_slots));
-    if let Some(address) = address {
-        let gauges = gauges.clone();
-        serve_monitor(address, registry, move || gauges.health())?;
-    }
-    Ok(gauges)
-}
-
 /// Reads a rule file, and checks its bounds.
 pub fn read_rules(file: &Path, listing: &Listing) -> Result<RuleSet> {
     let rules = RuleSet::from_toml(&read_text(file)?).and_then(|rules| rules.rules(listing).map(|_| rules));
@@ -257,7 +246,8 @@ async fn find_account(venue: &Arc<Venue>, secrets: &Secrets) -> Result<Account> 
         [&genesis.traders, &genesis.makers].map(|all| all.iter().position(|(keys, _)| keys.identity == key));
     let founding =
         trader.map(|at| Account::Trader(TraderId(at as u32))).or(maker.map(|at| Account::Maker(MakerId(at as u16))));
-    founding.context("the genesis file has no account with this folder's key")
+    let admitted = if founding.is_some() { founding } else { Reader::connect(venue).await?.account_of(&key) };
+    admitted.context("the venue has no account with this folder's key: have the custodian admit its public.json")
 }
 
 /// Spreads accounts over the relays.

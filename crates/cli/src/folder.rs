@@ -46,7 +46,7 @@ impl Folder {
             text.push('\n');
         }
         let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path.join("key"))?;
-        file.write_all(text.as_bytes())?;
+        file.write_all(text.as_bytes()).and_then(|()| file.sync_all()).context("cannot write the key")?;
         Ok(Self(path))
     }
 

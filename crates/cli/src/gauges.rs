@@ -2,14 +2,20 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
+use anyhow::{Context, Result};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::{MetricType, gauge::ConstGauge};
 use prometheus_client::registry::Registry;
-use qm_net::Health;
+use qm_net::{Health, Meter, serve_monitor};
+use qm_protocol::Venue;
+
+/// A disk with less room than this is about to stop its server.
+const LEAST_FREE_BYTES: u64 = 256 << 20;
 
 /// A gauge's name, what it means, and its value.
 pub type Reading = (&'static str, &'static str, u64);
@@ -27,14 +33,27 @@ struct Latest {
     height: u64,
     moved: Option<Instant>,
     trouble: Option<&'static str>,
+    folder: Option<PathBuf>,
 }
 
 impl Gauges {
-    /// The server is unhealthy once its ledger has stood still for `patience`.
-    pub fn new(registry: &mut Registry, patience: Duration) -> Self {
-        let gauges = Self { patience, latest: Arc::default() };
-        registry.register_collector(Box::new(gauges.clone()));
-        gauges
+    /// Serves them with the meter's counters, if there is an address. The process is unhealthy once its height has stood
+    /// still for two deadlines.
+    pub fn serve(venue: &Venue, meter: &Meter, address: Option<&str>) -> Result<Self> {
+        let terms = &venue.genesis.terms;
+        let gauges = Self { patience: terms.span(2 * terms.deadline_slots), latest: Arc::default() };
+        if let Some(address) = address {
+            let (mut registry, gauges) = (Registry::with_prefix("quillmark"), gauges.clone());
+            meter.register(&mut registry);
+            registry.register_collector(Box::new(gauges.clone()));
+            serve_monitor(address, registry, move || gauges.health()).context("check `monitor`")?;
+        }
+        Ok(gauges)
+    }
+
+    /// Also reports the room on this folder's disk.
+    pub fn watch_disk(&self, folder: PathBuf) {
+        self.latest().folder = Some(folder);
     }
 
     /// `height` is that of the last block applied, and `trouble` whatever else keeps the server from its work.
@@ -48,13 +67,21 @@ impl Gauges {
         latest.readings.extend(all.map(|(name, help, value)| ((name, help), value)));
     }
 
-    pub fn health(&self) -> Health {
+    fn health(&self) -> Health {
+        if let Some(free) = self.free_bytes().filter(|&free| free < LEAST_FREE_BYTES) {
+            return Err(format!("the disk has only {} MB left: make room", free >> 20));
+        }
         let latest = self.latest();
         match latest.moved.map(|moved| moved.elapsed()) {
-            None => Err("no block has come yet".into()),
+            None => Err("no block has come yet: check the validators, and the links to them".into()),
             Some(still) if still > self.patience => Err(format!("no block has come for {} s", still.as_secs())),
             Some(_) => latest.trouble.map_or(Ok(()), |trouble| Err(trouble.into())),
         }
+    }
+
+    fn free_bytes(&self) -> Option<u64> {
+        let folder = self.latest().folder.clone()?;
+        rustix::fs::statvfs(folder).ok().map(|disk| disk.f_bavail.saturating_mul(disk.f_frsize))
     }
 
     fn latest(&self) -> MutexGuard<'_, Latest> {
@@ -64,7 +91,10 @@ impl Gauges {
 
 impl Collector for Gauges {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
-        self.latest().readings.iter().try_for_each(|(&(name, help), &value)| {
+        let mut readings = self.latest().readings.clone();
+        readings.insert(("healthy", "Whether /health says ok"), self.health().is_ok().into());
+        readings.extend(self.free_bytes().map(|free| (("disk_free_bytes", "The room on this server's disk"), free)));
+        readings.into_iter().try_for_each(|((name, help), value)| {
             ConstGauge::new(value).encode(encoder.encode_descriptor(name, help, None, MetricType::Gauge)?)
         })
     }

@@ -8,6 +8,8 @@ mod demo;
 mod folder;
 mod gauges;
 mod observer;
+mod operate;
+mod reader;
 mod replay;
 mod server;
 mod stage;
@@ -58,6 +60,18 @@ enum Command {
     Verify(audit::Verify),
     /// Record the traffic of a trader, a maker, a relay and a node, and try to tell orders from cover
     Capture(capture::Capture),
+    /// Make one party's keys and folder, and print the public part
+    Keygen(operate::Keygen),
+    /// Put together a venue's genesis file from public keys, and print its hash
+    Genesis(operate::MakeGenesis),
+    /// Show a venue's ledger, crews, stock, proof backlog, bonds and alarms
+    Status(operate::ShowStatus),
+    /// Admit accounts, move money in and out, rotate keys and replace nodes
+    Custodian(operate::Custodian),
+    /// Sign for a withdrawal from your own account, or for a seat as a node
+    Consent(operate::GiveConsent),
+    /// Sign reference prices, and put them on the ledger
+    Prices(operate::Prices),
     /// Run a compute node
     Node(Home),
     /// Run a relay
@@ -83,7 +97,10 @@ impl Cli {
     pub fn run(self) -> Result<()> {
         use Command::{Node, Perform, Relay, Up, Validator};
         let is_service = matches!(self.command, Node(_) | Relay(_) | Validator(_) | Perform { .. })
-            || matches!(self.command, Command::Trader(_) | Command::Maker(_) | Command::Console(_));
+            || matches!(
+                self.command,
+                Command::Trader(_) | Command::Maker(_) | Command::Console(_) | Command::Prices(_)
+            );
         let runs_until_stopped =
             is_service || matches!(self.command, Up(_) | Command::Audit(audit::Audit { follow: true, .. }));
         start_logs(if is_service { "info,commonware=warn" } else { "error" }, self.log_json);
@@ -99,6 +116,10 @@ impl Cli {
             if runs_until_stopped { Ok(()) } else { bail!("interrupted") }
         });
         runtime.shutdown_background();
+        if is_service && self.log_json {
+            // So that whatever reads the log as JSON has the reason too.
+            done.as_ref().err().into_iter().for_each(|error| tracing::error!("{error:#}"));
+        }
         done
     }
 }
@@ -117,6 +138,12 @@ impl Command {
             Self::Verify(verify) => verify.run(),
             Self::Capture(capture) => capture.run().await,
             Self::Subject(home) => capture::trade(Folder(home.folder)).await,
+            Self::Keygen(keygen) => keygen.run(),
+            Self::Genesis(genesis) => genesis.run().await,
+            Self::Status(status) => status.run().await,
+            Self::Custodian(custodian) => custodian.run().await,
+            Self::Consent(consent) => consent.run().await,
+            Self::Prices(prices) => prices.run().await,
             Self::Node(home) => Server::open(Folder(home.folder))?.run_node(|node| node).await,
             Self::Relay(home) => Server::open(Folder(home.folder))?.run_relay().await,
             Self::Validator(home) => Server::open(Folder(home.folder))?.run_validator().await,

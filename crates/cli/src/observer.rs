@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use qm_ledger::{Followed, Follower, Ledger};
+use qm_ledger::{Followed, Follower, Ledger, Rejection};
 use qm_net::{Meter, Settings, Shell};
 use qm_primitives::{Digest, SigningKey, Time};
-use qm_protocol::{Action, Core, Event, FinalBlock, Message, Peer, RelayId, ValidatorId, Venue};
+use qm_protocol::{Action, Core, Event, FinalBlock, Message, Peer, RelayId, Transaction, ValidatorId, Venue};
 
 /// What an observer is asked, and what it reports.
 pub enum Note {
@@ -18,14 +18,37 @@ pub enum Note {
     Block(Box<(FinalBlock, Ledger)>),
     /// The validators no longer keep the blocks before this height.
     Skipped(u64),
+    /// Asks for a transaction to be seen onto the ledger.
+    Submit(Box<Transaction>),
+    /// The transaction with this id was applied in the block just reported, unless there is a rejection.
+    Ended(Digest, Option<Rejection>),
 }
 
 struct Observer(Follower);
 
 /// Starts one at the first block.
 pub fn start_observer(venue: &Arc<Venue>, meter: &Meter) -> Result<Shell<Note>> {
+    start(Follower::of_validators(venue.clone(), 0), meter)
+}
+
+/// Starts one at the validators' latest checkpoint, for those who need the ledger and not its history.
+pub fn start_observer_at_checkpoint(venue: &Arc<Venue>, meter: &Meter) -> Result<Shell<Note>> {
+    start(Follower::of_validators(venue.clone(), rand::random::<u8>().into()).skipping_history(), meter)
+}
+
+fn start(follower: Follower, meter: &Meter) -> Result<Shell<Note>> {
+    let venue = follower.ledger().venue();
     let settings = Settings { meter: meter.clone(), ..Settings::new(SigningKey::from_seed(&rand::random()), venue.id) };
-    Ok(Shell::start(Observer(Follower::of_validators(venue.clone(), 0)), settings)?)
+    Ok(Shell::start(Observer(follower), settings)?)
+}
+
+fn report(follower: &Follower, followed: impl IntoIterator<Item = Followed>, out: &mut Vec<Action<Note>>) {
+    let note = |followed| match followed {
+        Followed::Block(block) => Note::Block(Box::new((block, follower.ledger().clone()))),
+        Followed::Restored(_) => Note::Skipped(follower.ledger().height() + 1),
+        Followed::Ended(id, rejection) => Note::Ended(id, rejection),
+    };
+    out.extend(followed.into_iter().map(note).map(Action::Report));
 }
 
 impl Core for Observer {
@@ -41,15 +64,17 @@ impl Core for Observer {
                 let peers = validators.chain(relays);
                 out.extend(peers.map(|(peer, endpoint)| Action::Know { peer, endpoint: endpoint.clone(), dial: true }));
             }
-            Event::Tick => _ = follower.tick(now, out),
+            Event::Tick => {
+                let ended = follower.tick(now, out);
+                report(follower, ended, out);
+            }
             Event::Connected { peer, .. } => follower.connected(now, peer, out),
             Event::Disconnected(peer) => follower.disconnected(now, peer, out),
             Event::Message(peer, Message::Ledger(message)) => {
-                if let Some(Followed::Restored(_)) = follower.receive(now, peer, message) {
-                    out.push(Action::Report(Note::Skipped(follower.ledger().height() + 1)));
-                }
-                while let Some(Followed::Block(block)) = follower.advance(now, out).into_iter().next() {
-                    out.push(Action::Report(Note::Block(Box::new((block, follower.ledger().clone())))));
+                let restored = follower.receive(now, peer, message);
+                report(follower, restored, out);
+                while let Some(followed) = Some(follower.advance(now, out)).filter(|it| !it.is_empty()) {
+                    report(follower, followed, out);
                 }
             }
             Event::Message(Peer::Relay(relay), Message::Fetched(digest, Some(bytes))) => {
@@ -58,6 +83,7 @@ impl Core for Observer {
             Event::Note(Note::Fetch(relay, digest)) => {
                 out.push(Action::Send(vec![Peer::Relay(relay)], Message::Fetch(digest)))
             }
+            Event::Note(Note::Submit(transaction)) => _ = follower.submit(now, *transaction, out),
             Event::Message(..) | Event::Note(_) => {}
         }
     }

@@ -1,11 +1,13 @@
 //! A node, relay or validator, as its operator runs it.
 
+use std::fs::DirBuilder;
+use std::os::unix::fs::DirBuilderExt;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
-use prometheus_client::registry::Registry;
-use qm_net::{FolderDisk, Settings, Shell, serve_monitor};
+use anyhow::{Context, Result, ensure};
+use qm_net::{FolderDisk, Settings, Shell};
 use qm_node::Node;
+use qm_primitives::SMALL_CREW;
 use qm_protocol::{Core, Endpoint, Secrets, Venue};
 use qm_relay::Relay;
 use tracing::info;
@@ -48,21 +50,33 @@ impl Server {
         let venue = self.venue.clone();
         let gauges = self.take_place("node", venue.genesis.nodes.iter().map(|node| &node.endpoint))?;
         let disk = Arc::new(FolderDisk::open(self.folder.data())?);
-        let node = Node::new(venue, self.secrets, disk, qm_node::Config::default(), rand::random())?;
+        let node = Node::new(venue.clone(), self.secrets, disk, qm_node::Config::default(), rand::random())?;
         let mut shell = Shell::start(wrap(node), self.settings)?;
+        let terms = &venue.genesis.terms;
         loop {
             if let qm_node::Note::Status(status) = shell.report().await? {
                 let readings = [
                     ("next_seal", "The next slot to be sealed", status.next_seal.0),
                     ("tapes", "Unused tapes in stock", status.tapes as u64),
+                    ("tapes_wanted", "The stock that the genesis file asks for", u64::from(terms.stock_slots)),
+                    ("epoch", "The epoch that is serving", status.epoch.0.into()),
+                    ("nodes_answering", "Nodes whose receipts for the last slot have come", status.answering as u64),
+                    ("receipts_owed", "Sealed slots that lack this node's receipt", status.receipts_owed),
+                    ("refusing", "Whether the last slot was refused", status.is_refusing.into()),
                     ("backlog", "Results that lack their proofs", status.backlog as u64),
                     ("jobs", "Jobs that this node is working on", status.jobs as u64),
                     ("bond", "What is left of this node's bond", status.bond),
                     ("absences", "Recent slots from which this node was absent", status.absences as u64),
                 ];
-                let unseated = status.seat.is_none().then_some("this node has no seat");
+                let unseated = status
+                    .seat
+                    .is_none()
+                    .then_some("this node has no seat: it has been ejected or replaced, or is not yet appointed");
                 let unready = (!status.ready).then_some("this node lacks its keys or the state");
-                gauges.set(status.height, unseated.or(unready), &readings);
+                let is_unheard = status.receipts_owed > u64::from(terms.tolerance_slots / 3);
+                let unheard =
+                    is_unheard.then_some("this node's receipts are not reaching the ledger, and its bond is at risk");
+                gauges.set(status.height, unseated.or(unready).or(unheard), &readings);
             }
         }
     }
@@ -76,11 +90,12 @@ impl Server {
         let mut shell = Shell::start(Relay::new(venue, qm_relay::Config::default()), self.settings)?;
         loop {
             if let qm_relay::Note::Status(status) = shell.report().await? {
-                gauges.set(
-                    status.height,
-                    None,
-                    &[("accounts", "Accounts that the guests carry", status.accounts as u64)],
-                );
+                let readings = [
+                    ("accounts", "Accounts that the guests carry", status.accounts as u64),
+                    ("nodes_linked", "Links up to nodes", status.nodes as u64),
+                ];
+                let cut_off = (status.nodes < SMALL_CREW).then_some("this relay reaches fewer than three nodes");
+                gauges.set(status.height, cut_off, &readings);
             }
         }
     }
@@ -97,19 +112,25 @@ impl Server {
     fn take_place<'a>(&mut self, role: &str, mut listed: impl Iterator<Item = &'a Endpoint>) -> Result<Gauges> {
         let key = self.secrets.identity.public();
         let in_genesis = listed.find(|endpoint| endpoint.key == key).map(|endpoint| endpoint.address.clone());
+        // Only a node can join later.
+        ensure!(
+            in_genesis.is_some() || role == "node",
+            "the genesis file lists no {role} with this folder's key: check both"
+        );
         let address = self.config.listen.clone().or(in_genesis).with_context(|| {
             format!("the genesis file lists no {role} with this folder's key: check the key, or set `listen` if it is to join later")
         })?;
         info!(role, address, venue = %self.venue.id, "starting");
         self.settings.listen = Some(address);
 
-        let mut registry = Registry::with_prefix("quillmark");
-        self.settings.meter.register(&mut registry);
-        let gauges = Gauges::new(&mut registry, self.venue.genesis.terms.span(self.venue.genesis.terms.deadline_slots));
-        if let Some(address) = &self.config.monitor {
-            let gauges = gauges.clone();
-            serve_monitor(address, registry, move || gauges.health())?;
-        }
+        let gauges = Gauges::serve(&self.venue, &self.settings.meter, self.config.monitor.as_deref())?;
+        let data = self.folder.data();
+        // A node's epoch keys are kept there.
+        let made = DirBuilder::new().recursive(true).mode(0o700).create(&data);
+        made.with_context(|| {
+            format!("cannot make {}: check its folder's owner, and the room on the disk", data.display())
+        })?;
+        gauges.watch_disk(data);
         Ok(gauges)
     }
 }

@@ -51,3 +51,17 @@ impl Drop for StatusLine {
         self.spinner.finish_and_clear();
     }
 }
+
+/// Does slow work on another thread, and shows meanwhile what it is.
+pub async fn with_progress<T: Send + 'static>(
+    what: &str,
+    work: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
+) -> anyhow::Result<T> {
+    let (mut work, mut status) = (tokio::task::spawn_blocking(work), StatusLine::default());
+    loop {
+        match tokio::time::timeout(ON_A_TERMINAL, &mut work).await {
+            Ok(done) => return done?,
+            Err(_) => status.show(&what),
+        }
+    }
+}

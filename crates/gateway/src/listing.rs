@@ -52,6 +52,26 @@ impl Listing {
         if holding == Holding::Cash { self.cash(amount) } else { amount.to_string() }
     }
 
+    /// The holding with this name.
+    pub fn read_holding(&self, name: &str) -> Result<Holding, Problem> {
+        if name == "cash" { Ok(Holding::Cash) } else { self.asset(name).map(Holding::Lots) }
+    }
+
+    /// Reads an amount of a holding: whole lots, or cash as a decimal. It is never rounded.
+    pub fn read_amount(&self, holding: Holding, text: &str) -> Result<u64, Problem> {
+        let places = if holding == Holding::Cash { self.decimals.into() } else { 0 };
+        let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
+        let fraction = fraction.trim_end_matches('0');
+        let is_plain = !whole.is_empty() && whole.bytes().chain(fraction.bytes()).all(|byte| byte.is_ascii_digit());
+        let units = format!("{whole}{fraction:0<places$}").parse().ok();
+        units.filter(|&units| is_plain && fraction.len() <= places && units < holding.bound()).ok_or_else(|| {
+            let (name, most) = (self.holding(holding), self.amount(holding, holding.bound() - 1));
+            Code::BadSize.because(format!(
+                "{text:?} is not an amount of {name}: write a plain number up to {most}, with at most {places} decimals"
+            ))
+        })
+    }
+
     /// Reads a price. It is never rounded.
     pub fn price(&self, text: &str) -> Result<Price, Problem> {
         let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
@@ -97,6 +117,16 @@ mod tests {
         for (text, units) in [("101.25", 10_125), ("101.2", 10_120), ("101", 10_100), ("0.01", 1), ("1.2500", 125)] {
             assert_eq!(listing.price(text), Ok(Price(units)));
             assert_eq!(listing.price(&listing.cash(units)), Ok(Price(units)));
+        }
+    }
+
+    #[test]
+    fn amounts_are_read_exactly_or_not_at_all() {
+        let (listing, lots) = (Listing::example(), Holding::Lots(Asset(0)));
+        assert_eq!(listing.read_amount(Holding::Cash, "5000000.5"), Ok(500_000_050));
+        assert_eq!(listing.read_amount(lots, "250"), Ok(250));
+        for (holding, text) in [(lots, "2.5"), (lots, "268435456"), (lots, "+1"), (Holding::Cash, "1.001")] {
+            assert!(listing.read_amount(holding, text).is_err(), "{text}");
         }
     }
 

@@ -45,6 +45,7 @@ pub struct Follower {
     applied: Option<Time>,
     /// When it first asked, or last changed all its sources.
     asked: Option<Time>,
+    skips_history: bool,
 }
 
 #[derive(Debug)]
@@ -94,7 +95,13 @@ impl Follower {
             pending: Vec::new(),
             applied: None,
             asked: None,
+            skips_history: false,
         }
+    }
+
+    /// Asks to start from a checkpoint, where that saves reading blocks.
+    pub fn skipping_history(self) -> Self {
+        Self { skips_history: true, ..self }
     }
 
     /// The ledger after the last block that it has.
@@ -254,7 +261,8 @@ impl Follower {
             if source.connected && source.heard.is_none() {
                 source.heard = Some(now);
                 self.asked.get_or_insert(now);
-                send(vec![source.peer], LedgerMessage::Follow(self.ledger.height() + 1), out);
+                let from = if self.skips_history && self.ledger.height() == 0 { 0 } else { self.ledger.height() + 1 };
+                send(vec![source.peer], LedgerMessage::Follow(from), out);
             }
         }
     }

@@ -56,7 +56,13 @@ pub(crate) fn bind(runtime: &Runtime, address: &str) -> io::Result<TcpListener> 
         socket.bind(address)?;
         socket.listen(BACKLOG)
     };
-    listen().map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")))
+    listen().map_err(|error| {
+        let advice = match error.kind() {
+            io::ErrorKind::AddrInUse => "Stop what is using that port, or choose another",
+            _ => "Listen on a host:port that this machine has",
+        };
+        io::Error::new(error.kind(), format!("cannot listen on {address}: {error}. {advice}"))
+    })
 }
 
 pub(crate) async fn keep_answering(links: Arc<Links>, listener: TcpListener) {

@@ -63,7 +63,11 @@ pub fn write_atomically(path: &Path, parts: &[&[u8]]) -> io::Result<()> {
         // A full disk should not stay full of drafts. The error that matters is the first.
         let _ = fs::remove_file(&draft);
     }
-    written.and_then(|()| sync_parent(path))
+    written.and_then(|()| sync_parent(path)).map_err(|error| {
+        let is_full = matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
+        let advice = if is_full { ". Make room on that disk, and start again" } else { "" };
+        io::Error::new(error.kind(), format!("cannot write {}: {error}{advice}", path.display()))
+    })
 }
 
 impl Disk for FolderDisk {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use qm_ledger::{Followed, Follower};
 use qm_primitives::{NODES, NodeId, Time};
-use qm_protocol::{Action, Core, Disk, Endpoint, Event, Message, Peer, RelayId, Secrets, ValidatorId, Venue};
+use qm_protocol::{Action, Core, Disk, Endpoint, Event, Message, Peer, RelayId, Secrets, ValidatorId, Venue, Verdict};
 use zeroize::Zeroizing;
 
 use crate::blame::{Demands, VoidTapes};
@@ -169,6 +169,9 @@ impl Core for Node {
             self.introduce_nodes(out);
             self.outbox.wake_at = None;
             self.with_duties(now, out, Duties::pass);
+            if self.seat().is_none() {
+                out.push(Action::Report(Note::Status(Status { height: self.ledger().height(), ..Status::default() })));
+            }
         }
     }
 
@@ -218,12 +221,18 @@ impl Duties {
 
     fn status(&self, cx: &Context) -> Status {
         let (ledger, bond) = (cx.ledger, cx.ledger.bond(&cx.own.secrets.identity.public()));
+        let epoch = ledger.epoch_of(ledger.next_seal()).epoch;
+        let last_verdict = ledger.slots().rev().find_map(|record| record.verdict.as_ref());
         Status {
+            epoch,
+            answering: ledger.present(epoch).len(),
+            receipts_owed: bond.map_or(0, |bond| ledger.next_seal().0.saturating_sub(bond.owes_from().0)),
+            is_refusing: matches!(last_verdict, Some(Verdict::Refused(_))),
             seat: cx.serves(ledger.latest_epoch()).then_some(cx.seat),
             ready: self.is_ready,
             height: ledger.height(),
             next_seal: ledger.next_seal(),
-            tapes: ledger.tapes(ledger.epoch_of(ledger.next_seal()).epoch).count(),
+            tapes: ledger.tapes(epoch).count(),
             backlog: ledger.backlog(),
             jobs: self.jobs.working(),
             bond: bond.map_or(0, |bond| bond.left),

@@ -5,7 +5,7 @@ use std::fmt;
 use qm_market::Slot;
 use qm_mpc::JobId;
 use qm_primitives::NodeId;
-use qm_protocol::WorkerId;
+use qm_protocol::{Epoch, WorkerId};
 
 use crate::chore::Delivery;
 use crate::jobs::{Order, Progress};
@@ -30,6 +30,14 @@ pub struct Status {
     pub height: u64,
     /// The next slot to be sealed.
     pub next_seal: Slot,
+    /// The epoch that serves that slot.
+    pub epoch: Epoch,
+    /// How many nodes' receipts for the last sealed slot have come.
+    pub answering: usize,
+    /// The sealed slots for which the ledger has neither its receipt nor its excuse.
+    pub receipts_owed: u64,
+    /// Whether the last verdict was a refusal.
+    pub is_refusing: bool,
     /// The unused tapes of the epoch that is serving.
     pub tapes: usize,
     /// The results that lack their proofs.

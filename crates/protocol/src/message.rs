@@ -47,7 +47,8 @@ pub enum LedgerMessage {
     Submit(Transaction),
     /// The transaction with this hash will never be applied, for this reason.
     Rejected(Digest, String),
-    /// Asks for every block from this height on, and for new ones as they become final.
+    /// Asks for every block from this height on, and for new ones as they become final. Height 0 asks a
+    /// validator to start with its latest snapshot, if that saves many blocks.
     Follow(u64),
     /// The next block.
     Block(FinalBlock),

@@ -56,4 +56,6 @@ pub struct Status {
     pub links: usize,
     /// How many accounts they carry.
     pub accounts: usize,
+    /// How many nodes it has links to.
+    pub nodes: usize,
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use qm_ledger::{Follower, Quotes};
 use qm_market::Slot;
-use qm_primitives::{NODES, NodeId, Time, VerifyingKey};
+use qm_primitives::{NODES, NodeId, NodeSet, Time, VerifyingKey};
 use qm_protocol::{Action, Certificate, Core, Epoch, Event, Grievance, Message, Peer, Subject, ToClient, Urgency};
 use qm_protocol::{ValidatorId, Venue};
 
@@ -23,6 +23,7 @@ pub struct Relay {
     pub(crate) config: Config,
     pub(crate) follower: Follower,
     pub(crate) guests: Guests,
+    linked: NodeSet,
     /// There is one once the venue has opened.
     pub(crate) intake: Option<Intake>,
     pub(crate) archive: Archive,
@@ -69,6 +70,7 @@ impl Relay {
         Self {
             follower: Follower::of_validators(venue.clone(), 0),
             guests: Guests::default(),
+            linked: NodeSet::EMPTY,
             intake: None,
             archive: Archive::default(),
             proofs: Proofs::default(),
@@ -149,7 +151,12 @@ impl Relay {
             record.proof.items.iter().for_each(|item| item.send(&self.venue, slot, self.guests.clients(), out));
         }
         let (links, accounts) = self.guests.counts();
-        out.push(Action::Report(Note::Status(Status { height: self.follower.ledger().height(), links, accounts })));
+        out.push(Action::Report(Note::Status(Status {
+            height: self.follower.ledger().height(),
+            links,
+            accounts,
+            nodes: self.linked.len(),
+        })));
     }
 }
 
@@ -161,6 +168,8 @@ impl Core for Relay {
             Event::Start => self.start(out),
             Event::Tick => self.tick(now, out),
             Event::Connected { peer: Peer::Guest(link), key } => self.guests.connect(link, key),
+            Event::Connected { peer: Peer::Node(node), .. } => self.linked.insert(node),
+            Event::Disconnected(Peer::Node(node)) => self.linked.remove(node),
             Event::Connected { peer, .. } => self.follower.connected(now, peer, out),
             Event::Disconnected(Peer::Guest(link)) => self.guests.disconnect(link),
             Event::Disconnected(peer) => self.follower.disconnected(now, peer, out),

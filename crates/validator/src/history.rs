@@ -51,6 +51,8 @@ struct Follower {
     next: u64,
     /// The archive is looking for its blocks.
     reading: bool,
+    /// It has no use for blocks that a snapshot can stand in for.
+    wants_state: bool,
 }
 
 fn weight(block: &FinalBlock) -> usize {
@@ -125,7 +127,9 @@ impl History {
     }
 
     pub fn follow(&mut self, peer: Peer, from: u64) {
-        self.followers.entry(peer).or_insert(Follower { next: 0, reading: false }).next = from.max(1);
+        let follower = self.followers.entry(peer).or_insert(Follower { next: 0, reading: false, wants_state: false });
+        follower.next = from.max(1);
+        follower.wants_state = from == 0 || matches!(peer, Peer::Node(_) | Peer::Validator(_));
     }
 
     pub fn forget(&mut self, peer: Peer) {
@@ -183,7 +187,7 @@ impl History {
     }
 
     fn feed(&mut self, now: Time, peer: Peer, next: u64, out: &mut Out) {
-        if matches!(peer, Peer::Node(_) | Peer::Validator(_))
+        if self.followers.get(&peer).is_some_and(|follower| follower.wants_state)
             && self.send_snapshot(now, peer, SNAPSHOT_SAVES_BLOCKS, out)
         {
             return;

@@ -10,13 +10,15 @@ use qm_net::SlotTraffic;
 use qm_primitives::{NODES, NodeId, NodeSet, SMALL_CREW};
 use qm_protocol::Offence;
 
-use super::audience::Audience;
+use super::audience::{Audience, Seen};
 use crate::audit::explain_evidence;
 use crate::stage::{Harm, Member, Role};
 
 const ORDER: Order = Order { asset: Asset(0), side: Side::Buy, size: Lots(250), limit: Price(10_125) };
 /// An order that has come back unfilled has done nothing, so it is safe to send again.
 const TRIES: usize = 5;
+/// The stock is short by what is being made.
+const MAKING_SLOTS: u32 = 3;
 const PAUSE: Duration = Duration::from_secs(3);
 /// The first three nodes are never harmed, so they hold their part of all the stock.
 const PAUSED: usize = 5;
@@ -38,7 +40,8 @@ pub async fn fill(audience: &mut Audience) -> Result<Slot> {
                 return Ok(slot);
             }
             (_, status @ (Status::NoQuote | Status::Busy | Status::Missed | Status::Refused)) => {
-                println!("   It came back {status}, and nothing was traded.")
+                let why = audience.slots.get(&slot).and_then(|seen| seen.refusal).map(|why| format!(" ({why})"));
+                println!("   It came back {status}{}, and nothing was traded.", why.unwrap_or_default())
             }
             (_, status) => bail!("the order came back {status}"),
         }
@@ -104,7 +107,7 @@ pub async fn compare_traffic(audience: &mut Audience, mut slot: Slot) -> Result<
 pub async fn check_proof(audience: &mut Audience, slot: Slot) -> Result<()> {
     let proved = audience.until_slot("the proof", slot, |seen| seen.proved).await?.as_millis();
     println!("   Your client found its own order and fill in the proof of slot {slot}, {proved} ms after the close.");
-    let audited = |seen: &super::audience::Seen| Some(seen.audited.as_ref()?.as_ref().err().map(ToString::to_string));
+    let audited = |seen: &Seen| Some(seen.audited.as_ref()?.as_ref().err().map(ToString::to_string));
     if let Some(why) = audience.until_slot("the auditor's word", slot, audited).await? {
         bail!("the auditor did not accept the proof of slot {slot}: {why}");
     }
@@ -148,6 +151,13 @@ pub async fn lie(audience: &mut Audience) -> Result<()> {
 }
 
 pub async fn kill_four(audience: &mut Audience) -> Result<()> {
+    // The last two acts spoilt some of the stock, and three nodes can make none.
+    let is_restocked = |Audience { ledger, venue, .. }: &Audience| {
+        let most = venue.genesis.terms.stock_slots - MAKING_SLOTS;
+        let has_sheets = (0..most.into()).all(|ahead| ledger.sheet_of(Slot(ledger.next_seal().0 + ahead)).is_some());
+        (has_sheets && ledger.tapes(ledger.latest_epoch().epoch).count() >= most as usize).then_some(())
+    };
+    audience.until("the nodes to make up their stock", is_restocked).await?;
     let survivors: NodeSet = NodeId::all().take(SMALL_CREW).collect();
     println!("   {} are killed with SIGKILL.", names(NodeSet::ALL - survivors));
     (SMALL_CREW..NODES).for_each(|index| audience.local.host.inflict(member(index), Harm::Kill, Duration::MAX));

@@ -11,7 +11,7 @@ use qm_ledger::Ledger;
 use qm_market::{Account, Order, Outcome, Slot, Status, TraderId};
 use qm_net::{Meter, Settings, Shell, SlotTraffic};
 use qm_primitives::{NodeId, NodeSet, SigningKey, Time};
-use qm_protocol::{PacketWords, Schedule, Venue};
+use qm_protocol::{PacketWords, Refusal, Schedule, Venue, Verdict};
 
 use crate::client::{next_report, start_client};
 use crate::observer::{self, start_observer};
@@ -48,6 +48,7 @@ pub struct Seen {
     /// The trader's packet, as the nodes' signed receipts list it, and how many packets there were.
     pub by_nodes: Option<(PacketWords, usize)>,
     pub receipts: Option<NodeSet>,
+    pub refusal: Option<Refusal>,
     pub crew: Option<NodeSet>,
     pub audited: Option<Result<(), ProofError>>,
 }
@@ -126,8 +127,9 @@ impl Audience {
         let since_close = |slot| Time::now().since(self.schedule.close(slot));
         match report {
             Report::Settled(it) => {
-                self.slots.entry(it.slot).or_default().by_trader =
-                    it.traders.first().map(|&own| (own, since_close(it.slot)));
+                let seen = self.slots.entry(it.slot).or_default();
+                seen.by_trader = it.traders.first().map(|&own| (own, since_close(it.slot)));
+                seen.refusal = if let Verdict::Refused(why) = it.verdict { Some(why) } else { None };
             }
             Report::Proved(slot) => self.slots.entry(slot).or_default().proved = Some(since_close(slot)),
             Report::Mismatch(slot, _) => bail!("the proof of slot {slot} is not about this trader's order"),

@@ -19,7 +19,7 @@ use crate::up::{LocalVenue, local_slot_ms};
 /// the user's order is truly idle.
 const SIZE: MarketSize = MarketSize { traders: 31, makers: 3, assets: 2, rate: 0 };
 /// Three nodes can make no stock, so the last act lives on this.
-const STOCK: u32 = 8;
+const STOCK: u32 = 10;
 
 #[derive(clap::Args)]
 pub struct Demo {

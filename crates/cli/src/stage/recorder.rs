@@ -53,7 +53,7 @@ pub async fn record(venue: Arc<Venue>, slots: u64, part: &Part, meter: &Meter) -
                 write_atomically(&record.proof_path(&digest), &[&bytes])?;
             }
             Note::Skipped(height) => bail!("the recorder started too late: the blocks before {height} are gone"),
-            Note::Fetched(..) | Note::Fetch(..) => {}
+            Note::Fetched(..) | Note::Fetch(..) | Note::Submit(_) | Note::Ended(..) => {}
         }
         let now = Time::now();
         let under_way = wanted.values().filter(|(due, _)| *due > now).count();

@@ -1,0 +1,68 @@
+//! `public.json`: the part of a party's keys that it hands to the others.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, bail};
+use qm_protocol::{AccountKeys, Endpoint, Operator, Secrets};
+use serde::{Deserialize, Serialize};
+
+use crate::folder::read_text;
+
+/// Whom keys are for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Party {
+    Node,
+    Validator,
+    Relay,
+    Custodian,
+    Prices,
+    Trader,
+    Maker,
+}
+
+/// A party's public keys, and a server's address. It names the role, so that none is given another's by mistake.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Card {
+    Node(Operator),
+    Validator(Endpoint),
+    Relay(Endpoint),
+    Custodian(AccountKeys),
+    Prices(AccountKeys),
+    Trader(AccountKeys),
+    Maker(AccountKeys),
+}
+
+impl Card {
+    pub fn new(party: Party, secrets: &Secrets, address: Option<&str>) -> Result<Self> {
+        Ok(match (party, address) {
+            (Party::Node, Some(address)) => Self::Node(secrets.operator(address)),
+            (Party::Validator, Some(address)) => Self::Validator(secrets.endpoint(address)),
+            (Party::Relay, Some(address)) => Self::Relay(secrets.endpoint(address)),
+            (Party::Node | Party::Validator | Party::Relay, None) => {
+                bail!("a server needs --address HOST:PORT, where the others will call it")
+            }
+            (_, Some(_)) => bail!("only a node, a validator or a relay has an address: leave out --address"),
+            (Party::Custodian, None) => Self::Custodian(secrets.account_keys()),
+            (Party::Prices, None) => Self::Prices(secrets.account_keys()),
+            (Party::Trader, None) => Self::Trader(secrets.account_keys()),
+            (Party::Maker, None) => Self::Maker(secrets.account_keys()),
+        })
+    }
+
+    pub fn read(path: &Path) -> Result<Self> {
+        // The parser's own error could quote a secret key file that was named by mistake.
+        let card = serde_json::from_str(&read_text(path)?).ok();
+        card.with_context(|| format!("{} is not a public.json that `quillmark keygen` wrote", path.display()))
+    }
+
+    pub fn operator(self) -> Option<Operator> {
+        if let Self::Node(operator) = self { Some(operator) } else { None }
+    }
+}
+
+/// Reads a card that must be of one role. `pick` takes its keys if it is.
+pub fn read_as<T>(path: &Path, role: &str, pick: impl FnOnce(Card) -> Option<T>) -> Result<T> {
+    pick(Card::read(path)?)
+        .with_context(|| format!("{} is for another role: give one from `quillmark keygen {role}`", path.display()))
+}

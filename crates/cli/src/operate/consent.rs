@@ -1,0 +1,143 @@
+//! `quillmark consent`: the second signature that a withdrawal or a new operator needs.
+//!
+//! It is a signature on one instruction, number and all, so it can be used once. The file does not hold the
+//! instruction: the custodian states that for itself, and so never signs what another party wrote.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use qm_gateway::Listing;
+use qm_market::{Account, Direction, Transfer};
+use qm_primitives::{NodeId, Signature, VerifyingKey};
+use qm_protocol::{Command, Instruction, Operator, Venue};
+use serde::{Deserialize, Serialize};
+
+use super::card::{Card, read_as};
+use crate::folder::{Folder, read_text};
+use crate::reader::Reader;
+
+#[derive(clap::Args)]
+pub struct GiveConsent {
+    /// The folder of the trader, maker or new node that consents
+    folder: PathBuf,
+    #[command(subcommand)]
+    to: Subject,
+    /// The number that the custodian will give the instruction [default: the ledger's next]
+    #[arg(long, global = true)]
+    number: Option<u64>,
+}
+
+#[derive(clap::Subcommand)]
+enum Subject {
+    /// To a withdrawal from this account
+    Withdraw(Amount),
+    /// To taking a seat, and posting a bond, in a new epoch
+    Join(Seats),
+}
+
+/// So much of one holding.
+#[derive(clap::Args)]
+pub struct Amount {
+    /// Whole lots, or cash as a decimal
+    amount: String,
+    /// A symbol, or "cash"
+    holding: String,
+}
+
+/// The seats that change hands in a new epoch.
+#[derive(clap::Args)]
+pub struct Seats {
+    /// A seat and its new operator's public.json, such as node3=public.json. Give every seat that changes
+    #[arg(long = "seat", value_name = "NODE=FILE")]
+    seats: Vec<String>,
+}
+
+/// What the command prints.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Consent {
+    /// The instruction's.
+    pub number: u64,
+    signature: String,
+}
+
+impl GiveConsent {
+    pub async fn run(self) -> Result<()> {
+        let folder = Folder(self.folder);
+        let (venue, identity) = (folder.venue()?, folder.secrets()?.identity);
+        let (key, reader) = (identity.public(), Reader::connect(&venue).await?);
+        let command = match self.to {
+            Subject::Withdraw(amount) => {
+                let account = reader.account_of(&key).context("this folder's key has no account at the venue")?;
+                Command::Transfer(amount.transfer(&venue, account, Direction::Withdrawal)?)
+            }
+            Subject::Join(seats) => {
+                let newcomers = seats.read()?;
+                let is_named = newcomers.iter().any(|(_, operator)| operator.endpoint.key == key);
+                ensure!(is_named, "give --seat with this folder's own public.json");
+                Command::NewEpoch(newcomers)
+            }
+        };
+        let instruction = Instruction { sequence: self.number.unwrap_or(reader.ledger.next_instruction()), command };
+        let signature = hex::encode(identity.signature(&venue.id, &instruction).0);
+        eprintln!("You consent to {}. Hand this to the custodian.", describe(&venue, &instruction));
+        println!("{}", serde_json::to_string(&Consent { number: instruction.sequence, signature })?);
+        Ok(())
+    }
+}
+
+impl Amount {
+    pub fn transfer(&self, venue: &Venue, account: Account, direction: Direction) -> Result<Transfer> {
+        let listing = Listing::of(&venue.genesis);
+        let holding = listing.read_holding(&self.holding)?;
+        Ok(Transfer { account, holding, amount: listing.read_amount(holding, &self.amount)?, direction })
+    }
+}
+
+impl Seats {
+    /// In order of seat.
+    pub fn read(&self) -> Result<Vec<(NodeId, Operator)>> {
+        let read = |text: &String| {
+            let named = |(name, file)| Some((NodeId::all().find(|seat| seat.to_string() == name)?, file));
+            let (seat, file) = text.split_once('=').and_then(named).with_context(|| {
+                format!("{text:?} must be a seat from node0 to node6 and a file, such as node3=public.json")
+            })?;
+            Ok((seat, read_as(Path::new(file), "node", Card::operator)?))
+        };
+        let mut seats = self.seats.iter().map(read).collect::<Result<Vec<_>>>()?;
+        seats.sort_by_key(|&(seat, _)| seat);
+        Ok(seats)
+    }
+}
+
+impl Consent {
+    pub fn read(path: &Path) -> Result<Self> {
+        let consent = serde_json::from_str(&read_text(path)?).ok();
+        consent.with_context(|| format!("{} is not what `quillmark consent` printed", path.display()))
+    }
+
+    /// Its signature, if that is by `key` and on this very instruction.
+    pub fn signature(&self, venue: &Venue, instruction: &Instruction, key: &VerifyingKey) -> Option<Signature> {
+        let signature = Signature(hex::decode(&self.signature).ok()?.try_into().ok()?);
+        key.verify(&venue.id, instruction, &signature).is_ok().then_some(signature)
+    }
+}
+
+/// An instruction in words.
+pub fn describe(venue: &Venue, Instruction { sequence, command }: &Instruction) -> String {
+    let what = match command {
+        Command::Admit(account, _) => format!("admit {account}"),
+        Command::Transfer(Transfer { account, holding, amount, direction }) => {
+            let listing = Listing::of(&venue.genesis);
+            let sum = format!("{} {}", listing.amount(*holding, *amount), listing.holding(*holding));
+            match direction {
+                Direction::Deposit => format!("deposit {sum} to {account}"),
+                Direction::Withdrawal => format!("withdraw {sum} from {account}"),
+            }
+        }
+        Command::NewEpoch(newcomers) => newcomers.iter().fold("start a new epoch".into(), |text, (seat, operator)| {
+            format!("{text}, with {} as {seat}", operator.endpoint.address)
+        }),
+    };
+    format!("instruction {sequence}: {what}")
+}

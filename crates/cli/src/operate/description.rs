@@ -1,0 +1,203 @@
+//! `quillmark genesis`: the genesis file, from a description and everybody's public keys.
+//!
+//! It uses no secret and no randomness. So every party can make the file for itself, and need only compare hashes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use qm_gateway::Listing;
+use qm_market::{BANDS, Balances, Limits, Lots};
+use qm_matching::{Matching, Shape};
+use qm_primitives::NODES;
+use qm_proof::Params;
+use qm_protocol::{AccountKeys, Genesis, Terms, Venue};
+use serde::Deserialize;
+
+use super::card::{Card, read_as};
+use crate::folder::{read_text, read_venue};
+use crate::status_line::with_progress;
+
+#[derive(clap::Args)]
+pub struct MakeGenesis {
+    /// The venue's description, such as deploy/venue.toml. The files that it names are found from its folder
+    description: PathBuf,
+    /// The file to write. If it is there already, it is only compared
+    #[arg(long, default_value = "genesis.json")]
+    out: PathBuf,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Description {
+    name: String,
+    symbols: Vec<String>,
+    cash_decimals: u8,
+    bands: Option<[Lots; BANDS]>,
+    max_spread: Option<u32>,
+    nodes: Vec<PathBuf>,
+    validators: Vec<PathBuf>,
+    relays: Vec<PathBuf>,
+    custodian: PathBuf,
+    prices: PathBuf,
+    capacity: Capacity,
+    /// Those of [`Terms`] that are not the usual ones.
+    #[serde(default)]
+    terms: toml::Table,
+    #[serde(default)]
+    traders: Vec<Opening>,
+    #[serde(default)]
+    makers: Vec<Opening>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Capacity {
+    traders: u32,
+    makers: u16,
+    /// Real orders in a slot.
+    peak: u32,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Opening {
+    keys: PathBuf,
+    /// Amounts are strings, as a float would round them.
+    #[serde(default)]
+    balances: BTreeMap<String, String>,
+}
+
+impl MakeGenesis {
+    pub async fn run(self) -> Result<()> {
+        let (path, out) = (self.description.clone(), self.out.display());
+        let venue = with_progress("checking the keys, and sizing the proofs", move || assemble(&path)).await;
+        let venue = venue.with_context(|| format!("cannot use {}", self.description.display()))?;
+        if self.out.exists() {
+            let other = read_venue(&self.out)?.id;
+            ensure!(
+                other == venue.id,
+                "{out} is another venue, {other}: do not trust it, or remove it to make this one"
+            );
+        } else {
+            qm_net::write_atomically(&self.out, &[venue.genesis.to_json().as_bytes()])?;
+        }
+        let Genesis { name, symbols, shape, terms, traders, makers, validators, relays, .. } = &venue.genesis;
+        println!("{out} is the genesis file of {name}");
+        println!("  servers   {NODES} nodes, {} validators, {} relays", validators.len(), relays.len());
+        println!("  assets    {}", symbols.join(" "));
+        println!(
+            "  accounts  {} of {} traders, {} of {} makers",
+            traders.len(),
+            shape.traders,
+            makers.len(),
+            shape.makers
+        );
+        println!(
+            "  slots     {} ms, with {} lanes, and at least {} traders",
+            terms.slot_ms,
+            shape.lanes(),
+            terms.floor_traders
+        );
+        println!("  bonds     {}, and silence costs nothing for {} slots", terms.bond, terms.tolerance_slots);
+        println!("  hash      {}", hex::encode(venue.id.0));
+        println!("Compare the hash with every other party, by a channel that you trust.");
+        Ok(())
+    }
+}
+
+fn assemble(path: &Path) -> Result<Venue> {
+    let description: Description = toml::from_str(&read_text(path)?)?;
+    let venue = Venue::new(description.genesis(path.parent().unwrap_or(Path::new(".")))?)?;
+    check_ports(&venue.genesis)?;
+    venue.check_secure()?;
+    venue.check_accounts()?;
+    Ok(venue)
+}
+
+/// Reads the card at `$path`, which must be of this variant.
+macro_rules! card {
+    ($path:expr, $variant:ident) => {
+        read_as(&$path, &stringify!($variant).to_lowercase(), |card| match card {
+            Card::$variant(keys) => Some(keys),
+            _ => None,
+        })
+    };
+}
+
+impl Description {
+    fn genesis(self, folder: &Path) -> Result<Genesis> {
+        let usual = Limits::default();
+        let limits = Limits {
+            assets: self.symbols.len().try_into().unwrap_or(u8::MAX),
+            bands: self.bands.unwrap_or(usual.bands),
+            max_spread: self.max_spread.unwrap_or(usual.max_spread),
+        };
+        limits.validate()?;
+        ensure!(self.cash_decimals <= 8, "cash_decimals: at most 8");
+        let is_plain =
+            |symbol: &String| symbol != "cash" && symbol.bytes().all(|it| it.is_ascii_graphic() && it != b',');
+        ensure!(self.symbols.iter().all(is_plain), "symbols: use ASCII with no space or comma, and not \"cash\"");
+        let shape = Shape::for_peak(self.capacity.traders, self.capacity.makers, limits.assets, self.capacity.peak)?;
+        let listing = Listing { symbols: self.symbols.clone(), decimals: self.cash_decimals, limits };
+
+        let nodes = each(&self.nodes, |it| card!(folder.join(it), Node))?;
+        let Ok(nodes) = nodes.try_into() else { bail!("nodes: list exactly {NODES}") };
+        Ok(Genesis {
+            nodes,
+            validators: each(&self.validators, |it| card!(folder.join(it), Validator))?,
+            relays: each(&self.relays, |it| card!(folder.join(it), Relay))?,
+            custodian: card!(folder.join(&self.custodian), Custodian)?.identity,
+            price_source: card!(folder.join(&self.prices), Prices)?.identity,
+            traders: each(&self.traders, |it| it.account(card!(folder.join(&it.keys), Trader)?, &listing))?,
+            makers: each(&self.makers, |it| it.account(card!(folder.join(&it.keys), Maker)?, &listing))?,
+            terms: terms(self.terms).context("in [terms]")?,
+            proof: Params::secure(&Matching::new(shape, limits)?.circuit()),
+            name: self.name,
+            symbols: self.symbols,
+            cash_decimals: self.cash_decimals,
+            limits,
+            shape,
+        })
+    }
+}
+
+impl Opening {
+    fn account(&self, keys: AccountKeys, listing: &Listing) -> Result<(AccountKeys, Balances)> {
+        let mut balances = Balances::default();
+        for (name, amount) in &self.balances {
+            let read = listing.read_holding(name).and_then(|it| Ok((it, listing.read_amount(it, amount)?)));
+            let (holding, amount) = read.with_context(|| format!("in the balances of {}", self.keys.display()))?;
+            balances.set(holding, amount);
+        }
+        Ok((keys, balances))
+    }
+}
+
+fn each<T, U>(items: &[T], read: impl Fn(&T) -> Result<U>) -> Result<Vec<U>> {
+    items.iter().map(read).collect()
+}
+
+/// The usual terms for the chosen length of slot, with the rest of the choices over them.
+fn terms(chosen: toml::Table) -> Result<Terms> {
+    let number = |name| chosen.get(name).cloned().map(toml::Value::try_into::<u32>).transpose();
+    let usual = Terms::new(number("slot_ms")?.unwrap_or(1000));
+    let stock_slots = number("stock_slots")?.unwrap_or(usual.stock_slots);
+    let mut terms = toml::Table::try_from(Terms { opening_stock_slots: stock_slots, ..usual })?;
+    terms.extend(chosen);
+    Ok(terms.try_into()?)
+}
+
+fn check_ports(genesis: &Genesis) -> Result<()> {
+    let servers = genesis.nodes.iter().map(|node| &node.endpoint).chain(&genesis.validators).chain(&genesis.relays);
+    let mut addresses = Vec::from_iter(servers.map(|it| it.address.clone()));
+    for validator in &genesis.validators {
+        let (host, port) = qm_validator::consensus_address(&validator.address)?;
+        addresses.push(format!("{host}:{port}"));
+    }
+    let mut taken = BTreeSet::new();
+    match addresses.iter().find(|&address| !taken.insert(address)) {
+        Some(twice) => bail!("two servers would listen on {twice}: a validator uses the port after its own too"),
+        None => Ok(()),
+    }
+}

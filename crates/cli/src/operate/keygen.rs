@@ -1,0 +1,55 @@
+//! `quillmark keygen`: one party's folder, made on its own machine.
+
+use std::fs::{self, DirBuilder};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use qm_protocol::Secrets;
+use zeroize::Zeroizing;
+
+use super::card::{Card, Party};
+use crate::folder::{Config, Folder};
+
+#[derive(clap::Args)]
+pub struct Keygen {
+    /// Whom the keys are for
+    role: Party,
+    /// A new or empty folder. It gets key, which is secret, public.json and config.toml
+    folder: PathBuf,
+    /// Where the others will call this server. A validator uses the port after it too
+    #[arg(long, value_name = "HOST:PORT")]
+    address: Option<String>,
+    /// Where to take those calls, if that is another address
+    #[arg(long, value_name = "HOST:PORT", requires = "address")]
+    listen: Option<String>,
+    /// Where to serve /metrics and /health
+    #[arg(long, value_name = "HOST:PORT")]
+    monitor: Option<String>,
+}
+
+impl Keygen {
+    pub fn run(self) -> Result<()> {
+        let secrets = Secrets::from_seed(&Zeroizing::new(rand::random()));
+        for address in [&self.address, &self.listen, &self.monitor].into_iter().flatten() {
+            ensure!(
+                secrets.endpoint(address).has_port(),
+                "{address:?} must be a host and a port, such as 10.0.0.5:7400"
+            );
+        }
+        let card = serde_json::to_string_pretty(&Card::new(self.role, &secrets, self.address.as_deref())?)? + "\n";
+        let shown = self.folder.display();
+        let is_unused = fs::read_dir(&self.folder).map_or(true, |mut entries| entries.next().is_none());
+        ensure!(is_unused, "{shown} is not empty, and keys are never overwritten: name a new folder");
+
+        let made = DirBuilder::new().recursive(true).mode(0o700).create(&self.folder);
+        made.with_context(|| format!("cannot make {shown}"))?;
+        let listen = self.listen.or(self.address);
+        let config = Config { genesis: "genesis.json".into(), listen, monitor: self.monitor, ..Config::default() };
+        Folder::create(self.folder.clone(), &config, &[secrets])?;
+        fs::write(self.folder.join("public.json"), &card).with_context(|| format!("cannot write in {shown}"))?;
+        print!("{card}");
+        eprintln!("Hand over {shown}/public.json, and show {shown}/key to nobody. Put genesis.json beside them.");
+        Ok(())
+    }
+}

@@ -1,0 +1,19 @@
+//! The commands of those who set up and keep a venue. `docs/operating.md` is their runbook.
+//!
+//! Each party has a folder of its own, and no command reads two parties' secrets. What passes between them is public:
+//! a [`Card`](card::Card), the genesis file, and a [`Consent`](consent::Consent).
+
+mod card;
+mod consent;
+mod custodian;
+mod description;
+mod keygen;
+mod prices;
+mod status;
+
+pub use consent::GiveConsent;
+pub use custodian::Custodian;
+pub use description::MakeGenesis;
+pub use keygen::Keygen;
+pub use prices::Prices;
+pub use status::ShowStatus;
