@@ -1,6 +1,7 @@
 //! A node, relay or validator, as its operator runs it.
 
 use std::fs::DirBuilder;
+use std::net::TcpListener;
 use std::os::unix::fs::DirBuilderExt;
 use std::sync::Arc;
 
@@ -48,6 +49,9 @@ impl Server {
     /// Runs the core that `wrap` makes of the node.
     pub async fn run_node<C: Core<Note = qm_node::Note>>(mut self, wrap: impl FnOnce(Node) -> C) -> Result<()> {
         let venue = self.venue.clone();
+        let key = self.secrets.identity.public();
+        let is_taken = venue.genesis.validators.iter().chain(&venue.genesis.relays).any(|other| other.key == key);
+        ensure!(!is_taken, "this folder's key is a validator's or a relay's: a node needs a folder of its own");
         let gauges = self.take_place("node", venue.genesis.nodes.iter().map(|node| &node.endpoint))?;
         let disk = Arc::new(FolderDisk::open(self.folder.data())?);
         let node = Node::new(venue.clone(), self.secrets, disk, qm_node::Config::default(), rand::random())?;
@@ -103,6 +107,10 @@ impl Server {
     pub async fn run_validator(mut self) -> Result<()> {
         let venue = self.venue.clone();
         let gauges = self.take_place("validator", venue.genesis.validators.iter())?;
+        // Consensus would find this out too, but could not say why.
+        let (host, port) = qm_validator::consensus_address(self.settings.listen.as_deref().unwrap_or_default())?;
+        TcpListener::bind(format!("{host}:{port}"))
+            .with_context(|| format!("cannot listen on {host}:{port}: a validator needs the port after its own too"))?;
         let config = qm_validator::Config::default();
         let process = qm_validator::Process::start(venue, &self.secrets, &self.folder.data(), config, self.settings)?;
         Err(process.serve_with(|height| gauges.set(height, None, &[])).await.into())
