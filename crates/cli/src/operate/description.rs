@@ -151,7 +151,7 @@ impl Description {
             price_source: card!(folder.join(&self.prices), Prices)?.identity,
             traders: each(&self.traders, |it| it.account(card!(folder.join(&it.keys), Trader)?, &listing))?,
             makers: each(&self.makers, |it| it.account(card!(folder.join(&it.keys), Maker)?, &listing))?,
-            terms: terms(self.terms).context("in [terms]")?,
+            terms: terms(self.terms, self.traders.len() as u32).context("in [terms]")?,
             proof: Params::secure(&Matching::new(shape, limits)?.circuit()),
             name: self.name,
             symbols: self.symbols,
@@ -179,11 +179,13 @@ fn each<T, U>(items: &[T], read: impl Fn(&T) -> Result<U>) -> Result<Vec<U>> {
 }
 
 /// The usual terms for the chosen length of slot, with the rest of the choices over them.
-fn terms(chosen: toml::Table) -> Result<Terms> {
+fn terms(chosen: toml::Table, traders: u32) -> Result<Terms> {
     let number = |name| chosen.get(name).cloned().map(toml::Value::try_into::<u32>).transpose();
     let usual = Terms::new(number("slot_ms")?.unwrap_or(1000));
     let stock_slots = number("stock_slots")?.unwrap_or(usual.stock_slots);
-    let mut terms = toml::Table::try_from(Terms { opening_stock_slots: stock_slots, ..usual })?;
+    // A venue may open with no accounts, and admit them all later.
+    let floor_traders = Terms::usual_floor(traders).max(usual.floor_traders);
+    let mut terms = toml::Table::try_from(Terms { opening_stock_slots: stock_slots, floor_traders, ..usual })?;
     terms.extend(chosen);
     Ok(terms.try_into()?)
 }
