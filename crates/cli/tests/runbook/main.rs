@@ -1,0 +1,113 @@
+//! `docs/operating.md`, followed with the real program on loopback. Each step waits for what it needs, and not for a time.
+
+#![cfg(test)]
+
+mod mistakes;
+mod site;
+
+use serde_json::Value;
+
+use crate::site::{Site, servers};
+
+#[test]
+fn balances_outlast_a_rotation_of_keys_and_the_replacement_of_an_ejected_node() {
+    let mut site = Site::founded();
+    start(&mut site);
+
+    site.keygen("trader", "carol");
+    site.hand_genesis_to("carol");
+    assert!(site.ok("custodian custodian admit carol.json").contains("now trader 2"));
+    start_daemon(&mut site, "trader", "carol");
+    let deposit = "custodian custodian deposit carol.json 3000.00 cash --number 1";
+    assert!(site.ok(deposit).contains("Credited"));
+    assert!(site.ok(deposit).contains("not sent again"));
+
+    assert!(!withdraw(&site, "carol", "3000.01 cash"));
+    assert!(withdraw(&site, "carol", "500.00 cash"));
+    site.write("consent", &site.ok("consent bob withdraw 1.00 cash"));
+    site.refuses("custodian custodian withdraw bob.json 2.00 cash --consent consent", "must consent to exactly this");
+    site.refuses("custodian custodian withdraw alice.json 1.00 cash --consent consent", "must consent to exactly this");
+
+    // An upgrade is a restart.
+    site.start("node1", "node node1");
+    site.until_healthy("node1");
+    assert!(site.ok("custodian custodian new-epoch").contains("Epoch 1 has taken over, with 7 nodes"));
+    site.until("the old epoch's key to be erased", || !site.path("node0/data/identity-epoch-0").exists());
+
+    eject_node3(&mut site);
+    replace_node3(&mut site);
+
+    // 10 lots at 100.02 leave carol with 1499.80.
+    buy_ten(&site, "carol");
+    assert!(!withdraw(&site, "carol", "1499.81 cash"));
+    assert!(withdraw(&site, "carol", "1499.80 cash"));
+    assert!(withdraw(&site, "carol", "10 ACME"));
+    assert!(withdraw(&site, "maker", "5001000.20 cash"));
+    assert!(!withdraw(&site, "bob", "41 ACME"));
+    assert!(withdraw(&site, "bob", "40 ACME"));
+    site.ok("custodian custodian transfers");
+    site.ok("status");
+    let status = site.status();
+    assert_eq!(status["slashings"].as_array().unwrap().len(), 1);
+    assert!(status["nodes"].as_array().unwrap().iter().all(|node| node["bond"] == 1_000_000));
+}
+
+fn start(site: &mut Site) {
+    servers().for_each(|(role, name)| site.start(&name, &format!("{role} {name}")));
+    site.write("maker/rules.toml", include_str!("../../../../examples/rules.toml"));
+    for (role, name) in [("trader", "alice"), ("trader", "bob"), ("maker", "maker")] {
+        start_daemon(site, role, name);
+    }
+    for name in servers().map(|(_, name)| name).chain(["alice".into(), "maker".into()]) {
+        site.until_healthy(&name);
+        assert!(site.monitor(&name, "/metrics").contains("quillmark_height"));
+        let log = site.read(&format!("{name}.log"));
+        assert!(serde_json::from_str::<Value>(log.lines().next().unwrap()).unwrap()["level"].is_string());
+    }
+    site.refuses("status --check", "alarms");
+    assert!(site.ok("status").contains("ReferenceStale"));
+}
+
+fn start_daemon(site: &mut Site, role: &str, name: &str) {
+    site.start(name, &format!("{role} {name} --listen 127.0.0.1:{}", site.port(name)));
+}
+
+/// Says whether the balance covered it.
+fn withdraw(site: &Site, owner: &str, amount: &str) -> bool {
+    site.write("consent", &site.ok(&format!("consent {owner} withdraw {amount}")));
+    let (covered, out, errors) =
+        site.run(&format!("custodian custodian withdraw {owner}.json {amount} --consent consent"), "");
+    assert!(if covered { out.contains("Covered") } else { errors.contains("NOT COVERED") }, "{errors}");
+    covered
+}
+
+/// Its operator runs the staged venues' liar.
+fn eject_node3(site: &mut Site) {
+    let fault = r#"{"slot": 0, "action": "lie", "target": "node3", "slots": 100000}"#;
+    let rest = r#""members": ["node3"], "peak": 2, "fault_phase": 0, "own_connections": false, "count_traffic": false"#;
+    site.write("plan.json", &format!(r#"{{"faults": [{fault}], {rest}}}"#));
+    site.start("node3", "perform . node3");
+    site.until("node3 to be ejected", || site.status()["nodes"][3]["state"] == "ejected");
+    assert!(site.ok("status").contains("NodeEjected"));
+    site.until("node3 to say so", || site.monitor("node3", "/health").contains("no seat"));
+    site.stop("node3");
+}
+
+fn replace_node3(site: &mut Site) {
+    site.keygen("node", "newcomer");
+    site.hand_genesis_to("newcomer");
+    site.start("newcomer", "node newcomer");
+    site.until("the newcomer to follow the ledger", || site.monitor("newcomer", "/health").contains("no seat"));
+    let new_epoch = "custodian custodian new-epoch --seat node3=newcomer.json";
+    site.refuses(new_epoch, "must consent");
+    site.write("consent", &site.ok("consent newcomer join --seat node3=newcomer.json"));
+    assert!(site.ok(&format!("{new_epoch} --consent consent")).contains("Epoch 2 has taken over, with 7 nodes"));
+    site.until_healthy("newcomer");
+    site.until("the newcomer to help run a slot", || site.status()["run_by"].as_array().unwrap().contains(&3.into()));
+}
+
+fn buy_ten(site: &Site, trader: &str) {
+    assert!(site.run("prices prices", "ACME 100.00\nBOLT 7.50\n").0);
+    let filled = site.ok(&format!("order buy 10 ACME --limit 101.00 --retry-slots 20 --daemon {trader}"));
+    assert!(filled.contains("100.02"));
+}

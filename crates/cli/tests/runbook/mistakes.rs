@@ -1,0 +1,68 @@
+//! Each mistake gets an error that says what to change, and loses nothing.
+
+use std::fs::{self, Permissions};
+use std::net::TcpListener;
+use std::os::unix::fs::PermissionsExt;
+
+use crate::site::Site;
+
+#[test]
+fn a_secret_key_stays_in_its_own_file_and_is_never_overwritten() {
+    let site = Site::founded();
+    let key = site.read("node0/key");
+    assert_eq!(fs::metadata(site.path("node0/key")).unwrap().permissions().mode() & 0o777, 0o600);
+    for public in ["node0.json", "node0/public.json", "node0/config.toml", "genesis.json"] {
+        assert!(!site.read(public).contains(key.trim()));
+    }
+    site.refuses("keygen node node0 --address 127.0.0.1:1", "never overwritten");
+    assert_eq!(site.read("node0/key"), key);
+    site.refuses("keygen node other", "--address");
+    site.refuses("keygen relay other --address nowhere", "a host and a port");
+}
+
+#[test]
+fn each_party_makes_the_same_genesis_file_and_notices_another() {
+    let site = Site::founded();
+    site.ok("genesis venue.toml --out mine.json");
+    assert_eq!(site.read("mine.json"), site.read("genesis.json"));
+    site.write("genesis.json", &site.read("mine.json").replace("\"bond\": 1000000", "\"bond\": 10"));
+    site.refuses("genesis venue.toml", "is another venue");
+}
+
+#[test]
+fn a_bad_description_says_what_to_change() {
+    let site = Site::founded();
+    for (right, wrong, advice) in [
+        (", \"node6.json\"", "", "list exactly 7"),
+        ("node6.json", "node5.json", "listed twice"),
+        ("node6.json", "relay0.json", "keygen node"),
+        ("node6.json", "node6/key", "not a public.json"),
+        ("\"500.00\"", "\"500.001\"", "at most 2 decimals"),
+        ("ACME = \"40\"", "AMCE = \"40\"", "use one of ACME, BOLT"),
+        ("floor_traders", "flor_traders", "unknown field `flor_traders`"),
+    ] {
+        site.write("wrong.toml", &site.read("venue.toml").replace(right, wrong));
+        site.refuses("genesis wrong.toml --out wrong.json", advice);
+    }
+    assert!(!site.path("wrong.json").exists());
+}
+
+#[test]
+fn a_server_that_cannot_start_says_what_to_change() {
+    let site = Site::founded();
+    for (role, name, above) in [("node", "node0", 0), ("relay", "relay0", 2), ("validator", "validator0", 1)] {
+        let port = site.port(name) + above;
+        let _taken = TcpListener::bind(("127.0.0.1", port)).unwrap();
+        site.refuses(&format!("{role} {name}"), &format!("cannot listen on 127.0.0.1:{port}"));
+    }
+    site.write("node1/config.toml", "genesis = 'genesis.json'\nmoniter = 'x'");
+    site.refuses("node node1", "unknown field `moniter`");
+    fs::remove_file(site.path("node2/genesis.json")).unwrap();
+    site.refuses("node node2", "cannot read node2/genesis.json");
+    fs::set_permissions(site.path("node3/key"), Permissions::from_mode(0o644)).unwrap();
+    site.refuses("node node3", "chmod 600");
+    site.refuses("relay node4", "lists no relay");
+    site.refuses("node relay1", "a relay's");
+    site.refuses("custodian alice transfers", "custodian key");
+    site.refuses("prices alice", "price source key");
+}

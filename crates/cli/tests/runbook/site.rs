@@ -1,0 +1,180 @@
+//! A folder in which every party has its own, and the processes that run from them.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use serde_json::Value;
+use tempfile::TempDir;
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_quillmark");
+const DESCRIPTION: &str = include_str!("../../../../deploy/venue.toml");
+/// Only a failure waits this long.
+const PATIENCE: Duration = Duration::from_secs(240);
+const PORTS: u16 = 64;
+
+pub struct Site {
+    /// Dropped first, so that no process outlives its folder.
+    running: BTreeMap<String, Running>,
+    folder: TempDir,
+    /// The first of its ports. While it is held, no other site takes those after it.
+    claim: TcpListener,
+    /// By party: its own port, consensus's and the monitor's.
+    ports: BTreeMap<String, u16>,
+}
+
+struct Running(Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        _ = self.0.kill();
+        _ = self.0.wait();
+    }
+}
+
+/// The servers that the example description names, by role.
+pub fn servers() -> impl Iterator<Item = (&'static str, String)> {
+    let counts = [("validator", 4), ("relay", 2), ("node", 7)];
+    counts.into_iter().flat_map(|(role, count)| (0..count).map(move |index| (role, format!("{role}{index}"))))
+}
+
+impl Site {
+    /// Every party has made its keys, and has the genesis file.
+    pub fn founded() -> Self {
+        let bind = |port| TcpListener::bind(("127.0.0.1", port)).ok();
+        let free = |first: u16| bind(first).filter(|_| (first + 1..first + PORTS).all(|port| bind(port).is_some()));
+        let claim = (12_000..20_000).step_by(PORTS.into()).find_map(free).unwrap();
+        let mut site =
+            Self { running: BTreeMap::new(), folder: TempDir::new().unwrap(), claim, ports: BTreeMap::new() };
+
+        let others = [
+            ("custodian", "custodian"),
+            ("prices", "prices"),
+            ("trader", "alice"),
+            ("trader", "bob"),
+            ("maker", "maker"),
+        ];
+        let parties = Vec::from_iter(servers().chain(others.map(|(role, name)| (role, name.to_owned()))));
+        parties.iter().for_each(|(role, name)| site.keygen(role, name));
+        let slot_ms = if std::thread::available_parallelism().unwrap().get() >= 8 { 1000 } else { 2000 };
+        let description = DESCRIPTION.replace("slot_ms = 1000", &format!("slot_ms = {slot_ms}"));
+        site.write("venue.toml", &description.replace("\nstock_slots = 120", "\nstock_slots = 5"));
+        site.ok("genesis venue.toml");
+        parties.iter().for_each(|(_, name)| site.hand_genesis_to(name));
+        site
+    }
+
+    /// Makes a party's folder, and publishes its public part as `<name>.json`.
+    pub fn keygen(&mut self, role: &str, name: &str) {
+        let port = self.claim.local_addr().unwrap().port() + 1 + 3 * self.ports.len() as u16;
+        self.ports.insert(name.into(), port);
+        let is_server = ["node", "validator", "relay"].contains(&role);
+        let address = if is_server { format!("--address 127.0.0.1:{port}") } else { String::new() };
+        let public = self.ok(&format!("keygen {role} {name} {address} --monitor 127.0.0.1:{}", port + 2));
+        self.write(&format!("{name}.json"), &public);
+        // They all share one machine.
+        let config = format!("{name}/config.toml");
+        self.write(&config, &format!("threads = 1\n{}", self.read(&config)));
+    }
+
+    pub fn hand_genesis_to(&self, name: &str) {
+        fs::copy(self.path("genesis.json"), self.path(name).join("genesis.json")).unwrap();
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    pub fn read(&self, name: &str) -> String {
+        fs::read_to_string(self.path(name)).unwrap()
+    }
+
+    pub fn write(&self, name: &str, text: &str) {
+        fs::write(self.path(name), text).unwrap();
+    }
+
+    pub fn port(&self, name: &str) -> u16 {
+        self.ports[name]
+    }
+
+    fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(PROGRAM);
+        command.args(line.split_whitespace()).current_dir(self.folder.path()).stdin(Stdio::piped());
+        command
+    }
+
+    /// Runs a command to its end, and gives whether it succeeded, its output, and its errors.
+    pub fn run(&self, line: &str, input: &str) -> (bool, String, String) {
+        let [out, errors] = ["out", "errors"].map(|name| File::create(self.path(name)).unwrap());
+        let mut child = Running(self.command(line).stdout(out).stderr(errors).spawn().unwrap());
+        child.0.stdin.take().unwrap().write_all(input.as_bytes()).unwrap();
+        let give_up = Instant::now() + PATIENCE;
+        let status = loop {
+            if let Some(status) = child.0.try_wait().unwrap() {
+                break status;
+            }
+            assert!(Instant::now() < give_up, "`{line}` did not end:\n{}", self.read("errors"));
+            std::thread::sleep(Duration::from_millis(20));
+        };
+        let (out, errors) = (self.read("out"), self.read("errors"));
+        if !line.starts_with("keygen") && !line.contains("--json") {
+            println!("$ quillmark {line}\n{out}{errors}");
+        }
+        (status.success(), out, errors)
+    }
+
+    /// The output of a command that must succeed.
+    pub fn ok(&self, line: &str) -> String {
+        let (succeeded, out, errors) = self.run(line, "");
+        assert!(succeeded, "`{line}` failed: {errors}");
+        out
+    }
+
+    /// A command must fail, and say this.
+    pub fn refuses(&self, line: &str, advice: &str) {
+        let (succeeded, _, errors) = self.run(line, "");
+        assert!(!succeeded && errors.contains(advice), "`{line}` should have said {advice:?}: {errors}");
+    }
+
+    /// Starts a party's process, in place of any that it has.
+    pub fn start(&mut self, name: &str, line: &str) {
+        self.stop(name);
+        let log = File::create(self.path(&format!("{name}.log"))).unwrap();
+        let child = self.command(line).arg("--log-json").stdout(Stdio::null()).stderr(log).spawn().unwrap();
+        self.running.insert(name.into(), Running(child));
+    }
+
+    pub fn stop(&mut self, name: &str) {
+        self.running.remove(name);
+    }
+
+    pub fn status(&self) -> Value {
+        serde_json::from_str(&self.ok("status --json")).unwrap()
+    }
+
+    /// A process's answer on its monitor's port, with its head.
+    pub fn monitor(&self, name: &str, path: &str) -> String {
+        let ask = || {
+            let (mut stream, mut answer) = (TcpStream::connect(("127.0.0.1", self.port(name) + 2))?, String::new());
+            write!(stream, "GET {path} HTTP/1.0\r\n\r\n")?;
+            stream.read_to_string(&mut answer).map(|_| answer)
+        };
+        ask().unwrap_or_default()
+    }
+
+    pub fn until_healthy(&self, name: &str) {
+        self.until(&format!("{name} to be healthy"), || self.monitor(name, "/health").ends_with("ok\n"));
+    }
+
+    pub fn until(&self, what: &str, holds: impl Fn() -> bool) {
+        let give_up = Instant::now() + PATIENCE;
+        while !holds() {
+            assert!(Instant::now() < give_up, "gave up waiting for {what}:\n{}", self.ok("status"));
+            std::thread::sleep(Duration::from_millis(500));
+        }
+    }
+}

@@ -1,0 +1,34 @@
+# Prometheus rules. docs/operating.md says what each means, and what to do.
+groups:
+  - name: quillmark
+    rules:
+      - alert: ProcessDown
+        expr: up{job="quillmark"} == 0
+      - alert: Unhealthy
+        expr: quillmark_healthy == 0
+        for: 30s
+      - alert: LedgerStalled
+        expr: max(delta(quillmark_height[30s])) == 0
+      - alert: BondAtRisk
+        expr: quillmark_receipts_owed > 3 or quillmark_absences > 150
+      - alert: Slashed
+        expr: delta(quillmark_bond[10m]) < 0
+      - alert: NodeSilent
+        expr: max(quillmark_nodes_answering) < 7
+        for: 30s
+      - alert: SmallCrew
+        expr: max(quillmark_nodes_answering) < 5
+        for: 5s
+      - alert: StockLow
+        expr: 2 * quillmark_tapes < quillmark_tapes_wanted
+        for: 30s
+      - alert: ProofsBehind
+        expr: quillmark_backlog > 15
+      - alert: SlotsRefused
+        expr: quillmark_refusing == 1
+        for: 5s
+      - alert: ReferenceStale
+        expr: quillmark_stale_references > 0
+        for: 10s
+      - alert: DiskLow
+        expr: quillmark_disk_free_bytes < 5e9
