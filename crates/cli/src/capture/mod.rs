@@ -51,7 +51,7 @@ pub struct Capture {
     /// How many slots to measure
     #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u64).range(20..))]
     slots: u64,
-    /// The length of a slot, in milliseconds. A slot takes about 2.5 seconds of one core [default: as for `up`]
+    /// The length of a slot, in milliseconds. A slot takes about 3.5 seconds of one core [default: as for `up`]
     #[arg(long, value_parser = clap::value_parser!(u32).range(20..))]
     slot_ms: Option<u32>,
     /// Keep the processes' folders here. A slow disk blurs the times [default: a temporary folder]
