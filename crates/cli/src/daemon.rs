@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use qm_gateway::fix::{Acceptor, FixSettings};
 use qm_gateway::http::{self, Access, Token};
 use qm_gateway::{Console, Desk, Event, Keeper, Listing, Maker, Office, RuleSet, Setup};
 use qm_market::{Account, MakerId, TraderId};
@@ -26,6 +27,8 @@ use crate::trading::show;
 pub const TRADER_ADDRESS: &str = "127.0.0.1:7700";
 pub const MAKER_ADDRESS: &str = "127.0.0.1:7701";
 pub const CONSOLE_ADDRESS: &str = "127.0.0.1:7702";
+pub const FIX_ADDRESS: &str = "127.0.0.1:7703";
+pub const FIX_NAME: &str = "QUILLMARK";
 
 /// Relays serve 256 sets of quotes in a slot, and makers need theirs in every one.
 const TRADER_QUOTES_EVERY_SLOTS: NonZeroU32 = NonZeroU32::new(5).expect("it is not zero");
@@ -56,6 +59,12 @@ pub struct RunTrader {
     /// Fetch the indicative quotes this often, whether or not anybody looks
     #[arg(long, default_value_t = TRADER_QUOTES_EVERY_SLOTS)]
     pub quotes_every_slots: NonZeroU32,
+    /// Also accept FIX 4.4, at 127.0.0.1:7703 or at this address. A Logon's Password is the token
+    #[arg(long, value_name = "ADDRESS", num_args = 0..=1, default_missing_value = FIX_ADDRESS)]
+    pub fix: Option<String>,
+    /// The daemon's CompID in FIX
+    #[arg(long, default_value = FIX_NAME)]
+    pub fix_name: String,
 }
 
 #[derive(clap::Args)]
@@ -107,15 +116,20 @@ impl Premises {
         Self { folder, listen: Some(listen), allow_remote: false, host_names: Vec::new(), relays: Vec::new() }
     }
 
-    async fn open(&self, usual_address: &str, quotes_every_slots: NonZeroU32) -> Result<Opened> {
-        let folder = Folder(self.folder.clone());
-        let (config, venue, secrets) = (folder.config()?, folder.venue()?, folder.secrets()?);
-        let listener =
-            http::listen(self.listen.as_deref().or(config.listen.as_deref()).unwrap_or(usual_address)).await?;
+    async fn listen(&self, option: &str, address: &str) -> Result<TcpListener> {
+        let listener = http::listen_as(option, address).await?;
         ensure!(
             self.allow_remote || listener.local_addr()?.ip().is_loopback(),
             "orders and the token would cross the network in the clear: listen on 127.0.0.1, or give --allow-remote"
         );
+        Ok(listener)
+    }
+
+    async fn open(&self, usual_address: &str, quotes_every_slots: NonZeroU32) -> Result<Opened> {
+        let folder = Folder(self.folder.clone());
+        let (config, venue, secrets) = (folder.config()?, folder.venue()?, folder.secrets()?);
+        let address = self.listen.as_deref().or(config.listen.as_deref()).unwrap_or(usual_address);
+        let listener = self.listen("--listen", address).await?;
         let file = self.folder.join("token");
         let token = Token::read_or_make(&file).with_context(|| format!("cannot use {}", file.display()))?;
         let account = find_account(&venue, &secrets).await?;
@@ -167,9 +181,19 @@ impl RunTrader {
             self.premises.open(TRADER_ADDRESS, self.quotes_every_slots).await?;
         let Account::Trader(trader) = account else { bail!("that is the key of {account}: run `quillmark maker`") };
         let (venue, meter) = (setup.venue.clone(), setup.meter.clone());
+        let fix =
+            FixSettings { name: self.fix_name.clone(), token: access.token.clone(), journal: setup.folder.join("fix") };
         let desk = Desk::start(setup, trader)?;
         let routes = http::trader(desk.clone(), access);
-        Ok((self.premises.serve(desk.clone(), (&venue, &meter), listener, routes)?, desk))
+        let mut serving = self.premises.serve(desk.clone(), (&venue, &meter), listener, routes)?;
+        if let Some(address) = &self.fix {
+            let listener = self.premises.listen("--fix", address).await?;
+            let acceptor = Acceptor::open(desk.clone(), fix).context("cannot open the FIX journal")?;
+            std::fs::write(self.premises.folder.join("fix-address"), format!("{}\n", listener.local_addr()?))?;
+            info!(address = %listener.local_addr()?, name = self.fix_name, "accepting FIX 4.4");
+            serving.tasks.spawn(async { match acceptor.serve(listener).await {} });
+        }
+        Ok((serving, desk))
     }
 
     pub async fn run(self) -> Result<()> {

@@ -10,8 +10,10 @@ use qm_market::{Balances, Holding, TraderId};
 use qm_protocol::{Keyring, Secrets};
 use tempfile::TempDir;
 
-use crate::daemon::{CONSOLE_ADDRESS, MAKER_ADDRESS, Premises, RunConsole, RunMaker, RunTrader, TRADER_ADDRESS};
-use crate::folder::{Config, Folder};
+use crate::daemon::{
+    CONSOLE_ADDRESS, FIX_ADDRESS, FIX_NAME, MAKER_ADDRESS, Premises, RunConsole, RunMaker, RunTrader, TRADER_ADDRESS,
+};
+use crate::folder::{Config, Folder, read_text};
 use crate::stage::{Fault, Host, Layout, MarketSize, Staging, Workload, prepare};
 use crate::status_line::StatusLine;
 
@@ -84,7 +86,12 @@ impl Up {
         let console =
             RunConsole { genesis: folder.join("genesis.json"), listen: free_or_any(CONSOLE_ADDRESS), monitor: None };
         let mut console = console.start().await?;
-        let trader = RunTrader { premises: premises("trader", TRADER_ADDRESS), quotes_every_slots: NonZeroU32::MIN };
+        let trader = RunTrader {
+            premises: premises("trader", TRADER_ADDRESS),
+            quotes_every_slots: NonZeroU32::MIN,
+            fix: Some(free_or_any(FIX_ADDRESS)),
+            fix_name: FIX_NAME.into(),
+        };
         let (mut trader, desk) = trader.start().await?;
         let (mut maker, _) = RunMaker { premises: premises("maker", MAKER_ADDRESS), rules: None }.start().await?;
 
@@ -94,10 +101,11 @@ impl Up {
         drop(status);
         let (program, token) =
             (std::env::args().next().unwrap_or_default(), Token::read(&folder.join("trader/token"))?);
-        let folder = folder.display();
+        let (fix, folder) = (read_text(&folder.join("trader/fix-address"))?, folder.display());
         println!("\nThe venue is open.");
         println!("  console     http://{}/", console.address);
         println!("  trader      http://{}/#{}", trader.address, token.expose());
+        println!("  FIX 4.4     {}, as {FIX_NAME}, with trader/token as the password", fix.trim());
         println!("  maker       http://{}/openapi.json", maker.address);
         println!(
             "Their folders are `trader` and `maker`. `spare-trader` and `spare-maker` are funded, and yours to run."

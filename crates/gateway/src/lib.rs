@@ -5,6 +5,7 @@
 //! | trade for one account | [`Desk`], which every door shares |
 //! | quote for one account | [`Maker`], and a [`RuleSet`] |
 //! | offer either over HTTP and WebSocket | [`http`] |
+//! | offer a desk over FIX 4.4 | [`fix`] |
 //! | show the public ledger | [`Console`] |
 //!
 //! A daemon's client runs on a thread of its own, and sends the same at the same moments whatever the daemon is asked.
@@ -12,6 +13,7 @@
 
 mod console;
 mod desk;
+pub mod fix;
 pub mod http;
 mod line;
 mod listing;

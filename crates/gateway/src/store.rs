@@ -39,7 +39,7 @@ impl From<StoreError> for Problem {
     }
 }
 
-fn disk(error: impl Into<redb::Error>) -> StoreError {
+pub fn disk(error: impl Into<redb::Error>) -> StoreError {
     match error.into() {
         redb::Error::DatabaseAlreadyOpen => StoreError::InUse,
         other => StoreError::Disk(other.to_string()),
@@ -128,6 +128,6 @@ impl Store {
     }
 }
 
-fn decode<T: DeserializeOwned>(json: &[u8]) -> Result<T, StoreError> {
+pub fn decode<T: DeserializeOwned>(json: &[u8]) -> Result<T, StoreError> {
     serde_json::from_slice(json).map_err(|_| StoreError::Damaged)
 }

@@ -27,7 +27,7 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, Secur
 
 pub use axum::Router;
 pub use guard::{Access, Token};
-pub use serve::{listen, serve};
+pub use serve::{listen, listen_as, serve};
 
 use crate::{Code, Desk, Maker, Problem};
 

@@ -26,10 +26,15 @@ const TURNING_AWAY: usize = 64;
 
 /// Listens, or says what to change.
 pub async fn listen(address: &str) -> io::Result<TcpListener> {
+    listen_as("--listen", address).await
+}
+
+/// The same, for an address that some other option gave.
+pub async fn listen_as(option: &str, address: &str) -> io::Result<TcpListener> {
     TcpListener::bind(address).await.map_err(|error| {
         let advice = match error.kind() {
-            ErrorKind::AddrInUse => "the port is in use: stop what has it, or choose another with --listen".into(),
-            _ => format!("{error}: give --listen an address of this machine and a port, such as 127.0.0.1:7700"),
+            ErrorKind::AddrInUse => format!("the port is in use: stop what has it, or choose another with {option}"),
+            _ => format!("{error}: give {option} an address of this machine and a port, such as 127.0.0.1:7700"),
         };
         io::Error::new(error.kind(), format!("cannot listen on {address}: {advice}"))
     })

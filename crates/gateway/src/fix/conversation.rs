@@ -1,0 +1,278 @@
+//! Drives one logged-on connection: the socket, the desk and the journal, around a [`Session`].
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use qm_primitives::Time;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::sync::broadcast::error::RecvError;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tracing::error;
+
+use super::acceptor::Acceptor;
+use super::journal::Mark;
+use super::reports::{self, Refusal, Told};
+use super::request::Request;
+use super::session::{Logon, Output, Sent, Session};
+use super::tag;
+use super::wire::{Decoder, Message};
+use crate::{Code, Event, OrderRequest, Problem, Ticket};
+
+/// For a Logon to come, and for a client to take what is written.
+pub const PATIENCE: Duration = Duration::from_secs(5);
+pub const READ_BYTES: usize = 4096;
+const MESSAGES_A_SECOND: u32 = 200;
+const TICK: Duration = Duration::from_millis(200);
+const RESENT_AT_ONCE: usize = 256;
+/// An engine sends again what it could not send while the daemon was down. By this age the trader has moved on.
+const OLDEST_ORDER: Duration = Duration::from_secs(120);
+
+/// Why a conversation ends without a Logout. The client misses nothing that it cannot ask for again.
+enum End {
+    Closed,
+    Slow,
+    Failed(Problem),
+}
+
+impl From<Problem> for End {
+    fn from(problem: Problem) -> Self {
+        Self::Failed(problem)
+    }
+}
+
+struct Conversation<'a> {
+    acceptor: &'a Acceptor,
+    socket: &'a mut TcpStream,
+    client: String,
+    session: Session,
+    mark: Mark,
+    /// What is on disk.
+    stored: Mark,
+    /// The journal's messages are from before a reset.
+    resets: bool,
+    /// Orders may have changed unheard.
+    is_behind: bool,
+    /// When the present second began, and the messages read in it.
+    second: (Instant, u32),
+}
+
+/// Returns when the connection should be closed.
+pub async fn hold(acceptor: &Acceptor, socket: &mut TcpStream, decoder: Decoder, logon: Logon, mark: Mark) {
+    let mut conversation = Conversation {
+        acceptor,
+        socket,
+        client: logon.client.clone(),
+        resets: logon.resets,
+        session: Session::open(logon, mark.numbers, Time::now()),
+        stored: mark.clone(),
+        mark,
+        is_behind: true,
+        second: (Instant::now(), 0),
+    };
+    match conversation.run(decoder).await {
+        Ok(()) | Err(End::Closed) => {}
+        Err(End::Slow) => _ = conversation.commit(Mark { was_slow: true, ..conversation.stored.clone() }, vec![]).await,
+        // No number can be recorded for a Logout, and the message in hand must not count as received.
+        Err(End::Failed(problem)) => error!(%problem, "a FIX connection is dropped"),
+    }
+}
+
+impl Conversation<'_> {
+    async fn run(&mut self, mut decoder: Decoder) -> Result<(), End> {
+        let (mut events, mut bytes) = (self.acceptor.desk.subscribe(), [0; READ_BYTES]);
+        self.flush().await?;
+        loop {
+            for found in decoder.by_ref() {
+                self.pace().await?;
+                if let Some(message) = self.session.hear(found, Time::now()) {
+                    self.answer(&message).await?;
+                }
+            }
+            if self.is_behind && self.session.is_confirmed() {
+                self.catch_up().await?;
+            }
+            self.session.tick(Time::now());
+            self.flush().await?;
+            if self.session.is_over() {
+                return Ok(());
+            }
+            tokio::select! {
+                read = self.socket.read(&mut bytes) => match read {
+                    Ok(0) | Err(_) => return Err(End::Closed),
+                    Ok(count) => decoder.feed(&bytes[..count]),
+                },
+                event = events.recv() => match event {
+                    Ok(Event::Order(ticket)) if !self.is_behind => self.tell(&ticket),
+                    Ok(_) => {}
+                    Err(RecvError::Lagged(_)) => self.is_behind = true,
+                    Err(RecvError::Closed) => return Err(End::Closed),
+                },
+                () = sleep(TICK) => {}
+            }
+        }
+    }
+
+    /// A flood is not dropped. It waits in the socket.
+    async fn pace(&mut self) -> Result<(), End> {
+        let end = self.second.0 + Duration::from_secs(1);
+        if self.second.1 >= MESSAGES_A_SECOND && Instant::now() < end && !self.session.is_over() {
+            let advice = format!("over {MESSAGES_A_SECOND} messages a second: the rest wait their turn, so slow down");
+            self.session.notify(&advice, Time::now());
+            self.catch_up().await?;
+            self.flush().await?;
+            sleep_until(end).await;
+        }
+        self.second = if Instant::now() < end { (self.second.0, self.second.1 + 1) } else { (Instant::now(), 1) };
+        Ok(())
+    }
+
+    async fn answer(&mut self, message: &Message) -> Result<(), End> {
+        let (desk, now) = (&self.acceptor.desk, Time::now());
+        let answer = match Request::read(message, desk.listing()) {
+            Err(flaw) => {
+                self.session.reject(message, &flaw, now);
+                return Ok(());
+            }
+            Ok(Request::Refused(answer)) => answer,
+            Ok(Request::BadOrder { id, why, advice }) => self.refusal(message, &id, why, &advice).await?,
+            Ok(Request::Order { request, first_sent }) => {
+                return self.order(message, request, now.since(first_sent)).await;
+            }
+            Ok(Request::Status(id)) => {
+                let unknown = || reports::rejection(message, Refusal::UnknownOrder, "no order has that ClOrdID", now);
+                let report = self.find(&id).await?.map_or_else(unknown, |ticket| reports::status(&ticket, now));
+                reports::echo(report, message, &[tag::ORD_STATUS_REQ_ID])
+            }
+            Ok(Request::Quote { symbol, side, size }) => {
+                let quote = desk.quotes().await.and_then(|all| reports::quote(message, &all, (&symbol, side, size)));
+                quote.unwrap_or_else(|problem| reports::no_quote(message, &problem))
+            }
+        };
+        self.send(answer);
+        Ok(())
+    }
+
+    async fn order(&mut self, message: &Message, request: OrderRequest, age: Duration) -> Result<(), End> {
+        let (id, now) = (request.id.clone(), Time::now());
+        let is_new = self.find(&id).await?.is_none();
+        if is_new && age > OLDEST_ORDER {
+            let advice = format!("it was first sent {} s ago: send it afresh if it is still wanted", age.as_secs());
+            self.send(reports::rejection(message, Refusal::Stale, &advice, now));
+            return Ok(());
+        }
+        if is_new {
+            // If the daemon dies now, the order is reported even to a client that does not send it again.
+            let mut watching = self.stored.clone();
+            for mark in [&mut watching, &mut self.mark] {
+                mark.watched.insert(id.clone(), Told::Nothing);
+            }
+            self.commit(watching, Vec::new()).await?;
+        }
+        match self.acceptor.desk.submit(request).await {
+            Ok((ticket, _)) if self.mark.watched.get(&id) == Some(&Told::Nothing) => self.tell(&ticket),
+            Ok((ticket, _)) => {
+                self.tell(&ticket);
+                self.send(reports::status(&ticket, now));
+                if !ticket.done {
+                    self.mark.watched.entry(id).or_insert(Told::all_of(&ticket));
+                }
+            }
+            // The order may be on disk, so it must not be called rejected.
+            Err(problem) if problem.code == Code::Stopped => return Err(problem.into()),
+            Err(Problem { code, message: advice }) => {
+                if is_new {
+                    self.mark.watched.remove(&id);
+                }
+                self.send(self.refusal(message, &id, code.into(), &advice).await?);
+            }
+        }
+        Ok(())
+    }
+
+    /// If the id is another order's, the client must not think that order rejected.
+    async fn refusal(&self, message: &Message, id: &str, why: Refusal, advice: &str) -> Result<Message, Problem> {
+        Ok(match self.find(id).await? {
+            Some(other) => reports::duplicate(message, &other, Time::now()),
+            None => reports::rejection(message, why, advice, Time::now()),
+        })
+    }
+
+    async fn find(&self, id: &str) -> Result<Option<Ticket>, Problem> {
+        match self.acceptor.desk.order(id.into()).await {
+            Err(problem) if problem.code == Code::NotFound => Ok(None),
+            found => found.map(Some),
+        }
+    }
+
+    fn send(&mut self, message: Message) {
+        self.session.send(message, Time::now());
+    }
+
+    /// Sends whatever reports are due on an order, if it is one of this session's. An old ticket changes nothing.
+    fn tell(&mut self, ticket: &Ticket) {
+        let Some(told) = self.mark.watched.remove(&ticket.id) else { return };
+        reports::due(told, ticket, Time::now()).into_iter().for_each(|report| self.send(report));
+        if !ticket.done {
+            self.mark.watched.insert(ticket.id.clone(), told.max(Told::all_of(ticket)));
+        }
+    }
+
+    async fn catch_up(&mut self) -> Result<(), End> {
+        if std::mem::take(&mut self.mark.was_slow) {
+            let advice = "the last connection was dropped because it did not read: keep reading while you send";
+            self.session.notify(advice, Time::now());
+        }
+        for id in Vec::from_iter(self.mark.watched.keys().cloned()) {
+            match self.find(&id).await? {
+                Some(ticket) => self.tell(&ticket),
+                None => _ = self.mark.watched.remove(&id),
+            }
+        }
+        self.is_behind = false;
+        Ok(())
+    }
+
+    /// Writes on the office's thread, which keeps off the disk when the client is about to use it.
+    async fn commit(&mut self, mark: Mark, kept: Vec<Sent>) -> Result<(), Problem> {
+        let (journal, client) = (self.acceptor.journal.clone(), self.client.clone());
+        let resets = std::mem::take(&mut self.resets);
+        let commit = move || journal.commit(&client, &mark, &kept, resets).map(|()| mark);
+        self.stored = self.acceptor.desk.call(move |_, _| Ok(commit()?)).await?;
+        Ok(())
+    }
+
+    async fn flush(&mut self) -> Result<(), End> {
+        let outputs = self.session.take();
+        self.mark.numbers = self.session.numbers();
+        if self.mark != self.stored || self.resets {
+            let kept = outputs.iter().filter_map(|output| match output {
+                Output::Fresh(sent) if sent.is_kept() => Some(sent.clone()),
+                _ => None,
+            });
+            self.commit(self.mark.clone(), kept.collect()).await?;
+        }
+        for output in outputs {
+            match output {
+                Output::Fresh(sent) => self.write(&self.session.encode(&sent)).await?,
+                Output::Again(numbers) => self.resend(numbers).await?,
+            }
+        }
+        Ok(())
+    }
+
+    async fn resend(&mut self, numbers: RangeInclusive<u64>) -> Result<(), End> {
+        let (mut first, last) = numbers.into_inner();
+        while first <= last {
+            let kept = self.acceptor.journal.sent(&self.client, first..=last, RESENT_AT_ONCE).map_err(Problem::from)?;
+            let end = kept.get(RESENT_AT_ONCE - 1).map_or(last, |sent| sent.number);
+            self.write(&self.session.replay(first..=end, &kept, Time::now())).await?;
+            first = end + 1;
+        }
+        Ok(())
+    }
+
+    async fn write(&mut self, bytes: &[u8]) -> Result<(), End> {
+        timeout(PATIENCE, self.socket.write_all(bytes)).await.map_err(|_| End::Slow)?.map_err(|_| End::Closed)
+    }
+}

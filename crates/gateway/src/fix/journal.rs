@@ -1,0 +1,79 @@
+//! What sessions keep on disk: where each has got to, and the messages that it may be asked for again.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::path::Path;
+
+use redb::{Database, ReadableDatabase, ReadableTable, ReadableTableMetadata, TableDefinition};
+use serde::{Deserialize, Serialize};
+
+use super::reports::Told;
+use super::session::{Numbers, Sent};
+use crate::StoreError;
+use crate::store::{decode, disk};
+
+const MARKS: TableDefinition<&str, &[u8]> = TableDefinition::new("marks");
+const SENT: TableDefinition<(&str, u64), &[u8]> = TableDefinition::new("sent");
+
+const CACHE_BYTES: usize = 4 << 20;
+pub const MOST_SESSIONS: u64 = 64;
+/// Numbers are used only while the client is connected and reading, so it misses at most what a socket holds.
+const KEPT_NUMBERS: u64 = 200_000;
+
+/// Where a session has got to.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Mark {
+    pub numbers: Numbers,
+    /// The orders that may yet need a report, by ClOrdID.
+    pub watched: BTreeMap<String, Told>,
+    /// The last connection was dropped because the client did not read, so it could not be told why.
+    pub was_slow: bool,
+}
+
+pub struct Journal(Database);
+
+impl Journal {
+    pub fn open(file: &Path) -> Result<Self, StoreError> {
+        let database = Database::builder().set_cache_size(CACHE_BYTES).create(file).map_err(disk)?;
+        let transaction = database.begin_write().map_err(disk)?;
+        transaction.open_table(MARKS).map_err(disk)?;
+        transaction.open_table(SENT).map_err(disk)?;
+        transaction.commit().map_err(disk)?;
+        Ok(Self(database))
+    }
+
+    /// Nothing, if the session is new and there is no room for it.
+    pub fn mark(&self, client: &str) -> Result<Option<Mark>, StoreError> {
+        let marks = self.0.begin_read().map_err(disk)?.open_table(MARKS).map_err(disk)?;
+        match marks.get(client).map_err(disk)? {
+            Some(json) => decode(json.value()).map(Some),
+            None => Ok((marks.len().map_err(disk)? < MOST_SESSIONS).then(Mark::default)),
+        }
+    }
+
+    /// Once this returns, all of it survives a power cut. `resets` first forgets every message.
+    pub fn commit(&self, client: &str, mark: &Mark, kept: &[Sent], resets: bool) -> Result<(), StoreError> {
+        let transaction = self.0.begin_write().map_err(disk)?;
+        {
+            let mut table = transaction.open_table(SENT).map_err(disk)?;
+            let oldest = if resets { u64::MAX } else { mark.numbers.next_out.saturating_sub(KEPT_NUMBERS) };
+            table.retain_in((client, 0)..(client, oldest), |_, _| false).map_err(disk)?;
+            for sent in kept {
+                table.insert((client, sent.number), encode(sent)?.as_slice()).map_err(disk)?;
+            }
+            transaction.open_table(MARKS).map_err(disk)?.insert(client, encode(mark)?.as_slice()).map_err(disk)?;
+        }
+        transaction.commit().map_err(disk)
+    }
+
+    /// The first `most` kept messages with these numbers.
+    pub fn sent(&self, client: &str, numbers: RangeInclusive<u64>, most: usize) -> Result<Vec<Sent>, StoreError> {
+        let table = self.0.begin_read().map_err(disk)?.open_table(SENT).map_err(disk)?;
+        let range = table.range((client, *numbers.start())..=(client, *numbers.end())).map_err(disk)?;
+        range.take(most).map(|entry| decode(entry.map_err(disk)?.1.value())).collect()
+    }
+}
+
+fn encode(value: &impl Serialize) -> Result<Vec<u8>, StoreError> {
+    serde_json::to_vec(value).map_err(|_| StoreError::Damaged)
+}

@@ -1,0 +1,232 @@
+//! The application messages that the acceptor sends.
+
+use qm_market::Side;
+use qm_primitives::Time;
+use serde::{Deserialize, Serialize};
+
+use super::tag::{self, kind};
+use super::wire::{Message, timestamp};
+use crate::{Code, OrderState, Problem, Proof, Quotes, Reason, Ticket};
+
+// OrdStatus (39) and ExecType (150) share most of their values.
+const NEW: char = '0';
+const FILLED: char = '2';
+const CANCELED: char = '4';
+const REJECTED: char = '8';
+const SUSPENDED: char = '9';
+const PENDING_NEW: char = 'A';
+const TRADE: char = 'F';
+const ORDER_STATUS: char = 'I';
+
+/// How much a client has been told of an order. It only moves on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Told {
+    Nothing,
+    Taken,
+    Placed,
+    Late,
+    Outcome,
+}
+
+impl Told {
+    pub fn all_of(ticket: &Ticket) -> Self {
+        match ticket.state {
+            OrderState::Queued => Self::Taken,
+            OrderState::Placed => Self::Placed,
+            OrderState::Unknown => Self::Late,
+            OrderState::Filled | OrderState::Unfilled | OrderState::Lost => Self::Outcome,
+        }
+    }
+}
+
+/// The values of OrdRejReason (103).
+#[derive(Clone, Copy)]
+#[allow(missing_docs, reason = "the standard says it")]
+pub enum Refusal {
+    UnknownSymbol = 1,
+    Closed = 2,
+    ExceedsLimit = 3,
+    UnknownOrder = 5,
+    Duplicate = 6,
+    Stale = 8,
+    Unsupported = 11,
+    Quantity = 13,
+    Other = 99,
+}
+
+impl From<Code> for Refusal {
+    fn from(code: Code) -> Self {
+        match code {
+            Code::UnknownSymbol => Self::UnknownSymbol,
+            Code::NotReady => Self::Closed,
+            Code::TooMany => Self::ExceedsLimit,
+            Code::BadSize => Self::Quantity,
+            _ => Self::Other,
+        }
+    }
+}
+
+/// The reports that take a client from what it has been told to how the order stands.
+pub fn due(told: Told, ticket: &Ticket, now: Time) -> Vec<Message> {
+    let stage = Told::all_of(ticket);
+    let event = |name: &str, what, status| report(ticket, format!("{}-{name}", ticket.number), what, status, now);
+    let mut reports = Vec::new();
+    if told < Told::Taken {
+        reports.push(event("taken", PENDING_NEW, PENDING_NEW));
+    }
+    let was_placed = stage == Told::Placed || ticket.state == OrderState::Filled || ticket.receipts >= 3;
+    if told < Told::Placed && was_placed {
+        reports.push(event("placed", NEW, NEW));
+    }
+    if told < stage && ticket.state == OrderState::Filled {
+        let price = ticket.price.as_ref();
+        reports.push(event("end", TRADE, FILLED).with(tag::LAST_QTY, ticket.size).with_any(tag::LAST_PX, price));
+    } else if told < stage && stage == Told::Outcome {
+        let why = if ticket.reason == Some(Reason::Unfunded) { Refusal::ExceedsLimit } else { Refusal::Other };
+        let end = event("end", standing(ticket), standing(ticket));
+        reports.push(end.with_any(tag::ORD_REJ_REASON, (standing(ticket) == REJECTED).then_some(why as u8)));
+    }
+    if (told < stage && stage == Told::Late) || ticket.proof == Some(Proof::Mismatch) {
+        reports.push(status(ticket, now));
+    }
+    reports
+}
+
+/// How an order stands. It is not an event, so the standard gives it ExecID 0.
+pub fn status(ticket: &Ticket, now: Time) -> Message {
+    report(ticket, "0".into(), ORDER_STATUS, standing(ticket), now)
+}
+
+/// Refuses other terms under an order's ClOrdID. The rest of it describes that order, which is unharmed.
+pub fn duplicate(message: &Message, ticket: &Ticket, now: Time) -> Message {
+    let advice = "that ClOrdID (11) names an order with other terms: give this one a new id";
+    let mut report = report(ticket, refusal_id(message, now), REJECTED, standing(ticket), now);
+    report.fields.retain(|field| field.0 != tag::TEXT);
+    report.with(tag::ORD_REJ_REASON, Refusal::Duplicate as u8).with(tag::TEXT, advice)
+}
+
+fn standing(ticket: &Ticket) -> char {
+    match (ticket.state, ticket.reason) {
+        (OrderState::Queued, _) => PENDING_NEW,
+        (OrderState::Unknown, _) if ticket.receipts < 3 => PENDING_NEW,
+        (OrderState::Placed | OrderState::Unknown, _) => NEW,
+        (OrderState::Filled, _) => FILLED,
+        (OrderState::Unfilled, Some(Reason::Unfunded | Reason::Invalid)) => REJECTED,
+        (OrderState::Unfilled, _) => CANCELED,
+        (OrderState::Lost, _) => SUSPENDED,
+    }
+}
+
+fn report(ticket: &Ticket, id: String, what: char, status: char, now: Time) -> Message {
+    let is_working = matches!(status, PENDING_NEW | NEW | SUSPENDED);
+    Message::new(kind::EXECUTION_REPORT)
+        .with(tag::ORDER_ID, ticket.number)
+        .with(tag::CL_ORD_ID, &ticket.id)
+        .with(tag::EXEC_ID, id)
+        .with(tag::EXEC_TYPE, what)
+        .with(tag::ORD_STATUS, status)
+        .with(tag::SYMBOL, &ticket.symbol)
+        .with(tag::SIDE, if ticket.side == Side::Buy { 1 } else { 2 })
+        .with(tag::ORDER_QTY, ticket.size)
+        .with(tag::ORD_TYPE, 2)
+        .with(tag::PRICE, &ticket.limit)
+        .with(tag::TIME_IN_FORCE, 4)
+        .with(tag::LEAVES_QTY, if is_working { ticket.size } else { 0 })
+        .with(tag::CUM_QTY, if status == FILLED { ticket.size } else { 0 })
+        .with(tag::AVG_PX, ticket.price.as_deref().filter(|_| status == FILLED).unwrap_or("0"))
+        .with(tag::TRANSACT_TIME, timestamp(now))
+        .with(tag::TEXT, format!("slot {}: {}", ticket.slot, explain(ticket, status)))
+}
+
+fn explain(ticket: &Ticket, status: char) -> String {
+    let proof = match ticket.proof {
+        Some(Proof::Proved) => "; proved",
+        Some(Proof::Mismatch) => "; THE PROOF IS ABOUT ANOTHER ORDER OR OUTCOME: stop trading, and audit the venue",
+        Some(Proof::Unchecked) => "; the proof could not be checked",
+        Some(Proof::Pending) | None => "",
+    };
+    match (status, ticket.reason) {
+        _ if ticket.state == OrderState::Unknown => "the answer is late. It may have filled: do not replace it".into(),
+        (PENDING_NEW, _) => "queued".into(),
+        (NEW, _) => "placed".into(),
+        (SUSPENDED, _) => "the daemon was away too long. It may have filled: audit with the viewing key".into(),
+        (FILLED, _) | (_, None) => format!("filled{proof}"),
+        (_, Some(reason)) => format!("{reason}{proof}"),
+    }
+}
+
+fn refusal_id(message: &Message, now: Time) -> String {
+    format!("refused-{}-{}", now.0, message.get(tag::MSG_SEQ_NUM).unwrap_or_default())
+}
+
+/// The answer to a message about an order that the desk does not have.
+pub fn rejection(message: &Message, why: Refusal, advice: &str, now: Time) -> Message {
+    let is_status = message.kind == kind::ORDER_STATUS_REQUEST;
+    let report = Message::new(kind::EXECUTION_REPORT)
+        .with(tag::ORDER_ID, "NONE")
+        .with(tag::EXEC_ID, if is_status { "0".into() } else { refusal_id(message, now) })
+        .with(tag::EXEC_TYPE, if is_status { ORDER_STATUS } else { REJECTED })
+        .with(tag::ORD_STATUS, REJECTED)
+        .with(tag::ORD_REJ_REASON, why as u8);
+    echo(report, message, &[tag::CL_ORD_ID, tag::SYMBOL, tag::SIDE])
+        .with(tag::LEAVES_QTY, 0)
+        .with(tag::CUM_QTY, 0)
+        .with(tag::AVG_PX, 0)
+        .with(tag::TRANSACT_TIME, timestamp(now))
+        .with(tag::TEXT, advice)
+}
+
+/// The best prices for a size, or for the smallest sizes if none is given.
+pub fn quote(
+    message: &Message,
+    quotes: &Quotes,
+    (symbol, side, size): (&str, Option<Side>, Option<u32>),
+) -> Result<Message, Problem> {
+    let bands = quotes.assets.iter().find(|asset| asset.symbol == symbol).map_or(&[][..], |asset| &asset.bands);
+    let band = bands.iter().find(|band| band.up_to >= size.unwrap_or(1)).ok_or_else(|| {
+        Code::BadSize.because(format!("OrderQty (38) may be at most {}", bands.last().map_or(0, |band| band.up_to)))
+    })?;
+    let bid = band.bid.as_ref().filter(|_| side != Some(Side::Buy));
+    let offer = band.ask.as_ref().filter(|_| side != Some(Side::Sell));
+    if bid.or(offer).is_none() {
+        return Err(Code::NotFound.because("no maker quotes that side and size: try another size, or ask again later"));
+    }
+    let (size, number) = (size.unwrap_or(band.up_to), message.get(tag::MSG_SEQ_NUM).unwrap_or_default());
+    Ok(echo(Message::new(kind::QUOTE), message, &[tag::QUOTE_REQ_ID])
+        .with(tag::QUOTE_ID, format!("{}-{number}", quotes.slot))
+        .with(tag::QUOTE_TYPE, 0)
+        .with(tag::SYMBOL, symbol)
+        .with_any(tag::BID_PX, bid)
+        .with_any(tag::OFFER_PX, offer)
+        .with_any(tag::BID_SIZE, bid.map(|_| size))
+        .with_any(tag::OFFER_SIZE, offer.map(|_| size))
+        .with(tag::TEXT, format!("indicative, from slot {}", quotes.slot)))
+}
+
+pub fn no_quote(message: &Message, problem: &Problem) -> Message {
+    let reason = match problem.code {
+        Code::UnknownSymbol => 1,
+        Code::NotReady => 2,
+        Code::BadSize => 3,
+        Code::NotFound => 8,
+        _ => 99,
+    };
+    echo(Message::new(kind::QUOTE_REQUEST_REJECT), message, &[tag::QUOTE_REQ_ID])
+        .with(tag::QUOTE_REQUEST_REJECT_REASON, reason)
+        .with(tag::NO_RELATED_SYM, 1)
+        .with_any(tag::SYMBOL, message.get(tag::SYMBOL))
+        .with(tag::TEXT, &problem.message)
+}
+
+pub fn unsupported(message: &Message) -> Message {
+    let advice = "send QuoteRequest (R), NewOrderSingle (D) or OrderStatusRequest (H). An order cannot be called back";
+    Message::new(kind::BUSINESS_MESSAGE_REJECT)
+        .with_any(tag::REF_SEQ_NUM, message.get(tag::MSG_SEQ_NUM))
+        .with(tag::REF_MSG_TYPE, &message.kind)
+        .with(tag::BUSINESS_REJECT_REASON, 3)
+        .with(tag::TEXT, advice)
+}
+
+pub fn echo(answer: Message, message: &Message, tags: &[u32]) -> Message {
+    tags.iter().fold(answer, |answer, &tag| answer.with_any(tag, message.get(tag)))
+}

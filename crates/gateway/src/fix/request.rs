@@ -1,0 +1,106 @@
+//! What an application message asks of the desk.
+//!
+//! A message that lacks a field gets a session-level Reject. One that is well formed, but asks for what the venue
+//! does not do, gets the refusal of its own kind.
+
+use qm_market::Side;
+use qm_primitives::Time;
+
+use super::reports::{self, Refusal};
+use super::tag::{self, kind};
+use super::wire::{Flaw, Message, Why, digits};
+use crate::{Code, Listing, OrderRequest, Problem};
+
+/// An application message, read.
+pub enum Request {
+    /// A NewOrderSingle that the venue could take.
+    Order {
+        /// Its terms.
+        request: OrderRequest,
+        /// When the client's engine first sent it, or tried to.
+        first_sent: Time,
+    },
+    /// A NewOrderSingle that it could not.
+    BadOrder {
+        /// Its ClOrdID.
+        id: String,
+        /// For programs.
+        why: Refusal,
+        /// What to change.
+        advice: String,
+    },
+    /// An OrderStatusRequest, with its ClOrdID.
+    Status(String),
+    /// A QuoteRequest for a listed asset.
+    Quote {
+        /// The asset.
+        symbol: String,
+        /// What the client would do, if it says.
+        side: Option<Side>,
+        /// In lots, if it says.
+        size: Option<u32>,
+    },
+    /// It can be refused without asking the desk. This is the answer.
+    Refused(Message),
+}
+
+impl Request {
+    /// Reads a message that a [`Session`](super::Session) has passed.
+    pub fn read(message: &Message, listing: &Listing) -> Result<Self, Flaw> {
+        match &*message.kind {
+            kind::NEW_ORDER_SINGLE => order(message, listing),
+            kind::QUOTE_REQUEST => quote(message, listing),
+            kind::ORDER_STATUS_REQUEST => {
+                message.required(tag::SYMBOL)?;
+                side(message.required(tag::SIDE)?)?;
+                Ok(Self::Status(message.required(tag::CL_ORD_ID)?.into()))
+            }
+            _ => Ok(Self::Refused(reports::unsupported(message))),
+        }
+    }
+}
+
+fn order(message: &Message, listing: &Listing) -> Result<Request, Flaw> {
+    let (id, symbol) = (message.required(tag::CL_ORD_ID)?.to_owned(), message.required(tag::SYMBOL)?.into());
+    let (side, size) = (side(message.required(tag::SIDE)?)?, message.required(tag::ORDER_QTY)?);
+    if (message.required(tag::ORD_TYPE)?, message.optional(tag::TIME_IN_FORCE)?) != ("2", Some("4")) {
+        let advice = "only fill-or-kill limit orders are taken: send OrdType (40=2) and TimeInForce (59=4)";
+        return Ok(Request::BadOrder { id, why: Refusal::Unsupported, advice: advice.into() });
+    }
+    let limit = message.required(tag::PRICE)?.into();
+    let is_repeat = message.flag(tag::POSS_DUP_FLAG);
+    let first_sent = message.time(if is_repeat { tag::ORIG_SENDING_TIME } else { tag::SENDING_TIME })?;
+    let request = lots(size).map(|size| OrderRequest { id: id.clone(), side, size, symbol, limit, retry_slots: 0 });
+    Ok(match request.and_then(|request| request.order(listing).map(|_| request)) {
+        Ok(request) => Request::Order { request, first_sent },
+        Err(problem) => Request::BadOrder { id, why: problem.code.into(), advice: problem.message },
+    })
+}
+
+fn quote(message: &Message, listing: &Listing) -> Result<Request, Flaw> {
+    message.required(tag::QUOTE_REQ_ID)?;
+    if message.number(tag::NO_RELATED_SYM)? != 1 {
+        return Err(Why::OutOfRange.at(tag::NO_RELATED_SYM, "must be 1: send one request for each symbol"));
+    }
+    let (symbol, side) = (message.required(tag::SYMBOL)?, message.optional(tag::SIDE)?.map(side).transpose()?);
+    let size = message.optional(tag::ORDER_QTY)?;
+    Ok(match listing.asset(symbol).and_then(|_| size.map(lots).transpose()) {
+        Ok(size) => Request::Quote { symbol: symbol.into(), side, size },
+        Err(problem) => Request::Refused(reports::no_quote(message, &problem)),
+    })
+}
+
+fn side(text: &str) -> Result<Side, Flaw> {
+    match text {
+        "1" => Ok(Side::Buy),
+        "2" => Ok(Side::Sell),
+        _ => Err(Why::OutOfRange.at(tag::SIDE, "must be 1 to buy, or 2 to sell")),
+    }
+}
+
+/// A quantity is a decimal, so `250.00` will do.
+fn lots(text: &str) -> Result<u32, Problem> {
+    let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
+    let lots = digits(whole.as_bytes()).filter(|&lots| lots > 0 && fraction.bytes().all(|byte| byte == b'0'));
+    lots.ok_or_else(|| Code::BadSize.because("OrderQty (38) must be a whole number of lots, such as 250"))
+}

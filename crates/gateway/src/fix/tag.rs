@@ -1,0 +1,108 @@
+//! The tags and message types that the acceptor uses, under the standard's names.
+
+macro_rules! tags {
+    ($($constant:ident $name:ident $number:literal,)*) => {
+        $(pub const $constant: u32 = $number;)*
+
+        /// How an error calls a tag.
+        pub fn name(tag: u32) -> String {
+            match tag {
+                $($number => format!("{} ({tag})", stringify!($name)),)*
+                _ => format!("tag {tag}"),
+            }
+        }
+    };
+}
+
+tags! {
+    AVG_PX AvgPx 6,
+    BEGIN_SEQ_NO BeginSeqNo 7,
+    CL_ORD_ID ClOrdID 11,
+    CUM_QTY CumQty 14,
+    END_SEQ_NO EndSeqNo 16,
+    EXEC_ID ExecID 17,
+    LAST_PX LastPx 31,
+    LAST_QTY LastQty 32,
+    NO_LINES_OF_TEXT NoLinesOfText 33,
+    MSG_SEQ_NUM MsgSeqNum 34,
+    NEW_SEQ_NO NewSeqNo 36,
+    ORDER_ID OrderID 37,
+    ORDER_QTY OrderQty 38,
+    ORD_STATUS OrdStatus 39,
+    ORD_TYPE OrdType 40,
+    POSS_DUP_FLAG PossDupFlag 43,
+    PRICE Price 44,
+    REF_SEQ_NUM RefSeqNum 45,
+    SENDER_COMP_ID SenderCompID 49,
+    SENDING_TIME SendingTime 52,
+    SIDE Side 54,
+    SYMBOL Symbol 55,
+    TARGET_COMP_ID TargetCompID 56,
+    TEXT Text 58,
+    TIME_IN_FORCE TimeInForce 59,
+    TRANSACT_TIME TransactTime 60,
+    ENCRYPT_METHOD EncryptMethod 98,
+    ORD_REJ_REASON OrdRejReason 103,
+    HEART_BT_INT HeartBtInt 108,
+    TEST_REQ_ID TestReqID 112,
+    QUOTE_ID QuoteID 117,
+    ORIG_SENDING_TIME OrigSendingTime 122,
+    GAP_FILL_FLAG GapFillFlag 123,
+    QUOTE_REQ_ID QuoteReqID 131,
+    BID_PX BidPx 132,
+    OFFER_PX OfferPx 133,
+    BID_SIZE BidSize 134,
+    OFFER_SIZE OfferSize 135,
+    RESET_SEQ_NUM_FLAG ResetSeqNumFlag 141,
+    NO_RELATED_SYM NoRelatedSym 146,
+    HEADLINE Headline 148,
+    EXEC_TYPE ExecType 150,
+    LEAVES_QTY LeavesQty 151,
+    REF_TAG_ID RefTagID 371,
+    REF_MSG_TYPE RefMsgType 372,
+    SESSION_REJECT_REASON SessionRejectReason 373,
+    BUSINESS_REJECT_REASON BusinessRejectReason 380,
+    QUOTE_TYPE QuoteType 537,
+    PASSWORD Password 554,
+    QUOTE_REQUEST_REJECT_REASON QuoteRequestRejectReason 658,
+    ORD_STATUS_REQ_ID OrdStatusReqID 790,
+}
+
+/// The tags that give the length of a field of raw data, each with that field's tag. Raw data may hold a separator.
+pub const RAW_DATA: [(u32, u32); 16] = [
+    (90, 91),
+    (93, 89),
+    (95, 96),
+    (212, 213),
+    (348, 349),
+    (350, 351),
+    (352, 353),
+    (354, 355),
+    (356, 357),
+    (358, 359),
+    (360, 361),
+    (362, 363),
+    (364, 365),
+    (445, 446),
+    (618, 619),
+    (621, 622),
+];
+
+/// The values of MsgType (35).
+pub mod kind {
+    pub const HEARTBEAT: &str = "0";
+    pub const TEST_REQUEST: &str = "1";
+    pub const RESEND_REQUEST: &str = "2";
+    pub const REJECT: &str = "3";
+    pub const SEQUENCE_RESET: &str = "4";
+    pub const LOGOUT: &str = "5";
+    pub const EXECUTION_REPORT: &str = "8";
+    pub const LOGON: &str = "A";
+    pub const NEWS: &str = "B";
+    pub const NEW_ORDER_SINGLE: &str = "D";
+    pub const ORDER_STATUS_REQUEST: &str = "H";
+    pub const QUOTE_REQUEST: &str = "R";
+    pub const QUOTE: &str = "S";
+    pub const BUSINESS_MESSAGE_REJECT: &str = "j";
+    pub const QUOTE_REQUEST_REJECT: &str = "AG";
+}

@@ -1,0 +1,214 @@
+//! Messages as bytes: `8=FIX.4.4|9=length|35=type|tag=value|...|10=checksum|`, where `|` is byte 1.
+
+use std::fmt::Display;
+use std::str::FromStr;
+
+use chrono::{DateTime, NaiveDateTime};
+use qm_primitives::Time;
+use serde::{Deserialize, Serialize};
+
+use super::tag;
+
+const SEPARATOR: u8 = 1;
+const BEGINNING: &[u8] = b"8=FIX.4.4\x019=";
+const LONGEST_BODY: usize = 8192;
+/// Some engines pad BodyLength with zeros.
+const LONGEST_LENGTH: usize = 10;
+const TRAILER_BYTES: usize = b"10=000\x01".len();
+
+/// A message's type, and its fields in order. It has no `Debug`, as it may hold an order or the token.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Message {
+    /// MsgType (35).
+    pub kind: String,
+    /// All but the first three and the last.
+    pub fields: Vec<(u32, String)>,
+}
+
+/// What is wrong with one field of a message.
+#[derive(Debug)]
+pub struct Flaw {
+    pub(super) tag: u32,
+    pub(super) reason: Why,
+    pub(super) advice: String,
+}
+
+/// The values of SessionRejectReason (373).
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Why {
+    Missing = 1,
+    Empty = 4,
+    OutOfRange = 5,
+    Format = 6,
+    CompId = 9,
+    Clock = 10,
+    Repeated = 13,
+}
+
+impl Why {
+    pub fn at(self, tag: u32, advice: impl Display) -> Flaw {
+        Flaw { tag, reason: self, advice: format!("{} {advice}", tag::name(tag)) }
+    }
+}
+
+impl Message {
+    /// With no fields.
+    pub fn new(kind: &str) -> Self {
+        Self { kind: kind.into(), fields: Vec::new() }
+    }
+
+    /// Adds a field.
+    pub fn with(mut self, tag: u32, value: impl Display) -> Self {
+        self.fields.push((tag, value.to_string().replace(char::from(SEPARATOR), " ")));
+        self
+    }
+
+    pub(super) fn with_any(self, tag: u32, value: Option<impl Display>) -> Self {
+        value.into_iter().fold(self, |message, value| message.with(tag, value))
+    }
+
+    /// The first field with this tag, unless it is empty.
+    pub fn get(&self, tag: u32) -> Option<&str> {
+        self.fields.iter().find(|field| field.0 == tag).map(|field| field.1.as_str()).filter(|it| !it.is_empty())
+    }
+
+    pub(super) fn flag(&self, tag: u32) -> bool {
+        self.get(tag) == Some("Y")
+    }
+
+    /// A field that may come once. Two would leave its meaning to a guess.
+    pub(super) fn optional(&self, tag: u32) -> Result<Option<&str>, Flaw> {
+        let mut values = self.fields.iter().filter(|field| field.0 == tag).map(|field| field.1.as_str());
+        match (values.next(), values.next()) {
+            (_, Some(_)) => Err(Why::Repeated.at(tag, "comes more than once: send it once")),
+            (Some(""), _) => Err(Why::Empty.at(tag, "is empty: give it a value")),
+            (value, _) => Ok(value),
+        }
+    }
+
+    pub(super) fn required(&self, tag: u32) -> Result<&str, Flaw> {
+        self.optional(tag)?.ok_or_else(|| Why::Missing.at(tag, "is missing: add it"))
+    }
+
+    /// Eighteen digits leave room to count on.
+    pub(super) fn number(&self, tag: u32) -> Result<u64, Flaw> {
+        let number = digits(self.required(tag)?.as_bytes()).filter(|&number| number < 10u64.pow(18));
+        number.ok_or_else(|| Why::Format.at(tag, "must be a whole number of up to 18 digits"))
+    }
+
+    pub(super) fn time(&self, tag: u32) -> Result<Time, Flaw> {
+        let time = NaiveDateTime::parse_from_str(self.required(tag)?, "%Y%m%d-%H:%M:%S%.f").ok();
+        let micros = time.and_then(|time| u64::try_from(time.and_utc().timestamp_micros()).ok());
+        micros.map(Time).ok_or_else(|| Why::Format.at(tag, "must be in UTC, and look like 20270104-09:30:00.000"))
+    }
+
+    /// With its length and checksum.
+    pub fn encode(&self) -> Vec<u8> {
+        let fields = self.fields.iter().map(|(tag, value)| format!("{tag}={value}\x01"));
+        let body = format!("35={}\x01{}", self.kind, String::from_iter(fields));
+        let mut bytes = [BEGINNING, format!("{}\x01{body}", body.len()).as_bytes()].concat();
+        bytes.extend(trailer(&bytes).bytes());
+        bytes
+    }
+}
+
+pub(super) fn timestamp(time: Time) -> impl Display {
+    DateTime::from_timestamp_micros(time.0 as i64).unwrap_or_default().format("%Y%m%d-%H:%M:%S%.3f")
+}
+
+fn trailer(bytes: &[u8]) -> String {
+    format!("10={:03}\x01", bytes.iter().fold(0u8, |sum, &byte| sum.wrapping_add(byte)))
+}
+
+/// Unlike `parse`, it takes no sign.
+pub(super) fn digits<T: FromStr>(text: &[u8]) -> Option<T> {
+    str::from_utf8(text).ok().filter(|text| text.bytes().all(|byte| byte.is_ascii_digit()))?.parse().ok()
+}
+
+/// Why some bytes are not a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Garbled {
+    #[error("a message must start with 8=FIX.4.4 and then BodyLength (9), with byte 1 after each field")]
+    Beginning,
+    #[error("BodyLength (9) must count the bytes from tag 35 up to tag 10, and be at most {LONGEST_BODY}")]
+    Length,
+    #[error("CheckSum (10) must be the sum of all the bytes before it, modulo 256, in three digits")]
+    Checksum,
+    #[error("each field must be a number, `=`, a value and byte 1, and the third must be MsgType (35)")]
+    Field,
+}
+
+/// Finds the messages in a stream. Once drained, it holds less than one.
+#[derive(Default)]
+pub struct Decoder {
+    bytes: Vec<u8>,
+    /// It has reported garbage, and is looking for the next beginning.
+    is_skipping: bool,
+}
+
+impl Decoder {
+    /// Takes what has arrived.
+    pub fn feed(&mut self, bytes: &[u8]) {
+        self.bytes.extend(bytes);
+    }
+}
+
+impl Iterator for Decoder {
+    type Item = Result<Message, Garbled>;
+
+    /// Gives nothing until more has been fed.
+    fn next(&mut self) -> Option<Self::Item> {
+        if self.is_skipping {
+            let start = (0..self.bytes.len()).find(|&at| may_begin(&self.bytes[at..]));
+            self.bytes.drain(..start.unwrap_or(self.bytes.len()));
+            self.is_skipping = self.bytes.len() < BEGINNING.len();
+        }
+        let framed = frame(&self.bytes).transpose()?;
+        let read = framed.and_then(|(body, length)| Ok((parse(body).ok_or(Garbled::Field)?, length)));
+        self.is_skipping = read.is_err();
+        self.bytes.drain(..read.as_ref().map_or(1, |&(_, length)| length));
+        Some(read.map(|(message, _)| message))
+    }
+}
+
+fn may_begin(bytes: &[u8]) -> bool {
+    bytes.iter().zip(BEGINNING).all(|(found, wanted)| found == wanted)
+}
+
+/// The first message's body and its whole length, once all of it has come.
+fn frame(bytes: &[u8]) -> Result<Option<(&[u8], usize)>, Garbled> {
+    let Some(rest) = bytes.strip_prefix(BEGINNING) else {
+        return if may_begin(bytes) { Ok(None) } else { Err(Garbled::Beginning) };
+    };
+    let Some(width) = rest.iter().take(LONGEST_LENGTH + 1).position(|&byte| byte == SEPARATOR) else {
+        return if rest.len() > LONGEST_LENGTH { Err(Garbled::Length) } else { Ok(None) };
+    };
+    let length: usize = digits(&rest[..width]).filter(|&length| length <= LONGEST_BODY).ok_or(Garbled::Length)?;
+    let start = BEGINNING.len() + width + 1;
+    let end = start + length;
+    match bytes.get(end..end + TRAILER_BYTES) {
+        None => Ok(None),
+        Some(found) if !found.starts_with(b"10=") => Err(Garbled::Length),
+        Some(found) if found != trailer(&bytes[..end]).as_bytes() => Err(Garbled::Checksum),
+        Some(_) => Ok(Some((&bytes[start..end], end + TRAILER_BYTES))),
+    }
+}
+
+fn parse(mut body: &[u8]) -> Option<Message> {
+    let mut fields: Vec<(u32, String)> = Vec::new();
+    while !body.is_empty() {
+        let (tag, rest) = body.split_at(body.iter().position(|&byte| byte == b'=')?);
+        let (tag, rest) = (digits(tag)?, &rest[1..]);
+        let length = match fields.last() {
+            Some((before, length)) if tag::RAW_DATA.contains(&(*before, tag)) => digits(length.as_bytes())?,
+            _ => rest.iter().position(|&byte| byte == SEPARATOR)?,
+        };
+        let (value, rest) = rest.split_at_checked(length)?;
+        body = rest.strip_prefix(&[SEPARATOR])?;
+        fields.push((tag, String::from_utf8_lossy(value).into_owned()));
+    }
+    let mut fields = fields.into_iter();
+    let (_, kind) = fields.next().filter(|(tag, kind)| *tag == 35 && !kind.is_empty())?;
+    Some(Message { kind, fields: fields.collect() })
+}
