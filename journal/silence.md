@@ -22,6 +22,7 @@ the tolerance, and with the rule one beat stricter it finds a node that is.
 slower than the rest would lose a tenth of its bond every five minutes. It is one only if it has still not come at the
 next beat.
 
-**Demands.** An accused node may answer that it no longer has the message, at the cost of an absence, and no demand
-stands against a job that succeeded. Otherwise two corrupt nodes could demand the last round of every run from whoever
-was slowest, and drive it past 300 absences.
+**Demands.** An accused node may answer that it no longer has the message, at the cost of an absence, and at first no demand
+stood against a job that succeeded. Otherwise two corrupt nodes could demand the last round of every run from whoever
+was slowest, and drive it past 300 absences. That let a node give receipts and never compute, so a full crew's run can now
+be demanded for three slots after it has succeeded. `simulator.md` says why that is safe.

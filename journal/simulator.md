@@ -1,0 +1,58 @@
+# What the simulator found
+
+The real cores run on virtual time, and each run is held against every promise (`docs/testing.md`).
+
+## Bugs that a run showed
+
+**One lost message cost two seconds.** With 0.3% of messages lost, slots 8 to 10 of 12 were refused for want of stock. A making
+needs every one of its hundreds of messages, and asked again only after two slots. Shorter timers would fire in healthy slots on a
+busy machine, and then traffic would vary. But a link keeps its order: if a member's part for the next round has come, this round's is
+lost. It is now asked for at once. Only a loss in a job's last round, or just before its permit, still waits for the timer.
+
+**Whom a node fetched from depended on the orders.** The traces with and without an order differed after a restart. The first peer to
+ask was picked by the hash of the state. That is a hash of masked words, so it told nothing, but the promise is the same trace. It is
+now picked by the job's number.
+
+**A slow clock lost an order from its slot's report** (seed 194 of the first schedules). With its clock 1.2 s behind, a client had a
+slot's verdict before its own time to send. It reported the slot with no order, and declined the order later. Now the order ends
+with its slot, as missed.
+
+**Two nodes could take turns to stall every making.** Two `squanderer`s emptied a stock of 14, and the last ten slots of 24 were
+refused. Each also waited for the other, which counted as an excuse, so only one was left out at a time. And it was left out for
+just as long as the other's stall took. An excuse now counts only if it names someone who is not accused, and a conflict is heeded
+four times as long as its job took.
+
+## Bugs that came out of writing the adversaries
+These were seen in the code and fixed before the adversary first ran, so no run shows the old behaviour.
+
+**Withholding from one peer got that peer blamed.** The other five wait for the peer, three reports that agree were believed, and so
+the culprit was in no conflict and stayed in every crew. The accused's own report now decides whom the conflict is with.
+
+**A wrong transcript in a request for a permit, or no report of being done, blamed the whole crew.** That says nothing about whom to
+leave out. The ledger sees who differs, and now blames that member.
+
+**A node could give receipts and never compute.** Only a failed job could be demanded, and a full crew's run succeeds without two. Now
+a run can be demanded for three slots after it succeeds. Honest nodes look after two, when nothing is missing from a healthy run, so
+healthy traffic is unchanged. The fear had been that corrupt nodes would use this to run up an honest node's absences. But a session is
+kept as long as the ledger takes a demand, and a slow one gets two more slots to reach the round. With two `framer`s and a corrupt
+validator the victim ends with no absence. A node that is so slow that it never starts a run does now collect them.
+
+**False wrong-tape evidence could stall every validator.** Refuting it means making the tape again, and any node can get a tape voided
+and so have good seeds. Each check did that: on intake, in the block, and in the sender's follower. Remembering the last answer does not
+help against a flood of different pieces, and checking in a worker does not help against a corrupt leader's block. So only a node may
+bring such evidence, it is replayed only when its block is applied, and one false piece ends that node's right to bring more.
+
+## Mistakes in the simulator itself
+- **A corrupt validator never misbehaved.** An adversary learnt the schedule from the blocks that it was sent, and a validator is sent
+  none. The test of a hostile validator passed, and showed nothing. The first fix, to learn from the blocks that it sends, failed as well:
+  only the first two validators to be connected have followers. It came out because a new test also counted the invalid transactions that
+  reached a block, and found none. So where an attack leaves no other trace, its test now shows that it was made.
+- **The check that an order is the trader's own** (seeds 19, 57 and 197 of the first schedules) asked a restarted client for the fields of an
+  order that was out of bounds. They are not in its packet.
+- **The check that a silent node is slashed** (seed 356) asked for it in a run where the rules allowed no demand.
+
+## Speed
+Seed 1 took 5.4 s of one core, and more than half of that was curve arithmetic. Signatures were being remembered and never looked up.
+Now signatures and reveals are checked once. The profile is then flat: the largest entry is BLAKE3, at 8%. The first 500 schedules took
+35 minutes of processor time, and with all the adversaries 37, on a busy machine. mimalloc took 36 and 41 s for twelve schedules, against
+44 and 42 for the system's allocator, which is within the noise, so it is not used.
