@@ -149,3 +149,12 @@ fn a_makers_mad_rules_are_turned_away_or_followed_to_the_letter() {
     let record = costs_no_slot(&attack(Plan::calm(17, 10), [Role::Makers], Misbehaviour::MakeMadRules));
     assert!(record.reports[&Role::Makers].iter().any(|(_, it)| matches!(it, Report::Trouble(_))));
 }
+
+#[test]
+fn a_node_that_says_nothing_is_slashed_for_its_gap_and_a_mute_relay_and_validator_cost_no_slot() {
+    let mute = [Role::Node(node(4)), Role::Relay(0), Role::Validator(0)];
+    assert_eq!(
+        offences(&costs_no_slot(&attack(Plan::calm(18, 15), mute, Misbehaviour::Withhold))),
+        [(4, Offence::Silence)]
+    );
+}
