@@ -171,8 +171,9 @@ fn a_client_with_the_wrong_keys_or_relays_does_not_start() {
 fn a_guest_can_follow_the_ledger_and_fetch_proofs_but_nothing_else() {
     let mut rig = Rig::new();
     rig.run_to(1, 0);
+    // Slot 0's is the only proof so far. The next is made while the guest connects, and the ledger has yet to name it.
+    let [(proof, body)] = Vec::from_iter(rig.backstage().nodes.proofs.clone()).try_into().unwrap();
     let auditor = guest(&mut rig);
-    let (proof, body) = rig.backstage().nodes.proofs.clone().pop_first().unwrap();
     assert_eq!(ask(&mut rig, auditor, Message::Fetch(proof)), [Some(Message::Fetched(proof, Some(body)))]);
     let state = rig.backstage().ledger.hidden_state().digest;
     assert_eq!(ask(&mut rig, auditor, Message::Fetch(state)), [Some(Message::Fetched(state, None))]);
