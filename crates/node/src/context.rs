@@ -212,7 +212,7 @@ impl Context<'_> {
 pub(crate) fn disk_failure(error: &io::Error) -> String {
     match error.kind() {
         io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
-            format!("the disk is full: make room, or keep proofs for less time, and start the node again ({error})")
+            format!("the disk is full: {error}")
         }
         _ => format!("the disk has failed: {error}"),
     }

@@ -138,6 +138,7 @@ impl Session {
             self.instruct(number, Command::Transfer(transfer), &signers, consents).await?;
         }
         if !self.waits {
+            println!("It has no verdict yet. `transfers` will show one.");
             return Ok(());
         }
         let awaited = |ledger: &Ledger| match ledger.next_tape() {

@@ -1,13 +1,14 @@
 //! `quillmark status`: how a venue stands, by its certified ledger alone. Anyone may ask.
 
 use std::fmt;
+use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use qm_gateway::Listing;
 use qm_ledger::Ledger;
 use qm_primitives::{FULL_CREW, NodeId, NodeSet, Time};
-use qm_protocol::Verdict;
+use qm_protocol::{Task, Verdict};
 use serde::Serialize;
 
 use super::custodian::handover;
@@ -90,12 +91,14 @@ impl ShowStatus {
     pub async fn run(self) -> Result<()> {
         let reader = Reader::connect_even_if_stalled(&read_venue(&self.genesis)?).await?;
         let status = Status::of(&reader.ledger, reader.is_stalled);
-        if self.json {
-            println!("{}", serde_json::to_string_pretty(&status)?)
-        } else {
-            print!("{status}")
-        }
-        ensure!(!self.check || status.alarms.is_empty(), "there are {} alarms", status.alarms.len());
+        let text = if self.json { serde_json::to_string_pretty(&status)? + "\n" } else { status.to_string() };
+        // A reader such as `head` may leave before the end.
+        let printed = io::stdout().write_all(text.as_bytes());
+        printed.or_else(|error| if error.kind() == io::ErrorKind::BrokenPipe { Ok(()) } else { Err(error) })?;
+        ensure!(
+            !self.check || status.alarms.is_empty(),
+            "the venue has alarms: docs/operating.md says what each means"
+        );
         Ok(())
     }
 }
@@ -105,6 +108,8 @@ impl Status {
         let (venue, serving) = (ledger.venue(), ledger.epoch_of(ledger.next_seal()).epoch);
         let numbers = |crew: Option<NodeSet>| crew.unwrap_or_default().iter().map(NodeId::index).collect();
         let results = || ledger.slots().rev().filter(|record| record.is_settled());
+        let proving = ledger.jobs().filter(|it| matches!(it.job.task, Task::Prove(_))).last();
+        let proved = results().find_map(|record| Some(record.proof.as_ref()?.provers));
         let last_tape = ledger.stock().filter(|item| item.sheet_of.is_none()).last();
         let penalty = |it: &qm_protocol::Slashing| Penalty {
             slot: it.slot.0,
@@ -126,7 +131,7 @@ impl Status {
             next_instruction: ledger.next_instruction(),
             transfers_waiting: ledger.queued_transfers().len(),
             run_by: numbers(results().find_map(|record| Some(record.attempt.as_ref()?.crew.members))),
-            proved_by: numbers(results().find_map(|record| Some(record.proof.as_ref()?.provers))),
+            proved_by: numbers(proving.map(|it| it.job.crew.members).or(proved)),
             stock_made_by: numbers(last_tape.and_then(|item| Some(item.makings.first()?.crew))),
             open_jobs: ledger.jobs().count(),
             tapes: ledger.tapes(serving).count(),

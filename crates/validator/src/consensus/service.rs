@@ -66,7 +66,10 @@ fn serve<B: Payload>(
         })?;
         let Stopped::Storage(_) = stopped else { return Some(stopped) };
         if let Err(error) = try_writing(folder) {
-            return Some(Stopped::Storage(format!("cannot write to {}: {error}", folder.display())));
+            return Some(Stopped::Storage(format!(
+                "cannot write to {}: {error}. Check its owner, and the room on its disk",
+                folder.display()
+            )));
         }
         if std::mem::replace(&mut config.damaged, true) {
             return Some(stopped);

@@ -198,6 +198,17 @@ fn old_blocks_give_way_to_a_snapshot() {
 }
 
 #[test]
+fn a_guest_gets_the_snapshot_in_place_of_kept_blocks_only_if_it_asks() {
+    let mut bench = bench(None);
+    bench.run_until(|bench| !bench.seats[0].disk.list("snapshot").unwrap().is_empty());
+    for (guest, from, starts_with_snapshot) in [(GUEST, 0, true), (Peer::Guest(77), 1, false)] {
+        follow(&mut bench, guest, 0, from);
+        bench.run(SECOND);
+        assert_eq!(heights(&bench, guest)[0].1, starts_with_snapshot);
+    }
+}
+
+#[test]
 fn guests_that_ask_for_everything_share_one_rate_and_delay_no_live_block() {
     let mut bench = bench(None);
     bench.run(20 * SECOND);
