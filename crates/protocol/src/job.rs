@@ -126,10 +126,10 @@ pub fn proof_digest(proof: &[u8]) -> Digest {
 pub enum Failure {
     /// These members did not answer.
     Stalled(NodeSet),
-    /// One of these members sent something wrong.
+    /// One of these members sent something wrong. If it names none, a square was zero, by chance or by a lie.
     Spoilt(NodeSet),
     /// No peer could supply the words of the run that is to be proved.
     WordsLost,
-    /// Nobody's fault, such as a zero square.
+    /// No other member's fault, such as a tape that no peer could supply.
     Unlucky,
 }

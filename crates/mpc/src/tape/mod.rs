@@ -10,8 +10,8 @@
 //! | a monomial, or a gate's product of masks `p` | `p + r` | `(p + r) - r` |
 //!
 //! The corrections are public and the same at every node, so they are all that has to be stored. A zero in either of
-//! the first two rows ends the making, with nobody to blame. A liar can spoil a tape unseen, so none may be used
-//! until its proof has been checked.
+//! the first two rows ends the making, and only its seeds show whether that was chance. A liar can also spoil a tape
+//! unseen, so none may be used until its proof has been checked.
 
 mod draft;
 mod field;

@@ -2,7 +2,7 @@
 
 use qm_ledger::OpenJob;
 use qm_mpc::{Fault, JobId, Part};
-use qm_primitives::{Digest, Time};
+use qm_primitives::{Digest, NodeSet, Time};
 use qm_protocol::{Action, Failure, Job, Message, Product, Says, Task, Urgency, WorkerId};
 
 use super::member::{Order, Progress};
@@ -98,8 +98,12 @@ impl Post {
             Ok(made) => self.keep(cx, store, made),
             Err(fault) => {
                 tracing::warn!(job = self.job.id.0, task = ?self.job.task, "a job has failed: {fault}");
-                self.failure =
-                    Some(if let Fault::Spoilt(nodes) = fault { Failure::Spoilt(nodes) } else { Failure::Unlucky });
+                self.failure = Some(match fault {
+                    Fault::Spoilt(nodes) => Failure::Spoilt(nodes),
+                    // Whoever opens a slice can put a zero in it. Only the void tape's seeds tell that from chance.
+                    Fault::Unlucky => Failure::Spoilt(NodeSet::EMPTY),
+                    Fault::Stopped | Fault::Unfit(_) => Failure::Unlucky,
+                });
             }
         }
     }

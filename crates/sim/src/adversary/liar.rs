@@ -18,6 +18,8 @@ pub enum Target {
     Run,
     Tape,
     Proof,
+    /// It opens a word of its slice as zero, which a square can also be by chance.
+    Slice,
 }
 
 /// One round's falsehood.
@@ -37,10 +39,12 @@ fn first_chunk(words: &[Word]) -> Option<Digest> {
     hash_chunks(&words[..words.len().min(CHUNK_WORDS)]).pop()
 }
 
-fn falsify(words: &[Word]) -> Vec<Word> {
-    let mut words = words.to_vec();
-    words[0] += Word::ONE;
-    words
+impl Target {
+    fn falsify(self, words: &[Word]) -> Vec<Word> {
+        let mut words = words.to_vec();
+        words[0] = if matches!(self, Self::Slice) { Word::ZERO } else { words[0] + Word::ONE };
+        words
+    }
 }
 
 impl Liar {
@@ -55,6 +59,7 @@ impl Liar {
             Target::Proof => {
                 kind == Kind::Shares && scene.worker == Some(Urgency::Background) && !Task::commits_to_stock(job)
             }
+            Target::Slice => kind == Kind::Slice,
         }
     }
 
@@ -64,7 +69,7 @@ impl Liar {
             return None;
         }
         let (chunk, mut told) = (first_chunk(words)?, honest.clone());
-        *told.hashes.iter_mut().find(|hash| **hash == chunk)? = first_chunk(&falsify(words))?;
+        *told.hashes.iter_mut().find(|hash| **hash == chunk)? = first_chunk(&self.target.falsify(words))?;
         let lie = Lie { honest: honest.clone(), told: scene.key.sign(scene.venue, told), chunk };
         self.lies.insert((honest.job, honest.round), lie);
         Some(())
@@ -80,7 +85,7 @@ impl Liar {
         if let (Some(lie), Payload::Words(words)) = (self.retell(&mut part.header), &mut part.payload)
             && first_chunk(words) == Some(lie.chunk)
         {
-            *words = falsify(words).into();
+            *words = self.target.falsify(words).into();
         }
     }
 }

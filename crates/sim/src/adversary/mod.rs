@@ -40,6 +40,8 @@ pub enum Misbehaviour {
     LieInProof,
     /// A node sends right shares to some peers, and wrong ones to the others.
     TwoFaced,
+    /// A node makes a tape's making look unlucky.
+    FeignBadLuck,
     /// A node signs two receipts for a slot.
     Equivocate,
     /// A node signs two results for an attempt.
@@ -100,7 +102,7 @@ impl Misbehaviour {
     pub fn offences(self) -> &'static [Offence] {
         match self {
             Self::Lie | Self::LieInProof => &[Offence::WrongShare],
-            Self::LieOnTape => &[Offence::WrongTape],
+            Self::LieOnTape | Self::FeignBadLuck => &[Offence::WrongTape],
             Self::TwoFaced => &[Offence::WrongShare, Offence::Equivocation],
             Self::Equivocate | Self::VoteTwice => &[Offence::Equivocation],
             _ => &[],
@@ -113,6 +115,7 @@ impl Misbehaviour {
             Self::LieOnTape => Box::new(liar::Liar::new(liar::Target::Tape)),
             Self::LieInProof => Box::new(liar::Liar::new(liar::Target::Proof)),
             Self::TwoFaced => Box::new(two_faced::TwoFaced(liar::Liar::new(liar::Target::Run))),
+            Self::FeignBadLuck => Box::new(liar::Liar::new(liar::Target::Slice)),
             Self::Equivocate => Box::new(equivocator::Equivocator),
             Self::VoteTwice => Box::new(double_voter::DoubleVoter),
             Self::Shirk => Box::new(shirker::Shirker),
