@@ -7,9 +7,10 @@ use std::{fmt, fs};
 
 use qm_ledger::Ledger;
 use qm_market::Slot;
-use qm_primitives::Digest;
+use qm_mpc::JobId;
 use qm_protocol::{Bulletin, FinalBlock, Header, Slashing, Venue, Verdict};
 
+use crate::proofs::Docket;
 use crate::{Dossier, ProofError, Record, SlotProofs, Viewer};
 
 /// So many of the latest results must have all their proofs. Older ones may have been pruned.
@@ -60,6 +61,7 @@ pub fn audit(
         record,
         viewer,
         summary: Summary::default(),
+        docket: Docket::default(),
         checked: BTreeSet::new(),
         results: BTreeMap::new(),
     };
@@ -75,7 +77,8 @@ struct Audit<'a> {
     record: &'a Record,
     viewer: Option<&'a mut Viewer>,
     summary: Summary,
-    checked: BTreeSet<Digest>,
+    docket: Docket,
+    checked: BTreeSet<JobId>,
     /// Every result, and how its proofs fared once the ledger had them.
     results: BTreeMap<Slot, Option<Result<(), ProofError>>>,
 }
@@ -90,7 +93,8 @@ impl Audit<'_> {
             let block = block.map_err(|error| format!("the next block is damaged: {error}"))?;
             self.apply(&block)?;
             self.count(&block.certificate.header);
-            self.check_proofs(&block.certificate.header);
+            let proved = self.docket.observe(&self.ledger, &block.certificate.header);
+            self.check_proofs(proved);
             if let Some(viewer) = &mut self.viewer {
                 let errors = viewer.observe(&self.ledger, &block, |digest| self.record.proof(digest));
                 self.summary
@@ -142,12 +146,12 @@ impl Audit<'_> {
         }
     }
 
-    fn check_proofs(&mut self, header: &Header) {
-        for mut proofs in SlotProofs::proved_in(&self.ledger, header) {
+    fn check_proofs(&mut self, proved: Vec<SlotProofs>) {
+        for mut proofs in proved {
             proofs.skip(&self.checked);
             let outcome = proofs.verify(self.ledger.venue(), |digest| self.record.proof(digest));
             if outcome.is_ok() {
-                self.checked.extend(proofs.digests());
+                self.checked.extend(proofs.makings());
                 self.summary.proved += 1;
             }
             self.results.insert(proofs.slot(), Some(outcome));
@@ -155,6 +159,8 @@ impl Audit<'_> {
     }
 
     fn conclude(&mut self) {
+        let unreleased = std::mem::take(&mut self.docket.0);
+        self.check_proofs(unreleased);
         if self.ledger.height() == 0 {
             self.summary.findings.push(Finding::Ledger(0, "the record has no blocks".into()));
         }

@@ -6,10 +6,12 @@ use std::time::Duration;
 
 use qm_ledger::{Followed, Follower, Ledger};
 use qm_market::Slot;
+use qm_mpc::JobId;
 use qm_primitives::{Digest, Time};
 use qm_protocol::{Action, Bulletin, Core, Event, FinalBlock, Message, Peer, RelayId, Snapshot, Urgency, Venue};
 use qm_protocol::{Refusal, Verdict, WorkerId, proof_digest};
 
+use crate::proofs::Docket;
 use crate::{Clerk, Dossier, ProofError, SlotProofs};
 
 const VERIFIER: WorkerId = WorkerId(0);
@@ -30,11 +32,12 @@ pub struct Auditor {
     clerk: Clerk,
     /// Whether it reports blocks and proofs too, for a [`Record`](crate::Record).
     recording: bool,
+    docket: Docket,
     waiting: VecDeque<SlotProofs>,
     fetching: Vec<Fetch>,
     verifying: usize,
-    /// The proofs of the result that it took up last. Its tape is the next one's parent's.
-    previous: BTreeSet<Digest>,
+    /// The makings of the result that it took up last. Its tape is the next one's parent's.
+    previous: BTreeSet<JobId>,
     relays: BTreeSet<RelayId>,
 }
 
@@ -73,6 +76,7 @@ impl Auditor {
             clerk: Clerk::new(&venue),
             follower: Follower::new(Ledger::new(venue), relays),
             recording,
+            docket: Docket::default(),
             waiting: VecDeque::new(),
             fetching: Vec::new(),
             verifying: 0,
@@ -109,7 +113,7 @@ impl Auditor {
         }
         let dossiers = self.clerk.observe(block).into_iter();
         out.extend(dossiers.map(|dossier| Action::Report(Note::Slashed(Box::new(dossier)))));
-        self.waiting.extend(SlotProofs::proved_in(self.follower.ledger(), header));
+        self.waiting.extend(self.docket.observe(self.follower.ledger(), header));
         for skipped in self.waiting.drain(..self.waiting.len().saturating_sub(MAX_WAITING)) {
             out.push(Action::Report(Note::Checked(skipped.slot(), Err(ProofError::Missing(skipped.slot_digest())))));
         }
@@ -133,8 +137,8 @@ impl Auditor {
         while self.fetching.len() + self.verifying < AT_ONCE
             && let Some(mut proofs) = self.waiting.pop_front()
         {
-            let digests = proofs.digests().collect();
-            proofs.skip(&std::mem::replace(&mut self.previous, digests));
+            let makings = proofs.makings().collect();
+            proofs.skip(&std::mem::replace(&mut self.previous, makings));
             self.fetching.push(Fetch { proofs, bodies: Bodies::new(), tries: 0, next_try: now });
         }
         for fetch in self.fetching.iter_mut().filter(|fetch| fetch.next_try <= now) {

@@ -1,11 +1,15 @@
 //! The proofs that one result stands on: its own, and those of its tape, its sheet and its parent's tape, with each
 //! join that it used. The links between results are checked by the ledger.
+//!
+//! Each account checks its own fingerprint. The public party's, on which the verdicts on withdrawals rest, is checked
+//! here.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use qm_ledger::{Ledger, Making, SlotRecord};
 use qm_market::Slot;
+use qm_mpc::{JobId, Revealed};
 use qm_primitives::Digest;
 use qm_proof::{Rejected, Roots, Stock};
 use qm_protocol::{Bulletin, Header, Venue, proof_digest};
@@ -16,7 +20,13 @@ use rayon::prelude::*;
 pub struct SlotProofs {
     record: SlotRecord,
     stock: Vec<StockProof>,
+    nonces: Option<Revealed>,
 }
+
+/// The results that the ledger says are proved. One with transfers waits here for its nonces, as it is from those that
+/// the ledger reads their verdicts. So there are never more than the backlog.
+#[derive(Debug, Default)]
+pub(crate) struct Docket(pub Vec<SlotProofs>);
 
 #[derive(Clone, Debug)]
 struct StockProof {
@@ -38,15 +48,23 @@ pub enum ProofError {
     False { digest: Digest, subject: String, why: Rejected },
 }
 
-impl SlotProofs {
-    /// One for each result that a header says is proved. `ledger` is at that header.
-    pub fn proved_in(ledger: &Ledger, header: &Header) -> impl Iterator<Item = Self> {
-        header.bulletins.iter().filter_map(|bulletin| match bulletin {
-            Bulletin::Proved { slot, .. } => Self::new(ledger, *slot),
+impl Docket {
+    /// The results that can be checked now. `ledger` is at `header`.
+    pub fn observe(&mut self, ledger: &Ledger, header: &Header) -> Vec<SlotProofs> {
+        self.0.extend(header.bulletins.iter().filter_map(|bulletin| match bulletin {
+            Bulletin::Proved { slot, .. } => SlotProofs::new(ledger, *slot),
             _ => None,
-        })
+        }));
+        let is_ready = |proofs: &mut SlotProofs| {
+            let has_transfers = proofs.record.attempt.as_ref().is_some_and(|attempt| !attempt.transfers.is_empty());
+            !has_transfers || ledger.slot(proofs.slot()).is_none_or(|record| record.missing_nonces().is_empty())
+        };
+        let with_nonces = |proofs: SlotProofs| SlotProofs { nonces: ledger.nonces(proofs.slot()), ..proofs };
+        self.0.extract_if(.., is_ready).map(with_nonces).collect()
     }
+}
 
+impl SlotProofs {
     fn new(ledger: &Ledger, slot: Slot) -> Option<Self> {
         let record = ledger.slot(slot)?;
         let (attempt, roots) = (record.attempt.as_ref()?, &record.proof.as_ref()?.roots);
@@ -62,7 +80,7 @@ impl SlotProofs {
                 });
             }
         }
-        Some(Self { record: record.clone(), stock })
+        Some(Self { record: record.clone(), stock, nonces: None })
     }
 
     /// The slot.
@@ -80,9 +98,15 @@ impl SlotProofs {
         std::iter::once(self.slot_digest()).chain(self.stock.iter().map(|it| it.making.proof))
     }
 
-    /// Leaves out the proofs of tapes that have been checked for the slot before.
-    pub fn skip(&mut self, checked: &BTreeSet<Digest>) {
-        self.stock.retain(|it| !checked.contains(&it.making.proof));
+    /// The makings and joins that it stands on.
+    pub fn makings(&self) -> impl Iterator<Item = JobId> {
+        self.stock.iter().map(|it| it.making.job)
+    }
+
+    /// Leaves out those that have been checked for an earlier slot. They go by job: a proof's hash is only the nodes'
+    /// word, and a false tape could name that of a true one.
+    pub fn skip(&mut self, checked: &BTreeSet<JobId>) {
+        self.stock.retain(|it| !checked.contains(&it.making.job));
     }
 
     /// Checks every proof that `fetch` can give. A false one is reported before a missing one.
@@ -114,8 +138,12 @@ impl SlotProofs {
                 setting.verify_slot(&inputs.statement(), &proof.commitments, bytes)
             })
         };
+        let verdicts = self.nonces.as_ref().zip(self.record.proof.as_ref()).map(|(nonces, proof)| {
+            let verify = |bytes: &[u8]| setting.verify_public_outcome(&proof.commitments, nonces, bytes);
+            check(proof.digest, "the slot's verdicts on transfers".to_owned(), &verify)
+        });
         let (slot, stock): (_, Vec<_>) = rayon::join(of_slot, || self.stock.par_iter().map(of_stock).collect());
-        let errors = stock.into_iter().chain([slot]).filter_map(Result::err);
+        let errors = stock.into_iter().chain(verdicts).chain([slot]).filter_map(Result::err);
         errors.min_by_key(|error| matches!(error, ProofError::Missing(_))).map_or(Ok(()), Err)
     }
 }

@@ -3,12 +3,13 @@
 
 #![allow(clippy::unwrap_used, reason = "these are tests")]
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::sync::Arc;
 
 use qm_audit::{Auditor, Clerk, Dossier, DossierError, Finding, Note, ProofError, Record, Summary, audit};
 use qm_ledger::testing::{Stage, node, nodes};
-use qm_market::Slot;
+use qm_market::{Account, Direction, Holding, Slot, TraderId, Transfer};
 use qm_mpc::JobId;
 use qm_primitives::{Digest, NodeSet, encode};
 use qm_protocol::*;
@@ -134,10 +135,8 @@ fn the_last_ten_results_need_their_proofs_and_a_false_proof_of_any_age_is_found(
     assert!(slots(&colluded)[0] == 0 && colluded.findings[0].to_string().contains("is false"));
 }
 
-#[test]
-fn a_live_auditor_fetches_each_results_proofs_from_a_relay_that_has_them_and_finds_them_false() {
-    let mut stage = Stage::opened();
-    stage.slots(2);
+/// What a live auditor says of the first `results` results, if one relay has `proofs` and the other is hostile.
+fn followed(stage: &Stage, results: usize, proofs: impl Fn(Digest) -> Option<Vec<u8>>) -> Vec<Result<(), ProofError>> {
     let (mut auditor, mut now, mut out) = (Auditor::new(stage.venue.clone(), false), stage.now, Vec::new());
     auditor.handle(now, Event::Start, &mut out);
     let Action::Spawn(_, _, mut verifier) = out.remove(0) else { panic!("no verifier") };
@@ -148,15 +147,15 @@ fn a_live_auditor_fetches_each_results_proofs_from_a_relay_that_has_them_and_fin
     for block in &stage.blocks {
         auditor.handle(now, Event::Message(honest, Message::Ledger(LedgerMessage::Block(block.clone()))), &mut out);
     }
-    let mut checked = Vec::new();
-    while checked.len() < 2 {
+    let mut checked = BTreeMap::new();
+    while checked.len() < results {
         match out.pop() {
             Some(Action::Send(to, Message::Fetch(digest))) => {
-                let body = if to == [honest] { staged_proof(digest) } else { Some(vec![1]) };
+                let body = if to == [honest] { proofs(digest) } else { Some(vec![1]) };
                 auditor.handle(now, Event::Message(to[0], Message::Fetched(digest, body.map(Arc::new))), &mut out);
             }
             Some(Action::Tell(_, note)) => verifier.handle(now, Event::Note(note), &mut out),
-            Some(Action::Report(Note::Checked(_, outcome))) => checked.push(outcome),
+            Some(Action::Report(Note::Checked(slot, outcome))) => drop(checked.insert(slot, outcome)),
             Some(_) => {}
             None => {
                 now = auditor.wake_at().unwrap();
@@ -164,5 +163,46 @@ fn a_live_auditor_fetches_each_results_proofs_from_a_relay_that_has_them_and_fin
             }
         }
     }
-    assert!(checked.iter().all(|outcome| matches!(outcome, Err(ProofError::False { .. }))));
+    checked.into_values().collect()
+}
+
+#[test]
+fn a_live_auditor_fetches_each_results_proofs_from_a_relay_that_has_them_and_finds_them_false() {
+    let mut stage = Stage::opened();
+    stage.slots(2);
+    assert!(followed(&stage, 2, staged_proof).iter().all(|outcome| matches!(outcome, Err(ProofError::False { .. }))));
+}
+
+#[test]
+fn a_tape_that_names_a_proof_which_was_checked_for_another_is_checked_all_the_same() {
+    let mut stage = Stage::new(|_| {});
+    while stage.ledger.schedule().is_none() {
+        let mut notices = stage.notices();
+        for transaction in &mut notices {
+            if let Transaction::Notice(notice) = transaction
+                && let Says::Done(_, Product::Stock { proof, .. }) = &mut notice.body.says
+            {
+                *proof = proof_digest(&encode(&JobId(1)));
+                *transaction = stage.says(Epoch(0), notice.body.node, notice.body.says.clone());
+            }
+        }
+        stage.block(notices);
+    }
+    stage.slots(2);
+    let second = followed(&stage, 2, staged_proof).remove(1);
+    assert!(matches!(&second, Err(ProofError::False { subject, .. }) if subject.contains("tape")), "{second:?}");
+}
+
+/// A triple's proof is on the ledger before its nonces are, so this also shows that the auditor waits for them.
+#[test]
+fn the_verdicts_on_transfers_are_held_to_the_public_partys_fingerprint() {
+    let mut stage = Stage::opened();
+    let (account, direction) = (Account::Trader(TraderId(0)), Direction::Deposit);
+    let deposit = Command::Transfer(Transfer { account, holding: Holding::Cash, amount: 5, direction });
+    stage.block(vec![stage.instruct(deposit, &[])]);
+    stage.up = nodes(0..3);
+    stage.slots(1);
+    let only_the_slots = |digest| staged_proof(digest).filter(|job| job[0] % 2 == 0);
+    let outcome = followed(&stage, 1, only_the_slots).remove(0);
+    assert!(matches!(&outcome, Err(ProofError::False { subject, .. }) if subject.contains("verdicts")), "{outcome:?}");
 }

@@ -10,13 +10,13 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use p3_field::{PrimeCharacteristicRing, PrimeField32};
 use qm_circuit::{Circuit, Role};
-use qm_mpc::OutcomeMasks;
+use qm_mpc::{OutcomeMasks, PartyKeys, Revealed};
 use qm_primitives::{Digest, Pages, Paging, Word, Words};
 
 use crate::layout::Layout;
 use crate::transcript::expand;
 use crate::vector::{DEGREE, Ext, basis, coordinates, element, flatten};
-use crate::{Rejected, SlotCommitments};
+use crate::{Rejected, Setting, SlotCommitments, need};
 
 const PAGE_BYTES: usize = 8 * Fingerprint::BYTES;
 
@@ -73,6 +73,30 @@ impl FingerprintWeights {
 pub fn fingerprints(proof: &[u8], commitments: &SlotCommitments) -> Result<Pages, Rejected> {
     let pages = pages(&Words::deserialize(&mut &*proof).map_err(|_| Rejected::Malformed)?);
     if pages.root() == commitments.fingerprints { Ok(pages) } else { Err(Rejected::Commitments) }
+}
+
+impl Setting<'_> {
+    /// Makes the public party's own check of a slot proof, once the tape's `nonces` are out. That party has no client,
+    /// so whoever relies on its outcome must do this as well as [`Setting::verify_slot`].
+    pub fn verify_public_outcome(
+        &self,
+        commitments: &SlotCommitments,
+        nonces: &Revealed,
+        proof: &[u8],
+    ) -> Result<(), Rejected> {
+        let party = self.circuit.parties.checked_sub(1).ok_or(Rejected::Statement)?;
+        let owned = self.circuit.gates().map(|(id, gate)| match gate.role {
+            Role::Outcome { first_party, words_each } if first_party <= party => {
+                self.circuit[id].len.saturating_sub((party - first_party) * words_each)
+            }
+            _ => 0,
+        });
+        let words = owned.sum();
+        let masks = PartyKeys::public(party).outcome_masks(nonces, words);
+        let expected = FingerprintWeights::new(commitments, words).expected(&[], &masks);
+        let shown = fingerprints(proof, commitments)?;
+        need(shown.bytes().get(Fingerprint::stretch(party)) == Some(&expected.0), Rejected::PublicOutcome)
+    }
 }
 
 pub(crate) fn pages(fingerprints: &[Word]) -> Pages {

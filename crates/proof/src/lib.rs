@@ -71,6 +71,9 @@ pub enum Rejected {
     /// The response was not made from the committed words. This is how a false proof fails if its makers persist.
     #[error("the response does not fit the committed words")]
     Response,
+    /// The masks that were committed for the public party are not its own, so its outcome reads as other than proved.
+    #[error("the public party's fingerprint does not fit")]
+    PublicOutcome,
 }
 
 fn need(holds: bool, otherwise: Rejected) -> Result<(), Rejected> {

@@ -1,5 +1,7 @@
 //! Each of the market's promises, broken on purpose.
 
+use qm_mpc::{BLINDER_WORDS, Pair, Stream};
+
 use super::*;
 
 #[test]
@@ -41,14 +43,42 @@ fn a_buyer_cannot_overdraw() {
     assert!(truth.accounts.is_ok() && forged.accounts.is_err());
 }
 
-#[test]
-fn a_withdrawal_cannot_overdraw() {
+fn withdrawing_too_much() -> Facts {
     let (account, direction) = (Account::Trader(TraderId(2)), Direction::Withdrawal);
     let transfers = vec![Transfer { account, holding: Holding::Cash, amount: CASH + 1, direction }];
+    Facts { transfers, ..Facts::usual() }
+}
+
+#[test]
+fn a_withdrawal_cannot_overdraw() {
     let is_richer = |wish: &mut Facts| wish.accounts.traders[2].cash += 1;
-    let (truth, forged) = attempt(Facts { transfers, ..Facts::usual() }, is_richer, Gates::All("transfers"));
+    let (truth, forged) = attempt(withdrawing_too_much(), is_richer, Gates::All("transfers"));
     assert_eq!((truth.verdicts[0], forged.verdicts[0]), (false, true));
     assert!(truth.cash(2) == CASH && forged.accounts.is_err());
+}
+
+/// No rule is broken here. The colluders commit to a wrong mask for the verdict, so that everybody misreads it.
+#[test]
+fn a_withdrawal_that_was_refused_cannot_be_shown_as_paid() {
+    let (facts, party) = (withdrawing_too_much(), market().public_party());
+    let check = |venue: &Venue, run: &RunWords, honest: &Dealer| {
+        let (Proving { proved, .. }, verdict) = venue.prove(run);
+        let nonces = honest.revealed(Purpose::Nonce(venue.play.tape.job));
+        (verdict, venue.world.setting().verify_public_outcome(&proved.commitments, &nonces, &proved.proof))
+    };
+    let honest = Venue::seal(&facts);
+    assert_eq!(check(&honest, &honest.true_run(), &honest.world.dealer), (Ok(()), Ok(())));
+
+    let shifted = move |pair: Pair, stream, index, word| {
+        let is_verdict = index == BLINDER_WORDS && matches!(stream, Stream::Outcome { party: of, .. } if of == party);
+        word + Word::from_bool(is_verdict && pair.index() == 0)
+    };
+    let mut venue = Venue::seal_with(Dealer::with_tweak(0, market().parties(), Arc::new(shifted)), &facts);
+    let run = venue.true_run();
+    assert_eq!(check(&venue, &run, &honest.world.dealer), (Ok(()), Err(Rejected::PublicOutcome)));
+    venue.world.dealer = honest.world.dealer;
+    let seen = venue.read(&run);
+    assert_eq!((seen.verdicts[0], seen.cash(2)), (true, CASH));
 }
 
 #[test]

@@ -128,8 +128,12 @@ struct Venue {
 
 impl Venue {
     fn seal(facts: &Facts) -> Self {
+        Self::seal_with(Dealer::new(0, market().parties()), facts)
+    }
+
+    fn seal_with(dealer: Dealer, facts: &Facts) -> Self {
         let circuit = Arc::new(market().circuit());
-        let world = World::new(Dealer::new(0, market().parties()), circuit.clone(), Params::secure(&circuit));
+        let world = World::new(dealer, circuit.clone(), Params::secure(&circuit));
         assert!(world.params.is_secure());
         Self::seal_on(world, facts, Slot(0), facts.opening(), Seating::opening(market().shape()))
     }
