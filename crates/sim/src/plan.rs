@@ -39,6 +39,8 @@ pub struct Plan {
     pub tapped: bool,
     /// Whether every offender must be caught, even one that offends while many nodes are down.
     pub catch_all: bool,
+    /// Whether tapes are long enough to be opened in slices, as they are in a real venue. That is slower.
+    pub sliced_tapes: bool,
     /// A planted bug: a process that starts again draws the same random numbers as before.
     pub stale_entropy: bool,
     /// In any order. Those of one role must not overlap.
@@ -120,6 +122,7 @@ impl Plan {
             history_slots: None,
             tapped: false,
             catch_all: false,
+            sliced_tapes: false,
             stale_entropy: false,
             faults: Vec::new(),
         }

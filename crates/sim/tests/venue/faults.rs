@@ -96,7 +96,8 @@ fn each_offence_costs_the_whole_bond_and_no_slot() {
 #[test]
 fn a_node_that_feigns_bad_luck_to_stop_the_making_of_tapes_loses_its_bond() {
     let feigning = Harm::Misbehave(Misbehaviour::FeignBadLuck);
-    let record = costs_no_slot(&Plan::calm(10, 8).with(1000..4000, Role::nodes([6]), feigning));
+    let record =
+        costs_no_slot(&Plan { sliced_tapes: true, ..Plan::calm(10, 8) }.with(1000..4000, Role::nodes([6]), feigning));
     assert_eq!(offences(&record), [(6, Offence::WrongTape)]);
 }
 
