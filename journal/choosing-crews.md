@@ -1,7 +1,7 @@
 # Crews are chosen from conflicts, not from accusations
 
 **The problem.** Most jobs need every member, so one corrupt node can end them, and it can blame anyone. Each failed run
-burns a tape. Each failed proof may burn one of a commitment's 8 openings, of which 3 are needed.
+burns a tape. Each failed proof may burn one of a commitment's 9 openings, of which 3 are needed.
 
 | option | why not |
 | --- | --- |

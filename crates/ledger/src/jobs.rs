@@ -13,6 +13,7 @@ use qm_primitives::{Digest, FULL_CREW, NodeId, NodeSet, Time};
 use qm_protocol::{Epoch, Failure, Job, Product, SlotResult, Task};
 
 use crate::rejection::{Checked, early_if, obsolete_if, valid_if};
+use crate::stock::RESERVED_OPENINGS;
 use crate::{Attempt, Ledger, ProofRoots, Rejection};
 
 /// A job, all that it starts from, and what its crew has said so far.
@@ -144,11 +145,11 @@ impl Ledger {
         }
     }
 
-    /// Once half of a commitment's padding is used, its openings go one at a time, so that one bad crew costs it one.
+    /// A commitment's reserved openings go one at a time, so that one bad crew costs it only one of them.
     fn may_open(&self, item: JobId) -> bool {
-        let (left, budget) = (self.openings_left(item), self.venue.genesis.proof.openings());
+        let left = self.openings_left(item);
         let being_opened = || self.jobs().any(|work| work.permit.is_some() && commitments_opened(work).contains(&item));
-        left > budget / 2 || (left > 0 && !being_opened())
+        left >= RESERVED_OPENINGS || (left > 0 && !being_opened())
     }
 
     pub(crate) fn check_done(&self, epoch: Epoch, node: NodeId, id: JobId, product: &Product) -> Checked {

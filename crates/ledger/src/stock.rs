@@ -27,8 +27,8 @@ const MAX_MAKING: usize = 4;
 const MAX_MAKING_PER_SLOT: usize = 3;
 const STRAINED_BACKLOG: usize = 4;
 const MAX_JOINING: usize = 2;
-/// A join in the background leaves this many openings: two for proofs, and the rest for proofs that fail.
-const RESERVED_OPENINGS: usize = 5;
+/// A join in the background leaves this many openings: two for proofs, and four for those that two nodes can spoil.
+pub(crate) const RESERVED_OPENINGS: usize = 6;
 
 /// A tape or a sheet that has been made and proved.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

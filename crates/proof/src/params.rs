@@ -14,6 +14,9 @@ const SECURE_BITS: f64 = 100.0;
 /// A tape is opened by its own proof, by its slot's, and by the next slot's.
 const FEWEST_OPENINGS: u8 = 3;
 
+/// Those three, two joins, and the four proofs that two corrupt nodes can spoil before a clean triple is found.
+const OPENINGS: u8 = FEWEST_OPENINGS + 2 + 4;
+
 /// A little under the logarithm of the number of challenges.
 const CHALLENGE_BITS: f64 = 123.99;
 
@@ -39,7 +42,7 @@ impl Params {
         // Columns shrink as rows grow, and the responses, paths and trees grow. They balance near this ratio.
         let words = Layout::of(circuit).tape_words().max(1);
         let log_row = ((words * 32).ilog2() / 2).clamp(12, 15) as u8;
-        Self { log_row, log_blowup: 2, log_tile: 10, queries: 1, openings: 8 }.with_enough_queries()
+        Self { log_row, log_blowup: 2, log_tile: 10, queries: 1, openings: OPENINGS }.with_enough_queries()
     }
 
     /// The same, with the fewest queries that give 100 bits, if any number does.
@@ -51,7 +54,7 @@ impl Params {
 
     /// As cheap as can be, and worthless against a real attacker. For unit tests and the simulator only.
     pub fn toy() -> Self {
-        Self { log_row: 9, log_blowup: 1, log_tile: 6, queries: 4, openings: 8 }
+        Self { log_row: 9, log_blowup: 1, log_tile: 6, queries: 4, openings: OPENINGS }
     }
 
     /// Whether a real process may use these parameters.
@@ -111,7 +114,7 @@ mod tests {
 
     #[test]
     fn only_workable_parameters_of_a_hundred_bits_are_secure() {
-        let full = Params { log_row: 14, log_blowup: 2, log_tile: 10, queries: 148, openings: 8 };
+        let full = Params { log_row: 14, log_blowup: 2, log_tile: 10, queries: 148, openings: 9 };
         assert!(full.is_secure() && (100.2..100.3).contains(&full.soundness_bits()));
         let others = [
             Params { queries: 147, ..full },

@@ -59,16 +59,37 @@ fn an_opening_is_counted_only_when_the_whole_crew_asks_on_one_transcript() {
 
 #[test]
 fn no_two_nodes_can_use_up_a_commitments_padding_or_keep_a_result_unproved() {
+    no_two_nodes_can_keep_a_result_unproved(Stage::opened);
+}
+
+#[test]
+fn nor_can_they_after_two_joins() {
+    no_two_nodes_can_keep_a_result_unproved(|| {
+        let mut stage = Stage::new(|_| {});
+        (stage.up, stage.senders) = (nodes(0..5), 0);
+        let mut stage = stage.open();
+        for up in [6, 7] {
+            stage.up = nodes(0..up);
+            stage.slots(3);
+        }
+        assert!(stage.ledger.tapes(FIRST).all(|tape| tape.makings.len() == 3));
+        stage.senders = 6;
+        stage
+    });
+}
+
+fn no_two_nodes_can_keep_a_result_unproved(start: impl Fn() -> Stage) {
     for spoilers in NodeSet::ALL.subsets(2) {
-        let mut stage = Stage::opened();
+        let mut stage = start();
+        let (end, budget) = (Slot(stage.ledger.next_seal().0 + 7), stage.venue.genesis.proof.openings);
         // Proofs that overlap are the worst case, as one bad triple then opens a tape twice.
         stage.hold = |job| is_proof(&job.task);
         stage.slots(3);
         stage.spoilers = spoilers;
         stage.hold = |job| !is_proof(&job.task) && !is_run(&job.task);
-        while stage.ledger.next_seal() < Slot(7) {
+        while stage.ledger.next_seal() < end {
             stage.step();
-            assert!(stage.ledger.stock().all(|item| item.openings <= 8));
+            assert!(stage.ledger.stock().all(|item| item.openings <= budget));
         }
         stage.slots(0);
         assert_eq!(stage.ledger.backlog(), 0, "{spoilers:?}");
@@ -82,7 +103,7 @@ fn a_commitment_whose_padding_is_used_up_is_never_opened_again() {
     stage.hold = |job| !is_proof(&job.task) && !is_run(&job.task);
     let tape = next_job(&mut stage, is_proof).attempt.unwrap().tape;
     stage.slots(8);
-    assert_eq!(stage.ledger.stock_item(tape).unwrap().openings, 8);
+    assert_eq!(stage.ledger.stock_item(tape).unwrap().openings, stage.venue.genesis.proof.openings);
 }
 
 #[test]
