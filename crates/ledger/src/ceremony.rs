@@ -7,6 +7,9 @@
 //! For each pair, the holders take turns to deal. A turn ends if the dealer is slow, if too few accept, or at once on a
 //! complaint, which anyone can check. A key is settled when three holders accept it, so one of them is honest, and the
 //! others have accepted too or have had their time. Two holders, dead or hostile, can only delay that.
+//!
+//! A holder that was away may complain after the keys are made. They are in use by then, so that starts a new epoch.
+//! A dealer that has been shown to cheat never deals again, so two nodes can cause no more than two such epochs.
 
 use std::time::Duration;
 
@@ -27,6 +30,8 @@ pub struct Ceremony {
     /// By [`Pair::index`]. Empty until dealing starts.
     pub pairs: Vec<PairKey>,
     five_posted: Option<Time>,
+    /// Those that have been shown to deal wrongly, in this epoch or an earlier one. They get no further turn.
+    pub(crate) barred: NodeSet,
 }
 
 /// The current try at one pair's key.
@@ -40,13 +45,11 @@ pub struct PairKey {
     pub accepted: NodeSet,
     /// When the turn began, or the dealing came.
     since: Time,
-    /// Holders that have been shown to deal wrongly. They get no further turn.
-    barred: NodeSet,
 }
 
 impl Ceremony {
     pub(crate) fn new(exchange: [Point; NODES]) -> Self {
-        Self { exchange, posted: NodeSet::EMPTY, pairs: Vec::new(), five_posted: None }
+        Self { exchange, posted: NodeSet::EMPTY, pairs: Vec::new(), five_posted: None, barred: NodeSet::EMPTY }
     }
 
     /// Where the current dealing for `pair` is bound to, once dealing has started.
@@ -103,8 +106,13 @@ impl Ceremony {
 
     pub(crate) fn record_complaint(&mut self, pair: Pair, now: Time) {
         let turn = &mut self.pairs[pair.index()];
-        turn.barred.insert(turn.dealer);
-        turn.pass(pair, self.posted, now);
+        self.barred.insert(turn.dealer);
+        turn.pass(pair, self.posted - self.barred, now);
+    }
+
+    /// The dealing stays, as the other holders may need to find their keys in it again.
+    pub(crate) fn record_late_complaint(&mut self, pair: Pair) {
+        self.barred.insert(self.pairs[pair.index()].dealer);
     }
 
     /// Moves on where time has run out, and gives the public keys once all are settled.
@@ -113,7 +121,7 @@ impl Ceremony {
         if self.pairs.is_empty() && posted.len() >= FULL_CREW {
             let five_posted = *self.five_posted.get_or_insert(now);
             if posted == members || now.since(five_posted) >= patience {
-                self.pairs = Pair::all().filter_map(|pair| PairKey::first(pair, posted, now)).collect();
+                self.pairs = Pair::all().filter_map(|pair| PairKey::first(pair, posted - self.barred, now)).collect();
             }
         }
         let mut settled = Vec::new();
@@ -122,7 +130,7 @@ impl Ceremony {
             if turn.accepted.len() >= SMALL_CREW && (timed_out || turn.accepted.covers(pair.holders() & posted)) {
                 settled.extend(turn.dealing.as_ref().map(|dealing| dealing.key));
             } else if timed_out {
-                turn.pass(pair, self.posted, now);
+                turn.pass(pair, self.posted - self.barred, now);
             }
         }
         settled.try_into().ok()
@@ -130,14 +138,14 @@ impl Ceremony {
 }
 
 impl PairKey {
-    /// Any five nodes include three of a pair's holders.
-    fn first(pair: Pair, posted: NodeSet, now: Time) -> Option<Self> {
-        let dealer = (pair.holders() & posted).iter().cycle().nth(pair.index())?;
-        Some(Self { dealer, dealing: None, accepted: NodeSet::EMPTY, since: now, barred: NodeSet::EMPTY })
+    /// Any five nodes include three of a pair's holders, and at most two are barred.
+    fn first(pair: Pair, dealers: NodeSet, now: Time) -> Option<Self> {
+        let dealer = (pair.holders() & dealers).iter().cycle().nth(pair.index()).or(pair.holders().iter().next())?;
+        Some(Self { dealer, dealing: None, accepted: NodeSet::EMPTY, since: now })
     }
 
-    fn pass(&mut self, pair: Pair, posted: NodeSet, now: Time) {
-        let eligible = (pair.holders() & posted) - self.barred;
+    fn pass(&mut self, pair: Pair, dealers: NodeSet, now: Time) {
+        let eligible = pair.holders() & dealers;
         let next = eligible.iter().find(|&node| node > self.dealer).or(eligible.iter().next());
         (self.dealer, self.dealing, self.accepted, self.since) =
             (next.unwrap_or(self.dealer), None, NodeSet::EMPTY, now);

@@ -134,13 +134,16 @@ impl Ledger {
     pub(crate) fn record_new_epoch(&mut self, newcomers: &[(NodeId, Operator)]) {
         let latest = self.latest_epoch();
         let (epoch, mut nodes, mut out) = (Epoch(latest.epoch.0 + 1), latest.nodes.clone(), latest.out);
+        let barred = latest.ceremony.barred - newcomers.iter().map(|&(seat, _)| seat).collect();
         for (seat, operator) in newcomers {
             self.unseat(nodes[seat.index()].endpoint.key);
             self.post_bond(operator.endpoint.key);
             nodes[seat.index()] = operator.clone();
             out.remove(*seat);
         }
-        self.state.epochs.push(EpochRecord::new(epoch, nodes, out));
+        let mut record = EpochRecord::new(epoch, nodes, out);
+        record.ceremony.barred = barred;
+        self.state.epochs.push(record);
     }
 
     /// Whether an epoch serves slots, has served them, or is going to.

@@ -23,6 +23,11 @@ impl Ledger {
             Says::EpochKey(key) => ceremony()?.check_epoch_key(node, key),
             Says::Deal(pair, dealing) => ceremony()?.check_deal(scope, node, *pair, dealing),
             Says::Accept(pair, key) => ceremony()?.check_accept(node, *pair, key),
+            Says::Complain(pair, complaint) if record.keys.is_some() => {
+                obsolete_if(epoch != self.latest_epoch().epoch, "a later epoch has been started")?;
+                record.ceremony.check_complaint(scope, node, *pair, complaint)?;
+                self.check_new_epoch(&[])
+            }
             Says::Complain(pair, complaint) => ceremony()?.check_complaint(scope, node, *pair, complaint),
             Says::Away(nonce) => self.check_away(key, nonce),
             Says::AskPermit(job, _) => self.check_ask(epoch, node, *job),
@@ -41,6 +46,10 @@ impl Ledger {
             Says::EpochKey(key) => self.ceremony_mut(epoch).record_epoch_key(node, *key),
             Says::Deal(pair, dealing) => self.ceremony_mut(epoch).record_deal(*pair, dealing, now),
             Says::Accept(pair, _) => self.ceremony_mut(epoch).record_accept(node, *pair),
+            Says::Complain(pair, _) if self.epoch(epoch).is_some_and(|record| record.keys.is_some()) => {
+                self.ceremony_mut(epoch).record_late_complaint(*pair);
+                self.record_new_epoch(&[]);
+            }
             Says::Complain(pair, _) => self.ceremony_mut(epoch).record_complaint(*pair, now),
             Says::Away(nonce) => {
                 self.record_away(node, *nonce);

@@ -309,7 +309,7 @@ impl Stage {
         Dealing::new(&place, exchange, &Digest::of("staged dealing", &place).0).unwrap()
     }
 
-    /// Every node, up or not, finds its keys on the ledger.
+    /// Every node, up or not, finds its keys on the ledger, unless it was cheated.
     fn open_dealings(&mut self) {
         let record = self.ledger.latest_epoch();
         let Some(public) = record.keys.as_ref().filter(|_| !self.keys.contains_key(&(record.epoch, node(0)))) else {
@@ -319,10 +319,10 @@ impl Stage {
             let secret = |pair: Pair| {
                 let dealing = record.ceremony.pairs[pair.index()].dealing.as_ref().unwrap();
                 let place = record.ceremony.place(public.scope, pair).unwrap();
-                (pair, dealing.open(&place, node, &self.operator(record.epoch, node).exchange).unwrap().unwrap())
+                Some((pair, dealing.open(&place, node, &self.operator(record.epoch, node).exchange).unwrap().ok()?))
             };
-            let keys = NodeKeys::new(node, public.clone(), PairSet::held_by(node).iter().map(secret)).unwrap();
-            self.keys.insert((record.epoch, node), keys);
+            let keys = NodeKeys::new(node, public.clone(), PairSet::held_by(node).iter().filter_map(secret));
+            self.keys.extend(keys.map(|keys| ((record.epoch, node), keys)));
         }
     }
 }

@@ -14,7 +14,7 @@ pub enum NoKeys {
     Unmade,
     #[error("its epoch key file is lost or damaged")]
     EpochKeyLost,
-    #[error("it was dealt a false key while it was away, and could not complain")]
+    #[error("it was dealt a false key while it was away")]
     FalseDealing,
 }
 
@@ -60,6 +60,16 @@ pub(super) fn take_part(cx: &mut Context, record: &EpochRecord, on_file: Option<
         };
         says.into_iter().for_each(|says| cx.say(epoch, says));
     }
+}
+
+/// The complaint that this seat would have made, had it not been away.
+pub(super) fn late_complaint(cx: &Context, record: &EpochRecord, on_file: Option<&ExchangeSecret>) -> Option<Says> {
+    let secret = secret_for(record, cx.seat, &cx.own.secrets, on_file)?;
+    PairSet::held_by(cx.seat).iter().find_map(|pair| {
+        let place = record.ceremony.place(cx.ledger.scope(record.epoch), pair)?;
+        let dealing = record.ceremony.pairs[pair.index()].dealing.as_ref()?;
+        Some(Says::Complain(pair, dealing.open(&place, cx.seat, secret).ok()?.err()?))
+    })
 }
 
 /// Decrypts a seat's 15 secrets from the dealings on the ledger.

@@ -15,7 +15,7 @@ pub(crate) use epoch_key::read_epoch_key;
 use qm_ledger::{EpochRecord, Ledger};
 use qm_market::{Account, MakerId, TraderId};
 use qm_mpc::{Accounts, ExchangeSecret, MacKey, NodeKeys, Point};
-use qm_protocol::{Epoch, Roster, Urgency, Venue};
+use qm_protocol::{Epoch, Roster, Says, Urgency, Venue};
 use rayon::prelude::*;
 
 use crate::chore::Later;
@@ -38,6 +38,8 @@ struct EpochKeys {
     secret: Later<Option<ExchangeSecret>>,
     /// `Some(None)` if the keys are made and this node cannot open them.
     node: Option<Option<NodeKeys>>,
+    /// If it cannot because it was cheated.
+    complaint: Option<Says>,
     agreed: Option<Agreed>,
     agreeing: Option<Later<Agreed>>,
 }
@@ -113,7 +115,7 @@ impl EpochKeys {
     fn new(cx: &mut Context, record: &EpochRecord) -> Self {
         let (own, seat, record) = (cx.own.clone(), cx.seat, record.clone());
         let secret = cx.disk_chore(Urgency::Now, move || epoch_key::read_or_make(&own, seat, &record));
-        Self { secret, node: None, agreed: None, agreeing: None }
+        Self { secret, node: None, complaint: None, agreed: None, agreeing: None }
     }
 
     fn advance(&mut self, cx: &mut Context, record: &EpochRecord) {
@@ -124,9 +126,13 @@ impl EpochKeys {
         let keys = self.node.get_or_insert_with(|| {
             let keys = open_dealings(record, cx.seat, &cx.own.secrets, on_file.as_ref());
             let epoch = record.epoch.0;
+            self.complaint = keys.is_err().then(|| ceremony::late_complaint(cx, record, on_file.as_ref())).flatten();
             keys.inspect_err(|error| tracing::error!(epoch, "this node cannot serve until the next epoch: {error}"))
                 .ok()
         });
+        if let Some(complaint) = self.complaint.as_ref().filter(|_| record.epoch == cx.ledger.latest_epoch().epoch) {
+            cx.say(record.epoch, complaint.clone());
+        }
         if let Some(agreed) = self.agreeing.as_ref().and_then(Later::get) {
             tracing::info!(epoch = record.epoch.0, traders = agreed.roster.traders, "keys agreed with all accounts");
             (self.agreed, self.agreeing) = (Some(agreed.clone()), None);

@@ -6,5 +6,6 @@
 mod amnesia;
 mod bench;
 mod disk;
+mod keys;
 mod packets;
 mod reveals;
