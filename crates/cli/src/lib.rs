@@ -154,6 +154,7 @@ impl Command {
 
 fn start_logs(level: &str, json: bool) {
     let filter = EnvFilter::try_from_env("QUILLMARK_LOG").unwrap_or_else(|_| EnvFilter::new(level));
-    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    let logs =
+        tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).log_internal_errors(false);
     if json { logs.json().init() } else { logs.with_ansi(std::io::stderr().is_terminal()).init() }
 }
