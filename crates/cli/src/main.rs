@@ -5,6 +5,9 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
+#[global_allocator]
+static ALLOCATOR: qm_alloc::Reusing = qm_alloc::Reusing::new();
+
 fn main() -> ExitCode {
     match quillmark::Cli::parse().run() {
         Ok(()) => ExitCode::SUCCESS,

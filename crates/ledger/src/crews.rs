@@ -110,11 +110,18 @@ impl Crews {
 
     /// The triple to try next, of those in `from` that are `fit`.
     pub fn triple(&self, from: NodeSet, fit: impl Fn(NodeSet) -> bool) -> Option<NodeSet> {
-        self.triple.filter(|&triple| from.covers(triple) && fit(triple)).or_else(|| {
-            let suspects = self.suspects();
-            let triples = from.subsets(SMALL_CREW).filter(|&triple| fit(triple));
-            triples.min_by_key(|&triple| (Reverse(clean_cases(&suspects, triple)), self.strikes(triple)))
-        })
+        let kept = self.triple.filter(|&triple| from.covers(triple) && fit(triple));
+        kept.or_else(|| self.least_suspect(from.subsets(SMALL_CREW).filter(|&triple| fit(triple)), |_| 0))
+    }
+
+    /// The triple that is likeliest to be sound, and of those the one with the least `load`.
+    pub fn least_suspect(
+        &self,
+        triples: impl Iterator<Item = NodeSet>,
+        load: impl Fn(NodeSet) -> usize,
+    ) -> Option<NodeSet> {
+        let suspects = self.suspects();
+        triples.min_by_key(|&triple| (Reverse(clean_cases(&suspects, triple)), self.strikes(triple), load(triple)))
     }
 
     pub fn keep(&mut self, triple: NodeSet) {

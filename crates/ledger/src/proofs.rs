@@ -9,7 +9,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;
 use qm_mpc::JobId;
-use qm_primitives::{Digest, NodeSet, Time};
+use qm_primitives::{Digest, NodeSet, SMALL_CREW, Time};
 use qm_proof::{Roots, SlotCommitments};
 use qm_protocol::{Bulletin, Task};
 
@@ -18,7 +18,9 @@ use crate::rejection::{Checked, valid_if};
 use crate::{Attempt, Ledger, OpenJob};
 
 /// The most results that are being proved at once, besides a candidate.
-const MAX_PROVING: usize = 4;
+const MAX_PROVING: usize = 6;
+/// With this many proofs under way, the next goes to whichever triple has least to do.
+const SHARED_FROM: usize = 2;
 
 /// The commitments that a slot proof is about.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -72,9 +74,22 @@ impl Ledger {
                 continue;
             }
             let provers = self.provers(attempt) & self.answering(attempt.epoch);
-            if let Some(triple) = self.state.crews.triple(provers, |_| true) {
+            if let Some(triple) = self.triple_to_prove(provers) {
                 self.open_proof(slot, triple);
             }
+        }
+    }
+
+    /// The same triple makes every proof while it keeps up, so that each node's traffic is the same in every slot. Once
+    /// proofs overlap they are shared out, or those three would slow every run and tape down to their own pace.
+    fn triple_to_prove(&self, from: NodeSet) -> Option<NodeSet> {
+        let proving = self.jobs().filter(|work| matches!(work.job.task, Task::Prove(_)));
+        let load = |triple: NodeSet| proving.clone().map(|work| (work.job.crew.members & triple).len()).sum();
+        let crews = &self.state.crews;
+        if proving.clone().count() < SHARED_FROM {
+            crews.triple(from, |_| true)
+        } else {
+            crews.least_suspect(from.subsets(SMALL_CREW), load)
         }
     }
 

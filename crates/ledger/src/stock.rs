@@ -21,7 +21,7 @@ use crate::jobs::whole;
 use crate::rejection::{Checked, valid_if};
 
 /// The most makings of tapes, and of sheets, that one epoch has under way.
-const MAX_MAKING: usize = 4;
+const MAX_MAKING: usize = 8;
 /// While slots are being served, a stock that is short grows by at most two a slot, so that runs keep their share of
 /// the processor.
 const MAX_MAKING_PER_SLOT: usize = 3;

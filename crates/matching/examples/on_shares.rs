@@ -16,7 +16,7 @@ use qm_primitives::{Digest, NodeId, NodeSet, Words, encode};
 
 /// As in the real program.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: qm_alloc::Reusing = qm_alloc::Reusing::new();
 
 type Outcome<T> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
 

@@ -20,7 +20,7 @@ use crate::Halted;
 use crate::frame::LinkError;
 use crate::link::{Lane, Ticket};
 use crate::links::{Arrival, Links};
-use crate::threads::lower_priority;
+use crate::threads::spawn_in_background;
 
 /// A sleeping core reads the clock again this often, in case it has been set.
 const LONGEST_SLEEP: Duration = Duration::from_millis(500);
@@ -88,13 +88,14 @@ impl<Note: Send + 'static> Driver<Note> {
         self.with_workers(|workers| workers.insert(id, worker));
         let mut seat = Seat { driver: self.clone(), core, role: Role::Worker(urgency), stopped, now: Time::now() };
         let run = move || {
-            if urgency == Urgency::Background {
-                lower_priority();
-            }
             seat.step((Event::Start, None));
             seat.run(&inbox);
         };
-        if let Err(error) = thread::Builder::new().name(format!("worker-{}", id.0)).spawn(run) {
+        let started = match urgency {
+            Urgency::Now => thread::Builder::new().name(format!("worker-{}", id.0)).spawn(run).map(drop),
+            Urgency::Background => spawn_in_background(run),
+        };
+        if let Err(error) = started {
             self.halt(format!("cannot start a thread: {error}"));
         }
     }
@@ -142,11 +143,7 @@ impl<Note: Send + 'static> Seat<Note> {
             return;
         }
         let (now, mut actions) = (self.clock(), Vec::new());
-        let handle = || self.core.handle(now, event, &mut actions);
-        match self.role {
-            Role::Worker(Urgency::Background) => self.driver.links.threads.background.install(handle),
-            Role::Main | Role::Worker(Urgency::Now) => handle(),
-        }
+        self.core.handle(now, event, &mut actions);
         for action in actions {
             if !self.stopped.is_cancelled() {
                 self.act(action, ticket.as_ref());
@@ -158,9 +155,13 @@ impl<Note: Send + 'static> Seat<Note> {
     fn act(&self, action: Action<Note>, ticket: Option<&Ticket>) {
         let Driver { links, main, reports, workers, .. } = &*self.driver;
         match action {
-            Action::Send(peers, message) => links.send(&peers, &message, lane(self.role, &message)),
+            Action::Send(peers, message) => {
+                let urgency = if let Role::Worker(urgency) = self.role { urgency } else { Urgency::Now };
+                links.send(&peers, &message, lane(urgency, &message), urgency);
+            }
             Action::Know { peer, endpoint, dial } => links.know(peer, endpoint, dial),
             Action::Hangup(peer) => links.link_to(peer).iter().for_each(|link| links.end(link, &LinkError::HungUp)),
+            Action::Hush(until) => links.hush.set(until),
             Action::Spawn(id, urgency, core) => self.driver.start_worker(id, urgency, core),
             Action::Tell(id, note) => {
                 if let Some(worker) = workers.lock().get(&id) {
@@ -184,12 +185,12 @@ impl<Note: Send + 'static> Drop for Seat<Note> {
     }
 }
 
-fn lane(sender: Role, message: &Message) -> Lane {
+fn lane(sender: Urgency, message: &Message) -> Lane {
     match message {
         // A follower needs snapshots and blocks in the order in which they were sent.
         Message::Ledger(_) => Lane::Urgent,
         Message::Proof(..) | Message::Fetched(..) => Lane::Bulk,
-        _ if sender == Role::Worker(Urgency::Background) => Lane::Bulk,
+        _ if sender == Urgency::Background => Lane::Bulk,
         _ => Lane::Urgent,
     }
 }

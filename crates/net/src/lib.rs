@@ -13,6 +13,7 @@ mod connect;
 mod disk;
 mod driver;
 mod frame;
+mod hush;
 mod link;
 mod links;
 mod meter;

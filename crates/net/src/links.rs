@@ -10,13 +10,14 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use prometheus_client::metrics::gauge::Gauge;
 use qm_primitives::{Digest, VerifyingKey};
-use qm_protocol::{Endpoint, Message, Peer};
+use qm_protocol::{Endpoint, Message, Peer, Urgency};
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 use tracing::{debug, error, info, warn};
 
 use crate::connect::{self, PATIENCE};
 use crate::frame::{self, LinkError};
+use crate::hush::Hush;
 use crate::link::{Drain, Lane, Link, Pulse, Ticket, queue};
 use crate::threads::Threads;
 use crate::tls::{Stream, Tls};
@@ -37,6 +38,7 @@ pub(crate) struct Links {
     pub via: BTreeMap<String, String>,
     pub tls: Tls,
     pub cable: Cable,
+    pub hush: Hush,
     pub meter: Meter,
     pub threads: &'static Threads,
     pub stopped: CancellationToken,
@@ -75,6 +77,7 @@ impl Links {
             via: settings.via,
             tls: Tls::new(settings.identity).map_err(io::Error::other)?,
             cable: settings.cable,
+            hush: Hush::default(),
             meter: settings.meter,
             threads: Threads::shared()?,
             stopped: CancellationToken::new(),
@@ -88,11 +91,14 @@ impl Links {
         self.table.read().up.get(&peer).cloned()
     }
 
-    pub fn send(&self, peers: &[Peer], message: &Message, lane: Lane) {
+    pub fn send(&self, peers: &[Peer], message: &Message, lane: Lane, urgency: Urgency) {
         let frame = match frame::encode(message) {
             Ok(frame) => frame,
             Err(error) => return error!(%error, "a message cannot be encoded"),
         };
+        if urgency == Urgency::Background {
+            self.hush.admit(frame.len());
+        }
         for link in peers.iter().filter_map(|&peer| self.link_to(peer)) {
             match link.push(lane, &frame) {
                 Ok(()) => self.meter.sent(message.counted_under(), frame.len()),

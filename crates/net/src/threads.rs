@@ -1,22 +1,20 @@
 //! The threads that all of a process's shells share.
 //!
-//! Work that a trader waits for runs at normal priority: the urgent runtime, and rayon's global pool. Everything else,
-//! down to the encryption of bulk traffic, runs on threads that the kernel sets aside whenever those have work.
+//! Links, and work that a trader waits for, run at normal priority: two runtimes, and rayon's global pool. Background
+//! workers run on threads that the kernel sets aside whenever those have work.
 
 use std::io;
 use std::sync::OnceLock;
 
-use rayon::{ThreadPool, ThreadPoolBuilder};
+use rayon::ThreadPoolBuilder;
 use tokio::runtime::{Builder, Runtime};
 
-/// About a tenth of a normal thread's share. The lowest priority would starve proofs on a busy machine.
-#[cfg(target_os = "linux")]
-const BACKGROUND_NICENESS: i32 = 10;
+/// The most threads that one background worker has.
+const WORKER_THREADS: usize = 4;
 
 pub(crate) struct Threads {
     pub urgent: Runtime,
     pub bulk: Runtime,
-    pub background: ThreadPool,
 }
 
 impl Threads {
@@ -35,27 +33,34 @@ impl Threads {
         };
         Ok(Self {
             urgent: runtime("urgent-io", cores.clamp(1, 4)).build()?,
-            bulk: runtime("bulk-io", cores.clamp(1, 2)).on_thread_start(lower_priority).build()?,
-            background: ThreadPoolBuilder::new()
-                .num_threads(cores.max(2))
-                .thread_name(|_| "background".into())
-                .start_handler(|_| lower_priority())
-                .build()
-                .map_err(io::Error::other)?,
+            bulk: runtime("bulk-io", cores.clamp(1, 2)).build()?,
         })
     }
 }
 
-/// Lowers the calling thread's priority. Only Linux keeps one for each thread.
-pub(crate) fn lower_priority() {
+/// Runs `work` at low priority, in a small pool of its own that ends with it.
+///
+/// In one shared pool a job's every message waits for a thread to be free of other jobs' arithmetic, and a thread that
+/// waits for part of one job takes up a long step of another. Between separate pools the kernel is fair.
+pub(crate) fn spawn_in_background(work: impl FnOnce() + Send + 'static) -> io::Result<()> {
+    let pool = ThreadPoolBuilder::new()
+        .num_threads(rayon::current_num_threads().div_ceil(2).min(WORKER_THREADS))
+        .thread_name(|_| "background".into())
+        .start_handler(|_| lower_priority())
+        // The worker has already halted the process.
+        .panic_handler(drop);
+    pool.build().map(|pool| pool.spawn(work)).map_err(io::Error::other)
+}
+
+/// Lets the calling thread run only when no other wants its core. A merely nicer thread still finishes its time slice
+/// first, and a run would pay for that several times in each round. Only Linux has such a class.
+fn lower_priority() {
     #[cfg(target_os = "linux")]
     {
-        use rustix::process::{getpriority_process, setpriority_process};
-        let (thread, process) = (Some(rustix::thread::gettid()), Some(rustix::process::getpid()));
-        let lowered =
-            getpriority_process(process).and_then(|normal| setpriority_process(thread, normal + BACKGROUND_NICENESS));
-        if let Err(error) = lowered {
-            tracing::warn!(%error, "background work runs at normal priority");
+        use thread_priority::{NormalThreadSchedulePolicy::Idle, ThreadPriority, ThreadSchedulePolicy::Normal};
+        let thread = thread_priority::thread_native_id();
+        if let Err(error) = thread_priority::set_thread_priority_and_policy(thread, ThreadPriority::Min, Normal(Idle)) {
+            tracing::debug!(?error, "background work runs at normal priority");
         }
     }
 }

@@ -11,6 +11,7 @@ use zeroize::Zeroizing;
 
 use crate::blame::{Demands, VoidTapes};
 use crate::context::{Context, Outbox, Own, seat_in};
+use crate::hush::Hush;
 use crate::jobs::{Jobs, Progress};
 use crate::keys::Keys;
 use crate::life::Life;
@@ -43,6 +44,7 @@ struct Duties {
     lotteries: Lotteries,
     releases: Releases,
     jobs: Jobs,
+    hush: Hush,
     demands: Demands,
     void_tapes: VoidTapes,
     store: Store,
@@ -205,6 +207,7 @@ impl Duties {
             self.is_ready =
                 self.has_had_state && cx.serves(serving) && self.keys.are_ready(&cx.own.venue, serving.epoch);
             self.receipts.pass(cx, mark, self.is_ready);
+            self.hush.pass(cx);
             self.demands.pass(cx, &self.jobs);
             self.void_tapes.pass(cx, &self.keys, &self.jobs);
             if self.is_ready {

@@ -20,7 +20,7 @@ use qm_proof::{Params, ParentState, Prover, SlotWitness, Stock};
 
 /// The allocator of the `quillmark` program.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: qm_alloc::Reusing = qm_alloc::Reusing::new();
 
 /// Milliseconds on the clock, and of this process's processor time where the system says.
 fn timed<T>(work: impl FnOnce() -> T) -> (T, [f64; 2]) {

@@ -48,6 +48,8 @@ impl<Note: Send + 'static> Hosted<Note> {
             Action::Send(peers, message) => Effect::Send(peers, message),
             Action::Know { peer, endpoint, dial } => Effect::Know { peer, key: endpoint.key, dial },
             Action::Hangup(peer) => Effect::Hangup(peer),
+            // Simulated links are never full, so no message is in another's way.
+            Action::Hush(_) => return None,
             Action::Spawn(worker, _, new) => {
                 self.cores.insert(Some(worker), new);
                 Effect::Give(Some(worker), Input::Start)
