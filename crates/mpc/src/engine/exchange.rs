@@ -67,6 +67,11 @@ pub(super) struct Round {
     pub truth: Option<Polynomial>,
 }
 
+/// The transcript that follows from opening words with this hash.
+pub(super) fn after_opening(transcript: Digest, words: Digest) -> Digest {
+    Digest::of("quillmark opened", &(transcript, words))
+}
+
 impl Shared {
     pub fn new(exchange: Exchange) -> Self {
         Self(Arc::new(Mutex::new(exchange)))

@@ -7,7 +7,7 @@ use std::task::Poll;
 use borsh::BorshSerialize;
 use qm_primitives::{Digest, FULL_CREW, NodeId, SMALL_CREW, Signed, Statement, Word, Words};
 
-use super::exchange::{Exchange, MAX_CHUNKS, MAX_ROUNDS, Shared};
+use super::exchange::{Exchange, MAX_CHUNKS, MAX_ROUNDS, Shared, after_opening};
 use super::products::{self, Slices};
 use super::{Committee, Crew, Fault, Header, JobId, Kind, Mode, Opening, Part, Payload, Setup};
 use super::{hash_bytes, hash_chunks};
@@ -112,7 +112,8 @@ impl Link {
         let hashes = hash_chunks(&shares);
         self.send(Kind::Shares, hashes, Payload::Words(shares.into())).await?;
         let opening = self.wait(Exchange::try_open).await?;
-        self.shared.lock().absorb("quillmark opened", &opening.digest);
+        let transcript = after_opening(self.transcript(), opening.digest);
+        self.shared.lock().transcript = transcript;
         Ok(opening)
     }
 

@@ -9,6 +9,7 @@
 //! **One transcript.** If two honest nodes went on from different values of a masked word, the difference of their
 //! next shares would give away a secret.
 //! - A [`Mode::Vouched`] crew uses a word only when five headers fit. Three of those are honest, so it is right.
+//!   Three members' having gone on from the word can stand for the fifth.
 //! - A [`Mode::Whole`] crew sends nothing until every member has signed that it is ready on the same transcript.
 //! - An [`Inquiry`] sends a share only if the whole failed crew signed for the transcript that it follows from.
 //!

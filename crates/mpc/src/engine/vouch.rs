@@ -1,9 +1,13 @@
 //! Deciding a round of degree-2 shares.
+//!
+//! Five headers that fit one polynomial show that it is the true one. So do four, if three members have gone on from
+//! its words. One of those three is honest, so the words are right, and with two honest members' shares they fix the
+//! polynomial. Without this, two liars could hold a member back whenever another is down, and then demand its header.
 
-use qm_primitives::{FULL_CREW, NodeId, NodeSet, Words};
+use qm_primitives::{Digest, FULL_CREW, NodeId, NodeSet, SMALL_CREW, Words};
 
 use super::chase::Chase;
-use super::exchange::{Exchange, Round};
+use super::exchange::{Exchange, Round, after_opening};
 use super::polynomial::Polynomial;
 use super::{Fault, Mode, Opening, Setup, Want};
 
@@ -13,15 +17,26 @@ impl Round {
         self.in_step() & self.those(|part| polynomial.fits(&part.header.body))
     }
 
+    /// The transcript that three members have signed for in this round, if there is one. An honest member has, then.
+    fn attested(&self) -> Option<Digest> {
+        let mut transcripts = self.parts.iter().flatten().map(|part| part.header.body.transcript);
+        transcripts.find(|&it| self.those(|part| part.header.body.transcript == it).len() >= SMALL_CREW)
+    }
+
     fn shares(&self, node: NodeId) -> Option<&Words> {
         self.parts[node.index()].as_ref()?.payload.words()
     }
 }
 
-/// Finds a polynomial that `quorum` headers fit, trying each two of the `usable` members with this node.
-fn search(setup: &Setup, round: &Round, chase: &mut Chase, usable: NodeSet, quorum: usize) -> Option<usize> {
-    let is_vouched = |polynomial: &Polynomial| round.fitting(polynomial).len() >= quorum;
-    if let Some(found) = chase.tried.iter().position(is_vouched) {
+/// Finds a polynomial that `is_vouched`, trying each two of the `usable` members with this node.
+fn search(
+    setup: &Setup,
+    round: &Round,
+    chase: &mut Chase,
+    usable: NodeSet,
+    is_vouched: impl Fn(&Polynomial) -> bool,
+) -> Option<usize> {
+    if let Some(found) = chase.tried.iter().position(&is_vouched) {
         return Some(found);
     }
     for two in usable.subsets(2) {
@@ -60,7 +75,13 @@ impl Exchange {
 
         let chase = self.chase.as_mut()?;
         let quorum = members.len().min(FULL_CREW);
-        if let Some(found) = search(&setup, round, chase, usable, quorum) {
+        let next = self.rounds.get(&(chase.round + 1)).filter(|_| setup.place().1.mode == Mode::Vouched);
+        let attested = next.and_then(Round::attested);
+        let is_vouched = |polynomial: &Polynomial| {
+            let is_attested = attested.is_some_and(|it| it == after_opening(self.transcript, polynomial.digest));
+            round.fitting(polynomial).len() + usize::from(is_attested) >= quorum
+        };
+        if let Some(found) = search(&setup, round, chase, usable, is_vouched) {
             let polynomial = chase.tried.swap_remove(found);
             return Some(self.settle(polynomial));
         }
@@ -70,7 +91,7 @@ impl Exchange {
             let known = unlike_header.fold(self.wrong, |all, more| all | more);
             return Some(Err(Fault::Spoilt(if known.is_empty() { setup.others() } else { known })));
         }
-        if (heard - self.wrong).len() >= quorum {
+        if (heard - self.wrong).len() + usize::from(attested.is_some()) >= quorum {
             if !chase.tried.is_empty() || !(self.sources & self.wrong).is_empty() {
                 self.ask_all_for_shares();
             } else if !whole {

@@ -1,7 +1,8 @@
 //! Demanding a node's header on the ledger.
 //!
 //! A demand must show a round that an honest accused can sign for, or two liars could demand the impossible.
-//! - In a vouched job, five members signed for the round. Three of them are honest, and can supply all earlier rounds.
+//! - In a vouched job, five members signed for the round. Three of them are honest, and their headers and shares
+//!   are enough to take the accused through all earlier rounds.
 //! - In a whole job, every member, the accused included, signed that it was ready to send this round.
 
 use borsh::{BorshDeserialize, BorshSerialize};

@@ -7,7 +7,7 @@ use std::time::Duration;
 use p3_field::PrimeCharacteristicRing;
 use qm_mpc::testing::{Dealer, Envelope};
 use qm_mpc::*;
-use qm_primitives::{NodeSet, Time, Word, encode};
+use qm_primitives::{Digest, NodeSet, Time, Word, encode};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -78,6 +78,54 @@ fn three_dead_stop_a_vouched_run() {
     network.settle();
     assert!(network.results().is_empty());
     assert!(network.sessions.values().all(|session| session.waiting_for() == dead && session.rounds() == 1));
+}
+
+/// Otherwise the two could demand a header that it has no way to sign, in every slot, and so cost it its bond.
+#[test]
+fn while_one_is_dead_two_cannot_keep_a_member_from_reaching_the_last_round() {
+    let (world, dead, victim) = (World::new(3), node(0), node(3));
+    for corrupt in (NodeSet::ALL - dead.into() - victim.into()).subsets(2) {
+        let mut network = world.start(ALL);
+        network.sessions.remove(&dead);
+        let mut last_signed = (0, Time(0));
+        network.settle_with(|envelope| {
+            if let Some(header) = header(&envelope).filter(|it| it.author == victim && it.round > last_signed.0) {
+                last_signed = (header.round, envelope.arrives);
+            }
+            if corrupt.contains(envelope.from) && envelope.to == victim { vec![] } else { vec![envelope] }
+        });
+        assert_eq!(last_signed.0 as usize, world.circuit.rounds - 1, "{corrupt:?}");
+        assert!(last_signed.1 < Time(0) + 3 * Patience::default().late, "{corrupt:?} took {last_signed:?}");
+        assert!(network.evidence().is_empty());
+    }
+}
+
+/// Two liars put a false polynomial through the shares of two honest members, and sign for what follows from it. The
+/// other honest members have gone on from the true words.
+#[test]
+fn four_headers_for_false_words_are_not_enough_whoever_has_gone_on() {
+    let (world, victim, witness, liars) = (World::new(3), node(0), node(1), nodes(&[5, 6]));
+    let mut network = world.dealer.start(RUN, ALL, |mut link| async move {
+        let x = point(link.me());
+        Ok([link.open(vec![x]).await?.words, link.open(vec![x]).await?.words])
+    });
+    let false_share = |node| point(node) + (point(node) - point(victim)) * (point(node) - point(witness));
+    network.settle_with(|mut envelope| {
+        let (from, to_victim) = (envelope.from, envelope.to == victim);
+        let Some(part) = envelope.message.part_mut().filter(|_| to_victim) else { return vec![envelope] };
+        if liars.contains(from) && part.header.body.round == 0 {
+            part.header.body.hashes = hash_chunks(&[false_share(from)]);
+            part.payload = Payload::Words(vec![false_share(from)].into());
+        } else if from != witness && part.header.body.round == 0 {
+            return vec![];
+        } else if liars.contains(from) {
+            let before = Digest::of("quillmark job", &(world.dealer.committee.venue, (RUN, ALL)));
+            let false_word = point(victim) * point(witness);
+            part.header.body.transcript = Digest::of("quillmark opened", &(before, hash_words(&[false_word])));
+        }
+        vec![envelope]
+    });
+    assert_eq!((network.sessions[&victim].rounds(), network.sessions[&witness].rounds()), (1, 2));
 }
 
 #[test]
