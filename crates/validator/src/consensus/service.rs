@@ -4,6 +4,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::thread::JoinHandle;
+use std::time::Duration;
 use std::{fs, io};
 
 use commonware_runtime::{Runner, tokio};
@@ -14,6 +15,9 @@ use super::{Config, Desk, MAX_BLOCK_BYTES, Payload, Stopped, run};
 
 /// Enough for a block to be hashed or decoded while votes pass.
 const THREADS: usize = 3;
+/// A link that has missed six pings is ended, and dialled again. Left open, it would stay dead long after a partition
+/// had healed, as TCP waits twice as long before each retry.
+const SILENT_LINK: Duration = Duration::from_secs(3);
 
 /// Consensus, running on threads of its own. Dropping this stops it.
 pub struct Service {
@@ -56,8 +60,11 @@ fn serve<B: Payload>(
     mut stop_asked: oneshot::Receiver<()>,
 ) -> Option<Stopped> {
     loop {
-        let runtime =
-            tokio::Config::new().with_worker_threads(THREADS).with_catch_panics(true).with_storage_directory(folder);
+        let runtime = tokio::Config::new()
+            .with_worker_threads(THREADS)
+            .with_catch_panics(true)
+            .with_read_write_timeout(SILENT_LINK)
+            .with_storage_directory(folder);
         let stopped = tokio::Runner::new(runtime).start(|context| async {
             match select(pin!(run(context, config.clone(), desk.clone())), &mut stop_asked).await {
                 Either::Left((stopped, _)) => Some(stopped),
