@@ -37,7 +37,7 @@ async function open(url) {
   return page;
 }
 async function shoot(page, name) {
-  await page.screenshot({ path: join(shots, `${name}.png`) });
+  await page.screenshot({ path: join(shots, `${name}.png`), fullPage: true });
   await page.emulateMedia({ colorScheme: "dark" });
   await page.screenshot({ path: join(shots, `${name}-dark.png`), fullPage: true });
   await page.setViewportSize({ width: 390, height: 800 });

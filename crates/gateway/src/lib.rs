@@ -21,6 +21,8 @@ mod maker;
 mod office;
 mod problem;
 mod store;
+#[cfg(test)]
+mod testing;
 mod views;
 
 pub use console::Console;

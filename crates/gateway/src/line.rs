@@ -15,7 +15,7 @@ use qm_protocol::{RelayId, Schedule, Venue, Verdict};
 use tracing::{error, info, warn};
 
 use crate::store::{Entry, Mark, Store};
-use crate::{AssetQuotes, Code, Event, Holdings, Listing, Problem, Quotes, Status, StoreError};
+use crate::{AssetQuotes, Code, Event, Holdings, Keeper, Listing, Problem, Quotes, Status, StoreError};
 
 const KEPT_BOARDS: usize = 8;
 const TROUBLE_SHOWN: Duration = Duration::from_secs(60);
@@ -81,8 +81,21 @@ impl Line {
         self.mark.unproved.into_iter().chain(self.mark.next).min()
     }
 
+    /// Takes in one of the client's reports.
+    pub(crate) fn take_in(&mut self, keeper: &mut impl Keeper, now: Time, report: &Report) {
+        self.hear(now, report);
+        keeper.hear(self, now, report);
+        // The keeper may still have been holding earlier slots, so this comes after it.
+        if let Report::Lost(slots) = report
+            && self.mark.next < Some(slots.end)
+        {
+            self.mark.next = Some(slots.end);
+            self.tally = Tally::new(&self.listing.limits, None);
+        }
+    }
+
     /// Takes note of what is public in a report.
-    pub(crate) fn hear(&mut self, now: Time, report: &Report) {
+    fn hear(&mut self, now: Time, report: &Report) {
         match report {
             Report::Link(relay, up) => {
                 info!(relay = relay.0, up, "link");
@@ -138,14 +151,6 @@ impl Line {
         let is_new = self.mark.next <= Some(slot);
         self.mark.next = self.mark.next.max(Some(slot.next()));
         is_new
-    }
-
-    /// Gives up on the slots before `next`, and so on what the balances were.
-    pub(crate) fn skip_to(&mut self, next: Slot) {
-        if self.mark.next < Some(next) {
-            self.mark.next = Some(next);
-            self.tally = Tally::new(&self.listing.limits, None);
-        }
     }
 
     /// The number for a new entry.

@@ -233,12 +233,7 @@ impl<K: Keeper> Clerk<K> {
     }
 
     fn hear(&mut self, report: &Report) {
-        let now = Time::now();
-        self.line.hear(now, report);
-        self.keeper.hear(&mut self.line, now, report);
-        if let Report::Lost(slots) = report {
-            self.line.skip_to(slots.end);
-        }
+        self.line.take_in(&mut self.keeper, Time::now(), report);
         match report {
             Report::Ready(committee) => self.committees.push(committee.clone()),
             Report::Sent(_) => {
@@ -259,4 +254,16 @@ impl<K: Keeper> Clerk<K> {
 fn hush(schedule: Schedule, now: Time) -> Duration {
     let (sending, margin) = (schedule.send_time(schedule.open_slot(now)), schedule.slot_length() / HUSH_PART);
     if now + margin >= sending { (sending + margin).since(now) } else { Duration::ZERO }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_office_keeps_still_only_around_the_moment_of_sending() {
+        let schedule = Schedule { first_close: Time(10_000_000), slot_ms: 1000 };
+        let at = |ms: u64| hush(schedule, Time(1000 * ms)).as_millis();
+        assert_eq!([10_000, 10_459, 10_460, 10_500, 10_539, 10_540, 10_999].map(at), [0, 0, 80, 40, 1, 0, 0]);
+    }
 }

@@ -65,7 +65,7 @@ function slots(view) {
     grouped(row.slot), verdict(row), grouped(row.packets), `${row.receipts.length} of ${view.nodes.length}`, row.crew.length || "–",
     duration(row.final_ms), duration(row.proved_ms), el("span", "hash faint", row.digest?.slice(0, 12) ?? "–"),
   ];
-  rows("slots", view.slots.slice(-10).reverse().map(cells), "No slot has been sealed yet.");
+  rows("slots", view.slots.slice(-8).reverse().map(cells), "No slot has been sealed yet.");
 }
 
 function bonds(view) {
@@ -80,7 +80,7 @@ function bonds(view) {
 function slashings(view) {
   const card = (it) => el("article", "",
     el("b", "bad", `${it.node} ${OFFENCES[it.offence] ?? it.offence}`),
-    el("span", "faint", ` · slot ${grouped(it.slot)} · lost ${grouped(it.amount)}`),
+    el("div", "", `in slot ${grouped(it.slot)}, and lost ${grouped(it.amount)}`),
     el("p", "", it.explanation?.split("\n")[1] ?? "This console has not seen the blocks that show it. An auditor's record has them."),
     it.evidence ? Object.assign(el("a", "button", "Download the evidence"), { href: `evidence/${it.evidence}` }) : "",
   );

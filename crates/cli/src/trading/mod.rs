@@ -21,6 +21,13 @@ pub enum Trading {
     ///
     /// It exits with 0 if the order filled, and with 3 if it did not.
     Order(order::Order),
+    /// Make an order's present try its last. That try cannot be called back, and may still fill
+    StopTrying {
+        /// The order's id
+        id: String,
+        #[command(flatten)]
+        target: Target,
+    },
     /// Show what a trader or maker holds
     Balances(Target),
     /// Show a trader's orders, or a maker's fills
@@ -63,6 +70,10 @@ impl Trading {
     fn run_blocking(self) -> Result<()> {
         match self {
             Self::Order(order) => order.run(),
+            Self::StopTrying { id, target } => {
+                let ticket: Ticket = target.connect()?.post(&format!("/v1/orders/{id}/stop"), &())?;
+                target.print(&ticket, |it| show::orders(std::slice::from_ref(it)))
+            }
             Self::Rule(rule) => rule.run(),
             Self::Balances(target) => target.print(&target.connect()?.get("/v1/balances")?, show::holdings),
             Self::History { count, before, target } => {

@@ -41,7 +41,7 @@ impl Blotter {
     }
 
     pub(crate) fn find(line: &Line, id: &str) -> Result<Ticket, Problem> {
-        line.store.named(id)?.ok_or_else(|| Code::NotFound.because("no order has that id, so it is safe to send"))
+        line.store.named(id)?.ok_or_else(|| Code::NotFound.because("no order has that id: see the history"))
     }
 
     pub(crate) fn submit(

@@ -1,1 +1,217 @@
+use qm_client::{Command, Declined, Placed, Report, TraderOutcome};
+use qm_market::{Account, MakerId, Order, Outcome, Price, Side, Slot, Status, TraderId};
+use qm_protocol::{Refusal, RelayId, Verdict};
 
+use super::blotter::MOST_WORKING;
+use super::*;
+use crate::line::Line;
+use crate::testing::Rig;
+use crate::{Code, Event, Listing, StoreError};
+
+const ME: TraderId = TraderId(0);
+const FILLED: Outcome =
+    Outcome { status: Status::Filled, fill: Some(qm_market::Fill { maker: MakerId(1), price: Price(10_010) }) };
+
+fn rig() -> Rig<Blotter> {
+    Rig::new(Account::Trader(ME), |line| Blotter::load(ME, line).unwrap())
+}
+
+fn request(id: &str, retry_slots: u32) -> OrderRequest {
+    OrderRequest {
+        id: id.into(),
+        side: Side::Buy,
+        size: 250,
+        symbol: "ACME".into(),
+        limit: "101.2".into(),
+        retry_slots,
+    }
+}
+
+fn the_order() -> Option<Order> {
+    request("any", 0).order(&Listing::example()).ok()
+}
+
+impl Rig<Blotter> {
+    fn submit(&mut self, request: OrderRequest) -> Result<bool, Code> {
+        let taken = self.keeper.submit(&mut self.line, self.now, request);
+        self.commit();
+        taken.map(|(_, is_new)| is_new).map_err(|problem| problem.code)
+    }
+
+    fn ends(&mut self, slot: u64, order: Option<Order>, outcome: Outcome) {
+        self.settle(slot, |it| {
+            it.traders.push(TraderOutcome { trader: ME, order, outcome, receipts: 7, statement: None })
+        });
+    }
+
+    fn ticket(&self, id: &str) -> Ticket {
+        Blotter::find(&self.line, id).unwrap()
+    }
+
+    fn slots_ordered(&self) -> Vec<u64> {
+        let slot =
+            |command: &Command| if let Command::Order { slot, .. } = command { slot.map(|it| it.0) } else { None };
+        self.commands.iter().filter_map(slot).collect()
+    }
+}
+
+#[test]
+fn an_order_is_queued_then_placed_then_filled_then_proved() {
+    let mut rig = rig();
+    assert_eq!(rig.submit(request("a", 5)), Ok(true));
+    rig.hear(Report::Placed(Slot(10), vec![Placed { trader: ME, receipts: 3 }]));
+    rig.ends(10, the_order(), FILLED);
+    rig.hear(Report::Proved(Slot(10)));
+    let told = rig
+        .events
+        .iter()
+        .filter_map(|it| if let Event::Order(it) = it { Some((it.state, it.proof, it.done)) } else { None });
+    let expected = [
+        (OrderState::Queued, None, false),
+        (OrderState::Placed, None, false),
+        (OrderState::Filled, Some(Proof::Pending), false),
+        (OrderState::Filled, Some(Proof::Proved), true),
+    ];
+    assert_eq!(Vec::from_iter(told), expected);
+    assert_eq!((rig.ticket("a").price.as_deref(), rig.slots_ordered()), (Some("100.10"), vec![10]));
+}
+
+#[test]
+fn an_id_names_one_order_for_good_even_across_a_crash() {
+    let mut rig = rig();
+    rig.submit(request("a", 0)).unwrap();
+    assert_eq!(rig.submit(OrderRequest { limit: "101.20".into(), ..request("a", 0) }), Ok(false));
+    assert_eq!(rig.slots_ordered(), [10]);
+    let mut rig = rig.crash(12);
+    assert_eq!(rig.submit(request("a", 0)), Ok(false));
+    assert_eq!(rig.submit(OrderRequest { size: 251, ..request("a", 0) }), Err(Code::IdInUse));
+    assert!(rig.commands.is_empty());
+}
+
+#[test]
+fn an_order_is_not_sent_again_while_its_outcome_is_unknown() {
+    let mut rig = rig();
+    rig.submit(request("a", 100)).unwrap();
+    (10..20).for_each(|slot| rig.sent(slot));
+    rig.hear(Report::Unknown(Slot(10)));
+    assert_eq!((rig.ticket("a").state, rig.slots_ordered()), (OrderState::Unknown, vec![10]));
+    let mut rig = rig.crash(30);
+    rig.ends(10, the_order(), FILLED);
+    assert_eq!((rig.ticket("a").state, rig.slots_ordered()), (OrderState::Filled, vec![]));
+}
+
+#[test]
+fn an_order_that_a_crash_kept_back_is_tried_again_once_its_slot_shows_cover() {
+    let mut rig = rig();
+    rig.submit(request("a", 5)).unwrap();
+    rig.submit(request("b", 0)).unwrap();
+    let mut rig = rig.crash(12);
+    (10..12).for_each(|slot| rig.ends(slot, None, Outcome::unfilled(Status::Cover)));
+    assert_eq!((rig.ticket("a").state, rig.slots_ordered()), (OrderState::Queued, vec![13]));
+    assert_eq!((rig.ticket("b").state, rig.ticket("b").reason), (OrderState::Unfilled, Some(Reason::Missed)));
+}
+
+#[test]
+fn an_order_tries_until_its_last_slot_and_no_longer() {
+    let mut rig = rig();
+    rig.submit(request("a", 2)).unwrap();
+    for (slot, status) in [(10, Status::Busy), (11, Status::Missed), (12, Status::NoQuote)] {
+        rig.sent(slot);
+        rig.ends(slot, the_order(), Outcome::unfilled(status));
+    }
+    let ticket = rig.ticket("a");
+    assert_eq!((ticket.state, ticket.reason, ticket.tries), (OrderState::Unfilled, Some(Reason::NoQuote), 3));
+    assert_eq!(rig.slots_ordered(), [10, 11, 12]);
+}
+
+#[test]
+fn an_order_that_is_unfunded_or_stopped_does_not_try_again() {
+    let mut rig = rig();
+    rig.submit(request("a", 9)).unwrap();
+    rig.submit(request("b", 9)).unwrap();
+    rig.keeper.stop_retrying(&mut rig.line, "b").unwrap();
+    rig.ends(10, the_order(), Outcome::unfilled(Status::Unfunded));
+    rig.ends(11, the_order(), Outcome::unfilled(Status::NoQuote));
+    assert_eq!(rig.slots_ordered(), [10, 11]);
+}
+
+#[test]
+fn an_order_in_a_refused_slot_is_done_with_no_proof() {
+    let mut rig = rig();
+    rig.submit(request("a", 0)).unwrap();
+    rig.settle(10, |it| {
+        it.verdict = Verdict::Refused(Refusal::Deadline);
+        let outcome = Outcome::unfilled(Status::Refused);
+        it.traders.push(TraderOutcome { trader: ME, order: the_order(), outcome, receipts: 0, statement: None });
+    });
+    let ticket = rig.ticket("a");
+    assert_eq!((ticket.reason, ticket.proof, ticket.done), (Some(Reason::Refused), None, true));
+}
+
+#[test]
+fn an_order_that_just_misses_its_slot_takes_the_next_but_not_one_long_after() {
+    let mut rig = rig();
+    rig.submit(request("a", 0)).unwrap();
+    rig.sent(10);
+    rig.hear(Report::Declined(Account::Trader(ME), Declined::TooLate(Slot(10))));
+    rig.sent(500);
+    rig.hear(Report::Declined(Account::Trader(ME), Declined::TooLate(Slot(11))));
+    assert_eq!((rig.ticket("a").state, rig.slots_ordered()), (OrderState::Unfilled, vec![10, 11]));
+}
+
+#[test]
+fn an_order_whose_slot_is_gone_is_lost_and_never_sent_again() {
+    let mut rig = rig();
+    rig.submit(request("a", 3600)).unwrap();
+    let mut rig = rig.crash(900);
+    rig.hear(Report::Lost(Slot(9)..Slot(600)));
+    assert_eq!((rig.ticket("a").state, rig.ticket("a").done, rig.slots_ordered()), (OrderState::Lost, true, vec![]));
+}
+
+#[test]
+fn where_a_restarted_client_resumes_does_not_depend_on_its_orders() {
+    let resume = |order: Option<Order>| {
+        let mut rig = rig();
+        rig.ends(9, None, Outcome::unfilled(Status::Cover));
+        order.into_iter().for_each(|_| _ = rig.submit(request("a", 0)));
+        rig.ends(10, order, order.map_or(Outcome::unfilled(Status::Cover), |_| FILLED));
+        rig.ends(11, None, Outcome::unfilled(Status::Cover));
+        rig.hear(Report::Proved(Slot(9)));
+        rig.crash(20).line.resume()
+    };
+    assert_eq!([resume(None), resume(the_order())], [Some(Slot(10)); 2]);
+}
+
+#[test]
+fn a_fill_that_the_records_lack_is_added_once_though_its_slot_is_reported_twice() {
+    let mut rig = rig();
+    rig.ends(9, the_order(), FILLED);
+    let mut rig = rig.crash(20);
+    rig.ends(9, the_order(), FILLED);
+    rig.hear(Report::Proved(Slot(9)));
+    let history: Vec<Ticket> = rig.line.store.latest(u64::MAX, 10).unwrap();
+    assert_eq!(
+        Vec::from_iter(history.iter().map(|it| (it.state, it.proof))),
+        [(OrderState::Filled, Some(Proof::Proved))]
+    );
+}
+
+#[test]
+fn a_desk_that_is_full_or_cut_off_refuses_and_keeps_nothing() {
+    let mut rig = rig();
+    (0..MOST_WORKING).for_each(|nth| assert_eq!(rig.submit(request(&nth.to_string(), 0)), Ok(true)));
+    assert_eq!(rig.submit(request("a", 0)), Err(Code::TooMany));
+    rig.ends(10, the_order(), FILLED);
+    rig.hear(Report::Link(RelayId(0), false));
+    assert_eq!(rig.submit(request("a", 0)), Err(Code::NotReady));
+    assert!(Blotter::find(&rig.line, "a").is_err());
+}
+
+#[test]
+fn records_serve_one_daemon_and_one_account() {
+    let rig = rig();
+    let file = rig.folder.path().join("records");
+    assert!(matches!(Line::open(&rig.venue, Account::Trader(ME), &file), Err(StoreError::InUse)));
+    drop(rig.line);
+    assert!(matches!(Line::open(&rig.venue, Account::Trader(TraderId(1)), &file), Err(StoreError::Foreign)));
+}

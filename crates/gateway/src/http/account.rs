@@ -27,31 +27,46 @@ pub fn routes<K: Streamed>() -> Router<Office<K>> {
 }
 
 /// Whether the daemon is ready, and the venue's symbols and decimals.
-#[utoipa::path(get, path = "/v1/status", responses((status = 200, body = Status), (status = "default", body = Problem)))]
+#[utoipa::path(get, path = "/v1/status", responses(
+    (status = 200, body = Status, description = "OK"),
+    (status = "default", body = Problem, description = "What to change"),
+))]
 async fn status<K: Keeper>(State(office): State<Office<K>>) -> Result<Json<Status>, Problem> {
     office.status().await.map(Json)
 }
 
 /// What the account holds.
-#[utoipa::path(get, path = "/v1/balances", responses((status = 200, body = Holdings), (status = "default", body = Problem)))]
+#[utoipa::path(get, path = "/v1/balances", responses(
+    (status = 200, body = Holdings, description = "OK"),
+    (status = "default", body = Problem, description = "What to change"),
+))]
 async fn balances<K: Keeper>(State(office): State<Office<K>>) -> Result<Json<Holdings>, Problem> {
     office.balances().await.map(Json)
 }
 
 /// The indicative best quotes. The daemon works them out itself, so asking tells nobody anything.
-#[utoipa::path(get, path = "/v1/quotes", responses((status = 200, body = Quotes), (status = "default", body = Problem)))]
+#[utoipa::path(get, path = "/v1/quotes", responses(
+    (status = 200, body = Quotes, description = "OK"),
+    (status = "default", body = Problem, description = "What to change"),
+))]
 async fn quotes<K: Keeper>(State(office): State<Office<K>>) -> Result<Json<Quotes>, Problem> {
     office.quotes().await.map(Json)
 }
 
 /// The bytes of packets that the daemon sent for each recent slot.
-#[utoipa::path(get, path = "/v1/traffic", responses((status = 200, body = [Traffic]), (status = "default", body = Problem)))]
+#[utoipa::path(get, path = "/v1/traffic", responses(
+    (status = 200, body = [Traffic], description = "OK"),
+    (status = "default", body = Problem, description = "What to change"),
+))]
 async fn traffic<K: Keeper>(State(office): State<Office<K>>) -> Result<Json<Vec<Traffic>>, Problem> {
     office.traffic().await.map(Json)
 }
 
 /// A file for `quillmark audit --viewing-key`. It reads the account's history, and cannot trade.
-#[utoipa::path(get, path = "/v1/viewing-key", responses((status = 200, body = String), (status = "default", body = Problem)))]
+#[utoipa::path(get, path = "/v1/viewing-key", responses(
+    (status = 200, body = String, description = "OK"),
+    (status = "default", body = Problem, description = "What to change"),
+))]
 async fn viewing_key<K: Keeper>(State(office): State<Office<K>>) -> Result<String, Problem> {
     office.viewing_key().await
 }
@@ -60,7 +75,10 @@ async fn viewing_key<K: Keeper>(State(office): State<Office<K>>) -> Result<Strin
 ///
 /// A trader may send it what `POST /v1/orders` takes, and a maker what `POST /v1/rules` takes. A browser gives the
 /// token by offering two protocols: `bearer`, and the token.
-#[utoipa::path(get, path = "/v1/stream", responses((status = 101, body = Event), (status = "default", body = Problem)))]
+#[utoipa::path(get, path = "/v1/stream", responses(
+    (status = 101, body = Event, description = "Each message"),
+    (status = "default", body = Problem, description = "What to change"),
+))]
 async fn stream<K: Streamed>(
     State(office): State<Office<K>>,
     Extension(guard): Extension<Arc<Guard>>,

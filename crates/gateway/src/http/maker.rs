@@ -22,22 +22,28 @@ pub fn routes() -> Router<Maker> {
 }
 
 /// The rules, and whether they are in force and live.
-#[utoipa::path(get, path = "/v1/rules", responses((status = 200, body = Quoting), (status = "default", body = Problem)))]
+#[utoipa::path(get, path = "/v1/rules", responses(
+    (status = 200, body = Quoting, description = "OK"),
+    (status = "default", body = Problem, description = "What to change"),
+))]
 async fn quoting(State(maker): State<Maker>) -> Result<Json<Quoting>, Problem> {
     maker.quoting().await.map(Json)
 }
 
 /// Replaces the rules for some assets, from the next seal. They lapse after `life_slots`, and the file's come back.
 #[utoipa::path(post, path = "/v1/rules", request_body = RuleSet, responses(
-    (status = 200, body = Quoting),
-    (status = "default", body = Problem),
+    (status = 200, body = Quoting, description = "OK"),
+    (status = "default", body = Problem, description = "What to change"),
 ))]
 async fn replace(State(maker): State<Maker>, Body(rules): Body<RuleSet>) -> Result<Json<Quoting>, Problem> {
     maker.stream(rules).await.map(Json)
 }
 
 /// The fills, newest first.
-#[utoipa::path(get, path = "/v1/fills", params(Page), responses((status = 200, body = [Fill]), (status = "default", body = Problem)))]
+#[utoipa::path(get, path = "/v1/fills", params(Page), responses(
+    (status = 200, body = [Fill], description = "OK"),
+    (status = "default", body = Problem, description = "What to change"),
+))]
 async fn fills(State(maker): State<Maker>, Options(page): Options<Page>) -> Result<Json<Vec<Fill>>, Problem> {
     maker.fills(page.before, page.count()).await.map(Json)
 }

@@ -1,1 +1,170 @@
+//! A real daemon on a real socket, whose relays are not there. Trading itself is tested with the whole program.
 
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::num::NonZeroU32;
+use std::time::Duration;
+
+use qm_ledger::testing::Stage;
+use qm_market::TraderId;
+use qm_protocol::RelayId;
+use serde_json::Value;
+use tungstenite::{ClientRequestBuilder, Message};
+
+use super::*;
+use crate::Setup;
+
+const ORDER: &str = r#"{"id": "a", "side": "buy", "size": 250, "symbol": "ACME", "limit": "101.25"}"#;
+
+struct Daemon {
+    address: SocketAddr,
+    token: String,
+    runtime: tokio::runtime::Runtime,
+    _folder: tempfile::TempDir,
+}
+
+impl Daemon {
+    fn start() -> Self {
+        let (stage, folder) =
+            (Stage::new(|it| it.relays = vec!["127.0.0.1:1".into(); 2]), tempfile::tempdir().unwrap());
+        let setup = Setup {
+            venue: stage.venue,
+            secrets: stage.keyring.trader(0),
+            folder: folder.path().join("data"),
+            relays: vec![RelayId(0)],
+            quotes_every_slots: NonZeroU32::MIN,
+            meter: Default::default(),
+        };
+        let token = Token::read_or_make(&folder.path().join("token")).unwrap();
+        let access = Access { token: token.clone(), names: vec!["desk.example".into()] };
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        let listener = runtime.block_on(listen("127.0.0.1:0")).unwrap();
+        let address = listener.local_addr().unwrap();
+        runtime.spawn(serve(listener, trader(Desk::start(setup, TraderId(0)).unwrap(), access)));
+        Self { address, token: token.expose().into(), runtime, _folder: folder }
+    }
+
+    fn request(&self, line: &str, body: &str) -> String {
+        let headers = format!("Host: localhost\r\nAuthorization: Bearer {}\r\nConnection: close", self.token);
+        format!("{line} HTTP/1.1\r\n{headers}\r\nContent-Length: {}\r\n\r\n{body}", body.len())
+    }
+
+    fn send(&self, request: &str) -> String {
+        let (mut socket, mut answer) = (TcpStream::connect(self.address).unwrap(), String::new());
+        socket.set_read_timeout(Some(Duration::from_secs(100))).unwrap();
+        socket.write_all(request.as_bytes()).unwrap();
+        socket.read_to_string(&mut answer).unwrap();
+        answer
+    }
+
+    #[track_caller]
+    fn expect(&self, request: &str, status: u16, advice: &str) {
+        let answer = self.send(request);
+        assert!(answer.starts_with(&format!("HTTP/1.1 {status}")) && answer.contains(advice), "{answer}");
+    }
+
+    fn description(&self) -> Value {
+        serde_json::from_str(self.send(&self.request("GET /openapi.json", "")).split_once("\r\n\r\n").unwrap().1)
+            .unwrap()
+    }
+}
+
+#[test]
+fn a_bad_order_is_told_what_to_change() {
+    let daemon = Daemon::start();
+    let cases = [
+        ("ACME", "ACNE", 422, "use one of ACME, BOLT"),
+        ("101.25", "101.255", 422, "at most 2"),
+        ("250", "70000", 422, "from 1 to 65535 lots"),
+        ("\"101.25\"", "101.25", 400, "limit: invalid type: floating point `101.25`, expected a string"),
+        ("buy", "hold", 400, "expected `buy` or `sell`"),
+        ("size", "lots", 400, "unknown field `lots`"),
+        ("}", "", 400, "not JSON: EOF while parsing an object at line 1"),
+        ("}", "} {}", 400, "not JSON: trailing characters"),
+        ("\"a\"", "\"a/b\"", 400, "letters, digits"),
+        ("", "", 503, "Nothing was sent"),
+    ];
+    for (from, to, status, advice) in cases {
+        daemon.expect(&daemon.request("POST /v1/orders", &ORDER.replace(from, to)), status, advice);
+    }
+    daemon.expect(&daemon.request("GET /v1/orders", ""), 200, "\r\n[]");
+    daemon.expect(&daemon.request("GET /v1/orders?count=many", ""), 400, "count");
+    daemon.expect(&daemon.request("DELETE /v1/orders", ""), 404, "see /openapi.json");
+}
+
+#[test]
+fn every_described_path_exists_and_needs_the_token() {
+    let daemon = Daemon::start();
+    let description = daemon.description();
+    assert_eq!(description["paths"].as_object().unwrap().len(), 9);
+    for (path, methods) in description["paths"].as_object().unwrap() {
+        for method in methods.as_object().unwrap().keys() {
+            let request = daemon.request(&format!("{} {}", method.to_uppercase(), path.replace("{id}", "a")), "");
+            assert!(!daemon.send(&request).contains("no such path"), "{path}");
+            daemon.expect(&request.replace("Authorization", "Cookie"), 401, "there is no token");
+            daemon.expect(&request.replace(&daemon.token, &daemon.token[1..]), 401, "the token is wrong");
+        }
+    }
+    for reference in description.to_string().split("#/components/schemas/").skip(1) {
+        assert!(description["components"]["schemas"][reference.split('"').next().unwrap()].is_object());
+    }
+}
+
+#[test]
+fn a_rebound_name_and_another_sites_page_are_refused_even_with_the_token() {
+    let daemon = Daemon::start();
+    let from = |site| daemon.request("GET /v1/status", "").replace("Host: localhost", site);
+    for site in ["Host: evil.example", "Host: localhost.evil.example:7700", "Host: 127.0.0.1.evil.example"] {
+        daemon.expect(&from(site), 403, "--host-name");
+    }
+    for site in ["Host: localhost:7700\r\nOrigin: http://localhost:8000", "Host: localhost\r\nOrigin: null"] {
+        daemon.expect(&from(site), 403, "other sites");
+    }
+    for site in ["Host: [::1]:7700", "Host: desk.example", "Host: 127.0.0.1:7700\r\nOrigin: http://127.0.0.1:7700"] {
+        daemon.expect(&from(site), 200, "frame-ancestors 'none'");
+    }
+}
+
+#[test]
+fn a_slow_caller_is_cut_off() {
+    let daemon = Daemon::start();
+    let request = daemon.request("POST /v1/orders", ORDER);
+    std::thread::scope(|both| {
+        both.spawn(|| daemon.expect(&request[..request.len() - 1], 408, "Content-Length"));
+        assert!(!daemon.send(&request[..30]).contains("200"));
+    });
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_is_refused_until_it_slows() {
+    let folder = tempfile::tempdir().unwrap();
+    let guard =
+        guard::Guard::new(Access { token: Token::read_or_make(&folder.path().join("token")).unwrap(), names: vec![] });
+    let allowed = || (0..1000).filter(|_| guard.pace().is_ok()).count() as u32;
+    assert_eq!(allowed(), guard::CALLS_A_SECOND);
+    tokio::time::advance(Duration::from_millis(500)).await;
+    assert_eq!(allowed(), guard::CALLS_A_SECOND / 2);
+}
+
+#[test]
+fn a_stream_answers_a_bad_order_by_its_id_and_stays_open() {
+    let daemon = Daemon::start();
+    let request = ClientRequestBuilder::new(format!("ws://{}/v1/stream", daemon.address).parse().unwrap());
+    assert!(tungstenite::connect(request.clone()).is_err());
+    let (mut socket, _) =
+        tungstenite::connect(request.with_header("Authorization", format!("Bearer {}", daemon.token))).unwrap();
+    for (message, id, code) in
+        [("{".into(), Value::Null, "malformed"), (ORDER.replace("ACME", "X"), "a".into(), "unknown_symbol")]
+    {
+        socket.send(Message::text::<String>(message)).unwrap();
+        let answer: Value = serde_json::from_slice(&socket.read().unwrap().into_data()).unwrap();
+        assert_eq!((&answer["type"], &answer["id"], &answer["error"]), (&"error".into(), &id, &code.into()));
+    }
+}
+
+#[test]
+fn a_port_in_use_is_told_what_to_change() {
+    let daemon = Daemon::start();
+    let error = daemon.runtime.block_on(listen(&daemon.address.to_string())).unwrap_err();
+    assert!(error.to_string().contains("choose another with --listen"));
+}

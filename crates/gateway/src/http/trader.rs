@@ -32,7 +32,7 @@ pub fn routes() -> Router<Desk> {
 #[utoipa::path(post, path = "/v1/orders", request_body = OrderRequest, responses(
     (status = 201, body = Ticket, description = "The order is new, and is on disk"),
     (status = 200, body = Ticket, description = "The daemon had this order already"),
-    (status = "default", body = Problem),
+    (status = "default", body = Problem, description = "What to change"),
 ))]
 async fn submit(
     State(desk): State<Desk>,
@@ -43,7 +43,10 @@ async fn submit(
 }
 
 /// The orders, newest first.
-#[utoipa::path(get, path = "/v1/orders", params(Page), responses((status = 200, body = [Ticket]), (status = "default", body = Problem)))]
+#[utoipa::path(get, path = "/v1/orders", params(Page), responses(
+    (status = 200, body = [Ticket], description = "OK"),
+    (status = "default", body = Problem, description = "What to change"),
+))]
 async fn history(State(desk): State<Desk>, Options(page): Options<Page>) -> Result<Json<Vec<Ticket>>, Problem> {
     desk.history(page.before, page.count()).await.map(Json)
 }
@@ -58,8 +61,8 @@ struct Wait {
 
 /// One order.
 #[utoipa::path(get, path = "/v1/orders/{id}", params(("id" = String, Path), Wait), responses(
-    (status = 200, body = Ticket),
-    (status = "default", body = Problem),
+    (status = 200, body = Ticket, description = "OK"),
+    (status = "default", body = Problem, description = "What to change"),
 ))]
 async fn order(
     State(desk): State<Desk>,
@@ -79,8 +82,8 @@ async fn order(
 
 /// Makes an order's present try its last. That try cannot be called back, and may still fill.
 #[utoipa::path(post, path = "/v1/orders/{id}/stop", params(("id" = String, Path)), responses(
-    (status = 200, body = Ticket),
-    (status = "default", body = Problem),
+    (status = 200, body = Ticket, description = "OK"),
+    (status = "default", body = Problem, description = "What to change"),
 ))]
 async fn stop(State(desk): State<Desk>, Path(id): Path<String>) -> Result<Json<Ticket>, Problem> {
     desk.stop_retrying(id).await.map(Json)

@@ -1,0 +1,182 @@
+//! A trader and a maker use a real local venue, as `docs/trading.md` and `docs/making.md` tell them to.
+//!
+//! Orders may try again for many slots, so a busy machine only makes this slower.
+
+#![cfg(test)]
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, channel};
+use std::time::{Duration, Instant};
+
+use serde_json::Value;
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_quillmark");
+const EXAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples");
+
+/// For any one step. It is there only so that a venue that has died fails the test.
+const PATIENCE: Duration = Duration::from_secs(300);
+
+/// A process, and the lines that it prints. Dropping it kills the process, with no warning.
+struct Running(Child, Receiver<String>);
+
+impl Running {
+    fn start(command: &mut Command) -> Self {
+        let (mut child, (sender, lines)) = (command.stdout(Stdio::piped()).spawn().unwrap(), channel());
+        let output = BufReader::new(child.stdout.take().unwrap());
+        std::thread::spawn(move || output.lines().map_while(Result::ok).try_for_each(|line| sender.send(line)));
+        Self(child, lines)
+    }
+
+    fn line(&self) -> Option<String> {
+        let line = self.1.recv_timeout(PATIENCE);
+        assert_ne!(line, Err(RecvTimeoutError::Timeout));
+        line.ok()
+    }
+
+    fn wait_for(&self, text: &str) {
+        while !self.line().unwrap_or_else(|| panic!("it never said {text:?}")).contains(text) {}
+    }
+
+    /// Its exit code, and the rest of its lines.
+    fn finish(mut self) -> (Option<i32>, Vec<String>) {
+        let lines = std::iter::from_fn(|| self.line()).collect();
+        (self.0.wait().unwrap().code(), lines)
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        _ = self.0.kill();
+        _ = self.0.wait();
+    }
+}
+
+/// A daemon's folder.
+struct Home(PathBuf);
+
+impl Home {
+    fn command(&self, words: &str) -> Command {
+        let mut command = Command::new(PROGRAM);
+        command
+            .args(words.split(' '))
+            .current_dir(&self.0)
+            .env_remove("QUILLMARK_DAEMON")
+            .env("QUILLMARK_LOG", "error");
+        command
+    }
+
+    fn run(&self, words: &str) -> (Option<i32>, Vec<String>) {
+        Running::start(self.command(words).stderr(Stdio::null())).finish()
+    }
+
+    /// The last value that a command prints, or null.
+    fn json(&self, words: &str) -> Value {
+        let (_, lines) = self.run(&format!("{words} --json"));
+        lines.last().map_or(Value::Null, |line| serde_json::from_str(line).unwrap())
+    }
+
+    fn until(&self, words: &str, holds: impl Fn(&Value) -> bool) -> Value {
+        let start = Instant::now();
+        loop {
+            let value = self.json(words);
+            if holds(&value) {
+                return value;
+            }
+            assert!(start.elapsed() < PATIENCE, "`{words}` still gives {value}");
+            std::thread::sleep(Duration::from_millis(200));
+        }
+    }
+
+    fn start(&self, role: &str) -> Running {
+        let running = Running::start(&mut self.command(&format!("{role} . --listen 127.0.0.1:0")));
+        self.until("balances", |held| held["cash"].is_string());
+        running
+    }
+}
+
+fn cents(amount: &Value) -> u64 {
+    amount.as_str().unwrap().replace('.', "").parse().unwrap()
+}
+
+#[test]
+fn traders_and_makers_can_use_a_local_venue() {
+    let folder = tempfile::tempdir().unwrap();
+    let size = "up --traders 4 --makers 1 --assets 1 --rate 0 --dir .";
+    let venue = Running::start(&mut Home(folder.path().into()).command(size));
+    venue.wait_for("order buy 250 ACME --limit 101.25");
+    let home = |name| Home(folder.path().join("local").join(name));
+
+    an_order_is_shown_placed_then_filled_then_proved(&home("trader"));
+    std::thread::scope(|all| {
+        all.spawn(|| a_daemon_that_is_killed_over_and_over_trades_each_order_once(&home("spare-trader")));
+        all.spawn(|| a_maker_is_told_that_its_bids_are_not_live(&home("spare-maker")));
+        the_python_examples_work(&home("trader").0, &home("maker"));
+    });
+}
+
+fn an_order_is_shown_placed_then_filled_then_proved(trader: &Home) {
+    let (code, lines) = trader.run("order buy 250 ACME --limit 101.25 --retry-slots 300");
+    let steps = Vec::from_iter(lines.iter().filter_map(|line| line.split_whitespace().nth(2)));
+    assert!(code == Some(0) && steps.ends_with(&["placed", "filled", "proved"]), "{lines:?}");
+    assert_eq!(trader.run("order buy 1 ACME --limit 1 --no-proof").0, Some(3));
+    assert_eq!(trader.run("viewing-key key.view").0, Some(0));
+    assert!(qm_protocol::ViewingKeys::from_text(&fs::read_to_string(trader.0.join("key.view")).unwrap()).is_some());
+}
+
+fn a_daemon_that_is_killed_over_and_over_trades_each_order_once(trader: &Home) {
+    let order = |size| format!("order buy {size} ACME --limit 110 --retry-slots 300 --id crash-{size}");
+    // The sizes are powers of two, so the balance shows which filled, and how often.
+    for (size, last_word) in [(1, "queued"), (2, "placed"), (4, "filled")] {
+        let _daemon = trader.start("trader");
+        trader.until("quotes", Value::is_object);
+        trader.until("order buy 1 ACME --limit 1 --no-proof", Value::is_object);
+        Running::start(&mut trader.command(&order(size))).wait_for(last_word);
+    }
+    let _daemon = trader.start("trader");
+    let paid = [1, 2, 4].map(|size| {
+        let ticket = trader.json(&order(size));
+        assert_eq!((&ticket["state"], &ticket["proof"]), (&"filled".into(), &"proved".into()));
+        size * cents(&ticket["price"])
+    });
+    // By then the venue has stated every balance afresh, so they are not only the daemon's own sums.
+    let now = trader.until("quotes", Value::is_object)["slot"].as_u64().unwrap();
+    trader.until("quotes", |quotes| quotes["slot"].as_u64() > Some(now + 3));
+    let held = trader.until("balances", |held| held["cash"].is_string());
+    assert_eq!(
+        (&held["lots"]["ACME"], cents(&held["cash"])),
+        (&10_007.into(), 1_000_000_000 - paid.iter().sum::<u64>())
+    );
+}
+
+fn a_maker_is_told_that_its_bids_are_not_live(maker: &Home) {
+    let rule = "life_slots = 4\n[[rule]]\nsymbol = 'ACME'\nspread_bps = 50\nsides = 'bid'\nfills = [0, 0, 31, 0]";
+    fs::write(maker.0.join("rules.toml"), rule).unwrap();
+    let _daemon = maker.start("maker");
+    maker.until("rule show", |it| it["rules"][0]["in_force"] == true && it["not_live"][0]["holding"] == "cash");
+    assert_eq!(maker.json("rule check rules.toml")["needs"][0]["enough"], false);
+}
+
+fn the_python_examples_work(trader: &Path, maker: &Home) {
+    if Command::new("python3").arg("--version").output().is_err() {
+        return eprintln!("there is no python3, so the Python examples are not tried");
+    }
+    let python = |script, folder: &Path, number| {
+        Running::start(Command::new("python3").arg(Path::new(EXAMPLES).join(script)).arg(folder).args(["ACME", number]))
+    };
+    // It is short of its target, so it leans up and has the best bid.
+    let _repricing = python("reprice.py", &maker.0, "104000");
+    let skew = |rules: &Value| rules["rules"][0]["rule"]["skew_bps"].as_f64().filter(|&skew| skew > 0.0);
+    let before = skew(&maker.until("rule show", |it| skew(it).is_some() && it["rules"][0]["in_force"] == true));
+    let sale = Home(trader.into()).json("order sell 1000 ACME --limit 90 --retry-slots 300 --no-proof");
+    maker.until("history", |fills| {
+        fills.as_array().unwrap().iter().any(|it| it["lots"] == 1000 && it["price"] == sale["price"])
+    });
+    maker.until("rule show", |it| skew(it).is_some() && skew(it) < before);
+
+    let trade = python("trade.py", trader, "20");
+    trade.wait_for("proved");
+    assert_eq!(trade.finish().0, Some(0));
+}

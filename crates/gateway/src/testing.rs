@@ -1,0 +1,85 @@
+//! A keeper and its real records, with the client's reports and the clock in a test's hands.
+
+use std::sync::Arc;
+
+use qm_client::{Command, Report, Settled};
+use qm_ledger::testing::Stage;
+use qm_market::{Account, Slot};
+use qm_mpc::JobId;
+use qm_primitives::{Digest, Time};
+use qm_protocol::{Epoch, RelayId, Roster, Schedule, Venue, Verdict};
+use tempfile::TempDir;
+
+use crate::line::Line;
+use crate::{Event, Keeper};
+
+const SCHEDULE: Schedule = Schedule { first_close: Time(1_000_000_000), slot_ms: 1000 };
+
+pub struct Rig<K> {
+    pub keeper: K,
+    pub line: Line,
+    pub now: Time,
+    /// All that the client has been told in this life.
+    pub commands: Vec<Command>,
+    pub events: Vec<Event>,
+    pub folder: TempDir,
+    pub venue: Arc<Venue>,
+    account: Account,
+    make: fn(&mut Line) -> K,
+}
+
+impl<K: Keeper> Rig<K> {
+    /// One whose client has just sent for slot 9.
+    pub fn new(account: Account, make: fn(&mut Line) -> K) -> Self {
+        Self::open(tempfile::tempdir().unwrap(), Stage::new(|_| {}).venue, account, make, 9)
+    }
+
+    /// Forgets all that is not on disk, and starts again as the client sends for this slot.
+    pub fn crash(self, sent: u64) -> Self {
+        drop(self.line);
+        Self::open(self.folder, self.venue, self.account, self.make, sent)
+    }
+
+    fn open(folder: TempDir, venue: Arc<Venue>, account: Account, make: fn(&mut Line) -> K, sent: u64) -> Self {
+        let mut line = Line::open(&venue, account, &folder.path().join("records")).unwrap();
+        line.schedule = Some(SCHEDULE);
+        let (keeper, commands, events) = (make(&mut line), Vec::new(), Vec::new());
+        let mut rig = Self { keeper, line, now: Time(0), commands, events, folder, venue, account, make };
+        rig.hear(Report::Link(RelayId(0), true));
+        rig.sent(sent);
+        rig
+    }
+
+    pub fn commit(&mut self) {
+        let (commands, events) = self.line.commit().unwrap();
+        self.commands.extend(commands);
+        self.events.extend(events);
+    }
+
+    pub fn hear(&mut self, report: Report) {
+        self.line.take_in(&mut self.keeper, self.now, &report);
+        self.commit();
+    }
+
+    pub fn sent(&mut self, slot: u64) {
+        self.now = SCHEDULE.send_time(Slot(slot));
+        self.hear(Report::Sent(Slot(slot)));
+    }
+
+    /// Reports a slot's result, with whatever `fill_in` adds.
+    pub fn settle(&mut self, slot: u64, fill_in: impl FnOnce(&mut Settled)) {
+        let (digest, roster) = (Digest([7; 32]), Roster { traders: 6, makers: 2 });
+        let verdict = Verdict::Result {
+            claim: digest,
+            epoch: Epoch(0),
+            tape: JobId(0),
+            roster,
+            packets: digest,
+            outcomes: digest,
+        };
+        let mut settled =
+            Settled { slot: Slot(slot), verdict, digest, heard: self.now, traders: vec![], makers: vec![] };
+        fill_in(&mut settled);
+        self.hear(Report::Settled(settled.into()));
+    }
+}
