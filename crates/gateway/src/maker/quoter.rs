@@ -70,6 +70,9 @@ pub struct Shortfall {
     pub needs: Option<String>,
 }
 
+/// Each rule, whether it is streamed and whether it is in force; and the holdings that fell short.
+type Gist = (Vec<(RuleSpec, bool, bool)>, Vec<String>);
+
 /// What a [`Maker`](crate::Maker) keeps.
 pub struct Quoter {
     maker: MakerId,
@@ -82,7 +85,7 @@ pub struct Quoter {
     /// Reports that wait for their slot's quotes.
     unpriced: VecDeque<Arc<Settled>>,
     not_live: Vec<Shortfall>,
-    told: (Vec<Standing>, Vec<String>),
+    told: Gist,
 }
 
 impl Quoter {
@@ -207,9 +210,10 @@ impl Keeper for Quoter {
             _ => {}
         }
         self.read_reports(line, false);
-        // The cash that is needed moves with every reference price, which is no news.
+        // It is no news that the cash needed has moved with a reference price, or that a rule was streamed again.
         let view = self.view(line);
-        let gist = (view.rules.clone(), Vec::from_iter(view.not_live.iter().map(|it| it.holding.clone())));
+        let rules = view.rules.iter().map(|it| (it.rule.clone(), it.lapses.is_some(), it.in_force));
+        let gist = (rules.collect(), Vec::from_iter(view.not_live.iter().map(|it| it.holding.clone())));
         if self.told != gist {
             self.told = gist;
             line.events.push(Event::Rules(view));
