@@ -44,3 +44,5 @@ price: a slot was refused at its deadline, five slots on, and an order with `ret
 - **The console draws only what the ledger shows.** Nodes' own counters of traffic would be their word alone. The sizes of sealed packets and of masked
   outcomes can be checked by anybody, but they are not the whole of the traffic: `quillmark capture` measures that.
 - **The token is never a cookie**, so no other site can make a browser send it. The page gets it after the `#`, and a WebSocket as a protocol.
+- **A body is read before its request can be refused.** At first it was not, and a Python client that flooded a real daemon got a broken pipe
+  in place of the 429 that tells it to slow down.

@@ -2,6 +2,7 @@
 
 use axum::extract::{FromRequest, FromRequestParts, Query, Request};
 use axum::http::request::Parts;
+use axum::{body::Bytes, middleware::Next, response::Response};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use utoipa::IntoParams;
@@ -19,12 +20,22 @@ impl<T: DeserializeOwned, S: Sync> FromRequest<S> for Body<T> {
     type Rejection = Problem;
 
     async fn from_request(request: Request, _: &S) -> Result<Self, Problem> {
-        let slow =
-            |_| Code::TooSlow.because(format!("the body did not come within {PATIENCE:?}: check its Content-Length"));
-        let large = |_| Code::Malformed.because(format!("the body must come whole, and be under {LARGEST_BODY} bytes"));
-        let bytes = tokio::time::timeout(PATIENCE, axum::body::to_bytes(request.into_body(), LARGEST_BODY)).await;
-        parse(&bytes.map_err(slow)?.map_err(large)?).map(Self)
+        parse(&read(request.into_body()).await?).map(Self)
     }
+}
+
+/// Reads the body before anything can refuse the request. A connection with a body left unread has to be closed, and
+/// its caller would see a broken pipe in place of the reason.
+pub async fn read_first(request: Request, next: Next) -> Result<Response, Problem> {
+    let (head, body) = request.into_parts();
+    Ok(next.run(Request::from_parts(head, read(body).await?.into())).await)
+}
+
+async fn read(body: axum::body::Body) -> Result<Bytes, Problem> {
+    let slow =
+        |_| Code::TooSlow.because(format!("the body did not come within {PATIENCE:?}: check its Content-Length"));
+    let large = |_| Code::Malformed.because(format!("the body must come whole, and be under {LARGEST_BODY} bytes"));
+    tokio::time::timeout(PATIENCE, axum::body::to_bytes(body, LARGEST_BODY)).await.map_err(slow)?.map_err(large)
 }
 
 pub fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Problem> {

@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Router;
+use axum::{Router, middleware::from_fn};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
@@ -15,6 +15,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 
+use super::extract::read_first;
 use crate::Code;
 
 const MOST_CONNECTIONS: usize = 512;
@@ -44,7 +45,8 @@ pub async fn listen_as(option: &str, address: &str) -> io::Result<TcpListener> {
 pub async fn serve(listener: TcpListener, routes: Router) -> Infallible {
     let crowded = || async { Code::TooMany.because(format!("{MOST_CONNECTIONS} connections are open: close some")) };
     let doors = [(MOST_CONNECTIONS, routes, true), (TURNING_AWAY, Router::new().fallback(crowded), false)];
-    let doors = doors.map(|(most, routes, keep)| (Arc::new(Semaphore::new(most)), routes, keep));
+    let doors =
+        doors.map(|(most, routes, keep)| (Arc::new(Semaphore::new(most)), routes.layer(from_fn(read_first)), keep));
     loop {
         match listener.accept().await {
             Ok((socket, _)) => {

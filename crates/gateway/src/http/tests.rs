@@ -135,6 +135,18 @@ fn a_slow_caller_is_cut_off() {
     });
 }
 
+#[test]
+fn a_refused_caller_whose_body_comes_late_keeps_its_connection() {
+    let daemon = Daemon::start();
+    let refused = daemon.request("POST /v1/orders", "").replace(&daemon.token, "wrong").replace("close", "keep-alive");
+    let (mut socket, mut answers) = (TcpStream::connect(daemon.address).unwrap(), String::new());
+    socket.write_all(refused.replace("Length: 0", "Length: 2").as_bytes()).unwrap();
+    std::thread::sleep(Duration::from_millis(100));
+    socket.write_all(format!("{{}}{}", daemon.request("GET /v1/status", "")).as_bytes()).unwrap();
+    socket.read_to_string(&mut answers).unwrap();
+    assert!(answers.contains("401 Unauthorized") && answers.contains("200 OK"), "{answers}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_flood_is_refused_until_it_slows() {
     let folder = tempfile::tempdir().unwrap();
