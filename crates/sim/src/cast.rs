@@ -124,6 +124,14 @@ impl Cast {
         cast
     }
 
+    /// The same venue with only this role in it, on a new machine with an empty disk.
+    pub fn understudy(&self, role: Role, world: &mut World) -> Self {
+        let (machine, (disk, backup)) = (world.add_machine(self.secrets(role).identity.public()), Default::default());
+        let members = BTreeMap::from([(role, Member { machine, disk, backup, starts: 0 })]);
+        let (venue, keyring) = (self.venue.clone(), self.keyring.clone());
+        Self { venue, keyring, schedule: Arc::default(), members, roles: vec![role] }
+    }
+
     /// In the order of their machines.
     pub fn roles(&self) -> &[Role] {
         &self.roles

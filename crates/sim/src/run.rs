@@ -20,7 +20,7 @@ use crate::promises::Wire;
 use crate::world::{Happening, World};
 use crate::{Broken, Fault, Harm, Leftovers, Plan, Record, Role};
 
-const START: Time = Time(1_800_000_000_000_000);
+pub(crate) const START: Time = Time(1_800_000_000_000_000);
 /// A venue that has not opened by then never will.
 const OPENING_LIMIT: Duration = Duration::from_secs(60);
 /// A run ends as soon as the venue is well again, and at the latest this long after the last fault and order.
@@ -37,8 +37,8 @@ enum Cue {
     Look,
 }
 
-struct Run {
-    world: World,
+pub(crate) struct Run {
+    pub world: World,
     cast: Cast,
     ordering: Ordering,
     flow: Flow,
@@ -80,7 +80,7 @@ pub fn explore(seeds: Range<u64>) -> Vec<(u64, Broken)> {
 }
 
 impl Run {
-    fn new(plan: &Plan) -> Self {
+    pub fn new(plan: &Plan) -> Self {
         let mut world = World::new(plan.seed, START, plan.weather);
         if plan.tapped {
             world.tap();
@@ -97,7 +97,7 @@ impl Run {
         }
     }
 
-    fn play(mut self) -> Record {
+    pub fn play(mut self) -> Record {
         for role in self.cast.roles().to_vec() {
             if role.is_node() {
                 self.world.set_clique(self.cast.machine(role), 0);

@@ -38,6 +38,7 @@ async fn read(body: axum::body::Body) -> Result<Bytes, Problem> {
     tokio::time::timeout(PATIENCE, axum::body::to_bytes(body, LARGEST_BODY)).await.map_err(slow)?.map_err(large)
 }
 
+/// Reads a body, or a message on a stream.
 pub fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Problem> {
     let not_json = |error| Code::Malformed.because(format!("that is not JSON: {error}"));
     let mut reader = serde_json::Deserializer::from_slice(bytes);

@@ -26,6 +26,7 @@ use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
 
 pub use axum::Router;
+pub use extract::parse;
 pub use guard::{Access, Token};
 pub use serve::{listen, listen_as, serve};
 

@@ -131,6 +131,20 @@ pub struct Proving {
     pub proved: ProvedSlot,
 }
 
+/// Decodes the proof of a slot, or else of a making or a join, and drops it. A fuzzer learns its fields from the reads.
+pub fn read_proof(is_of_slot: bool, reader: &mut impl std::io::Read) -> std::io::Result<()> {
+    if is_of_slot {
+        borsh::from_reader::<_, verifier::SlotProof>(reader).map(drop)
+    } else {
+        borsh::from_reader::<_, verifier::Proof>(reader).map(drop)
+    }
+}
+
+/// Signs for whatever the evidence now says that its accused pledged.
+pub fn pledge_again(evidence: &mut Evidence, venue: &Digest, key: &qm_primitives::SigningKey) {
+    evidence.pledge.signature = key.signature(venue, &evidence.pledge.body);
+}
+
 /// Runs `$body` with a [`Prover`] for one node of a world.
 macro_rules! proving {
     ($world:ident, $link:ident, |$prover:ident| $body:expr) => {{

@@ -17,7 +17,8 @@ use rand_chacha::ChaCha8Rng;
 
 use network::{LinkId, Network};
 pub use network::{Transmission, Weather};
-use process::{Effect, Hosted, Input, Process};
+pub(crate) use process::Input;
+use process::{Effect, Hosted, Process};
 
 /// A machine's place in the world.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -86,7 +87,11 @@ pub struct World {
     machines: Vec<Machine>,
     network: Network,
     happenings: Vec<Happening>,
+    /// Sees all that main cores are given.
+    pub(crate) listener: Option<Listener>,
 }
+
+type Listener = Box<dyn FnMut(MachineId, Time, &Input)>;
 
 const DIAL_PERIOD: Duration = Duration::from_millis(100);
 /// The most that a worker takes to get to a note.
@@ -103,6 +108,7 @@ impl World {
             machines: Vec::new(),
             network: Network::new(weather),
             happenings: Vec::new(),
+            listener: None,
         };
         world.enter(start, Entry::Dial);
         world
@@ -251,9 +257,12 @@ impl World {
         }
     }
 
-    fn feed(&mut self, id: MachineId, core: Option<WorkerId>, input: Input) {
+    pub(crate) fn feed(&mut self, id: MachineId, core: Option<WorkerId>, input: Input) {
         let machine = &mut self.machines[id.0];
         let Some(process) = &mut machine.process else { return };
+        if let (Some(listener), None) = (&mut self.listener, core) {
+            listener(id, self.now, &input);
+        }
         let _span = tracing::info_span!("on", machine = id.0, ms = self.now.0 / 1000 % 1_000_000).entered();
         for effect in process.feed(Time(self.now.0.saturating_add_signed(machine.skew_us)), core, input) {
             match effect {

@@ -1,0 +1,21 @@
+//! The bodies that a daemon takes: an order, and a maker's rules as JSON or TOML.
+#![no_main]
+
+use qm_gateway::http::parse;
+use qm_gateway::{OrderRequest, RuleSet};
+
+const SEEDS: [&str; 3] = [
+    r#"{"id": "2027-0001", "side": "buy", "size": 250, "symbol": "ACME", "limit": "101.25", "retry_slots": 3}"#,
+    include_str!("../../examples/rules.toml"),
+    r#"{"life_slots": 20, "rule": [{"symbol": "ACME", "spread_bps": 2, "widen_bps": 1.5, "skew_bps": 0, "fills": [8, 4, 1, 0]}]}"#,
+];
+
+libfuzzer_sys::fuzz_target!(init: qm_fuzz::sow("http", SEEDS.map(Vec::from)), |bytes: &[u8]| {
+    let listing = qm_fuzz::listing();
+    if let Ok(order) = parse::<OrderRequest>(bytes).and_then(|request| request.order(&listing)) {
+        assert_eq!(listing.price(&listing.cash(order.limit.0)), Ok(order.limit));
+    }
+    for rules in [parse(bytes), RuleSet::from_toml(&String::from_utf8_lossy(bytes))].into_iter().flatten() {
+        _ = rules.rules(&listing);
+    }
+});
