@@ -111,9 +111,14 @@ fn two_nodes_and_a_validator_cannot_get_an_honest_node_slashed_or_run_up_its_abs
 
 #[test]
 fn a_validator_cannot_keep_a_node_out_of_a_seal() {
-    let record = costs_no_slot(&attack(Plan::calm(12, 10), [Role::Validator(1)], Misbehaviour::Censor(node(4))));
-    assert!(record.runs.values().all(|(attempt, _)| attempt.crew.members == NodeSet::ALL));
-    assert!(record.objections > 0);
+    // Calm slots take the same number of blocks, so some validators never lead a seal. Each is the censor in turn.
+    let mut objections = 0;
+    for censor in (0..4).map(Role::Validator) {
+        let record = costs_no_slot(&attack(Plan::calm(12, 10), [censor], Misbehaviour::Censor(node(4))));
+        assert!(record.runs.values().all(|(attempt, _)| attempt.crew.members == NodeSet::ALL));
+        objections += record.objections;
+    }
+    assert!(objections > 0);
 }
 
 #[test]
