@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use qm_primitives::Signature;
-use qm_protocol::{Block, Certificate, FinalBlock, Header, ValidatorId, Venue};
+use qm_protocol::{Block, Bulletin, Certificate, FinalBlock, Header, ValidatorId, Venue};
 
 /// How far ahead of this validator a peer's signatures are kept. Further behind, it fetches whole certificates.
 const EARLY_BLOCKS: u64 = 64;
@@ -68,6 +68,12 @@ impl Attestations {
             self.executed.pop_front_if(|executed| executed.signatures.len() >= venue.quorum())?;
         let certificate = Certificate { header, signatures: signatures.into_iter().take(venue.quorum()).collect() };
         Some((FinalBlock { certificate, block }, state))
+    }
+
+    /// Whether a slot has been sealed in a block that no node can have been sent yet.
+    pub fn hide_a_seal(&self) -> bool {
+        let mut bulletins = self.executed.iter().flat_map(|executed| &executed.header.bulletins);
+        bulletins.any(|bulletin| matches!(bulletin, Bulletin::Sealed { .. }))
     }
 
     /// `signer`'s signatures on the oldest blocks that are still waiting.

@@ -3,6 +3,10 @@
 //! The ledger skips a transaction that is invalid, so a voter need not check any. It checks only what the ledger
 //! cannot: that the block's time is about right, and that a seal leaves out no receipt and does not come too soon.
 //! Whatever else a hostile leader leaves out, the next leader puts in.
+//!
+//! A node signs its receipt only once it has seen the seal before, and it sees only certified blocks. So no seal is made
+//! or voted for until the last one is certified. Otherwise validators that could order blocks and not certify them would
+//! count every node silent.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -138,16 +142,17 @@ impl Validator {
         }
         match (seals(block).find(|seal| seal.slot >= self.sealing.slot()), self.ledger.schedule()) {
             (None, _) => Judgement::Sound,
-            (Some(seal), Some(schedule)) if seal.slot == self.sealing.slot() => {
+            (Some(seal), Some(schedule)) if seal.slot == self.sealing.slot() && !self.attestations.hide_a_seal() => {
                 self.sealing.judge(now, &schedule, *seen, seal.nodes())
             }
-            // The block that makes this slot the next has not been executed here, or does not exist.
+            // The block that makes this slot the next has not been executed and certified here, or does not exist.
             (Some(_), _) => Judgement::Wait(None),
         }
     }
 
     fn seal_at(&self, turn: &Turn) -> Option<Time> {
-        let schedule = self.ledger.schedule().filter(|_| !turn.seals.contains(&self.sealing.slot()))?;
+        let may_seal = !turn.seals.contains(&self.sealing.slot()) && !self.attestations.hide_a_seal();
+        let schedule = self.ledger.schedule().filter(|_| may_seal)?;
         Some(self.sealing.due(&schedule))
     }
 

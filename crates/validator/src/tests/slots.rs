@@ -97,6 +97,24 @@ fn a_dead_node_delays_one_seal_and_gets_in_again_when_it_is_back() {
 }
 
 #[test]
+fn nobody_is_slashed_while_blocks_are_ordered_and_not_certified() {
+    let mut slots = Slots::new();
+    slots.bench.lose_attests = true;
+    // The nodes are sent no seal of slot 1, so they may not sign for any later one.
+    slots.play(1, 0..7);
+    slots.bench.run_to(slots.close(20));
+    assert_eq!(slots.slashed(), []);
+
+    let seal = Transaction::Seal(Seal::new(Slot(2), slots.stage.venue.trader_capacity(), []));
+    assert!(!slots.bench.forge(Duration::ZERO, vec![seal], |_| {}), "nor can a hostile leader seal");
+
+    slots.bench.lose_attests = false;
+    (2..=22).for_each(|slot| _ = slots.play(slot, 0..7));
+    assert_eq!(slots.play(23, 0..7), (NodeSet::ALL, Duration::ZERO));
+    assert_eq!(slots.slashed(), []);
+}
+
+#[test]
 fn a_node_that_is_always_late_delays_nobody_and_its_receipts_are_recorded() {
     let mut slots = Slots::new();
     for slot in 1..20 {
