@@ -56,6 +56,8 @@ pub struct LinkId(u64);
 struct End {
     link: LinkId,
     other: MachineId,
+    /// The identity that the other end proved.
+    key: VerifyingKey,
     /// When the last message that this end sent will arrive.
     last_arrival: Time,
     cut_since: Option<Time>,
@@ -87,9 +89,13 @@ impl Network {
             || self.cliques.get(&a).zip(self.cliques.get(&b)).is_some_and(|(a, b)| a != b)
     }
 
+    /// As in the real shell, the name's last holder is hung up on, and so is the new one if it came early, as a guest.
     pub fn know(&mut self, id: MachineId, peer: Peer, key: VerifyingKey, dial: bool) {
-        if self.known.insert((id, peer), (key, dial)).is_some_and(|(old, _)| old != key) {
-            self.hang_up(id, peer);
+        self.known.insert((id, peer), (key, dial));
+        let own = self.ends.iter().filter(|((owner, _), _)| *owner == id);
+        let misnamed = own.filter(|((_, name), end)| (*name == peer) != (end.key == key));
+        for (_, name) in Vec::from_iter(misnamed.map(|(&name, _)| name)) {
+            self.hang_up(id, name);
         }
     }
 
@@ -169,8 +175,8 @@ impl Network {
             let known_as = self.known.iter().find(|&(&(owner, _), &(key, _))| owner == callee && key == caller_key);
             let back = known_as.map_or(Peer::Guest(link.0), |(&(_, name), _)| name);
             for (id, peer, other, key) in [(caller, peer, callee, key), (callee, back, caller, caller_key)] {
-                if let Some(old) = self.ends.insert((id, peer), End { link, other, last_arrival: now, cut_since: None })
-                {
+                let end = End { link, other, key, last_arrival: now, cut_since: None };
+                if let Some(old) = self.ends.insert((id, peer), end) {
                     self.names.remove(&(old.link, id));
                     news.push((id, Input::Disconnected(peer)));
                 }
@@ -179,5 +185,28 @@ impl Network {
             }
         }
         news
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qm_protocol::ValidatorId;
+
+    use super::*;
+
+    #[test]
+    fn a_peer_that_calls_before_it_is_known_does_not_stay_a_guest() {
+        let (caller, callee) = (MachineId(0), MachineId(1));
+        let (keys, names) =
+            ([0, 1].map(|it| VerifyingKey([it; 32])), [0, 1].map(|it| Peer::Validator(ValidatorId(it))));
+        let mut network = Network::new(Weather::FAIR);
+        let name_of_caller = |network: &mut Network| {
+            network.mend(Time(0), &keys.map(Some));
+            network.sender(network.ends[&(caller, names[1])].link, callee)
+        };
+        network.know(caller, names[1], keys[1], true);
+        assert!(matches!(name_of_caller(&mut network), Some(Peer::Guest(_))));
+        network.know(callee, names[0], keys[0], false);
+        assert_eq!(name_of_caller(&mut network), Some(names[0]));
     }
 }
