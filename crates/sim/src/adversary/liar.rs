@@ -1,9 +1,10 @@
 //! Adds one to a share in every round, and signs for the result.
 //!
-//! It keeps to its story: whenever that round's header leaves the node again, it is the false one. So it can be caught
-//! only for the wrong share, and not for two headers.
+//! It keeps to its story: whenever that round's header leaves the node again, it is the false one. And a round that
+//! has once left truly stays true, even when an inquiry goes over it again. So it can be caught only for the wrong
+//! share, and not for two headers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use p3_field::PrimeCharacteristicRing;
 use qm_mpc::{CHUNK_WORDS, Header, JobId, Kind, Part, Payload, hash_chunks};
@@ -33,6 +34,8 @@ struct Lie {
 pub struct Liar {
     target: Target,
     lies: BTreeMap<(JobId, u32), Lie>,
+    /// The rounds whose header has left the node, true or false.
+    told: BTreeSet<(JobId, u32)>,
 }
 
 fn first_chunk(words: &[Word]) -> Option<Digest> {
@@ -49,7 +52,7 @@ impl Target {
 
 impl Liar {
     pub fn new(target: Target) -> Self {
-        Self { target, lies: BTreeMap::new() }
+        Self { target, lies: BTreeMap::new(), told: BTreeSet::new() }
     }
 
     fn aims_at(&self, scene: &Scene<'_>, &Header { job, kind, .. }: &Header) -> bool {
@@ -65,13 +68,14 @@ impl Liar {
 
     fn invent(&mut self, scene: &Scene<'_>, part: &Part) -> Option<()> {
         let (honest, Payload::Words(words)) = (&part.header.body, &part.payload) else { return None };
-        if !self.aims_at(scene, honest) || self.lies.contains_key(&(honest.job, honest.round)) {
+        if !self.aims_at(scene, honest) || self.told.contains(&(honest.job, honest.round)) {
             return None;
         }
         let (chunk, mut told) = (first_chunk(words)?, honest.clone());
         *told.hashes.iter_mut().find(|hash| **hash == chunk)? = first_chunk(&self.target.falsify(words))?;
         let lie = Lie { honest: honest.clone(), told: scene.key.sign(scene.venue, told), chunk };
         self.lies.insert((honest.job, honest.round), lie);
+        self.told.insert((honest.job, honest.round));
         Some(())
     }
 
@@ -81,7 +85,8 @@ impl Liar {
         Some(lie)
     }
 
-    fn retell_part(&self, part: &mut Part) {
+    fn retell_part(&mut self, part: &mut Part) {
+        self.told.insert((part.header.body.job, part.header.body.round));
         if let (Some(lie), Payload::Words(words)) = (self.retell(&mut part.header), &mut part.payload)
             && first_chunk(words) == Some(lie.chunk)
         {

@@ -49,6 +49,16 @@ fn a_liar_in_a_slot_proof_loses_its_bond_and_the_slot_is_proved_without_it() {
 }
 
 #[test]
+fn a_liar_keeps_to_the_truth_that_it_told_in_a_run_when_that_run_is_inquired_into() {
+    let plan = Plan { stock_slots: 3, ..Plan::calm(7125, 12) }
+        .with(2114..7491, Role::nodes([1, 3, 4, 6]), Harm::Partition(1))
+        .with(3849..8015, Role::nodes([5]), Harm::Misbehave(Misbehaviour::Accuse(node(2))))
+        .with(5183..10_574, Role::nodes([0]), Harm::Misbehave(Misbehaviour::LieInProof))
+        .with(2217..6218, [Role::Relay(0)], KILL);
+    assert!(!offences(&keeps_its_promises(&plan)).contains(&(0, Offence::Equivocation)));
+}
+
+#[test]
 fn a_node_that_signs_two_results_loses_its_bond_and_costs_no_slot() {
     let record = costs_no_slot(&attack(Plan::calm(4, 4), Role::nodes([5]), Misbehaviour::VoteTwice));
     assert_eq!(offences(&record), [(5, Offence::Equivocation)]);
