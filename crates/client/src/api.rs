@@ -182,6 +182,8 @@ pub enum Trouble {
     Complaint { relay: RelayId, complaint: Grievance },
     #[error("this machine's clock is behind the ledger's, so its packets would be late and are not sent")]
     Clock,
+    #[error("no relay sent the latest quotes, as each serves only so many traders in a slot. Orders are not affected")]
+    NoQuotes,
     #[error("the disk failed, so a restart may forget orders that were not in their slots: {0}")]
     Disk(String),
     #[error("slot {0} holds a packet of {1} that this client did not send: another has its keys")]

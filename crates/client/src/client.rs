@@ -84,6 +84,8 @@ pub struct Client {
     /// The latest time in any certificate.
     pub(crate) ledger_time: Time,
     pub(crate) last_board: Option<Slot>,
+    /// The first slot in which it asked for quotes, if none have come since.
+    pub(crate) board_asked: Option<Slot>,
     /// When the journal should next be brought up to date.
     pub(crate) flush_at: Option<Time>,
     /// When to ask the relays again, until there is a clock.
@@ -147,6 +149,7 @@ impl Client {
             slashings: BTreeSet::new(),
             ledger_time: Time(0),
             last_board: None,
+            board_asked: None,
             flush_at: None,
             ask_at: Time(0),
             unsent: Vec::new(),

@@ -162,7 +162,7 @@ impl Client {
             certificate.verify(&self.venue).map_err(|_| RelayFault::Certificate)?;
             let quotes = borsh::from_slice::<Quotes>(encoded).ok().filter(|quotes| quotes.digest() == digest);
             let board = quotes.ok_or(RelayFault::Board)?.board(&self.venue.genesis.limits);
-            self.last_board = Some(slot);
+            (self.last_board, self.board_asked) = (Some(slot), None);
             out.push(report(Report::Board(slot, board.into())));
         }
         Ok(())

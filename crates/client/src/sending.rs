@@ -61,13 +61,25 @@ impl Client {
             }
             None => self.skip_to(schedule.open_slot(now).max(slot.next()), out),
         }
-        let board = self.config.board_every_slots.is_some_and(|every| slot.0.is_multiple_of(every.get().into()));
+        let board = self.asks_for_board(slot, out);
         self.to_relays(self.position(board), out);
         out.push(report(Report::Sent(slot)));
         self.relays.values_mut().for_each(|state| (state.faults, state.remarks) = (0, 0));
         while self.sent.len() > MOST_UNSETTLED_SLOTS {
             self.sent.pop_first();
         }
+    }
+
+    /// Whether this slot's position asks for the quotes. An earlier request is given up once two later slots have their
+    /// verdicts, as by then the relays had something new to send.
+    fn asks_for_board(&mut self, slot: Slot, out: &mut Out) -> bool {
+        if self.board_asked.take_if(|asked| asked.next() < self.next).is_some() {
+            out.push(report(Report::Trouble(Trouble::NoQuotes)));
+        }
+        let asks = self.config.board_every_slots.is_some_and(|every| slot.0.is_multiple_of(every.get().into()));
+        // Nothing is sealed before the first slot.
+        self.board_asked = self.board_asked.or((asks && slot > Slot(0)).then_some(slot));
+        asks
     }
 
     /// Leaves out the slots before `first`. Their orders end as `missed`, unless an earlier life may have sent others

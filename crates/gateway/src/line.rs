@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use qm_client::{Command, Report, Tally};
+use qm_client::{Command, Report, Tally, Trouble};
 use qm_market::{Account, Board, Holding, Slot};
 use qm_primitives::Time;
 use qm_protocol::{RelayId, Schedule, Venue, Verdict};
@@ -35,6 +35,8 @@ pub struct Line {
     links: BTreeSet<RelayId>,
     unproved: BTreeSet<Slot>,
     trouble_at: Time,
+    /// The quotes that it has are not the latest that it asked for.
+    is_unquoted: bool,
     stored: Mark,
     told: Option<Holdings>,
 }
@@ -66,6 +68,7 @@ impl Line {
             links: BTreeSet::new(),
             unproved: mark.unproved.into_iter().collect(),
             trouble_at: Time(0),
+            is_unquoted: false,
             stored: mark.clone(),
             told: None,
             listing,
@@ -130,13 +133,17 @@ impl Line {
                 self.trouble(now, format!("the relays no longer have slots {} to {}", slots.start, slots.end.0 - 1));
             }
             Report::Board(slot, board) => {
+                self.is_unquoted = false;
                 self.boards.insert(*slot, board.clone());
                 if self.boards.len() > KEPT_BOARDS {
                     self.boards.pop_first();
                 }
                 self.events.extend(self.quotes().ok().map(Event::Quotes));
             }
-            Report::Trouble(trouble) => self.trouble(now, trouble.to_string()),
+            Report::Trouble(trouble) => {
+                self.is_unquoted |= *trouble == Trouble::NoQuotes;
+                self.trouble(now, trouble.to_string());
+            }
             _ => {}
         }
     }
@@ -204,6 +211,10 @@ impl Line {
     }
 
     pub(crate) fn quotes(&self) -> Result<Quotes, Problem> {
+        if self.is_unquoted {
+            let advice = "Try again in a few slots, or start the daemon with other --relays";
+            return Err(Code::NotReady.because(format!("{}. {advice}", Trouble::NoQuotes)));
+        }
         let ((slot, board), listing) = (self.board()?, &self.listing);
         Ok(Quotes {
             slot: slot.0,

@@ -34,6 +34,8 @@ pub(crate) struct Guest {
     pub position: Option<Position>,
     /// It has been sent what was published before it carried its accounts.
     pub synced: bool,
+    /// The latest slot whose quotes it has been sent.
+    pub last_board: Option<Slot>,
     pub spent: Spent,
 }
 
@@ -55,8 +57,15 @@ impl Guest {
 
 impl Guests {
     pub fn connect(&mut self, link: u64, key: VerifyingKey) {
-        let guest =
-            Guest { key, accounts: Vec::new(), checking: 0, position: None, synced: false, spent: Spent::default() };
+        let guest = Guest {
+            key,
+            accounts: Vec::new(),
+            checking: 0,
+            position: None,
+            synced: false,
+            last_board: None,
+            spent: Spent::default(),
+        };
         self.links.entry(link).or_insert(guest);
     }
 

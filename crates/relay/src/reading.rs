@@ -120,7 +120,9 @@ impl Relay {
             match bulletin {
                 Bulletin::Committee(committee) => is_news |= self.read_committee(now, committee, &certificate),
                 Bulletin::Sealed { slot, .. } => {
-                    self.quotes = self.follower.ledger().slot(*slot).map(|it| (certificate.clone(), it.quotes.clone()));
+                    if let Some(record) = self.follower.ledger().slot(*slot) {
+                        self.boards.keep(*slot, &certificate, record.quotes.clone());
+                    }
                 }
                 Bulletin::Verdict(slot, verdict) => ended.push((*slot, verdict)),
                 Bulletin::Proved { slot, proof, commitments } => {

@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use qm_ledger::{Follower, Quotes};
+use qm_ledger::Follower;
 use qm_market::Slot;
 use qm_primitives::{NODES, NodeId, NodeSet, Time, VerifyingKey};
 use qm_protocol::{Action, Certificate, Core, Epoch, Event, Grievance, Message, Peer, Subject, ToClient, Urgency};
 use qm_protocol::{ValidatorId, Venue};
 
 use crate::archive::{Archive, Item};
+use crate::boards::Boards;
 use crate::guests::Guests;
 use crate::intake::Intake;
 use crate::mandates::{CHECKER, Checker};
@@ -33,8 +34,7 @@ pub struct Relay {
     pub(crate) committees: BTreeMap<Epoch, (Slot, Arc<Certificate>)>,
     /// The certificate of the last block.
     pub(crate) latest: Option<Arc<Certificate>>,
-    /// Those of the last seal.
-    pub(crate) quotes: Option<(Arc<Certificate>, Arc<Quotes>)>,
+    pub(crate) boards: Boards,
     /// The slots that count towards the retention.
     pub(crate) retained: VecDeque<Slot>,
     /// Whom the relay knows as the holder of each seat.
@@ -47,14 +47,13 @@ pub struct Relay {
 pub(crate) struct Allowance {
     /// In accounts times slots.
     pub catching_up: usize,
-    pub boards: u32,
     pub proofs: u32,
     pub evidence: u32,
 }
 
 impl Allowance {
     fn new(venue: &Venue) -> Self {
-        Self { catching_up: 2 * venue.trader_capacity() + 4096, boards: 256, proofs: 32, evidence: 2 }
+        Self { catching_up: 2 * venue.trader_capacity() + 4096, proofs: 32, evidence: 2 }
     }
 }
 
@@ -77,7 +76,7 @@ impl Relay {
             passing: Passing::default(),
             committees: BTreeMap::new(),
             latest: None,
-            quotes: None,
+            boards: Boards::default(),
             retained: VecDeque::new(),
             seats: [None; NODES],
             allowance: Allowance::new(&venue),
@@ -142,6 +141,7 @@ impl Relay {
         self.allowance = Allowance::new(&self.venue);
         self.guests.renew_allowances();
         self.passing.renew_allowances();
+        self.boards.renew_allowances();
 
         for (slot, certificate, pages) in self.proofs.harvest(self.archive.kept_from, out) {
             let Some(record) = self.archive.entry(slot) else { continue };

@@ -4,12 +4,11 @@
 //! of an allowance that all links share, so clients that ask for much can slow each other's catching up and no more.
 
 use qm_market::{Account, Slot};
-use qm_primitives::{Time, encode};
+use qm_primitives::Time;
 use qm_protocol::{ACCOUNTS_PER_MESSAGE, CATCH_UP_SLOTS, Grievance, MOST_NAMED, Packet, Position, ToClient, ToRelay};
 
 use crate::archive::Chapter;
 use crate::guests::{BUNCHED_SLOTS, tell};
-use crate::relay::spend;
 use crate::{Out, Relay};
 
 /// A client sends one position in each slot, and one when its link comes up.
@@ -71,11 +70,8 @@ impl Relay {
             out.push(tell(link, ToClient::KeptFrom(self.archive.kept_from)));
         }
         position.unproved.iter().for_each(|&slot| self.proofs.want(slot));
-        if let Some((certificate, quotes)) =
-            self.quotes.as_ref().filter(|_| position.board && guest.spent.positions == 1)
-            && spend(&mut self.allowance.boards).is_ok()
-        {
-            out.push(tell(link, ToClient::Quotes(certificate.clone(), encode(quotes))));
+        if position.board {
+            self.boards.serve(link, guest, out);
         }
         guest.position = Some(position);
         if guest.synced {

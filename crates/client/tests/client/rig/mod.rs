@@ -104,7 +104,7 @@ impl Rig {
 
     /// A machine with a link key of its own.
     pub fn machine(&mut self) -> MachineId {
-        self.links.push(SigningKey::from_seed(&[self.links.len() as u8; 32]));
+        self.links.push(SigningKey::from_seed(&qm_primitives::Digest::of("link", &self.links.len()).0));
         self.world.add_machine(self.links[self.links.len() - 1].public())
     }
 
