@@ -1,6 +1,6 @@
 //! The client's core: its links, its commands, and the two fixed points of each slot at which it acts.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,6 +21,10 @@ use crate::{Command, Declined, Note, Out, Report, Trouble};
 
 /// The most transactions that wait for a link to come up.
 const MOST_UNSENT: usize = 4096;
+/// A relay keeps nothing on disk, so a maker's rules go again on each new link, until the ledger is this far past them.
+const RULES_IN_DOUBT: Duration = Duration::from_secs(3);
+/// For each maker. It is half of what a relay takes in a slot.
+const MOST_IN_DOUBT: usize = 8;
 
 /// How a client is set up.
 #[derive(Clone, Debug)]
@@ -91,6 +95,8 @@ pub struct Client {
     /// When to ask the relays again, until there is a clock.
     ask_at: Time,
     unsent: Vec<Transaction>,
+    /// Each maker's latest rules, and when they were signed.
+    recent_rules: BTreeMap<MakerId, VecDeque<(Time, Transaction)>>,
     rules_sequence: u64,
 }
 
@@ -153,6 +159,7 @@ impl Client {
             flush_at: None,
             ask_at: Time(0),
             unsent: Vec::new(),
+            recent_rules: BTreeMap::new(),
             rules_sequence: 0,
             wallet: Arc::new(wallet),
             venue,
@@ -193,6 +200,10 @@ impl Client {
         if up {
             self.introduce(relay, out);
             out.push(Action::Send(vec![Peer::Relay(relay)], self.position(false)));
+            for (_, rules) in self.recent_rules.values().flatten().filter(|it| it.0 + RULES_IN_DOUBT > self.ledger_time)
+            {
+                out.push(Action::Send(vec![Peer::Relay(relay)], Message::Ledger(LedgerMessage::Submit(rules.clone()))));
+            }
             for transaction in std::mem::take(&mut self.unsent) {
                 self.submit(transaction, out);
             }
@@ -237,7 +248,14 @@ impl Client {
         // The clock stands in for a counter that would have to outlive the disk.
         self.rules_sequence = now.0.max(self.rules_sequence + 1);
         let rules = Rules { maker, sequence: self.rules_sequence, from: from.unwrap_or(Slot(0)), rules };
-        self.submit(Transaction::Rules(self.wallet.secrets[index].identity.sign(&self.venue.id, rules)), out);
+        let rules = Transaction::Rules(self.wallet.secrets[index].identity.sign(&self.venue.id, rules));
+        // With no link they wait among the unsent, and push out none that are in doubt.
+        if self.relays.values().any(|state| state.up) {
+            let recent = self.recent_rules.entry(maker).or_default();
+            recent.push_back((now, rules.clone()));
+            recent.drain(..recent.len().saturating_sub(MOST_IN_DOUBT));
+        }
+        self.submit(rules, out);
         Ok(())
     }
 

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
-use qm_client::{Config, Declined, Report, Trouble};
-use qm_market::{Slot, Status};
+use qm_client::{Command, Config, Declined, Report, Trouble};
+use qm_market::{MakerId, Slot, Status};
 use qm_protocol::{MemoryDisk, Message, ToRelay};
 
-use crate::rig::{Rig, Tampering, buy};
+use crate::rig::{Rig, Tampering, buy, rule};
 
 #[test]
 fn a_trader_that_crashes_at_any_moment_learns_of_each_order_that_it_sent_exactly_once() {
@@ -151,6 +151,23 @@ fn relays_that_have_both_restarted_catch_a_trader_up_from_the_ledger() {
         assert_eq!(rig.proved(client).len(), 30);
     }
     assert_eq!(rig.statuses(alice), [(1, Status::Filled)]);
+}
+
+#[test]
+fn rules_that_both_relays_took_and_then_lost_still_reach_the_ledger() {
+    let mut rig = Rig::new();
+    rig.run_to(2, 200);
+    let sequence = |rig: &Rig| rig.backstage().ledger.rules_sequence(MakerId(0));
+    let before = sequence(&rig);
+    rig.relays.into_iter().for_each(|relay| rig.world.pause(relay));
+    rig.tell(rig.crowd, Command::Rules { maker: MakerId(0), rules: vec![rule(20_000)], from: None });
+    rig.run_for(100);
+    rig.relays.into_iter().for_each(|relay| rig.world.kill(relay));
+    rig.run_for(4000);
+    assert_eq!(sequence(&rig), before);
+    (0..2).for_each(|relay| rig.start_relay(relay, Default::default()));
+    rig.run_for(2000);
+    assert!(sequence(&rig) > before);
 }
 
 #[test]
