@@ -173,7 +173,9 @@ impl Ledger {
         for node in self.members(epoch).iter() {
             let attendance = self.bond_mut(epoch, node).map(|bond| &mut bond.attendance);
             let by_gap = attendance.and_then(|it| it.beat(beat, slot, receipts.contains(node), tolerance));
-            if let Some(ground) = by_gap.or_else(|| self.overdue_demand(node).map(Ground::Unanswered)) {
+            // The slashing names the epoch that the demand's bulletin does, or its evidence file would not verify.
+            let by_demand = || self.overdue_demand(node).map(|(epoch, owed)| (epoch, Ground::Unanswered(owed)));
+            if let Some((epoch, ground)) = by_gap.map(|ground| (epoch, ground)).or_else(by_demand) {
                 self.state.demands.excuse(node);
                 self.slash(epoch, node, Offence::Silence, ground);
             }

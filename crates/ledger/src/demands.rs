@@ -108,10 +108,10 @@ impl Ledger {
         self.state.demands.made = made;
     }
 
-    /// A message that the node has owed for longer than the tolerance.
-    pub(crate) fn overdue_demand(&self, node: NodeId) -> Option<Owed> {
+    /// A message that the node has owed for longer than the tolerance, and the epoch in which it was demanded.
+    pub(crate) fn overdue_demand(&self, node: NodeId) -> Option<(Epoch, Owed)> {
         let is_overdue = |it: &OpenDemand| self.beats() > it.beat + u64::from(self.terms().tolerance_slots) + 1;
-        self.demands().find(|it| it.owing.contains(node) && is_overdue(it)).map(|demand| demand.owed)
+        self.demands().find(|it| it.owing.contains(node) && is_overdue(it)).map(|demand| (demand.epoch, demand.owed))
     }
 
     pub(crate) fn check_demand(&self, epoch: Epoch, by: NodeId, demand: &Demand) -> Checked {

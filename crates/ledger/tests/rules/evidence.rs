@@ -130,6 +130,10 @@ fn a_replaced_operator_answers_for_its_past_until_its_bond_is_released_and_its_s
 fn demanded() -> (Stage, Demand) {
     let mut stage = Stage::opened();
     stage.hold = |job| job.task == Task::Run(Slot(0));
+    demanded_on(stage)
+}
+
+fn demanded_on(mut stage: Stage) -> (Stage, Demand) {
     let job = next_job(&mut stage, is_run).job.id;
     let demand = Demand {
         accused: nodes([5, 6]),
@@ -162,6 +166,20 @@ fn a_demand_that_goes_unanswered_is_silence_once() {
         Vec::from_iter(stage.ledger.slashings().iter().map(|it| (it.node, it.ground))),
         [(node(6), Ground::Unanswered(owed))]
     );
+}
+
+#[test]
+fn an_unanswered_demand_is_charged_to_its_own_epoch_though_a_new_one_has_begun() {
+    let mut stage = Stage::opened();
+    let rotate = stage.instruct(Command::NewEpoch(Vec::new()), &[]);
+    accept(&mut stage, rotate);
+    stage.until(|ledger| ledger.epoch_of(Slot(ledger.next_seal().0 + 4)).epoch != FIRST);
+    stage.hold = |job| is_run(&job.task) && job.epoch == FIRST;
+    let (mut stage, _) = demanded_on(stage);
+    stage.until(|ledger| !ledger.slashings().is_empty());
+    let slashing = &stage.ledger.slashings()[0];
+    assert_ne!(stage.ledger.epoch_of(slashing.slot).epoch, FIRST);
+    assert!(matches!((slashing.epoch, slashing.ground), (FIRST, Ground::Unanswered(_))), "{slashing:?}");
 }
 
 #[test]
