@@ -19,6 +19,11 @@ worst case is five tries, which is the least possible.
   proof was still open, got its permit, and failed too. With nodes 0 and 3 corrupt, a result was left unproved.
   A failure now recalls the triple's other proofs, and once half of a commitment's openings are gone they go one at a
   time. All 21 pairs now leave every result proved.
+- Later, proofs that overlap were shared out among triples, for speed, and the tests still passed. Reading the rule again
+  showed a hole: a tape's two proofs could now go to two triples that were both chosen before either had failed, so five
+  tries were no longer enough. We let two spoilers choose which proof asks first. Of 840 such plays, a result was left
+  unproved in none with no join, 4 with one join and 35 with two; and in none with the sharing switched off. A failure now
+  also recalls the proofs that open the same tape, and none is. These are samples of the spoilers' choices, and not all of them.
 - One stall ends several jobs, so conflicts within a quarter of a slot were counted as one. But a liar among the only
   three nodes fails faster than that, and its second failure was not counted, so it burnt more than a tape a slot. A
   failure now counts unless its job was opened before the last such conflict.

@@ -208,7 +208,7 @@ impl Ledger {
             _ => {}
         }
         if matches!(work.job.task, Task::Prove(_)) {
-            self.recall_provers(work.job.crew);
+            self.recall_provers(&work);
         }
         self.state.crews.rest_until = self.state.time + self.span(1) / 8;
         self.remember_failure(work, run);
@@ -217,9 +217,14 @@ impl Ledger {
         }
     }
 
-    /// A triple that has failed gets no permit for its other proofs, as each would waste an opening.
-    fn recall_provers(&mut self, crew: Crew) {
-        let theirs = self.jobs().filter(|it| it.job.crew == crew && matches!(it.job.task, Task::Prove(_)));
+    /// A triple that has failed gets no permit for its other proofs, as each would waste an opening. Nor does one that was
+    /// chosen before this failure to open the same tape: five tries suffice only if each follows from the last.
+    fn recall_provers(&mut self, failed: &OpenJob) {
+        let stock = |work: &OpenJob| work.attempt.as_ref().map(|it| it.stock()).into_iter().flatten();
+        let is_stale = |it: &OpenJob| {
+            it.job.crew == failed.job.crew || stock(it).any(|item| stock(failed).any(|other| other == item))
+        };
+        let theirs = self.jobs().filter(|it| is_stale(it) && matches!(it.job.task, Task::Prove(_)));
         for id in Vec::from_iter(theirs.filter(|it| it.permit.is_none() && !self.is_urgent(it)).map(|it| it.job.id)) {
             self.state.jobs.remove(&id).into_iter().for_each(|work| self.remember_failure(work, None));
         }

@@ -137,3 +137,53 @@ fn a_prover_that_never_asks_for_the_permit_holds_a_proof_up_for_one_tolerance_on
     stage.slots(14);
     assert_eq!((stage.refusals(), stage.ledger.backlog()), (vec![], 0));
 }
+
+/// With proofs behind, a tape's two proofs go to different triples, and the spoilers choose which asks first.
+#[test]
+fn no_two_nodes_can_keep_a_result_unproved_when_proofs_are_shared_out() {
+    for ups in [&[7][..], &[6, 7], &[5, 6, 7]] {
+        let mut stage = Stage::new(|_| {});
+        (stage.up, stage.senders) = (nodes(0..ups[0]), 0);
+        let mut stage = stage.open();
+        for &up in &ups[1..] {
+            stage.up = nodes(0..up);
+            stage.slots(3);
+        }
+        stage.senders = 6;
+        stage.hold = |job| is_proof(&job.task);
+        stage.slots(6);
+        let behind = Vec::from_iter(stage.ledger.jobs().filter(|it| is_proof(&it.job.task)).map(|it| it.job.slot));
+        let start = (stage.ledger.clone(), stage.now);
+        for (slots, spoilers) in behind.windows(2).flat_map(|two| NodeSet::ALL.subsets(2).map(move |it| (two, it))) {
+            for turns in [0u32, !0, 0x5555, 0xaaaa, 0x3333, 0xcccc, 0x6666, 0x9999] {
+                (stage.ledger, stage.now) = start.clone();
+                spoil_in_turn(&mut stage, slots, spoilers, turns);
+                let is_proved = |&slot: &Slot| stage.ledger.slot(slot).is_none_or(|it| it.proof.is_some());
+                assert!(slots.iter().all(is_proved), "{ups:?} {slots:?} {spoilers:?} {turns:x}");
+            }
+        }
+    }
+}
+
+/// Plays out the proofs of `slots`, spoilt ones first. The bits of `turns` choose between two such.
+fn spoil_in_turn(stage: &mut Stage, slots: &[Slot], spoilers: NodeSet, turns: u32) {
+    for turn in 0..16 {
+        let open = stage.ledger.jobs().filter(|it| is_proof(&it.job.task) && slots.contains(&it.job.slot));
+        let (clean, spoilt): (Vec<_>, Vec<_>) =
+            open.cloned().partition(|it| (it.job.crew.members & spoilers).is_empty());
+        let Some(work) = spoilt.get((turns >> turn & 1) as usize).or(spoilt.first()).or(clean.first()) else { return };
+        let (id, crew) = (work.job.id, work.job.crew.members);
+        let report = if spoilt.is_empty() {
+            Says::Done(id, stage.product(work))
+        } else {
+            Says::Failed(id, Failure::Spoilt(crew))
+        };
+        for (who, says) in [(crew, Says::AskPermit(id, Digest::default())), (crew - spoilers, report)] {
+            stage.block(who.iter().map(|node| stage.says(FIRST, node, says.clone())).collect());
+            if stage.ledger.job(id).is_some_and(|it| it.permit.is_none()) {
+                return;
+            }
+        }
+        (0..3).for_each(|_| drop(stage.block(Vec::new())));
+    }
+}
