@@ -183,7 +183,9 @@ impl Ledger {
         let waiting =
             self.slots().filter(|it| it.epoch == epoch && it.verdict.is_none() && it.attempt.is_none()).count();
         let tapes = self.tapes(epoch).count() + self.making(epoch, is_tape).count();
-        if tapes < self.tapes_wanted(epoch) + waiting && has_room(is_tape) {
+        // Runs that have fallen behind catch up fastest on a quiet network, and half of the stock is there to buy that.
+        let wanted = self.tapes_wanted(epoch) / if waiting > 0 { 2 } else { 1 };
+        if tapes < wanted + waiting && has_room(is_tape) {
             return Some(Task::MakeTape(self.roster()));
         }
         let made = self.stock().filter(|item| item.epoch == epoch).filter_map(|item| item.sheet_of);

@@ -91,9 +91,10 @@ impl<Note: Send + 'static> Driver<Note> {
             seat.step((Event::Start, None));
             seat.run(&inbox);
         };
+        let name = format!("worker-{}", id.0);
         let started = match urgency {
-            Urgency::Now => thread::Builder::new().name(format!("worker-{}", id.0)).spawn(run).map(drop),
-            Urgency::Background => spawn_in_background(run),
+            Urgency::Now => thread::Builder::new().name(name).spawn(run).map(drop),
+            Urgency::Background => spawn_in_background(name, run),
         };
         if let Err(error) = started {
             self.halt(format!("cannot start a thread: {error}"));

@@ -42,10 +42,10 @@ impl Threads {
 ///
 /// In one shared pool a job's every message waits for a thread to be free of other jobs' arithmetic, and a thread that
 /// waits for part of one job takes up a long step of another. Between separate pools the kernel is fair.
-pub(crate) fn spawn_in_background(work: impl FnOnce() + Send + 'static) -> io::Result<()> {
+pub(crate) fn spawn_in_background(name: String, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
     let pool = ThreadPoolBuilder::new()
         .num_threads(rayon::current_num_threads().div_ceil(2).min(WORKER_THREADS))
-        .thread_name(|_| "background".into())
+        .thread_name(move |_| name.clone())
         .start_handler(|_| lower_priority())
         // The worker has already halted the process.
         .panic_handler(drop);

@@ -115,15 +115,18 @@ impl Prepared {
         })
     }
 
-    /// Keeps what the slot under way will be proved with, and what the next will be run with.
-    pub fn look_ahead(&mut self, cx: &mut Context, keys: &Keys, store: &mut Store) {
+    /// Keeps what the slot under way will be proved with, and what the next will be run with. Work on those starts
+    /// only when `may_start`.
+    pub fn look_ahead(&mut self, cx: &mut Context, keys: &Keys, store: &mut Store, may_start: bool) {
         let ledger = cx.ledger;
         let under_way = ledger.slot(ledger.next_verdict()).and_then(|record| record.attempt.as_ref());
         let next_slot = if under_way.is_some() { ledger.next_verdict().next() } else { ledger.next_verdict() };
         let (tape, sheet, state) = (ledger.next_tape(), ledger.sheet_of(next_slot), ledger.hidden_state().tape);
-        tape.and_then(|tape| self.tape(cx, (keys, store), tape, Urgency::Background));
-        sheet.and_then(|sheet| self.pads(cx, keys, sheet, Urgency::Background));
-        state.and_then(|state| self.state_masks(cx, keys, state, Urgency::Background));
+        if may_start {
+            tape.and_then(|tape| self.tape(cx, (keys, store), tape, Urgency::Background));
+            sheet.and_then(|sheet| self.pads(cx, keys, sheet, Urgency::Background));
+            state.and_then(|state| self.state_masks(cx, keys, state, Urgency::Background));
+        }
         for id in tape.map(|tape| tape.id).into_iter().chain(under_way.map(|attempt| attempt.tape)) {
             self.tapes.keep(id);
         }
