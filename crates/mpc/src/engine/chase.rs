@@ -1,5 +1,7 @@
 //! Asking for what has not come, and answering those who ask. None of this happens in a healthy job.
 
+use std::time::Duration;
+
 use qm_primitives::{NodeId, NodeSet, Time};
 
 use super::exchange::Exchange;
@@ -18,13 +20,17 @@ pub(super) struct Chase {
     pub asked_all: bool,
     /// Those that have been asked for a part that their next one overtook.
     overtaken: NodeSet,
-    /// Every polynomial that has been tried.
+    /// Whether the polynomial through the stripes has been tried.
+    pub tried_stripes: bool,
+    /// Every other polynomial that has been tried.
     pub tried: Vec<Polynomial>,
 }
 
 /// What one member has asked for.
 pub(super) struct Peer {
     pub early_bytes: usize,
+    /// It is sent stripes of long rounds, until it asks for anything.
+    pub takes_stripes: bool,
     /// It is sent this node's shares in every round.
     follows: bool,
     /// Its last request for one round's shares.
@@ -35,17 +41,34 @@ pub(super) struct Peer {
     answered: [Option<(u32, Time)>; 3],
 }
 
+/// As on a link of 25 MB/s.
+const TRANSIT_A_WORD: Duration = Duration::from_nanos(160);
 const WANTS: [Want; 3] = [Want::Shares, Want::Follow, Want::Again];
 
 impl Chase {
     pub fn new(round: u32) -> Self {
-        Self { round, since: None, starved_since: None, asked_all: false, overtaken: NodeSet::EMPTY, tried: Vec::new() }
+        Self {
+            round,
+            since: None,
+            starved_since: None,
+            asked_all: false,
+            overtaken: NodeSet::EMPTY,
+            tried_stripes: false,
+            tried: Vec::new(),
+        }
     }
 }
 
 impl Peer {
     pub fn new(follows: bool) -> Self {
-        Self { early_bytes: 0, follows, shares_round: None, waiting: [None; 3], answered: [None; 3] }
+        Self {
+            early_bytes: 0,
+            takes_stripes: true,
+            follows,
+            shares_round: None,
+            waiting: [None; 3],
+            answered: [None; 3],
+        }
     }
 
     pub fn wants(&self, round: u32) -> bool {
@@ -111,7 +134,14 @@ impl Exchange {
 
     fn late_at(&self) -> Option<Time> {
         let since = self.chase.as_ref().filter(|chase| !chase.asked_all)?.starved_since?;
-        Some(since + self.setup.patience.late.saturating_sub(self.kept_waiting))
+        Some(since + self.transit() + self.setup.patience.late.saturating_sub(self.kept_waiting))
+    }
+
+    /// How long the current round's shares may fairly take on the wire. A source is not late for that long.
+    pub fn transit(&self) -> Duration {
+        let round = self.chase.as_ref().and_then(|chase| self.rounds.get(&chase.round));
+        let words = round.and_then(|round| round.shares(self.setup.me)).map_or(0, |shares| shares.len());
+        TRANSIT_A_WORD * words as u32
     }
 
     fn retry_at(&self) -> Option<Time> {
@@ -189,7 +219,10 @@ impl Exchange {
             Want::Shares | Want::Again => peer.shares_round = Some(round),
         }
         let follows = peer.follows;
-        let end = if want == Want::Shares { round.saturating_add(1).min(self.next_round) } else { self.next_round };
+        // A follower that gives up on stripes lacks all the long rounds from this one on.
+        let had_stripes = std::mem::take(&mut peer.takes_stripes) && self.setup.may_stripe();
+        let is_one_round = want == Want::Shares && !(had_stripes && follows);
+        let end = if is_one_round { round.saturating_add(1).min(self.next_round) } else { self.next_round };
         (round..end).for_each(|later| self.send_part(to, later, follows || later == round));
         if want == Want::Again
             && let Some(record) = self.failed_record()

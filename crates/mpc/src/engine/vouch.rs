@@ -23,7 +23,7 @@ impl Round {
         transcripts.find(|&it| self.those(|part| part.header.body.transcript == it).len() >= SMALL_CREW)
     }
 
-    fn shares(&self, node: NodeId) -> Option<&Words> {
+    pub fn shares(&self, node: NodeId) -> Option<&Words> {
         self.parts[node.index()].as_ref()?.payload.words()
     }
 }
@@ -85,6 +85,14 @@ impl Exchange {
             let polynomial = chase.tried.swap_remove(found);
             return Some(self.settle(polynomial));
         }
+        if !chase.tried_stripes
+            && let Some(polynomial) = round.through_stripes(&setup)
+        {
+            chase.tried_stripes = true;
+            if round.fitting(&polynomial).len() >= FULL_CREW {
+                return Some(self.settle(polynomial));
+            }
+        }
         let is_hopeless = if members.len() > FULL_CREW { round.supplied() == members } else { !chase.tried.is_empty() };
         if whole && (is_hopeless || !self.wrong.is_empty()) {
             let unlike_header = chase.tried.iter().map(|tried| tried.nodes() - round.fitting(tried));
@@ -92,7 +100,7 @@ impl Exchange {
             return Some(Err(Fault::Spoilt(if known.is_empty() { setup.others() } else { known })));
         }
         if (heard - self.wrong).len() + usize::from(attested.is_some()) >= quorum {
-            if !chase.tried.is_empty() || !(self.sources & self.wrong).is_empty() {
+            if !chase.tried.is_empty() || chase.tried_stripes || !(self.sources & self.wrong).is_empty() {
                 self.ask_all_for_shares();
             } else if !whole {
                 chase.starved_since.get_or_insert(self.now);
@@ -105,7 +113,8 @@ impl Exchange {
     fn settle(&mut self, mut polynomial: Polynomial) -> Result<Opening, Fault> {
         let chase = self.chase.as_ref().ok_or(Fault::Stopped)?;
         let (number, whole) = (chase.round, self.setup.crew.mode == Mode::Whole);
-        self.kept_waiting += chase.starved_since.map_or_else(Default::default, |since| self.now.since(since));
+        let waited = chase.starved_since.map_or_else(Default::default, |since| self.now.since(since + self.transit()));
+        self.kept_waiting += waited;
         let round = self.rounds.entry(number).or_default();
         let (fitting, suppliers) = (round.fitting(&polynomial), polynomial.nodes());
         let misfits = round.in_step() - fitting;
