@@ -25,7 +25,6 @@ mod message;
 mod polynomial;
 mod products;
 mod session;
-mod stripes;
 mod vouch;
 
 pub use link::{Announcement, Link};

@@ -5,6 +5,5 @@
 mod blame;
 mod keys;
 mod runs;
-mod stripes;
 mod tapes;
 mod world;
