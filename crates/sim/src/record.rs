@@ -7,8 +7,9 @@ use qm_audit::{Clerk, Dossier};
 use qm_client::{Report, Settled};
 use qm_ledger::{Applied, Attempt, Ledger, Rejection};
 use qm_market::{Account, Balances, Order, Slot, TraderId};
+use qm_mpc::JobId;
 use qm_primitives::{Digest, NodeSet, Time};
-use qm_protocol::{Block, Bulletin, FinalBlock, Slashing, Task, Verdict};
+use qm_protocol::{Block, Bulletin, Failure, FinalBlock, Slashing, Task, Verdict};
 
 use crate::world::Transmission;
 use crate::{Broken, Plan, Role};
@@ -45,6 +46,10 @@ pub struct Record {
     pub disk_bytes: Vec<BTreeMap<Role, usize>>,
     /// The nodes that were named to prove each slot.
     pub provers: BTreeMap<Slot, NodeSet>,
+    /// For each result, the last slot that had closed when it came.
+    pub finished_in: BTreeMap<Slot, Slot>,
+    /// The slot in which each tape's making was opened, and whether it stalled with nobody saying that it was spoilt.
+    pub makings: BTreeMap<JobId, (Slot, bool)>,
     /// How many demands the ledger took.
     pub demands: usize,
     /// How many times it replayed the making of a tape.
@@ -68,6 +73,8 @@ impl Record {
             filed_height: 0,
             disk_bytes: Vec::new(),
             provers: BTreeMap::new(),
+            finished_in: BTreeMap::new(),
+            makings: BTreeMap::new(),
             demands: 0,
             replays: 0,
             invalid: 0,
@@ -95,6 +102,7 @@ impl Record {
             let provers = self.provers.entry(job.slot).or_default();
             *provers = *provers | job.crew.members;
         }
+        self.note_makings();
         for bulletin in header.bulletins {
             match bulletin {
                 Bulletin::Verdict(slot, verdict) => {
@@ -103,6 +111,8 @@ impl Record {
                     };
                     if let (Verdict::Result { .. }, Some(run)) = (&verdict, self.ledger.slot(slot).and_then(run)) {
                         self.runs.insert(slot, run);
+                        let open = self.ledger.schedule().map_or(slot, |schedule| schedule.open_slot(header.time));
+                        self.finished_in.insert(slot, Slot(open.0.saturating_sub(1)));
                     }
                     self.verdicts.push((slot, verdict));
                 }
@@ -111,6 +121,16 @@ impl Record {
                 Bulletin::Slashed(slashing) => self.slashings.push(slashing),
                 _ => {}
             }
+        }
+    }
+
+    fn note_makings(&mut self) {
+        for job in self.ledger.jobs().map(|work| &work.job).filter(|job| matches!(job.task, Task::MakeTape(_))) {
+            self.makings.entry(job.id).or_insert((job.slot, false));
+        }
+        for failed in self.ledger.failed_jobs() {
+            let stalled = failed.work.gave_up.values().any(|failure| matches!(failure, Failure::Stalled(_)));
+            self.makings.entry(failed.work.job.id).and_modify(|making| making.1 = stalled && !failed.spoilt);
         }
     }
 

@@ -25,13 +25,14 @@ fn tolerance(record: &Record) -> u64 {
 }
 
 /// A node that gives its receipts can be silent only by leaving a demand unanswered, and nothing can be demanded of
-/// it until five others have finished a run without it.
+/// it until five others have finished a run without it. That may be some slots after the run's own.
 fn is_plain_silence(record: &Record, fault: &Fault) -> bool {
     let long = tolerance(record) + 5;
     match (fault.harm, fault.role) {
         (Harm::Misbehave(Misbehaviour::Shirk), Role::Node(seat)) => {
             let (first, end) = (fault.ms.start / SLOT_MS, fault.ms.end / SLOT_MS);
-            let mut runs = record.runs.iter().filter(|(slot, _)| first <= slot.0 && slot.0 + long <= end);
+            let is_in_time = |slot| record.finished_in.get(slot).is_some_and(|finished| finished.0 + long <= end);
+            let mut runs = record.runs.iter().filter(|(slot, _)| first <= slot.0 && is_in_time(*slot));
             runs.any(|(_, (attempt, _))| attempt.crew.mode == Mode::Vouched && attempt.crew.members.contains(seat))
         }
         (harm, _) => harm.silences() && (fault.ms.end - fault.ms.start) / SLOT_MS >= long,
@@ -60,6 +61,11 @@ pub fn offenders_are_slashed(record: &Record, broken: &mut Vec<Broken>) {
     let had_the_chance = |fault: &Fault| match (fault.harm, fault.role) {
         (Harm::Misbehave(Misbehaviour::LieInProof), Role::Node(seat)) => {
             record.provers.range(fault.slots()).any(|(_, provers)| provers.contains(seat))
+        }
+        (Harm::Misbehave(Misbehaviour::VoteTwice), _) => record.runs.range(fault.slots()).next().is_some(),
+        // A making that stalls is dropped unchecked, with any lie that is in it.
+        (Harm::Misbehave(Misbehaviour::LieOnTape), _) => {
+            record.makings.values().any(|(slot, stalled)| fault.slots().contains(slot) && !stalled)
         }
         _ => true,
     };

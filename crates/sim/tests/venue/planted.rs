@@ -79,6 +79,16 @@ fn a_slashing_without_an_offence_and_an_offence_without_a_slashing() {
     is_caught_by("an offender loses its bond", &liar, |record| record.slashings.clear());
 }
 
+/// These are checked only if the offender had the chance, so the chance must be seen.
+#[test]
+fn a_second_vote_a_wrong_tape_or_shirking_that_goes_unpunished() {
+    use Misbehaviour::{LieOnTape, Shirk, VoteTwice};
+    for (how, ms) in [(VoteTwice, 0..3000), (LieOnTape, 0..3000), (Shirk, 0..16_000)] {
+        let plan = plan().with(ms, Role::nodes([2]), Harm::Misbehave(how));
+        is_caught_by("an offender loses its bond", &plan, |record| record.slashings.clear());
+    }
+}
+
 /// With the same entropy after a restart, a node takes its old away notice for its new one, and goes back to a slot
 /// that it has signed for. The stall keeps that slot unsealed.
 #[test]
