@@ -72,6 +72,22 @@ fn nodes_that_give_only_receipts_are_slashed_for_unanswered_demands_and_cost_no_
 }
 
 #[test]
+fn a_shirker_that_is_slashed_after_a_change_of_epoch_has_an_evidence_file_too() {
+    let plan = Plan { new_epoch: Some((2, NodeSet::EMPTY)), ..Plan::calm(8633, 12) };
+    let record = keeps_its_promises(&plan.with(5587..22_327, Role::nodes([0]), Harm::Misbehave(Misbehaviour::Shirk)));
+    let slashing = &record.slashings[0];
+    assert!(slashing.epoch < record.ledger.epoch_of(slashing.slot).epoch, "{slashing:?}");
+}
+
+#[test]
+fn a_shirker_is_slashed_for_a_run_that_finishes_slots_late() {
+    let plan = Plan { stock_slots: 5, ..Plan::calm(2668, 12) }
+        .with(1072..4751, Role::nodes([1, 2, 3, 5]), Harm::Pause)
+        .with(1125..21_000, Role::nodes([4]), Harm::Misbehave(Misbehaviour::Shirk));
+    assert_eq!(offences(&keeps_its_promises(&plan)), [(4, Offence::Silence)]);
+}
+
+#[test]
 fn nothing_is_demanded_in_a_calm_venue() {
     assert_eq!(costs_no_slot(&Plan::calm(6, 6)).demands, 0);
 }
