@@ -22,6 +22,31 @@ refused. Each also waited for the other, which counted as an excuse, so only one
 just as long as the other's stall took. An excuse now counts only if it names someone who is not accused, and a conflict is heeded
 four times as long as its job took.
 
+## What 20,000 schedules added
+The first 1,500 had all passed. Of 20,000, at `5d623ba`, 11 did not. Two causes were in the venue, and `docs/testing.md` lists them all.
+
+**Every honest node was slashed for a silence that was the validators'** (seed 13482). Two validators restarted in the very microsecond
+in which the simulated network dials, before they had named their peers, and took the other two for guests. That part was the
+simulator's: the real shell hangs up on a guest once it knows the key. But what followed was real. Consensus has links of its own, so
+blocks were ordered, and neither pair had the three signatures to certify one. Nodes see only certified blocks, and sign a receipt only
+after they have seen the seal before. The validators sealed on without them, and took a tenth of every bond each ten slots. Real consensus
+stops 256 blocks past the last that is stored, but at 50 ms each that is 12.8 s, and silence takes twelve beats. "A ledger that stalls
+counts nothing" had been true only of a ledger that stalls altogether. Now a seal is neither made nor voted for until the last one is
+certified. Mending the simulator alone would have made the seed pass, and left this in.
+
+**An evidence file did not verify** (seeds 5812, 5945, 8633). A demand was made in one epoch and fell overdue in the next. The slashing
+named the new epoch, and the file looks for a demand of the epoch that is named. The right operator paid, but `audit` would have failed.
+The slashing now names the demand's epoch.
+
+**"An honest node is slashed for equivocation"** (seeds 2890, 7125, 15906) looked the worst, and the node was not honest. It was a liar in
+proofs, which took an inquiry for a proof and falsified a round that it had sent truly in the run. The check allows that liar only a wrong
+share. It stays so, and the liar now keeps to what it has said.
+
+**Four offenders lost nothing.** A double voter had no run to vote in (10305). Two shirkers gave up in time (2668, 10378): the check counted
+from the run's slot, and the run finished four slots late. With the first kept at it for longer, it is slashed. The fourth (15707) is a
+limit of the venue: a `snubber` stalled every making in the liar's slots, and a stalled making is dropped unchecked. Nothing of it is used.
+These three checks now ask whether the offender had the chance, and `planted.rs` shows that each can still fail.
+
 ## Bugs that came out of writing the adversaries
 These were seen in the code and fixed before the adversary first ran, so no run shows the old behaviour.
 
@@ -50,6 +75,8 @@ bring such evidence, it is replayed only when its block is applied, and one fals
 - **The check that an order is the trader's own** (seeds 19, 57 and 197 of the first schedules) asked a restarted client for the fields of an
   order that was out of bounds. They are not in its packet.
 - **The check that a silent node is slashed** (seed 356) asked for it in a run where the rules allowed no demand.
+- **The test of a censor** named one validator. Calm slots take the same number of blocks each, so one validator can lead every seal, and
+  after a change of timing it was another. The assertion that the attack was made caught that. Each of the four is now the censor in turn.
 
 ## Speed
 Seed 1 took 5.4 s of one core, and more than half of that was curve arithmetic. Signatures were being remembered and never looked up.
