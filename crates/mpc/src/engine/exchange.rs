@@ -114,7 +114,7 @@ impl Round {
     }
 
     pub fn supplied(&self) -> NodeSet {
-        self.those(|part| !matches!(part.payload, Payload::None))
+        self.those(|part| !part.payload.is_partial())
     }
 }
 
@@ -198,7 +198,10 @@ impl Exchange {
             return;
         };
         let payload = match (header.body.kind, payload) {
-            (Kind::Shares, _) if !with_shares => Payload::None,
+            (Kind::Shares, Payload::Words(shares)) => {
+                let stripe = self.peers[to.index()].takes_stripes.then(|| self.setup.stripe(to, shares)).flatten();
+                stripe.unwrap_or_else(|| if with_shares { payload.clone() } else { Payload::None })
+            }
             (Kind::Products, Payload::Words(words)) => {
                 Payload::Words(words[Slices::new(self.setup.crew.members, words.len()).words(to)].to_vec().into())
             }
@@ -249,7 +252,7 @@ impl Exchange {
         if held.is_some_and(|held| held.header.body != part.header.body) {
             return self.file_conflict(part.header);
         }
-        if round.is_some_and(|round| round.closed) || held.is_some_and(|held| !matches!(held.payload, Payload::None)) {
+        if round.is_some_and(|round| round.closed) || held.is_some_and(|held| !held.payload.is_partial()) {
             part.payload = Payload::None;
         }
         let was_checked = round.is_some_and(|round| round.checked.contains(author));
@@ -321,7 +324,7 @@ impl Exchange {
         let Some(round) = self.chase.take().and_then(|chase| self.rounds.get_mut(&chase.round)) else { return };
         round.closed = true;
         for part in round.parts.iter_mut().flatten() {
-            if part.header.body.author != self.setup.me && matches!(part.payload, Payload::Words(_)) {
+            if part.header.body.author != self.setup.me && !matches!(part.payload, Payload::Bytes(_)) {
                 part.payload = Payload::None;
             }
         }

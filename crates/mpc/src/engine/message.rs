@@ -87,6 +87,8 @@ pub enum Payload {
     Words(Words),
     /// What the author announces.
     Bytes(Arc<Vec<u8>>),
+    /// The receiver's third of the author's shares, in a long round.
+    Stripe(Words),
 }
 
 /// One node's part in one round.
@@ -166,9 +168,14 @@ impl Payload {
     pub(super) fn bytes(&self) -> usize {
         match self {
             Self::None => 0,
-            Self::Words(words) => 4 * words.len(),
+            Self::Words(words) | Self::Stripe(words) => 4 * words.len(),
             Self::Bytes(bytes) => bytes.len(),
         }
+    }
+
+    /// Whether more may still be wanted of the author in this round.
+    pub(super) fn is_partial(&self) -> bool {
+        matches!(self, Self::None | Self::Stripe(_))
     }
 
     pub(super) fn words(&self) -> Option<&Words> {

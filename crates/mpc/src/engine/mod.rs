@@ -25,6 +25,7 @@ mod message;
 mod polynomial;
 mod products;
 mod session;
+mod stripes;
 mod vouch;
 
 pub use link::{Announcement, Link};

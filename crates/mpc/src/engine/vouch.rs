@@ -85,6 +85,14 @@ impl Exchange {
             let polynomial = chase.tried.swap_remove(found);
             return Some(self.settle(polynomial));
         }
+        if !chase.tried_stripes
+            && let Some(polynomial) = round.through_stripes(&setup)
+        {
+            chase.tried_stripes = true;
+            if round.fitting(&polynomial).len() >= FULL_CREW {
+                return Some(self.settle(polynomial));
+            }
+        }
         let is_hopeless = if members.len() > FULL_CREW { round.supplied() == members } else { !chase.tried.is_empty() };
         if whole && (is_hopeless || !self.wrong.is_empty()) {
             let unlike_header = chase.tried.iter().map(|tried| tried.nodes() - round.fitting(tried));
@@ -92,7 +100,7 @@ impl Exchange {
             return Some(Err(Fault::Spoilt(if known.is_empty() { setup.others() } else { known })));
         }
         if (heard - self.wrong).len() + usize::from(attested.is_some()) >= quorum {
-            if !chase.tried.is_empty() || !(self.sources & self.wrong).is_empty() {
+            if !chase.tried.is_empty() || chase.tried_stripes || !(self.sources & self.wrong).is_empty() {
                 self.ask_all_for_shares();
             } else if !whole {
                 chase.starved_since.get_or_insert(self.now);

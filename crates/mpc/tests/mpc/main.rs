@@ -5,5 +5,6 @@
 mod blame;
 mod keys;
 mod runs;
+mod stripes;
 mod tapes;
 mod world;

@@ -67,7 +67,9 @@ impl Liar {
     }
 
     fn invent(&mut self, scene: &Scene<'_>, part: &Part) -> Option<()> {
-        let (honest, Payload::Words(words)) = (&part.header.body, &part.payload) else { return None };
+        let (honest, Payload::Words(words) | Payload::Stripe(words)) = (&part.header.body, &part.payload) else {
+            return None;
+        };
         if !self.aims_at(scene, honest) || self.told.contains(&(honest.job, honest.round)) {
             return None;
         }
@@ -87,7 +89,8 @@ impl Liar {
 
     fn retell_part(&mut self, part: &mut Part) {
         self.told.insert((part.header.body.job, part.header.body.round));
-        if let (Some(lie), Payload::Words(words)) = (self.retell(&mut part.header), &mut part.payload)
+        if let (Some(lie), Payload::Words(words) | Payload::Stripe(words)) =
+            (self.retell(&mut part.header), &mut part.payload)
             && first_chunk(words) == Some(lie.chunk)
         {
             *words = self.target.falsify(words).into();
