@@ -169,10 +169,3 @@ impl Mul<i64> for Quadratic<'_> {
         Self { linear: self.linear * factor, ..self }
     }
 }
-
-impl Quadratic<'_> {
-    /// Adds a number to every entry.
-    pub fn plus(self, number: i64) -> Self {
-        Self { linear: self.linear + number, ..self }
-    }
-}
