@@ -231,8 +231,7 @@ impl Ledger {
         if let (0, Some(record)) = (bond.left, self.epoch(epoch)) {
             self.unseat(record.nodes[node.index()].endpoint.key);
         }
-        let slot = Slot(self.state.next_seal.0.saturating_sub(1));
-        let slashing = Slashing { slot, epoch, node, offence, amount, ground };
+        let slashing = Slashing { slot: self.last_sealed(), epoch, node, offence, amount, ground };
         self.state.bonds.slashings.push(slashing.clone());
         self.bulletins.push(Bulletin::Slashed(slashing));
     }

@@ -8,6 +8,7 @@
 //!   spoiling or stalling jobs leaves the others time to make up the stock.
 //! - A triple is kept until it fails. The next is the one that is clean in the most cases, of all the ways in which
 //!   two faulty nodes could explain the conflicts. Among seven that finds a clean triple within five tries.
+//!   Proofs that overlap are shared out among triples that are equally clean.
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;

@@ -217,8 +217,8 @@ impl Ledger {
         }
     }
 
-    /// A triple that has failed gets no permit for its other proofs, as each would waste an opening. Nor does one that was
-    /// chosen before this failure to open the same tape: five tries suffice only if each follows from the last.
+    /// A triple that has failed gets no permit for its other proofs, as each would waste an opening. Nor does one that
+    /// was chosen before this failure to open the same tape: five tries suffice only if each follows from the last.
     fn recall_provers(&mut self, failed: &OpenJob) {
         let stock = |work: &OpenJob| work.attempt.as_ref().map(|it| it.stock()).into_iter().flatten();
         let is_stale = |it: &OpenJob| {

@@ -131,5 +131,5 @@ pub enum Failure {
     /// No peer could supply the words of the run that is to be proved.
     WordsLost,
     /// No other member's fault, such as a tape that no peer could supply.
-    Unlucky,
+    Unable,
 }

@@ -204,7 +204,7 @@ fn a_liar_cannot_escape_an_inquiry_by_giving_up_first() {
     let mut stage = Stage::opened();
     stage.up = nodes(0..3);
     let run = next_job(&mut stage, is_run).job.id;
-    for (seat, failure) in [(0, Failure::Unlucky), (1, Failure::Spoilt(nodes([0, 2])))] {
+    for (seat, failure) in [(0, Failure::Unable), (1, Failure::Spoilt(nodes([0, 2])))] {
         let failed = stage.says(FIRST, node(seat), Says::Failed(run, failure));
         accept(&mut stage, failed);
     }

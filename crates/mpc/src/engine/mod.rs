@@ -40,7 +40,7 @@ pub enum Fault {
     /// At least one of these members sent something wrong.
     #[error("one of {0:?} sent something wrong")]
     Spoilt(NodeSet),
-    /// A random word was zero. It happens to about one honest making in a thousand at full size.
+    /// A random word was zero. It happens to about one honest making in a thousand at full size, and a liar can feign it.
     #[error("a random word was zero")]
     Unlucky,
     /// The session was stopped, or an inquiry has gone as far as it may.

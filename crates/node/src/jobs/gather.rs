@@ -47,7 +47,7 @@ impl Supplies<'_, '_> {
         let tape = tape.and_then(|tape| self.cx.ledger.stock_item(tape)).map(Label::of_tape);
         let state = attempt.and_then(|attempt| Label::of_state(&attempt.parent));
         let is_lost = |label: Option<Label>| label.is_some_and(|label| self.store.is_lost(&label.digest));
-        (is_lost(tape) || is_lost(state)).then_some(Failure::Unlucky).or(is_lost(words).then_some(Failure::WordsLost))
+        (is_lost(tape) || is_lost(state)).then_some(Failure::Unable).or(is_lost(words).then_some(Failure::WordsLost))
     }
 
     fn join(&mut self, item: JobId) -> Option<Plan> {

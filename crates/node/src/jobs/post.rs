@@ -102,7 +102,7 @@ impl Post {
                     Fault::Spoilt(nodes) => Failure::Spoilt(nodes),
                     // Whoever opens a slice can put a zero in it. Only the void tape's seeds tell that from chance.
                     Fault::Unlucky => Failure::Spoilt(NodeSet::EMPTY),
-                    Fault::Stopped | Fault::Unfit(_) => Failure::Unlucky,
+                    Fault::Stopped | Fault::Unfit(_) => Failure::Unable,
                 });
             }
         }
