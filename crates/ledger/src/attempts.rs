@@ -14,7 +14,6 @@ use qm_mpc::{Crew, JobId, Mode};
 use qm_primitives::{Digest, FULL_CREW, NODES, NodeSet, SMALL_CREW, Time};
 use qm_protocol::{Bulletin, Epoch, PacketTable, Refusal, Roster, Task, Venue, Verdict};
 
-use crate::jobs::whole;
 use crate::{Instructed, Ledger, OpenJob, Quotes, SlotRecord, StockItem};
 
 /// A full crew, and five triples.
@@ -150,7 +149,7 @@ impl Ledger {
             let can_open = |item| if self.openings_left(item) > 0 { self.makers_of(item) } else { NodeSet::EMPTY };
             let provers = present & can_open(sheet.id) & parent.map_or(NodeSet::ALL, |(_, tape)| can_open(tape));
             match self.small_crew(record, provers) {
-                Ok((triple, tape)) => (whole(triple), tape),
+                Ok((triple, tape)) => (Crew::whole(triple), tape),
                 Err(refusal) => return Plan::Refuse(refusal),
             }
         };
@@ -166,7 +165,7 @@ impl Ledger {
     /// A triple that keeps failing gets one try in a slot, so it burns tapes no faster than trading would.
     fn small_crew(&self, record: &SlotRecord, provers: NodeSet) -> Result<(NodeSet, &StockItem), Refusal> {
         let tape_for = |triple| self.tapes(record.epoch).find(|tape| tape.makers().covers(triple));
-        let may_try = |triple| !record.tried.contains(&whole(triple)) || self.state.crews.strikes(triple) <= 1;
+        let may_try = |triple| !record.tried.contains(&Crew::whole(triple)) || self.state.crews.strikes(triple) <= 1;
         let triple = self.state.crews.triple(provers, |triple| may_try(triple) && tape_for(triple).is_some());
         let refusal = if record.tried.iter().any(|crew| crew.mode == Mode::Whole) {
             Refusal::TooFewNodes

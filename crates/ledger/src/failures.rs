@@ -115,8 +115,8 @@ impl Ledger {
         job.crew.members.iter().filter(is_gone).filter(|node| !work.done.contains_key(node)).collect()
     }
 
-    /// Whether traders are waiting for it.
-    fn is_urgent(&self, work: &OpenJob) -> bool {
+    /// Whether traders are waiting for a job: a run, or the proof of a triple's result.
+    pub fn is_urgent(&self, work: &OpenJob) -> bool {
         matches!(work.job.task, Task::Run(slot) | Task::Prove(slot) if slot >= self.state.next_verdict)
     }
 

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qm_mpc::{Crew, JobId, Mode};
+use qm_mpc::{Crew, JobId};
 use qm_primitives::{Digest, FULL_CREW, NodeId, NodeSet, Time};
 use qm_protocol::{Epoch, Failure, Job, Product, SlotResult, Task};
 
@@ -64,10 +64,6 @@ impl OpenJob {
 pub(crate) fn commonest<T: PartialEq>(said: &BTreeMap<NodeId, T>) -> Option<(&T, NodeSet)> {
     let who_said = |what| said.iter().filter(|&(_, it)| it == what).map(|(&node, _)| node).collect::<NodeSet>();
     said.values().map(|what| (what, who_said(what))).max_by_key(|(_, by)| by.len())
-}
-
-pub(crate) fn whole(members: NodeSet) -> Crew {
-    Crew { members, mode: Mode::Whole }
 }
 
 impl Ledger {

@@ -8,12 +8,11 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;
-use qm_mpc::JobId;
+use qm_mpc::{Crew, JobId};
 use qm_primitives::{Digest, NodeSet, SMALL_CREW, Time};
 use qm_proof::{Roots, SlotCommitments};
 use qm_protocol::{Bulletin, Task};
 
-use crate::jobs::whole;
 use crate::rejection::{Checked, valid_if};
 use crate::{Attempt, Ledger, OpenJob};
 
@@ -102,7 +101,7 @@ impl Ledger {
         let parent = attempt.parent.tape.and_then(|(_, tape)| roots_of(tape));
         let roots = roots_of(attempt.tape).zip(roots_of(attempt.sheet));
         self.state.crews.keep(triple);
-        let work = self.open_job(attempt.epoch, task, whole(triple));
+        let work = self.open_job(attempt.epoch, task, Crew::whole(triple));
         work.roots = roots.map(|(tape, sheet)| Arc::new(ProofRoots { tape, sheet, parent }));
         (work.attempt, work.result) = (Some(attempt), result);
     }

@@ -11,13 +11,12 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;
-use qm_mpc::JobId;
+use qm_mpc::{Crew, JobId};
 use qm_primitives::{Digest, NodeSet, SMALL_CREW};
 use qm_proof::Roots;
 use qm_protocol::{Epoch, Job, Roster, Task};
 
 use crate::Ledger;
-use crate::jobs::whole;
 use crate::rejection::{Checked, valid_if};
 
 /// The most makings of tapes, and of sheets, that one epoch has under way.
@@ -163,7 +162,7 @@ impl Ledger {
                 if self.state.next_seal > Slot(0) && !matches!(task, Task::Join(_)) {
                     self.state.opened_since_seal.push((epoch, task.clone()));
                 }
-                self.open_job(epoch, task, whole(crew));
+                self.open_job(epoch, task, Crew::whole(crew));
             }
         }
     }

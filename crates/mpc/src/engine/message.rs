@@ -26,6 +26,13 @@ pub struct Crew {
     pub mode: Mode,
 }
 
+impl Crew {
+    /// One of which every member must answer.
+    pub const fn whole(members: NodeSet) -> Self {
+        Self { members, mode: Mode::Whole }
+    }
+}
+
 /// When a crew may use an opened word.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Mode {

@@ -111,7 +111,7 @@ fn hostile_sizes_and_places_stop_nobody() {
         |part| part.payload = Payload::Words(vec![Word::ONE; 3 * CHUNK_WORDS].into()),
         |part| part.payload = Payload::Bytes(vec![0; 100].into()),
     ];
-    for (change, crew) in changes.iter().flat_map(|change| [(change, ALL), (change, whole(nodes(&[0, 1, 2])))]) {
+    for (change, crew) in changes.iter().flat_map(|change| [(change, ALL), (change, Crew::whole(nodes(&[0, 1, 2])))]) {
         let mut network = world.start(crew);
         network.settle_with(|mut envelope| {
             let from = envelope.from;
@@ -208,7 +208,7 @@ fn framing_fails() {
 fn a_liar_in_a_triple_cannot_split_it_onto_two_transcripts() {
     let (world, triple) = (World::new(3), nodes(&[0, 1, 2]));
     let (mut network, mut liar, mut transcripts) =
-        (world.start(whole(triple)), Liar::default(), Transcripts::default());
+        (world.start(Crew::whole(triple)), Liar::default(), Transcripts::default());
     let mut readies = BTreeMap::new();
     network.settle_with(|mut envelope| {
         transcripts.watch(&envelope, nodes(&[0]));
@@ -260,7 +260,7 @@ fn spoilt_run(world: &World, crew: Crew, at: u32, transcripts: &mut Transcripts)
 
 #[test]
 fn an_inquiry_convicts_the_liar_in_a_triple_and_goes_no_further() {
-    let (world, crew) = (World::new(3), whole(nodes(&[0, 1, 2])));
+    let (world, crew) = (World::new(3), Crew::whole(nodes(&[0, 1, 2])));
     for (at, members) in
         [(1, NodeSet::ALL), (5, nodes(&[2, 3, 4, 5, 6])), (2 * world.circuit.rounds as u32 - 1, NodeSet::ALL)]
     {
@@ -281,7 +281,7 @@ fn an_inquiry_convicts_the_liar_in_a_triple_and_goes_no_further() {
 
 #[test]
 fn an_inquiry_into_an_honest_run_convicts_nobody_and_one_with_no_record_sends_no_share() {
-    let (world, crew) = (World::new(3), whole(nodes(&[0, 1, 2])));
+    let (world, crew) = (World::new(3), Crew::whole(nodes(&[0, 1, 2])));
     let mut network = world.start(crew);
     network.settle();
     let records = [(node(1), network.sessions[&node(1)].record())].into();
@@ -300,7 +300,7 @@ fn an_inquiry_into_an_honest_run_convicts_nobody_and_one_with_no_record_sends_no
 fn a_withheld_header_can_be_demanded_and_a_wrong_answer_convicts() {
     let world = World::new(3);
     let committee = &world.dealer.committee;
-    for (crew, silent_from) in [(ALL, 2), (whole(nodes(&[0, 1, 2])), 3)] {
+    for (crew, silent_from) in [(ALL, 2), (Crew::whole(nodes(&[0, 1, 2])), 3)] {
         let mut network = world.start(crew);
         let is_withheld =
             |e: &Envelope| e.from == node(0) && header(e).is_some_and(|header| header.round >= silent_from);
@@ -323,7 +323,7 @@ fn a_withheld_header_can_be_demanded_and_a_wrong_answer_convicts() {
 
 #[test]
 fn two_liars_cannot_demand_what_an_honest_node_cannot_give() {
-    let (world, triple) = (World::new(3), whole(nodes(&[0, 1, 2])));
+    let (world, triple) = (World::new(3), Crew::whole(nodes(&[0, 1, 2])));
     let committee = &world.dealer.committee;
     let invented =
         |kind, author| Header { job: RUN, round: 90, author, transcript: Digest::default(), kind, hashes: vec![] };

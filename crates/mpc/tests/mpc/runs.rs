@@ -16,7 +16,8 @@ use crate::world::*;
 #[test]
 fn slots_follow_one_another_across_crews_and_epochs() {
     let mut world = World::new(700);
-    for (crew, new_epoch) in [(ALL, false), (whole(nodes(&[2, 5, 6])), true), (whole(NodeSet::ALL), false)] {
+    for (crew, new_epoch) in [(ALL, false), (Crew::whole(nodes(&[2, 5, 6])), true), (Crew::whole(NodeSet::ALL), false)]
+    {
         let mut network = world.start(crew);
         network.settle();
         let run = world.check_all(&mut network, crew.members);
@@ -29,7 +30,7 @@ fn slots_follow_one_another_across_crews_and_epochs() {
 fn each_of_the_35_triples_can_finish() {
     let world = World::new(3);
     for triple in NodeSet::ALL.subsets(3) {
-        let mut network = world.start(whole(triple));
+        let mut network = world.start(Crew::whole(triple));
         network.settle();
         world.check_all(&mut network, triple);
     }
@@ -159,7 +160,9 @@ pub fn bad_network(seed: u64) -> impl FnMut(Envelope) -> Vec<Envelope> {
 fn loss_doubling_and_reordering_cost_only_time() {
     let world = World::new(3);
     let five = Crew { members: nodes(&[0, 2, 3, 5, 6]), ..ALL };
-    for (seed, crew) in (0..24).zip([ALL, five, whole(nodes(&[1, 2, 6])), whole(NodeSet::ALL)].into_iter().cycle()) {
+    for (seed, crew) in
+        (0..24).zip([ALL, five, Crew::whole(nodes(&[1, 2, 6])), Crew::whole(NodeSet::ALL)].into_iter().cycle())
+    {
         let mut network = world.start(crew);
         network.settle_with(bad_network(seed));
         world.check_all(&mut network, crew.members);
@@ -196,13 +199,13 @@ fn a_rerun_gives_the_same_words_or_stops_at_the_first_difference() {
     network.settle();
     let first = world.check_all(&mut network, NodeSet::ALL);
     world.rerun = Some(first.digests);
-    let mut network = world.dealer.start(JobId(9), whole(triple), |link| world.program(link));
+    let mut network = world.dealer.start(JobId(9), Crew::whole(triple), |link| world.program(link));
     network.settle();
     assert_eq!(world.check_all(&mut network, triple).words, first.words);
 
     // A lie that both honest members are told alike would pass their confirmation.
     let (mut liar, mut last_rounds) = (Liar::default(), BTreeMap::new());
-    let mut network = world.dealer.start(JobId(10), whole(triple), |link| world.program(link));
+    let mut network = world.dealer.start(JobId(10), Crew::whole(triple), |link| world.program(link));
     network.settle_with(|mut envelope| {
         if envelope.from == node(0) && is_round(&envelope, 3) {
             liar.lie(&world.dealer, &mut envelope, Word::ONE);

@@ -14,7 +14,7 @@ use crate::world::*;
 const VOID: JobId = JobId(7);
 
 fn void(dealer: &Dealer, members: NodeSet) -> VoidTape {
-    VoidTape { crew: whole(members), keys: dealer.keys.clone(), seeds: dealer.reveals(Purpose::Seed(VOID)) }
+    VoidTape { crew: Crew::whole(members), keys: dealer.keys.clone(), seeds: dealer.reveals(Purpose::Seed(VOID)) }
 }
 
 #[test]

@@ -20,10 +20,6 @@ pub fn nodes(indices: &[usize]) -> NodeSet {
     indices.iter().map(|&index| node(index)).collect()
 }
 
-pub fn whole(members: NodeSet) -> Crew {
-    Crew { members, mode: Mode::Whole }
-}
-
 /// A making with no proof.
 pub fn making(circuit: &Arc<Circuit>) -> impl Fn(Link, Prss) -> Program<()> + use<> {
     let circuit = circuit.clone();

@@ -19,7 +19,7 @@ use member::Member;
 pub(crate) use member::{Order, Progress};
 pub(crate) use post::Post;
 use program::{Bench, Made, Plan};
-use qm_ledger::{AwayMark, Ledger, OpenJob};
+use qm_ledger::{AwayMark, OpenJob};
 use qm_mpc::{Inquiry, JobId, Message, Patience, Session, Setup};
 use qm_primitives::{NodeId, Time};
 use qm_protocol::{Job, Says, Task, Urgency};
@@ -88,7 +88,7 @@ impl Jobs {
             self.newest = self.newest.max(work.job.id);
             let is_mine =
                 work.job.crew.members.contains(cx.seat) && ledger.epoch(work.job.epoch).is_some_and(|it| cx.serves(it));
-            let urgency = urgency(ledger, &work.job);
+            let urgency = if ledger.is_urgent(work) { Urgency::Now } else { Urgency::Background };
             let may_start = work.height >= mark.height && (urgency == Urgency::Now || is_quiet);
             if is_mine && may_start && !self.posts.contains_key(&work.job.id) {
                 self.try_to_start(cx, (keys, lotteries, store), work, urgency);
@@ -145,14 +145,6 @@ impl Jobs {
         self.posts.insert(work.job.id, Post::new(work, cx.spawn(urgency, member), urgency));
         tracing::debug!(job = work.job.id.0, task = ?work.job.task, crew = ?work.job.crew, ms = cx.since_close_ms(work.job.slot), "started");
         Some(())
-    }
-}
-
-/// Traders wait for a run, and for the proof of a triple's result.
-fn urgency(ledger: &Ledger, job: &Job) -> Urgency {
-    match job.task {
-        Task::Run(slot) | Task::Prove(slot) if slot >= ledger.next_verdict() => Urgency::Now,
-        _ => Urgency::Background,
     }
 }
 

@@ -15,10 +15,6 @@ use crate::prover::Argued;
 use crate::vector::flatten;
 use crate::{Evidence, Holding, Prover, Rejected, Stock, replay_tape};
 
-fn whole(members: NodeSet) -> Crew {
-    Crew { members, mode: Mode::Whole }
-}
-
 /// Those whom the provers have accused, with evidence that verifies.
 fn convicted(world: &World) -> NodeSet {
     let accused = std::mem::take(&mut *world.accused.lock().unwrap());
@@ -63,7 +59,7 @@ fn a_node_that_commits_to_a_wrong_share_is_convicted_however_it_responds() {
     let (world, liar) = (world(SMALL), nodes(&[6]));
     let mut network = world
         .dealer
-        .start(JobId(1), whole(NodeSet::ALL), |link| wrong_sheet(world.clone(), link, liar, Conduct::Honest));
+        .start(JobId(1), Crew::whole(NodeSet::ALL), |link| wrong_sheet(world.clone(), link, liar, Conduct::Honest));
     network.settle();
     let making = replay_tape(SMALL, world.circuit.clone());
     let culprits =
@@ -130,7 +126,7 @@ fn an_inquiry_convicts_the_sender_of_any_wrong_message_of_a_slot_proof() {
     let honest = world(SMALL);
     let first = play(&honest, nodes(&[0, 1, 2, 4, 6]), 0, opening());
     let play = play(&honest, nodes(&[0, 1, 2, 4, 6]), 1, first.state_after(&honest_run(&honest, &first)));
-    let (run, liar, crew) = (honest_run(&honest, &play), nodes(&[4]), whole(nodes(&[1, 4, 6])));
+    let (run, liar, crew) = (honest_run(&honest, &play), nodes(&[4]), Crew::whole(nodes(&[1, 4, 6])));
     let program =
         |world: &World, link| world.clone().slot_program(world.wired(link), play.clone(), run.clone(), Conduct::Honest);
     for message in 0..openings_in(&honest, |world| world.prove_slot(crew.members, &play, &run, Conduct::Honest)) {
@@ -155,7 +151,7 @@ fn an_inquiry_convicts_the_sender_of_any_wrong_message_of_a_slot_proof() {
 
 #[test]
 fn a_void_tapes_seeds_convict_the_sender_of_any_wrong_message_of_degree_four_and_nobody_else() {
-    let (honest, liar, crew) = (world(SMALL), nodes(&[3]), whole(nodes(&[0, 1, 2, 3, 4])));
+    let (honest, liar, crew) = (world(SMALL), nodes(&[3]), Crew::whole(nodes(&[0, 1, 2, 3, 4])));
     let (committee, making) = (&honest.dealer.committee, replay_tape(SMALL, honest.circuit.clone()));
     let messages = openings_in(&honest, |world| world.make_tape(crew.members));
     let verdicts = (0..=messages).map(|message| {
