@@ -17,7 +17,7 @@ three nodes alone, and the auditor. Later versions are measured against it.
 | a node's CPU, median and the busiest prover | 3.1 and 4.4 cores |
 | a node's traffic out, and peak memory | 81 MB/s, 5.7 GB |
 
-A tape took about 9 s to make, and only four are made at once, so the stock of twelve ran out.
+A tape took about 9 s to make, and only four were made at once, so the stock of twelve ran out.
 
 **The largest size at which we saw it hold** is 4,000 traders and 50 orders a slot. We tried nothing between the two. These are from
 36c62e4, twenty minutes later, which differs in fixes to blame and privacy and in using glibc's allocator. The whole venue was on two

@@ -49,7 +49,7 @@ average from other work was about 100, so these show proportions only.
 ## What went wrong
 The first cluster ran on a machine that was busy with other work. Nodes that needed 1.1 cores each got 0.3 to 0.8. No answer was
 wrong and no honest node was slashed, but slots were refused: 42 of 60 and 74 of 100 in the worst runs, which
-therefore failed the acceptance check. Two things showed.
+therefore failed `check.py`. Two things showed.
 
 - **A starved venue uses up its stock first.** Runs have priority, so tapes took 11 s, and slots then waited for them.
 - **Catching up kept the venue behind.** When four nodes came back, the ledger opened up to three tapes, three sheets and two

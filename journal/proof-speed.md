@@ -22,7 +22,7 @@ the library. Verifiers use only the library.
 **Our wrong guess** was that arithmetic would matter most. The largest single item was the kernel clearing fresh
 pages: 34% of the benchmark with mimalloc's defaults, and 13 to 20% with `MIMALLOC_PURGE_DELAY=-1`. The benchmark plays seven nodes
 in one process for one slot, so it overstates what a node that reuses its memory pays. With the defaults the last version takes
-899 ms for a tape, and 1,107 for a slot.
+899 ms for a tape, and 1,107 for a slot. mimalloc has since been taken out (`allocator.md`).
 
 **No tree is cached.** A slot's provers commit to the tape again, to get its paths. By the profile that is about 0.2 s
 of their 0.9. Keeping the leaves would cost 4 MB a tape, or 480 MB for a stock, at all seven nodes. Committing again also

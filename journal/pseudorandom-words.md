@@ -23,6 +23,8 @@ BLAKE3 block took 113 ns, and an AES key schedule with two blocks took 31 ns.
 | a node's outcome shares | 3.1 us | 1.3 us |
 | the party's own outcome masks | 4.3 us | 1.9 us |
 
+These were measured with a tape's nonce only in the counter. Half of it is now in the key (`attack-review.md`).
+
 Fixed-key AES with a feed-forward would need no schedule at all. It was not built: it rests on an ideal cipher, and a party that
 picks its own keys could search for two that collide in about 2^60 tries.
 
@@ -32,7 +34,7 @@ That is a bias of only 2^-31 a word, but there are ten million masks a slot, so 
 minutes. Such a draw is made again, from another part of the counter's range. The branch depends only on a value
 that is thrown away.
 
-A random word can still be zero. If it is a bit's root or a unit, the making fails and blames nobody. A full-size tape has 1.23M
+A random word can still be zero. If it is a bit's root or a unit, the making fails. It is voided and replayed, as a liar can feign that (`attack-review.md`). A full-size tape has 1.23M
 of these, so that is between one making in 900 and one in 1,700.
 
 ## Agreeing keys

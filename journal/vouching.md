@@ -13,6 +13,8 @@ With three shares a node can work out the other four, so a hash of a share is as
 lists where one would do. Interpolating, and seven of those eight hashes, took 27 ms of one core for a whole run.
 Hashing in chunks of 4,096 words means that evidence holds one chunk, and needs nothing from the liar but its header.
 
+A word first needed five headers and nothing less. Four now do if three members have gone on from it: `attack-review.md` says why.
+
 ## No signature is checked while the trader waits
 We had planned to check the first four signatures of each round. At 29 us each that is 4.5 ms a run, all of it serial. But
 links are authenticated, so a header from its author is already a vouch. A signature matters only to a third party, and is
