@@ -14,6 +14,7 @@ use crate::{Choices, Shelf};
 
 /// How many ways of mending are tried, of each sort.
 const MOST_MENDS: usize = 96;
+const LONGEST_LIST: u64 = 32;
 
 /// Notes where each read falls.
 pub struct Tracer<'a> {
@@ -46,11 +47,42 @@ pub fn bend_bytes(mut bytes: Vec<u8>, read: impl Fn(&mut Tracer) -> io::Result<(
     for _ in 0..*choices.among(&[1, 1, 2, 3]) {
         let fields = trace(&bytes).expect("it decoded before");
         let field = (*Shelf::new(fields.iter().map(|it| (it.len().min(65), it))).pick(choices)).clone();
+        if field.len() == 4 && choices.one_in(3) {
+            let edited = edit_list(&bytes, field, &trace, choices);
+            bytes = edited.filter(|it| trace(it).is_some()).unwrap_or(bytes);
+            continue;
+        }
         let changed = change(&bytes, field.clone(), &fields, choices);
         let mended = mends(&changed, field.clone(), number(&bytes[field]), &fields).find(|it| trace(it).is_some());
         bytes = mended.unwrap_or(bytes);
     }
     bytes
+}
+
+/// If `field` is the length of a short list, drops, doubles or moves an item, most often the last. Mending reaches only
+/// the first, so the items are found by mending the list down to nothing.
+fn edit_list(
+    bytes: &[u8],
+    field: Range<usize>,
+    trace: &impl Fn(&[u8]) -> Option<Vec<Range<usize>>>,
+    choices: &mut Choices,
+) -> Option<Vec<u8>> {
+    let count = Some(number(&bytes[field.clone()])).filter(|count| (1..=LONGEST_LIST).contains(count))?;
+    let (mut rest, mut items) = (bytes.to_vec(), Vec::new());
+    for left in (0..count).rev() {
+        let fields = trace(&rest)?;
+        rest[field.clone()].copy_from_slice(&(left as u32).to_le_bytes());
+        let shorter = mends(&rest, field.clone(), left + 1, &fields).find(|it| trace(it).is_some())?;
+        items.push(rest[field.end..][..rest.len() - shorter.len()].to_vec());
+        rest = shorter;
+    }
+    let at = if choices.one_in(2) { choices.below(items.len()) } else { items.len() - 1 };
+    match choices.below(3) {
+        0 => drop(items.remove(at)),
+        1 => items.insert(at, items[at].clone()),
+        _ => items.swap(0, at),
+    }
+    Some([&rest[..field.start], &(items.len() as u32).to_le_bytes(), &items.concat(), &rest[field.end..]].concat())
 }
 
 fn number(bytes: &[u8]) -> u64 {
