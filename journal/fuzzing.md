@@ -1,0 +1,67 @@
+# Fuzzing
+
+    cargo install cargo-fuzz --locked
+    fuzz/run 120                # every target for 120 s, four at a time; or name some
+
+libFuzzer, with overflow checks and debug assertions, and no sanitizer, as there is no unsafe code. No corpus is kept:
+each target makes real objects when it starts, most of them by running the simulator.
+
+## Getting past lengths and signatures
+Mutated bytes stop at the decoder or at a signature, and the checks behind those are the ones that matter. Deriving
+`Arbitrary` would touch every type, and still give nothing that a real ledger would take. So ten of the fifteen targets
+read their input as choices: a real object, a field to change, and whose keys sign for the result. The fields are found
+by watching Borsh's reads, so there is no schema to keep up (`fuzz/src/bend.rs`). A whole process is played again through what it
+heard in a simulated run (`qm_sim::Playback`), with bent messages put in between, dozens to an input.
+
+## Results
+One core each, on a busy machine. The first run was of 120 s at 8e8c9da. The second was of 60 s at dc0c185, after the
+change to lists below. Each began with the corpus of shorter runs before it, and counts going through that. Edges are
+libFuzzer's count after the first, libraries included. Line coverage was not measured.
+
+| target | reads | beyond "no panic" | first | second | edges |
+| --- | --- | --- | --- | --- | --- |
+| `frame` | frames, `Message` | one encoding for each value | 4,556,934 | | 2,176 |
+| `consensus` | entries, testimonies | the same, for entries | 4,180,883 | | 1,425 |
+| `ledger` | signed transactions, `check` and `apply` | what it admits can be run | 24,159 | 12,934 | 11,987 |
+| `certified` | certificates, blocks, snapshots | no change passes | 110,695 | 81,372 | 5,749 |
+| `sessions` | a tape, a run, a slot proof, with up to two liars | no wrong result, no honest node accused, a full crew finishes | 4,069 | 1,681 | 11,003 |
+| `keys` | dealings, complaints, reveals | no wrong value passes | 521,291 | 290,327 | 1,667 |
+| `proofs` | tape, sheet, join and slot proofs; their evidence | no changed proof passes | 189,894 | 70,282 | 4,809 |
+| `evidence` | evidence, evidence files | two nodes frame nobody | 22,138 | 10,759 | 8,460 |
+| `client` | what relays send | no false outcome or alarm | 11,824 | 7,508 | 8,537 |
+| `relay` | all that it is sent | no halt | 2,362 | 1,381 | 16,528 |
+| `validator` | the same, but for consensus | no halt | 1,665 | 1,047 | 16,509 |
+| `node` | the same | no halt | 198 | 198 | 26,414 |
+| `genesis` | the file | its hash survives a rewrite | 229,145 | | 3,487 |
+| `http` | order and rule bodies | prices survive a rewrite | 3,796,272 | | 3,567 |
+| `fix` | a connection | rising numbers; answers decode | 1,302,016 | | 1,231 |
+
+**They found no fault in the venue.** The one failure was a mistake in the `genesis` target itself.
+
+`node` manages two inputs a second, and both runs above only went through its corpus. With two earlier runs, of 40 s and
+150 s, it has seen about 300 different inputs. It needs hours.
+
+## Can they fail?
+Ten checks were taken out, and each target was started from its seeds alone.
+
+| taken out | target | executions to find it |
+| --- | --- | --- |
+| a relay's bound on a packet's slot | `relay` | 10 |
+| a node's bound on a trader's number | `node` | 11 |
+| a client's check of a certificate | `client` | 11 |
+| a dealing's second proof | `keys` | 88 |
+| equal lengths in wrong-share evidence | `evidence` | 124 |
+| that a certificate names its block | `certified` | 177 |
+| the length of a slice of products | `sessions` | 2,001 |
+| that a proof has no message left over | `proofs` | missed in 103,194; then about 105,000 |
+| that a reference's asset is listed | `ledger` | missed in 16,880 |
+| the bounds on a maker's rule | `ledger` | missed in 46,939 |
+
+The first miss showed that lists were only ever changed at the front. Now any item can be dropped, doubled or moved.
+The `ledger` target has no model of what should be admitted, so it sees only what leads to a panic, and the board filters
+bad rules a second time. Nothing has yet shown that this target catches a fault.
+
+## Not fuzzed
+The TLS handshake and the greeting after it, commonware's own messages, HTTP and WebSocket framing, a live auditor, and
+what is read from disk. A strange transaction that the ledger admits is followed through the ledger, and not on into
+nodes and clients. Proofs are at toy sizes.
