@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use qm_audit::{Auditor, BlockWriter, Dossier, Note, ProofError, Record, Viewer, audit};
+use qm_audit::{Auditor, BlockWriter, Dossier, Finding, Note, ProofError, Record, Viewer, audit};
 use qm_net::{Settings, Shell};
 use qm_primitives::SigningKey;
 use qm_protocol::{Venue, ViewingKeys, proof_digest};
@@ -27,6 +27,9 @@ pub struct Audit {
     /// Also list the orders or fills of the account whose viewing key is in this file
     #[arg(long, conflicts_with = "follow")]
     viewing_key: Option<PathBuf>,
+    /// The venue was still trading when the record ended: list results whose proofs had yet to come, and do not fail
+    #[arg(long, conflicts_with = "follow")]
+    unfinished: bool,
 }
 
 #[derive(clap::Args)]
@@ -47,7 +50,7 @@ impl Audit {
         match record {
             Some(record) if !self.follow => {
                 let viewer = self.viewing_key.as_deref().map(read_viewer).transpose()?;
-                tokio::task::spawn_blocking(move || check_record(venue, &record, viewer)).await?
+                tokio::task::spawn_blocking(move || check_record(venue, &record, viewer, self.unfinished)).await?
             }
             record => follow(venue, record).await,
         }
@@ -59,7 +62,7 @@ fn read_viewer(path: &Path) -> Result<Viewer> {
     keys.map(Viewer::new).with_context(|| format!("{} is not a viewing key", path.display()))
 }
 
-fn check_record(venue: Arc<Venue>, record: &Record, mut viewer: Option<Viewer>) -> Result<()> {
+fn check_record(venue: Arc<Venue>, record: &Record, mut viewer: Option<Viewer>, is_unfinished: bool) -> Result<()> {
     venue.check_accounts()?;
     let mut status = StatusLine::default();
     let summary = audit(venue.clone(), record, viewer.as_mut(), |so_far| {
@@ -69,10 +72,25 @@ fn check_record(venue: Arc<Venue>, record: &Record, mut viewer: Option<Viewer>) 
     drop(status);
     println!("{summary}");
     viewer.iter_mut().flat_map(Viewer::take_lines).for_each(|line| println!("{}", line.describe(&venue.genesis)));
-    summary.findings.iter().for_each(|finding| println!("WRONG      {finding}"));
-    ensure!(summary.findings.is_empty(), "the record does not verify");
-    println!("the record verifies");
+    let (unchecked, wrong): (Vec<_>, Vec<_>) =
+        summary.findings.iter().partition(|it| is_unfinished && lacks_a_proof(it));
+    unchecked.iter().for_each(|finding| println!("UNCHECKED  {finding}"));
+    wrong.iter().for_each(|finding| println!("WRONG      {finding}"));
+    ensure!(wrong.iter().all(|it| lacks_a_proof(it)), "the record does not verify");
+    ensure!(
+        wrong.is_empty(),
+        "the record does not verify. If the venue was still trading when it ended, give --unfinished"
+    );
+    println!(
+        "the record verifies{}",
+        if unchecked.is_empty() { "" } else { ", but for the results that are unchecked" }
+    );
     Ok(())
+}
+
+/// Whether all that is wrong is that one of the last results has no proof here. A false proof is another finding.
+fn lacks_a_proof(finding: &Finding) -> bool {
+    matches!(finding, Finding::Slot(_, why) if why.starts_with("the record ends before") || why.ends_with(" is missing"))
 }
 
 async fn follow(venue: Arc<Venue>, record: Option<Record>) -> Result<()> {

@@ -1,6 +1,7 @@
 //! Progress, for anything that takes more than a moment.
 
 use std::fmt::Display;
+use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::{Duration, Instant};
 
 use indicatif::{ProgressBar, ProgressStyle};
@@ -64,4 +65,20 @@ pub async fn with_progress<T: Send + 'static>(
             Err(_) => status.show(&what),
         }
     }
+}
+
+/// The same for work that blocks this thread. It shows nothing of a brief wait, even on a terminal.
+pub fn meanwhile<T>(what: &str, work: impl FnOnce() -> T) -> T {
+    let (working, done) = channel::<()>();
+    std::thread::scope(|scope| {
+        scope.spawn(move || {
+            let (mut status, mut wait) = (StatusLine::default(), BRIEF);
+            while done.recv_timeout(wait) == Err(RecvTimeoutError::Timeout) {
+                status.show(&what);
+                wait = ON_A_TERMINAL;
+            }
+        });
+        let _working = working;
+        work()
+    })
 }

@@ -5,7 +5,7 @@
 //!
 //! The client never waits for it, and is given no command that changes what it sends, or when. They do share a disk,
 //! and the client writes its journal just before it sends. So the office keeps still around that moment, in every slot.
-//! If its own disk fails it refuses all calls, and the client goes on sending cover.
+//! If its own disk fails it tells its subscribers and refuses all calls, and the client goes on sending cover.
 
 use std::collections::BTreeMap;
 use std::fs::DirBuilder;
@@ -130,7 +130,6 @@ impl<K: Keeper> Office<K> {
         &self,
         work: impl FnOnce(&mut Clerk<K>) -> Result<R, Problem> + Send + 'static,
     ) -> Result<R, Problem> {
-        let stopped = || Code::Stopped.because("the daemon cannot keep its records: see its log, and restart it");
         let (answer, answered) = oneshot::channel();
         let call: Call<K> = Box::new(move |clerk| {
             let result = work(clerk);
@@ -226,6 +225,7 @@ impl<K: Keeper> Clerk<K> {
             answer.into_iter().for_each(|answer| answer());
         };
         error!(%failure, "refusing all calls until restarted");
+        _ = events.send(Event::Error { id: None, problem: stopped() });
         tokio::select! {
             _ = shell.halted() => {}
             () = async { while calls.recv().await.is_some() {} } => {}
@@ -248,6 +248,10 @@ impl<K: Keeper> Clerk<K> {
             _ => {}
         }
     }
+}
+
+fn stopped() -> Problem {
+    Code::Stopped.because("the daemon cannot keep its records: see its log, and restart it")
 }
 
 /// How long to keep still, from `now`.

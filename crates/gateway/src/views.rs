@@ -119,7 +119,7 @@ pub enum Event {
     Fill(Fill),
     /// A maker's rules have changed, or which of them are in force or live.
     Rules(Quoting),
-    /// What this subscriber sent or did was refused.
+    /// What this subscriber sent or did was refused, or the daemon has stopped.
     Error {
         /// The id of the order that it sent, if it had one.
         id: Option<String>,

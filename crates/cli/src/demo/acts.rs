@@ -17,8 +17,8 @@ use crate::stage::{Harm, Member, Role};
 const ORDER: Order = Order { asset: Asset(0), side: Side::Buy, size: Lots(250), limit: Price(10_125) };
 /// An order that has come back unfilled has done nothing, so it is safe to send again.
 const TRIES: usize = 5;
-/// The stock is short by what is being made.
-const MAKING_SLOTS: u32 = 3;
+/// The last act's tries, and the slots that pass before the first.
+const LAST_ACT_SLOTS: usize = TRIES + 2;
 const PAUSE: Duration = Duration::from_secs(3);
 /// The first three nodes are never harmed, so they hold their part of all the stock.
 const PAUSED: usize = 5;
@@ -152,10 +152,10 @@ pub async fn lie(audience: &mut Audience) -> Result<()> {
 
 pub async fn kill_four(audience: &mut Audience) -> Result<()> {
     // The last two acts spoilt some of the stock, and three nodes can make none.
-    let is_restocked = |Audience { ledger, venue, .. }: &Audience| {
-        let most = venue.genesis.terms.stock_slots - MAKING_SLOTS;
-        let has_sheets = (0..most.into()).all(|ahead| ledger.sheet_of(Slot(ledger.next_seal().0 + ahead)).is_some());
-        (has_sheets && ledger.tapes(ledger.latest_epoch().epoch).count() >= most as usize).then_some(())
+    let is_restocked = |Audience { ledger, .. }: &Audience| {
+        let has_sheets =
+            (0..LAST_ACT_SLOTS as u64).all(|ahead| ledger.sheet_of(Slot(ledger.next_seal().0 + ahead)).is_some());
+        (has_sheets && ledger.tapes(ledger.latest_epoch().epoch).count() >= LAST_ACT_SLOTS).then_some(())
     };
     audience.until("the nodes to make up their stock", is_restocked).await?;
     let survivors: NodeSet = NodeId::all().take(SMALL_CREW).collect();

@@ -107,7 +107,7 @@ impl Audience {
             if let Some(it) = known(self) {
                 return Ok(it);
             }
-            ensure!(Instant::now() < give_up, "{what} never came. {}", self.advice());
+            ensure!(Instant::now() < give_up, "gave up waiting for {what}. {}", self.advice());
             status.show(&format_args!("waiting for {what}"));
             tokio::select! {
                 note = self.observer.report() => self.read_ledger(note?),

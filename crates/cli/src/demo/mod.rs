@@ -18,8 +18,9 @@ use crate::up::{LocalVenue, local_slot_ms};
 /// Small enough for all of a venue's processes to share two cores. The others send only cover, so that a slot without
 /// the user's order is truly idle.
 const SIZE: MarketSize = MarketSize { traders: 31, makers: 3, assets: 2, rate: 0 };
-/// Three nodes can make no stock, so the last act lives on this.
-const STOCK: u32 = 10;
+/// Enough for the whole story. On a busy machine the nodes make stock more slowly than they use it, and in the last act
+/// they can make none.
+const STOCK: u32 = 24;
 
 #[derive(clap::Args)]
 pub struct Demo {

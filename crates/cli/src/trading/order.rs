@@ -9,6 +9,7 @@ use qm_primitives::SMALL_CREW;
 
 use super::remote::Target;
 use super::show;
+use crate::status_line::meanwhile;
 
 const NOT_FILLED: i32 = 3;
 
@@ -17,6 +18,7 @@ pub struct Order {
     #[arg(value_parser = ["buy", "sell"])]
     side: String,
     /// In whole lots
+    #[arg(value_parser = parse_size)]
     size: u32,
     /// The asset, such as ACME
     symbol: String,
@@ -61,7 +63,9 @@ impl Order {
             if is_last {
                 break;
             }
-            ticket = remote.get(&format!("/v1/orders/{id}?after={}", ticket.revision)).map_err(advise)?;
+            let awaited = if ticket.state.is_working() { "waiting for the outcome" } else { "waiting for the proof" };
+            let next = format!("/v1/orders/{id}?after={}", ticket.revision);
+            ticket = meanwhile(awaited, || remote.get(&next)).map_err(advise)?;
         }
         match (ticket.state, ticket.proof) {
             (_, Some(Proof::Mismatch)) => {
@@ -72,6 +76,10 @@ impl Order {
             _ => bail!("the outcome is lost: see `quillmark balances`, or audit a record with the viewing key"),
         }
     }
+}
+
+fn parse_size(size: &str) -> Result<u32, &'static str> {
+    size.parse().map_err(|_| "give a whole number of lots, such as 250")
 }
 
 /// All that has happened in an order's latest try. A step that passed between two looks is still told.

@@ -6,7 +6,7 @@ use std::process::Command;
 
 use qm_audit::Record;
 use qm_market::{Account, MakerId, TraderId};
-use qm_protocol::{Bulletin, Secrets, Venue, ViewingKeys};
+use qm_protocol::{Bulletin, Secrets, Venue, Verdict, ViewingKeys};
 
 use crate::PROGRAM;
 
@@ -56,6 +56,26 @@ pub fn holds_the_record_to_its_proofs_and_reads_it_with_a_viewing_key(folder: &P
         fs::write(&file, &proof[1..]).unwrap();
         let (passed, printed) = audit(record, None);
         assert!(!passed && printed.contains(file.file_name().unwrap().to_str().unwrap()), "{printed}");
+        assert!(!audit_unfinished(record).0, "a false proof is never excused");
         fs::write(&file, proof).unwrap();
     }
+    a_record_that_ends_early_passes_only_as_unfinished(record, &folder.join("unfinished"));
+}
+
+fn audit_unfinished(record: &Path) -> (bool, String) {
+    let output = Command::new(PROGRAM).args(["audit", "--unfinished"]).arg(record).output().unwrap();
+    (output.status.success(), String::from_utf8(output.stdout).unwrap())
+}
+
+/// The copy has no proofs, and ends with the first result's verdict.
+fn a_record_that_ends_early_passes_only_as_unfinished(record: &Path, copy: &Path) {
+    let blocks = Vec::from_iter(Record(record.into()).blocks().unwrap().map(Result::unwrap));
+    let is_result = |it: &Bulletin| matches!(it, Bulletin::Verdict(_, Verdict::Result { .. }));
+    let first = blocks.iter().position(|block| block.certificate.header.bulletins.iter().any(is_result)).unwrap();
+    let mut writer = Record(copy.into()).create().unwrap();
+    blocks[..=first].iter().for_each(|block| writer.append(block).unwrap());
+    fs::copy(record.join("genesis.json"), copy.join("genesis.json")).unwrap();
+    assert!(!audit(copy, None).0);
+    let (passed, printed) = audit_unfinished(copy);
+    assert!(passed && printed.contains("UNCHECKED  slot"), "{printed}");
 }

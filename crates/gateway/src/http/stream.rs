@@ -69,6 +69,9 @@ pub async fn run<K: Streamed>(
         if !send(&mut socket, &event).await {
             return;
         }
+        if matches!(event, Event::Error { problem, .. } if problem.code == Code::Stopped) {
+            break;
+        }
     }
     _ = timeout(PATIENCE, socket.send(Message::Close(None))).await;
 }

@@ -74,8 +74,8 @@ async fn order(
     if ticket.done || wait.after < Some(ticket.revision) {
         return Ok(Json(ticket));
     }
-    let change =
-        async { while events.recv().await.is_ok_and(|event| !matches!(event, Event::Order(it) if it.id == id)) {} };
+    let is_news = |event| matches!(&event, Event::Order(it) if it.id == id) || matches!(event, Event::Error { .. });
+    let change = async { while events.recv().await.is_ok_and(|event| !is_news(event)) {} };
     _ = tokio::time::timeout(LONGEST_WAIT, change).await;
     desk.order(id).await.map(Json)
 }
