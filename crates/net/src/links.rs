@@ -96,7 +96,8 @@ impl Links {
             Ok(frame) => frame,
             Err(error) => return error!(%error, "a message cannot be encoded"),
         };
-        if urgency == Urgency::Background {
+        // A run may be waiting for a fetched state or tape.
+        if urgency == Urgency::Background && !matches!(message, Message::Fetched(..)) {
             self.hush.admit(frame.len());
         }
         for link in peers.iter().filter_map(|&peer| self.link_to(peer)) {

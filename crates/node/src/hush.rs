@@ -15,7 +15,7 @@ impl Hush {
     pub fn pass(&mut self, cx: &mut Context) {
         let Some(schedule) = cx.ledger.schedule() else { return };
         // What the kernel already holds takes a while to leave. And however slow runs are, tapes must still be made.
-        let (lead, longest) = (cx.slots(1) / 20, cx.slots(1) * 9 / 10);
+        let (lead, longest) = (cx.slots(1) / 20, cx.slots(1) * 3 / 5);
         let open = schedule.open_slot(cx.now + lead);
         cx.wake_at(schedule.close(open) - lead);
         let waiting = open.0.checked_sub(1).map(Slot).filter(|&slot| slot >= cx.ledger.next_verdict());

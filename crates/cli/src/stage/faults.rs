@@ -64,8 +64,8 @@ pub fn harms(faults: &[Fault], member: Member, slot: Slot) -> impl Iterator<Item
 
 /// How many tapes and sheets must be in stock at slot 0, for `slots` slots with these faults.
 pub fn stock_needed(faults: &[Fault], slots: u64) -> u32 {
-    /// Covers the time that a making takes.
-    const WORKING: usize = 12;
+    /// Covers the time that makings take, when all eight that were under way have been lost.
+    const WORKING: usize = 24;
     /// The slots that a node takes to be back in a crew.
     const RECOVERY: u64 = 5;
     /// Spent on attempts and makings that a fault spoils.
