@@ -25,7 +25,7 @@ the ledger to show its effect.
 
 - The first version killed four nodes as soon as the liar was caught, with a stock of 8. On a busy machine, with
   one-second slots, all five orders after that were refused. The reason was not printed. The likely one is that the
-  pause and the lie had spoilt the stock, and three nodes can make none. It now keeps 10, waits until 7 are in hand, and
+  pause and the lie had spoilt the stock, and three nodes can make none. It now keeps [24](first-use.md), waits until 7 are in hand, and
   prints the reason for a refusal.
 - A node's traffic is not the same in every slot of a busy machine. In that run node0 sent 480 messages and 3,990,058
   bytes in the order's slot and two idle ones, and 474 and 3,989,236 in a third idle one. So the act asks that the order's slot equal
