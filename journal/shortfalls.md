@@ -1,0 +1,45 @@
+# What falls short, and what we would do next
+
+## Speed
+`docs/performance.md` has the runs.
+
+| target, at 40,000 traders | what we saw |
+| --- | --- |
+| slowest 1% under 1,000 ms over 600 slots, with the stock not shrinking | **Missed.** LONGSHORT. The best of many 25-slot runs was 1,018 ms |
+| under 3,000 ms with `two-down` or `liars` | **Missed.** Slots are refused, so the slowest 1% wait for ever |
+| three nodes keep up | THREESHORT |
+| proofs within 5 slots | 2.7 to 3.5 s when runs keep up, and over 6 s when they do not |
+| a node uses 3.5 cores, 80 MB/s and 12 GB | 3.1 cores and 7.3 GB, but **83 to 89 MB/s** |
+| one 32-core machine holds 250 orders a slot under 1,000 ms | **Missed.** 1,670 ms at best, and proofs fall behind |
+| 40,000 traders on their own connections, on 100 small machines | **Missed.** A core carried 77 traders, and not 308 |
+
+**The cause is one thing: there is no slack.** A run sends 32 MB a node in 39 rounds, and takes 0.7 to 1.0 s on our machines. Runs cannot overlap, as each
+starts from the last one's balances. So when a run takes a whole slot, a queue forms that nothing drains, and any fault turns into refusals. Slots of 1.5 or 2 s
+would give that slack today, though we ran no faults at those lengths. Next, in order of what we expect from each:
+
+1. Take the balances off the trader's path. They are two fifths of a run's words. Deal the traders one slot early, or rewrite only part of the table in each slot.
+2. Open long rounds through one node for each slice: 8/7 of a word in place of 2.
+3. Start the next run on five votes, without waiting for the ledger, which takes about 0.2 s from each cycle.
+4. Let a making survive the loss of one member. Today one paused node ends all eight that are under way.
+5. Give up on a run early when it cannot meet the deadline, so that one slot is refused and not three.
+
+## Accountability
+- A node keeps its bond if it gives up on jobs, keeps back its words, sends wrong shares under a right header, or lies on a tape whose making another stalls. No answer is
+  wrong, and it loses its place in crews. Signing the hash of each payload would convict the third.
+- Checking a wrong tape message replays the making inside the validators, which holds up blocks. We did not time it at full size.
+- A tape's last opening is not kept for a full crew. Nine openings suffice against two corrupt nodes when all seven can prove, and may not otherwise.
+  A result that can never be proved stays in the backlog, and 31 stop the venue.
+- A wiped node needs its epoch key as well as its identity key. That is the price of being able to erase an epoch.
+- Nobody can have a slashing undone. The simulator found one way in which all seven honest nodes were slashed, in 20,000 schedules. There may be others.
+
+## Testing
+- The 20,000 schedules ran once, at 5d623ba, and 11 failed. Their causes are fixed, and only 500 have run since.
+- The simulator's rounds are too short for stripes, and its consensus is a model. Stripes have four tests of their own, and every real replay.
+- The capture test predates the allocator, the hush and the stripes, and does not cover the trader's daemon.
+- The fuzzers ran for two or three minutes each. The `node` target saw about 300 inputs.
+- A node's memory rose from 4.4 to 6.8 GB over ten minutes at full size. We think that is the allocator's lists filling, which stops at 4 GB, and did not show it.
+
+## Use
+- A relay gives indicative quotes to 256 traders a slot. The rest are told that there are none.
+- The systemd units and the upgrade procedure were never run. `audit --follow` has no metrics.
+- Makers' rule updates can be dropped, unannounced, during a ledger stall of over 20 s.
