@@ -5,17 +5,17 @@
 
 | target, at 40,000 traders | what we saw |
 | --- | --- |
-| slowest 1% under 1,000 ms over 600 slots, with the stock not shrinking | **Missed.** LONGSHORT. The best of many 25-slot runs was 1,018 ms |
+| slowest 1% under 1,000 ms over 600 slots, with the stock not shrinking | **Missed.** 2,648 ms, with no slot refused, and the stock fell from 60 to 37 and came back to 56. The best of many 25-slot runs was 1,018 ms |
 | under 3,000 ms with `two-down` or `liars` | **Missed.** Slots are refused, so the slowest 1% wait for ever |
-| three nodes keep up | THREESHORT |
-| proofs within 5 slots | 2.7 to 3.5 s when runs keep up, and over 6 s when they do not |
-| a node uses 3.5 cores, 80 MB/s and 12 GB | 3.1 cores and 7.3 GB, but **83 to 89 MB/s** |
+| three nodes keep up | **Missed.** 23 of 60 slots were refused |
+| proofs within 5 slots | **Missed** over 600 slots: 6.5 s. About 3 s in the short runs that kept up |
+| a node uses 3.5 cores, 80 MB/s and 12 GB | 3.1 cores and 8.0 GB, but **83 to 89 MB/s** |
 | one 32-core machine holds 250 orders a slot under 1,000 ms | **Missed.** 1,670 ms at best, and proofs fall behind |
 | 40,000 traders on their own connections, on 100 small machines | **Missed.** A core carried 77 traders, and not 308 |
 
 **The cause is one thing: there is no slack.** A run sends 32 MB a node in 39 rounds, and takes 0.7 to 1.0 s on our machines. Runs cannot overlap, as each
-starts from the last one's balances. So when a run takes a whole slot, a queue forms that nothing drains, and any fault turns into refusals. Slots of 1.5 or 2 s
-would give that slack today, though we ran no faults at those lengths. Next, in order of what we expect from each:
+starts from the last one's balances. So when a run takes a whole slot, a queue forms that nothing drains, and any fault turns into refusals. With slots of 2 s,
+one run of `two-down` refused nothing, and its slowest 1% was 3,976 ms. Next, in order of what we expect from each:
 
 1. Take the balances off the trader's path. They are two fifths of a run's words. Deal the traders one slot early, or rewrite only part of the table in each slot.
 2. Open long rounds through one node for each slice: 8/7 of a word in place of 2.
@@ -33,11 +33,14 @@ would give that slack today, though we ran no faults at those lengths. Next, in 
 - Nobody can have a slashing undone. The simulator found one way in which all seven honest nodes were slashed, in 20,000 schedules. There may be others.
 
 ## Testing
+- No one record on separate machines has passed every checker through every real fault (`docs/promises.md`). The last passed `check.py` and failed `audit`: servers
+  on other machines stop two seconds after the end, and the recorder was still fetching proofs. They should wait for it.
+- With two of four validators' disks lost, the ledger does not start again.
 - The 20,000 schedules ran once, at 5d623ba, and 11 failed. Their causes are fixed, and only 500 have run since.
 - The simulator's rounds are too short for stripes, and its consensus is a model. Stripes have four tests of their own, and every real replay.
 - The capture test predates the allocator, the hush and the stripes, and does not cover the trader's daemon.
 - The fuzzers ran for two or three minutes each. The `node` target saw about 300 inputs.
-- A node's memory rose from 4.4 to 6.8 GB over ten minutes at full size. We think that is the allocator's lists filling, which stops at 4 GB, and did not show it.
+- A node's memory rose from 4.4 to 6.8 GB, and from 4.8 to 7.7 GB, in two runs of ten minutes at full size. We think that is the allocator's lists filling, which stops at 4 GB, and did not show it.
 
 ## Use
 - A relay gives indicative quotes to 256 traders a slot. The rest are told that there are none.
