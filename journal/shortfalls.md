@@ -33,8 +33,8 @@ one run of `two-down` refused nothing, and its slowest 1% was 3,976 ms. Next, in
 - Nobody can have a slashing undone. The simulator found one way in which all seven honest nodes were slashed, in 20,000 schedules. There may be others.
 
 ## Testing
-- No one record on separate machines has passed every checker through every real fault (`docs/promises.md`). The last passed `check.py` and failed `audit`: servers
-  on other machines stop two seconds after the end, and the recorder was still fetching proofs. They should wait for it.
+- No one record on separate machines has passed every checker through every real fault (`docs/promises.md`). The last passed `check.py` and failed `audit`, as the servers
+  stopped before the recorder had its proofs. They now wait for it.
 - With two of four validators' disks lost, the ledger does not start again.
 - The 20,000 schedules ran once, at 5d623ba, and 11 failed. Their causes are fixed, and only 500 have run since.
 - The simulator's rounds are too short for stripes, and its consensus is a model. Stripes have four tests of their own, and every real replay.

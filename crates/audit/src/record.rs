@@ -33,6 +33,15 @@ impl Record {
         File::create(self.0.join("blocks")).map(BlockWriter)
     }
 
+    /// Goes on with a record, or starts one. It is cut short at the first block that is torn, or that `keep` refuses.
+    pub fn reopen(&self, mut keep: impl FnMut(&FinalBlock) -> bool) -> io::Result<BlockWriter> {
+        fs::create_dir_all(self.0.join("proofs"))?;
+        let file = File::options().create(true).append(true).open(self.0.join("blocks"))?;
+        let kept = self.blocks()?.map_while(|block| block.ok().filter(&mut keep));
+        file.set_len(kept.map(|block| borsh::object_length(&block)).sum::<io::Result<usize>>()? as u64)?;
+        Ok(BlockWriter(file))
+    }
+
     /// The blocks, unchecked. One that cannot be read is the last item.
     pub fn blocks(&self) -> io::Result<impl Iterator<Item = io::Result<FinalBlock>> + use<>> {
         let mut file = Some(BufReader::with_capacity(1 << 20, File::open(self.0.join("blocks"))?));

@@ -17,19 +17,20 @@ pub fn start_client(
     spread: usize,
     meter: &Meter,
 ) -> Result<Shell<Note>> {
-    start_client_via(venue, accounts, spread, meter, BTreeMap::new())
+    start_client_via(venue, accounts, spread, Slot(0), meter, BTreeMap::new())
 }
 
-/// The same, for a client that dials other addresses in place of its relays' own.
+/// The same, for a client that reports from `first` on, and dials other addresses in place of its relays' own.
 pub fn start_client_via(
     venue: &Arc<Venue>,
     accounts: Vec<(Account, Secrets)>,
     spread: usize,
+    first: Slot,
     meter: &Meter,
     via: BTreeMap<String, String>,
 ) -> Result<Shell<Note>> {
     let relays = [0, 1].map(|nth| RelayId(((2 * spread + nth) % venue.genesis.relays.len()) as u16)).to_vec();
-    let config = Config { relays, resume: Some(Slot(0)), send_invalid_orders: true, ..Config::default() };
+    let config = Config { relays, resume: Some(first), send_invalid_orders: true, ..Config::default() };
     let link = SigningKey::from_seed(&rand::random());
     let client = Client::new(venue.clone(), link.public(), accounts, config, None, rand::random())?;
     Ok(Shell::start(client, Settings { meter: meter.clone(), via, ..Settings::new(link, venue.id) })?)

@@ -31,6 +31,12 @@ pub fn start_observer(venue: &Arc<Venue>, meter: &Meter) -> Result<Shell<Note>> 
     start(Follower::of_validators(venue.clone(), 0), meter)
 }
 
+/// Starts one at the block after this ledger's last.
+pub fn start_observer_after(ledger: Ledger, meter: &Meter) -> Result<Shell<Note>> {
+    let validators = (0..=u8::MAX).take(ledger.venue().genesis.validators.len());
+    start(Follower::new(ledger, validators.map(|id| Peer::Validator(ValidatorId(id)))), meter)
+}
+
 /// Starts one at the validators' latest checkpoint, for those who need the ledger and not its history.
 pub fn start_observer_at_checkpoint(venue: &Arc<Venue>, meter: &Meter) -> Result<Shell<Note>> {
     start(Follower::of_validators(venue.clone(), rand::random::<u8>().into()).skipping_history(), meter)

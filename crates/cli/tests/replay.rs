@@ -4,6 +4,8 @@
 
 #[path = "replay/audit.rs"]
 mod audit;
+#[path = "replay/split.rs"]
+mod split;
 
 use std::fs;
 use std::path::Path;
@@ -34,6 +36,14 @@ const WORKLOAD: [(&str, &str); 6] = [
 
 fn write_workload(folder: &Path) {
     WORKLOAD.iter().for_each(|(name, text)| fs::write(folder.join(name), text).unwrap());
+}
+
+fn wait_until(what: &str, holds: &dyn Fn() -> bool) {
+    let start = Instant::now();
+    while !holds() {
+        assert!(start.elapsed() < Duration::from_secs(120), "waited in vain until {what}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
 }
 
 /// Some columns of each row of a table, sorted.
@@ -84,13 +94,6 @@ fn no_process_outlives_a_replay_that_is_killed_not_even_a_paused_one() {
             |pid: &i32| fs::read_to_string(format!("/proc/{pid}/cmdline")).is_ok_and(|it| it.contains(&marker));
         let pids = fs::read_dir("/proc").unwrap().filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
         pids.filter(is_ours).filter_map(Pid::from_raw).collect()
-    };
-    let wait_until = |what: &str, holds: &dyn Fn() -> bool| {
-        let start = Instant::now();
-        while !holds() {
-            assert!(start.elapsed() < Duration::from_secs(120), "waited in vain until {what}");
-            std::thread::sleep(Duration::from_millis(20));
-        }
     };
     let has_started =
         |relay| fs::read_to_string(folder.path().join(format!("local/{relay}/log"))).is_ok_and(|it| !it.is_empty());

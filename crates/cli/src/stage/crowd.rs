@@ -1,19 +1,18 @@
 //! A process of simulated traders, or of makers, or the price source. It plays its script through ordinary clients, and
 //! writes down what they report.
 
-use std::collections::BTreeSet;
-use std::fs::File;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use qm_client::{Command, Feed, Note, Report, Settled};
-use qm_market::{Account, MakerId, Slot, Status, TraderId};
+use qm_client::{Command, Feed, Note, Report};
+use qm_market::{Account, MakerId, Slot, TraderId};
 use qm_net::{Meter, Notes};
 use qm_primitives::Time;
 use qm_protocol::{Schedule, Verdict};
 use tokio::sync::mpsc;
 use tracing::{info, warn};
 
+use super::diary::Diary;
 use super::prepare::Script;
 use super::{Member, Part, Plan, Role};
 use crate::client::{next_report, start_client_via};
@@ -34,18 +33,6 @@ struct Crowd {
     diary: Option<Diary>,
 }
 
-/// The rows of a recorded run, and what is still to come.
-struct Diary {
-    slots: u64,
-    outcomes: csv::Writer<File>,
-    reports: csv::Writer<File>,
-    views: csv::Writer<File>,
-    /// The clients that have not reported the last slot.
-    unfinished: usize,
-    /// By client, the results whose fingerprints it has not checked.
-    unproved: BTreeSet<(usize, Slot)>,
-}
-
 /// Returns once every slot of a recorded run is settled and proved.
 pub async fn play(folder: &Folder, member: Member, plan: &Plan, part: &Part, meter: &Meter) -> Result<()> {
     let (venue, script, mut secrets) = (folder.venue()?, Script::read(folder)?, folder.all_secrets()?);
@@ -60,10 +47,12 @@ pub async fn play(folder: &Folder, member: Member, plan: &Plan, part: &Part, met
         _ => vec![accounts.collect()],
     };
 
+    let diary = plan.slots.map(|slots| Diary::open(part, member, slots, wallets.len())).transpose()?;
+    let first = diary.as_ref().map_or(Slot(0), Diary::next);
     let (reporter, mut reports) = mpsc::channel::<Heard>(1024);
     let (mut clients, via) = (Vec::new(), folder.config()?.via);
     for (number, wallet) in wallets.into_iter().enumerate() {
-        let mut client = start_client_via(&venue, wallet, member.index + number, meter, via.clone())?;
+        let mut client = start_client_via(&venue, wallet, member.index + number, first, meter, via.clone())?;
         let reporter = reporter.clone();
         clients.push(client.notes());
         tokio::spawn(async move {
@@ -75,8 +64,7 @@ pub async fn play(folder: &Folder, member: Member, plan: &Plan, part: &Part, met
             }
         });
     }
-    let diary = plan.slots.map(|slots| Diary::new(part, member, slots, clients.len())).transpose()?;
-    let mut crowd = Crowd { member, script, price_source, clients, schedule: None, next_cue: Slot(0), diary };
+    let mut crowd = Crowd { member, script, price_source, clients, schedule: None, next_cue: first, diary };
     while !crowd.diary.as_ref().is_some_and(Diary::is_complete) {
         let due = crowd.cue_time();
         tokio::select! {
@@ -128,10 +116,11 @@ impl Crowd {
                 let name =
                     if self.clients.len() == 1 { self.member.to_string() } else { format!("{}.{client}", self.member) };
                 if let Some(diary) = self.diary.as_mut().filter(|diary| settled.slot.0 < diary.slots) {
-                    diary.write(client, &name, &settled, wait).context("cannot write the record")?;
+                    let cue = &self.script.cues[settled.slot.0 as usize];
+                    diary.write(client, &name, &settled, cue, wait).context("cannot write the record")?;
                 }
             }
-            Report::Proved(slot) => self.diary.iter_mut().for_each(|diary| _ = diary.unproved.remove(&(client, slot))),
+            Report::Proved(slot) => self.diary.iter_mut().for_each(|diary| diary.proved(client, slot)),
             Report::Mismatch(slot, accounts) => bail!("slot {slot}'s proof has wrong fingerprints for {accounts:?}"),
             Report::Lost(slots) => bail!("the relays no longer have slots {} to {}", slots.start, slots.end),
             Report::Unchecked(slot) => warn!(%slot, "no fingerprints came"),
@@ -141,37 +130,5 @@ impl Crowd {
             _ => {}
         }
         Ok(())
-    }
-}
-
-impl Diary {
-    fn new(part: &Part, member: Member, slots: u64, clients: usize) -> Result<Self> {
-        let [outcomes, reports, views] = ["outcomes", "reports", "views"].map(|table| part.writer(table, member));
-        let (outcomes, reports, views) = (outcomes?, reports?, views?);
-        Ok(Self { slots, outcomes, reports, views, unfinished: clients, unproved: BTreeSet::new() })
-    }
-
-    fn is_complete(&self) -> bool {
-        self.unfinished == 0 && self.unproved.is_empty()
-    }
-
-    fn write(&mut self, client: usize, name: &str, settled: &Settled, wait: Duration) -> Result<()> {
-        let (slot, wait_ms) = (settled.slot, format!("{:.1}", wait.as_secs_f64() * 1e3));
-        for it in settled.traders.iter().filter(|it| it.order.is_some() || it.outcome.status == Status::Filled) {
-            let (maker, price) = it.outcome.fill.map(|fill| (fill.maker, fill.price)).unzip();
-            self.outcomes.serialize((slot, it.trader, it.receipts, it.outcome.status, maker, price, &wait_ms))?;
-        }
-        for it in &settled.makers {
-            for line in &it.report.lines {
-                let book = line.book;
-                self.reports.serialize((slot, it.maker, book.asset, book.side, book.band, line.fills, line.lots))?;
-            }
-        }
-        self.views.serialize((name, slot, settled.digest.to_string()))?;
-        if matches!(settled.verdict, Verdict::Result { .. }) {
-            self.unproved.insert((client, slot));
-        }
-        self.unfinished = self.unfinished.saturating_sub((slot.0 + 1 == self.slots).into());
-        [&mut self.outcomes, &mut self.reports, &mut self.views].into_iter().try_for_each(|table| Ok(table.flush()?))
     }
 }

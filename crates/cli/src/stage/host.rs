@@ -3,6 +3,7 @@
 //! No process outlives its host. A host that returns or panics kills them as it is dropped, and each of them also asks
 //! the kernel to kill it when the host dies.
 
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -10,13 +11,16 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use qm_client::Note;
 use qm_market::Slot;
-use qm_net::{Meter, Shell};
-use qm_primitives::Time;
+use qm_net::{Meter, Shell, write_atomically};
+use qm_primitives::{Time, encode};
 use qm_protocol::{Schedule, Venue};
 use tokio::time::{Interval, MissedTickBehavior};
 
+use super::curtain::{Company, Curtain};
 use super::faults::harms;
+use super::part::sync_tree;
 use super::process::Process;
+use super::recorder::Standing;
 use super::{Fault, Harm, Member, Part, Plan, Progress, Role};
 use crate::client::{next_report, start_client};
 use crate::folder::read_venue;
@@ -29,9 +33,8 @@ const MEASURE_EVERY: Duration = Duration::from_millis(200);
 const OPENING_PATIENCE: Duration = Duration::from_secs(3600);
 /// For proofs and evidence, after the last slot. The record is written even if they never come.
 const CLOSING_PATIENCE_SLOTS: u32 = 90;
-/// For the other machines to see the end too, and the recorder to fetch the last proof.
-const LINGER: Duration = Duration::from_secs(2);
-const FETCHING_PATIENCE: Duration = Duration::from_secs(20);
+/// For a machine that is down, or cut off, to hear that the run is over.
+const PARTING_PATIENCE: Duration = Duration::from_secs(20);
 
 /// One machine's running processes. Dropping it kills them.
 pub struct Host {
@@ -51,19 +54,21 @@ pub struct Host {
 }
 
 impl Host {
-    /// Starts the processes in a folder that [`prepare`](super::prepare) wrote. Call it on the main thread, as the
-    /// kernel kills them when the thread that started them ends.
+    /// Starts the processes in a folder that [`prepare`](super::prepare) wrote, or goes on with a run that was cut
+    /// short there. Call it on the main thread, as the kernel kills them when the thread that started them ends.
     pub fn start(folder: &Path) -> Result<Self> {
         let (plan, venue) = (Plan::read(folder)?, read_venue(&folder.join("genesis.json"))?);
         let part = Part::of(folder);
-        ensure!(!part.0.exists(), "{} has been run before: prepare it afresh", folder.display());
+        ensure!(!part.finished().exists(), "{} has been run to its end: prepare it afresh", folder.display());
         part.keep(&folder.join("plan.json"))?;
+        let mut progress = Progress::default();
+        progress.schedule = fs::read(part.schedule()).ok().and_then(|bytes| borsh::from_slice(&bytes).ok());
         let mut steps = tokio::time::interval(STEP);
         steps.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut host = Self {
             processes: plan.members.iter().map(|&member| Process::new(folder, member)).collect(),
             watcher: start_client(&venue, Vec::new(), 0, &Meter::default())?,
-            progress: Progress::default(),
+            progress,
             inflicted: Vec::new(),
             folder: folder.to_owned(),
             venue,
@@ -126,30 +131,25 @@ impl Host {
 
     /// Runs the plan's slots, waits for their proofs and evidence, and leaves this machine's part of the record.
     pub async fn run(mut self, slots: u64) -> Result<Part> {
-        let mut status = StatusLine::default();
+        let (mut status, part, company) = (StatusLine::default(), Part::of(&self.folder), self.plan.company.clone());
+        let has_recorder = self.plan.members.iter().any(|member| member.role == Role::Recorder);
+        let curtain = Curtain::raise(company.as_ref().filter(|_| has_recorder)).await?;
         let schedule = self.open(&mut status).await?;
+        write_atomically(&part.schedule(), &[&encode(&schedule)])?;
         let (first, last) = (schedule.close(Slot(0)), schedule.close(Slot(slots)));
         let before = self.measure_at(first, slots, &mut status).await?;
         let after = self.measure_at(last, slots, &mut status).await?;
 
-        let terms = self.venue.genesis.terms.clone();
-        let give_up = last + terms.span(CLOSING_PATIENCE_SLOTS).max(Duration::from_secs(60));
-        while let Some(awaited) = self.awaited(slots) {
-            if Time::now() > give_up {
-                status.say(format_args!("gave up waiting for {awaited}"));
-                break;
-            }
-            status.show(&format_args!("waiting for {awaited}"));
-            self.step().await?;
-        }
-        let (part, over) = (Part::of(&self.folder), Time::now());
-        while Time::now() < over + if part.fetching().exists() { FETCHING_PATIENCE } else { LINGER } {
-            status.show(&"waiting for the recorder");
-            self.step().await?;
+        let patience = self.venue.genesis.terms.span(CLOSING_PATIENCE_SLOTS).max(Duration::from_secs(60));
+        let give_up = Time::now() + patience;
+        match company.filter(|_| !has_recorder) {
+            Some(company) => self.await_leave(&company, give_up + PARTING_PATIENCE, &mut status).await?,
+            None => self.await_record(&curtain, give_up, &mut status).await?,
         }
 
         self.processes.iter_mut().for_each(Process::kill);
         for ((process, before), after) in self.processes.iter().zip(before).zip(after) {
+            part.retain("usage", process.member, |_| false)?;
             let mut usage = part.writer("usage", process.member)?;
             usage.serialize((after - before, process.peak_megabytes))?;
             usage.flush()?;
@@ -157,25 +157,74 @@ impl Host {
                 super::vault::copy(&process.folder(), &part.vault(process.member))?;
             }
         }
-        if self.plan.members.iter().any(|member| member.role == Role::Recorder) {
+        if has_recorder {
             part.keep(&self.folder.join("genesis.json"))?;
+        }
+        if self.plan.company.is_some() {
+            sync_tree(&part.0)?;
+        }
+        write_atomically(&part.finished(), &[])?;
+        if has_recorder && tokio::time::timeout(PARTING_PATIENCE, curtain.lower()).await.is_err() {
+            status.say(format_args!("some machine did not hear that the run is over"));
         }
         Ok(part)
     }
 
-    fn awaited(&self, slots: u64) -> Option<String> {
-        let is_playing = |it: &&Process| matches!(it.member.role, Role::Traders | Role::Makers) && !it.is_finished();
-        let awaited = self.progress.awaited(slots, &self.plan.faults, &self.venue.genesis.terms);
-        awaited.or_else(|| self.processes.iter().find(is_playing).map(|client| format!("{} to finish", client.member)))
+    /// Until every machine's clients have finished, and the recorder lacks nothing as of a later block.
+    async fn await_record(&mut self, curtain: &Curtain, give_up: Time, status: &mut StatusLine) -> Result<()> {
+        let (path, mut playing_at) = (Part::of(&self.folder).standing(), Time::now());
+        loop {
+            let elsewhere = curtain.playing().map(|machine| format!("the clients of machine {machine}"));
+            let playing = self.playing().map(|member| member.to_string()).or(elsewhere);
+            if playing.is_some() {
+                playing_at = Time::now();
+            }
+            let standing = fs::read(&path).ok().and_then(|bytes| serde_json::from_slice::<Standing>(&bytes).ok());
+            let lacking = match standing {
+                Some(Standing { at_micros, awaited }) if awaited.is_some() || at_micros > playing_at.0 => awaited,
+                _ => Some("the recorder's next block".into()),
+            };
+            let Some(awaited) = playing.map(|who| format!("{who} to finish")).or(lacking) else { return Ok(()) };
+            if Time::now() > give_up {
+                status.say(format_args!("gave up waiting for {awaited}"));
+                return Ok(());
+            }
+            status.show(&format_args!("waiting for {awaited}"));
+            self.tend_until(Time::now() + MEASURE_EVERY).await?;
+        }
+    }
+
+    /// Until the recorder's machine says that the run is over.
+    async fn await_leave(&mut self, company: &Company, give_up: Time, status: &mut StatusLine) -> Result<()> {
+        status.show(&"waiting for the recorder's machine");
+        loop {
+            let is_playing = self.playing().is_some();
+            if self.during(async { Ok(company.may_leave(is_playing).await) }).await? {
+                return Ok(());
+            }
+            if Time::now() > give_up {
+                status.say(format_args!("gave up waiting for the recorder's machine, at {}", company.address));
+                return Ok(());
+            }
+        }
+    }
+
+    fn playing(&self) -> Option<Member> {
+        self.processes.iter().find(|it| it.member.role.is_player() && !it.is_finished()).map(|it| it.member)
+    }
+
+    async fn tend_until(&mut self, moment: Time) -> Result<()> {
+        while Time::now() < moment {
+            self.step().await?;
+        }
+        Ok(())
     }
 
     /// Each process's processor time at `moment`. It is read often on the way, as a client may exit before then.
     async fn measure_at(&mut self, moment: Time, slots: u64, status: &mut StatusLine) -> Result<Vec<f64>> {
         loop {
             let next = moment.min(Time::now() + MEASURE_EVERY);
-            while Time::now() < next {
-                self.step().await?;
-            }
+            self.tend_until(next).await?;
             let seconds = self.processes.iter_mut().map(Process::measure).collect();
             if next == moment {
                 return Ok(seconds);

@@ -5,6 +5,7 @@ use std::net::TcpListener;
 use anyhow::{Context, Result, bail, ensure};
 use qm_primitives::NODES;
 
+use super::curtain::Company;
 use super::{Member, Role};
 
 const DEFAULT_FIRST_PORT: u16 = 7400;
@@ -91,6 +92,21 @@ impl Layout {
     /// Where a process runs.
     pub fn machine_of(&self, member: Member) -> Option<&Machine> {
         self.machines.iter().find(|machine| machine.members.contains(&member))
+    }
+
+    /// A machine's place in a recorded run on several. The recorder's listens on the port after its servers'.
+    pub fn company(&self, of: &Machine) -> Option<Company> {
+        let head = self.machine_of(Member { role: Role::Recorder, index: 0 }).filter(|_| self.machines.len() > 1)?;
+        let servers = head.members.iter().filter(|member| member.role.is_server()).count() as u16;
+        let numbered = || (0..).zip(&self.machines);
+        let others = || numbered().filter(|(_, machine)| machine.name != head.name);
+        let plays = |machine: &Machine| machine.members.iter().any(|member| member.role.is_player());
+        Some(Company {
+            address: format!("{}:{}", head.address, head.first_port + servers * PORTS_A_SERVER),
+            machine: numbered().find(|(_, machine)| machine.name == of.name)?.0,
+            others: others().map(|(number, _)| number).collect(),
+            players: others().filter(|(_, machine)| plays(machine)).map(|(number, _)| number).collect(),
+        })
     }
 
     /// The `host:port` of each server with this role.

@@ -41,6 +41,11 @@ impl Role {
         matches!(self, Self::Validator | Self::Node | Self::Relay)
     }
 
+    /// Whether it has accounts, and so outcomes to wait for.
+    pub fn is_player(self) -> bool {
+        matches!(self, Self::Traders | Self::Makers)
+    }
+
     /// How many a venue can have.
     pub fn counts(self) -> std::ops::RangeInclusive<usize> {
         match self {

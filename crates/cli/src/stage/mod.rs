@@ -1,11 +1,13 @@
 //! A staged venue: real servers, with simulated traders, makers and prices. `replay`, `up` and `demo` all run one.
 //!
 //! 1. [`prepare`] turns a [`Workload`] and a [`Layout`] into one folder for each machine.
-//! 2. A [`Host`] on each machine starts that machine's processes, and harms them by the slot clock. It learns the clock,
-//!    and when the run is over, from the ledger, so machines need no other channel.
+//! 2. A [`Host`] on each machine starts that machine's processes, and harms them by the slot clock. It learns the clock
+//!    from the ledger, and that the run is over from the recorder.
 //! 3. Each leaves its [`Part`] of the record.
 
 mod crowd;
+mod curtain;
+mod diary;
 mod faults;
 mod host;
 mod layout;

@@ -38,7 +38,7 @@ pub async fn perform(machine: &Path, member: Member) -> Result<()> {
             Role::Relay => server()?.run_relay().await,
             Role::Node => run_node(server()?, &plan, member).await,
             Role::Traders | Role::Makers | Role::Prices => crowd::play(&folder, member, &plan, &part, &meter).await,
-            Role::Recorder => recorder::record(folder.venue()?, plan.slots.unwrap_or(u64::MAX), &part, &meter).await,
+            Role::Recorder => recorder::record(folder.venue()?, &plan, &part, &meter).await,
         }
     };
     tokio::select! {
@@ -84,6 +84,7 @@ async fn run_node(server: Server, plan: &Plan, member: Member) -> Result<()> {
 }
 
 async fn save_counts(meter: &Meter, part: &Part, member: Member) -> Result<()> {
+    ["traffic", "sent"].into_iter().try_for_each(|table| part.retain(table, member, |_| true))?;
     let (mut traffic, mut sent) = (part.writer("traffic", member)?, part.writer("sent", member)?);
     let mut saved_bytes = 0;
     loop {

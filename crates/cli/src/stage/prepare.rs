@@ -1,6 +1,6 @@
 //! Writes the genesis file, and every process's folder.
 
-use std::fs;
+use std::fs::{self, File};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
@@ -14,8 +14,10 @@ use qm_protocol::{Blueprint, Keyring, Secrets, Terms, Venue};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
+use super::curtain::Company;
 use super::faults::stock_needed;
 use super::layout::Machine;
+use super::part::sync_tree;
 use super::{Cue, Fault, Layout, Member, Role, Workload};
 use crate::folder::{Config, Folder, read_text};
 
@@ -77,6 +79,8 @@ pub struct Plan {
     pub own_connections: bool,
     /// See [`Staging::count_traffic`].
     pub count_traffic: bool,
+    /// The other machines, if there are any.
+    pub company: Option<Company>,
 }
 
 impl Plan {
@@ -132,6 +136,7 @@ pub fn prepare(
             fault_phase: staging.fault_phase,
             own_connections: staging.own_connections,
             count_traffic: staging.count_traffic,
+            company: layout.company(machine),
         };
         plan.write(&folder)?;
         fs::write(folder.join("genesis.json"), &genesis)?;
@@ -144,6 +149,10 @@ pub fn prepare(
                 ..Config::default()
             };
             write_member(workload, layout, keyring, member, &config, &folder)?;
+        }
+        if plan.company.is_some() {
+            sync_tree(&folder)?;
+            File::open(into)?.sync_all()?;
         }
         Ok(folder)
     };

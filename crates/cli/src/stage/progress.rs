@@ -1,4 +1,4 @@
-//! How far a run has got, by the ledger's bulletins. Every machine reads the same ones, so all agree on when it is over.
+//! How far a run has got, by the ledger's bulletins.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -6,7 +6,7 @@ use std::fmt;
 use qm_client::Report;
 use qm_market::Slot;
 use qm_primitives::NODES;
-use qm_protocol::{Schedule, Terms, Verdict};
+use qm_protocol::{Bulletin, Schedule, Slashing, Terms, Verdict};
 
 use super::faults::harms;
 use super::{Fault, Member, Role};
@@ -34,19 +34,35 @@ impl Progress {
     pub fn note(&mut self, report: &Report) {
         match report {
             Report::Ready(committee) => self.schedule = Some(committee.schedule),
-            Report::Settled(settled) => {
-                self.decided = settled.slot.0 + 1;
-                self.is_idle = matches!(settled.verdict, Verdict::Refused(_));
-                if self.is_idle {
-                    self.refused += 1;
-                } else {
-                    self.unproved.insert(settled.slot);
-                }
-            }
+            Report::Settled(settled) => self.decide(settled.slot, &settled.verdict),
             Report::Proved(slot) => _ = self.unproved.remove(slot),
-            Report::Slashed(slashing) => *self.slashed.entry(slashing.node.index()).or_default() += slashing.amount,
+            Report::Slashed(slashing) => self.slash(slashing),
             _ => {}
         }
+    }
+
+    /// Takes in the ledger's next bulletin.
+    pub fn read(&mut self, bulletin: &Bulletin) {
+        match bulletin {
+            Bulletin::Verdict(slot, verdict) => self.decide(*slot, verdict),
+            Bulletin::Proved { slot, .. } => _ = self.unproved.remove(slot),
+            Bulletin::Slashed(slashing) => self.slash(slashing),
+            _ => {}
+        }
+    }
+
+    fn decide(&mut self, slot: Slot, verdict: &Verdict) {
+        self.decided = slot.0 + 1;
+        self.is_idle = matches!(verdict, Verdict::Refused(_));
+        if self.is_idle {
+            self.refused += 1;
+        } else {
+            self.unproved.insert(slot);
+        }
+    }
+
+    fn slash(&mut self, slashing: &Slashing) {
+        *self.slashed.entry(slashing.node.index()).or_default() += slashing.amount;
     }
 
     /// What a run of `slots` slots still waits for, in words.

@@ -1,7 +1,6 @@
-//! Keeps every block, and the proofs behind the last results.
+//! Keeps every block, and the proofs behind the last results, and says when the record is whole.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::fs;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,63 +10,103 @@ use qm_ledger::Ledger;
 use qm_market::Slot;
 use qm_net::{Meter, write_atomically};
 use qm_primitives::{Digest, Time};
-use qm_protocol::{Bulletin, RelayId, Venue, proof_digest};
+use qm_protocol::{Bulletin, Header, RelayId, Venue, proof_digest};
+use serde::{Deserialize, Serialize};
 
-use super::Part;
-use crate::observer::{Note, start_observer};
+use super::{Part, Plan, Progress};
+use crate::observer::{Note, start_observer_after};
 
 /// A record promises the proofs of ten.
 const KEPT_RESULTS: usize = 12;
 const FETCHES_AT_ONCE: usize = 4;
 const ASK_AGAIN: Duration = Duration::from_millis(500);
 
-/// Runs until it is killed.
-pub async fn record(venue: Arc<Venue>, slots: u64, part: &Part, meter: &Meter) -> Result<()> {
-    let record = Record(part.ledger());
-    let (mut blocks, mut observer) = (record.create()?, start_observer(&venue, meter)?);
-    let mut latest = VecDeque::<Vec<Digest>>::new();
-    // For each proof that is wanted: when to ask next, and which relay was asked last.
-    let mut wanted = BTreeMap::<Digest, (Time, Option<RelayId>)>::new();
-    let mut last_to_answer = RelayId(0);
+/// How whole the record is.
+#[derive(Serialize, Deserialize)]
+pub struct Standing {
+    /// The time of its last block.
+    pub at_micros: u64,
+    /// What it lacks, in words.
+    pub awaited: Option<String>,
+}
+
+/// What the blocks so far call for.
+struct Needs {
+    record: Record,
+    slots: u64,
+    progress: Progress,
+    /// The proofs behind each of the last results.
+    latest: VecDeque<Vec<Digest>>,
+    /// For each proof that is wanted: when to ask next, and which relay was asked last.
+    wanted: BTreeMap<Digest, (Time, Option<RelayId>)>,
+}
+
+/// Goes on from the blocks that an earlier life kept, and runs until it is killed.
+pub async fn record(venue: Arc<Venue>, plan: &Plan, part: &Part, meter: &Meter) -> Result<()> {
+    let (record, slots) = (Record(part.ledger()), plan.slots.unwrap_or(u64::MAX));
+    let (progress, latest, wanted) = Default::default();
+    let mut needs = Needs { record: record.clone(), slots, progress, latest, wanted };
+    let mut ledger = Ledger::new(venue.clone());
+    let mut blocks = record.reopen(|block| {
+        let is_next = block.certificate.header.height == ledger.height() + 1 && block.verify(&venue).is_ok();
+        if is_next {
+            let header = ledger.apply(&block.block).header;
+            needs.observe(&ledger, &header);
+        }
+        is_next
+    })?;
+    let (mut observer, mut last_to_answer) = (start_observer_after(ledger, meter)?, RelayId(0));
     loop {
         match observer.report().await? {
             Note::Block(followed) => {
                 let (block, ledger) = *followed;
                 blocks.append(&block)?;
-                for bulletin in &block.certificate.header.bulletins {
-                    if let Bulletin::Proved { slot, proof, .. } = *bulletin {
-                        latest.push_back(stock_proofs(&ledger, slot).chain([proof]).collect());
-                        latest.drain(..latest.len().saturating_sub(KEPT_RESULTS));
-                    }
-                }
-                // Fetching sooner would load the venue while it is being timed.
+                needs.observe(&ledger, &block.certificate.header);
                 if ledger.next_verdict().0 >= slots {
-                    let lacking = latest.drain(..).flatten().filter(|proof| !record.proof_path(proof).exists());
-                    lacking.for_each(|proof| _ = wanted.entry(proof).or_default());
+                    let lacking =
+                        needs.wanted.keys().next().map(|proof| format!("the recorder to fetch proof {proof}"));
+                    let awaited = needs.progress.awaited(slots, &plan.faults, &venue.genesis.terms).or(lacking);
+                    let standing = serde_json::to_vec(&Standing { at_micros: ledger.time().0, awaited })?;
+                    write_atomically(&part.standing(), &[&standing])?;
                 }
             }
             Note::Fetched(relay, digest, bytes)
-                if proof_digest(&bytes) == digest && wanted.remove(&digest).is_some() =>
+                if proof_digest(&bytes) == digest && needs.wanted.remove(&digest).is_some() =>
             {
                 last_to_answer = relay;
                 write_atomically(&record.proof_path(&digest), &[&bytes])?;
             }
-            Note::Skipped(height) => bail!("the recorder started too late: the blocks before {height} are gone"),
+            Note::Skipped(height) => bail!("the recorder was away too long: the blocks before {height} are gone"),
             Note::Fetched(..) | Note::Fetch(..) | Note::Submit(_) | Note::Ended(..) => {}
         }
         let now = Time::now();
-        let under_way = wanted.values().filter(|(due, _)| *due > now).count();
-        let mut due = Vec::from_iter(wanted.iter_mut().filter(|(_, (due, _))| *due <= now));
+        let under_way = needs.wanted.values().filter(|(due, _)| *due > now).count();
+        let mut due = Vec::from_iter(needs.wanted.iter_mut().filter(|(_, (due, _))| *due <= now));
         due.sort_by_key(|(_, (due, _))| *due);
         for (&digest, (due, asked)) in due.into_iter().take(FETCHES_AT_ONCE.saturating_sub(under_way)) {
             let relay = *asked.insert(asked.map_or(last_to_answer, |relay| RelayId(1 - relay.0)));
             observer.notes().send(Note::Fetch(relay, digest)).await?;
             *due = now + ASK_AGAIN;
         }
-        match (wanted.is_empty(), part.fetching().exists()) {
-            (true, true) => fs::remove_file(part.fetching())?,
-            (false, false) => fs::write(part.fetching(), [])?,
-            _ => {}
+    }
+}
+
+impl Needs {
+    /// `ledger` is at `header`.
+    fn observe(&mut self, ledger: &Ledger, header: &Header) {
+        let mut is_changed = false;
+        for bulletin in &header.bulletins {
+            self.progress.read(bulletin);
+            is_changed |= matches!(bulletin, Bulletin::Proved { .. } | Bulletin::Verdict(..));
+            if let Bulletin::Proved { slot, proof, .. } = *bulletin {
+                self.latest.push_back(stock_proofs(ledger, slot).chain([proof]).collect());
+                self.latest.drain(..self.latest.len().saturating_sub(KEPT_RESULTS));
+            }
+        }
+        // Fetching sooner would load the venue while it is being timed.
+        if is_changed && ledger.next_verdict().0 >= self.slots {
+            let lacking = self.latest.iter().flatten().filter(|proof| !self.record.proof_path(proof).exists());
+            self.wanted = lacking.map(|proof| (*proof, self.wanted.get(proof).copied().unwrap_or_default())).collect();
         }
     }
 }
