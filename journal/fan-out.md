@@ -19,8 +19,10 @@ A table of 40,000 packets, on one core, best of 15:
 Nodes, validators and relays each build this tree while traders wait, so 52 more bytes for a tenth of the time is a good trade.
 The words are masked, so a neighbour's show nothing. Outcomes and fingerprints are paged in the same way (`Pages`).
 
-Sixteen neighbours on one link then have the very same path, and we could send and check it once. We do not: real traders are on
-links of their own, and a replay that shared paths would measure something else.
+Sixteen neighbours on one link then have the very same page and path. At first we sent and checked it for each of them, so that a replay's
+relays would send what they would to traders on links of their own. But that is 23 MB from each relay between the votes and the outcome, which at the
+150 to 200 MB/s of our machines is by itself over 100 ms. **A link now gets each page once**: 1.5 MB, if its accounts are neighbours. A broker gains as
+much as a replay does. A trader on its own link gains nothing, so only a run with `--own-connections` shows what relays cost for those.
 
 ## Sending before it is final
 A path can be checked before anybody has signed its root. So a client keeps what it is shown under the root that it leads to, and a

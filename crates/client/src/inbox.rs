@@ -11,10 +11,9 @@ use qm_mpc::{Purpose, Revealed, Reveals};
 use qm_primitives::{Digest, NODES, NodeId, Paging, Signed};
 use qm_proof::SlotCommitments;
 use qm_protocol::{Openings, PacketTable, PacketWords, Receipt, RelayId, Subject, Venue, Verdict};
-use rayon::prelude::*;
 
 use crate::RelayFault;
-use crate::keys::{Epochs, GRAIN, Wallet};
+use crate::keys::{Epochs, Wallet};
 
 /// A slot has a root for each node's packets and the seal's, for a few attempts' outcomes, and for its fingerprints.
 const MOST_ROOTS: usize = NODES + 1 + 4 + 1;
@@ -121,7 +120,7 @@ impl Inbox {
         Ok(())
     }
 
-    /// Checks each account's own path, unless the other relay has already shown the same.
+    /// Checks the path of each page that an account is on, unless the other relay has already shown the same.
     pub fn take_openings(
         &mut self,
         relay: RelayId,
@@ -141,26 +140,26 @@ impl Inbox {
         let empty = || Shown { bytes: vec![0; places.starts[accounts]], has: vec![false; accounts] };
         let Shown { bytes, has } = self.shown.entry(key).or_insert_with(empty);
 
-        // Hands each new account its own opening, and its own stretch of `bytes` to write to.
-        let (mut work, mut unread, mut rest, mut passed) = (Vec::new(), &openings.bytes[..], &mut bytes[..], 0);
-        for &account in &openings.accounts {
-            let index = wallet.index_of(account).filter(|&index| index < accounts).ok_or(RelayFault::Path)?;
-            let (length, kept) = (places.paging.opening_bytes(&places.stretches[index]), places.kept(index));
-            let opening = unread.split_off(..length).ok_or(RelayFault::Path)?;
-            kept.start.checked_sub(passed).and_then(|gap| rest.split_off_mut(..gap)).ok_or(RelayFault::Path)?;
-            let stretch = rest.split_off_mut(..kept.len()).ok_or(RelayFault::Path)?;
-            passed = kept.end;
-            if !has[index] {
-                work.push((index, opening, stretch));
+        let index_of = |&account| wallet.index_of(account).filter(|&index| index < accounts);
+        let named: Option<Vec<_>> = openings.accounts.iter().map(index_of).collect();
+        let named = named.filter(|named| named.is_sorted_by(|a, b| a < b)).ok_or(RelayFault::Path)?;
+        let (mut rest, mut unread, mut shown) = (&named[..], &openings.bytes[..], Vec::new());
+        for (joined, count) in places.paging.join(named.iter().map(|&index| places.stretches[index].clone())) {
+            let neighbours = rest.split_off(..count).ok_or(RelayFault::Path)?;
+            let opening = unread.split_off(..places.paging.opening_bytes(&joined)).ok_or(RelayFault::Path)?;
+            if neighbours.iter().all(|&index| has[index]) {
+                continue;
+            }
+            shown.resize(joined.len(), 0);
+            if !places.paging.check(&openings.root, &joined, opening, &mut shown) {
+                return Err(RelayFault::Path);
+            }
+            for &index in neighbours {
+                let stretch = &places.stretches[index];
+                bytes[places.kept(index)].copy_from_slice(&shown[stretch.start - joined.start..][..stretch.len()]);
+                has[index] = true;
             }
         }
-        let check = |(index, opening, stretch): &mut (usize, &[u8], &mut [u8])| {
-            places.paging.check(&openings.root, &places.stretches[*index], opening, stretch)
-        };
-        if !work.par_iter_mut().with_min_len(GRAIN).all(check) {
-            return Err(RelayFault::Path);
-        }
-        work.iter().for_each(|&(index, ..)| has[index] = true);
         Ok(())
     }
 

@@ -46,6 +46,23 @@ impl Paging {
         self.pages_of(stretch).len() * self.page_and_path_bytes()
     }
 
+    /// Joins each run of stretches that share pages into one, so that no page of theirs need be opened twice. Also
+    /// says how many stretches each joins.
+    pub fn join(self, stretches: impl IntoIterator<Item = Range<usize>>) -> Vec<(Range<usize>, usize)> {
+        let mut joined: Vec<(Range<usize>, usize)> = Vec::new();
+        for next in stretches {
+            match joined.last_mut() {
+                Some((last, count))
+                    if last.end <= next.start && self.pages_of(&next).start < self.pages_of(last).end =>
+                {
+                    (last.end, *count) = (next.end, *count + 1);
+                }
+                _ => joined.push((next, 1)),
+            }
+        }
+        joined
+    }
+
     /// Whether `opening` shows a stretch under `root`. If it does, `shown`, which is as long as the stretch, holds it.
     #[must_use]
     pub fn check(self, root: &Digest, stretch: &Range<usize>, opening: &[u8], shown: &mut [u8]) -> bool {
@@ -106,6 +123,13 @@ impl Pages {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_stretches_that_share_a_page_are_joined() {
+        let paging = Paging { page_bytes: 12, total_bytes: 100 };
+        let joined = paging.join([0..4, 8..12, 12..16, 20..30, 30..34, 60..64, 0..4]);
+        assert_eq!(joined, [(0..12, 2), (12..34, 3), (60..64, 1), (0..4, 1)]);
+    }
 
     #[test]
     fn an_opening_shows_its_own_stretch_and_no_byte_of_it_can_change() {

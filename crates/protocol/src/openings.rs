@@ -22,7 +22,7 @@ pub enum Subject {
     Fingerprints,
 }
 
-/// Some accounts' stretches of one string, each with its own path.
+/// Some accounts' stretches of one string, with their paths.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Openings {
     /// The slot.
@@ -33,7 +33,7 @@ pub struct Openings {
     pub root: Digest,
     /// In order.
     pub accounts: Vec<Account>,
-    /// Their openings, end to end.
+    /// The openings of their [joined](Paging::join) stretches, end to end.
     pub bytes: Vec<u8>,
 }
 
@@ -78,8 +78,10 @@ impl Openings {
     ) -> Self {
         let placed = |account| Some((account, subject.stretch(venue, account)?));
         let (accounts, stretches): (Vec<_>, Vec<_>) = accounts.into_iter().filter_map(placed).unzip();
-        let mut bytes = Vec::with_capacity(stretches.iter().map(|stretch| pages.paging().opening_bytes(stretch)).sum());
-        stretches.iter().for_each(|stretch| pages.open(stretch, &mut bytes));
+        let (paging, mut bytes) = (pages.paging(), Vec::new());
+        let joined = paging.join(stretches);
+        bytes.reserve(joined.iter().map(|(stretch, _)| paging.opening_bytes(stretch)).sum());
+        joined.iter().for_each(|(stretch, _)| pages.open(stretch, &mut bytes));
         Self { slot, subject, root: pages.root(), accounts, bytes }
     }
 }
