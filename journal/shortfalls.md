@@ -37,7 +37,7 @@ one run of `two-down` refused nothing, and its slowest 1% was 3,976 ms. Next, in
   stopped before the recorder had its proofs. They now wait for it.
 - With two of four validators' disks lost, the ledger does not start again.
 - The 20,000 schedules ran once, at 5d623ba, and 11 failed. Their causes are fixed, and only 500 have run since.
-- The simulator's rounds are too short for stripes, and its consensus is a model. Stripes have four tests of their own, and every real replay.
+- The simulator's consensus is a model, and its striped rounds are one chunk long. Longer ones have four tests of their own, and every real replay.
 - The capture test predates the allocator, the hush and the stripes, and does not cover the trader's daemon.
 - The fuzzers ran for two or three minutes each. The `node` target saw about 300 inputs.
 - A node's memory rose from 4.4 to 6.8 GB, and from 4.8 to 7.7 GB, in two runs of ten minutes at full size. We think that is the allocator's lists filling, which stops at 4 GB, and did not show it.

@@ -12,10 +12,12 @@ pub const STATE_PREFIX: &str = "state-";
 pub struct Config {
     /// How many slots a proof is kept for.
     pub keep_proofs_slots: u64,
+    /// The shortest round that it sends in stripes.
+    pub striped_from_words: usize,
 }
 
 impl Default for Config {
     fn default() -> Self {
-        Self { keep_proofs_slots: 300 }
+        Self { keep_proofs_slots: 300, striped_from_words: qm_mpc::STRIPED_FROM_WORDS }
     }
 }

@@ -178,6 +178,7 @@ impl Cast {
             Role::Node(_) | Role::Newcomer(_) => {
                 let mut config = qm_node::Config::default();
                 config.keep_proofs_slots = plan.history_slots.unwrap_or(config.keep_proofs_slots);
+                config.striped_from_words = plan.striped_from_words;
                 let core = Node::new(venue, secrets, disk, config, entropy);
                 self.launch(world, plan, role, core.expect("a disk in memory can be read"));
             }

@@ -16,6 +16,9 @@ use crate::{Demand, Role};
 /// The length of a slot.
 pub(crate) const SLOT_MS: u64 = 1000;
 
+/// As in a real venue, a run then has rounds of both kinds.
+const STRIPED_FROM_WORDS: usize = 64;
+
 /// All that decides a run.
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -41,6 +44,8 @@ pub struct Plan {
     pub catch_all: bool,
     /// Whether tapes are long enough to be opened in slices, as they are in a real venue. That is slower.
     pub sliced_tapes: bool,
+    /// The shortest round that nodes send in stripes. The tiny market has none of the usual length.
+    pub striped_from_words: usize,
     /// A planted bug: a process that starts again draws the same random numbers as before.
     pub stale_entropy: bool,
     /// In any order. Those of one role must not overlap.
@@ -123,6 +128,7 @@ impl Plan {
             tapped: false,
             catch_all: false,
             sliced_tapes: false,
+            striped_from_words: STRIPED_FROM_WORDS,
             stale_entropy: false,
             faults: Vec::new(),
         }

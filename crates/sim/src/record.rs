@@ -7,9 +7,9 @@ use qm_audit::{Clerk, Dossier};
 use qm_client::{Report, Settled};
 use qm_ledger::{Applied, Attempt, Ledger, Rejection};
 use qm_market::{Account, Balances, Order, Slot, TraderId};
-use qm_mpc::JobId;
+use qm_mpc::{JobId, Payload};
 use qm_primitives::{Digest, NodeSet, Time};
-use qm_protocol::{Block, Bulletin, Failure, FinalBlock, Slashing, Task, Verdict};
+use qm_protocol::{Block, Bulletin, Failure, FinalBlock, LedgerMessage, Message, Slashing, Task, Verdict};
 
 use crate::world::Transmission;
 use crate::{Broken, Plan, Role};
@@ -50,6 +50,8 @@ pub struct Record {
     pub finished_in: BTreeMap<Slot, Slot>,
     /// The slot in which each tape's making was opened, and whether it stalled with nobody saying that it was spoilt.
     pub makings: BTreeMap<JobId, (Slot, bool)>,
+    /// How many stripes with any words in them nodes sent.
+    pub stripes: usize,
     /// How many demands the ledger took.
     pub demands: usize,
     /// How many times it replayed the making of a tape.
@@ -75,6 +77,7 @@ impl Record {
             provers: BTreeMap::new(),
             finished_in: BTreeMap::new(),
             makings: BTreeMap::new(),
+            stripes: 0,
             demands: 0,
             replays: 0,
             invalid: 0,
@@ -134,8 +137,18 @@ impl Record {
         }
     }
 
-    /// Takes any block that a validator or relay has sent.
-    pub(crate) fn file_evidence(&mut self, block: &FinalBlock) {
+    /// Takes any message that is sent.
+    pub(crate) fn overhear(&mut self, message: &Message) {
+        match message {
+            Message::Ledger(LedgerMessage::Block(block)) => self.file_evidence(block),
+            Message::Work(_, qm_mpc::Message::Part(_, part)) => {
+                self.stripes += usize::from(matches!(&part.payload, Payload::Stripe(words) if !words.is_empty()));
+            }
+            _ => {}
+        }
+    }
+
+    fn file_evidence(&mut self, block: &FinalBlock) {
         if block.certificate.header.height == self.filed_height + 1 && block.verify(self.ledger.venue()).is_ok() {
             self.filed_height += 1;
             self.dossiers.extend(self.clerk.observe(block));

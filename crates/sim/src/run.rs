@@ -10,7 +10,7 @@ use qm_client::Command;
 use qm_ledger::Ledger;
 use qm_market::Slot;
 use qm_primitives::{Time, remembering_checks};
-use qm_protocol::{LedgerMessage, Message, Schedule};
+use qm_protocol::Schedule;
 
 use crate::cast::Cast;
 use crate::flow::Flow;
@@ -226,9 +226,7 @@ impl Run {
         for happening in self.world.run_until(end.min(self.ordering.wake_at())) {
             match happening {
                 Happening::Sent(machine, message) => {
-                    if let Message::Ledger(LedgerMessage::Block(block)) = &*message {
-                        self.record.file_evidence(block);
-                    }
+                    self.record.overhear(&message);
                     self.wire.see(&self.record, self.cast.roles()[machine.0], &message);
                 }
                 Happening::Halt(machine, why) => self.record.halts.push((self.cast.roles()[machine.0], why)),

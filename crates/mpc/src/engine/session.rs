@@ -8,7 +8,7 @@ use std::time::Duration;
 use qm_primitives::{Digest, NodeId, NodeSet, Signed, SigningKey, Time};
 
 use super::exchange::{Exchange, Shared};
-use super::{Committee, Crew, Fault, Header, JobId, Link, Message, Part};
+use super::{Committee, Crew, Fault, Header, JobId, Link, Message, Part, STRIPED_FROM_WORDS};
 use crate::{Demand, Evidence};
 
 /// A running program.
@@ -29,8 +29,18 @@ pub struct Setup {
     pub crew: Crew,
     /// How long to wait before asking.
     pub patience: Patience,
+    /// The shortest round that this node sends in stripes. Members need not agree on it.
+    pub striped_from_words: usize,
     /// Set if the job looks into another. Its crew must then be vouched.
     pub inquiry: Option<Inquiry>,
+}
+
+impl Setup {
+    /// An ordinary job, with the usual patience.
+    pub fn new(committee: Arc<Committee>, me: NodeId, key: SigningKey, job: JobId, crew: Crew) -> Self {
+        let (patience, striped_from_words) = (Patience::default(), STRIPED_FROM_WORDS);
+        Self { committee, me, key, job, crew, patience, striped_from_words, inquiry: None }
+    }
 }
 
 /// A failed whole-crew job, whose program is to be run again on the same inputs.

@@ -20,7 +20,7 @@ use crate::{lagrange, point};
 
 const STRIPES: usize = (NODES - 1) / 2;
 /// A shorter round is over sooner if it waits for two peers than for six.
-const SHORTEST_WORDS: usize = 8 * CHUNK_WORDS;
+pub const STRIPED_FROM_WORDS: usize = 8 * CHUNK_WORDS;
 
 /// The peer that is `steps` before `node` in the ring.
 fn before(node: NodeId, steps: usize) -> NodeId {
@@ -43,7 +43,7 @@ impl Setup {
 
     /// The stripe of its `shares` that this node sends `to`, if the round is one that is striped.
     pub(super) fn stripe(&self, to: NodeId, shares: &Words) -> Option<Payload> {
-        let is_striped = self.may_stripe() && shares.len() >= SHORTEST_WORDS;
+        let is_striped = self.may_stripe() && shares.len() >= self.striped_from_words;
         let stripe = (0..STRIPES).find(|&stripe| is_striped && senders(to, stripe).contains(&self.me))?;
         Some(Payload::Stripe(shares[range(shares.len(), stripe)].to_vec().into()))
     }

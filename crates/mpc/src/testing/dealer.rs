@@ -97,8 +97,7 @@ impl Dealer {
 
     /// A node's setup for a job.
     pub fn setup(&self, me: NodeId, job: JobId, crew: Crew) -> Setup {
-        let (committee, key) = (self.committee.clone(), self.identities[me.index()].clone());
-        Setup { committee, me, key, job, crew, patience: Patience::default(), inquiry: None }
+        Setup::new(self.committee.clone(), me, self.identities[me.index()].clone(), job, crew)
     }
 
     /// Starts `program` at every member of a crew.

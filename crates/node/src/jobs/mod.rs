@@ -168,7 +168,9 @@ fn member(
 ) -> Option<Member> {
     let (patience, stall) = patience(cx.slots(1), urgency);
     let (committee, key) = (Arc::new(cx.ledger.signers(job.epoch)?), cx.own.secrets.identity.clone());
-    let setup = Setup { committee, me: cx.seat, key, job: job.id, crew: job.crew, patience, inquiry };
+    let striped_from_words = cx.own.config.striped_from_words;
+    let setup =
+        Setup { patience, striped_from_words, inquiry, ..Setup::new(committee, cx.seat, key, job.id, job.crew) };
     let (accusations, accused) = mpsc::channel();
     let bench = Bench { venue: cx.own.venue.clone(), keys, job: job.clone(), accusations };
     Some(Member::new(job, Session::new(setup, |link| bench.play(link, plan)), accused, stall))

@@ -88,6 +88,17 @@ fn a_shirker_is_slashed_for_a_run_that_finishes_slots_late() {
 }
 
 #[test]
+fn a_liar_is_caught_and_costs_no_slot_whether_all_rounds_are_striped_or_some_or_none() {
+    let stripes = [0, Plan::calm(19, 4).striped_from_words, usize::MAX].map(|striped_from_words| {
+        let plan = Plan { striped_from_words, ..Plan::calm(19, 4) };
+        let record = costs_no_slot(&attack(plan, Role::nodes([3]), Misbehaviour::Lie));
+        assert_eq!(offences(&record), [(3, Offence::WrongShare)]);
+        record.stripes
+    });
+    assert!(stripes[0] > stripes[1] && stripes[1] > 0 && stripes[2] == 0, "{stripes:?}");
+}
+
+#[test]
 fn nothing_is_demanded_in_a_calm_venue() {
     assert_eq!(costs_no_slot(&Plan::calm(6, 6)).demands, 0);
 }
