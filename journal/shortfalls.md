@@ -48,6 +48,5 @@ one run of `two-down` refused nothing, and its slowest 1% was 3,976 ms. Next, in
 - `Links::send` exempts fetches from the hush by name, and `driver::lane` sorts messages by name too. One function should give both answers.
 
 ## Use
-- A relay gives indicative quotes to 256 traders a slot. The rest are told that there are none.
 - The systemd units and the upgrade procedure were never run. `audit --follow` has no metrics.
 - Makers' rule updates can be dropped, unannounced, during a ledger stall of over 20 s.

@@ -2,7 +2,6 @@
 
 use std::io::IsTerminal;
 use std::net::SocketAddr;
-use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,9 +29,6 @@ pub const CONSOLE_ADDRESS: &str = "127.0.0.1:7702";
 pub const FIX_ADDRESS: &str = "127.0.0.1:7703";
 pub const FIX_NAME: &str = "QUILLMARK";
 
-/// Relays serve 256 sets of quotes in a slot, and makers need theirs in every one.
-const TRADER_QUOTES_EVERY_SLOTS: NonZeroU32 = NonZeroU32::new(5).expect("it is not zero");
-
 /// What a trader's daemon and a maker's have in common.
 #[derive(clap::Args)]
 pub struct Premises {
@@ -56,9 +52,6 @@ pub struct Premises {
 pub struct RunTrader {
     #[command(flatten)]
     pub premises: Premises,
-    /// Fetch the indicative quotes this often, whether or not anybody looks
-    #[arg(long, default_value_t = TRADER_QUOTES_EVERY_SLOTS)]
-    pub quotes_every_slots: NonZeroU32,
     /// Also accept FIX 4.4, at 127.0.0.1:7703 or at this address. A Logon's Password is the token
     #[arg(long, value_name = "ADDRESS", num_args = 0..=1, default_missing_value = FIX_ADDRESS)]
     pub fix: Option<String>,
@@ -125,7 +118,7 @@ impl Premises {
         Ok(listener)
     }
 
-    async fn open(&self, usual_address: &str, quotes_every_slots: NonZeroU32) -> Result<Opened> {
+    async fn open(&self, usual_address: &str) -> Result<Opened> {
         let folder = Folder(self.folder.clone());
         let (config, venue, secrets) = (folder.config()?, folder.venue()?, folder.secrets()?);
         let address = self.listen.as_deref().or(config.listen.as_deref()).unwrap_or(usual_address);
@@ -135,8 +128,7 @@ impl Premises {
         let account = find_account(&venue, &secrets).await?;
         let relays = if self.relays.is_empty() { usual_relays(&venue, account) } else { self.relays.clone() };
         let relays = relays.into_iter().map(RelayId).collect();
-        let setup =
-            Setup { venue, secrets, folder: folder.data(), relays, quotes_every_slots, meter: Meter::default() };
+        let setup = Setup { venue, secrets, folder: folder.data(), relays, meter: Meter::default() };
         Ok(Opened { account, setup, access: Access { token, names: self.host_names.clone() }, listener })
     }
 
@@ -177,8 +169,7 @@ impl Premises {
 
 impl RunTrader {
     pub async fn start(&self) -> Result<(Serving, Desk)> {
-        let Opened { account, setup, access, listener } =
-            self.premises.open(TRADER_ADDRESS, self.quotes_every_slots).await?;
+        let Opened { account, setup, access, listener } = self.premises.open(TRADER_ADDRESS).await?;
         let Account::Trader(trader) = account else { bail!("that is the key of {account}: run `quillmark maker`") };
         let (venue, meter) = (setup.venue.clone(), setup.meter.clone());
         let fix =
@@ -205,7 +196,7 @@ impl RunTrader {
 
 impl RunMaker {
     pub async fn start(&self) -> Result<(Serving, Maker)> {
-        let Opened { account, setup, access, listener } = self.premises.open(MAKER_ADDRESS, NonZeroU32::MIN).await?;
+        let Opened { account, setup, access, listener } = self.premises.open(MAKER_ADDRESS).await?;
         let Account::Maker(id) = account else { bail!("that is the key of {account}: run `quillmark trader`") };
         let (venue, meter) = (setup.venue.clone(), setup.meter.clone());
         let file = self.rules.clone().or(Some(self.premises.folder.join("rules.toml")).filter(|file| file.exists()));

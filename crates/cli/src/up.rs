@@ -1,6 +1,5 @@
 //! `quillmark up`: a whole venue on this machine.
 
-use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -88,7 +87,6 @@ impl Up {
         let mut console = console.start().await?;
         let trader = RunTrader {
             premises: premises("trader", TRADER_ADDRESS),
-            quotes_every_slots: NonZeroU32::MIN,
             fix: Some(free_or_any(FIX_ADDRESS)),
             fix_name: FIX_NAME.into(),
         };

@@ -67,7 +67,7 @@ async fn start_venue(folder: &Path) -> Child {
 
 fn start_daemon(home: &Path) -> Child {
     let mut trader = Command::new(PROGRAM);
-    trader.arg("trader").arg(home).args("--listen 127.0.0.1:0 --fix 127.0.0.1:0 --quotes-every-slots 1".split(' '));
+    trader.arg("trader").arg(home).args("--listen 127.0.0.1:0 --fix 127.0.0.1:0".split(' '));
     trader.kill_on_drop(true).spawn().unwrap()
 }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use qm_market::{Account, Board, MakerId, Order, OrderError, Outcome, Rule, RuleError, Slot, TraderId};
 use qm_primitives::{Digest, Time, Word};
-use qm_protocol::{Committee, Grievance, RelayId, Slashing, Transaction, Verdict, ViewingKeys};
+use qm_protocol::{Committee, Grievance, RelayId, Slashing, Ticker, Transaction, Verdict, ViewingKeys};
 
 use crate::keys::KeyWork;
 
@@ -86,7 +86,9 @@ pub enum Report {
     Submitted(Digest),
     /// A relay says that the transaction with this hash will never be applied. That is only its word.
     Rejected(Digest, String),
-    /// The quotes that were in force in a slot, if [`Config::board_every_slots`](crate::Config) asks for them.
+    /// The best prices of half the assets. With two relays both halves come in each slot, and with one they take turns.
+    Ticker(Ticker),
+    /// All the quotes that were in force in a slot, if [`Config::boards`](crate::Config) asks for them.
     Board(Slot, Arc<Board>),
     /// An account's viewing keys, for every committee that the client has heard of.
     ViewingKeys(ViewingKeys),
@@ -182,8 +184,6 @@ pub enum Trouble {
     Complaint { relay: RelayId, complaint: Grievance },
     #[error("this machine's clock is behind the ledger's, so its packets would be late and are not sent")]
     Clock,
-    #[error("no relay sent the latest quotes, as each serves only so many traders in a slot. Orders are not affected")]
-    NoQuotes,
     #[error("the disk failed, so a restart may forget orders that were not in their slots: {0}")]
     Disk(String),
     #[error("slot {0} holds a packet of {1} that this client did not send: another has its keys")]

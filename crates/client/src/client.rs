@@ -1,7 +1,6 @@
 //! The client's core: its links, its commands, and the two fixed points of each slot at which it acts.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +8,7 @@ use qm_market::{Account, MakerId, Order, Rule, Slot, TraderId};
 use qm_primitives::{Signature, Time, VerifyingKey};
 use qm_protocol::{ACCOUNTS_PER_MESSAGE, Action, Core, Disk, Event, LedgerMessage, MOST_NAMED, Mandate, Message};
 use qm_protocol::{
-    Peer, Position, RelayId, Rules, Schedule, Secrets, Subject, ToRelay, Transaction, Venue, ViewingKeys,
+    Half, Peer, Position, RelayId, Rules, Schedule, Secrets, Subject, ToRelay, Transaction, Venue, ViewingKeys,
 };
 use rayon::prelude::*;
 
@@ -17,6 +16,7 @@ use crate::inbox::{Inbox, Places};
 use crate::journal::Journal;
 use crate::keys::{EpochKeys, Epochs, GRAIN, KeyWork, Wallet};
 use crate::outbox::{Outbox, Sent};
+use crate::quotes::Quoted;
 use crate::{Command, Declined, Note, Out, Report, Trouble};
 
 /// The most transactions that wait for a link to come up.
@@ -35,15 +35,15 @@ pub struct Config {
     /// last, and so gets each exactly once whatever has happened to the client's disk. Without it the client goes on
     /// from where its disk says, or else from the present.
     pub resume: Option<Slot>,
-    /// Fetches the quotes in every slot whose number is a multiple of this.
-    pub board_every_slots: Option<NonZeroU32>,
+    /// Fetches every slot's rules in full, which a maker needs to price its fills. Relays send them to makers alone.
+    pub boards: bool,
     /// Sends orders that are out of the venue's bounds, for it to answer `invalid`, rather than declining them.
     pub send_invalid_orders: bool,
 }
 
 impl Default for Config {
     fn default() -> Self {
-        Self { relays: vec![RelayId(0), RelayId(1)], resume: None, board_every_slots: None, send_invalid_orders: false }
+        Self { relays: vec![RelayId(0), RelayId(1)], resume: None, boards: false, send_invalid_orders: false }
     }
 }
 
@@ -87,9 +87,7 @@ pub struct Client {
     pub(crate) slashings: BTreeSet<u64>,
     /// The latest time in any certificate.
     pub(crate) ledger_time: Time,
-    pub(crate) last_board: Option<Slot>,
-    /// The first slot in which it asked for quotes, if none have come since.
-    pub(crate) board_asked: Option<Slot>,
+    pub(crate) quoted: Quoted,
     /// When the journal should next be brought up to date.
     pub(crate) flush_at: Option<Time>,
     /// When to ask the relays again, until there is a clock.
@@ -154,8 +152,7 @@ impl Client {
             unproved: BTreeMap::new(),
             slashings: BTreeSet::new(),
             ledger_time: Time(0),
-            last_board: None,
-            board_asked: None,
+            quoted: Quoted::default(),
             flush_at: None,
             ask_at: Time(0),
             unsent: Vec::new(),
@@ -178,14 +175,20 @@ impl Client {
         out.extend(carry.map(|message| Action::Send(vec![Peer::Relay(relay)], Message::ToRelay(message))));
     }
 
-    pub(crate) fn position(&self, board: bool) -> Message {
-        Message::ToRelay(ToRelay::Position(Position {
+    pub(crate) fn send_positions(&self, out: &mut Out) {
+        out.extend(self.relays.iter().filter(|(_, state)| state.up).map(|(&relay, _)| self.position(relay)));
+    }
+
+    fn position(&self, relay: RelayId) -> Action<Note> {
+        let position = Position {
             accounts: self.wallet.accounts.len() as u32,
             epochs: self.epochs.known().map(|committee| committee.epoch).collect(),
             next: self.clock.map(|_| self.next).or(self.resume_from()),
             unproved: self.unproved.keys().copied().take(MOST_NAMED).collect(),
-            board,
-        }))
+            board: self.config.boards,
+            half: Half::First.after(self.relays.range(..relay).count() as u64),
+        };
+        Action::Send(vec![Peer::Relay(relay)], Message::ToRelay(ToRelay::Position(position)))
     }
 
     /// The slot to report first, unless that is the present one.
@@ -199,7 +202,7 @@ impl Client {
         out.push(report(Report::Link(relay, up)));
         if up {
             self.introduce(relay, out);
-            out.push(Action::Send(vec![Peer::Relay(relay)], self.position(false)));
+            out.push(self.position(relay));
             for (_, rules) in self.recent_rules.values().flatten().filter(|it| it.0 + RULES_IN_DOUBT > self.ledger_time)
             {
                 out.push(Action::Send(vec![Peer::Relay(relay)], Message::Ledger(LedgerMessage::Submit(rules.clone()))));
@@ -281,7 +284,7 @@ impl Client {
         let Some(Clock { schedule, .. }) = self.clock else {
             self.ask_at = now + Duration::from_millis(self.venue.genesis.terms.slot_ms.into());
             self.relays.values_mut().for_each(|state| (state.faults, state.remarks) = (0, 0));
-            return self.to_relays(self.position(false), out);
+            return self.send_positions(out);
         };
         if now >= schedule.send_time(self.outbox.slot()) {
             self.send(now, schedule, out);

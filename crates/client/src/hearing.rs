@@ -1,7 +1,6 @@
 //! Checking what the relays send. A relay that sends something wrong is named, and after a few such things is not
 //! listened to until the next slot, so it cannot keep the client busy.
 
-use qm_ledger::Quotes;
 use qm_market::Slot;
 use qm_primitives::Time;
 use qm_protocol::{
@@ -72,7 +71,8 @@ impl Client {
                 self.inboxes.entry(slot).or_default().offer_nonces(relay, nonces);
             }
             ToClient::Receipts(..) | ToClient::Openings(_) | ToClient::Nonces(..) => {}
-            ToClient::Quotes(certificate, encoded) => self.take_quotes(&certificate, &encoded, out)?,
+            ToClient::Quotes(certificate, encoded) => self.take_board(&certificate, &encoded, out)?,
+            ToClient::Ticker(ticker) => self.quoted.take_ticker(ticker, out)?,
             ToClient::KeptFrom(slot) => {
                 let state = self.relays.entry(relay).or_default();
                 state.kept_from = Some((slot, state.kept_from.map_or(now, |(_, since)| since)));
@@ -108,6 +108,7 @@ impl Client {
             Bulletin::Proved { slot, .. } => {
                 (self.wants(*slot) || self.unproved.contains_key(slot)) && lacks(slot, |it| it.commitments.is_some())
             }
+            Bulletin::Ticker(slot, _) => self.quoted.is_news(*slot),
             Bulletin::Slashed(_) => !self.slashings.contains(&height),
             Bulletin::Sealed { .. } | Bulletin::Demanded(..) | Bulletin::Absent(..) | Bulletin::Accused(_) => false,
         }
@@ -137,6 +138,7 @@ impl Client {
                 Bulletin::Proved { slot, commitments, .. } => {
                     self.inboxes.entry(*slot).or_default().commitments = Some(*commitments);
                 }
+                Bulletin::Ticker(slot, halves) => self.quoted.name(*slot, *halves),
                 Bulletin::Slashed(slashing) => out.push(report(Report::Slashed(slashing.clone()))),
                 Bulletin::Sealed { .. } | Bulletin::Demanded(..) | Bulletin::Absent(..) | Bulletin::Accused(_) => {}
             }
@@ -149,22 +151,6 @@ impl Client {
         }
         self.hear_time(now, header.time, out);
         self.epochs.provide(self.next, &self.venue, &self.wallet, out);
-        Ok(())
-    }
-
-    fn take_quotes(&mut self, certificate: &Certificate, encoded: &[u8], out: &mut Out) -> Result<(), RelayFault> {
-        let last_seal = certificate.header.bulletins.iter().rev().find_map(|bulletin| match *bulletin {
-            Bulletin::Sealed { slot, quotes, .. } => Some((slot, quotes)),
-            _ => None,
-        });
-        let (slot, digest) = last_seal.filter(|_| self.config.board_every_slots.is_some()).ok_or(RelayFault::Board)?;
-        if self.last_board < Some(slot) {
-            certificate.verify(&self.venue).map_err(|_| RelayFault::Certificate)?;
-            let quotes = borsh::from_slice::<Quotes>(encoded).ok().filter(|quotes| quotes.digest() == digest);
-            let board = quotes.ok_or(RelayFault::Board)?.board(&self.venue.genesis.limits);
-            (self.last_board, self.board_asked) = (Some(slot), None);
-            out.push(report(Report::Board(slot, board.into())));
-        }
         Ok(())
     }
 }

@@ -23,6 +23,7 @@ mod inbox;
 mod journal;
 mod keys;
 mod outbox;
+mod quotes;
 mod reading;
 mod sending;
 mod settling;

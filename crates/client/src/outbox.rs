@@ -20,6 +20,7 @@ use crate::words;
 
 /// The most orders that may wait for slots after the next.
 const MOST_LATER: usize = 1 << 20;
+const BLANK: Order = Order { asset: Asset(0), side: Side::Buy, size: Lots(0), limit: Price(0) };
 
 /// What the client did about one slot, by trader.
 pub(crate) struct Sent {
@@ -43,10 +44,23 @@ impl Orders {
 impl Drop for Orders {
     fn drop(&mut self) {
         // `None` would overwrite only the tag.
-        self.0.fill(Some(Order { asset: Asset(0), side: Side::Buy, size: Lots(0), limit: Price(0) }));
+        self.0.fill(Some(BLANK));
         zeroize::optimization_barrier(self.0.as_slice());
     }
 }
+
+/// An order that waits for its slot. It is wiped when dropped, and boxed so that a map which moves it leaves no copy.
+pub(crate) struct Waiting(pub Box<Order>);
+
+impl Drop for Waiting {
+    fn drop(&mut self) {
+        *self.0 = BLANK;
+        zeroize::optimization_barrier(&*self.0);
+    }
+}
+
+/// By slot, and the trader's index.
+pub(crate) type Queue = BTreeMap<(Slot, usize), Waiting>;
 
 pub(crate) struct Outbox {
     matching: Matching,
@@ -55,7 +69,7 @@ pub(crate) struct Outbox {
     slot: Slot,
     draft: Option<Draft>,
     /// Orders for slots that have no draft yet.
-    later: BTreeMap<(Slot, usize), Order>,
+    later: Queue,
     random: ChaCha20Rng,
 }
 
@@ -97,7 +111,7 @@ impl Outbox {
             Some(draft) => draft.write(&self.matching, trader, Some(order)),
             None if self.later.contains_key(&(slot, trader)) => return Err(Declined::Taken(slot)),
             None if self.later.len() >= MOST_LATER => return Err(Declined::Full),
-            None => drop(self.later.insert((slot, trader), order)),
+            None => drop(self.later.insert((slot, trader), Waiting(order.into()))),
         }
         Ok(())
     }
@@ -119,7 +133,7 @@ impl Outbox {
             pads: None,
         };
         for ((_, trader), order) in self.take_before(self.slot.next()) {
-            draft.orders.0[trader] = Some(order);
+            draft.orders.0[trader] = Some(*order.0);
         }
         (0..self.traders).for_each(|trader| draft.write(&self.matching, trader, draft.orders.0[trader]));
         draft
@@ -142,7 +156,7 @@ impl Outbox {
     }
 
     /// Gives up on every slot before `slot`, and returns the orders that were waiting for them.
-    pub fn skip_to(&mut self, slot: Slot) -> BTreeMap<(Slot, usize), Order> {
+    pub fn skip_to(&mut self, slot: Slot) -> Queue {
         if slot <= self.slot {
             return BTreeMap::new();
         }
@@ -152,15 +166,15 @@ impl Outbox {
     }
 
     /// Takes back the orders that are waiting for slots before `slot`.
-    pub fn withdraw_before(&mut self, slot: Slot) -> BTreeMap<(Slot, usize), Order> {
+    pub fn withdraw_before(&mut self, slot: Slot) -> Queue {
         let mut withdrawn = self.take_before(slot);
         let draft = self.draft.take_if(|_| self.slot < slot);
         let drafted = draft.iter().flat_map(|draft| &draft.orders.0).copied().enumerate();
-        withdrawn.extend(drafted.filter_map(|(trader, order)| Some(((self.slot, trader), order?))));
+        withdrawn.extend(drafted.filter_map(|(trader, order)| Some(((self.slot, trader), Waiting(order?.into())))));
         withdrawn
     }
 
-    fn take_before(&mut self, slot: Slot) -> BTreeMap<(Slot, usize), Order> {
+    fn take_before(&mut self, slot: Slot) -> Queue {
         let rest = self.later.split_off(&(slot, 0));
         std::mem::replace(&mut self.later, rest)
     }

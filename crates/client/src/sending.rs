@@ -5,14 +5,12 @@
 //! all of these: the end of that wait, half a slot after the ledger's latest time during it, and the last on its disk.
 //! A pad could be used twice only if the disk, the clock and every relay failed it together.
 
-use std::collections::BTreeMap;
-
-use qm_market::{Account, Order, Slot};
+use qm_market::{Account, Slot};
 use qm_primitives::Time;
 use qm_protocol::{ACCOUNTS_PER_MESSAGE, Epoch, Message, Schedule, ToRelay};
 
 use crate::client::{Clock, report};
-use crate::outbox::{Orders, Sent};
+use crate::outbox::{Orders, Queue, Sent};
 use crate::{Client, Declined, Out, Report, Trouble};
 
 /// A client that hears nothing forgets what it sent this long ago. Relays do not keep slots for so long.
@@ -61,25 +59,12 @@ impl Client {
             }
             None => self.skip_to(schedule.open_slot(now).max(slot.next()), out),
         }
-        let board = self.asks_for_board(slot, out);
-        self.to_relays(self.position(board), out);
+        self.send_positions(out);
         out.push(report(Report::Sent(slot)));
         self.relays.values_mut().for_each(|state| (state.faults, state.remarks) = (0, 0));
         while self.sent.len() > MOST_UNSETTLED_SLOTS {
             self.sent.pop_first();
         }
-    }
-
-    /// Whether this slot's position asks for the quotes. An earlier request is given up once two later slots have their
-    /// verdicts, as by then the relays had something new to send.
-    fn asks_for_board(&mut self, slot: Slot, out: &mut Out) -> bool {
-        if self.board_asked.take_if(|asked| asked.next() < self.next).is_some() {
-            out.push(report(Report::Trouble(Trouble::NoQuotes)));
-        }
-        let asks = self.config.board_every_slots.is_some_and(|every| slot.0.is_multiple_of(every.get().into()));
-        // Nothing is sealed before the first slot.
-        self.board_asked = self.board_asked.or((asks && slot > Slot(0)).then_some(slot));
-        asks
     }
 
     /// Leaves out the slots before `first`. Their orders end as `missed`, unless an earlier life may have sent others
@@ -98,13 +83,13 @@ impl Client {
         }
     }
 
-    fn end_unsent(&mut self, orders: BTreeMap<(Slot, usize), Order>, out: &mut Out) {
+    fn end_unsent(&mut self, orders: Queue, out: &mut Out) {
         let traders = self.wallet.traders.len();
         for ((slot, trader), order) in orders {
             if self.clock.is_some_and(|clock| clock.has_sent) && slot >= self.next {
                 let unsent = || Sent { epoch: Epoch(0), words: vec![None; traders], orders: None };
                 let sent = self.sent.entry(slot).or_insert_with(unsent);
-                sent.orders.get_or_insert_with(|| Orders::none(traders)).0[trader] = Some(order);
+                sent.orders.get_or_insert_with(|| Orders::none(traders)).0[trader] = Some(*order.0);
             } else {
                 let account = Account::Trader(self.wallet.traders[trader]);
                 out.push(report(Report::Declined(account, Declined::TooLate(slot))));

@@ -11,7 +11,7 @@ use crate::{MakerOutcome, TraderOutcome};
 ///
 /// It follows the account's own trades at once. The venue states one balance in each result, so a deposit or a
 /// withdrawal shows within two more results than there are assets, and a tally that knew nothing knows all by then.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Tally {
     reader: StatementReader,
     /// Cash is stated in two parts. It is withheld until both have been since it last moved by an unknown amount.

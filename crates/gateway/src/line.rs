@@ -8,16 +8,18 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use qm_client::{Command, Report, Tally, Trouble};
+use qm_client::{Command, Report, Tally};
 use qm_market::{Account, Board, Holding, Slot};
 use qm_primitives::Time;
-use qm_protocol::{RelayId, Schedule, Venue, Verdict};
+use qm_protocol::{RelayId, Schedule, Ticker, Venue, Verdict};
 use tracing::{error, info, warn};
 
 use crate::store::{Entry, Mark, Store};
 use crate::{AssetQuotes, Code, Event, Holdings, Keeper, Listing, Problem, Quotes, Status, StoreError};
 
 const KEPT_BOARDS: usize = 8;
+/// Quotes that are more slots old than this are not shown.
+const QUOTES_LIFE_SLOTS: u64 = 10;
 const TROUBLE_SHOWN: Duration = Duration::from_secs(60);
 
 /// See the module.
@@ -35,8 +37,8 @@ pub struct Line {
     links: BTreeSet<RelayId>,
     unproved: BTreeSet<Slot>,
     trouble_at: Time,
-    /// The quotes that it has are not the latest that it asked for.
-    is_unquoted: bool,
+    /// The latest of each half.
+    tickers: [Option<Ticker>; 2],
     stored: Mark,
     told: Option<Holdings>,
 }
@@ -68,7 +70,7 @@ impl Line {
             links: BTreeSet::new(),
             unproved: mark.unproved.into_iter().collect(),
             trouble_at: Time(0),
-            is_unquoted: false,
+            tickers: [None, None],
             stored: mark.clone(),
             told: None,
             listing,
@@ -133,17 +135,18 @@ impl Line {
                 self.trouble(now, format!("the relays no longer have slots {} to {}", slots.start, slots.end.0 - 1));
             }
             Report::Board(slot, board) => {
-                self.is_unquoted = false;
                 self.boards.insert(*slot, board.clone());
                 if self.boards.len() > KEPT_BOARDS {
                     self.boards.pop_first();
                 }
-                self.events.extend(self.quotes().ok().map(Event::Quotes));
             }
-            Report::Trouble(trouble) => {
-                self.is_unquoted |= *trouble == Trouble::NoQuotes;
-                self.trouble(now, trouble.to_string());
+            Report::Ticker(ticker) => {
+                let before = self.quoted_slot();
+                self.tickers[ticker.half as usize] = Some(ticker.clone());
+                self.events
+                    .extend(self.quotes().ok().filter(|quotes| before < Some(Slot(quotes.slot))).map(Event::Quotes));
             }
+            Report::Trouble(trouble) => self.trouble(now, trouble.to_string()),
             _ => {}
         }
     }
@@ -204,21 +207,19 @@ impl Line {
         Holdings { cash, lots: self.listing.assets().map(lots).collect() }
     }
 
-    /// The latest quotes that the ledger sealed.
-    pub(crate) fn board(&self) -> Result<(Slot, &Board), Problem> {
-        let latest = self.boards.last_key_value().map(|(&slot, board)| (slot, &**board));
-        latest.ok_or_else(|| Code::NotReady.because("no quotes have come yet: try again in a few slots"))
+    /// The slot of the older half.
+    fn quoted_slot(&self) -> Option<Slot> {
+        self.tickers.iter().map(|ticker| Some(ticker.as_ref()?.slot)).min().flatten()
     }
 
     pub(crate) fn quotes(&self) -> Result<Quotes, Problem> {
-        if self.is_unquoted {
-            let advice = "Try again in a few slots, or start the daemon with other --relays";
-            return Err(Code::NotReady.because(format!("{}. {advice}", Trouble::NoQuotes)));
+        let none_yet = || Code::NotReady.because("no quotes have come yet: try again in a few slots");
+        let (Slot(slot), listing) = (self.quoted_slot().ok_or_else(none_yet)?, &self.listing);
+        if self.status.sent > Some(slot + QUOTES_LIFE_SLOTS) {
+            let advice = "the daemon has lost its relays, or the venue has stalled. See `quillmark status`";
+            return Err(Code::NotReady.because(format!("the last quotes are from slot {slot}, and too old: {advice}")));
         }
-        let ((slot, board), listing) = (self.board()?, &self.listing);
-        Ok(Quotes {
-            slot: slot.0,
-            assets: listing.assets().map(|asset| AssetQuotes::best(listing, board, asset)).collect(),
-        })
+        let tops = self.tickers.iter().flatten().flat_map(|ticker| ticker.assets(listing.limits.assets));
+        Ok(Quotes { slot, assets: tops.map(|(asset, top)| AssetQuotes::best(listing, asset, &top)).collect() })
     }
 }

@@ -9,7 +9,6 @@
 
 use std::collections::BTreeMap;
 use std::fs::DirBuilder;
-use std::num::NonZeroU32;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -43,8 +42,6 @@ pub struct Setup {
     pub folder: PathBuf,
     /// The relays that it uses, all at once.
     pub relays: Vec<RelayId>,
-    /// How often it fetches the quotes, whether or not anybody looks at them.
-    pub quotes_every_slots: NonZeroU32,
     /// Counts what passes on its links.
     pub meter: Meter,
 }
@@ -106,7 +103,7 @@ impl<K: Keeper> Office<K> {
         let config = Config {
             relays: setup.relays.clone(),
             resume: line.resume(),
-            board_every_slots: Some(setup.quotes_every_slots),
+            boards: matches!(account, Account::Maker(_)),
             ..Config::default()
         };
         let (link, journal) =

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use qm_market::{Asset, Board, Book, Side};
+use qm_market::{Asset, Book, Side, Top};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -49,7 +49,7 @@ pub struct Holdings {
 /// The best public quotes in a recent slot. They are indicative: a quote may not be live, or others may use it up.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Quotes {
-    /// The slot in which they were in force.
+    /// The slot in which they were in force. With only one relay in reach, half of the assets' are from the slot after.
     pub slot: u64,
     /// One for each asset.
     pub assets: Vec<AssetQuotes>,
@@ -67,17 +67,17 @@ pub struct AssetQuotes {
 }
 
 impl AssetQuotes {
-    pub(crate) fn best(listing: &Listing, board: &Board, asset: Asset) -> Self {
-        let best = |side, band| board.best(Book { asset, side, band }).map(|quote| listing.cash(quote.price.0));
+    pub(crate) fn best(listing: &Listing, asset: Asset, top: &Top) -> Self {
+        let best = |side, band| top.best(Book { asset, side, band }).map(|price| listing.cash(price.0));
         let bands = listing.limits.bands.iter().zip(0..);
-        let bands = bands.map(|(top, band)| BandQuote {
-            up_to: top.0,
+        let bands = bands.map(|(largest, band)| BandQuote {
+            up_to: largest.0,
             bid: best(Side::Sell, band),
             ask: best(Side::Buy, band),
         });
         Self {
             symbol: listing.symbol(asset).to_owned(),
-            reference: board.reference(asset).map(|price| listing.cash(price.0)),
+            reference: top.reference().map(|price| listing.cash(price.0)),
             bands: bands.collect(),
         }
     }

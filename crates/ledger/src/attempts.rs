@@ -239,5 +239,7 @@ impl Ledger {
         self.state.next_verdict = slot.next();
         self.state.slots.entry(slot).and_modify(|record| record.verdict = Some(verdict.clone()));
         self.bulletins.push(Bulletin::Verdict(slot, verdict));
+        let ticker = self.slot(slot).map(|record| record.quotes.ticker(&self.venue.genesis.limits));
+        self.bulletins.extend(ticker.map(|halves| Bulletin::Ticker(slot, halves.map(|half| half.digest()))));
     }
 }

@@ -7,9 +7,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qm_market::{Account, Asset, Board, Limits, MakerId, PRICE_BOUND, Price, Rule, Slot};
+use qm_market::{Account, Asset, Board, Limits, MakerId, PRICE_BOUND, Price, Rule, Slot, Top};
 use qm_primitives::{Digest, Signed};
-use qm_protocol::{References, Rules};
+use qm_protocol::{Half, References, Rules, Ticker};
 
 use crate::rejection::{Checked, early_if, obsolete_if, valid_if};
 use crate::{Ledger, Rejection};
@@ -44,6 +44,16 @@ impl Quotes {
     /// Prices them.
     pub fn board(&self, limits: &Limits) -> Board {
         Board::new(limits, self.slot, |asset| self.reference(asset), self.rules())
+    }
+
+    /// The best of them, in the two halves in which clients are sent it.
+    pub fn ticker(&self, limits: &Limits) -> [Ticker; 2] {
+        let mut tops = Vec::from_iter((0..limits.assets).map(|asset| Top::new(self.reference(Asset(asset)))));
+        for (_, rule) in self.rules() {
+            tops.get_mut(rule.asset.index()).into_iter().for_each(|top| top.offer(rule));
+        }
+        let tops_of = |half: Half| half.of(limits.assets).map(|asset| tops[usize::from(asset)]).collect();
+        Half::BOTH.map(|half| Ticker { slot: self.slot, half, tops: tops_of(half) })
     }
 
     /// The hash that the slot's bulletin names.

@@ -75,13 +75,15 @@ impl fmt::Display for Holding {
 }
 
 /// All that one account holds.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Balances {
     /// In cash units.
     pub cash: u64,
     /// By asset. Zero for assets that the venue does not list.
     pub lots: [Lots; MAX_ASSETS],
 }
+
+opaque_debug!(Balances);
 
 impl Balances {
     /// The balance of one holding. Zero for an asset that cannot exist.

@@ -2,7 +2,7 @@
 //!
 //! `docs/market.md` states the rules in words, and [`plain`] states them in code.
 
-/// Orders and what came of them are the very things that the venue hides, so they must not reach a log by accident.
+/// Orders, outcomes and balances are the very things that the venue hides, so they must not reach a log by accident.
 macro_rules! opaque_debug {
     ($($name:ident),+) => {$(
         impl std::fmt::Debug for $name {
@@ -19,6 +19,7 @@ mod order;
 mod outcome;
 pub mod plain;
 mod rule;
+mod top;
 mod units;
 
 pub use account::{Account, Balances, Direction, Holding, MakerId, TraderId, Transfer};
@@ -26,5 +27,6 @@ pub use board::{Board, Quote};
 pub use order::{Book, Order, OrderError, Side};
 pub use outcome::{Fill, Outcome, Report, ReportLine, Status};
 pub use rule::{Limits, LimitsError, Rule, RuleError, Terms};
+pub use top::Top;
 pub use units::{Asset, Lots, Price, Slot};
 pub use units::{BANDS, BOOKS_PER_ASSET, CASH_BOUND, LOTS_BOUND, MAX_ASSETS, MAX_FILLS, MAX_SIZE, PRICE_BOUND};

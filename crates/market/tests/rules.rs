@@ -115,3 +115,29 @@ fn debug_shows_nothing_of_an_order_or_of_what_came_of_it() {
     let shown = format!("{order:?} {:?} {:?}", Outcome::filled(MakerId(5), Price(1240)), Report::default());
     assert_eq!(shown, "Order(..) Outcome(..) Report(..)");
 }
+
+#[test]
+fn an_assets_top_is_the_best_of_the_board_and_survives_its_encoding() {
+    let wide = |spread, fills| Rule {
+        terms: [[0, 7, 90, 500].map(|more| Terms { spread: spread + more, fills }); 2],
+        ..rule(0, 0)
+    };
+    let rules = [wide(30, 1), rule(-49_000, 2), wide(-40, 0), wide(20, 31), wide(49_000, 1)];
+    for reference in [None, Some(1), Some(999), Some(REFERENCE.0), Some(PRICE_BOUND - 1)].map(|it| it.map(Price)) {
+        let board = Board::new(&Limits::default(), Slot(0), |_| reference, (0..).map(MakerId).zip(&rules));
+        let mut top = Top::new(reference);
+        rules.iter().for_each(|rule| top.offer(rule));
+        let mut bytes = borsh::to_vec(&top).unwrap();
+        let top: Top = borsh::from_slice(&bytes).unwrap();
+        assert_eq!((bytes.len(), top.reference()), (30, reference));
+        assert!(rules[0].books().all(|(book, _)| top.best(book) == board.best(book).map(|quote| quote.price)));
+        bytes[29] |= 0x80;
+        assert!(borsh::from_slice::<Top>(&bytes).is_err());
+    }
+}
+
+#[test]
+fn debugging_shows_no_order_outcome_or_balance() {
+    let shown = format!("{:?}", (buys(&[7])[0].1, filled(7, 7), rich(1, 1)));
+    assert!(!shown.contains(|it: char| it.is_ascii_digit()), "{shown}");
+}

@@ -1,7 +1,7 @@
 //! The threads that all of a process's shells share.
 //!
 //! Links, and work that a trader waits for, run at normal priority: two runtimes, and rayon's global pool. Background
-//! workers run on threads that the kernel sets aside whenever those have work.
+//! workers run on nicer threads.
 
 use std::io;
 use std::sync::OnceLock;
@@ -11,6 +11,9 @@ use tokio::runtime::{Builder, Runtime};
 
 /// The most threads that one background worker has.
 const WORKER_THREADS: usize = 4;
+/// On a core that both want, a normal thread gets nine times as much as one this nice. In the idle class it would be 340
+/// times, but that holds for other programs' threads too, and one busy neighbour would starve the stock.
+const BACKGROUND_NICENESS: i32 = 10;
 
 pub(crate) struct Threads {
     pub urgent: Runtime,
@@ -52,15 +55,11 @@ pub(crate) fn spawn_in_background(name: String, work: impl FnOnce() + Send + 'st
     pool.build().map(|pool| pool.spawn(work)).map_err(io::Error::other)
 }
 
-/// Lets the calling thread run only when no other wants its core. A merely nicer thread still finishes its time slice
-/// first, and a run would pay for that several times in each round. Only Linux has such a class.
+/// Makes the calling thread nicer. Only on Linux does each thread have a niceness of its own.
 fn lower_priority() {
-    #[cfg(target_os = "linux")]
+    if cfg!(target_os = "linux")
+        && let Err(error) = rustix::process::nice(BACKGROUND_NICENESS)
     {
-        use thread_priority::{NormalThreadSchedulePolicy::Idle, ThreadPriority, ThreadSchedulePolicy::Normal};
-        let thread = thread_priority::thread_native_id();
-        if let Err(error) = thread_priority::set_thread_priority_and_policy(thread, ThreadPriority::Min, Normal(Idle)) {
-            tracing::debug!(?error, "background work runs at normal priority");
-        }
+        tracing::debug!(%error, "background work runs at normal priority");
     }
 }

@@ -93,6 +93,8 @@ pub enum Bulletin {
     Accused(Arc<Bench>),
     /// A node has lost some or all of its bond.
     Slashed(Slashing),
+    /// The hashes of the two halves of a slot's [`Ticker`](crate::Ticker). It follows the slot's verdict.
+    Ticker(Slot, [Digest; 2]),
 }
 
 /// One epoch's nodes and keys.

@@ -12,7 +12,7 @@ use qm_market::{Account, Slot};
 use qm_mpc::Reveals;
 use qm_primitives::{Signature, Signed, Statement, Time, VerifyingKey};
 
-use crate::{Certificate, Epoch, Openings, Packet, Receipt, Schedule};
+use crate::{Certificate, Epoch, Half, Openings, Packet, Receipt, Schedule, Ticker};
 
 /// The most accounts that one message speaks of. A link that carries more sends several.
 pub const ACCOUNTS_PER_MESSAGE: usize = 1024;
@@ -51,8 +51,10 @@ pub struct Position {
     pub next: Option<Slot>,
     /// Results whose fingerprints it has not checked, in order.
     pub unproved: Vec<Slot>,
-    /// Whether it wants the latest quotes.
+    /// Whether it wants every slot's rules in full. Only a link that carries a maker gets them.
     pub board: bool,
+    /// The half of the ticker that it wants from this relay before an even slot closes. Before an odd one it wants the other.
+    pub half: Half,
 }
 
 /// From a relay to a client.
@@ -74,6 +76,8 @@ pub enum ToClient {
     CarryAgain,
     /// The client sent something that the relay could not take.
     Grievance(Grievance),
+    /// Half of the best prices in the last slot that has a verdict.
+    Ticker(Ticker),
 }
 
 /// Why a relay did not take something.
@@ -114,13 +118,15 @@ impl ToRelay {
 }
 
 impl ToClient {
-    /// Certificates are ledger traffic: which bulletins share a header depends on when blocks were cut.
+    /// Certificates are ledger traffic: which bulletins share a header, and which slot's quotes are the latest,
+    /// depends on when blocks were cut.
     pub(crate) fn counted_under(&self) -> Option<(Slot, usize)> {
         match self {
             Self::Receipts(slot, receipts) => Some((*slot, receipts.len())),
             Self::Openings(openings) => Some((openings.slot, openings.accounts.len())),
             Self::Nonces(slot, _) => Some((*slot, 1)),
-            Self::Certificate(_) | Self::Quotes(..) | Self::KeptFrom(_) | Self::CarryAgain | Self::Grievance(_) => None,
+            Self::Certificate(_) | Self::Quotes(..) | Self::Ticker(_) => None,
+            Self::KeptFrom(_) | Self::CarryAgain | Self::Grievance(_) => None,
         }
     }
 }

@@ -1,21 +1,19 @@
-//! The sealed quotes, for the clients that ask for them.
+//! Quotes: the sealed rules in full for makers, and the ticker for every client.
 //!
-//! A maker needs every slot's, to price its fills. So it takes nothing from the allowance that traders share, and gets
-//! each recent seal that its link has not had. A trader gets the latest, while the allowance lasts.
+//! A maker needs every slot's rules to price its fills, so it gets each recent seal that its link has not had. At full
+//! size those are hundreds of times as long as the ticker, so nobody else is sent them.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use qm_ledger::Quotes;
 use qm_market::{Account, Slot};
-use qm_primitives::encode;
-use qm_protocol::{Certificate, ToClient};
+use qm_primitives::{Time, encode};
+use qm_protocol::{Action, Certificate, Message, Peer, Position, ToClient};
 
-use crate::Out;
 use crate::guests::{Guest, tell};
+use crate::{Out, Relay};
 
-/// How many links without a maker are served in one slot.
-const SHARED_BOARDS: u32 = 256;
 /// How far behind a maker can fall, when seals come late or its link drops, and still miss none.
 const KEPT_SEALS: usize = 4;
 
@@ -23,8 +21,7 @@ const KEPT_SEALS: usize = 4;
 pub(crate) struct Boards {
     seals: VecDeque<(Slot, Arc<Certificate>, Arc<Quotes>)>,
     /// Counted by account, so that a maker gains nothing by calling again.
-    makers_served: BTreeSet<Account>,
-    others_served: u32,
+    served: BTreeSet<Account>,
 }
 
 impl Boards {
@@ -38,15 +35,11 @@ impl Boards {
     }
 
     pub fn serve(&mut self, link: u64, guest: &mut Guest, out: &mut Out) {
-        let most = match guest.accounts.iter().find(|account| matches!(account, Account::Maker(_))) {
-            Some(&maker) if self.makers_served.insert(maker) => KEPT_SEALS,
-            _ if guest.spent.positions == 1 && self.others_served < SHARED_BOARDS => {
-                self.others_served += 1;
-                1
-            }
-            _ => 0,
-        };
-        for (slot, certificate, quotes) in self.seals.iter().skip(self.seals.len().saturating_sub(most)) {
+        let maker = guest.accounts.iter().find(|account| matches!(account, Account::Maker(_)));
+        if !maker.is_some_and(|&maker| self.served.insert(maker)) {
+            return;
+        }
+        for (slot, certificate, quotes) in &self.seals {
             if guest.last_board < Some(*slot) {
                 guest.last_board = Some(*slot);
                 out.push(tell(link, ToClient::Quotes(certificate.clone(), encode(quotes))));
@@ -55,7 +48,22 @@ impl Boards {
     }
 
     pub fn renew_allowances(&mut self) {
-        self.makers_served.clear();
-        self.others_served = 0;
+        self.served.clear();
+    }
+}
+
+impl Relay {
+    /// Sends each client the half that is its turn, of the last slot that has a verdict. Turns go by the clock, on which
+    /// a client's two relays agree.
+    pub(crate) fn send_ticker(&self, now: Time, out: &mut Out) {
+        let ledger = self.follower.ledger();
+        let decided = ledger.slots().rfind(|record| record.verdict.is_some());
+        let Some((record, schedule)) = decided.zip(ledger.schedule()) else { return };
+        for ticker in record.quotes.ticker(&self.venue.genesis.limits) {
+            let is_due = |position: &Position| position.half.after(schedule.open_slot(now).0) == ticker.half;
+            let due = self.guests.clients().filter(|(_, guest)| guest.position.as_ref().is_some_and(is_due));
+            let links = due.map(|(link, _)| Peer::Guest(link)).collect();
+            out.push(Action::Send(links, Message::ToClient(ToClient::Ticker(ticker))));
+        }
     }
 }

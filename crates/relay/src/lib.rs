@@ -5,7 +5,7 @@
 //!
 //! - `guests`, `mandates` and `serving` deal with clients, and `intake` takes their packets to the nodes.
 //! - `reading` and `gathering` turn what the ledger and the nodes say into the items that `archive` sends out.
-//! - `proofs` and `passing` pass on proofs, transactions and blocks, and `boards` the sealed quotes.
+//! - `proofs` and `passing` pass on proofs, transactions and blocks, and `boards` the quotes.
 //!
 //! Whatever a guest can make the relay do has an allowance, renewed in every slot. `docs/client.md` lists them.
 

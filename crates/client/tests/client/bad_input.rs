@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use qm_client::{Client, Command, Config, Declined, Report, SetupError, Trouble};
+use qm_client::{Client, Command, Config, Declined, Report, SetupError};
 use qm_market::{Account, Asset, Lots, MakerId, Order, OrderError, Slot, Status, TraderId};
 use qm_primitives::{Digest, MODULUS, Signature};
 use qm_protocol::{
@@ -184,28 +184,4 @@ fn a_guest_can_follow_the_ledger_and_fetch_proofs_but_nothing_else() {
     rig.run_for(20);
     let blocks = rig.backstage().blocks.clone().into_iter().map(|it| Some(Message::Ledger(LedgerMessage::Block(it))));
     assert!(rig.heard[&auditor] == Vec::from_iter(blocks));
-}
-
-#[test]
-fn guests_that_use_up_the_quotes_deny_a_maker_none_and_a_trader_is_told() {
-    let mut rig = Rig::new();
-    let config = || Config { board_every_slots: 1.try_into().ok(), ..Config::default() };
-    let (alice, maker) = (rig.alice(config(), None), rig.machine());
-    rig.world.kill(rig.relays[1]);
-    rig.run_to(0, -900);
-    rig.world.kill(rig.crowd);
-    rig.start(maker, vec![(Account::Maker(MakerId(0)), rig.keyring.maker(0))], config(), None);
-    let crowd = Vec::from_iter((0..256).map(|_| rig.machine()));
-    crowd.iter().for_each(|&it| rig.world.start(it, Bare(rig.venue.genesis.relays[0].clone())));
-    for slot in 2..7 {
-        rig.run_to(slot, -700);
-        let position = Position { accounts: 0, epochs: vec![], next: None, unproved: vec![], board: true };
-        let ask = || Some(Message::ToRelay(ToRelay::Position(position.clone())));
-        crowd.iter().for_each(|&it| rig.world.tell(it, ask(), Duration::ZERO));
-    }
-    let boards = |rig: &Rig, of| rig.picked(of, |it| if let Report::Board(slot, _) = it { Some(slot.0) } else { None });
-    rig.run_to(7, -100);
-    assert_eq!(boards(&rig, maker), Vec::from_iter(0..7));
-    assert_eq!(boards(&rig, alice), [0, 6]);
-    assert!(rig.troubles(alice).contains(&&Trouble::NoQuotes) && rig.troubles(maker).is_empty());
 }

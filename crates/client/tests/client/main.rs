@@ -4,6 +4,7 @@
 mod bad_input;
 mod hostile_relay;
 mod privacy;
+mod quotes;
 mod recovery;
 mod rig;
 mod trading;

@@ -12,7 +12,7 @@ use crate::rig::{Rig, buy};
 /// Every message on every link, and the size of the trader's disk after every slot, through each kind of fault.
 fn observe(order: impl Fn(u64) -> Option<Order>) -> (Vec<Transmission>, Vec<usize>) {
     let (mut rig, disk) = (Rig::new(), MemoryDisk::default());
-    let config = || Config { send_invalid_orders: true, board_every_slots: 3.try_into().ok(), ..Config::default() };
+    let config = || Config { send_invalid_orders: true, ..Config::default() };
     let alice = rig.alice(config(), Some(&disk));
     rig.world.tap();
     let mut sizes = Vec::new();
@@ -63,13 +63,16 @@ fn a_trader_sends_the_same_bytes_at_the_same_point_of_every_slot() {
 
 #[test]
 fn at_full_size_a_trader_gets_under_5_kb_from_each_relay_in_a_slot() {
-    let shape = qm_matching::Shape::for_peak(40_000, 1, 1, 8).unwrap();
-    let mut rig = Rig::with(shape, 3, Weather::FAIR);
+    let shape = qm_matching::Shape::for_peak(40_000, 1, 32, 8).unwrap();
+    let mut rig = Rig::listing(32, shape, 3, Weather::FAIR);
     let alice = rig.alice(Config::default(), None);
     rig.run_to(0, -100);
     rig.world.tap();
     rig.run_to(1, -100);
     assert_eq!(rig.proved(alice), [0]);
+    let quoted =
+        rig.picked(alice, |it| if let qm_client::Report::Ticker(half) = it { Some(half.tops.len()) } else { None });
+    assert_eq!(quoted, [16, 16]);
     let got = rig.world.trace().iter().filter(|sent| (sent.from, sent.to) == (rig.relays[0], alice));
     let (messages, bytes) = (got.clone().count(), got.map(|sent| sent.bytes).sum::<usize>());
     println!("{bytes} bytes in {messages} messages");

@@ -1,7 +1,5 @@
 //! What a client reports while the relays are honest.
 
-use std::num::NonZeroU32;
-
 use qm_client::{Command, Config, Report, Tally};
 use qm_market::{Account, Holding, MakerId, Outcome, Slot, Status, TraderId};
 use qm_matching::Shape;
@@ -149,16 +147,16 @@ fn an_account_that_is_admitted_later_starts_to_trade() {
 #[test]
 fn tallies_that_start_from_nothing_come_to_the_hidden_balances() {
     let mut rig = Rig::new();
-    let alice = rig.alice(Config { board_every_slots: NonZeroU32::new(1), ..Config::default() }, None);
+    let (alice, quoter) = (rig.alice(Config::default(), None), rig.lone_maker());
     (0..5).for_each(|slot| rig.order(alice, slot, buy(3)));
     rig.run_to(5, -100);
-    let boards = rig.picked(alice, |it| if let Report::Board(_, board) = it { Some(board) } else { None });
+    let boards = rig.picked(quoter, |it| if let Report::Board(_, board) = it { Some(board) } else { None });
     assert_eq!(boards.len(), 5);
     assert_eq!(boards[0].best(rig.venue.genesis.limits.book_of(&buy(3)).unwrap()).map(|it| it.price), Some(ASK));
-    assert!(rig.picked(rig.crowd, |it| matches!(it, Report::Board(..)).then_some(())).is_empty());
+    assert!(rig.picked(alice, |it| matches!(it, Report::Board(..)).then_some(())).is_empty());
 
     let [mut trader, mut maker, mut blind] = [(); 3].map(|()| Tally::new(&rig.venue.genesis.limits, None));
-    for ((own, crowd), board) in rig.settled(alice).into_iter().zip(rig.settled(rig.crowd)).zip(boards) {
+    for ((own, crowd), board) in rig.settled(alice).into_iter().zip(rig.settled(quoter)).zip(boards) {
         trader.add_trader(own.slot, &own.traders[0]);
         maker.add_maker(crowd.slot, &crowd.makers[0], Some(board));
         blind.add_maker(crowd.slot, &crowd.makers[0], None);

@@ -215,3 +215,19 @@ fn records_serve_one_daemon_and_one_account() {
     drop(rig.line);
     assert!(matches!(Line::open(&rig.venue, Account::Trader(TraderId(1)), &file), Err(StoreError::Foreign)));
 }
+
+#[test]
+fn quotes_are_shown_once_both_halves_have_come_and_until_they_are_old() {
+    use qm_protocol::{Half, Ticker};
+    let mut rig = rig();
+    let tops = vec![qm_market::Top::new(Some(qm_market::Price(10_000)))];
+    for (slot, half) in [(7, Half::Second), (8, Half::First)] {
+        assert!(rig.line.quotes().is_err());
+        rig.hear(Report::Ticker(Ticker { slot: Slot(slot), half, tops: tops.clone() }));
+    }
+    rig.sent(17);
+    let quotes = rig.line.quotes().unwrap();
+    assert_eq!((quotes.slot, Vec::from_iter(quotes.assets.iter().map(|it| &*it.symbol))), (7, vec!["ACME", "BOLT"]));
+    rig.sent(18);
+    assert!(rig.line.quotes().unwrap_err().message.contains("too old"));
+}

@@ -2,7 +2,6 @@
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
-use std::num::NonZeroU32;
 use std::time::Duration;
 
 use qm_ledger::testing::Stage;
@@ -32,7 +31,6 @@ impl Daemon {
             secrets: stage.keyring.trader(0),
             folder: folder.path().join("data"),
             relays: vec![RelayId(0)],
-            quotes_every_slots: NonZeroU32::MIN,
             meter: Default::default(),
         };
         let token = Token::read_or_make(&folder.path().join("token")).unwrap();

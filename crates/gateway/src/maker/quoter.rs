@@ -139,7 +139,7 @@ impl Quoter {
 
     pub(crate) fn view(&self, line: &Line) -> Quoting {
         let in_force = |rule: &Rule| {
-            let Ok((_, board)) = line.board() else { return false };
+            let Some(board) = line.boards.values().next_back() else { return false };
             let Some(reference) = board.reference(rule.asset) else { return false };
             rule.books().all(|(book, terms)| {
                 let meant =

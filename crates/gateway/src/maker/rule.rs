@@ -1,6 +1,6 @@
 //! A rule as a maker writes it, in TOML or JSON, and what it comes to.
 
-use qm_market::{Asset, BANDS, Board, Holding, MAX_FILLS, MakerId, Price, Rule, Side, Slot, Terms};
+use qm_market::{Asset, BANDS, Board, Holding, MAX_FILLS, MakerId, Price, Rule, Side, Slot, Terms, Top};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -104,6 +104,11 @@ impl RuleSet {
     pub fn check(&self, listing: &Listing, reference: impl Fn(Asset) -> Option<Price>) -> Result<RuleCheck, Problem> {
         let (rules, me) = (self.rules(listing)?, MakerId(0));
         let board = Board::new(&listing.limits, Slot(0), reference, rules.iter().map(|rule| (me, rule)));
+        let prices = |rule: &Rule| {
+            let mut top = Top::new(board.reference(rule.asset));
+            top.offer(rule);
+            AssetQuotes::best(listing, rule.asset, &top)
+        };
         let mut needs = board.needs(me);
         for rule in rules.iter().filter(|rule| board.reference(rule.asset).is_none()) {
             let asks = rule.terms[Side::Buy.index()].iter().zip(listing.limits.bands);
@@ -111,7 +116,7 @@ impl RuleSet {
         }
         let needs = Holding::all(listing.limits.assets).map(|holding| (holding, needs.get(holding)));
         Ok(RuleCheck {
-            prices: rules.iter().map(|rule| AssetQuotes::best(listing, &board, rule.asset)).collect(),
+            prices: rules.iter().map(prices).collect(),
             needs: needs.filter(|&(_, amount)| amount > 0).collect(),
         })
     }

@@ -58,7 +58,12 @@ impl Rig {
 
     /// A venue with one maker and `traders` traders, which is about to open. Traders 0 and 1 are left to the test.
     pub fn with(shape: Shape, traders: u32, weather: Weather) -> Self {
-        let limits = Limits { assets: 1, bands: [10, 20, 50, 100].map(Lots), ..Limits::default() };
+        Self::listing(1, shape, traders, weather)
+    }
+
+    /// The same with more assets, of which only the first is quoted.
+    pub fn listing(assets: u8, shape: Shape, traders: u32, weather: Weather) -> Self {
+        let limits = Limits { assets, bands: [10, 20, 50, 100].map(Lots), ..Limits::default() };
         let (mut blueprint, keyring) = (Blueprint::new(limits, shape, qm_proof::Params::toy()), Keyring::new(&[7; 32]));
         (blueprint.terms.opening_stock_slots, blueprint.terms.stock_slots) = (3, 3);
         blueprint.terms.reference_life_slots = 1000;
@@ -214,6 +219,15 @@ impl Rig {
 
     pub fn proved(&self, machine: MachineId) -> Vec<u64> {
         self.picked(machine, |report| if let Report::Proved(slot) = report { Some(slot.0) } else { None })
+    }
+
+    /// Takes the maker out of the crowd, onto a machine of its own that fetches the rules in full.
+    pub fn lone_maker(&mut self) -> MachineId {
+        self.run_to(0, -1900);
+        self.start(self.crowd, self.traders(2..TRADERS), Config::default(), None);
+        let (machine, accounts) = (self.machine(), vec![(Account::Maker(MakerId(0)), self.keyring.maker(0))]);
+        self.start(machine, accounts, Config { boards: true, ..Config::default() }, None);
+        machine
     }
 
     /// The outcome of every order that a client has reported on.
