@@ -86,7 +86,8 @@ impl Ledger {
         let (Some(attempt), Some(result)) = (record.attempt.clone(), record.result.clone()) else { return };
         record.candidate_run = None;
         let (claim, Attempt { epoch, slot, tape, roster, .. }) = (&result.claim, &*attempt);
-        let seating = attempt.parent.seating.next(&self.venue.genesis.shape, &claim.lottery);
+        let transfers = Vec::from_iter(attempt.transfers.iter().map(|it| it.transfer));
+        let seating = attempt.parent.seating.next(&self.venue.genesis.shape, &claim.lottery, &transfers);
         self.state.hidden =
             HiddenState { slot: Some(*slot), digest: claim.state, tape: Some((*epoch, *tape)), seating };
         self.state.accounts.dequeue(&attempt.transfers);

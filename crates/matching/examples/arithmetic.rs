@@ -37,7 +37,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let lottery = Digest::default();
     let sealed = Sealed { slot: Slot(0), board: &board, present: &present, transfers: &[], lottery, parent: &parent };
     println!("board {:.2?}", time(|| drop(price())));
-    println!("seating {:.2?}", time(|| drop(parent.next(&shape, &lottery))));
+    println!("seating {:.2?}", time(|| drop(parent.next(&shape, &lottery, &[]))));
     println!("public inputs {:.2?}\n", time(|| drop(matching.public_inputs(&sealed))));
 
     let packets: Vec<_> =

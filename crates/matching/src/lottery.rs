@@ -10,42 +10,51 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qm_market::MakerId;
+use qm_market::{Account, Holding, MakerId, Transfer};
 use qm_primitives::Digest;
 
 use crate::Shape;
 
-/// Which trader has each place. It is public, and a state can be read only with the seating that it was written in.
+/// Whose the words of a state are. It is public, and a state can be read only with the seating that it was written in.
 ///
-/// A clone shares its list.
+/// A clone shares its lists.
 #[derive(Clone, PartialEq, Eq, BorshSerialize)]
-pub struct Seating(Arc<[u32]>);
+pub struct Seating {
+    /// By place.
+    traders: Arc<[u32]>,
+    /// By transfer of the state's slot, the balance that it moved.
+    moved: Arc<[(Account, Holding)]>,
+}
 
 impl Seating {
     /// The seating of the opening balances. It is shuffled, so that early accounts do not start out side by side.
     pub fn opening(shape: &Shape) -> Self {
-        Self(Draws::new("opening", &Digest::default()).shuffled(shape.places()).into())
+        Self { traders: Draws::new("opening", &Digest::default()).shuffled(shape.places()).into(), moved: [].into() }
     }
 
-    /// The seating of the state that a slot with this lottery leaves. A refused slot leaves the seating as it was.
+    /// The seating of the state that a slot with this lottery and these transfers leaves. A refused slot leaves none.
     #[must_use]
-    pub fn next(&self, shape: &Shape, lottery: &Digest) -> Self {
-        Deal::draw(shape, self, lottery).seating
+    pub fn next(&self, shape: &Shape, lottery: &Digest, transfers: &[Transfer]) -> Self {
+        Deal::draw(shape, self, lottery, transfers).seating
     }
 
     /// Whether it has the places of this shape.
     pub fn fits(&self, shape: &Shape) -> bool {
-        self.0.len() == shape.places()
+        self.traders.len() == shape.places() && self.moved.len() <= shape.transfers as usize
+    }
+
+    pub(crate) fn moved(&self) -> impl Iterator<Item = (Account, Holding)> + '_ {
+        self.moved.iter().copied()
     }
 
     /// By place. Numbers from `Shape::traders` on belong to nobody.
     pub(crate) fn traders(&self) -> impl Iterator<Item = usize> + '_ {
-        self.0.iter().map(|&trader| trader as usize)
+        self.traders.iter().map(|&trader| trader as usize)
     }
 
     /// Each trader's place.
     pub(crate) fn places(&self) -> Vec<usize> {
-        let mut places = vec![0; self.0.len()];
+        let mut places = vec![0; self.traders.len()];
         self.traders().enumerate().for_each(|(place, trader)| places[trader] = place);
         places
     }
@@ -65,7 +74,7 @@ impl BorshDeserialize for Seating {
         if !traders.iter().all(is_new) {
             return Err(io::Error::other("a seating must give each trader one place"));
         }
-        Ok(Self(traders.into()))
+        Ok(Self { traders: traders.into(), moved: Vec::deserialize_reader(reader)?.into() })
     }
 }
 
@@ -79,15 +88,16 @@ pub(crate) struct Deal {
 }
 
 impl Deal {
-    pub fn draw(shape: &Shape, parent: &Seating, lottery: &Digest) -> Self {
+    pub fn draw(shape: &Shape, parent: &Seating, lottery: &Digest, transfers: &[Transfer]) -> Self {
         let mut draws = Draws::new("deal", lottery);
         let old_blocks = draws.shuffled(shape.all_blocks());
         let mut old_places = Vec::with_capacity(shape.places());
         for block in &old_blocks {
             old_places.extend(draws.shuffled(shape.block as usize).iter().map(|within| block * shape.block + within));
         }
-        let trader = |place| parent.0.get(old_places[shape.row_of(place)] as usize).copied().unwrap_or(0);
-        let seating = Seating((0..shape.places()).map(trader).collect());
+        let trader = |place| parent.traders.get(old_places[shape.row_of(place)] as usize).copied().unwrap_or(0);
+        let moved = transfers.iter().map(|transfer| (transfer.account, transfer.holding)).collect();
+        let seating = Seating { traders: (0..shape.places()).map(trader).collect(), moved };
         Self { old_blocks, old_places, seating }
     }
 }

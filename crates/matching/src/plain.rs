@@ -30,7 +30,7 @@ impl Matching {
 
         let mut outcomes = vec![Outcome::unfilled(Status::Cover); self.traders()];
         let (mut in_block, mut in_group, mut served) = (0, 0, Vec::new());
-        for (place, trader) in (0..).zip(sealed.parent.next(&self.shape, &sealed.lottery).traders()) {
+        for (place, trader) in (0..).zip(sealed.parent.next(&self.shape, &sealed.lottery, sealed.transfers).traders()) {
             in_block = if place % self.shape.block == 0 { 0 } else { in_block };
             in_group = if place % (self.shape.block * self.shape.blocks) == 0 { 0 } else { in_group };
             let id = TraderId(trader as u32);

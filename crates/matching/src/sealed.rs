@@ -44,10 +44,13 @@ pub(crate) enum Input {
     OldRows,
     OldPlaces,
     OldBlocks,
-    TransferReads,
+    OldMoves,
+    TransferTraderReads,
     TransferMakerReads,
     TransferAmounts,
-    TransferTraderWrites,
+    TransferMoves,
+    TransferPlaces,
+    TransferSeatWrites,
     TransferMakerWrites,
     Senders,
     AbsentFlags,
@@ -58,6 +61,7 @@ pub(crate) enum Input {
     NewPlaces,
     TraderStatement,
     TraderStatementHigh,
+    MovedStatement,
     MakerStatement,
 }
 
@@ -101,7 +105,12 @@ impl Matching {
     pub fn public_inputs(&self, sealed: &Sealed) -> Result<Vec<Words>, SealedError> {
         self.check(sealed)?;
         let mut inputs = Inputs(Default::default());
-        stages::publish(self, sealed, &Deal::draw(&self.shape, sealed.parent, &sealed.lottery), &mut inputs);
+        stages::publish(
+            self,
+            sealed,
+            &Deal::draw(&self.shape, sealed.parent, &sealed.lottery, sealed.transfers),
+            &mut inputs,
+        );
         Ok(inputs.0.map(Words::from).into())
     }
 
@@ -110,7 +119,7 @@ impl Matching {
         if *board.limits() != self.limits || !self.limits.books().all(has_room) {
             return Err(SealedError::Board);
         }
-        if !parent.fits(&self.shape) {
+        if !self.is_own(parent) {
             return Err(SealedError::Seating);
         }
         if transfers.len() > self.shape.transfers as usize {
@@ -123,6 +132,11 @@ impl Matching {
                 && !transfers[..at].iter().any(|earlier| earlier.clashes_with(transfer))
         };
         (0..transfers.len()).find(|&at| !is_sound(at)).map_or(Ok(()), |at| Err(SealedError::Transfer(at)))
+    }
+
+    /// Whether a seating is one that this market can leave.
+    pub(crate) fn is_own(&self, seating: &Seating) -> bool {
+        seating.fits(&self.shape) && seating.moved().all(|(account, holding)| self.has_balance(account, holding))
     }
 
     fn has_balance(&self, account: Account, holding: Holding) -> bool {

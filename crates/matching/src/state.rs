@@ -6,11 +6,12 @@
 //! | part | shape | holds |
 //! | --- | --- | --- |
 //! | seats | `[place, seat]` | one where the trader in that place took that seat of its block |
-//! | table | `[row, account]` | the traders' accounts before the slot's trades |
+//! | table | `[row, account]` | the traders' accounts before the slot's transfers and trades |
+//! | moves | `[transfer, limb]` | what that transfer adds to its balance. Lots are a high limb |
 //! | changes | `[block, seat, account]` | what the trade in that seat adds to its trader's account |
 //! | makers | `[maker, account + 1]` | with three limbs of cash, worth `low + 2^13 * middle + 2^27 * high` |
 //!
-//! So a trader's balance is its row of the table, plus the change in its seat if it has one.
+//! So a trader's balance is its row of the table, plus its transfers' moves, plus the change in its seat if it has one.
 
 use p3_field::{PrimeCharacteristicRing, PrimeField32};
 use qm_market::plain::Accounts;
@@ -31,9 +32,35 @@ pub(crate) struct Layout {
     pub low: usize,
     pub high: usize,
     pub table: usize,
+    pub moves: usize,
     pub changes: usize,
     pub makers: usize,
     pub len: usize,
+}
+
+impl Layout {
+    /// The limbs that a holding has, each with its column in an account.
+    pub fn columns(self, holding: Holding) -> impl Iterator<Item = (usize, usize)> {
+        let (low, high) = match holding {
+            Holding::Cash => (Some(self.low), self.high),
+            Holding::Lots(asset) => (None, asset.index()),
+        };
+        low.map(|low| (0, low)).into_iter().chain([(1, high)])
+    }
+
+    /// For transfers of these balances, each word of the moves that is a trader's: the trader, the column, the word.
+    pub fn traders_moves(
+        self,
+        balances: impl Iterator<Item = (Account, Holding)>,
+    ) -> impl Iterator<Item = (usize, usize, usize)> {
+        let traders = balances.enumerate().filter_map(|(at, (account, holding))| match account {
+            Account::Trader(trader) => Some((at, trader.0 as usize, holding)),
+            Account::Maker(_) => None,
+        });
+        traders.flat_map(move |(at, trader, holding)| {
+            self.columns(holding).map(move |(limb, column)| (trader, column, 2 * at + limb))
+        })
+    }
 }
 
 /// The number that a word stands for, if that may be negative.
@@ -51,10 +78,11 @@ impl Matching {
     pub(crate) fn layout(&self) -> Layout {
         let (account, seats) = (self.assets() + 2, self.shape.seats as usize);
         let table = self.shape.places() * seats;
-        let changes = table + self.shape.places() * account;
+        let moves = table + self.shape.places() * account;
+        let changes = moves + 2 * self.shape.transfers as usize;
         let makers = changes + self.shape.all_blocks() * seats * account;
         let len = makers + self.makers() * (account + 1);
-        Layout { account, low: account - 2, high: account - 1, table, changes, makers, len }
+        Layout { account, low: account - 2, high: account - 1, table, moves, changes, makers, len }
     }
 
     /// The number of words in a state.
@@ -88,12 +116,16 @@ impl Matching {
     /// Everybody's balances, from the unmasked values of a state and its seating.
     pub fn balances(&self, state: &[Word], seating: &Seating) -> Result<Accounts, Garbled> {
         let (layout, seats) = (self.layout(), self.shape.seats as usize);
-        if state.len() != layout.len || !seating.fits(&self.shape) {
+        if state.len() != layout.len || !self.is_own(seating) {
             return Err(Garbled);
         }
         let row = |start: usize, index: usize| &state[start + index * layout.account..][..layout.account];
-        let trader = |&place: &usize| {
+        let moves = Vec::from_iter(layout.traders_moves(seating.moved()));
+        let trader = |(trader, &place): (usize, &usize)| {
             let mut account = row(layout.table, self.shape.row_of(place)).to_vec();
+            for &(_, column, moved) in moves.iter().filter(|(whose, ..)| *whose == trader) {
+                account[column] += state[layout.moves + moved];
+            }
             for (seat, &taken) in state[place * seats..][..seats].iter().enumerate() {
                 let change = row(layout.changes, place / self.shape.block as usize * seats + seat);
                 account.iter_mut().zip(change).for_each(|(word, &change)| *word += taken * change);
@@ -102,7 +134,7 @@ impl Matching {
         };
         let makers = state[layout.makers..].chunks_exact(layout.account + 1);
         Ok(Accounts {
-            traders: seating.places()[..self.traders()].iter().map(trader).collect::<Result<_, _>>()?,
+            traders: seating.places()[..self.traders()].iter().enumerate().map(trader).collect::<Result<_, _>>()?,
             makers: makers
                 .map(|words| self.read_account(words, &[0, MIDDLE_BITS, HIGH_BITS]))
                 .collect::<Result<_, _>>()?,

@@ -4,25 +4,28 @@
 //! anything can be selected from it. So that one opening also does the previous slot's settlement: it adds each
 //! seat's change to the trader who had the seat. That product needs the old blocks to be whole, and so the table is
 //! laid out as the old blocks, shuffled. The new blocks are its columns.
+//!
+//! The table reads nothing but the previous state and the deal, so it is open after two rounds.
 
 use qm_circuit::Secret;
 use qm_circuit::gadgets::Split;
 
 use super::cash::Amount;
-use crate::Matching;
 use crate::lottery::Deal;
 use crate::sealed::{Input, Inputs};
+use crate::{Matching, Sealed};
 
-/// The state's table, `[row, account]`: the traders' accounts after `transfers`, and before this slot's trades.
-pub fn traders<'b>(matching: &Matching, carry: &Secret<'b>, transfers: &Secret<'b>) -> Secret<'b> {
+/// The state's table, `[row, account]`: the traders' accounts as the previous slot left them.
+pub fn traders<'b>(matching: &Matching, carry: &Secret<'b>) -> Secret<'b> {
     carry.builder().stage("accounts");
     let (shape, layout) = (&matching.shape, matching.layout());
     let (blocks, block, seats) = (shape.all_blocks(), shape.block as usize, shape.seats as usize);
     let took = carry.map(&[blocks, block, seats], Input::OldPlaces.rows(0, seats)).wire();
     let changes = Input::OldBlocks.rows(layout.changes, seats * layout.account);
     let changes = carry.map(&[blocks, seats, layout.account], changes).wire();
-    let before = carry.map(transfers.shape(), Input::OldRows.rows(layout.table, layout.account));
-    (took.matmul(&changes).reshape(transfers.shape()) + before + transfers).state()
+    let table = [shape.places(), layout.account];
+    let before = carry.map(&table, Input::OldRows.rows(layout.table, layout.account));
+    (took.matmul(&changes).reshape(&table) + before + carry.map(&table, Input::OldMoves.entries())).state()
 }
 
 /// The makers' accounts, `[maker, account]`, with their three limbs of cash carried into two. Not early.
@@ -35,7 +38,12 @@ pub fn makers<'b>(matching: &Matching, carry: &Secret<'b>) -> Secret<'b> {
     Secret::concat(1, &[words.slice(1, 0..layout.low), Secret::stack(1, &[cash.low, cash.high + high])]).shared()
 }
 
-pub fn publish(matching: &Matching, deal: &Deal, inputs: &mut Inputs) {
+pub fn publish(matching: &Matching, sealed: &Sealed, deal: &Deal, places: &[usize], inputs: &mut Inputs) {
+    let layout = matching.layout();
+    for (trader, column, moved) in layout.traders_moves(sealed.parent.moved()) {
+        let row = matching.shape.row_of(places[trader]);
+        inputs.entry(Input::OldMoves, row * layout.account + column, layout.moves + moved, 1);
+    }
     let old_places = || deal.old_places.iter().map(|&place| place as usize);
     inputs.numbers(Input::OldPlaces, old_places());
     inputs.numbers(Input::OldRows, old_places().map(|place| matching.shape.row_of(place)));

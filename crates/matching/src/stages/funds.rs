@@ -7,6 +7,7 @@ use qm_market::LOTS_BOUND;
 use super::cash::{Amount, Cash, is_covered};
 use super::lanes::Lanes;
 use super::orders::Orders;
+use super::transfers::Transfers;
 use crate::Matching;
 use crate::state::HIGH_BITS;
 
@@ -17,12 +18,18 @@ pub struct Funds<'b> {
     pub low: Split<'b>,
 }
 
-pub fn check<'b>(matching: &Matching, lanes: &Lanes<'b>, table: &Secret<'b>, orders: &Orders<'b>) -> Funds<'b> {
+pub fn check<'b>(
+    matching: &Matching,
+    lanes: &Lanes<'b>,
+    table: &Secret<'b>,
+    transfers: &Transfers<'b>,
+    orders: &Orders<'b>,
+) -> Funds<'b> {
     let (builder, shape, layout) = (table.builder(), &matching.shape, matching.layout());
     builder.stage("gather");
     let columns = [shape.block as usize, shape.blocks as usize, shape.groups as usize, layout.account];
     let by_place = table.reshape(&columns).permute(&[2, 1, 0, 3]);
-    let accounts = lanes.to_lanes(&lanes.to_seats(&by_place)).wire();
+    let accounts = lanes.to_lanes(&(lanes.to_seats(&by_place) + &transfers.to_seats).wire()).wire();
 
     builder.stage("funds");
     let low = Split::new(accounts.at(1, layout.low));

@@ -23,7 +23,7 @@ pub struct Lanes<'b> {
     /// `[place]`: whether it holds an order.
     pub real: Secret<'b>,
     /// `[block, place, seat]`: the state's seats.
-    seats: Secret<'b>,
+    pub seats: Secret<'b>,
     /// `[group, seat of the group, lane]`. An empty seat may point at another's lane: it gives nothing and is not read.
     lanes: Secret<'b>,
     /// Both, transposed.
@@ -32,8 +32,8 @@ pub struct Lanes<'b> {
 
 impl<'b> Lanes<'b> {
     /// From `[place, word]` to `[seat, word]`.
-    pub fn to_seats(&self, by_place: &Secret<'b>) -> Secret<'b> {
-        Self::apply(&self.inward.0, by_place).wire()
+    pub fn to_seats(&self, by_place: &Secret<'b>) -> Quadratic<'b> {
+        Self::apply(&self.inward.0, by_place)
     }
 
     /// From `[seat, word]` to `[lane, word]`. An empty lane gets zeros.

@@ -28,22 +28,22 @@ impl Matching {
         builder.stage("load");
         let (packets, carry) = (builder.input(self.traders(), PACKET_WORDS), builder.carry(self.state_len()));
 
-        // The state's gates are made in the order of its parts: seats, table, changes, makers.
+        // The state's gates are made in the order of its parts: seats, table, moves, changes, makers.
         let lanes = lanes::assign(self, &packets);
-        let makers = accounts::makers(self, &carry);
-        let transfers = transfers::check(self, &carry, &makers);
-        let (traders, makers) = (accounts::traders(self, &carry, &transfers.to_traders), makers + &transfers.to_makers);
+        let (makers, traders) = (accounts::makers(self, &carry), accounts::traders(self, &carry));
+        let transfers = transfers::check(self, &lanes, &traders, &makers);
+        let makers = makers + &transfers.to_makers;
 
         let quotes = quotes::find_live(self, &makers);
         let orders = orders::decode(self, &lanes, &packets);
-        let funds = funds::check(self, &lanes, &traders, &orders);
+        let funds = funds::check(self, &lanes, &traders, &transfers, &orders);
         let reach = rank::reach(self, &orders, &funds.funded);
         let rank = rank::in_book(self, &orders.book, &reach.quotes);
         let picks = pick::quotes(self, &orders, &quotes.tickets, &reach, &rank);
         let traded = settle::trades(self, &lanes, &orders, &funds, &picks, &makers);
 
         // The outcomes' gates are made in the order of the parties.
-        replies::to_traders(self, &lanes, &orders, &funds, &picks, &traders);
+        replies::to_traders(self, &lanes, &orders, &funds, &picks, &traders, &transfers.moves);
         replies::to_makers(self, &orders, &picks, &traded, &quotes.live, &makers);
         replies::to_everybody(self, &transfers.verdicts);
         builder.finish(self.parties(), self.traders())
@@ -54,7 +54,7 @@ impl Matching {
 pub(crate) fn publish(matching: &Matching, sealed: &Sealed, deal: &Deal, inputs: &mut Inputs) {
     let places = deal.seating.places();
     lanes::publish(matching, sealed, deal, inputs);
-    accounts::publish(matching, deal, inputs);
+    accounts::publish(matching, sealed, deal, &places, inputs);
     transfers::publish(matching, sealed, &places, inputs);
     quotes::publish(matching, sealed, inputs);
     replies::publish(matching, sealed, &places, inputs);

@@ -34,7 +34,7 @@ pub struct Orders<'b> {
 pub fn decode<'b>(matching: &Matching, lanes: &Lanes<'b>, packets: &Secret<'b>) -> Orders<'b> {
     let (builder, count, assets) = (packets.builder(), matching.shape.lanes(), matching.assets());
     builder.stage("gather");
-    let seated = lanes.to_seats(&deal(matching, packets, 1..PACKET_WORDS).wire());
+    let seated = lanes.to_seats(&deal(matching, packets, 1..PACKET_WORDS).wire()).wire();
 
     builder.stage("decode");
     let [head, bound] =

@@ -20,6 +20,7 @@ pub fn to_traders<'b>(
     funds: &Funds<'b>,
     picks: &Picks<'b>,
     table: &Secret<'b>,
+    moves: &Secret<'b>,
 ) {
     table.builder().stage("outcomes");
     // An order starts as busy, and each test that it passes moves it on.
@@ -35,7 +36,8 @@ pub fn to_traders<'b>(
     let by_trader = by_place.map(&[matching.traders(), 2], Input::NewPlaces.rows(0, 2));
     let [word, high] = [Input::TraderStatement, Input::TraderStatementHigh]
         .map(|picks| table.map(&[matching.traders(), 1], picks.rows(0, 1)));
-    let statement = word + high * (1 << HIGH_BITS);
+    let statement =
+        word + high * (1 << HIGH_BITS) + moves.map(&[matching.traders(), 1], Input::MovedStatement.entries());
     Quadratic::from(Secret::concat(1, &[by_trader, statement])).outcome(0);
 }
 
@@ -76,6 +78,10 @@ pub fn publish(matching: &Matching, sealed: &Sealed, places: &[usize], inputs: &
         columns.iter().zip([(Input::TraderStatement, 1), (Input::TraderStatementHigh, 1 << HIGH_BITS)])
     {
         inputs.numbers(picks, places.iter().map(|&place| matching.shape.row_of(place) * layout.account + column));
+        let moves = layout.traders_moves(sealed.transfers.iter().map(|it| (it.account, it.holding)));
+        for (trader, _, moved) in moves.filter(|&(_, moved_column, _)| moved_column == column) {
+            inputs.entry(Input::MovedStatement, trader, moved, weight);
+        }
         for maker in 0..matching.makers() {
             inputs.entry(Input::MakerStatement, maker, maker * layout.account + column, weight);
         }

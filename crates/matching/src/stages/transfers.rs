@@ -3,14 +3,19 @@
 //! The account and the amount are public, so reading and writing the balance are public maps. Every transfer is the
 //! same test: does the balance plus the signed amount stay at or above zero? Lots are treated as a high limb with no
 //! low one. A spare transfer reads nothing, writes nothing, and passes.
+//!
+//! The traders' table does not wait for the verdicts. What they move is a part of the state, which this run adds to
+//! whatever it reads from the table, and the next run adds to the table itself.
 
 use p3_field::PrimeCharacteristicRing;
-use qm_circuit::Secret;
 use qm_circuit::gadgets::Split;
+use qm_circuit::maps::Pick;
+use qm_circuit::{Quadratic, Secret};
 use qm_market::{Account, Direction, Holding};
 use qm_primitives::Word;
 
 use super::cash::is_covered;
+use super::lanes::Lanes;
 use crate::sealed::{Input, Inputs};
 use crate::state::{HIGH_BITS, limbs};
 use crate::{Matching, Sealed};
@@ -18,84 +23,74 @@ use crate::{Matching, Sealed};
 pub struct Transfers<'b> {
     /// `[transfer]`: whether it takes effect. Nothing opens this: it is the public party's outcome.
     pub verdicts: Secret<'b>,
-    /// What to add to the traders' table. Not early.
-    pub to_traders: Secret<'b>,
+    /// `[transfer, limb]`: the state's moves.
+    pub moves: Secret<'b>,
     /// What to add to the makers' accounts. Not early.
     pub to_makers: Secret<'b>,
+    /// `[seat, account]`: what to add to the accounts of the traders who have seats. Not early.
+    pub to_seats: Secret<'b>,
 }
 
-/// The parts of what a transfer reads of a trader, each with a word for every seat of the trader's old block.
-const SEAT_TAKEN: usize = 0;
-const SEAT_CHANGES: usize = 1;
-/// Only the first word is used, for each limb.
-const TABLE: usize = 3;
-const PARTS: usize = 5;
-
-pub fn check<'b>(matching: &Matching, carry: &Secret<'b>, makers: &Secret<'b>) -> Transfers<'b> {
-    let builder = carry.builder();
+pub fn check<'b>(matching: &Matching, lanes: &Lanes<'b>, table: &Secret<'b>, makers: &Secret<'b>) -> Transfers<'b> {
+    let (builder, shape) = (table.builder(), &matching.shape);
     builder.stage("transfers");
-    let (count, seats) = (matching.shape.transfers as usize, matching.shape.seats as usize);
+    let (count, seats) = (shape.transfers as usize, shape.seats as usize);
 
-    // The table waits for the verdicts, so a trader's balance is put together here from the parts of the old state.
-    let read = carry.map(&[PARTS, count, seats], Input::TransferReads.entries());
-    let wires = read.slice(0, 0..TABLE).wire();
-    let rest = makers.map(&[count, 2], Input::TransferMakerReads.entries())
+    let after = table.map(&[count, 2], Input::TransferTraderReads.entries())
+        + makers.map(&[count, 2], Input::TransferMakerReads.entries())
         + builder.public(&[count, 2], Input::TransferAmounts.constant());
-    let [low, high] = [0, 1].map(|limb| {
-        let change = wires.at(0, SEAT_TAKEN).dot(&wires.at(0, SEAT_CHANGES + limb));
-        change + read.at(0, TABLE + limb).at(1, 0) + rest.at(1, limb)
-    });
-    let low = Split::new(low);
-    let verdicts = is_covered(&low, high);
+    let low = Split::new(after.at(1, 0));
+    let verdicts = is_covered(&low, after.at(1, 1));
 
     // The carry is taken whatever the verdict, or deposits would make the low limb grow without bound.
-    let effects = Secret::stack(1, &[verdicts.clone(), low.rough(HIGH_BITS)]);
-    let table = [matching.shape.places(), matching.layout().account];
-    let to_traders = effects.map(&table, Input::TransferTraderWrites.entries());
-    Transfers { verdicts, to_traders, to_makers: effects.map(makers.shape(), Input::TransferMakerWrites.entries()) }
+    let effects = Secret::stack(1, &[verdicts.clone(), low.rough(HIGH_BITS).wire()]);
+    let moves = Quadratic::from(effects.map(&[count, 2], Input::TransferMoves.entries())).state();
+    let to_makers = moves.map(makers.shape(), Input::TransferMakerWrites.entries());
+
+    let seat_taken = lanes.seats.map(&[count, seats], Input::TransferPlaces.rows(0, seats)).wire();
+    let by_seat = [shape.all_blocks() * seats, matching.layout().account];
+    let to_seats = seat_taken.outer(&effects).wire().map(&by_seat, Input::TransferSeatWrites.entries());
+    Transfers { verdicts, moves, to_makers, to_seats }
 }
 
 pub fn publish(matching: &Matching, sealed: &Sealed, places: &[usize], inputs: &mut Inputs) {
     let (shape, layout) = (&matching.shape, matching.layout());
-    let (count, seats) = (shape.transfers as usize, shape.seats as usize);
-    let old_places = if sealed.transfers.is_empty() { Vec::new() } else { sealed.parent.places() };
+    let seats = shape.seats as usize;
     for (at, transfer) in sealed.transfers.iter().enumerate() {
-        let (columns, amounts) = match transfer.holding {
-            Holding::Cash => ([Some(layout.low), Some(layout.high)], limbs(transfer.amount)),
-            Holding::Lots(asset) => ([None, Some(asset.index())], [0, transfer.amount as i64]),
+        let amounts = match transfer.holding {
+            Holding::Cash => limbs(transfer.amount),
+            Holding::Lots(_) => [0, transfer.amount as i64],
         };
         let amounts = amounts.map(|limb| if transfer.direction == Direction::Deposit { limb } else { -limb });
-        let columns = (0..2).filter_map(|limb| Some((limb, columns[limb]?)));
         inputs.extend(Input::TransferAmounts, amounts.map(Word::from_i64));
-
-        let (writes, start) = match transfer.account {
-            Account::Trader(trader) => {
-                let place = old_places[trader.0 as usize];
-                let changes = layout.changes + place / shape.block as usize * seats * layout.account;
-                let mut read = |part: usize, seat: usize, from: usize| {
-                    inputs.entry(Input::TransferReads, (part * count + at) * seats + seat, from, 1);
-                };
-                (0..seats).for_each(|seat| read(SEAT_TAKEN, seat, place * seats + seat));
-                for (limb, column) in columns.clone() {
-                    (0..seats)
-                        .for_each(|seat| read(SEAT_CHANGES + limb, seat, changes + seat * layout.account + column));
-                    read(TABLE + limb, 0, layout.table + shape.row_of(place) * layout.account + column);
+        for (limb, column) in layout.columns(transfer.holding) {
+            let moved = 2 * at + limb;
+            let carried = if transfer.holding == Holding::Cash { [-(1 << HIGH_BITS), 1][limb] } else { 0 };
+            let mut add_effects = |input, to: usize, verdict: usize| {
+                inputs.entry(input, to, verdict, amounts[limb]);
+                inputs.entry(input, to, verdict + 1, carried);
+            };
+            add_effects(Input::TransferMoves, moved, 2 * at);
+            match transfer.account {
+                Account::Trader(trader) => {
+                    let place = places[trader.0 as usize];
+                    for seat in 0..seats {
+                        let to = (place / shape.block as usize * seats + seat) * layout.account + column;
+                        add_effects(Input::TransferSeatWrites, to, 2 * (at * seats + seat));
+                    }
+                    inputs.entry(Input::TransferTraderReads, moved, shape.row_of(place) * layout.account + column, 1);
                 }
-                (Input::TransferTraderWrites, shape.row_of(places[trader.0 as usize]) * layout.account)
-            }
-            Account::Maker(maker) => {
-                let start = usize::from(maker.0) * layout.account;
-                for (limb, column) in columns.clone() {
-                    inputs.entry(Input::TransferMakerReads, 2 * at + limb, start + column, 1);
+                Account::Maker(maker) => {
+                    let word = usize::from(maker.0) * layout.account + column;
+                    inputs.entry(Input::TransferMakerReads, moved, word, 1);
+                    inputs.entry(Input::TransferMakerWrites, word, moved, 1);
                 }
-                (Input::TransferMakerWrites, start)
             }
-        };
-        let (verdict, carry) = (2 * at, 2 * at + 1);
-        columns.for_each(|(limb, column)| inputs.entry(writes, start + column, verdict, amounts[limb]));
-        if transfer.holding == Holding::Cash {
-            inputs.entry(writes, start + layout.low, carry, -(1 << HIGH_BITS));
-            inputs.entry(writes, start + layout.high, carry, 1);
         }
+        let place = match transfer.account {
+            Account::Trader(trader) => Word::from_usize(places[trader.0 as usize]),
+            Account::Maker(_) => Pick::NONE,
+        };
+        inputs.extend(Input::TransferPlaces, [place]);
     }
 }

@@ -30,7 +30,7 @@ fn check(matching: &Matching, loads: impl IntoIterator<Item = usize>, seed: u64)
         let mut dice = Loaded { rng: ChaCha8Rng::from_seed(rng.random()), ones };
         let public = matching.public_inputs(&sealed).unwrap();
         let run = evaluate(&circuit, public, scene.packets.as_flattened(), &state, &mut dice);
-        (state, seating) = (run.state, seating.next(matching.shape(), &scene.lottery));
+        (state, seating) = (run.state, seating.next(matching.shape(), &scene.lottery, &scene.transfers));
 
         assert_eq!(run.outcomes.len(), matching.outcomes_len());
         let words_of = |party| &run.outcomes[matching.outcome_range(party)];

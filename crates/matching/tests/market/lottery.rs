@@ -23,7 +23,7 @@ fn busy_counts(matching: &Matching, slots: u64, asks: impl Fn(u32) -> bool) -> V
             .iter_mut()
             .zip(answers.outcomes)
             .for_each(|(count, outcome)| *count += u64::from(outcome.status == Status::Busy));
-        parent = parent.next(shape, &lottery);
+        parent = parent.next(shape, &lottery, &[]);
     }
     counts
 }
@@ -67,6 +67,6 @@ fn a_seating_that_loses_or_repeats_a_trader_does_not_decode() {
     let seating = Seating::opening(&CROWDED);
     assert_eq!(borsh::from_slice::<Seating>(&encode(&seating)).unwrap(), seating);
     for traders in [vec![0u32, 0], vec![0, 2]] {
-        assert!(borsh::from_slice::<Seating>(&encode(&traders)).is_err());
+        assert!(borsh::from_slice::<Seating>(&encode(&(traders, 0u32))).is_err());
     }
 }

@@ -34,7 +34,7 @@ fn three_nodes_give_and_prove_the_plain_matchers_answers() {
         let run = world.run(crew, &play).unwrap();
         let (outcomes, proving) = (run.outcomes(), world.prove_slot(crew, &play, &run, Conduct::Honest).unwrap());
         world.verify_slot(&play, &outcomes, &proving).unwrap();
-        (state, seating) = (play.state_after(&run), seating.next(matching.shape(), &scene.lottery));
+        (state, seating) = (play.state_after(&run), seating.next(matching.shape(), &scene.lottery, &scene.transfers));
 
         let nonces = world.dealer.revealed(Purpose::Nonce(play.tape.job));
         let words_of = |party: usize| {

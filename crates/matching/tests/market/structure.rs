@@ -174,6 +174,12 @@ fn nothing_is_computed_and_then_left_unused() {
 }
 
 #[test]
+fn the_table_waits_for_nothing_but_the_previous_state() {
+    let circuit = for_peak(40_000, 120, 32, 500).circuit();
+    assert_eq!(circuit.gates().max_by_key(|&(id, _)| circuit[id].len).unwrap().1.round, 1);
+}
+
+#[test]
 fn the_full_size_run_has_not_grown() {
     let cost = for_peak(40_000, 120, 32, 500).circuit().cost();
     assert!(cost.rounds <= 39 && cost.run_words < 4_100_000, "{cost:?}");

@@ -217,7 +217,7 @@ impl Nodes {
         let (public, mut dice) =
             (matching.public_inputs(&sealed), Loaded { rng: ChaCha8Rng::seed_from_u64(0), ones: 0.5 });
         let run = evaluate(self.venue.circuit(), public.unwrap(), inputs.as_flattened(), &self.state.0, &mut dice);
-        self.state = (run.state, self.state.1.next(matching.shape(), &lottery));
+        self.state = (run.state, self.state.1.next(matching.shape(), &lottery, sealed.transfers));
 
         let nonces = self.revealed(epoch, Purpose::Nonce(tape));
         let mask = |(party, keys): (usize, &PartyKeys)| {

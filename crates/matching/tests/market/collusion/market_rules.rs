@@ -103,7 +103,7 @@ fn a_slot_must_start_from_the_state_that_its_parent_left() {
     // Another run on the first slot's tape, in which the trade never happened.
     let undone = first.forged_run(&Facts::usual().but(|wish| wish.present[0] = false), Gates::First("flags"));
     let quiet = Facts::usual().but(|facts| facts.packets[0] = facts.packets[1]);
-    let mut second = Venue::seal_on(first.world.clone(), &quiet, Slot(1), state, first.seating());
+    let mut second = Venue::seal_on(first.world.clone(), &quiet, Slot(1), state, first.seating.clone());
     assert!(second.prove(&second.true_run()).0.proved.commitments.follows(Some(&parent)));
 
     let unlinked = Play { parent: first.play.state_after(&undone), ..second.play.clone() };

@@ -123,7 +123,7 @@ struct Venue {
     world: World,
     play: Play,
     parent_seating: Seating,
-    lottery: Digest,
+    seating: Seating,
 }
 
 impl Venue {
@@ -144,11 +144,8 @@ impl Venue {
         let (Play { tape, sheet, .. }, setting) = (&play, world.setting());
         setting.verify_making(Stock::Tape, tape.job, &tape.proved.roots, &tape.proved.proof).unwrap();
         setting.verify_making(Stock::Sheet(slot.0), sheet.job, &sheet.proved.roots, &sheet.proved.proof).unwrap();
-        Self { world, play, parent_seating, lottery: facts.lottery }
-    }
-
-    fn seating(&self) -> Seating {
-        self.parent_seating.next(market().shape(), &self.lottery)
+        let seating = parent_seating.next(market().shape(), &facts.lottery, &facts.transfers);
+        Self { world, play, parent_seating, seating }
     }
 
     /// The same tape and sheet, on other facts.
@@ -199,7 +196,7 @@ impl Venue {
 
     fn balances(&self, run: &RunWords) -> Result<Accounts, Garbled> {
         let keys = triple().map(|node| self.world.dealer.node(node));
-        market().balances(&unmask_state(&self.world.circuit, keys, self.play.tape.job, &run.state()), &self.seating())
+        market().balances(&unmask_state(&self.world.circuit, keys, self.play.tape.job, &run.state()), &self.seating)
     }
 
     /// The proof that colluders hand in, and the verifier's answer.

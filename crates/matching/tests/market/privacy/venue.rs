@@ -118,7 +118,7 @@ impl Venue {
             let sealed = Sealed { slot: Slot(slot), board: &board, present, transfers: &[], lottery, parent: &seating };
             let public = self.matching.public_inputs(&sealed).unwrap();
             let played = self.play_slot(slot, &state, public, self.inputs(slot, orders[slot as usize]));
-            (state, seating) = (played.view.run.state(), seating.next(shape, &lottery));
+            (state, seating) = (played.view.run.state(), seating.next(shape, &lottery, &[]));
             played
         })
     }
