@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qm_primitives::{Digest, Time};
+use qm_protocol::{Abridged, Body};
 use qm_protocol::{Action, FinalBlock, LedgerMessage, Message, Peer, Snapshot, Transaction, ValidatorId, Venue};
 
 use crate::{Ledger, Rejection};
@@ -178,6 +179,26 @@ impl Follower {
             }
             // A source's word that a transaction is rejected is not taken: it may be hostile, or behind.
             _ => None,
+        }
+    }
+
+    /// Takes a block without its bodies, and asks for the whole unless they are `held`. Call [`Follower::advance`]
+    /// afterwards.
+    pub fn receive_abridged<N>(
+        &mut self,
+        now: Time,
+        peer: Peer,
+        abridged: Abridged,
+        held: impl Fn(&Digest) -> Option<Body>,
+        out: &mut Vec<Action<N>>,
+    ) {
+        let (at, height) = (abridged.0.certificate.header.height, self.ledger.height());
+        let is_lacking = |follower: &Self| at > height && !follower.ahead.contains_key(&at);
+        // One that is not needed still shows that its source is alive.
+        let block = if is_lacking(self) { abridged.restore(held) } else { Some(abridged.0) };
+        block.into_iter().for_each(|block| drop(self.receive(now, peer, LedgerMessage::Block(block))));
+        if is_lacking(self) {
+            send(vec![peer], LedgerMessage::Follow(height + 1), out);
         }
     }
 

@@ -10,6 +10,7 @@ use qm_ledger::{EpochRecord, Ledger};
 use qm_market::Slot;
 use qm_primitives::{Digest, NodeId, NodeSet, Time};
 use qm_protocol::{Action, Core, Disk, Epoch, Evidence, Message, Notice, Peer, RelayId, Says, Secrets, Transaction};
+use qm_protocol::{Body, bears};
 use qm_protocol::{Urgency, ValidatorId, Venue, WorkerId};
 use zeroize::Zeroizing;
 
@@ -113,6 +114,18 @@ impl Context<'_> {
 
     pub fn relays(&self) -> impl Iterator<Item = Peer> + use<> {
         (0..self.own.venue.genesis.relays.len()).map(|id| Peer::Relay(RelayId(id as u16)))
+    }
+
+    /// Sends a body to this node's share of the validators and relays.
+    pub fn bear(&mut self, among: NodeSet, slot: Slot, body: Body) {
+        let (seat, listeners) = (self.seat, self.validators().chain(self.relays()).enumerate());
+        self.send(listeners.filter(|&(nth, _)| bears(seat, among, nth)).map(|it| it.1), Message::Body(slot, body));
+    }
+
+    /// Whether its receipt or vote may go bare. An operator that is being replaced is only a guest of the validators,
+    /// and one that is not among the bearers is unlikely to have their body.
+    pub fn may_go_bare(&self, among: NodeSet) -> bool {
+        among.contains(self.seat) && self.serves(self.ledger.latest_epoch())
     }
 
     pub fn send(&mut self, to: impl IntoIterator<Item = Peer>, message: Message) {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use qm_ledger::{Followed, Follower};
 use qm_primitives::{NODES, NodeId, Time};
+use qm_protocol::LedgerMessage;
 use qm_protocol::{Action, Core, Disk, Endpoint, Event, Message, Peer, RelayId, Secrets, ValidatorId, Venue, Verdict};
 use zeroize::Zeroizing;
 
@@ -134,6 +135,11 @@ impl Node {
             }
             Event::Disconnected(peer @ Peer::Validator(_)) => self.follower.disconnected(now, peer, out),
             Event::Connected { .. } | Event::Disconnected(_) => return false,
+            Event::Message(peer, Message::Ledger(LedgerMessage::Abridged(block))) => {
+                let Duties { receipts, jobs, .. } = &self.duties;
+                self.follower.receive_abridged(now, peer, block, |root| receipts.body(root).or(jobs.body(root)), out);
+                return self.read_blocks(now, out);
+            }
             Event::Message(peer, Message::Ledger(message)) => {
                 let jumped = self.follower.receive(now, peer, message).is_some();
                 return self.read_blocks(now, out) || jumped;
@@ -190,6 +196,10 @@ impl Duties {
             (Peer::Node(node), Message::Seeds(job, reveal)) => self.void_tapes.on_seeds(node, job, &reveal),
             (Peer::Node(node), Message::Fetched(digest, bytes)) => self.store.on_fetched(cx, node, digest, bytes),
             (Peer::Relay(_), Message::Packets(batch)) => self.receipts.on_packets(cx, self.keys.macs(), &batch),
+            (Peer::Validator(_) | Peer::Relay(_), Message::Wanted(root)) => {
+                self.receipts.on_wanted(cx, from, &root);
+                self.jobs.on_wanted(cx, from, &root);
+            }
             (_, Message::Fetch(digest)) => self.store.on_fetch(cx, from, digest),
             _ => tracing::debug!(%from, "a message that is not for a node was dropped"),
         }

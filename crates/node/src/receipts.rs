@@ -3,17 +3,19 @@
 //! A slot's table takes packets until the close, by this node's clock. Its receipt is signed once, and only when the
 //! slot before it is sealed, which is what lets a later life know where it may begin.
 //!
+//! The table goes to validators and relays a little before the close, and again at the close only if it has changed.
+//!
 //! The clock decides only how useful a receipt is. What the node *owes* it reads from the ledger: whenever a slot is
 //! sealed without it, it sends a late receipt. So neither a pause nor a wrong clock can make it silent.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use qm_ledger::AwayMark;
 use qm_market::Slot;
 use qm_mpc::MacKey;
-use qm_primitives::Time;
-use qm_protocol::{FullReceipt, Message, Packet, PacketBatch, PacketTable, Transaction};
+use qm_primitives::{Digest, NodeSet, Time};
+use qm_protocol::{Body, FullReceipt, Message, Packet, PacketBatch, PacketTable, Peer, Transaction};
 
 use crate::context::Context;
 
@@ -22,7 +24,11 @@ const MAX_TABLES: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Receipts {
-    tables: BTreeMap<Slot, PacketTable>,
+    tables: BTreeMap<Slot, Arc<PacketTable>>,
+    /// The last table that was sent ahead.
+    borne: Option<(Slot, Digest)>,
+    /// Each is sent the whole of the latest receipt at most once for asking.
+    answered: BTreeSet<Peer>,
     /// Every receipt of this life for a slot that it may still be asked about, and when to send it again.
     signed: BTreeMap<Slot, (FullReceipt, Option<Time>)>,
 }
@@ -36,11 +42,11 @@ impl Receipts {
             return;
         }
         let epoch = cx.ledger.epoch_of(slot).epoch;
-        let table = self.tables.entry(slot).or_insert_with(|| PacketTable::new(cx.own.venue.trader_capacity()));
+        let table = self.table(cx, slot);
         for &(trader, words, tag) in &batch.packets {
             let is_tagged = |key: &MacKey| key.verifies(&Packet::tagged(epoch, slot, trader, words), &tag);
             if table.get(trader).is_none() && keys.get(trader.0 as usize).is_some_and(is_tagged) {
-                table.insert(trader, words);
+                Arc::make_mut(table).insert(trader, words);
             }
         }
         while self.tables.len() > MAX_TABLES {
@@ -70,28 +76,64 @@ impl Receipts {
         self.signed.values_mut().for_each(|(_, timer)| *timer = None);
     }
 
+    /// The table with this root, if the node has lately signed for it.
+    pub fn body(&self, root: &Digest) -> Option<Body> {
+        let full = self.signed.values().map(|(full, _)| full).find(|full| full.receipt.body.root == *root)?;
+        Some(Body::Table(full.table.clone()))
+    }
+
+    pub fn on_wanted(&mut self, cx: &mut Context, from: Peer, root: &Digest) {
+        let latest = self.signed.values().next_back().filter(|(full, _)| full.receipt.body.root == *root);
+        if let Some((full, _)) = latest.filter(|_| self.answered.insert(from)) {
+            cx.send([from], Message::Receipt(full.clone()));
+        }
+    }
+
+    fn table(&mut self, cx: &Context, slot: Slot) -> &mut Arc<PacketTable> {
+        self.tables.entry(slot).or_insert_with(|| PacketTable::new(cx.own.venue.trader_capacity()).into())
+    }
+
     fn may_sign(&self, cx: &Context, mark: AwayMark, slot: Slot) -> bool {
         slot >= mark.first_slot && cx.ledger.schedule().is_some() && cx.serves(cx.ledger.epoch_of(slot))
     }
 
     fn sign_at_close(&mut self, cx: &mut Context, slot: Slot) {
-        if !cx.ledger.schedule().is_some_and(|schedule| cx.is_due(schedule.close(slot))) {
+        let Some(schedule) = cx.ledger.schedule().filter(|it| cx.is_due(it.table_time(slot))) else { return };
+        let (bearers, is_closed) = (cx.ledger.present(cx.ledger.epoch_of(slot).epoch), cx.is_due(schedule.close(slot)));
+        let is_new = !self.signed.contains_key(&slot);
+        if is_new && (is_closed || self.borne.is_none_or(|(borne, _)| borne != slot)) {
+            self.bear(cx, slot, bearers);
+        }
+        if !is_closed {
             return;
         }
-        let is_new = !self.signed.contains_key(&slot);
-        let (receipt, timer) = self.sign(cx, slot);
+        let (full, timer) = self.sign(cx, slot);
         if cx.repeat(timer, cx.slots(1)) {
             let relays = cx.relays().filter(|_| is_new);
-            cx.send(cx.validators().chain(relays), Message::Receipt(receipt.clone()));
+            let message = if is_new && cx.may_go_bare(bearers) {
+                Message::BareReceipt(full.receipt.clone())
+            } else {
+                Message::Receipt(full.clone())
+            };
+            cx.send(cx.validators().chain(relays), message);
+            self.answered.clear();
             tracing::debug!(%slot, ms = cx.since_close_ms(slot), "receipt sent");
+        }
+    }
+
+    fn bear(&mut self, cx: &mut Context, slot: Slot, bearers: NodeSet) {
+        let table = self.table(cx, slot).clone();
+        if self.borne.replace((slot, table.root())) != self.borne {
+            cx.bear(bearers, slot, Body::Table(table));
         }
     }
 
     fn sign(&mut self, cx: &Context, slot: Slot) -> &mut (FullReceipt, Option<Time>) {
         self.signed.entry(slot).or_insert_with(|| {
             let (own, epoch) = (cx.own, cx.ledger.epoch_of(slot).epoch);
-            let table = self.tables.remove(&slot).unwrap_or_else(|| PacketTable::new(own.venue.trader_capacity()));
-            (FullReceipt::sign(&own.venue.id, &own.secrets.identity, epoch, slot, cx.seat, Arc::new(table)), None)
+            let table =
+                self.tables.remove(&slot).unwrap_or_else(|| PacketTable::new(own.venue.trader_capacity()).into());
+            (FullReceipt::sign(&own.venue.id, &own.secrets.identity, epoch, slot, cx.seat, table), None)
         })
     }
 }

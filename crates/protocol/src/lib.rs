@@ -5,6 +5,7 @@
 //! [`Claim`], which becomes the [`SlotResult`]. A [`Certificate`] carries the [`Verdict`] to the trader.
 
 mod block;
+mod bodies;
 mod disk;
 mod evidence;
 mod founding;
@@ -26,6 +27,7 @@ mod venue;
 mod viewing;
 
 pub use block::*;
+pub use bodies::*;
 pub use disk::*;
 pub use evidence::*;
 pub use founding::*;

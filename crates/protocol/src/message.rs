@@ -5,8 +5,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;
 use qm_mpc::{JobId, Reveal};
-use qm_primitives::{Digest, Signature};
+use qm_primitives::{Digest, Signature, Signed};
 
+use crate::{Abridged, Body, Receipt};
 use crate::{FinalBlock, FullReceipt, PacketBatch, SlotResult, Snapshot, ToClient, ToRelay, Transaction};
 
 /// One frame on a link.
@@ -18,13 +19,13 @@ pub enum Message {
     ToClient(ToClient),
     /// From a relay to a node.
     Packets(PacketBatch),
-    /// From a node to the validators and relays, at the close.
+    /// From a node to a validator or a relay that may lack the table.
     Receipt(FullReceipt),
     /// From a node to the other nodes, once the seal is final.
     Lottery(Slot, Reveal),
     /// Between the members of a crew. The slot is only what the traffic is counted under.
     Work(Slot, qm_mpc::Message),
-    /// From a node to the validators and relays: a result with its own signature.
+    /// From a node to the validators and relays: a result with its own signature, as a rule [bare](SlotResult::bare).
     Vote(SlotResult),
     /// From a node to the relays, once the result is final: the tape's nonces.
     Release(Slot, Reveal),
@@ -38,6 +39,12 @@ pub enum Message {
     Fetch(Digest),
     /// The answer to [`Message::Fetch`].
     Fetched(Digest, Option<Arc<Vec<u8>>>),
+    /// From a node to the validators and relays that it [bears](crate::bears) for, ahead of its receipt or its vote.
+    Body(Slot, Body),
+    /// From a node to the validators and relays, at the close.
+    BareReceipt(Signed<Receipt>),
+    /// Asks a node for the whole of the receipt or the vote in which it named this root.
+    Wanted(Digest),
 }
 
 /// How the ledger is written and read. Relays answer these too, for callers who cannot reach a validator.
@@ -56,6 +63,8 @@ pub enum LedgerMessage {
     Snapshot(Arc<Snapshot>),
     /// Between validators: the sender's signature on the header at this height.
     Attest(u64, Signature),
+    /// The next block, from a validator to a node or a relay. One that cannot restore it asks to follow from there.
+    Abridged(Abridged),
 }
 
 impl Message {
@@ -67,10 +76,17 @@ impl Message {
             Self::ToClient(message) => message.counted_under(),
             Self::Packets(batch) => Some((batch.slot, batch.packets.len())),
             Self::Receipt(full) => Some((full.receipt.body.slot, 1)),
+            Self::BareReceipt(receipt) => Some((receipt.body.slot, 1)),
+            Self::Body(slot, _) => Some((*slot, 1)),
             Self::Lottery(slot, _) | Self::Work(slot, _) | Self::Release(slot, _) | Self::Proof(slot, _) => {
                 Some((*slot, 1))
             }
-            Self::Vote(_) | Self::Seeds(..) | Self::Ledger(_) | Self::Fetch(_) | Self::Fetched(..) => None,
+            Self::Vote(_)
+            | Self::Seeds(..)
+            | Self::Ledger(_)
+            | Self::Fetch(_)
+            | Self::Fetched(..)
+            | Self::Wanted(_) => None,
         }
     }
 }

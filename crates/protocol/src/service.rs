@@ -143,6 +143,11 @@ impl Schedule {
         [3, 2, 1].map(|before| self.close(slot) - self.eighths(before))
     }
 
+    /// When nodes send their tables ahead. The last packets have had half of their time to arrive.
+    pub fn table_time(&self, slot: Slot) -> Time {
+        self.close(slot) - self.eighths(1) / 2
+    }
+
     /// When the packets are in and the previous slot is usually over, so that work which can wait delays nobody.
     pub fn quiet_time(&self, slot: Slot) -> Time {
         self.close(slot) - self.eighths(2)

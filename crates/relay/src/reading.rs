@@ -48,7 +48,13 @@ impl Relay {
     }
 
     pub(crate) fn hear_validator(&mut self, now: Time, peer: Peer, message: LedgerMessage, out: &mut Out) {
-        let mut followed = Vec::from_iter(self.follower.receive(now, peer, message));
+        let mut followed = Vec::new();
+        match message {
+            LedgerMessage::Abridged(block) => {
+                self.follower.receive_abridged(now, peer, block, |root| self.shelf.get(root), out);
+            }
+            message => followed.extend(self.follower.receive(now, peer, message)),
+        }
         loop {
             followed.into_iter().for_each(|followed| self.read(now, followed, out));
             followed = self.follower.advance(now, out);

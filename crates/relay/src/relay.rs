@@ -7,7 +7,7 @@ use qm_ledger::Follower;
 use qm_market::Slot;
 use qm_primitives::{NODES, NodeId, NodeSet, Time, VerifyingKey};
 use qm_protocol::{Action, Certificate, Core, Epoch, Event, Grievance, Message, Peer, Subject, ToClient, Urgency};
-use qm_protocol::{ValidatorId, Venue};
+use qm_protocol::{Shelf, ValidatorId, Venue};
 
 use crate::archive::{Archive, Item};
 use crate::boards::Boards;
@@ -23,6 +23,7 @@ pub struct Relay {
     pub(crate) venue: Arc<Venue>,
     pub(crate) config: Config,
     pub(crate) follower: Follower,
+    pub(crate) shelf: Shelf,
     pub(crate) guests: Guests,
     linked: NodeSet,
     /// There is one once the venue has opened.
@@ -68,6 +69,7 @@ impl Relay {
     pub fn new(venue: Arc<Venue>, config: Config) -> Self {
         Self {
             follower: Follower::of_validators(venue.clone(), 0),
+            shelf: Shelf::default(),
             guests: Guests::default(),
             linked: NodeSet::EMPTY,
             intake: None,
@@ -125,6 +127,7 @@ impl Relay {
                 self.read(now, followed, out);
             }
         }
+        self.shelf.ask(now, out);
         self.feed_followers(now, out);
         if self.quiet_at <= now {
             self.quiet(now, out);
@@ -175,7 +178,11 @@ impl Core for Relay {
             Event::Disconnected(Peer::Guest(link)) => self.guests.disconnect(link),
             Event::Disconnected(peer) => self.follower.disconnected(now, peer, out),
             Event::Message(Peer::Guest(link), message) => self.hear_guest(now, link, message, out),
-            Event::Message(Peer::Node(node), message) => self.hear_node(now, node, message, out),
+            Event::Message(Peer::Node(node), message) => {
+                for (node, message) in self.shelf.take(now, &self.venue, node, message) {
+                    self.hear_node(now, node, message, out);
+                }
+            }
             Event::Message(peer, Message::Ledger(message)) => self.hear_validator(now, peer, message, out),
             Event::Note(Note::Internal(mandates)) => self.checked(mandates, out),
             Event::Message(..) | Event::Note(Note::Status(_)) => {}
@@ -184,6 +191,6 @@ impl Core for Relay {
 
     fn wake_at(&self) -> Option<Time> {
         let wakes = [self.intake.as_ref().map(Intake::wake_at), self.follower.wake_at(), self.passing.wake_at()];
-        wakes.into_iter().flatten().chain([self.quiet_at]).min()
+        wakes.into_iter().flatten().chain(self.shelf.wake_at()).chain([self.quiet_at]).min()
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qm_primitives::Time;
-use qm_protocol::Block;
+use qm_protocol::{Abridged, Block, FinalBlock};
 use qm_validator::{Note, Reply, Request};
 
 use crate::cast::VALIDATORS;
@@ -45,6 +45,12 @@ impl Ordering {
             given: [0; _],
             stored: [0; _],
         }
+    }
+
+    /// The final block at an abridged one's height.
+    pub fn whole(&self, Abridged(FinalBlock { certificate, .. }): &Abridged) -> Option<FinalBlock> {
+        let block = self.chain.get(certificate.header.height.checked_sub(1)? as usize)?.clone();
+        Some(FinalBlock { certificate: certificate.clone(), block })
     }
 
     pub fn wake_at(&self) -> Time {

@@ -10,7 +10,7 @@ use qm_client::Command;
 use qm_ledger::Ledger;
 use qm_market::Slot;
 use qm_primitives::{Time, remembering_checks};
-use qm_protocol::Schedule;
+use qm_protocol::{LedgerMessage, Message, Schedule};
 
 use crate::cast::Cast;
 use crate::flow::Flow;
@@ -226,7 +226,12 @@ impl Run {
         for happening in self.world.run_until(end.min(self.ordering.wake_at())) {
             match happening {
                 Happening::Sent(machine, message) => {
-                    self.record.overhear(&message);
+                    let whole = match &*message {
+                        Message::Ledger(LedgerMessage::Abridged(abridged)) => self.ordering.whole(abridged),
+                        _ => None,
+                    };
+                    let whole = whole.map(|block| Message::Ledger(LedgerMessage::Block(block)));
+                    self.record.overhear(whole.as_ref().unwrap_or(&message));
                     self.wire.see(&self.record, self.cast.roles()[machine.0], &message);
                 }
                 Happening::Halt(machine, why) => self.record.halts.push((self.cast.roles()[machine.0], why)),

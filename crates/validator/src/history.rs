@@ -1,15 +1,15 @@
 //! The certified chain: what is in memory, what is on its way to disk, and who is reading it.
 //!
-//! A follower at the tip gets each block the moment that it is certified. One that is behind is fed at a fixed rate,
-//! which all guests share, so no number of requests can crowd out the live blocks. One that cannot keep up with even
-//! that loses its link to the shell's bound on its queue.
+//! A follower at the tip gets each block the moment that it is certified, abridged if it is a node or a relay. One that
+//! is behind is fed whole blocks at a fixed rate, which all guests share, so no number of requests can crowd out the
+//! live blocks. One that cannot keep up with even that loses its link to the shell's bound on its queue.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use qm_primitives::Time;
-use qm_protocol::{Action, FinalBlock, LedgerMessage, Message, Peer, Snapshot, WorkerId};
+use qm_protocol::{Abridged, Action, FinalBlock, LedgerMessage, Message, Peer, Snapshot, WorkerId};
 
 use crate::archive::Errand;
 use crate::pool::account;
@@ -89,12 +89,16 @@ impl History {
     pub fn push(&mut self, now: Time, block: FinalBlock, out: &mut Out) {
         self.height += 1;
         let at_tip = self.followers.iter_mut().filter(|(_, follower)| follower.next == self.height);
-        let at_tip: Vec<Peer> = at_tip
+        let mut at_tip: Vec<Peer> = at_tip
             .map(|(&peer, follower)| {
                 follower.next += 1;
                 peer
             })
             .collect();
+        if let Some(abridged) = Abridged::of(&block) {
+            let holders = Vec::from_iter(at_tip.extract_if(.., |peer| matches!(peer, Peer::Node(_) | Peer::Relay(_))));
+            out.push(Action::Send(holders, Message::Ledger(LedgerMessage::Abridged(abridged))));
+        }
         if !at_tip.is_empty() {
             out.push(Action::Send(at_tip, Message::Ledger(LedgerMessage::Block(block.clone()))));
         }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use qm_ledger::Ledger;
 use qm_primitives::{NodeId, SigningKey, Time, VerifyingKey};
 use qm_protocol::{
-    Action, Block, Core, Disk, Epoch, Event, LedgerMessage, Message, Peer, RelayId, Urgency, ValidatorId, Venue,
+    Action, Block, Core, Disk, Epoch, Event, LedgerMessage, Message, Peer, RelayId, Shelf, Urgency, ValidatorId, Venue,
 };
 
 use crate::archive::Archive;
@@ -76,6 +76,7 @@ pub struct Validator {
     pub(crate) history: History,
     pub(crate) catch_up: CatchUp,
 
+    shelf: Shelf,
     pub(crate) pool: Pool,
     pub(crate) sealing: Sealing,
     pub(crate) tallies: Tallies,
@@ -105,6 +106,7 @@ impl Validator {
             unexecuted: BTreeMap::new(),
             attestations: Attestations::default(),
             catch_up: CatchUp::default(),
+            shelf: Shelf::default(),
             pool: Pool::default(),
             tallies: Tallies::default(),
             conflicts: Conflicts::new(),
@@ -161,6 +163,11 @@ impl Validator {
             }
             (Peer::Validator(_), Message::Ledger(LedgerMessage::Block(block))) => self.take_fetched(now, block, out),
             (Peer::Validator(_), Message::Ledger(LedgerMessage::Snapshot(snapshot))) => self.jump(now, snapshot, out),
+            (Peer::Node(node), message) => {
+                for (node, message) in self.shelf.take(now, &self.venue, node, message) {
+                    self.take_in(now, Peer::Node(node), message, out);
+                }
+            }
             (_, message) => self.take_in(now, peer, message, out),
         }
     }
@@ -199,10 +206,11 @@ impl Core for Validator {
         self.vet(now, out);
         self.propose(now, out);
         self.history.advance(now, out);
+        self.shelf.ask(now, out);
     }
 
     fn wake_at(&self) -> Option<Time> {
-        [Some(self.catch_up.due()), self.history.wake_at(), self.propose_at(), self.vet_at()]
+        [Some(self.catch_up.due()), self.history.wake_at(), self.shelf.wake_at(), self.propose_at(), self.vet_at()]
             .into_iter()
             .flatten()
             .min()

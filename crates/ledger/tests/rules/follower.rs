@@ -4,6 +4,7 @@ use std::time::Duration;
 use qm_ledger::testing::{Stage, node, nodes};
 use qm_ledger::{Followed, Follower, Ledger};
 use qm_primitives::Time;
+use qm_protocol::{Abridged, Body, Transaction};
 use qm_protocol::{Action, Block, FinalBlock, LedgerMessage, Message, Peer, Says, ValidatorId};
 
 use crate::*;
@@ -44,6 +45,34 @@ fn a_ledger_restored_from_any_checkpoint_goes_on_exactly_as_the_original() {
             assert_eq!(ledger.apply(&block.block).header, block.certificate.header);
         }
     }
+}
+
+#[test]
+fn an_abridged_block_is_applied_only_with_its_own_bodies_and_is_otherwise_asked_for_whole() {
+    let (mut stage, mut out) = (Stage::opened(), Vec::new());
+    stage.slots(2);
+    let (mut follower, mut abridged) = (follower(&stage, &mut out), 0);
+    for block in &stage.blocks {
+        let Some(short) = Abridged::of(block) else {
+            give(&mut follower, stage.now, block, &mut out);
+            continue;
+        };
+        let body = block.block.transactions.iter().find_map(|transaction| match transaction {
+            Transaction::Seal(seal) => Some(Body::Table(seal.packets.clone())),
+            Transaction::Result(result) => Some(Body::Outcomes(result.outcomes.clone())),
+            _ => None,
+        });
+        let wrong = [Body::Table(qm_protocol::PacketTable::new(999).into()), Body::Outcomes(Vec::new().into())];
+        out.clear();
+        for held in wrong.map(Some).into_iter().chain([None]) {
+            follower.receive_abridged(stage.now, validator(1), short.clone(), |_| held.clone(), &mut out);
+            assert_eq!(sent(&mut out), [(vec![validator(1)], LedgerMessage::Follow(block.certificate.header.height))]);
+        }
+        follower.receive_abridged(stage.now, validator(1), short, |_| body.clone(), &mut out);
+        assert!(!follower.advance(stage.now, &mut out).is_empty() && out.is_empty());
+        abridged += 1;
+    }
+    assert!(abridged >= 3 && follower.ledger().head() == stage.ledger.head());
 }
 
 #[test]

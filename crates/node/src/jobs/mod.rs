@@ -21,8 +21,8 @@ pub(crate) use post::Post;
 use program::{Bench, Made, Plan};
 use qm_ledger::{AwayMark, OpenJob};
 use qm_mpc::{Inquiry, JobId, Message, Patience, Session, Setup};
-use qm_primitives::{NodeId, Time};
-use qm_protocol::{Job, Says, Task, Urgency};
+use qm_primitives::{Digest, NodeId, Time};
+use qm_protocol::{Body, Job, Peer, Says, Task, Urgency};
 use shares::Prepared;
 
 use crate::context::Context;
@@ -65,6 +65,15 @@ impl Jobs {
         if let Some(post) = self.posts.get_mut(&job) {
             post.on_progress(cx, store, progress);
         }
+    }
+
+    /// The outcomes with this root, if a run that is still open has come to them here.
+    pub fn body(&self, root: &Digest) -> Option<Body> {
+        self.posts.values().find_map(|post| post.vote_for(root)).map(|vote| Body::Outcomes(vote.outcomes.clone()))
+    }
+
+    pub fn on_wanted(&mut self, cx: &mut Context, from: Peer, root: &Digest) {
+        self.posts.values_mut().for_each(|post| post.on_wanted(cx, from, root));
     }
 
     /// A validator may have lost a vote with its link.

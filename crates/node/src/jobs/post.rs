@@ -1,9 +1,11 @@
 //! This node's post in one job, from the start of its worker until nobody can ask about it any more.
 
+use std::collections::BTreeSet;
+
 use qm_ledger::OpenJob;
 use qm_mpc::{Fault, JobId, Part};
 use qm_primitives::{Digest, NodeSet, Time};
-use qm_protocol::{Action, Failure, Job, Message, Product, Says, Task, Urgency, WorkerId};
+use qm_protocol::{Action, Body, Failure, Job, Message, Peer, Product, Says, SlotResult, Task, Urgency, WorkerId};
 
 use super::member::{Order, Progress};
 use super::program::{Made, Report};
@@ -32,6 +34,8 @@ pub(crate) struct Post {
     report: Option<Report>,
     failure: Option<Failure>,
     vote_at: Option<Time>,
+    /// Each is sent the whole vote at most once for asking.
+    answered: BTreeSet<Peer>,
 }
 
 impl Post {
@@ -50,6 +54,7 @@ impl Post {
             report: None,
             failure: None,
             vote_at: None,
+            answered: BTreeSet::new(),
         }
     }
 
@@ -67,6 +72,19 @@ impl Post {
 
     pub(super) fn send_vote_again(&mut self) {
         self.vote_at = None;
+    }
+
+    /// What its run came to, if these are its outcomes and the job is still open.
+    pub(super) fn vote_for(&self, outcomes: &Digest) -> Option<&SlotResult> {
+        let Some(Report::Vote(vote)) = &self.report else { return None };
+        (vote.claim.outcomes == *outcomes).then_some(vote)
+    }
+
+    pub(super) fn on_wanted(&mut self, cx: &mut Context, from: Peer, outcomes: &Digest) {
+        let vote = self.vote_for(outcomes).filter(|vote| !vote.signatures.is_empty()).cloned();
+        if let Some(vote) = vote.filter(|_| self.answered.insert(from)) {
+            cx.send([from], Message::Vote(vote));
+        }
     }
 
     pub(super) fn on_progress(&mut self, cx: &mut Context, store: &mut Store, progress: Progress) {
@@ -116,6 +134,10 @@ impl Post {
             self.unwritten.extend(label.kind.is_durable().then_some(label.digest));
             store.put(cx, label, goods, self.urgency);
         }
+        // The outcomes travel while the state goes to disk.
+        if let Report::Vote(vote) = &report {
+            cx.bear(self.job.crew.members, self.job.slot, Body::Outcomes(vote.outcomes.clone()));
+        }
         self.report = Some(report);
     }
 
@@ -137,10 +159,11 @@ impl Post {
                     return;
                 }
                 // Relays get a vote too, so that traders have their paths by the time that the result is final.
-                let relays = cx.relays().filter(|_| vote.signatures.is_empty());
-                let to = Vec::from_iter(cx.validators().chain(relays));
+                let is_first = vote.signatures.is_empty();
+                let to = Vec::from_iter(cx.validators().chain(cx.relays().filter(|_| is_first)));
                 vote.signatures = vec![(cx.seat, cx.own.secrets.identity.signature(&cx.own.venue.id, &vote.claim))];
-                cx.send(to, Message::Vote((**vote).clone()));
+                let is_bare = is_first && cx.may_go_bare(self.job.crew.members);
+                cx.send(to, Message::Vote(if is_bare { vote.bare() } else { (**vote).clone() }));
                 tracing::debug!(slot = %self.job.slot, ms = cx.since_close_ms(self.job.slot), "voted");
             }
             _ if work.has_reported(cx.seat) => {}

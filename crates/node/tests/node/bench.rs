@@ -8,7 +8,9 @@ use qm_ledger::testing::{Stage, node};
 use qm_market::Slot;
 use qm_node::{Config, Node, Note};
 use qm_primitives::{NodeId, NodeSet, Time};
-use qm_protocol::{Action, Core, Event, FullReceipt, LedgerMessage, MemoryDisk, Message, Peer, Receipt, Seal, Task};
+use qm_protocol::{
+    Action, Body, Core, Event, FullReceipt, LedgerMessage, MemoryDisk, Message, Peer, Receipt, Seal, Task,
+};
 use qm_protocol::{Transaction, ValidatorId};
 
 const VALIDATOR: Peer = Peer::Validator(ValidatorId(0));
@@ -156,8 +158,17 @@ impl Bench {
 
     /// The receipt that the node sent at a slot's close.
     pub fn receipt(&self, slot: Slot) -> Option<FullReceipt> {
+        let table = |root| {
+            self.sent.iter().find_map(|(_, message)| match message {
+                Message::Body(at, Body::Table(table)) if *at == slot && table.root() == root => Some(table.clone()),
+                _ => None,
+            })
+        };
         self.sent.iter().find_map(|(_, message)| match message {
             Message::Receipt(full) if full.receipt.body.slot == slot => Some(full.clone()),
+            Message::BareReceipt(receipt) if receipt.body.slot == slot => {
+                Some(FullReceipt { receipt: receipt.clone(), table: table(receipt.body.root)? })
+            }
             _ => None,
         })
     }
@@ -166,6 +177,7 @@ impl Bench {
     pub fn all_receipts(&self) -> Vec<Receipt> {
         let body = |(_, message): &(_, Message)| match message {
             Message::Receipt(FullReceipt { receipt, .. })
+            | Message::BareReceipt(receipt)
             | Message::Ledger(LedgerMessage::Submit(Transaction::LateReceipt(receipt))) => Some(receipt.body.clone()),
             _ => None,
         };

@@ -56,3 +56,27 @@ fn a_packet_that_is_late_or_far_too_early_is_in_no_receipt() {
     bench.run(5000);
     assert!((2..=6).all(|slot| listed(&bench, slot).is_empty()));
 }
+
+#[test]
+fn a_packet_that_comes_after_the_table_was_sent_ahead_is_still_signed_for() {
+    let mut bench = Bench::idle();
+    bench.run_to(bench.close(2) - Duration::from_millis(300));
+    bench.stage.now = bench.close(2) - Duration::from_millis(20);
+    bench.wake();
+    let packet = tagged(&bench, 2, 0, [1, 2, 3]);
+    forward(&mut bench, 2, vec![packet]);
+    bench.run(500);
+    assert_eq!(listed(&bench, 2), [(0, [1, 2, 3])]);
+}
+
+#[test]
+fn a_listener_that_lacks_the_table_is_sent_the_whole_receipt_once() {
+    let mut bench = Bench::idle();
+    bench.run_to(bench.close(2));
+    bench.wake();
+    let (full, before) = (bench.receipt(Slot(2)).unwrap(), bench.sent.len());
+    for _ in 0..3 {
+        bench.give(Event::Message(Peer::Relay(RelayId(0)), Message::Wanted(full.receipt.body.root)));
+    }
+    assert_eq!(Vec::from_iter(bench.sent[before..].iter().map(|it| &it.1)), [&Message::Receipt(full)]);
+}

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use qm_mpc::{Demand, Header, JobId, Kind};
 use qm_primitives::{FULL_CREW, NodeId, Signature, Signed};
-use qm_protocol::{Block, Claim, Evidence, LedgerMessage, Message, Peer, Receipt, Says, Transaction};
+use qm_protocol::{Abridged, Block, Claim, Evidence, LedgerMessage, Message, Peer, Receipt, Says, Transaction};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -101,7 +101,7 @@ impl Framer {
 impl Adversary for Framer {
     fn hear(&mut self, scene: &Scene<'_>, _: Peer, message: &Message) {
         self.keep_header(message);
-        if let Message::Ledger(LedgerMessage::Block(block)) = message
+        if let Message::Ledger(LedgerMessage::Block(block) | LedgerMessage::Abridged(Abridged(block))) = message
             && block.certificate.header.height > self.height
         {
             (self.height, self.is_due) = (block.certificate.header.height, scene.is_on());

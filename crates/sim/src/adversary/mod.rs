@@ -116,7 +116,7 @@ impl Misbehaviour {
             Self::LieInProof => Box::new(liar::Liar::new(liar::Target::Proof)),
             Self::TwoFaced => Box::new(two_faced::TwoFaced(liar::Liar::new(liar::Target::Run))),
             Self::FeignBadLuck => Box::new(liar::Liar::new(liar::Target::Slice)),
-            Self::Equivocate => Box::new(equivocator::Equivocator),
+            Self::Equivocate => Box::new(equivocator::Equivocator::default()),
             Self::VoteTwice => Box::new(double_voter::DoubleVoter),
             Self::Shirk => Box::new(shirker::Shirker),
             Self::Snub => Box::new(snubber::Snubber),

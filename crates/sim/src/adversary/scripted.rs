@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use qm_market::{Account, Slot};
 use qm_primitives::{Digest, SigningKey, Time};
 use qm_protocol::{
-    Action, Bulletin, Committee, Core, Event, LedgerMessage, Message, Schedule, Secrets, ToClient, Urgency,
+    Abridged, Action, Bulletin, Committee, Core, Event, LedgerMessage, Message, Schedule, Secrets, ToClient, Urgency,
 };
 use qm_validator::Reply;
 
@@ -72,7 +72,9 @@ impl<Note> Scripted<Note> {
 
     fn learn(&self, message: &Message) {
         let certificate = match message {
-            Message::Ledger(LedgerMessage::Block(block)) => &block.certificate,
+            Message::Ledger(LedgerMessage::Block(block) | LedgerMessage::Abridged(Abridged(block))) => {
+                &block.certificate
+            }
             Message::Ledger(LedgerMessage::Snapshot(snapshot)) => &snapshot.certificate,
             Message::ToClient(ToClient::Certificate(certificate)) => &**certificate,
             _ => return,

@@ -43,6 +43,7 @@ impl Wire {
             Message::Receipt(full) if from.is_node() => {
                 self.once(Place::Receipt(from, full.receipt.body.slot), &full.receipt)
             }
+            Message::BareReceipt(receipt) => self.once(Place::Receipt(from, receipt.body.slot), receipt),
             Message::Vote(vote) => self.once(Place::Vote(from, vote.claim.attempt), &vote.claim),
             Message::Work(_, qm_mpc::Message::Part(_, part)) => {
                 let header = &part.header.body;

@@ -45,6 +45,8 @@ pub struct Bench {
     pub received: BTreeMap<Peer, Vec<(Time, LedgerMessage)>>,
     /// While set, signatures on headers are lost.
     pub lose_attests: bool,
+    /// The nodes that have been asked for a body.
+    pub asked: Vec<Peer>,
     view: View,
     /// A hostile leader's block for the next view.
     forged: Option<Block>,
@@ -69,6 +71,7 @@ impl Bench {
             failed: 0,
             received: BTreeMap::new(),
             lose_attests: false,
+            asked: Vec::new(),
             view: View::default(),
             forged: None,
             events: VecDeque::new(),
@@ -234,6 +237,7 @@ impl Bench {
                     self.events.push_back((to.0.into(), Event::Message(validator(index), message)));
                 }
                 (_, Message::Ledger(message)) => self.received.entry(peer).or_default().push((self.now, message)),
+                (_, Message::Wanted(_)) => self.asked.push(peer),
                 (_, message) => panic!("{peer} was sent {message:?}"),
             }),
             Action::Spawn(_, _, archive) => self.seats[index].archive = Some(archive),

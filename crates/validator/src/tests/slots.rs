@@ -194,11 +194,28 @@ fn a_receipt_with_the_wrong_table_is_not_sealed() {
 }
 
 #[test]
+fn bare_receipts_are_sealed_once_any_node_has_sent_their_table() {
+    let mut slots = Slots::new();
+    slots.bench.run_to(slots.close(1));
+    let table = |full: FullReceipt| Message::Body(Slot(1), Body::Table(full.table));
+    slots.bench.send(Peer::Node(node(0)), ALL, table(slots.other_receipt(1, 0)));
+    for node in NodeSet::ALL.iter() {
+        slots.bench.send(Peer::Node(node), ALL, Message::BareReceipt(slots.stage.receipt(Slot(1), node).receipt));
+    }
+    slots.bench.run(60 * MS);
+    assert_eq!(slots.bench.core(0).ledger().next_seal(), Slot(1));
+    // Each validator has asked the first signer, and no other yet.
+    assert_eq!(slots.bench.asked, [Peer::Node(node(0)); 4]);
+    slots.bench.send(Peer::Node(node(1)), ALL, table(slots.stage.receipt(Slot(1), node(1))));
+    assert_eq!(slots.sealed(1), (NodeSet::ALL, 60 * MS));
+}
+
+#[test]
 fn the_fifth_good_vote_makes_the_result() {
     let mut slots = Slots::new();
     let mut votes = slots.votes();
     // The first has the right claim, but other outcomes. A guest then spoils a copy of the second.
-    votes[0].outcomes = Vec::new().into();
+    votes[0].outcomes = votes[0].outcomes[1..].to_vec().into();
     slots.vote(&votes[0], ALL);
     let spoilt = SlotResult { lottery: Vec::new(), ..votes[1].clone() };
     slots.bench.send(Peer::Guest(1), ALL, Message::Vote(spoilt));
