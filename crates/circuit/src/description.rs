@@ -42,6 +42,8 @@ pub struct Tensor {
     pub source: Source,
     /// Whether its masks are known when the tape is made.
     pub early: bool,
+    /// The first round by which all that it reads has been opened. A gate may be opened later than that.
+    pub ready: usize,
     /// The part of the circuit that it belongs to, for counting costs.
     pub stage: &'static str,
 }

@@ -26,6 +26,14 @@ impl Circuit {
         })
     }
 
+    /// The gates of each round, in the order of its words: those that are ready sooner come first.
+    pub fn gates_by_round(&self) -> Vec<Vec<TensorId>> {
+        let mut rounds = vec![Vec::new(); self.rounds];
+        self.gates().for_each(|(id, gate)| rounds[gate.round].push(id));
+        rounds.iter_mut().for_each(|gates| gates.sort_by_key(|&id| self[id].ready));
+        rounds
+    }
+
     /// The number of words that one run leaves for the next.
     pub fn state_len(&self) -> usize {
         self.gates().filter(|(_, gate)| gate.role == Role::State).map(|(id, _)| self[id].len).sum()

@@ -1,11 +1,12 @@
 //! Writing a circuit as arithmetic on shaped tensors.
 //!
 //! A [`Secret`] is linear in tensors that already exist, and costs nothing. Multiplying two gives a [`Quadratic`],
-//! which costs one opened word for each entry when it is made a gate. Each gate goes in the earliest round that it can.
+//! which costs one opened word for each entry when it is made a gate. The rounds are worked out at the end.
 //!
 //! A mistake in a circuit, such as unequal shapes or a factor that is not early, is a panic while it is built.
 
 mod quadratic;
+mod schedule;
 mod secret;
 mod window;
 
@@ -26,8 +27,8 @@ pub struct Builder {
 #[derive(Debug)]
 struct Entry {
     tensor: Tensor,
-    /// The first round whose gates may read it.
-    ready: usize,
+    /// What its values are worked out from, the open gates that its maps read included.
+    reads: Vec<TensorId>,
     word_is_zero: bool,
 }
 
@@ -61,10 +62,11 @@ impl Builder {
 
     /// The finished description. The first `senders` of the `parties` send the input.
     pub fn finish(self, parties: usize, senders: usize) -> Circuit {
-        let tensors: Vec<_> = self.entries.into_inner().into_iter().map(|entry| entry.tensor).collect();
+        let mut entries = self.entries.into_inner();
+        let rounds = schedule::schedule(&mut entries);
+        let tensors: Vec<_> = entries.into_iter().map(|entry| entry.tensor).collect();
         let input_len = tensors.iter().find(|tensor| matches!(tensor.source, Source::Input)).map_or(0, |t| t.len);
-        let mut circuit = Circuit { tensors, parties, senders, input_words: input_len / senders.max(1), rounds: 0 };
-        circuit.rounds = circuit.gates().map(|(_, gate)| gate.round + 1).max().unwrap_or(0);
+        let circuit = Circuit { tensors, parties, senders, input_words: input_len / senders.max(1), rounds };
         for carry in circuit.tensors.iter().filter(|tensor| matches!(tensor.source, Source::Carry)) {
             assert_eq!(carry.len, circuit.state_len(), "the carry must be as long as the state");
         }
@@ -72,19 +74,15 @@ impl Builder {
     }
 
     fn source(&self, shape: &[usize], source: Source) -> Secret<'_> {
-        Secret::of(self, self.push(shape.iter().product(), source, 0), shape)
-    }
-
-    fn ready(&self, id: TensorId) -> usize {
-        self.entries.borrow()[id.0].ready
+        Secret::of(self, self.push(shape.iter().product(), source, &[]), shape)
     }
 
     fn is_early(&self, id: TensorId) -> bool {
         self.entries.borrow()[id.0].tensor.early
     }
 
-    /// Adds a tensor. `known_by` is the first round by which the opened words that its maps read are known.
-    fn push(&self, len: usize, mut source: Source, known_by: usize) -> TensorId {
+    /// Adds a tensor. Its maps may read the values of the `opened` gates.
+    fn push(&self, len: usize, source: Source, opened: &[TensorId]) -> TensorId {
         let mut entries = self.entries.borrow_mut();
         let read = |id: TensorId| {
             let entry = &entries[id.0];
@@ -93,26 +91,27 @@ impl Builder {
             assert!(!is_outcome, "nothing may read an outcome");
             entry
         };
-        let (early, word_is_zero, ready) = match &mut source {
-            Source::Bits | Source::Units | Source::Inverses(_) => (true, true, 0),
+        let (early, word_is_zero, reads) = match &source {
+            Source::Bits | Source::Units | Source::Inverses(_) => (true, true, Vec::new()),
             Source::Monomials(left, right) => {
                 assert!(read(*left).word_is_zero && read(*right).word_is_zero, "a monomial's factors are the tape's");
-                (true, true, 0)
+                (true, true, Vec::new())
             }
-            Source::Input | Source::Carry => (false, false, 0),
+            Source::Input | Source::Carry => (false, false, Vec::new()),
             Source::Sum(sum) => {
                 let early = sum.terms.iter().all(|(id, map)| read(*id).tensor.early && map.is_fixed());
                 let zero = early && sum.constants.is_empty() && sum.terms.iter().all(|(id, _)| read(*id).word_is_zero);
-                (early, zero, sum.terms.iter().map(|(id, _)| read(*id).ready).fold(known_by, usize::max))
+                (early, zero, sum.terms.iter().map(|(id, _)| id).chain(opened).copied().collect())
             }
             Source::Gate(gate) => {
                 let factors = gate.products.iter().flat_map(|product| [product.left, product.right]);
                 assert!(factors.clone().all(|id| read(id).tensor.early), "a factor must be early: make it a wire");
-                gate.round = factors.chain(gate.linear).map(|id| read(id).ready).max().unwrap_or(0);
-                (!matches!(gate.role, Role::Outcome { .. }), false, gate.round + 1)
+                gate.linear.into_iter().for_each(|id| _ = read(id));
+                (!matches!(gate.role, Role::Outcome { .. }), false, factors.chain(gate.linear).collect())
             }
         };
-        entries.push(Entry { tensor: Tensor { len, source, early, stage: self.stage.get() }, ready, word_is_zero });
+        let tensor = Tensor { len, source, early, ready: 0, stage: self.stage.get() };
+        entries.push(Entry { tensor, reads, word_is_zero });
         TensorId(entries.len() - 1)
     }
 }

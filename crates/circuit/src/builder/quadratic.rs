@@ -120,7 +120,7 @@ impl<'b> Quadratic<'b> {
         let products = products.map(|(a, b, inner)| Product { left: a.tensor(), right: b.tensor(), inner: *inner });
         let (products, linear) = (products.collect(), (!self.linear.is_zero()).then(|| self.linear.tensor()));
         let gate = Gate { batch: len / (rows * cols), rows, cols, products, linear, role, round: 0 };
-        Secret::of(builder, builder.push(len, Source::Gate(gate), 0), self.shape())
+        Secret::of(builder, builder.push(len, Source::Gate(gate), &[]), self.shape())
     }
 }
 

@@ -30,8 +30,8 @@ struct Parts {
     /// Unlike windows, these cannot be rearranged without first being given a tensor.
     mapped: Vec<(TensorId, Arc<dyn Map>)>,
     constants: Vec<Arc<dyn Constant>>,
-    /// The first round by which the opened words that they read are known.
-    known_by: usize,
+    /// The open gates whose values they read.
+    opened: Vec<TensorId>,
 }
 
 impl Builder {
@@ -90,7 +90,7 @@ impl<'b> Secret<'b> {
                     None => sum.constants.push(strided),
                 }
             }
-            self.builder.push(self.size(), Source::Sum(sum), self.parts.known_by)
+            self.builder.push(self.size(), Source::Sum(sum), &self.parts.opened)
         })
     }
 
@@ -240,8 +240,9 @@ impl<'b> Secret<'b> {
 
     /// Notes that its maps or constants read the values of an opened gate.
     pub(crate) fn reading(self, opened: TensorId) -> Self {
-        let known_by = self.parts.known_by.max(self.builder.ready(opened));
-        Self::new(self.builder, &self.shape, Parts { known_by, ..Rc::unwrap_or_clone(self.parts) })
+        let mut parts = Rc::unwrap_or_clone(self.parts);
+        parts.opened.push(opened);
+        Self::new(self.builder, &self.shape, parts)
     }
 
     /// Multiplies by a word.
@@ -286,7 +287,7 @@ impl<'b> Add<&Secret<'b>> for Secret<'b> {
         parts.windows.extend_from_slice(&other.parts.windows);
         parts.mapped.extend_from_slice(&other.parts.mapped);
         parts.constants.extend_from_slice(&other.parts.constants);
-        parts.known_by = parts.known_by.max(other.parts.known_by);
+        parts.opened.extend_from_slice(&other.parts.opened);
         Self::new(self.builder, &self.shape, parts)
     }
 }

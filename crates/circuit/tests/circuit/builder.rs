@@ -136,3 +136,14 @@ fn a_monomial_of_a_wire_is_refused() {
     let builder = Builder::default();
     builder.input(2, 2).wire().monomials(&builder.bits(&[2, 2]));
 }
+
+#[test]
+fn a_large_gate_beside_the_longest_chain_is_put_off_until_it_is_needed() {
+    let builder = Builder::default();
+    let (small, large) = (builder.input(1, 1).wire(), builder.carry(1_000).wire());
+    let chain = (0..4).fold(small, |x, _| x.times(&x).wire());
+    chain.reshape(&[1]).times_each(&large.reshape(&[1, 1_000])).state();
+    let circuit = builder.finish(1, 1);
+    let rounds = Vec::from_iter(circuit.gates().map(|(id, gate)| (circuit[id].ready, gate.round)));
+    assert_eq!(rounds, [(0, 0), (0, 4), (1, 1), (2, 2), (3, 3), (4, 4), (5, 5)]);
+}

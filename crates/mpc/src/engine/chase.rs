@@ -93,8 +93,14 @@ impl Exchange {
         self.chase.as_ref().is_some_and(|chase| chase.since.is_none())
     }
 
+    /// Whether there is anything to send. If so, the next poll is due at once.
+    pub fn pause_for_outbox(&mut self) -> bool {
+        self.is_paused = !self.outbox.is_empty();
+        self.is_paused
+    }
+
     pub fn begin_poll(&mut self, now: Time) {
-        self.now = now;
+        (self.now, self.is_paused) = (now, false);
         if let Some(chase) = &mut self.chase {
             chase.since.get_or_insert(now);
         }
@@ -125,7 +131,7 @@ impl Exchange {
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        if !self.started || self.just_posted() || !self.outbox.is_empty() {
+        if !self.started || self.is_paused || self.just_posted() || !self.outbox.is_empty() {
             return Some(self.now);
         }
         let answers = self.peers.iter().flat_map(|peer| WANTS.map(|want| peer.due(want)));

@@ -9,6 +9,7 @@ use qm_primitives::{Digest, NODES, NodeId, NodeSet, Signed, Time};
 use super::chase::{Chase, Peer};
 use super::polynomial::Polynomial;
 use super::products::Slices;
+use super::stripes::Ahead;
 use super::{Crew, Fault, Header, JobId, Kind, Message, Mode, Part, Payload, Setup};
 use crate::Evidence;
 
@@ -17,7 +18,7 @@ pub(super) const MAX_ROUNDS: u32 = 1024;
 pub(super) const MAX_CHUNKS: usize = 4096;
 /// What one member may have stored for rounds that this node has not reached, over a whole job. Anything more is
 /// dropped, and asked for again when its round comes.
-const EARLY_BYTES: usize = 64 << 20;
+pub(super) const EARLY_BYTES: usize = 64 << 20;
 
 /// The state that a program and its session share. They never run at the same time.
 #[derive(Clone)]
@@ -52,6 +53,8 @@ pub(super) struct Exchange {
     /// In a replay, what is left to announce.
     pub replayed: Option<VecDeque<Vec<u8>>>,
     pub started: bool,
+    /// The program has stopped only so that the outbox can be sent.
+    pub is_paused: bool,
 }
 
 #[derive(Default)]
@@ -65,6 +68,7 @@ pub(super) struct Round {
     pub closed: bool,
     /// The polynomial that five members fit, kept for as long as a header that does not may still come.
     pub truth: Option<Polynomial>,
+    pub ahead: Ahead,
 }
 
 /// The transcript that follows from opening words with this hash.
@@ -145,6 +149,7 @@ impl Exchange {
             permitted_from: MAX_ROUNDS,
             replayed: None,
             started: false,
+            is_paused: false,
         }
     }
 
@@ -193,13 +198,12 @@ impl Exchange {
     }
 
     pub fn send_part(&mut self, to: NodeId, round: u32, with_shares: bool) {
-        let round = self.rounds.get(&round).filter(|round| round.sent);
-        let Some(Part { header, payload }) = round.and_then(|round| round.parts[self.setup.me.index()].as_ref()) else {
-            return;
-        };
+        let Some(round) = self.rounds.get(&round).filter(|round| round.sent) else { return };
+        let Some(Part { header, payload }) = &round.parts[self.setup.me.index()] else { return };
         let payload = match (header.body.kind, payload) {
             (Kind::Shares, Payload::Words(shares)) => {
-                let stripe = self.peers[to.index()].takes_stripes.then(|| self.setup.stripe(to, shares)).flatten();
+                let stripe = self.stripe_for(to, shares.len(), round.ahead.sent, &shares[round.ahead.sent..]);
+                let stripe = stripe.map(Payload::Stripe);
                 stripe.unwrap_or_else(|| if with_shares { payload.clone() } else { Payload::None })
             }
             (Kind::Products, Payload::Words(words)) => {
@@ -220,6 +224,7 @@ impl Exchange {
                 self.file(from, part, !vouched);
             }
             Message::Part(..) => {}
+            Message::Ahead(_, round, shares) => self.file_ahead(from, round, &shares),
             Message::Ask(_, round, want) => self.peers[from.index()].ask(round, want),
             Message::Record(_, parts) => self.file_record(from, parts),
         }
@@ -271,6 +276,7 @@ impl Exchange {
         }
 
         let round = self.rounds.entry(number).or_default();
+        round.ahead.complete(author, &mut part.payload);
         match &mut round.parts[author.index()] {
             Some(held) => {
                 if !was_checked {
@@ -323,6 +329,7 @@ impl Exchange {
     pub fn close_round(&mut self) {
         let Some(round) = self.chase.take().and_then(|chase| self.rounds.get_mut(&chase.round)) else { return };
         round.closed = true;
+        round.ahead.received = Default::default();
         for part in round.parts.iter_mut().flatten() {
             if part.header.body.author != self.setup.me && !matches!(part.payload, Payload::Bytes(_)) {
                 part.payload = Payload::None;

@@ -108,9 +108,32 @@ impl Link {
 
     /// Opens degree-2 shares.
     pub async fn open(&mut self, shares: Vec<Word>) -> Result<Opening, Fault> {
+        self.offer(shares).await?;
+        self.opening().await
+    }
+
+    /// The first half of [`Link::open`]. The shares have left when it returns, so there is time for other work.
+    pub async fn offer(&mut self, shares: Vec<Word>) -> Result<(), Fault> {
         let shares = self.told(shares);
         let hashes = hash_chunks(&shares);
         self.send(Kind::Shares, hashes, Payload::Words(shares.into())).await?;
+        self.flush().await;
+        Ok(())
+    }
+
+    /// Sends the next of the `len` shares that will be offered `rounds_on` openings from now, if that would save time.
+    /// They must follow from the transcript as it is.
+    pub fn send_ahead(&mut self, rounds_on: u32, len: usize, shares: &[Word]) {
+        self.shared.lock().send_ahead(rounds_on, len, shares);
+    }
+
+    /// Lets all that is waiting to be sent leave.
+    pub(crate) async fn flush(&mut self) {
+        poll_fn(|_| if self.shared.lock().pause_for_outbox() { Poll::Pending } else { Poll::Ready(()) }).await;
+    }
+
+    /// The second half of [`Link::open`].
+    pub async fn opening(&mut self) -> Result<Opening, Fault> {
         let opening = self.wait(Exchange::try_open).await?;
         let transcript = after_opening(self.transcript(), opening.digest);
         self.shared.lock().transcript = transcript;

@@ -94,7 +94,7 @@ pub enum Payload {
     Words(Words),
     /// What the author announces.
     Bytes(Arc<Vec<u8>>),
-    /// The receiver's third of the author's shares, in a long round.
+    /// The receiver's stripe of the author's shares in a long round, less what was sent [ahead](Message::Ahead).
     Stripe(Words),
 }
 
@@ -127,6 +127,8 @@ pub enum Message {
     Ask(JobId, u32, Want),
     /// What others signed: for an inquiry, or to find who told two members different things.
     Record(JobId, Vec<Part>),
+    /// The next shares of the receiver's stripe in a later round. That round's header will vouch for them.
+    Ahead(JobId, u32, Words),
 }
 
 impl Statement for Header {
@@ -161,7 +163,7 @@ impl Message {
     /// The job whose session it is for.
     pub fn job(&self) -> JobId {
         match *self {
-            Self::Part(job, _) | Self::Ask(job, ..) | Self::Record(job, _) => job,
+            Self::Part(job, _) | Self::Ask(job, ..) | Self::Record(job, _) | Self::Ahead(job, ..) => job,
         }
     }
 

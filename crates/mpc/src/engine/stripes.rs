@@ -1,77 +1,138 @@
-//! Spreading a long round over all six links.
+//! Spreading a long round over all links, and over the idle moments of the rounds before it.
 //!
-//! A node needs two peers' shares of each word, but not the same two for every word. When all seven are in a vouched
-//! crew, a long round is cut into three stripes, and each pair of a node's peers sends it one. That is no more bytes
-//! than two whole lists, and a node's links carry more side by side than any two do.
+//! A node needs two peers' shares of each word, but not the same two for every word. In a vouched crew the chunks of a
+//! long round are dealt into stripes, and each pair of a node's peers sends it one. That is no more bytes than two whole
+//! lists, and a node's links carry more side by side than any two do.
 //!
-//! This is only a short cut. The stripes give a polynomial, which five headers must fit like any other. If they do not,
-//! or if one is late, the node asks for whole shares, and its peers send it no more stripes in that job.
+//! Shares that are known some rounds early are sent ahead, a piece behind each round's own message, when the wire would
+//! otherwise be waiting for the hop and the arithmetic. They follow from words that were vouched for, as any share does.
+//!
+//! All this is only a short cut. The stripes give a polynomial, which five headers must fit like any other. If they do
+//! not, or if one is late, the node asks for whole shares, and its peers send it no more stripes in that job.
 
-use std::ops::Range;
-
-use qm_primitives::{NODES, NodeId, Words};
+use qm_primitives::{NODES, NodeId, Word, Words};
 use rayon::prelude::*;
 
-use super::exchange::Round;
+use super::exchange::{EARLY_BYTES, Exchange, MAX_ROUNDS, Round};
 use super::polynomial::Polynomial;
-use super::{CHUNK_WORDS, Mode, Payload, Setup};
-use crate::shares::{combine, split};
+use super::{CHUNK_WORDS, Message, Mode, Payload, Setup};
+use crate::shares::combine;
 use crate::{lagrange, point};
 
-const STRIPES: usize = (NODES - 1) / 2;
 /// A shorter round is over sooner if it waits for two peers than for six.
 pub const STRIPED_FROM_WORDS: usize = 8 * CHUNK_WORDS;
 
-/// The peer that is `steps` before `node` in the ring.
-fn before(node: NodeId, steps: usize) -> NodeId {
-    NodeId::new((node.index() + NODES - steps) % NODES).unwrap_or(node)
+/// What has gone ahead of a round.
+#[derive(Default)]
+pub(super) struct Ahead {
+    /// How many of this node's first shares.
+    pub sent: usize,
+    /// The start of each peer's stripe.
+    pub received: [Vec<Word>; NODES],
 }
 
-fn senders(to: NodeId, stripe: usize) -> [NodeId; 2] {
-    [1, 2].map(|step| before(to, 2 * stripe + step))
-}
-
-fn range(len: usize, stripe: usize) -> Range<usize> {
-    let edge = |stripe| len.min(len.div_ceil(CHUNK_WORDS) * stripe / STRIPES * CHUNK_WORDS);
-    edge(stripe)..edge(stripe + 1)
+impl Ahead {
+    /// Puts what came ahead before the rest of a stripe.
+    pub fn complete(&mut self, author: NodeId, payload: &mut Payload) {
+        let start = &mut self.received[author.index()];
+        if let Payload::Stripe(stripe) = payload
+            && !start.is_empty()
+        {
+            start.extend_from_slice(stripe);
+            *stripe = std::mem::take(start).into();
+        }
+    }
 }
 
 impl Setup {
     pub(super) fn may_stripe(&self) -> bool {
-        self.crew.mode == Mode::Vouched && self.crew.members.len() == NODES && self.inquiry.is_none()
+        self.crew.mode == Mode::Vouched && self.inquiry.is_none()
     }
 
-    /// The stripe of its `shares` that this node sends `to`, if the round is one that is striped.
-    pub(super) fn stripe(&self, to: NodeId, shares: &Words) -> Option<Payload> {
-        let is_striped = self.may_stripe() && shares.len() >= self.striped_from_words;
-        let stripe = (0..STRIPES).find(|&stripe| is_striped && senders(to, stripe).contains(&self.me))?;
-        Some(Payload::Stripe(shares[range(shares.len(), stripe)].to_vec().into()))
+    /// By stripe, who sends it to `to`: the members before that one in the ring.
+    fn senders(&self, to: NodeId) -> Vec<[NodeId; 2]> {
+        let (earlier, later): (Vec<_>, Vec<_>) = (self.crew.members - to.into()).iter().partition(|&node| node < to);
+        Vec::from_iter(later.into_iter().chain(earlier).rev()).as_chunks().0.to_vec()
+    }
+}
+
+/// Those of the words from `start` on that are in one of `stripes` stripes.
+fn cut(mut words: &[Word], mut start: usize, stripe: usize, stripes: usize) -> Vec<Word> {
+    let mut cut = Vec::with_capacity(words.len() / stripes + CHUNK_WORDS);
+    while !words.is_empty() {
+        let (run, rest) = words.split_at(words.len().min(CHUNK_WORDS - start % CHUNK_WORDS));
+        if start / CHUNK_WORDS % stripes == stripe {
+            cut.extend_from_slice(run);
+        }
+        (words, start) = (rest, start + run.len());
+    }
+    cut
+}
+
+fn stripe_len(len: usize, stripe: usize, stripes: usize) -> usize {
+    let turn = stripes * CHUNK_WORDS;
+    len / turn * CHUNK_WORDS + (len % turn).saturating_sub(stripe * CHUNK_WORDS).min(CHUNK_WORDS)
+}
+
+impl Exchange {
+    /// What `to` gets of these `shares`, which begin at `start` in a round of `len`, if that round is striped.
+    pub fn stripe_for(&self, to: NodeId, len: usize, start: usize, shares: &[Word]) -> Option<Words> {
+        let is_long = self.setup.may_stripe() && len >= self.setup.striped_from_words;
+        let is_striped = is_long && self.peers[to.index()].takes_stripes;
+        let senders = self.setup.senders(to);
+        let stripe = senders.iter().position(|pair| is_striped && pair.contains(&self.setup.me))?;
+        Some(cut(shares, start, stripe, senders.len()).into())
+    }
+
+    pub fn send_ahead(&mut self, rounds_on: u32, len: usize, shares: &[Word]) {
+        if shares.is_empty() || !self.setup.may_stripe() {
+            return;
+        }
+        let round = self.next_round - 1 + rounds_on;
+        let sent = &mut self.rounds.entry(round).or_default().ahead.sent;
+        let start = std::mem::replace(sent, *sent + shares.len());
+        for to in self.setup.others().iter() {
+            if let Some(piece) = self.stripe_for(to, len, start, shares).filter(|piece| !piece.is_empty()) {
+                self.outbox.push((to, Message::Ahead(self.setup.job, round, piece)));
+            }
+        }
+    }
+
+    pub fn file_ahead(&mut self, from: NodeId, round: u32, shares: &[Word]) {
+        let early = &mut self.peers[from.index()].early_bytes;
+        if self.setup.may_stripe() && round < MAX_ROUNDS && *early + size_of_val(shares) <= EARLY_BYTES {
+            *early += size_of_val(shares);
+            let round = self.rounds.entry(round).or_default();
+            if !round.closed {
+                round.ahead.received[from.index()].extend_from_slice(shares);
+            }
+        }
     }
 }
 
 impl Round {
-    /// The polynomial through this node's shares and its peers' stripes, once all six are in.
+    /// The polynomial through this node's shares and its peers' stripes, once they are all in.
     pub(super) fn through_stripes(&self, setup: &Setup) -> Option<Polynomial> {
-        let (me, own) = (setup.me, self.shares(setup.me).filter(|_| setup.may_stripe())?);
+        let (me, senders) = (setup.me, setup.senders(setup.me));
+        let own = self.shares(me).filter(|_| setup.may_stripe())?;
         let stripe_of = |node: NodeId, stripe| match &self.parts[node.index()].as_ref()?.payload {
-            Payload::Stripe(words) if words.len() == range(own.len(), stripe).len() => Some(&**words),
+            Payload::Stripe(words) if words.len() == stripe_len(own.len(), stripe, senders.len()) => Some(&**words),
             _ => None,
         };
-        let given = |stripe| {
-            let [a, b] = senders(me, stripe);
-            Some(([me, a, b], [&own[range(own.len(), stripe)], stripe_of(a, stripe)?, stripe_of(b, stripe)?]))
-        };
-        let stripes: Vec<_> = (0..STRIPES).map(given).collect::<Option<_>>()?;
+        let given = |(stripe, &[a, b]): (usize, &[NodeId; 2])| Some([stripe_of(a, stripe)?, stripe_of(b, stripe)?]);
+        let stripes: Vec<_> = senders.iter().enumerate().map(given).collect::<Option<_>>()?;
 
         let whole = |node: NodeId| {
-            let mut shares = vec![Default::default(); own.len()];
-            let outs = split(&mut shares, stripes.iter().map(|(_, lists)| lists[0].len()));
-            outs.into_par_iter().zip(&stripes).for_each(|(out, (nodes, lists))| {
-                combine(&lagrange(nodes, point(node)), lists, 0, out);
+            let weights = Vec::from_iter(senders.iter().map(|&[a, b]| lagrange(&[me, a, b], point(node))));
+            let mut shares = vec![Word::default(); own.len()];
+            shares.par_chunks_mut(CHUNK_WORDS).enumerate().with_min_len(8).for_each(|(chunk, out)| {
+                let (stripe, start) = (chunk % senders.len(), chunk / senders.len() * CHUNK_WORDS);
+                let [a, b] = stripes[stripe].map(|shares| &shares[start..]);
+                combine(&weights[stripe], &[&own[chunk * CHUNK_WORDS..], a, b], 0, out);
             });
             (node, Words::from(shares))
         };
-        let [a, b] = senders(me, 0);
+        let &[a, b] = senders.first()?;
         let (a, b) = rayon::join(|| whole(a), || whole(b));
         Some(Polynomial::new([(me, own.clone()), a, b], self.expected.as_ref()?, setup.others()))
     }

@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use super::plan::{Step, Work, plan};
 use super::{Inputs, RunWords};
 use crate::shares::{split, update};
-use crate::{Shares, TapeShares};
+use crate::{Link, Shares, TapeShares};
 
 pub(super) struct Evaluation<'a> {
     circuit: &'a Circuit,
@@ -16,9 +16,30 @@ pub(super) struct Evaluation<'a> {
     offsets: Vec<Shares>,
     inputs: Inputs<'a>,
     words: RunWords,
-    /// By tensor, from the first round that needs it to the last.
+    /// By tensor, from the first step that needs it to the last.
     values: Vec<Shares>,
     steps: std::vec::IntoIter<Step>,
+    rounds: Vec<Coming>,
+}
+
+/// A round's shares, of which the first `known` have been worked out, and the first `sent` have gone ahead.
+#[derive(Clone, Default)]
+struct Coming {
+    shares: Vec<Word>,
+    known: usize,
+    sent: usize,
+}
+
+impl Coming {
+    /// The places of its next gates, in a round of `len` words.
+    fn take(&mut self, len: usize, gates: impl Iterator<Item = usize> + Clone) -> Vec<&mut [Word]> {
+        let start = self.known;
+        self.known += gates.clone().sum::<usize>();
+        if start == 0 && self.known > 0 {
+            self.shares = Word::zero_vec(len);
+        }
+        split(self.shares.get_mut(start..).unwrap_or_default(), gates)
+    }
 }
 
 impl Known for Evaluation<'_> {
@@ -34,26 +55,47 @@ impl Known for Evaluation<'_> {
 impl<'a> Evaluation<'a> {
     pub fn new(circuit: &'a Circuit, tape: &'a TapeShares, offsets: Vec<Shares>, inputs: Inputs<'a>) -> Self {
         let (words, values) = (RunWords::empty(circuit), vec![Shares::default(); circuit.tensors.len()]);
-        Self { circuit, tape, offsets, inputs, words, values, steps: plan(circuit).into_iter() }
+        let (steps, rounds) = (plan(circuit).into_iter(), vec![Coming::default(); circuit.rounds]);
+        Self { circuit, tape, offsets, inputs, words, values, steps, rounds }
     }
 
-    /// This node's shares of the next round's masked words.
-    pub fn next_shares(&mut self) -> Vec<Word> {
-        let step = self.steps.next().unwrap_or_default();
-        for layer in &step.layers {
+    /// This node's shares of a round's masked words, when all earlier rounds have been opened.
+    pub fn shares(&mut self, round: usize) -> Vec<Word> {
+        self.step();
+        std::mem::take(&mut self.rounds[round].shares)
+    }
+
+    /// Does what it can while `round` is on its way, and sends a part of each later round that is known in part.
+    pub async fn work_ahead(&mut self, round: usize, link: &mut Link) {
+        self.step();
+        for (rounds_on, coming) in self.rounds.iter_mut().skip(round).enumerate().skip(1) {
+            let piece = coming.sent..coming.sent + (coming.known - coming.sent).div_ceil(rounds_on);
+            coming.sent = piece.end;
+            link.send_ahead(rounds_on as u32, coming.shares.len(), &coming.shares[piece]);
+        }
+        link.flush().await;
+    }
+
+    fn step(&mut self) {
+        let Step { layers, gates, spent } = self.steps.next().unwrap_or_default();
+        for layer in &layers {
             let values: Vec<_> = layer.par_iter().map(|&(tensor, work)| self.value(tensor, work)).collect();
             layer.iter().zip(values).for_each(|((tensor, _), values)| self.values[tensor.0] = values);
         }
-        let lens = step.gates.iter().map(|&gate| self.circuit[gate].len);
-        let mut shares = Word::zero_vec(lens.clone().sum());
-        split(&mut shares, lens).into_par_iter().zip(&step.gates).for_each(|(out, &id)| {
-            if let Source::Gate(gate) = &self.circuit[id].source {
-                self.gate(id, gate, out);
-            }
-        });
-        step.spent.iter().for_each(|tensor| self.values[tensor.0] = Shares::default());
-        step.gates.iter().for_each(|gate| self.offsets[gate.0] = Shares::default());
-        shares
+        let gates = Vec::from_iter(gates.into_iter().filter_map(|id| match &self.circuit[id].source {
+            Source::Gate(gate) => Some((id, gate)),
+            _ => None,
+        }));
+        let mut rounds = std::mem::take(&mut self.rounds);
+        let mut outs = Vec::new();
+        for (round, coming) in rounds.iter_mut().enumerate() {
+            let lens = gates.iter().filter(|(_, gate)| gate.round == round).map(|&(id, _)| self.circuit[id].len);
+            outs.extend(coming.take(self.words.round_lens[round], lens));
+        }
+        outs.into_par_iter().zip(&gates).for_each(|(out, &(id, gate))| self.gate(id, gate, out));
+        self.rounds = rounds;
+        spent.iter().for_each(|tensor| self.values[tensor.0] = Shares::default());
+        gates.iter().for_each(|(id, _)| self.offsets[id.0] = Shares::default());
     }
 
     pub fn take_opened(&mut self, words: Words) {

@@ -86,7 +86,9 @@ pub async fn run(link: &mut Link, circuit: &Circuit, tape: Tape, inputs: Inputs<
     link.absorb(&("run", tape.name(), inputs.digests()));
     let (mut evaluation, mut digests) = (Evaluation::new(circuit, &tape, offsets, inputs), Vec::new());
     for round in 0..circuit.rounds {
-        let opening = link.open(evaluation.next_shares()).await?;
+        link.offer(evaluation.shares(round)).await?;
+        evaluation.work_ahead(round, link).await;
+        let opening = link.opening().await?;
         if inputs.rerun.is_some_and(|digests| digests[round] != opening.digest) {
             return Err(link.spoilt());
         }

@@ -1,6 +1,6 @@
 //! When each tensor's values are worked out, and when they can be let go.
 
-use qm_circuit::{Circuit, Source, TensorId};
+use qm_circuit::{Circuit, Source, Tensor, TensorId};
 
 /// How a tensor's values are found.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -13,49 +13,58 @@ pub(super) enum Work {
     Sum,
 }
 
-/// The work for one round.
+/// Some work that is done at one go.
 #[derive(Clone, Default)]
 pub(super) struct Step {
-    /// What is first needed in this round. Each layer reads only earlier ones.
+    /// What is first needed in this step. Each layer reads only earlier ones.
     pub layers: Vec<Vec<(TensorId, Work)>>,
+    /// By round, and within one in the order of its words.
     pub gates: Vec<TensorId>,
-    /// What is last needed in this round.
+    /// What is last needed in this step.
     pub spent: Vec<TensorId>,
 }
 
-/// Puts each tensor off until the first round that needs it, since a sum may read words that are opened just before.
+/// Two steps for each round. The first gives its shares, and the others wait for that, so it has only what could not be
+/// done sooner. The second is done while those shares travel.
 pub(super) fn plan(circuit: &Circuit) -> Vec<Step> {
     let works = works(circuit);
     let parts = |t: usize| match &circuit.tensors[t].source {
         Source::Sum(sum) if works[t] == Work::Sum => sum.terms.iter().map(|(part, _)| part.0).collect(),
         _ => Vec::new(),
     };
-    let mut steps = vec![Step::default(); circuit.rounds];
+    let mut steps = vec![Step::default(); 2 * circuit.rounds];
     let mut needed: Vec<Option<(usize, usize)>> = vec![None; circuit.tensors.len()];
     let widen =
-        |span: Option<(usize, usize)>, round| Some(span.map_or((round, round), |(a, b)| (a.min(round), b.max(round))));
-    for (id, gate) in circuit.gates() {
-        steps[gate.round].gates.push(id);
+        |span: Option<(usize, usize)>, step| Some(span.map_or((step, step), |(a, b)| (a.min(step), b.max(step))));
+    for id in circuit.gates_by_round().concat() {
+        let Tensor { source: Source::Gate(gate), ready, .. } = &circuit[id] else { continue };
+        let step = 2 * ready + usize::from(*ready < gate.round);
+        steps[step].gates.push(id);
         for read in gate.products.iter().flat_map(|product| [product.left, product.right]).chain(gate.linear) {
-            needed[read.0] = widen(needed[read.0], gate.round);
+            needed[read.0] = widen(needed[read.0], step);
         }
     }
-    for t in (0..needed.len()).rev() {
-        if let Some((first, _)) = needed[t] {
-            parts(t).into_iter().for_each(|part| needed[part] = widen(needed[part], first));
+    for (t, tensor) in circuit.tensors.iter().enumerate().rev() {
+        let Some((first, _)) = &mut needed[t] else { continue };
+        let known = if let Source::Gate(gate) = &tensor.source { gate.round + 1 } else { tensor.ready };
+        if first.is_multiple_of(2) && 2 * known < *first {
+            *first -= 1;
         }
+        let first = *first;
+        parts(t).into_iter().for_each(|part| needed[part] = widen(needed[part], first));
     }
 
     let mut layers = vec![0; needed.len()];
     for (t, span) in needed.iter().enumerate() {
         let Some((first, last)) = *span else { continue };
-        let is_new = |&part: &usize| needed[part].is_some_and(|(round, _)| round == first);
+        let is_new = |&part: &usize| needed[part].is_some_and(|(step, _)| step == first);
         layers[t] = parts(t).into_iter().filter(is_new).map(|part| layers[part] + 1).max().unwrap_or(0);
         if steps[first].layers.len() == layers[t] {
             steps[first].layers.push(Vec::new());
         }
         steps[first].layers[layers[t]].push((TensorId(t), works[t]));
-        steps[last].spent.push(TensorId(t));
+        // Zeroising can wait for the shares to have left.
+        steps[last | 1].spent.push(TensorId(t));
     }
     steps
 }

@@ -1,17 +1,17 @@
 use std::ops::Range;
 
-use qm_circuit::{Circuit, Role, Source, TensorId};
+use qm_circuit::{Circuit, Gate, Role, Source, TensorId};
 use qm_primitives::{Digest, Word, Words};
 
 use crate::hash_words;
 
-/// The masked words of a run: each round's gates, one after another in the circuit's order. They are public.
+/// The masked words of a run: each round's gates, one after another, as [`Circuit::gates_by_round`] has them. They are public.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RunWords {
     pub(super) rounds: Vec<Words>,
     /// By tensor, for gates.
     places: Vec<Option<Place>>,
-    round_lens: Vec<usize>,
+    pub(super) round_lens: Vec<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -23,14 +23,15 @@ struct Place {
 
 impl RunWords {
     pub(super) fn empty(circuit: &Circuit) -> Self {
-        let mut round_lens = vec![0; circuit.rounds];
-        let places = circuit.tensors.iter().map(|tensor| {
-            let Source::Gate(gate) = &tensor.source else { return None };
-            let start = round_lens[gate.round];
-            round_lens[gate.round] += tensor.len;
-            Some(Place { round: gate.round, range: start..start + tensor.len, role: gate.role })
-        });
-        Self { rounds: Vec::new(), places: places.collect(), round_lens }
+        let (mut places, mut round_lens) = (vec![None; circuit.tensors.len()], vec![0; circuit.rounds]);
+        for id in circuit.gates_by_round().concat() {
+            if let Source::Gate(Gate { round, role, .. }) = circuit[id].source {
+                let start = round_lens[round];
+                round_lens[round] += circuit[id].len;
+                places[id.0] = Some(Place { round, range: start..round_lens[round], role });
+            }
+        }
+        Self { rounds: Vec::new(), places, round_lens }
     }
 
     /// Takes the [`RunWords::rounds`] of a peer, if they have the circuit's lengths. Check their

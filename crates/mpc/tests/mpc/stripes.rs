@@ -1,5 +1,6 @@
-//! Long rounds, which are spread over all six links.
+//! Long rounds, which are spread over all links, and partly sent ahead.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use p3_field::PrimeCharacteristicRing;
@@ -14,21 +15,34 @@ fn words(round: usize) -> Words {
     (0..LENGTHS[round]).map(|i| Word::from_usize(i + round)).collect()
 }
 
-fn start(dealer: &Dealer) -> Network<Vec<Words>> {
-    dealer.start(JobId(1), Crew { members: NodeSet::ALL, mode: Mode::Vouched }, |mut link| async move {
+/// In which round which words of which later round go ahead: all of one round, and part of another.
+const AHEAD: [(usize, usize, Range<usize>); 3] =
+    [(0, 2, 0..CHUNK_WORDS + 3), (1, 2, CHUNK_WORDS + 3..LENGTHS[2]), (1, 3, 0..5 * CHUNK_WORDS - 1)];
+
+fn start(dealer: &Dealer, members: NodeSet) -> Network<Vec<Words>> {
+    dealer.start(JobId(1), Crew { members, mode: Mode::Vouched }, |mut link| async move {
         let (x, mut opened) = (point(link.me()), Vec::new());
+        let shares = |round| Vec::from_iter(words(round).iter().map(|&w| w + x * (w + Word::TWO + x * w * w)));
         for round in 0..LENGTHS.len() {
-            let shares = words(round).iter().map(|&word| word + x * (word + Word::TWO + x * word * word)).collect();
-            opened.push(link.open(shares).await?.words);
+            link.offer(shares(round)).await?;
+            for (_, later, piece) in AHEAD.into_iter().filter(|ahead| ahead.0 == round) {
+                link.send_ahead((later - round) as u32, LENGTHS[later], &shares(later)[piece]);
+            }
+            opened.push(link.opening().await?.words);
         }
         Ok(opened)
     })
 }
 
+#[track_caller]
+fn opens_right(honest: NodeSet, carry: impl FnMut(Envelope) -> Vec<Envelope>) -> Duration {
+    crew_opens_right(NodeSet::ALL, honest, carry)
+}
+
 /// Gives the time at which the last message was sent.
 #[track_caller]
-fn opens_right(honest: NodeSet, mut carry: impl FnMut(Envelope) -> Vec<Envelope>) -> Duration {
-    let (mut network, mut last) = (start(&Dealer::new(1, 0)), Time::default());
+fn crew_opens_right(members: NodeSet, honest: NodeSet, mut carry: impl FnMut(Envelope) -> Vec<Envelope>) -> Duration {
+    let (mut network, mut last) = (start(&Dealer::new(1, 0), members), Time::default());
     network.settle_with(|envelope| {
         last = if honest.contains(envelope.from) && honest.contains(envelope.to) { envelope.arrives } else { last };
         carry(envelope)
@@ -41,18 +55,40 @@ fn opens_right(honest: NodeSet, mut carry: impl FnMut(Envelope) -> Vec<Envelope>
 }
 
 fn stripe(envelope: &mut Envelope) -> Option<&mut Words> {
-    if let Payload::Stripe(words) = &mut envelope.message.part_mut()?.payload { Some(words) } else { None }
+    match &mut envelope.message {
+        Message::Part(_, Part { payload: Payload::Stripe(words), .. }) | Message::Ahead(_, _, words) => Some(words),
+        _ => None,
+    }
 }
 
 #[test]
 fn a_healthy_crew_sends_two_words_for_each_word_and_asks_for_nothing() {
-    let mut sent = 0;
-    opens_right(NodeSet::ALL, |mut envelope| {
-        assert!(matches!(envelope.message, Message::Part(..)));
-        sent += stripe(&mut envelope).map_or(0, |words| words.len());
-        vec![envelope]
-    });
-    assert_eq!(sent, 7 * 2 * (LENGTHS[0] + LENGTHS[2] + LENGTHS[3]));
+    for members in (5..=7).flat_map(|size| NodeSet::ALL.subsets(size)) {
+        let (mut sent, mut ahead) = (0, 0);
+        crew_opens_right(members, members, |mut envelope| {
+            let words = stripe(&mut envelope).map_or(0, |words| words.len());
+            match envelope.message {
+                Message::Part(..) => sent += words,
+                Message::Ahead(..) => ahead += words,
+                _ => panic!("{members:?} asked for something"),
+            }
+            vec![envelope]
+        });
+        assert_eq!(sent + ahead, members.len() * 2 * (LENGTHS[0] + LENGTHS[2] + LENGTHS[3]));
+        assert_eq!(ahead, members.len() * 2 * (LENGTHS[2] + AHEAD[2].2.end));
+    }
+}
+
+#[test]
+fn any_two_that_send_wrong_shares_only_ahead_change_nothing() {
+    for liars in NodeSet::ALL.subsets(2) {
+        opens_right(NodeSet::ALL - liars, |mut envelope| {
+            if let (true, Message::Ahead(_, _, words)) = (liars.contains(envelope.from), &mut envelope.message) {
+                *words = words.iter().map(|&word| word + Word::ONE).collect();
+            }
+            vec![envelope]
+        });
+    }
 }
 
 #[test]
@@ -79,7 +115,7 @@ fn any_two_that_send_wrong_or_short_stripes_change_nothing() {
 #[test]
 fn any_one_lost_message_costs_only_time() {
     let to = NodeId::all().next();
-    for lost in 0..6 * LENGTHS.len() {
+    for lost in 0..6 * (LENGTHS.len() + AHEAD.len()) {
         let mut count = 0;
         opens_right(NodeSet::ALL, |envelope| {
             count += usize::from(Some(envelope.to) == to);

@@ -47,11 +47,9 @@ pub(super) fn forge(
     let (bits, units) =
         (values(|source| matches!(source, Source::Bits)), values(|source| matches!(source, Source::Units)));
     let run = evaluate(circuit, public, input, carry, &mut TapeDice { bits, units, tamper });
-    let mut rounds = vec![Vec::new(); circuit.rounds];
-    for (id, gate) in circuit.gates() {
-        rounds[gate.round].extend(run.values[id.0].iter().zip(masks(id)).map(|(&value, mask)| value + mask));
-    }
-    RunWords::new(circuit, rounds.into_iter().map(Words::from).collect()).expect("the circuit's own lengths")
+    let words = |id: TensorId| run.values[id.0].iter().zip(masks(id)).map(|(&value, mask)| value + mask);
+    let rounds = circuit.gates_by_round().into_iter().map(|gates| Words::from_iter(gates.into_iter().flat_map(words)));
+    RunWords::new(circuit, rounds.collect()).expect("the circuit's own lengths")
 }
 
 /// Throws what the tape holds.

@@ -95,7 +95,13 @@ fn a_slot_proof_cannot_be_moved_and_its_first_challenge_covers_the_whole_stateme
     ];
     assert_eq!(others.iter().position(|&other| !refuses(setting, statement, other)), None);
     let mut longer = toy::circuit(SENDERS);
-    longer.tensors.push(qm_circuit::Tensor { len: 0, source: qm_circuit::Source::Bits, early: true, stage: "" });
+    longer.tensors.push(qm_circuit::Tensor {
+        len: 0,
+        source: qm_circuit::Source::Bits,
+        early: true,
+        ready: 0,
+        stage: "",
+    });
     let settings = [
         Setting { venue: root, ..setting },
         Setting { params: Params { log_blowup: 1, ..SMALL }, ..setting },

@@ -1,0 +1,47 @@
+//! Giving each gate its round.
+//!
+//! A run takes as many rounds as its longest chain of gates, and the wire is idle for much of each. A large gate that is
+//! not on that chain is put off for some rounds, so that its shares can travel in those idle moments.
+
+use super::Entry;
+use crate::Source;
+
+/// The share of an average round's words that fits in its idle time.
+const IDLE_SHARE: usize = 3;
+
+/// Sets every gate's round and every tensor's `ready`, and gives the number of rounds.
+pub(super) fn schedule(entries: &mut [Entry]) -> usize {
+    let rounds = place(entries, |_, _| 0);
+    // By tensor, the first round that could not do without it.
+    let mut due = vec![rounds; entries.len()];
+    for (t, entry) in entries.iter().enumerate().rev() {
+        let own = due[t] - usize::from(entry.is_gate());
+        entry.reads.iter().for_each(|read| due[read.0] = due[read.0].min(own));
+    }
+    let words: usize = entries.iter().filter(|entry| entry.is_gate()).map(|entry| entry.tensor.len).sum();
+    let idle_words = words.div_ceil(rounds.max(1) * IDLE_SHARE).max(1);
+    let wanted = Vec::from_iter(entries.iter().map(|entry| entry.tensor.len / idle_words));
+    place(entries, |t, ready| wanted[t].min(due[t] - 1 - ready))
+}
+
+/// Opens each gate `delay(tensor, ready)` rounds after it is ready.
+fn place(entries: &mut [Entry], delay: impl Fn(usize, usize) -> usize) -> usize {
+    let mut readable = Vec::with_capacity(entries.len());
+    for (t, Entry { tensor, reads, .. }) in entries.iter_mut().enumerate() {
+        tensor.ready = reads.iter().map(|read| readable[read.0]).max().unwrap_or(0);
+        readable.push(match &mut tensor.source {
+            Source::Gate(gate) => {
+                gate.round = tensor.ready + delay(t, tensor.ready);
+                gate.round + 1
+            }
+            _ => tensor.ready,
+        });
+    }
+    readable.into_iter().max().unwrap_or(0)
+}
+
+impl Entry {
+    fn is_gate(&self) -> bool {
+        matches!(self.tensor.source, Source::Gate(_))
+    }
+}
