@@ -37,5 +37,13 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let counts = [cost.run_words, cost.tape_words, cost.terms, cost.sum_words, cost.tensors, cost.rounds];
         println!("{stage:16}{}", counts.map(|count| format!("{count:12}")).concat());
     }
+
+    println!("\n{:>5}{:>14}{:>14}  the largest that is waited for", "round", "waited for", "sent ahead");
+    for (round, gates) in circuit.gates_by_round().iter().enumerate() {
+        let (ahead, waited): (Vec<_>, Vec<_>) = gates.iter().map(|&id| &circuit[id]).partition(|it| it.ready < round);
+        let [waited_words, ahead_words] = [&waited, &ahead].map(|gates| gates.iter().map(|it| it.len).sum::<usize>());
+        let largest = waited.iter().max_by_key(|it| it.len).map_or("", |it| it.stage);
+        println!("{round:5}{waited_words:14}{ahead_words:14}  {largest}");
+    }
     Ok(())
 }
