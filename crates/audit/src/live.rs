@@ -52,6 +52,8 @@ struct Fetch {
 /// What an auditor reports, and what it passes to its worker.
 #[derive(Debug)]
 pub enum Note {
+    /// The block at this height is certified, and the auditor's own ledger agrees with it.
+    Reached(u64),
     /// A result's proofs have been looked at.
     Checked(Slot, Result<(), ProofError>),
     /// A slot was refused.
@@ -106,6 +108,7 @@ impl Auditor {
 
     fn read_block(&mut self, block: &FinalBlock, out: &mut Vec<Action<Note>>) {
         let header = &block.certificate.header;
+        out.push(Action::Report(Note::Reached(header.height)));
         for bulletin in &header.bulletins {
             if let Bulletin::Verdict(slot, Verdict::Refused(refusal)) = bulletin {
                 out.push(Action::Report(Note::Refused(*slot, *refusal)));

@@ -46,6 +46,9 @@ pub struct Premises {
     /// The relays to use, by their places in the genesis file [default: two, chosen by the account's number]
     #[arg(long, value_delimiter = ',')]
     relays: Vec<u16>,
+    /// Where to serve /metrics and /health [default: `monitor` in config.toml]
+    #[arg(long)]
+    monitor: Option<String>,
 }
 
 #[derive(clap::Args)]
@@ -106,7 +109,14 @@ struct Opened {
 impl Premises {
     /// The defaults, at this address.
     pub fn at(folder: PathBuf, listen: String) -> Self {
-        Self { folder, listen: Some(listen), allow_remote: false, host_names: Vec::new(), relays: Vec::new() }
+        Self {
+            folder,
+            listen: Some(listen),
+            allow_remote: false,
+            host_names: Vec::new(),
+            relays: Vec::new(),
+            monitor: None,
+        }
     }
 
     async fn listen(&self, option: &str, address: &str) -> Result<TcpListener> {
@@ -140,7 +150,8 @@ impl Premises {
         listener: TcpListener,
         routes: http::Router,
     ) -> Result<Serving> {
-        let gauges = Gauges::serve(venue, meter, Folder(self.folder.clone()).config()?.monitor.as_deref())?;
+        let monitor = self.monitor.clone().or(Folder(self.folder.clone()).config()?.monitor);
+        let gauges = Gauges::serve(venue, meter, monitor.as_deref())?;
         let mut serving = start_serving(listener, routes)?;
         std::fs::write(self.folder.join("address"), format!("{}\n", serving.address))?;
         serving.tasks.spawn(async move {

@@ -9,6 +9,7 @@ mod folder;
 mod gauges;
 mod observer;
 mod operate;
+mod output;
 mod reader;
 mod replay;
 mod server;
@@ -19,8 +20,10 @@ mod up;
 
 use std::io::IsTerminal;
 use std::path::PathBuf;
+use std::process::ExitCode;
 
 use anyhow::{Result, bail};
+use clap::Parser;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
@@ -30,7 +33,7 @@ use crate::server::Server;
 /// A private request-for-quote venue
 #[derive(clap::Parser)]
 #[command(name = "quillmark", version)]
-pub struct Cli {
+struct Cli {
     #[command(subcommand)]
     command: Command,
     /// Write logs as JSON. QUILLMARK_LOG sets the level, such as "debug" or "info,qm_node=debug"
@@ -92,39 +95,54 @@ struct Home {
     folder: PathBuf,
 }
 
-impl Cli {
-    /// Runs the command on this thread, until it is done or a signal stops it.
-    pub fn run(self) -> Result<()> {
-        use Command::{Node, Perform, Relay, Up, Validator};
-        let is_service = matches!(self.command, Node(_) | Relay(_) | Validator(_) | Perform { .. })
-            || matches!(
-                self.command,
-                Command::Trader(_) | Command::Maker(_) | Command::Console(_) | Command::Prices(_)
-            );
-        let runs_until_stopped =
-            is_service || matches!(self.command, Up(_) | Command::Audit(audit::Audit { follow: true, .. }));
-        start_logs(if is_service { "info,commonware=warn" } else { "error" }, self.log_json);
+/// Runs the command that the program was given.
+pub fn main() -> ExitCode {
+    // A script that asks for JSON gets it even if the rest of its command line is wrong.
+    let in_json = std::env::args_os().any(|word| word == "--json");
+    let cli = match Cli::try_parse() {
+        Ok(cli) => cli,
+        Err(error) if in_json && error.use_stderr() => {
+            output::fail_usage_in_json(&error);
+            return ExitCode::from(2);
+        }
+        Err(error) => error.exit(),
+    };
+    let is_service = cli.command.is_service();
+    start_logs(if is_service { "info,commonware=warn" } else { "error" }, cli.log_json);
+    let Err(error) = cli.command.run_until_signal() else { return ExitCode::SUCCESS };
+    if is_service && cli.log_json {
+        tracing::error!("{error:#}");
+    } else {
+        output::fail(&error, in_json);
+    }
+    ExitCode::FAILURE
+}
+
+impl Command {
+    /// Whether it runs until it is stopped, and keeps a log.
+    fn is_service(&self) -> bool {
+        use Command::{Audit, Console, Maker, Node, Perform, Prices, Relay, Trader, Validator};
+        matches!(self, Node(_) | Relay(_) | Validator(_) | Perform { .. } | Trader(_) | Maker(_))
+            || matches!(self, Console(_) | Prices(_) | Audit(audit::Audit { follow: true, .. }))
+    }
+
+    fn run_until_signal(self) -> Result<()> {
+        let runs_until_stopped = self.is_service() || matches!(self, Self::Up(_));
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let done = runtime.block_on(async {
             let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
             // Dropping the command stops whatever it has started.
             tokio::select! {
-                done = self.command.run() => return done,
+                done = self.run() => return done,
                 _ = interrupt.recv() => {}
                 _ = terminate.recv() => {}
             }
             if runs_until_stopped { Ok(()) } else { bail!("interrupted") }
         });
         runtime.shutdown_background();
-        if is_service && self.log_json {
-            // So that whatever reads the log as JSON has the reason too.
-            done.as_ref().err().into_iter().for_each(|error| tracing::error!("{error:#}"));
-        }
         done
     }
-}
 
-impl Command {
     async fn run(self) -> Result<()> {
         match self {
             Self::Demo(demo) => demo.run().await,

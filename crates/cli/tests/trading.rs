@@ -110,6 +110,7 @@ fn traders_and_makers_can_use_a_local_venue() {
     let home = |name| Home(folder.path().join("local").join(name));
 
     an_order_is_shown_placed_then_filled_then_proved(&home("trader"));
+    a_script_gets_its_errors_in_json(&home("trader"));
     std::thread::scope(|all| {
         all.spawn(|| a_daemon_that_is_killed_over_and_over_trades_each_order_once(&home("spare-trader")));
         all.spawn(|| a_maker_is_told_that_its_bids_are_not_live(&home("spare-maker")));
@@ -124,6 +125,23 @@ fn an_order_is_shown_placed_then_filled_then_proved(trader: &Home) {
     assert_eq!(trader.run("order buy 1 ACME --limit 1 --no-proof").0, Some(3));
     assert_eq!(trader.run("viewing-key key.view").0, Some(0));
     assert!(qm_protocol::ViewingKeys::from_text(&fs::read_to_string(trader.0.join("key.view")).unwrap()).is_some());
+}
+
+fn a_script_gets_its_errors_in_json(trader: &Home) {
+    for (words, exit, code, advice) in [
+        ("order buy 1 ACNE --limit 1", 1, "unknown_symbol", "use one of ACME"),
+        ("quotes ACNE", 1, "unknown_symbol", "use one of ACME"),
+        ("order buy 1 ACME --limit 1.001", 1, "bad_price", "at most 2"),
+        ("order buy 1.5 ACME --limit 1", 2, "usage", "whole number"),
+        ("balances --daemon nowhere", 1, "failed", "no daemon has run"),
+        ("status --genesis nothing", 1, "failed", "cannot read"),
+    ] {
+        let output = trader.command(&format!("{words} --json")).output().unwrap();
+        let error: Value =
+            serde_json::from_slice(output.stderr.trim_ascii().rsplit(|&it| it == b'\n').next().unwrap()).unwrap();
+        assert_eq!((output.status.code(), &error["error"], output.stdout.len()), (Some(exit), &code.into(), 0));
+        assert!(error["message"].as_str().unwrap().contains(advice), "{error}");
+    }
 }
 
 fn a_daemon_that_is_killed_over_and_over_trades_each_order_once(trader: &Home) {

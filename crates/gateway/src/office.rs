@@ -247,7 +247,7 @@ impl<K: Keeper> Clerk<K> {
     }
 }
 
-fn stopped() -> Problem {
+pub(crate) fn stopped() -> Problem {
     Code::Stopped.because("the daemon cannot keep its records: see its log, and restart it")
 }
 

@@ -1,7 +1,6 @@
 //! `quillmark status`: how a venue stands, by its certified ledger alone. Anyone may ask.
 
 use std::fmt;
-use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
@@ -92,9 +91,7 @@ impl ShowStatus {
         let reader = Reader::connect_even_if_stalled(&read_venue(&self.genesis)?).await?;
         let status = Status::of(&reader.ledger, reader.is_stalled);
         let text = if self.json { serde_json::to_string_pretty(&status)? + "\n" } else { status.to_string() };
-        // A reader such as `head` may leave before the end.
-        let printed = io::stdout().write_all(text.as_bytes());
-        printed.or_else(|error| if error.kind() == io::ErrorKind::BrokenPipe { Ok(()) } else { Err(error) })?;
+        crate::output::print(&text)?;
         ensure!(
             !self.check || status.alarms.is_empty(),
             "the venue has alarms: docs/operating.md says what each means"

@@ -11,7 +11,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use qm_gateway::{Fill, Quotes, Status, Ticket};
+use qm_gateway::{Code, Fill, Quotes, Status, Ticket};
 
 use self::remote::{Remote, Target};
 
@@ -41,7 +41,7 @@ pub enum Trading {
         #[command(flatten)]
         target: Target,
     },
-    /// Show the indicative best quotes, which the daemon works out itself
+    /// Show the indicative best quotes, which the daemon has anyway: asking tells nobody anything
     Quotes {
         /// Only this asset
         symbol: Option<String>,
@@ -89,7 +89,8 @@ impl Trading {
                 let mut quotes: Quotes = target.connect()?.get("/v1/quotes")?;
                 let listed = Vec::from_iter(quotes.assets.iter().map(|asset| asset.symbol.clone())).join(", ");
                 quotes.assets.retain(|asset| symbol.as_ref().is_none_or(|symbol| *symbol == asset.symbol));
-                anyhow::ensure!(!quotes.assets.is_empty(), "that symbol is not listed: use one of {listed}");
+                let unlisted = Code::UnknownSymbol.because(format!("that symbol is not listed: use one of {listed}"));
+                anyhow::ensure!(!quotes.assets.is_empty(), unlisted);
                 target.print(&quotes, |it| format!("Indicative, from slot {}.\n{}", it.slot, show::prices(&it.assets)))
             }
             Self::ViewingKey { file, target } => {

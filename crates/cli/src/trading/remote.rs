@@ -44,8 +44,7 @@ impl Target {
     }
 
     pub fn print<T: Serialize>(&self, value: &T, in_words: impl FnOnce(&T) -> String) -> Result<()> {
-        print!("{}", if self.json { serde_json::to_string(value)? + "\n" } else { in_words(value) });
-        Ok(())
+        Ok(crate::output::print(&if self.json { serde_json::to_string(value)? + "\n" } else { in_words(value) })?)
     }
 }
 

@@ -44,7 +44,7 @@ async fn balances<K: Keeper>(State(office): State<Office<K>>) -> Result<Json<Hol
     office.balances().await.map(Json)
 }
 
-/// The indicative best quotes. The daemon works them out itself, so asking tells nobody anything.
+/// The indicative best quotes. The daemon has them for every asset in every slot, so asking tells nobody anything.
 #[utoipa::path(get, path = "/v1/quotes", responses(
     (status = 200, body = Quotes, description = "OK"),
     (status = "default", body = Problem, description = "What to change"),

@@ -1,16 +1,23 @@
 //! One WebSocket. It never skips an event in silence: a subscriber that falls behind is told, and closed.
+//!
+//! One that has stopped reading cannot be told at once. The reason waits behind what it has not read, for a minute.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use axum::extract::ws::{Message, WebSocket};
+use axum::extract::ws::{CloseFrame, Message, WebSocket, close_code};
+use futures_util::{SinkExt, StreamExt};
 use serde::Deserialize;
 use tokio::sync::broadcast::{Receiver, error::RecvError};
 use tokio::time::timeout;
 
-use super::extract::parse;
+use super::extract::{LARGEST_BODY, parse};
 use super::guard::Guard;
 use super::serve::PATIENCE;
 use crate::{Blotter, Code, Event, Keeper, Office, Problem, Quoter};
+
+/// How long a stream that is over waits for its subscriber to read why.
+const LINGER: Duration = Duration::from_secs(60);
 
 /// What a subscriber's own messages mean.
 pub trait Streamed: Keeper + Sized {
@@ -36,25 +43,28 @@ struct Named {
     id: String,
 }
 
-pub async fn run<K: Streamed>(
-    mut socket: WebSocket,
+pub async fn run<K: Streamed>(mut socket: WebSocket, office: Office<K>, events: Receiver<Event>, guard: Arc<Guard>) {
+    if let Some(problem) = converse(&mut socket, office, events, guard).await {
+        _ = timeout(LINGER, take_leave(socket, problem)).await;
+    }
+}
+
+/// Returns why the stream must end, unless the subscriber has gone.
+async fn converse<K: Streamed>(
+    socket: &mut WebSocket,
     office: Office<K>,
     mut events: Receiver<Event>,
     guard: Arc<Guard>,
-) {
+) -> Option<Problem> {
     loop {
         let event = tokio::select! {
             event = events.recv() => match event {
                 Ok(event) => event,
-                Err(RecvError::Closed) => break,
-                Err(RecvError::Lagged(_)) => {
-                    let advice = "this stream was read too slowly: open another, and fetch what you missed";
-                    send(&mut socket, &Event::Error { id: None, problem: Code::TooSlow.because(advice) }).await;
-                    break;
-                }
+                Err(RecvError::Closed) => return Some(crate::office::stopped()),
+                Err(RecvError::Lagged(_)) => return Some(too_slow()),
             },
-            message = socket.recv() => match message {
-                Some(Ok(message @ (Message::Text(_) | Message::Binary(_)))) => {
+            message = socket.recv() => match message? {
+                Ok(message @ (Message::Text(_) | Message::Binary(_))) => {
                     let bytes = message.into_data();
                     match async { guard.pace()?; K::obey(&office, &bytes).await }.await {
                         Ok(Some(answer)) => answer,
@@ -62,21 +72,41 @@ pub async fn run<K: Streamed>(
                         Err(problem) => Event::Error { id: parse(&bytes).ok().map(|Named { id }| id), problem },
                     }
                 }
-                Some(Ok(_)) => continue,
-                Some(Err(_)) | None => return,
+                Ok(_) => continue,
+                Err(error) => {
+                    let advice = format!("{error}. Open another stream, and send JSON of under {LARGEST_BODY} bytes");
+                    return Some(Code::Malformed.because(advice));
+                }
             },
         };
-        if !send(&mut socket, &event).await {
-            return;
-        }
-        if matches!(event, Event::Error { problem, .. } if problem.code == Code::Stopped) {
-            break;
+        match event {
+            Event::Error { problem, .. } if problem.code == Code::Stopped => return Some(problem),
+            event => match timeout(PATIENCE, socket.send(in_json(&event)?)).await {
+                Ok(sent) => sent.ok()?,
+                Err(_) => return Some(too_slow()),
+            },
         }
     }
-    _ = timeout(PATIENCE, socket.send(Message::Close(None))).await;
 }
 
-async fn send(socket: &mut WebSocket, event: &Event) -> bool {
-    let Ok(json) = serde_json::to_string(event) else { return false };
-    matches!(timeout(PATIENCE, socket.send(Message::text(json))).await, Ok(Ok(())))
+/// What the subscriber sends meanwhile is thrown away, since one that is stuck in sending would never get to reading.
+async fn take_leave(socket: WebSocket, problem: Problem) {
+    let (mut outward, mut inward) = socket.split();
+    let close = Message::Close(Some(CloseFrame { code: close_code::POLICY, reason: "see the last message".into() }));
+    let tell = async {
+        outward.send(in_json(&Event::Error { id: None, problem })?).await.ok()?;
+        outward.send(close).await.ok()
+    };
+    tokio::join!(tell, async { while let Some(Ok(_)) = inward.next().await {} });
+}
+
+fn too_slow() -> Problem {
+    Code::TooSlow.because(
+        "this stream was read too slowly, so later events were not sent, and messages that have no answer were ignored. \
+         Open another, read it all the time, and fetch what you missed. Sending an order's id again is safe",
+    )
+}
+
+fn in_json(event: &Event) -> Option<Message> {
+    serde_json::to_string(event).ok().map(Message::text)
 }

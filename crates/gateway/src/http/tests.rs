@@ -61,6 +61,12 @@ impl Daemon {
         assert!(answer.starts_with(&format!("HTTP/1.1 {status}")) && answer.contains(advice), "{answer}");
     }
 
+    fn stream(&self) -> tungstenite::WebSocket<impl Read + Write + use<>> {
+        let request = ClientRequestBuilder::new(format!("ws://{}/v1/stream", self.address).parse().unwrap());
+        assert!(tungstenite::connect(request.clone()).is_err());
+        tungstenite::connect(request.with_header("Authorization", format!("Bearer {}", self.token))).unwrap().0
+    }
+
     fn description(&self) -> Value {
         serde_json::from_str(self.send(&self.request("GET /openapi.json", "")).split_once("\r\n\r\n").unwrap().1)
             .unwrap()
@@ -159,10 +165,7 @@ async fn a_flood_is_refused_until_it_slows() {
 #[test]
 fn a_stream_answers_a_bad_order_by_its_id_and_stays_open() {
     let daemon = Daemon::start();
-    let request = ClientRequestBuilder::new(format!("ws://{}/v1/stream", daemon.address).parse().unwrap());
-    assert!(tungstenite::connect(request.clone()).is_err());
-    let (mut socket, _) =
-        tungstenite::connect(request.with_header("Authorization", format!("Bearer {}", daemon.token))).unwrap();
+    let mut socket = daemon.stream();
     for (message, id, code) in
         [("{".into(), Value::Null, "malformed"), (ORDER.replace("ACME", "X"), "a".into(), "unknown_symbol")]
     {
@@ -170,6 +173,31 @@ fn a_stream_answers_a_bad_order_by_its_id_and_stays_open() {
         let answer: Value = serde_json::from_slice(&socket.read().unwrap().into_data()).unwrap();
         assert_eq!((&answer["type"], &answer["id"], &answer["error"]), (&"error".into(), &id, &code.into()));
     }
+}
+
+/// The last message before a stream is closed in good order.
+fn last_words(mut socket: tungstenite::WebSocket<impl Read + Write>) -> Value {
+    let messages = std::iter::from_fn(|| Some(socket.read().unwrap()).filter(|message| !message.is_close()));
+    serde_json::from_slice(&messages.last().unwrap().into_data()).unwrap()
+}
+
+#[test]
+fn a_stream_that_is_not_read_ends_with_the_reason() {
+    let daemon = Daemon::start();
+    let mut socket = daemon.stream();
+    // Each answer repeats the id. This is more than any socket holds, so it ends only once the daemon has given up.
+    let message = Message::text(format!(r#"{{"id": "{}"}}"#, "x".repeat(60_000)));
+    (0..2000).for_each(|_| socket.send(message.clone()).unwrap());
+    let last = last_words(socket);
+    assert!(last["error"] == "too_slow" && last["message"].as_str().unwrap().contains("Open another"));
+}
+
+#[test]
+fn so_does_one_that_is_sent_too_long_a_message() {
+    let daemon = Daemon::start();
+    let mut socket = daemon.stream();
+    socket.send(Message::text("x".repeat(extract::LARGEST_BODY + 1))).unwrap();
+    assert!(last_words(socket)["message"].as_str().unwrap().contains("under 65536 bytes"));
 }
 
 #[test]

@@ -1,15 +1,16 @@
 //! `quillmark audit` and `quillmark verify`. Neither holds a secret, and both trust only the genesis file.
 
+mod follow;
+
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
-use qm_audit::{Auditor, BlockWriter, Dossier, Finding, Note, ProofError, Record, Viewer, audit};
-use qm_net::{Settings, Shell};
-use qm_primitives::SigningKey;
-use qm_protocol::{Venue, ViewingKeys, proof_digest};
+use anyhow::{Context, Result, ensure};
+use qm_audit::{Dossier, Finding, Record, Viewer, audit};
+use qm_protocol::{Venue, ViewingKeys};
 
+use self::follow::follow;
 use crate::folder::{read_text, read_venue};
 use crate::status_line::StatusLine;
 
@@ -24,6 +25,9 @@ pub struct Audit {
     /// Check a running venue through its relays, until something is wrong or Ctrl-C
     #[arg(long, requires = "genesis")]
     pub follow: bool,
+    /// With --follow, where to serve /metrics and /health
+    #[arg(long, requires = "follow", value_name = "HOST:PORT")]
+    monitor: Option<String>,
     /// Also list the orders or fills of the account whose viewing key is in this file
     #[arg(long, conflicts_with = "follow")]
     viewing_key: Option<PathBuf>,
@@ -46,13 +50,13 @@ impl Audit {
         let own_copy = self.record.as_ref().map(|record| record.join("genesis.json"));
         let genesis = self.genesis.or(own_copy).context("give --genesis")?;
         let (venue, record) = (read_venue(&genesis)?, self.record.map(Record));
-        println!("venue      {} ({})", venue.genesis.name, venue.id);
         match record {
             Some(record) if !self.follow => {
+                println!("venue      {} ({})", venue.genesis.name, venue.id);
                 let viewer = self.viewing_key.as_deref().map(read_viewer).transpose()?;
                 tokio::task::spawn_blocking(move || check_record(venue, &record, viewer, self.unfinished)).await?
             }
-            record => follow(venue, record).await,
+            record => follow(venue, record, self.monitor.as_deref()).await,
         }
     }
 }
@@ -91,39 +95,6 @@ fn check_record(venue: Arc<Venue>, record: &Record, mut viewer: Option<Viewer>, 
 /// Whether all that is wrong is that one of the last results has no proof here. A false proof is another finding.
 fn lacks_a_proof(finding: &Finding) -> bool {
     matches!(finding, Finding::Slot(_, why) if why.starts_with("the record ends before") || why.ends_with(" is missing"))
-}
-
-async fn follow(venue: Arc<Venue>, record: Option<Record>) -> Result<()> {
-    let mut blocks = record.as_ref().map(|record| start_record(record, &venue)).transpose()?;
-    let settings = Settings::new(SigningKey::from_seed(&rand::random()), venue.id);
-    let mut auditor = Shell::start(Auditor::new(venue.clone(), record.is_some()), settings)?;
-    println!("asking the relays for the ledger");
-    loop {
-        match (auditor.report().await?, &record) {
-            (Note::Checked(slot, Ok(())), _) => println!("slot {slot}: every proof verifies"),
-            (Note::Checked(slot, Err(why @ ProofError::Missing(_))), _) => println!("slot {slot}: NOT CHECKED: {why}"),
-            (Note::Checked(slot, Err(why)), _) => bail!("slot {slot}: {why}"),
-            (Note::Refused(slot, why), _) => println!("slot {slot}: refused, as {why}"),
-            (Note::Slashed(dossier), record) => {
-                println!("{}", dossier.explain(&venue));
-                record.iter().try_for_each(|record| record.put_evidence(&dossier).map(drop))?;
-            }
-            (Note::Restored(snapshot), record) => {
-                println!("starting from the certified checkpoint at block {}", snapshot.certificate.header.height);
-                blocks = record.as_ref().map(|record| record.create_from(&snapshot)).transpose()?;
-            }
-            (Note::Block(block), _) => blocks.iter_mut().try_for_each(|blocks| blocks.append(&block))?,
-            (Note::Proof(proof), Some(record)) => fs::write(record.proof_path(&proof_digest(&proof)), &*proof)?,
-            (Note::Proof(_) | Note::Verify(..), _) => {}
-        }
-    }
-}
-
-fn start_record(record: &Record, venue: &Venue) -> Result<BlockWriter> {
-    ensure!(record.blocks().is_err(), "{} holds a record already: name a new folder", record.0.display());
-    let blocks = record.create().with_context(|| format!("cannot write in {}", record.0.display()))?;
-    fs::write(record.0.join("genesis.json"), venue.genesis.to_json())?;
-    Ok(blocks)
 }
 
 impl Verify {
