@@ -48,5 +48,5 @@ one run of `two-down` refused nothing, and its slowest 1% was 3,976 ms. Next, in
 - `Links::send` exempts fetches from the hush by name, and `driver::lane` sorts messages by name too. One function should give both answers.
 
 ## Use
-- The systemd units and the upgrade procedure were never run. `audit --follow` has no metrics.
+- The units' command lines are run in the tests, but never under systemd, so its sandbox settings are untried.
 - Makers' rule updates can be dropped, unannounced, during a ledger stall of over 20 s.

@@ -166,6 +166,11 @@ async fn another_engine_trades_through_cuts_and_restarts_and_gets_each_report_on
     assert_eq!(BTreeSet::from_iter(events.iter().map(|it| it.get("17"))).len(), events.len());
     let fills = Vec::from_iter(events.iter().filter(|it| it.has("150=F")).map(|it| it.get("11")));
     assert_eq!(fills, ["plain", "away", "killed", "lost"]);
+    // "lost" did not wait to be placed, so that report may have been lost and sent again too.
+    for id in fills {
+        let told = events.iter().filter(|it| it.get("11") == id && !it.has("103=6"));
+        assert_eq!(Vec::from_iter(told.map(|it| [it.get("150"), it.get("39")].concat())), ["AA", "00", "F2"], "{id}");
+    }
     let wire = engine.wire.borrow().clone();
     assert!(!wire.iter().any(|it| it.has("35=3") || it.has("141=Y")), "{wire:#?}");
     wire.last().unwrap().is("35=5|49=QUILLMARK", "goodbye");

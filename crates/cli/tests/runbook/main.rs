@@ -3,11 +3,13 @@
 #![cfg(test)]
 
 mod mistakes;
+mod secrets;
 mod site;
+mod upgrade;
 
 use serde_json::Value;
 
-use crate::site::{Site, servers};
+use crate::site::Site;
 
 #[test]
 fn balances_outlast_a_rotation_of_keys_and_the_replacement_of_an_ejected_node() {
@@ -17,7 +19,7 @@ fn balances_outlast_a_rotation_of_keys_and_the_replacement_of_an_ejected_node() 
     site.keygen("trader", "carol");
     site.hand_genesis_to("carol");
     assert!(site.ok("custodian custodian admit carol.json").contains("now trader 2"));
-    start_daemon(&mut site, "trader", "carol");
+    site.start_daemon("trader", "carol");
     let deposit = "custodian custodian deposit carol.json 3000.00 cash --number 1";
     assert!(site.ok(deposit).contains("Credited"));
     assert!(site.ok(deposit).contains("not sent again"));
@@ -28,12 +30,13 @@ fn balances_outlast_a_rotation_of_keys_and_the_replacement_of_an_ejected_node() 
     site.refuses("custodian custodian withdraw bob.json 2.00 cash --consent consent", "must consent to exactly this");
     site.refuses("custodian custodian withdraw alice.json 1.00 cash --consent consent", "must consent to exactly this");
 
-    // An upgrade is a restart.
-    site.start("node1", "node node1");
+    // A crash costs nothing.
+    site.start_unit("node", "node1");
     site.until_healthy("node1");
     assert!(site.ok("custodian custodian new-epoch").contains("Epoch 1 has taken over, with 7 nodes"));
     site.until("the old epoch's key to be erased", || !site.path("node0/data/identity-epoch-0").exists());
 
+    secrets::none_reach_a_log_or_a_metric(&site);
     eject_node3(&mut site);
     replace_node3(&mut site);
 
@@ -42,34 +45,26 @@ fn balances_outlast_a_rotation_of_keys_and_the_replacement_of_an_ejected_node() 
     assert!(!withdraw(&site, "carol", "1499.81 cash"));
     assert!(withdraw(&site, "carol", "1499.80 cash"));
     assert!(withdraw(&site, "carol", "10 ACME"));
-    assert!(withdraw(&site, "maker", "5001000.20 cash"));
+    assert!(withdraw(&site, "maker", "5001007.71 cash"));
     assert!(!withdraw(&site, "bob", "41 ACME"));
     assert!(withdraw(&site, "bob", "40 ACME"));
     site.ok("custodian custodian transfers");
     site.ok("status");
     let status = site.status();
     assert_eq!(status["slashings"].as_array().unwrap().len(), 1);
+    site.until("the auditor to check the evidence", || site.gauge("auditor", "slashings") == 1);
     assert!(status["nodes"].as_array().unwrap().iter().all(|node| node["bond"] == 1_000_000));
 }
 
 fn start(site: &mut Site) {
-    servers().for_each(|(role, name)| site.start(&name, &format!("{role} {name}")));
-    site.write("maker/rules.toml", include_str!("../../../../examples/rules.toml"));
-    for (role, name) in [("trader", "alice"), ("trader", "bob"), ("maker", "maker")] {
-        start_daemon(site, role, name);
-    }
-    for name in servers().map(|(_, name)| name).chain(["alice".into(), "maker".into()]) {
-        site.until_healthy(&name);
-        assert!(site.monitor(&name, "/metrics").contains("quillmark_height"));
+    site.open();
+    for name in site.names() {
+        assert!(site.gauge(&name, "height") > 0);
         let log = site.read(&format!("{name}.log"));
         assert!(serde_json::from_str::<Value>(log.lines().next().unwrap()).unwrap()["level"].is_string());
     }
     site.refuses("status --check", "alarms");
     assert!(site.ok("status").contains("ReferenceStale"));
-}
-
-fn start_daemon(site: &mut Site, role: &str, name: &str) {
-    site.start(name, &format!("{role} {name} --listen 127.0.0.1:{}", site.port(name)));
 }
 
 /// Says whether the balance covered it.
@@ -96,7 +91,7 @@ fn eject_node3(site: &mut Site) {
 fn replace_node3(site: &mut Site) {
     site.keygen("node", "newcomer");
     site.hand_genesis_to("newcomer");
-    site.start("newcomer", "node newcomer");
+    site.start_unit("node", "newcomer");
     site.until("the newcomer to follow the ledger", || site.monitor("newcomer", "/health").contains("no seat"));
     let new_epoch = "custodian custodian new-epoch --seat node3=newcomer.json";
     site.refuses(new_epoch, "must consent");

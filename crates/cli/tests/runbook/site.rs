@@ -4,18 +4,21 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
 
-const PROGRAM: &str = env!("CARGO_BIN_EXE_quillmark");
+pub const PROGRAM: &str = env!("CARGO_BIN_EXE_quillmark");
 const DESCRIPTION: &str = include_str!("../../../../deploy/venue.toml");
 /// Only a failure waits this long.
-const PATIENCE: Duration = Duration::from_secs(240);
-const PORTS: u16 = 64;
+pub const PATIENCE: Duration = Duration::from_secs(240);
+const PORTS: u16 = 80;
+/// Our own code says all that it can, for `secrets` to read.
+const LOG_LEVELS: &str = "info,commonware=warn,qm_=trace,quillmark=trace";
 
 pub struct Site {
     /// Dropped first, so that no process outlives its folder.
@@ -38,7 +41,7 @@ impl Drop for Running {
 
 /// The servers that the example description names, by role.
 pub fn servers() -> impl Iterator<Item = (&'static str, String)> {
-    let counts = [("validator", 4), ("relay", 2), ("node", 7)];
+    let counts = [("node", 7), ("relay", 2), ("validator", 4)];
     counts.into_iter().flat_map(|(role, count)| (0..count).map(move |index| (role, format!("{role}{index}"))))
 }
 
@@ -50,6 +53,7 @@ impl Site {
         let claim = (12_000..20_000).step_by(PORTS.into()).find_map(free).unwrap();
         let mut site =
             Self { running: BTreeMap::new(), folder: TempDir::new().unwrap(), claim, ports: BTreeMap::new() };
+        site.install(PROGRAM.as_ref());
 
         let others = [
             ("custodian", "custodian"),
@@ -70,8 +74,7 @@ impl Site {
 
     /// Makes a party's folder, and publishes its public part as `<name>.json`.
     pub fn keygen(&mut self, role: &str, name: &str) {
-        let port = self.claim.local_addr().unwrap().port() + 1 + 3 * self.ports.len() as u16;
-        self.ports.insert(name.into(), port);
+        let port = self.give_ports(name);
         let is_server = ["node", "validator", "relay"].contains(&role);
         let address = if is_server { format!("--address 127.0.0.1:{port}") } else { String::new() };
         let public = self.ok(&format!("keygen {role} {name} {address} --monitor 127.0.0.1:{}", port + 2));
@@ -79,6 +82,18 @@ impl Site {
         // They all share one machine.
         let config = format!("{name}/config.toml");
         self.write(&config, &format!("threads = 1\n{}", self.read(&config)));
+    }
+
+    /// Returns the first of a new party's ports.
+    pub fn give_ports(&mut self, name: &str) -> u16 {
+        let port = self.claim.local_addr().unwrap().port() + 1 + 3 * self.ports.len() as u16;
+        *self.ports.entry(name.into()).or_insert(port)
+    }
+
+    /// Puts a program in the place of the one that is installed. Processes that are running keep the old one.
+    pub fn install(&self, program: &Path) {
+        std::os::unix::fs::symlink(program.canonicalize().unwrap(), self.path("quillmark.new")).unwrap();
+        fs::rename(self.path("quillmark.new"), self.path("quillmark")).unwrap();
     }
 
     pub fn hand_genesis_to(&self, name: &str) {
@@ -102,7 +117,7 @@ impl Site {
     }
 
     fn command(&self, line: &str) -> Command {
-        let mut command = Command::new(PROGRAM);
+        let mut command = Command::new(self.path("quillmark"));
         command.args(line.split_whitespace()).current_dir(self.folder.path()).stdin(Stdio::piped());
         command
     }
@@ -143,13 +158,61 @@ impl Site {
     /// Starts a party's process, in place of any that it has.
     pub fn start(&mut self, name: &str, line: &str) {
         self.stop(name);
-        let log = File::create(self.path(&format!("{name}.log"))).unwrap();
-        let child = self.command(line).arg("--log-json").stdout(Stdio::null()).stderr(log).spawn().unwrap();
-        self.running.insert(name.into(), Running(child));
+        let log = File::options().create(true).append(true).open(self.path(&format!("{name}.log"))).unwrap();
+        let mut command = self.command(line);
+        command.env("QUILLMARK_LOG", LOG_LEVELS).stdout(log.try_clone().unwrap()).stderr(log);
+        self.running.insert(name.into(), Running(command.spawn().unwrap()));
     }
 
+    /// The same, by the command line of its unit in `deploy/`, with this site's paths in place of the usual ones.
+    pub fn start_unit(&mut self, role: &str, name: &str) {
+        let unit = fs::read_to_string(format!("{}/../../deploy/quillmark-{role}.service", env!("CARGO_MANIFEST_DIR")));
+        let unit =
+            unit.unwrap().replace(&format!("/var/lib/quillmark/{role}"), name).replace("/var/lib/quillmark/", "");
+        let line = unit.lines().find_map(|line| line.strip_prefix("ExecStart=/usr/local/bin/quillmark "));
+        self.start(name, line.unwrap());
+    }
+
+    pub fn start_daemon(&mut self, role: &str, name: &str) {
+        self.start(name, &format!("--log-json {role} {name} --listen 127.0.0.1:{}", self.port(name)));
+    }
+
+    /// Starts the servers in the runbook's order, and the founding accounts' daemons.
+    pub fn open(&mut self) {
+        servers().for_each(|(role, name)| self.start_unit(role, &name));
+        self.write("maker/rules.toml", include_str!("../../../../examples/rules.toml"));
+        for (role, name) in [("trader", "alice"), ("trader", "bob"), ("maker", "maker")] {
+            self.start_daemon(role, name);
+        }
+        let monitor = self.give_ports("auditor") + 2;
+        self.start(
+            "auditor",
+            &format!("--log-json audit --follow --genesis genesis.json --monitor 127.0.0.1:{monitor}"),
+        );
+        self.names().iter().for_each(|name| self.until_healthy(name));
+    }
+
+    /// Kills a process, as a crash would.
     pub fn stop(&mut self, name: &str) {
         self.running.remove(name);
+    }
+
+    /// Asks a process to end, as systemd would. It must, and without an error.
+    pub fn terminate(&mut self, name: &str) {
+        let child = &mut self.running.get_mut(name).unwrap().0;
+        kill_process(Pid::from_child(child), Signal::TERM).unwrap();
+        assert!(child.wait().unwrap().success(), "{name} failed");
+        self.stop(name);
+    }
+
+    /// Those that have a process.
+    pub fn names(&self) -> Vec<String> {
+        self.running.keys().cloned().collect()
+    }
+
+    pub fn gauge(&self, name: &str, gauge: &str) -> u64 {
+        let metrics = self.monitor(name, "/metrics");
+        metrics.lines().find_map(|line| line.strip_prefix(&format!("quillmark_{gauge} "))?.parse().ok()).unwrap()
     }
 
     pub fn status(&self) -> Value {
