@@ -36,7 +36,8 @@ pub enum Command {
         /// The slot that it is for, or `None` for the next that the client sends for.
         slot: Option<Slot>,
     },
-    /// Signs and submits a maker's rules. It is answered by [`Report::Submitted`] or [`Report::Declined`].
+    /// Signs and submits a maker's rules. It is answered by [`Report::Declined`], or by [`Report::Submitted`] once a
+    /// relay can be reached. Each asset's latest rule is submitted again if a link or the ledger fails soon after.
     Rules {
         /// One of the client's makers.
         maker: MakerId,
@@ -84,7 +85,8 @@ pub enum Report {
     Slashed(Slashing),
     /// The transaction with this hash has gone to the relays.
     Submitted(Digest),
-    /// A relay says that the transaction with this hash will never be applied. That is only its word.
+    /// A relay says that the transaction with this hash will never be applied, or that it has let go of it. That is
+    /// only its word.
     Rejected(Digest, String),
     /// The best prices of half the assets. With two relays both halves come in each slot, and with one they take turns.
     Ticker(Ticker),

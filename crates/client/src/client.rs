@@ -1,6 +1,6 @@
 //! The client's core: its links, its commands, and the two fixed points of each slot at which it acts.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,6 +12,7 @@ use qm_protocol::{
 };
 use rayon::prelude::*;
 
+use crate::doubt::{Doubts, IN_DOUBT};
 use crate::inbox::{Inbox, Places};
 use crate::journal::Journal;
 use crate::keys::{EpochKeys, Epochs, GRAIN, KeyWork, Wallet};
@@ -21,10 +22,6 @@ use crate::{Command, Declined, Note, Out, Report, Trouble};
 
 /// The most transactions that wait for a link to come up.
 const MOST_UNSENT: usize = 4096;
-/// A relay keeps nothing on disk, so a maker's rules go again on each new link, until the ledger is this far past them.
-const RULES_IN_DOUBT: Duration = Duration::from_secs(3);
-/// For each maker. It is half of what a relay takes in a slot.
-const MOST_IN_DOUBT: usize = 8;
 
 /// How a client is set up.
 #[derive(Clone, Debug)]
@@ -93,8 +90,7 @@ pub struct Client {
     /// When to ask the relays again, until there is a clock.
     ask_at: Time,
     unsent: Vec<Transaction>,
-    /// Each maker's latest rules, and when they were signed.
-    recent_rules: BTreeMap<MakerId, VecDeque<(Time, Transaction)>>,
+    doubts: BTreeMap<MakerId, Doubts>,
     rules_sequence: u64,
 }
 
@@ -156,7 +152,7 @@ impl Client {
             flush_at: None,
             ask_at: Time(0),
             unsent: Vec::new(),
-            recent_rules: BTreeMap::new(),
+            doubts: BTreeMap::new(),
             rules_sequence: 0,
             wallet: Arc::new(wallet),
             venue,
@@ -196,17 +192,14 @@ impl Client {
         self.config.resume.or(self.journal.as_ref().and_then(Journal::cursor)).or(self.sent.keys().next().copied())
     }
 
-    fn link(&mut self, relay: RelayId, up: bool, out: &mut Out) {
+    fn link(&mut self, now: Time, relay: RelayId, up: bool, out: &mut Out) {
         let Some(state) = self.relays.get_mut(&relay) else { return };
         state.up = up;
         out.push(report(Report::Link(relay, up)));
         if up {
             self.introduce(relay, out);
             out.push(self.position(relay));
-            for (_, rules) in self.recent_rules.values().flatten().filter(|it| it.0 + RULES_IN_DOUBT > self.ledger_time)
-            {
-                out.push(Action::Send(vec![Peer::Relay(relay)], Message::Ledger(LedgerMessage::Submit(rules.clone()))));
-            }
+            self.repeat_rules(now, out);
             for transaction in std::mem::take(&mut self.unsent) {
                 self.submit(transaction, out);
             }
@@ -249,17 +242,36 @@ impl Client {
         let index = self.wallet.index_of(Account::Maker(maker)).ok_or(Declined::NotOurs)?;
         rules.iter().try_for_each(|rule| self.venue.genesis.limits.check(rule))?;
         // The clock stands in for a counter that would have to outlive the disk.
-        self.rules_sequence = now.0.max(self.rules_sequence + 1);
-        let rules = Rules { maker, sequence: self.rules_sequence, from: from.unwrap_or(Slot(0)), rules };
-        let rules = Transaction::Rules(self.wallet.secrets[index].identity.sign(&self.venue.id, rules));
-        // With no link they wait among the unsent, and push out none that are in doubt.
+        self.rules_sequence = self.rules_sequence.max(now.0);
+        let (from, open) = (from.unwrap_or(Slot(0)), self.clock.map_or(Slot(0), |it| it.schedule.open_slot(now)));
+        self.doubts.entry(maker).or_default().add(now, open, from, &rules);
+        // With no link they go when one comes up.
         if self.relays.values().any(|state| state.up) {
-            let recent = self.recent_rules.entry(maker).or_default();
-            recent.push_back((now, rules.clone()));
-            recent.drain(..recent.len().saturating_sub(MOST_IN_DOUBT));
+            self.sign_rules(index, maker, from, rules, out);
         }
-        self.submit(rules, out);
         Ok(())
+    }
+
+    fn sign_rules(&mut self, index: usize, maker: MakerId, from: Slot, rules: Vec<Rule>, out: &mut Out) {
+        self.rules_sequence += 1;
+        let rules = Rules { maker, sequence: self.rules_sequence, from, rules };
+        self.submit(Transaction::Rules(self.wallet.secrets[index].identity.sign(&self.venue.id, rules)), out);
+    }
+
+    /// The ledger's time has moved on to `time`, smoothly or after a stall.
+    pub(crate) fn review_doubts(&mut self, now: Time, time: Time, out: &mut Out) {
+        if time.since(self.ledger_time) > IN_DOUBT + self.venue.genesis.terms.span(1) {
+            self.repeat_rules(now, out);
+        } else {
+            self.doubts.values_mut().for_each(|doubts| doubts.settle(time));
+        }
+    }
+
+    fn repeat_rules(&mut self, now: Time, out: &mut Out) {
+        for (maker, updates) in Vec::from_iter(self.doubts.iter_mut().map(|(&maker, it)| (maker, it.again(now)))) {
+            let Some(index) = self.wallet.index_of(Account::Maker(maker)) else { continue };
+            updates.into_iter().for_each(|(from, rules)| self.sign_rules(index, maker, from, rules, out));
+        }
     }
 
     fn export(&self, account: Account, out: &mut Out) -> Result<(), Declined> {
@@ -315,8 +327,8 @@ impl Core for Client {
                 Action::Know { peer: Peer::Relay(relay), endpoint, dial: true }
             })),
             Event::Tick => self.tick(now, out),
-            Event::Connected { peer: Peer::Relay(relay), .. } => self.link(relay, true, out),
-            Event::Disconnected(Peer::Relay(relay)) => self.link(relay, false, out),
+            Event::Connected { peer: Peer::Relay(relay), .. } => self.link(now, relay, true, out),
+            Event::Disconnected(Peer::Relay(relay)) => self.link(now, relay, false, out),
             Event::Message(Peer::Relay(relay), message) => self.hear(now, relay, message, out),
             Event::Note(Note::Command(command)) => self.obey(now, command, out),
             Event::Note(Note::Internal(KeyWork(keys))) => {

@@ -17,6 +17,7 @@
 
 mod api;
 mod client;
+mod doubt;
 mod feed;
 mod hearing;
 mod inbox;

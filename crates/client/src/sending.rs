@@ -31,6 +31,7 @@ impl Client {
 
     /// Takes note of the time in a certificate.
     pub(crate) fn hear_time(&mut self, now: Time, time: Time, out: &mut Out) {
+        self.review_doubts(now, time, out);
         self.ledger_time = self.ledger_time.max(time);
         if let Some(Clock { schedule, .. }) = self.clock.filter(|clock| now < clock.listening_until) {
             self.skip_to(first_sent_after(schedule, self.ledger_time + schedule.slot_length() / 2), out);

@@ -7,6 +7,7 @@
 //! It also sees its owner's transactions onto the ledger. Each goes to every source, and again now and then, until
 //! the follower's own ledger shows that it has been applied or never can be.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -125,14 +126,25 @@ impl Follower {
         self.pending.iter().any(|pending| pending.id == *id)
     }
 
-    /// Sees a transaction onto the ledger, and gives its id. If too many are pending, the oldest is given up.
+    /// If there is no room for another transaction, gives up the oldest of the `group` that has most, and says which.
+    pub fn make_room<G: Ord>(&mut self, group: impl Fn(&Transaction) -> G) -> Option<Digest> {
+        if self.pending.len() < MAX_PENDING {
+            return None;
+        }
+        let mut groups = BTreeMap::new();
+        for (at, pending) in self.pending.iter().enumerate() {
+            groups.entry(group(&pending.transaction)).or_insert((0, Reverse(at))).0 += 1;
+        }
+        groups.into_values().max().map(|(_, Reverse(oldest))| self.pending.remove(oldest).id)
+    }
+
+    /// Sees a transaction onto the ledger, and gives its id. If too many are pending, the oldest is given up. An owner
+    /// that would not submit that one again calls [`Follower::make_room`] first.
     pub fn submit<N>(&mut self, now: Time, transaction: Transaction, out: &mut Vec<Action<N>>) -> Digest {
         let id = transaction.id();
         if !self.is_pending(&id) {
             send(self.connected_peers(), LedgerMessage::Submit(transaction.clone()), out);
-            if self.pending.len() == MAX_PENDING {
-                self.pending.remove(0);
-            }
+            self.make_room(|_| ());
             self.pending.push(Pending { id, transaction, resend: now + RESEND });
         }
         id

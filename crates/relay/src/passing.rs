@@ -19,7 +19,6 @@ const REFERENCES_PER_SLOT: u32 = 64;
 const INSTRUCTIONS_PER_SLOT: u32 = 256;
 /// Of proofs, of evidence, and of places to follow from.
 const REQUESTS_PER_SLOT: u32 = 16;
-const MOST_SUBMITTERS: usize = 4096;
 const MOST_FOLLOWERS: usize = 32;
 const KEPT_BLOCK_BYTES: usize = 192 << 20;
 const KEPT_BLOCKS: usize = 8192;
@@ -38,7 +37,7 @@ enum Signer {
 pub(crate) struct Passing {
     /// How many transactions of each signer have been passed on in this slot.
     passed: BTreeMap<Signer, u32>,
-    /// The link that each pending transaction came from.
+    /// The link that each pending transaction came from. The follower bounds their number.
     submitters: BTreeMap<Digest, u64>,
     /// The latest blocks, and their sizes.
     blocks: VecDeque<(FinalBlock, usize)>,
@@ -66,6 +65,16 @@ impl Passing {
     fn block(&self, height: u64) -> Option<&(FinalBlock, usize)> {
         let first = self.blocks.front()?.0.certificate.header.height;
         self.blocks.get(usize::try_from(height.checked_sub(first)?).ok()?)
+    }
+}
+
+/// Whose a guest's transaction is, and how many that signer may send in a slot.
+fn signer_of(transaction: &Transaction) -> Option<(Signer, u32)> {
+    match transaction {
+        Transaction::Rules(rules) => Some((Signer::Maker(rules.body.maker), RULES_PER_SLOT)),
+        Transaction::References(_) => Some((Signer::PriceSource, REFERENCES_PER_SLOT)),
+        Transaction::Instruction { .. } => Some((Signer::Custodian, INSTRUCTIONS_PER_SLOT)),
+        _ => None,
     }
 }
 
@@ -112,15 +121,15 @@ impl Relay {
     }
 
     fn submit(&mut self, now: Time, link: u64, transaction: Transaction, out: &mut Out) -> Result<(), Grievance> {
-        let (signer, most) = match &transaction {
-            Transaction::Rules(rules) => (Signer::Maker(rules.body.maker), RULES_PER_SLOT),
-            Transaction::References(_) => (Signer::PriceSource, REFERENCES_PER_SLOT),
-            Transaction::Instruction { .. } => (Signer::Custodian, INSTRUCTIONS_PER_SLOT),
-            Transaction::Evidence(..) => return self.submit_evidence(link, transaction, out),
-            _ => return Err(Grievance::Unexpected),
-        };
+        if let Transaction::Evidence(..) = transaction {
+            return self.submit_evidence(link, transaction, out);
+        }
+        let (signer, most) = signer_of(&transaction).ok_or(Grievance::Unexpected)?;
         let id = transaction.id();
         if self.follower.is_pending(&id) {
+            // Its submitter may have called again.
+            let gone = self.passing.submitters.get_mut(&id).filter(|first| self.guests.get(**first).is_none());
+            gone.into_iter().for_each(|first| *first = link);
             return Ok(());
         }
         if self.passing.passed.get(&signer).is_some_and(|&passed| passed >= most) {
@@ -134,10 +143,7 @@ impl Relay {
             Ok(()) | Err(Rejection::Early(_)) => {
                 *self.passing.passed.entry(signer).or_default() += 1;
                 self.passing.submitters.insert(id, link);
-                if self.passing.submitters.len() > MOST_SUBMITTERS {
-                    self.passing.submitters.retain(|id, _| self.follower.is_pending(id));
-                }
-                self.follower.submit(now, transaction, out);
+                self.see_onto_ledger(now, transaction, out);
                 Ok(())
             }
             // Most often the other relay was quicker.
@@ -150,6 +156,17 @@ impl Relay {
                 Err(Grievance::Transaction)
             }
         }
+    }
+
+    /// A relay can hold only so much while the ledger is stalled. It then lets go of the oldest transaction of the
+    /// signer that has most waiting, and says so.
+    pub(crate) fn see_onto_ledger(&mut self, now: Time, transaction: Transaction, out: &mut Out) {
+        if let Some(dropped) = self.follower.make_room(signer_of) {
+            let why = "the ledger has not taken it, and this relay can hold no more. It may still be applied";
+            let link = self.passing.submitters.remove(&dropped);
+            out.extend(link.map(|link| answer(link, LedgerMessage::Rejected(dropped, why.into()))));
+        }
+        self.follower.submit(now, transaction, out);
     }
 
     /// Evidence can be large, and checking it is left to the validators.

@@ -207,7 +207,7 @@ impl Relay {
         });
         if let Some(earlier) = earlier {
             let evidence = Evidence::TwoReceipts(Box::new([earlier, receipt.clone()]));
-            self.follower.submit(now, Transaction::Evidence(receipt.body.epoch, evidence), out);
+            self.see_onto_ledger(now, Transaction::Evidence(receipt.body.epoch, evidence), out);
         }
     }
 

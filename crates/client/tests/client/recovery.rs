@@ -1,11 +1,11 @@
 //! Clients and relays that crash, pause, or lose their disks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 
-use qm_client::{Command, Config, Declined, Report, Trouble};
-use qm_market::{MakerId, Slot, Status};
-use qm_protocol::{MemoryDisk, Message, ToRelay};
+use qm_client::{Command, Config, Declined, Feed, Report, Trouble};
+use qm_market::{Asset, MakerId, Price, Slot, Status};
+use qm_protocol::{LedgerMessage, MemoryDisk, Message, ToRelay, Transaction};
 
 use crate::rig::{Rig, Tampering, buy, rule};
 
@@ -166,6 +166,55 @@ fn rules_that_both_relays_took_and_then_lost_still_reach_the_ledger() {
     rig.run_for(4000);
     assert_eq!(sequence(&rig), before);
     (0..2).for_each(|relay| rig.start_relay(relay, Default::default()));
+    rig.run_for(2000);
+    assert!(sequence(&rig) > before);
+}
+
+#[test]
+fn a_relay_that_fills_up_in_a_stall_drops_the_busiest_signers_oldest_and_says_so() {
+    let mut rig = Rig::new();
+    rig.run_to(2, 200);
+    rig.backstage().frozen = true;
+    rig.reports.clear();
+    rig.tell(rig.crowd, Command::Rules { maker: MakerId(0), rules: vec![rule(20_000)], from: None });
+    let source = Feed::new(&rig.venue, rig.keyring.price_source().identity);
+    for slot in 0..18 {
+        (0..60).for_each(|nth| {
+            rig.tell(rig.crowd, source.references(Slot(3), vec![(Asset(0), Price(1000 + 60 * slot + nth))]));
+        });
+        rig.run_for(1000);
+        rig.backstage().pool.clear();
+    }
+    // Whatever a relay still holds, it sends again.
+    rig.run_for(1000);
+    let held = BTreeSet::from_iter(rig.backstage().pool.iter().map(Transaction::id));
+    let submitted = rig.picked(rig.crowd, |it| if let Report::Submitted(id) = it { Some(*id) } else { None });
+    let dropped = rig.picked(rig.crowd, |it| if let Report::Rejected(id, _) = it { Some(*id) } else { None });
+    assert!(held.contains(&submitted[0]) && !held.contains(&submitted[1]));
+    assert!(submitted.iter().all(|id| held.contains(id) != dropped.contains(id)));
+}
+
+#[test]
+fn rules_that_were_lost_in_a_stall_are_sent_again_when_it_ends() {
+    let mut rig = Rig::new();
+    for relay in 0..2 {
+        let mut lost = None;
+        rig.corrupt_relay(relay, move |message| match &message {
+            Message::Ledger(LedgerMessage::Submit(it @ Transaction::Rules(rules)))
+                if rules.body.rules == [rule(20_000)] && *lost.get_or_insert(it.id()) == it.id() =>
+            {
+                Vec::new()
+            }
+            _ => vec![message],
+        });
+    }
+    rig.run_to(2, 200);
+    let sequence = |rig: &Rig| rig.backstage().ledger.rules_sequence(MakerId(0));
+    let before = sequence(&rig);
+    rig.backstage().frozen = true;
+    rig.tell(rig.crowd, Command::Rules { maker: MakerId(0), rules: vec![rule(20_000)], from: None });
+    rig.run_for(30_000);
+    rig.backstage().frozen = false;
     rig.run_for(2000);
     assert!(sequence(&rig) > before);
 }

@@ -24,7 +24,7 @@ pub struct Backstage {
     pub pruning: bool,
     snapshot: Option<Arc<Snapshot>>,
     validators: Vec<SigningKey>,
-    pool: Vec<Transaction>,
+    pub pool: Vec<Transaction>,
     /// What goes into the next block.
     proposed: Vec<Transaction>,
     block_at: Time,

@@ -1,0 +1,67 @@
+//! A maker's rules that may not have reached the ledger.
+//!
+//! A relay keeps nothing on disk, and holds only so much while the ledger is stalled. So the client remembers each
+//! asset's latest rule until the ledger has run on past it, and sends those again on each new link and after each
+//! stall. However many updates they came in, the ones whose slots have come go as one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use qm_market::{Asset, Rule, Slot};
+use qm_primitives::Time;
+
+/// A ledger that runs on for this long has taken what was sent before.
+pub(crate) const IN_DOUBT: Duration = Duration::from_secs(3);
+/// Half of what a relay takes from a maker in a slot.
+const MOST_UPDATES: usize = 8;
+
+/// By the first slot that they are for: the rules, and when each was last sent. Of two for one asset, the one for the
+/// later slot was signed later, so signing them again in this order changes nothing.
+#[derive(Default)]
+pub(crate) struct Doubts(BTreeMap<Slot, BTreeMap<Asset, (Time, Rule)>>);
+
+impl Doubts {
+    /// `open` is the slot that is open now.
+    pub fn add(&mut self, now: Time, open: Slot, from: Slot, rules: &[Rule]) {
+        for (_, overridden) in self.0.range_mut(from..) {
+            rules.iter().for_each(|rule| _ = overridden.remove(&rule.asset));
+        }
+        self.0.retain(|_, rules| !rules.is_empty());
+        self.0.entry(from).or_default().extend(rules.iter().map(|&rule| (rule.asset, (now, rule))));
+        while (self.0.len() > MOST_UPDATES || self.0.range(..=open).nth(1).is_some())
+            && let Some(((_, earlier), mut next)) = self.0.pop_first().zip(self.0.first_entry())
+        {
+            earlier.into_iter().for_each(|(asset, rule)| _ = next.get_mut().entry(asset).or_insert(rule));
+        }
+    }
+
+    /// The ledger has run on, without a stall, to this time.
+    pub fn settle(&mut self, ledger_time: Time) {
+        self.0.values_mut().for_each(|rules| rules.retain(|_, (sent, _)| *sent + IN_DOUBT > ledger_time));
+        self.0.retain(|_, rules| !rules.is_empty());
+    }
+
+    /// The updates to sign again, in order. They stay in doubt.
+    pub fn again(&mut self, now: Time) -> Vec<(Slot, Vec<Rule>)> {
+        self.0.values_mut().flat_map(BTreeMap::values_mut).for_each(|(sent, _)| *sent = now);
+        self.0.iter().map(|(&from, rules)| (from, rules.values().map(|&(_, rule)| rule).collect())).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn due_rules_go_as_one_and_a_rule_for_a_later_slot_keeps_its_place() {
+        let rule = |asset, expiry| Rule { asset: Asset(asset), expiry: Slot(expiry), ..Rule::default() };
+        let mut doubts = Doubts::default();
+        for (from, rule) in [(3, rule(0, 1)), (4, rule(1, 2)), (5, rule(0, 3)), (9, rule(2, 4)), (8, rule(2, 5))] {
+            doubts.add(Time(0), Slot(5), Slot(from), &[rule]);
+        }
+        let expected = [(Slot(5), vec![rule(0, 3), rule(1, 2)]), (Slot(8), vec![rule(2, 5)])];
+        assert_eq!(doubts.again(Time(0)), expected);
+        doubts.settle(Time(0) + IN_DOUBT);
+        assert_eq!(doubts.again(Time(0)), []);
+    }
+}
