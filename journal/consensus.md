@@ -47,6 +47,15 @@ In a replay with 200 traders, on a machine at load 190, validators were killed, 
 then all four were killed for a second. No slot was refused and no check failed. A restarted validator voted again 0.9 s
 after it started, and a wiped one after 0.8 s. After all four were killed, three were voting 0.95 s after they started.
 
+## When two of four disks are lost
+It happened by accident in a fault run, and no block came again. The two cannot vote in the open views, and the other two cannot close them.
+- **Let them vote anyway, on the operator's word.** They may contradict votes that sit in the others' certificates. Two blocks could be notarised in one view.
+- **Start a new chain from the last certified block on a disk.** A certificate may have been put together on a lost disk, and be in a client's hands.
+- **Start from the latest notarised block.** It extends all that is final, but a vote to notarise does not wait for the disk, so nobody may have its body.
+- **Chosen: leap**, to the latest block that somebody voted to finalise, in a fresh view. It is an ordinary finalization, so the engine needs no change.
+
+It is not automatic. A restored backup looks like a whole disk, and with two disks lost there is no fault left to spend on that. Only the last was built.
+
 ## The cutoff for a seal
 A cutoff at a fixed time after the close, by the leader's clock, has to be long enough for the worst skew and load, and
 a leader whose clock is fast would seal before anybody had signed. Counting from the third receipt follows the nodes

@@ -26,6 +26,9 @@ pub struct Config {
     pub threads: Option<usize>,
     /// How many callers may be connected, besides the venue's own servers.
     pub guests: Option<usize>,
+    /// For a validator, when a third or more have lost their disks: start again together with all the others.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub recover: bool,
     /// For some of the addresses in the genesis file, what to dial instead, such as a proxy.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub via: BTreeMap<String, String>,

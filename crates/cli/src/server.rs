@@ -111,7 +111,7 @@ impl Server {
         let (host, port) = qm_validator::consensus_address(self.settings.listen.as_deref().unwrap_or_default())?;
         TcpListener::bind(format!("{host}:{port}"))
             .with_context(|| format!("cannot listen on {host}:{port}: a validator needs the port after its own too"))?;
-        let config = qm_validator::Config::default();
+        let config = qm_validator::Config { recover: self.config.recover, ..Default::default() };
         let process = qm_validator::Process::start(venue, &self.secrets, &self.folder.data(), config, self.settings)?;
         Err(process.serve_with(|height| gauges.set(height, None, &[])).await.into())
     }

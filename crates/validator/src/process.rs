@@ -54,6 +54,7 @@ impl Process {
         settings: Settings,
     ) -> Result<Self, ProcessError> {
         let disk = Arc::new(FolderDisk::open(folder.join("ledger"))?);
+        let recover = config.recover;
         let core = Validator::new(venue.clone(), secrets.identity.clone(), disk, config)?;
         let validators = &venue.genesis.validators;
         let address = settings.listen.clone().unwrap_or_else(|| validators[usize::from(core.me.0)].address.clone());
@@ -70,6 +71,7 @@ impl Process {
             listen,
             partition: "simplex".into(),
             damaged: false,
+            recover,
             cut_off: Arc::new(move || !cable.is_plugged()),
             meter: settings.meter.clone(),
         };

@@ -28,11 +28,13 @@ pub struct Config {
     /// How many of the latest blocks to keep for followers, or `None` to keep them all. Those since the last snapshot
     /// but one are always kept.
     pub keep_blocks: Option<u64>,
+    /// Start again together with all the others, as a third or more have lost their disks.
+    pub recover: bool,
 }
 
 impl Default for Config {
     fn default() -> Self {
-        Self { keep_blocks: Some(4096) }
+        Self { keep_blocks: Some(4096), recover: false }
     }
 }
 

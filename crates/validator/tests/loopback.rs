@@ -26,6 +26,7 @@ struct Cluster {
     /// Every header that any validator has served, by height from 1.
     headers: Vec<Header>,
     prices: u8,
+    recover: bool,
 }
 
 /// Follows one validator from the first block, after handing it a transaction.
@@ -56,7 +57,7 @@ impl Cluster {
     /// Tests that run at once take different `lane`s, so that they look for free ports in different places.
     fn new(lane: u16) -> Self {
         let is_free = |port: u16| TcpListener::bind(("127.0.0.1", port)).is_ok();
-        let bases = (0..200).map(|step| 12_000 + (std::process::id() as u16 % 200 + step) % 200 * 16 + lane * 8);
+        let bases = (0..200).map(|step| 12_000 + (std::process::id() as u16 % 200 + step) % 200 * 24 + lane * 8);
         let base = bases.into_iter().find(|&base| (base..base + 8).all(is_free)).unwrap();
         let addresses = (0..4).map(|index| format!("127.0.0.1:{}", base + 2 * index)).collect();
         let Stage { venue, keyring, .. } = Stage::new(|blueprint| {
@@ -72,6 +73,7 @@ impl Cluster {
             cables: Default::default(),
             headers: Vec::new(),
             prices: 0,
+            recover: false,
         }
     }
 
@@ -82,7 +84,7 @@ impl Cluster {
     fn start(&mut self, index: usize) {
         let secrets = self.keyring.validator(index);
         let settings = Settings::new(secrets.identity.clone(), self.venue.id).cable(self.cables[index].clone());
-        let config = Config { keep_blocks: None };
+        let config = Config { keep_blocks: None, recover: self.recover };
         let process = Process::start(self.venue.clone(), &secrets, &self.folder(index), config, settings).unwrap();
         self.running[index] = Some(tokio::spawn(process.serve()));
     }
@@ -161,6 +163,25 @@ async fn the_chain_survives_validators_that_are_killed_wiped_damaged_and_cut_off
     (0..4).for_each(|index| cluster.start(index));
     cluster.transact_through(0).await;
     cluster.transact_through(2).await;
+    for index in 0..4 {
+        cluster.kill(index).await;
+    }
+}
+
+#[tokio::test]
+async fn the_chain_is_recovered_when_two_of_four_disks_are_lost() {
+    let mut cluster = Cluster::new(2);
+    (0..4).for_each(|index| cluster.start(index));
+    cluster.transact_through(0).await;
+    for index in 0..4 {
+        cluster.kill(index).await;
+    }
+    (0..2).for_each(|index| fs::remove_dir_all(cluster.folder(index)).unwrap());
+    cluster.recover = true;
+    (0..4).for_each(|index| cluster.start(index));
+    for index in 0..4 {
+        cluster.transact_through(index).await;
+    }
     for index in 0..4 {
         cluster.kill(index).await;
     }

@@ -50,7 +50,7 @@ fn machines_that_lose_power_or_are_replaced_rejoin_and_the_servers_wait_for_the_
     // Below the ports that `replay` chooses from. The first is held, to keep another run of this test away.
     let is_free = |port: u16| TcpListener::bind(("127.0.0.1", port)).ok();
     let claim = |first: u16| is_free(first).filter(|_| (1..250).all(|port| is_free(first + port).is_some()));
-    let claim = (12_000..20_000).step_by(250).find_map(claim).unwrap();
+    let claim = (17_000..20_000).step_by(250).find_map(claim).unwrap();
     let ports = (claim.local_addr().unwrap().port() + 1..).step_by(40);
     let hosts = MACHINES.iter().zip(ports).map(|(members, port)| format!("127.0.0.1:{port} {members}\n"));
     fs::write(home.join("hosts"), String::from_iter(hosts)).unwrap();

@@ -34,6 +34,7 @@ pub(super) struct Links<E: Runtime> {
     pub certificates: Channel<E>,
     pub missing_certificates: Channel<E>,
     pub status: Channel<E>,
+    pub leap: Channel<E>,
     pub blocks: BlockLinks<E>,
 }
 
@@ -99,6 +100,7 @@ impl<E: Runtime> Links<E> {
                 missing: channel(4, NZU32!(32)),
             },
             status: channel(5, NZU32!(16)),
+            leap: channel(6, NZU32!(16)),
             oracle,
         };
         Ok((links, network.start()))

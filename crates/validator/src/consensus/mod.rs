@@ -6,12 +6,15 @@
 //!
 //! A validator starts in three steps. It finds out from its peers in which views it can vote without contradicting an
 //! earlier life ([`rejoin`]). It waits until its core has caught up. Only then does it start the engine that votes.
+//! If too many have lost their disks for that, their operators can have them [`leap`].
 
 mod blocks;
 mod desk;
 mod entry;
+mod leap;
 mod links;
 mod rejoin;
+mod remains;
 mod service;
 mod storage;
 mod witness;
@@ -23,7 +26,7 @@ use std::time::Duration;
 use commonware_codec::DecodeExt;
 use commonware_consensus::marshal::standard::Inline;
 use commonware_consensus::simplex::elector::RoundRobin;
-use commonware_consensus::simplex::types::Activity;
+use commonware_consensus::simplex::types::{Activity, Artifact};
 use commonware_consensus::simplex::{self, Floor, ForwardPolicy, SkipBudget, SkipPolicy};
 use commonware_consensus::types::{Epoch, FixedEpocher, ViewDelta};
 use commonware_consensus::{Reporter, Reporters};
@@ -41,7 +44,7 @@ pub use desk::Desk;
 use entry::Entry;
 pub use entry::{MAX_BLOCK_BYTES, Payload};
 use links::Links;
-use rejoin::Rejoin;
+use rejoin::{Entrance, Rejoin};
 pub use service::Service;
 use storage::Partitions;
 use witness::Witness;
@@ -82,6 +85,8 @@ pub struct Config {
     pub partition: String,
     /// Whether the disk is known to be damaged, so that nothing on it may be used.
     pub damaged: bool,
+    /// The operator's word that too many disks are lost for consensus to go on by itself: see `leap.rs`.
+    pub recover: bool,
     /// While this says so, nothing is sent or received.
     pub cut_off: Arc<dyn Fn() -> bool + Send + Sync>,
     /// Counts what it sends.
@@ -115,7 +120,7 @@ pub async fn run<E: Runtime, B: Payload>(context: E, config: Config, desk: Desk<
 async fn start<E: Runtime, B: Payload>(context: &E, config: &Config, desk: Desk<B>) -> Result<Stopped, Stopped> {
     let (signer, scheme) = signer(config)?;
     let (links, network) = Links::start(context, config, signer)?;
-    let Links { oracle, votes, certificates, missing_certificates, status, blocks } = links;
+    let Links { oracle, votes, certificates, missing_certificates, status, leap, blocks } = links;
     let partitions = Partitions::new(&config.partition);
     desk.reconnect();
 
@@ -124,12 +129,17 @@ async fn start<E: Runtime, B: Payload>(context: &E, config: &Config, desk: Desk<
     let mut rejoin = Rejoin::new(scheme.clone(), witness.clone(), status);
     let mut network = network.map(|_| Stopped::Network(config.listen)).boxed();
     let entrance = {
-        let entrance = rejoin.find_entrance(context.child("rejoin"), journal).boxed();
+        let entrance = if config.recover {
+            recover(context, &scheme, &mut rejoin, leap, journal).boxed()
+        } else {
+            rejoin.find_entrance(context.child("rejoin"), journal).boxed()
+        };
         match select(entrance, &mut network).await {
             Either::Left((entrance, _)) => entrance,
             Either::Right((stopped, _)) => return Ok(stopped),
         }
     };
+    entrance.floor.iter().for_each(|finalization| witness.told(finalization.clone()));
     let answering = context.child("witness").spawn(|_| rejoin.answer_forever());
     if entrance.afresh {
         partitions.wipe(context).await?;
@@ -180,6 +190,21 @@ async fn start<E: Runtime, B: Payload>(context: &E, config: &Config, desk: Desk<
 
     let ended = tasks.into_iter().map(|(name, task)| task.map(move |_| Stopped::Storage(format!("the {name} failed"))));
     Ok(select_all(ended.map(FutureExt::boxed).chain([network])).await.0)
+}
+
+/// Enters by a leap, or because the others are going on after all. It keeps its files, as they may have the only copy
+/// of the last final blocks.
+async fn recover<E: Runtime>(
+    context: &E,
+    scheme: &Scheme,
+    rejoin: &mut Rejoin<E>,
+    channel: links::Channel<E>,
+    journal: Option<Vec<Artifact<Scheme, Hash>>>,
+) -> Entrance {
+    let leapt = leap::leap(context.child("leap"), scheme.clone(), channel, journal.as_deref().unwrap_or_default());
+    let overtaken = rejoin.find_entrance(context.child("rejoin"), None).map(|entrance| entrance.floor);
+    let floor = select(leapt.map(Some).boxed(), overtaken.boxed()).await.factor_first().0;
+    Entrance { floor, afresh: journal.is_none() }
 }
 
 fn signer(config: &Config) -> Result<(ed25519::PrivateKey, Scheme), Stopped> {

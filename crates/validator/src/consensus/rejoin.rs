@@ -32,6 +32,7 @@ use super::links::Channel;
 use super::witness::{Testimony, Witness, signer};
 use super::{Hash, Runtime, Scheme};
 
+const ALARM_EVERY: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(50);
 /// How long the others must have stood still before a journal that is up to date is used.
 const PATIENCE: Duration = Duration::from_millis(750);
@@ -58,7 +59,7 @@ impl<E: Runtime> Rejoin<E> {
         Self { scheme, witness, channel }
     }
 
-    /// Waits until it is safe to vote. `journal` is `None` if the disk is damaged.
+    /// Waits until it is safe to vote. `journal` is `None` if it is not to be relied on.
     pub async fn find_entrance(&mut self, mut context: E, journal: Option<Vec<Artifact<Scheme, Hash>>>) -> Entrance {
         let validators = self.scheme.participants().len();
         let peers_needed = validators - (validators - 1) / 3 - 1;
@@ -67,7 +68,7 @@ impl<E: Runtime> Rejoin<E> {
         let mut answers: BTreeMap<Participant, Testimony> = BTreeMap::new();
         let mut last_possible_vote = journal_view + 2;
         let (mut still_since, mut next_poll) = (context.current(), context.current());
-        let mut warned = false;
+        let mut next_alarm = context.current();
         loop {
             if context.current() >= next_poll {
                 self.channel.0.send(Recipients::All, Bytes::new(), true);
@@ -107,11 +108,14 @@ impl<E: Runtime> Rejoin<E> {
             });
             if afresh || (needed && trusted) {
                 tracing::info!(view = latest.finalized_view(), afresh, "entering consensus");
-                latest.finalization.iter().for_each(|finalization| self.witness.told(finalization.clone()));
                 return Entrance { floor: latest.finalization, afresh };
             }
-            if needed && !std::mem::replace(&mut warned, true) {
-                tracing::warn!("this disk may lack votes that were cast: waiting for the others to go on without it");
+            if needed && context.current() >= next_alarm {
+                next_alarm = context.current() + ALARM_EVERY;
+                tracing::error!(
+                    "the ledger is stalled, and this validator cannot be sure which votes it has cast. Start any that \
+                     are down. If a third or more have lost their disks, all must restart with `recover = true`"
+                );
             }
         }
     }

@@ -38,11 +38,14 @@ struct Venue {
     running: [Option<Handle<Stopped>>; 4],
     cut: [Arc<AtomicBool>; 4],
     boots: u8,
+    /// Those that are booted from now on are told to recover.
+    recover: bool,
 }
 
 impl Venue {
     fn start(context: Context, record: Arc<Mutex<Record>>, members: &[usize]) -> Self {
-        let mut venue = Self { context, record, running: Default::default(), cut: Default::default(), boots: 0 };
+        let mut venue =
+            Self { context, record, running: Default::default(), cut: Default::default(), boots: 0, recover: false };
         members.iter().for_each(|&index| venue.boot(index, "first"));
         venue
     }
@@ -65,6 +68,7 @@ impl Venue {
             listen: (ip, 9000).into(),
             partition: format!("{disk}{index}"),
             damaged,
+            recover: self.recover,
             cut_off: Arc::new(move || cut.load(Ordering::Relaxed)),
             meter: qm_net::Meter::default(),
         };
@@ -262,6 +266,61 @@ fn nothing_final_is_lost_when_all_lose_power() {
         let record = record.lock();
         assert!(record.chain.keys().copied().eq(1..=record.chain.len() as u64));
     }
+}
+
+/// Validators 0 and 1 may have been the only ones to see the last block become final. `count_blocks` checks that no
+/// height ever gets a second block.
+#[test]
+fn two_lost_disks_lose_no_final_block_once_all_four_are_told_to_recover() {
+    for seed in 0..12 {
+        runner(seed).start(|context| async move {
+            let mut venue = Venue::start(context, Arc::default(), &[0, 1, 2, 3]);
+            assert!(venue.blocks_in(3 * SECOND + Duration::from_millis(7 * seed)).await >= 20);
+            if seed % 2 == 0 {
+                venue.cut[3].store(true, Ordering::Relaxed);
+                venue.blocks_in(SECOND).await;
+            }
+            venue.cut[2].store(true, Ordering::Relaxed);
+            venue.blocks_in(Duration::from_millis(seed)).await;
+            for index in 0..4 {
+                venue.kill(index).await;
+                venue.cut[index].store(false, Ordering::Relaxed);
+            }
+            let disks = ["empty", "empty", "first", "first"];
+            (0..4).for_each(|index| venue.boot(index, disks[index]));
+            venue.blocks_in(4 * SECOND).await;
+            assert_eq!(venue.blocks_in(4 * SECOND).await, 0);
+
+            venue.recover = true;
+            for (index, disk) in disks.into_iter().enumerate() {
+                assert_eq!(venue.blocks_in(SECOND).await, 0, "it went on without validator {index}");
+                venue.kill(index).await;
+                venue.boot(index, disk);
+            }
+            venue.blocks_in(3 * SECOND).await;
+            // A validator on which the setting was left rejoins like any other.
+            venue.kill(2).await;
+            venue.boot(2, "first");
+            venue.blocks_in(3 * SECOND).await;
+            for index in 0..4 {
+                venue.assert_takes_part(index).await;
+            }
+        });
+    }
+}
+
+#[test]
+fn three_lost_disks_are_not_recovered_from() {
+    with_venue(|mut venue| async move {
+        for index in 0..4 {
+            venue.kill(index).await;
+        }
+        venue.recover = true;
+        let asked = venue.record.lock().asked;
+        (0..4).for_each(|index| venue.boot(index, if index == 0 { "first" } else { "empty" }));
+        venue.blocks_in(10 * SECOND).await;
+        assert_eq!(venue.record.lock().asked, asked);
+    });
 }
 
 #[test]

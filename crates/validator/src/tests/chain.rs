@@ -15,7 +15,7 @@ const GUEST: Peer = Peer::Guest(1);
 const SECOND: Duration = Duration::from_secs(1);
 
 fn bench(keep_blocks: Option<u64>) -> Bench {
-    Bench::new(&Stage::new(|_| {}), Config { keep_blocks })
+    Bench::new(&Stage::new(|_| {}), Config { keep_blocks, recover: false })
 }
 
 fn references(bench: &Bench, key: &SigningKey, price: u32) -> Transaction {
