@@ -22,7 +22,7 @@ and its receipt was in the next seal.
   notice excuses only up to the next seal. So a node that took over ten slots to agree its keys would have had to choose between
   stalling crews and being slashed. Repeating away notices would do, but each needs a fresh nonce and ends its jobs.
 - **The epoch key is random, and on file.** Deriving it from the identity key would need no file. But dealings stay on the ledger,
-  so a stolen identity key would then open every old order. The price is one more file that a backup must hold.
+  so a stolen identity key would then open every old order. A node that loses the file [asks the others](lost-keys.md).
 - **A stall is counted in looks, not in time.** Otherwise a node that wakes from a pause would blame everybody before it had read
   its mail.
 - **A demanded node waits up to two slots for its own session.** Admitting an absence at once looked safest. But two liars could

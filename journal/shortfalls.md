@@ -29,13 +29,12 @@ one run of `two-down` refused nothing, and its slowest 1% was 3,976 ms. Next, in
 - Checking a wrong tape message replays the making inside the validators, which holds up blocks. We did not time it at full size.
 - A tape's last opening is not kept for a full crew. Nine openings suffice against two corrupt nodes when all seven can prove, and may not otherwise.
   A result that can never be proved stays in the backlog, and 31 stop the venue.
-- A wiped node needs its epoch key as well as its identity key. That is the price of being able to erase an epoch.
 - Nobody can have a slashing undone. The simulator found one way in which all seven honest nodes were slashed, in 20,000 schedules. There may be others.
 
 ## Testing
 - No one record on separate machines has passed every checker through every real fault (`docs/promises.md`). The last passed `check.py` and failed `audit`, as the servers
   stopped before the recorder had its proofs. They now wait for it.
-- With two of four validators' disks lost, the ledger does not start again.
+- With two of four validators' disks lost, the ledger starts again only on all four operators' word, and with three it cannot.
 - The 20,000 schedules ran once, at 5d623ba, and 11 failed. Their causes are fixed, and only 500 have run since.
 - The simulator's consensus is a model, and its striped rounds are one chunk long. Longer ones have four tests of their own, and every real replay.
 - The capture test predates the allocator, the hush and the stripes, and does not cover the trader's daemon.
@@ -49,4 +48,4 @@ one run of `two-down` refused nothing, and its slowest 1% was 3,976 ms. Next, in
 
 ## Use
 - The units' command lines are run in the tests, but never under systemd, so its sandbox settings are untried.
-- Makers' rule updates can be dropped, unannounced, during a ledger stall of over 20 s.
+- In a long stall a relay lets go of the oldest transactions, and says so. The client sends rules again by itself, and references and instructions are their sender's to repeat.

@@ -1,8 +1,7 @@
 //! What an operator gives a node.
 
-/// The files on a node's disk whose names start with this belong with its identity key. They hold its epoch keys,
-/// which no peer can give back. Every other file can be lost.
-pub const IDENTITY_PREFIX: &str = "identity-";
+/// The files that hold the secret of each epoch start with this.
+pub const KEYS_PREFIX: &str = "keys-";
 
 /// The files that hold masked balances start with this.
 pub const STATE_PREFIX: &str = "state-";

@@ -7,7 +7,7 @@
 //! | module | duty |
 //! | --- | --- |
 //! | `life` | the away notice, which fixes what this life of the node may sign |
-//! | `keys` | making an epoch's keys, and agreeing keys with every account |
+//! | `keys` | making an epoch's keys, getting them back, and agreeing keys with every account |
 //! | `receipts` | taking packets, and signing for them |
 //! | `lottery`, `release` | revealing a slot's lottery once it is sealed, and its nonces once it is settled |
 //! | `jobs` | its part in makings, runs, proofs and inquiries |
@@ -36,6 +36,6 @@ mod store;
 mod upkeep;
 
 pub use balances::{BalancesError, read_balances};
-pub use config::{Config, IDENTITY_PREFIX, STATE_PREFIX};
+pub use config::{Config, KEYS_PREFIX, STATE_PREFIX};
 pub use node::Node;
 pub use note::{Note, Private, Status};

@@ -145,7 +145,10 @@ impl Node {
                 return self.read_blocks(now, out) || jumped;
             }
             Event::Message(peer, message) => {
-                let is_news = matches!(message, Message::Lottery(..) | Message::Seeds(..) | Message::Fetched(..));
+                let is_news = matches!(
+                    message,
+                    Message::Lottery(..) | Message::Seeds(..) | Message::Fetched(..) | Message::Handover(..)
+                );
                 self.with_duties(now, out, |duties, cx| duties.on_message(cx, peer, message));
                 return is_news && matches!(peer, Peer::Node(_));
             }
@@ -195,6 +198,8 @@ impl Duties {
             (Peer::Node(node), Message::Lottery(slot, reveal)) => self.lotteries.on_reveal(cx, node, slot, reveal),
             (Peer::Node(node), Message::Seeds(job, reveal)) => self.void_tapes.on_seeds(node, job, &reveal),
             (Peer::Node(node), Message::Fetched(digest, bytes)) => self.store.on_fetched(cx, node, digest, bytes),
+            (Peer::Node(node), Message::KeysWanted(wanted)) => self.keys.on_keys_wanted(cx, node, &wanted),
+            (Peer::Node(_), Message::Handover(epoch, handover)) => self.keys.on_handover(cx, epoch, &handover),
             (Peer::Relay(_), Message::Packets(batch)) => self.receipts.on_packets(cx, self.keys.macs(), &batch),
             (Peer::Validator(_) | Peer::Relay(_), Message::Wanted(root)) => {
                 self.receipts.on_wanted(cx, from, &root);

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;
-use qm_mpc::{JobId, Reveal};
-use qm_primitives::{Digest, Signature, Signed};
+use qm_mpc::{Handover, JobId, Point, Reveal};
+use qm_primitives::{Digest, Signature, Signed, Statement};
 
-use crate::{Abridged, Body, Receipt};
+use crate::{Abridged, Body, Epoch, Receipt};
 use crate::{FinalBlock, FullReceipt, PacketBatch, SlotResult, Snapshot, ToClient, ToRelay, Transaction};
 
 /// One frame on a link.
@@ -45,6 +45,23 @@ pub enum Message {
     BareReceipt(Signed<Receipt>),
     /// Asks a node for the whole of the receipt or the vote in which it named this root.
     Wanted(Digest),
+    /// From a node that has lost an epoch's keys, to the other nodes.
+    KeysWanted(Signed<KeysWanted>),
+    /// The answer to [`Message::KeysWanted`].
+    Handover(Epoch, Handover),
+}
+
+/// A node's request for the keys that it was dealt.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct KeysWanted {
+    /// Whose keys.
+    pub epoch: Epoch,
+    /// What they are to be encrypted to.
+    pub key: Point,
+}
+
+impl Statement for KeysWanted {
+    const DOMAIN: &'static str = "quillmark keys wanted";
 }
 
 /// How the ledger is written and read. Relays answer these too, for callers who cannot reach a validator.
@@ -87,6 +104,7 @@ impl Message {
             | Self::Fetch(_)
             | Self::Fetched(..)
             | Self::Wanted(_) => None,
+            Self::KeysWanted(_) | Self::Handover(..) => None,
         }
     }
 }

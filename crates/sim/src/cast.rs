@@ -7,7 +7,7 @@ use qm_client::Client;
 use qm_ledger::Ledger;
 use qm_market::{Account, Balances, Limits, Lots, MakerId, Slot, TraderId};
 use qm_matching::Shape;
-use qm_node::{IDENTITY_PREFIX, Node};
+use qm_node::Node;
 use qm_primitives::{Digest, NODES, NodeId};
 use qm_proof::Params;
 use qm_protocol::{Blueprint, Core, Disk, Keyring, MemoryDisk, Schedule, Secrets, Venue};
@@ -237,10 +237,7 @@ impl Cast {
     /// Damages a dead process's disk.
     pub fn leave(&self, role: Role, leftovers: Leftovers) -> std::io::Result<()> {
         let Member { disk, backup, .. } = &self.members[&role];
-        let data = |disk: &MemoryDisk| -> std::io::Result<Vec<String>> {
-            Ok(disk.list("")?.into_iter().filter(|name| !name.starts_with(IDENTITY_PREFIX)).collect())
-        };
-        for name in data(disk)? {
+        for name in disk.list("")? {
             match (leftovers, disk.read(&name)?) {
                 (Leftovers::Everything, _) => {}
                 (Leftovers::Garbled, Some(mut bytes)) if !bytes.is_empty() => {
@@ -251,7 +248,7 @@ impl Cast {
                 _ => disk.remove(&name)?,
             }
         }
-        for name in if leftovers == Leftovers::Old { data(backup)? } else { Vec::new() } {
+        for name in if leftovers == Leftovers::Old { backup.list("")? } else { Vec::new() } {
             disk.write(&name, &backup.read(&name)?.unwrap_or_default())?;
         }
         Ok(())

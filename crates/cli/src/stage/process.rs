@@ -128,15 +128,7 @@ impl Process {
     fn wipe(&self) -> Result<()> {
         // A relay keeps nothing.
         fs::create_dir_all(self.folder().data())?;
-        for entry in fs::read_dir(self.folder().data())? {
-            let entry = entry?;
-            if entry.file_type()?.is_dir() {
-                fs::remove_dir_all(entry.path())?;
-            } else if !entry.file_name().to_string_lossy().starts_with(qm_node::IDENTITY_PREFIX) {
-                fs::remove_file(entry.path())?;
-            }
-        }
-        Ok(())
+        Ok(fs::remove_dir_all(self.folder().data())?)
     }
 
     fn log(&self) -> PathBuf {

@@ -8,7 +8,7 @@ use anyhow::Result;
 use qm_ledger::Ledger;
 use qm_market::{Account, Balances};
 use qm_net::FolderDisk;
-use qm_node::{IDENTITY_PREFIX, STATE_PREFIX};
+use qm_node::{KEYS_PREFIX, STATE_PREFIX};
 use qm_protocol::Disk;
 
 use crate::folder::Folder;
@@ -18,7 +18,7 @@ pub fn copy(node: &Folder, vault: &Path) -> Result<()> {
     let vault = Folder(vault.into());
     let (from, to) = (FolderDisk::open(node.data())?, FolderDisk::open(vault.data())?);
     fs::copy(node.0.join("key"), vault.0.join("key"))?;
-    for name in [from.list(IDENTITY_PREFIX)?, from.list(STATE_PREFIX)?].concat() {
+    for name in [from.list(KEYS_PREFIX)?, from.list(STATE_PREFIX)?].concat() {
         from.read(&name)?.map_or(Ok(()), |bytes| to.write(&name, &bytes))?;
     }
     Ok(())

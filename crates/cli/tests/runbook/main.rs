@@ -34,7 +34,7 @@ fn balances_outlast_a_rotation_of_keys_and_the_replacement_of_an_ejected_node() 
     site.start_unit("node", "node1");
     site.until_healthy("node1");
     assert!(site.ok("custodian custodian new-epoch").contains("Epoch 1 has taken over, with 7 nodes"));
-    site.until("the old epoch's key to be erased", || !site.path("node0/data/identity-epoch-0").exists());
+    site.until("the old epoch's key to be erased", || !site.path("node0/data/keys-0").exists());
 
     secrets::none_reach_a_log_or_a_metric(&site);
     eject_node3(&mut site);

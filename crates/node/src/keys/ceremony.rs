@@ -5,6 +5,7 @@ use qm_mpc::{Dealing, ExchangeSecret, NodeKeys, PairSet};
 use qm_primitives::NodeId;
 use qm_protocol::{Says, Secrets};
 
+use super::epoch_key::KeyFile;
 use crate::context::Context;
 
 /// Why a node does not have an epoch's keys.
@@ -72,15 +73,19 @@ pub(super) fn late_complaint(cx: &Context, record: &EpochRecord, on_file: Option
     })
 }
 
-/// Decrypts a seat's 15 secrets from the dealings on the ledger.
+/// Decrypts a seat's 15 secrets from the dealings on the ledger, or from its file if they were handed back to it.
 pub(crate) fn open_dealings(
     record: &EpochRecord,
     seat: NodeId,
     secrets: &Secrets,
-    on_file: Option<&ExchangeSecret>,
+    on_file: Option<&KeyFile>,
 ) -> Result<NodeKeys, NoKeys> {
     let public = record.keys.clone().ok_or(NoKeys::Unmade)?;
-    let secret = secret_for(record, seat, secrets, on_file).ok_or(NoKeys::EpochKeyLost)?;
+    if let Some(KeyFile { secret, handover: Some(handover) }) = on_file {
+        let opened = handover.open(&public, seat, secret);
+        return NodeKeys::new(seat, public, opened).map_err(|_| NoKeys::EpochKeyLost);
+    }
+    let secret = secret_for(record, seat, secrets, on_file.map(|file| &file.secret)).ok_or(NoKeys::EpochKeyLost)?;
     let opened = PairSet::held_by(seat).iter().filter_map(|pair| {
         let place = record.ceremony.place(public.scope, pair)?;
         let dealing = record.ceremony.pairs[pair.index()].dealing.as_ref()?;

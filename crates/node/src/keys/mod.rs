@@ -1,10 +1,11 @@
 //! A node's keys, for every epoch that is in use.
 //!
-//! All of them follow from the ledger, the operator's secrets, and one file for each epoch. So a node with an empty
-//! disk gets them back without asking anyone.
+//! All of them follow from the ledger, the operator's secrets, and one file for each epoch. A node that has lost that
+//! file gets the keys back from their other holders.
 
 mod ceremony;
 mod epoch_key;
+mod handover;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -14,10 +15,14 @@ pub(crate) use ceremony::open_dealings;
 pub(crate) use epoch_key::read_epoch_key;
 use qm_ledger::{EpochRecord, Ledger};
 use qm_market::{Account, MakerId, TraderId};
-use qm_mpc::{Accounts, ExchangeSecret, MacKey, NodeKeys, Point};
-use qm_protocol::{Epoch, Roster, Says, Urgency, Venue};
+use qm_mpc::{Accounts, Handover, MacKey, NodeKeys, Point};
+use qm_primitives::{NodeId, Signed};
+use qm_protocol::{Epoch, KeysWanted, Roster, Says, Urgency, Venue};
 use rayon::prelude::*;
 
+use self::ceremony::NoKeys;
+use self::epoch_key::KeyFile;
+use self::handover::{Asking, Giving};
 use crate::chore::Later;
 use crate::context::Context;
 
@@ -35,11 +40,14 @@ pub(crate) struct Keys {
 
 struct EpochKeys {
     /// What this epoch's dealings are encrypted to, unless the file is lost.
-    secret: Later<Option<ExchangeSecret>>,
+    secret: Later<Option<KeyFile>>,
     /// `Some(None)` if the keys are made and this node cannot open them.
     node: Option<Option<NodeKeys>>,
     /// If it cannot because it was cheated.
     complaint: Option<Says>,
+    /// If it cannot because the file is lost.
+    asking: Option<Asking>,
+    giving: Giving,
     agreed: Option<Agreed>,
     agreeing: Option<Later<Agreed>>,
 }
@@ -89,6 +97,22 @@ impl Keys {
         self.agree_macs(cx);
     }
 
+    pub fn on_keys_wanted(&mut self, cx: &mut Context, node: NodeId, wanted: &Signed<KeysWanted>) {
+        let epoch = wanted.body.epoch;
+        if let Some((EpochKeys { node: Some(Some(keys)), giving, .. }, record)) =
+            self.epochs.get_mut(&epoch).zip(cx.ledger.epoch(epoch))
+        {
+            giving.answer(cx, record, keys, node, wanted);
+        }
+    }
+
+    pub fn on_handover(&mut self, cx: &Context, epoch: Epoch, handover: &Handover) {
+        let asking = self.epochs.get_mut(&epoch).and_then(|keys| keys.asking.as_mut());
+        if let Some((asking, record)) = asking.zip(cx.ledger.epoch(epoch)) {
+            asking.on_handover(cx.seat, record, handover);
+        }
+    }
+
     fn agree_macs(&mut self, cx: &mut Context) {
         if let Some(macs) = self.more_macs.as_ref().and_then(Later::get) {
             (self.macs, self.more_macs) = (macs.clone(), None);
@@ -115,21 +139,38 @@ impl EpochKeys {
     fn new(cx: &mut Context, record: &EpochRecord) -> Self {
         let (own, seat, record) = (cx.own.clone(), cx.seat, record.clone());
         let secret = cx.disk_chore(Urgency::Now, move || epoch_key::read_or_make(&own, seat, &record));
-        Self { secret, node: None, complaint: None, agreed: None, agreeing: None }
+        Self {
+            secret,
+            node: None,
+            complaint: None,
+            asking: None,
+            giving: Giving::default(),
+            agreed: None,
+            agreeing: None,
+        }
     }
 
     fn advance(&mut self, cx: &mut Context, record: &EpochRecord) {
         let Some(on_file) = self.secret.get() else { return };
+        let secret = on_file.as_ref().map(|file| &file.secret);
         if record.keys.is_none() {
-            return ceremony::take_part(cx, record, on_file.as_ref());
+            return ceremony::take_part(cx, record, secret);
         }
         let keys = self.node.get_or_insert_with(|| {
             let keys = open_dealings(record, cx.seat, &cx.own.secrets, on_file.as_ref());
-            let epoch = record.epoch.0;
-            self.complaint = keys.is_err().then(|| ceremony::late_complaint(cx, record, on_file.as_ref())).flatten();
-            keys.inspect_err(|error| tracing::error!(epoch, "this node cannot serve until the next epoch: {error}"))
-                .ok()
+            match &keys {
+                Ok(_) => {}
+                Err(NoKeys::EpochKeyLost) => self.asking = Some(Asking::new(cx, record)),
+                Err(error) => {
+                    tracing::error!(epoch = record.epoch.0, "this node cannot serve until the next epoch: {error}");
+                    self.complaint = ceremony::late_complaint(cx, record, secret);
+                }
+            }
+            keys.ok()
         });
+        if let Some(given) = self.asking.as_mut().and_then(|asking| asking.pass(cx, record)) {
+            (*keys, self.asking) = (Some(given), None);
+        }
         if let Some(complaint) = self.complaint.as_ref().filter(|_| record.epoch == cx.ledger.latest_epoch().epoch) {
             cx.say(record.epoch, complaint.clone());
         }

@@ -127,7 +127,7 @@ mod tests {
             let label = Label { kind, number: 77, digest: Digest([9; 32]) };
             assert_eq!(Label::from_file_name(&label.file_name()), Some(label));
         }
-        assert_eq!(Label::from_file_name("identity-epoch-0"), None);
+        assert_eq!(Label::from_file_name("keys-0"), None);
         assert_eq!(Label::from_file_name("tape-1-00"), None);
     }
 }

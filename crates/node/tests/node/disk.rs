@@ -1,5 +1,5 @@
 use qm_ledger::testing::Stage;
-use qm_node::{IDENTITY_PREFIX, STATE_PREFIX};
+use qm_node::{KEYS_PREFIX, STATE_PREFIX};
 use qm_primitives::Digest;
 use qm_protocol::{Disk, Event, MemoryDisk, Message, Peer};
 
@@ -22,7 +22,7 @@ fn the_epoch_key_is_on_file_before_it_is_posted_and_a_later_life_uses_it() {
     let mut bench = Bench::on(stage, MemoryDisk::default());
     bench.run(500);
     assert_eq!(bench.stage.ledger.latest_epoch().ceremony.posted.len(), 1);
-    let key = |bench: &Bench| bench.disk.read(&bench.disk.list(IDENTITY_PREFIX).unwrap()[0]).unwrap();
+    let key = |bench: &Bench| bench.disk.read(&bench.disk.list(KEYS_PREFIX).unwrap()[0]).unwrap();
     let first = key(&bench);
     bench.restart();
     bench.run(500);

@@ -52,6 +52,27 @@ fn a_node_comes_back_from_any_disk() {
     }
 }
 
+/// No first copy of any key is left when all of them then lose power.
+#[test]
+fn every_node_in_turn_comes_back_with_only_its_identity_key() {
+    let wipe = |plan: Plan, n: u64| {
+        plan.with(1060 + 4000 * n..1500 + 4000 * n, Role::nodes([n as usize]), Harm::Kill(Leftovers::Nothing))
+    };
+    let record =
+        keeps_its_promises(&(0..7).fold(Plan::calm(22, 40), wipe).with(31_000..31_500, Role::nodes(0..7), KILL));
+    assert!(record.refused().iter().all(|slot| (29..35).contains(&slot.0)), "{:?}", record.refused());
+    assert_eq!(record.runs[&Slot(39)].0.crew.members, NodeSet::ALL);
+}
+
+#[test]
+fn servers_whose_disks_fill_up_in_mid_slot_stop_and_say_so_and_cost_no_slot() {
+    let full = Vec::from_iter(Role::nodes([1, 4]).chain([Role::Validator(2)]));
+    let record = costs_no_slot(&Plan::calm(23, 10).with(2030..6000, full.clone(), Harm::FullDisk));
+    for role in full {
+        assert!(record.halts.iter().any(|(halted, why)| *halted == role && why.contains("full")), "{:?}", record.halts);
+    }
+}
+
 #[test]
 fn a_clock_that_is_off_costs_nothing() {
     let plan = Plan::calm(6, 20).with(0..18_000, Role::nodes([2]), Harm::Skew(2500));
