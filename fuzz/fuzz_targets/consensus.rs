@@ -1,9 +1,11 @@
-//! The two things that we add to consensus's own messages: an entry, and a testimony.
+//! What we add to consensus's own messages: an entry, a testimony, and remains. The last two hold its votes and certificates.
 #![no_main]
 #![allow(dead_code)]
 
 #[path = "../../crates/validator/src/consensus/entry.rs"]
 mod entry;
+#[path = "../../crates/validator/src/consensus/remains.rs"]
+mod remains;
 #[path = "../../crates/validator/src/consensus/witness.rs"]
 mod witness;
 
@@ -29,5 +31,8 @@ libfuzzer_sys::fuzz_target!(init: seed(), |bytes: &[u8]| {
     }
     if let Some(testimony) = witness::Testimony::decode(bytes.to_vec(), 4) {
         testimony.view();
+    }
+    if let Some(remains) = remains::Remains::decode(bytes.to_vec(), 4) {
+        remains.anchor();
     }
 });

@@ -1,10 +1,12 @@
-//! Dealings, complaints and reveals. No change may pass, and nobody may get a wrong value out of one.
+//! Dealings, complaints, handovers and reveals. No change may pass, and nobody may get a wrong value out of one.
 #![no_main]
 
 use qm_fuzz::{Choices, bend};
 use qm_mpc::testing::Dealer;
-use qm_mpc::{Collector, Complaint, Dealing, DealingPlace, ExchangeSecret, JobId, Pair, Purpose, Revealed};
-use qm_primitives::NODES;
+use qm_mpc::{
+    Collector, Complaint, Dealing, DealingPlace, ExchangeSecret, Handover, JobId, NodeKeys, Pair, Purpose, Revealed,
+};
+use qm_primitives::{NODES, NodeId};
 
 fn prepare() -> impl FnMut(&mut Choices) {
     let (dealer, purpose) = (Dealer::new(1, 2), Purpose::Nonce(JobId(7)));
@@ -21,7 +23,15 @@ fn prepare() -> impl FnMut(&mut Choices) {
     let (right, wrong) = (deal_to(&secret), deal_to(&ExchangeSecret::from_seed(&[2; 32])));
     let complaint: Complaint = wrong.open(&place, holder, &secret).unwrap().unwrap_err();
 
-    move |choices| match choices.below(4) {
+    let handover = Handover::new(dealer.node(holder), holder, &secret.public(), &[4; 32]).unwrap();
+
+    move |choices| match choices.below(5) {
+        4 => {
+            // All 15, if there are so many, are checked again here.
+            let (bent, to): (_, NodeId) = bend(&(handover.clone(), holder), choices);
+            let opened = std::collections::BTreeMap::from_iter(bent.open(&dealer.keys, to, &secret));
+            assert!(opened.len() < 15 || NodeKeys::new(to, dealer.keys.clone(), opened).is_ok());
+        }
         0 => {
             let values = Revealed::from_reveals(&dealer.keys, purpose, &bend(&reveals, choices));
             assert!(values.ok().is_none_or(|values| values == revealed));

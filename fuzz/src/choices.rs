@@ -17,6 +17,11 @@ impl<'a> Choices<'a> {
         (1..=32).map(move |seed| stream(seed).take(longest * seed / 32).collect())
     }
 
+    /// The bytes that no decision has taken.
+    pub fn rest(&self) -> &'a [u8] {
+        self.0
+    }
+
     pub fn are_left(&self) -> bool {
         !self.0.is_empty()
     }

@@ -125,6 +125,7 @@ impl Signer {
             Message::Vote(result) => self.result(result),
             Message::Work(_, work) => parts(work).iter_mut().for_each(|part| self.header(&mut part.header)),
             Message::Ledger(LedgerMessage::Submit(transaction)) => self.transaction(transaction),
+            Message::KeysWanted(wanted) => self.sign(self.corrupt.iter().next().and_then(|it| self.key(it)), wanted),
             _ => {}
         }
     }
