@@ -62,7 +62,7 @@ fn keys(site: &Site) -> Vec<String> {
         tokens.extend(read("token"));
         seeds.extend(read("key").map(|key| hex::decode(key).unwrap()));
         let data = fs::read_dir(site.path(&name).join("data")).into_iter().flatten().flatten();
-        let epochs = data.filter(|file| file.file_name().to_string_lossy().starts_with("identity-epoch"));
+        let epochs = data.filter(|file| file.file_name().to_string_lossy().starts_with(qm_node::KEYS_PREFIX));
         seeds.extend(epochs.filter_map(|file| fs::read(file.path()).ok()));
     }
     let forms = |seed: &Vec<u8>| [hex::encode(&seed[..16]), format!("{:?}", &seed[..16]).replace(['[', ']'], "")];
