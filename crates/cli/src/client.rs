@@ -17,23 +17,24 @@ pub fn start_client(
     spread: usize,
     meter: &Meter,
 ) -> Result<Shell<Note>> {
-    start_client_via(venue, accounts, spread, Slot(0), meter, BTreeMap::new())
+    let (client, settings) = new_client(venue, accounts, spread, Slot(0), meter, BTreeMap::new())?;
+    Ok(Shell::start(client, settings)?)
 }
 
-/// The same, for a client that reports from `first` on, and dials other addresses in place of its relays' own.
-pub fn start_client_via(
+/// A client that reports from `first` on, and dials other addresses in place of its relays' own.
+pub fn new_client(
     venue: &Arc<Venue>,
     accounts: Vec<(Account, Secrets)>,
     spread: usize,
     first: Slot,
     meter: &Meter,
     via: BTreeMap<String, String>,
-) -> Result<Shell<Note>> {
+) -> Result<(Client, Settings)> {
     let relays = [0, 1].map(|nth| RelayId(((2 * spread + nth) % venue.genesis.relays.len()) as u16)).to_vec();
     let config = Config { relays, resume: Some(first), send_invalid_orders: true, ..Config::default() };
     let link = SigningKey::from_seed(&rand::random());
     let client = Client::new(venue.clone(), link.public(), accounts, config, None, rand::random())?;
-    Ok(Shell::start(client, Settings { meter: meter.clone(), via, ..Settings::new(link, venue.id) })?)
+    Ok((client, Settings { meter: meter.clone(), via, ..Settings::new(link, venue.id) }))
 }
 
 /// A client's next report. It is safe to cancel.

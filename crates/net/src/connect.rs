@@ -19,7 +19,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, warn};
 
 use crate::frame::LinkError;
@@ -32,6 +32,8 @@ pub(crate) const PATIENCE: Duration = Duration::from_secs(4);
 /// Under the second that the kernel waits before it sends a lost SYN again.
 const SYN_PATIENCE: Duration = Duration::from_millis(700);
 const REDIAL: Duration = Duration::from_millis(100);
+/// A client that has called in vain for a while calls less often, or thousands would swamp a relay as it starts.
+const SLOWEST_REDIAL: Duration = Duration::from_secs(1);
 const HANDSHAKES_AT_ONCE: usize = 1024;
 const BACKLOG: u32 = 4096;
 
@@ -113,7 +115,7 @@ async fn answer(links: &Arc<Links>, socket: TcpStream) -> io::Result<()> {
 }
 
 pub(crate) async fn keep_dialling(links: Arc<Links>, peer: Peer, endpoint: Endpoint) {
-    let mut last_complaint = String::new();
+    let (mut last_complaint, mut linked_at) = (String::new(), Instant::now());
     loop {
         if links.cable.is_plugged() && needs_link(&links, peer) {
             let complaint =
@@ -123,7 +125,13 @@ pub(crate) async fn keep_dialling(links: Arc<Links>, peer: Peer, endpoint: Endpo
             }
             last_complaint = complaint;
         }
-        sleep(REDIAL).await;
+        if links.is_server || !links.cable.is_plugged() {
+            linked_at = Instant::now();
+        } else if let Some(link) = links.link_to(peer).filter(|link| !link.is_doubtful()) {
+            let _ = timeout(SLOWEST_REDIAL / 2, link.ended.cancelled()).await;
+            linked_at = Instant::now();
+        }
+        sleep((linked_at.elapsed() / 16).clamp(REDIAL, SLOWEST_REDIAL)).await;
     }
 }
 

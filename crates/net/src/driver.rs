@@ -23,7 +23,7 @@ use crate::links::{Arrival, Links};
 use crate::threads::spawn_in_background;
 
 /// A sleeping core reads the clock again this often, in case it has been set.
-const LONGEST_SLEEP: Duration = Duration::from_millis(500);
+pub(crate) const LONGEST_SLEEP: Duration = Duration::from_millis(500);
 
 pub(crate) type Letter<Note> = (Event<Note>, Option<Ticket>);
 
@@ -35,10 +35,13 @@ pub(crate) fn letter<Note>(arrival: Arrival) -> Letter<Note> {
     }
 }
 
+/// Puts a letter in the main core's inbox. It is dropped if the core has stopped.
+pub(crate) type Mailbox<Note> = Arc<dyn Fn(Letter<Note>) + Send + Sync>;
+
 /// What a process's cores share.
 pub(crate) struct Driver<Note> {
     pub links: Arc<Links>,
-    pub main: Sender<Letter<Note>>,
+    pub main: Mailbox<Note>,
     pub reports: mpsc::Sender<Note>,
     pub workers: Mutex<HashMap<WorkerId, Worker<Note>>>,
     pub halted: OnceLock<Halted>,
@@ -56,9 +59,9 @@ enum Role {
 }
 
 /// One core, on its thread.
-struct Seat<Note: Send + 'static> {
+pub(crate) struct Seat<Note: Send + 'static> {
     driver: Arc<Driver<Note>>,
-    core: Box<dyn Core<Note = Note>>,
+    pub core: Box<dyn Core<Note = Note>>,
     role: Role,
     stopped: CancellationToken,
     now: Time,
@@ -72,8 +75,7 @@ impl<Note: Send + 'static> Driver<Note> {
         inbox: Receiver<Letter<Note>>,
         started: impl FnOnce() + Send + 'static,
     ) -> io::Result<()> {
-        let stopped = self.links.stopped.clone();
-        let mut seat = Seat { driver: self.clone(), core, role: Role::Main, stopped, now: Time::now() };
+        let mut seat = Seat::main(self, core);
         let run = move || {
             seat.step((Event::Start, None));
             started();
@@ -112,16 +114,24 @@ impl<Note: Send + 'static> Driver<Note> {
         self.halted.get_or_init(|| Halted(reason));
         self.links.stopped.cancel();
         self.with_workers(HashMap::clear);
-        // Wakes the main core. It is already gone if this fails.
-        let _ = self.main.send((Event::Tick, None));
+        // Wakes the main core.
+        (self.main)((Event::Tick, None));
     }
 }
 
 impl<Note: Send + 'static> Seat<Note> {
+    pub fn main(driver: &Arc<Driver<Note>>, core: Box<dyn Core<Note = Note>>) -> Self {
+        Self { driver: driver.clone(), core, role: Role::Main, stopped: driver.links.stopped.clone(), now: Time::now() }
+    }
+
+    pub fn is_due(&mut self) -> bool {
+        self.core.wake_at().is_some_and(|at| at <= self.clock())
+    }
+
     fn run(&mut self, inbox: &Receiver<Letter<Note>>) {
         while !self.stopped.is_cancelled() {
             // One letter after each tick, and one tick if it is due after each letter: neither starves the other.
-            if self.core.wake_at().is_some_and(|at| at <= self.clock()) {
+            if self.is_due() {
                 self.step((Event::Tick, None));
             }
             let sleep = self.core.wake_at().map_or(LONGEST_SLEEP, |at| at.since(self.clock()).min(LONGEST_SLEEP));
@@ -134,7 +144,7 @@ impl<Note: Send + 'static> Seat<Note> {
     }
 
     /// A core's time never goes back, whatever is done to the machine's clock.
-    fn clock(&mut self) -> Time {
+    pub fn clock(&mut self) -> Time {
         self.now = self.now.max(Time::now());
         self.now
     }
@@ -153,7 +163,7 @@ impl<Note: Send + 'static> Seat<Note> {
     }
 
     /// A note for a core that has stopped, or for an embedder that has gone, is dropped.
-    fn act(&self, action: Action<Note>, ticket: Option<&Ticket>) {
+    pub fn act(&self, action: Action<Note>, ticket: Option<&Ticket>) {
         let Driver { links, main, reports, workers, .. } = &*self.driver;
         match action {
             Action::Send(peers, message) => {
@@ -171,7 +181,7 @@ impl<Note: Send + 'static> Seat<Note> {
             }
             Action::Stop(id) => self.driver.with_workers(|workers| workers.remove(&id)),
             Action::Report(note) if self.role == Role::Main => drop(reports.blocking_send(note)),
-            Action::Report(note) => drop(main.send((Event::Note(note), ticket.cloned()))),
+            Action::Report(note) => main((Event::Note(note), ticket.cloned())),
             Action::Halt(reason) => self.driver.halt(reason),
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! A message's way through a process is socket, main core, worker, socket: three hand-offs between threads.
 //!
-//! - `shell` is the handle that a program holds, and `driver` gives each core its thread.
+//! - `shell` is the handle that a program holds, and `driver` gives each core its thread, or `task` a share of one.
 //! - `links` knows who is who, `connect` dials and answers, and `link` moves the frames of one link.
 //! - `threads` and `hush` keep background work out of the way of what a trader waits for.
 //! - `tls` proves identity keys, and `frame` is the format on the wire.
@@ -20,6 +20,7 @@ mod links;
 mod meter;
 mod monitor;
 mod shell;
+mod task;
 #[cfg(test)]
 mod tests;
 mod threads;

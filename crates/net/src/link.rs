@@ -21,6 +21,9 @@ use crate::tls::Stream;
 const SERVER_BEAT: Duration = Duration::from_millis(250);
 /// A relay has tens of thousands of clients to beat to.
 const CLIENT_BEAT: Duration = Duration::from_secs(1);
+/// On a client's link any frame stands for a heartbeat, and one is sent only after this long without. It is a little
+/// over the usual slot, in which each side sends something anyway, order or no order.
+const CLIENT_LULL: Duration = Duration::from_millis(1250);
 /// After this many missed beats the caller looks for a new way through, and keeps the old link meanwhile.
 const DOUBTFUL_BEATS: u32 = 3;
 /// Longer than any pause that the venue is meant to ride out.
@@ -139,13 +142,16 @@ impl Link {
         mut stream: impl AsyncWrite + Unpin,
         mut drain: Drain,
     ) -> Result<(), LinkError> {
-        // Heartbeats go out whatever else does, so they say nothing about the traffic.
+        // Between servers heartbeats go out whatever else does, so they say nothing about the traffic.
         let mut beat = self.beat();
         loop {
             let frame = tokio::select! {
                 frame = drain.frames.recv() => Some(frame.ok_or(LinkError::HungUp)?),
                 _ = beat.tick(), if beats => None,
             };
+            if self.bulk.is_none() {
+                beat.reset_after(CLIENT_LULL);
+            }
             links.cable.plugged().await;
             stream.write_all(frame.as_ref().map_or(&HEARTBEAT, |frame| frame.as_slice())).await?;
             drain.bytes.fetch_sub(frame.map_or(0, |frame| frame.len() + FRAME_OVERHEAD_BYTES), Relaxed);

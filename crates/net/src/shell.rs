@@ -2,14 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::{Arc, mpsc::Sender, mpsc::channel};
+use std::sync::{Arc, mpsc::channel};
 
 use qm_primitives::{Digest, SigningKey};
 use qm_protocol::{Core, Event};
 use tokio::sync::{Semaphore, mpsc};
+use tokio_util::sync::CancellationToken;
 
 use crate::connect::{bind, keep_answering};
-use crate::driver::{Driver, Letter, letter};
+use crate::driver::{Driver, Mailbox, letter};
 use crate::links::Links;
 use crate::{Cable, Meter};
 
@@ -104,25 +105,35 @@ pub struct Shell<Note: Send + 'static> {
 impl<Note: Send + 'static> Shell<Note> {
     /// Starts `core` on a thread of its own. The caller needs no runtime.
     pub fn start(core: impl Core<Note = Note>, settings: Settings) -> io::Result<Self> {
-        let ((main, inbox), (reporter, reports)) = (channel(), mpsc::channel(WAITING_NOTES));
-        let (address, arrivals) = (settings.listen.clone(), main.clone());
-        let links = Links::new(settings, move |arrival| drop(arrivals.send(letter(arrival))))?;
+        let ((main, inbox), address) = (channel(), settings.listen.clone());
+        let shell = Self::new(settings, Arc::new(move |letter| drop(main.send(letter))))?;
+        let links = shell.driver.links.clone();
         let listener = address.map(|address| bind(&links.threads.urgent, &address)).transpose()?;
-        let notes = Notes { main: main.clone(), room: Arc::new(Semaphore::new(WAITING_NOTES)) };
-        let driver = Arc::new(Driver {
-            links: links.clone(),
-            main,
-            reports: reporter,
-            workers: Default::default(),
-            halted: Default::default(),
-        });
-        driver.start_main(Box::new(core), inbox, move || {
+        shell.driver.start_main(Box::new(core), inbox, move || {
             if let Some(listener) = listener {
                 let answering = keep_answering(links.clone(), listener);
                 links.threads.urgent.spawn(links.stopped.clone().run_until_cancelled_owned(answering));
             }
         })?;
-        Ok(Self { driver, reports, notes })
+        Ok(shell)
+    }
+
+    /// Starts a client's `core` as one of many in this process, which share their threads and their checks of
+    /// signatures. It must be quick over every event, so it can have only a few accounts, and no disk. It takes no calls.
+    pub fn start_among_many(core: impl Core<Note = Note>, settings: Settings) -> io::Result<Self> {
+        let (main, inbox) = mpsc::unbounded_channel();
+        let shell = Self::new(Settings { listen: None, ..settings }, Arc::new(move |letter| drop(main.send(letter))))?;
+        shell.driver.links.threads.urgent.spawn(crate::task::run(shell.driver.clone(), Box::new(core), inbox));
+        Ok(shell)
+    }
+
+    fn new(settings: Settings, main: Mailbox<Note>) -> io::Result<Self> {
+        let (arrivals, (reporter, reports)) = (main.clone(), mpsc::channel(WAITING_NOTES));
+        let links = Links::new(settings, move |arrival| arrivals(letter(arrival)))?;
+        let room = Arc::new(Semaphore::new(WAITING_NOTES));
+        let notes = Notes { main: main.clone(), room, stopped: links.stopped.clone() };
+        let driver = Driver { links, main, reports: reporter, workers: Default::default(), halted: Default::default() };
+        Ok(Self { driver: Arc::new(driver), reports, notes })
     }
 
     /// The way to send the core notes.
@@ -162,13 +173,14 @@ fn stopped() -> Halted {
 
 /// Sends notes to a running core.
 pub struct Notes<Note> {
-    main: Sender<Letter<Note>>,
+    main: Mailbox<Note>,
+    stopped: CancellationToken,
     room: Arc<Semaphore>,
 }
 
 impl<Note> Clone for Notes<Note> {
     fn clone(&self) -> Self {
-        Self { main: self.main.clone(), room: self.room.clone() }
+        Self { main: self.main.clone(), room: self.room.clone(), stopped: self.stopped.clone() }
     }
 }
 
@@ -176,7 +188,8 @@ impl<Note> Notes<Note> {
     /// Waits only if the core is far behind.
     pub async fn send(&self, note: Note) -> Result<(), Halted> {
         let ticket = self.room.clone().acquire_owned().await.map_err(|_| stopped())?;
-        self.main.send((Event::Note(note), Some(Arc::new(ticket)))).map_err(|_| stopped())
+        (self.main)((Event::Note(note), Some(Arc::new(ticket))));
+        if self.stopped.is_cancelled() { Err(stopped()) } else { Ok(()) }
     }
 
     /// The same, for a caller that is not async.

@@ -247,3 +247,24 @@ async fn a_worker_sends_by_itself_and_its_panic_halts_the_process() {
     assert_eq!(sender.halted().await.0, "the thread worker-4 panicked");
     assert!(matches!(next(&mut receiver).await, Event::Disconnected(_)));
 }
+
+#[tokio::test]
+async fn clients_that_share_threads_each_have_their_own_link_and_stop_alone() {
+    let relay = Party::new(1);
+    let mut server = relay.start(&[]);
+    let start = |number| {
+        let know = Action::Know { peer: relay.peer, endpoint: relay.endpoint.clone(), dial: true };
+        Shell::start_among_many(Puppet(vec![know]), Settings::new(SigningKey::from_seed(&[number; 32]), VENUE)).unwrap()
+    };
+    let mut one = start(2);
+    let first = connected(&mut server).await;
+    let mut other = start(3);
+    let second = connected(&mut server).await;
+    assert_eq!([connected(&mut one).await, connected(&mut other).await], [relay.peer; 2]);
+
+    one.notes().send(Note::Panic).await.ok();
+    one.halted().await;
+    assert!(matches!(next(&mut server).await, Event::Disconnected(peer) if peer == first));
+    act(&server, Action::Send(vec![second], small(5))).await;
+    assert_eq!(message(&mut other).await, small(5));
+}

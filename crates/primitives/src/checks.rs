@@ -1,5 +1,5 @@
-//! Checking a signature or a proof only once. It is for the simulator, where one thread plays every process, and a
-//! dozen of them check the same thing. Anywhere else nothing is remembered.
+//! Checking a signature or a proof only once, where one thread plays many parties that are all sent the same: in the
+//! simulator, and in a process of many clients. Anywhere else nothing is remembered.
 
 use std::cell::RefCell;
 use std::collections::HashSet;
@@ -10,13 +10,26 @@ use crate::encode;
 
 thread_local! {
     static PASSED: RefCell<Option<HashSet<Vec<u8>>>> = const { RefCell::new(None) };
+    /// What has passed in earlier calls of [`sharing_checks`].
+    static SHARED: RefCell<HashSet<Vec<u8>>> = RefCell::default();
 }
+
+/// Some minutes' worth of what a client is sent.
+const MOST_SHARED: usize = 4096;
 
 /// Runs `work`, in which a check that has passed on this thread is not made again.
 pub fn remembering_checks<T>(work: impl FnOnce() -> T) -> T {
     let outer = PASSED.replace(Some(HashSet::new()));
     let result = work();
     PASSED.set(outer);
+    result
+}
+
+/// Runs `work`, in which a check that has lately passed in any such call on this thread is not made again.
+pub fn sharing_checks<T>(work: impl FnOnce() -> T) -> T {
+    let outer = PASSED.replace(Some(SHARED.take()));
+    let result = work();
+    SHARED.set(PASSED.replace(outer).filter(|passed| passed.len() <= MOST_SHARED).unwrap_or_default());
     result
 }
 
@@ -37,6 +50,15 @@ pub(crate) fn note_passed(subject: &impl BorshSerialize) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn checks_are_shared_between_calls_and_with_nothing_outside_them() {
+        let is_remembered = |subject: usize| check_once(&subject, || Err(())).is_ok();
+        sharing_checks(|| check_once::<()>(&0usize, || Ok(()))).unwrap();
+        assert!(sharing_checks(|| is_remembered(0) && !is_remembered(1)) && !is_remembered(0));
+        sharing_checks(|| (1..=MOST_SHARED).for_each(|subject| note_passed(&subject)));
+        assert!(!sharing_checks(|| is_remembered(0)));
+    }
 
     #[test]
     fn only_a_check_that_passed_is_remembered_and_only_when_asked() {

@@ -12,7 +12,7 @@ mod signed;
 mod time;
 mod words;
 
-pub use checks::{check_once, remembering_checks};
+pub use checks::{check_once, remembering_checks, sharing_checks};
 pub use digest::{Digest, encode};
 pub use nodes::{FULL_CREW, NODES, NodeId, NodeSet, SMALL_CREW};
 pub use pages::{Pages, Paging};

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use qm_client::{Command, Feed, Note, Report};
 use qm_market::{Account, MakerId, Slot, TraderId};
-use qm_net::{Meter, Notes};
+use qm_net::{Meter, Notes, Shell};
 use qm_primitives::Time;
 use qm_protocol::{Schedule, Verdict};
 use tokio::sync::mpsc;
@@ -15,14 +15,13 @@ use tracing::{info, warn};
 use super::diary::Diary;
 use super::prepare::Script;
 use super::{Member, Part, Plan, Role};
-use crate::client::{next_report, start_client_via};
+use crate::client::{new_client, next_report};
 use crate::folder::Folder;
 
 /// One client's report, and when it came.
 type Heard = (usize, Time, Result<Report>);
 
 struct Crowd {
-    member: Member,
     script: Script,
     /// If this is the price source.
     price_source: Option<Feed>,
@@ -51,20 +50,25 @@ pub async fn play(folder: &Folder, member: Member, plan: &Plan, part: &Part, met
     let first = diary.as_ref().map_or(Slot(0), Diary::next);
     let (reporter, mut reports) = mpsc::channel::<Heard>(1024);
     let (mut clients, via) = (Vec::new(), folder.config()?.via);
+    let start = if wallets.len() > 1 { Shell::start_among_many } else { Shell::start };
     for (number, wallet) in wallets.into_iter().enumerate() {
-        let mut client = start_client_via(&venue, wallet, member.index + number, first, meter, via.clone())?;
+        let (client, settings) = new_client(&venue, wallet, member.index + number, first, meter, via.clone())?;
+        let mut client = start(client, settings)?;
         let reporter = reporter.clone();
         clients.push(client.notes());
         tokio::spawn(async move {
             loop {
                 let report = next_report(&mut client).await;
+                if matches!(report, Ok(Report::Sent(_) | Report::Placed(..))) {
+                    continue;
+                }
                 if reporter.send((number, Time::now(), report)).await.is_err() {
                     return;
                 }
             }
         });
     }
-    let mut crowd = Crowd { member, script, price_source, clients, schedule: None, next_cue: first, diary };
+    let mut crowd = Crowd { script, price_source, clients, schedule: None, next_cue: first, diary };
     while !crowd.diary.as_ref().is_some_and(Diary::is_complete) {
         let due = crowd.cue_time();
         tokio::select! {
@@ -113,11 +117,9 @@ impl Crowd {
                     let refused = matches!(settled.verdict, Verdict::Refused(_));
                     info!(slot = %settled.slot, wait_ms = wait.as_millis(), refused, "settled");
                 }
-                let name =
-                    if self.clients.len() == 1 { self.member.to_string() } else { format!("{}.{client}", self.member) };
                 if let Some(diary) = self.diary.as_mut().filter(|diary| settled.slot.0 < diary.slots) {
                     let cue = &self.script.cues[settled.slot.0 as usize];
-                    diary.write(client, &name, &settled, cue, wait).context("cannot write the record")?;
+                    diary.write(client, &settled, cue, wait).context("cannot write the record")?;
                 }
             }
             Report::Proved(slot) => self.diary.iter_mut().for_each(|diary| diary.proved(client, slot)),

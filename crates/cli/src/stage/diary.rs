@@ -2,6 +2,10 @@
 //!
 //! A crowd whose machine lost power goes on from its **bookmark**: the first slot whose rows may not all be on disk. It
 //! drops the rows from there on, and its clients hear those slots again, so each is written once.
+//!
+//! However many clients a crowd has, it writes one view of each slot: once all have reported it, next in their order and
+//! with the same digest. A client that reports anything else gets a row under its own name, and the crowd none, so that
+//! the record fails its check.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -13,6 +17,7 @@ use anyhow::Result;
 use qm_client::{Settled, TraderOutcome};
 use qm_market::{Slot, Status};
 use qm_net::write_atomically;
+use qm_primitives::Digest;
 use qm_protocol::Verdict;
 use tokio::sync::watch;
 
@@ -27,9 +32,8 @@ pub struct Diary {
     outcomes: csv::Writer<File>,
     reports: csv::Writer<File>,
     views: csv::Writer<File>,
-    clients: usize,
-    /// How many clients have reported each slot that some have not.
-    reported: BTreeMap<Slot, usize>,
+    member: Member,
+    agreement: Agreement,
     /// The first slot that some client has not reported.
     next: watch::Sender<Slot>,
     /// By client, the results whose fingerprints it has not checked.
@@ -50,8 +54,8 @@ impl Diary {
         let files = [&outcomes, &reports, &views].into_iter().map(|table| table.get_ref().try_clone());
         let (next, moved) = watch::channel(Slot(next));
         tokio::spawn(keep_bookmark(bookmark, files.collect::<Result<_, _>>()?, moved));
-        let (reported, unproved) = Default::default();
-        Ok(Self { slots, outcomes, reports, views, clients, reported, next, unproved })
+        let agreement = Agreement::new(clients, *next.borrow());
+        Ok(Self { slots, outcomes, reports, views, member, agreement, next, unproved: BTreeSet::new() })
     }
 
     /// The first slot that some client has not reported.
@@ -68,7 +72,7 @@ impl Diary {
     }
 
     /// An order in the slot's `cue` has a row even if the client was not running to be given it.
-    pub fn write(&mut self, client: usize, name: &str, settled: &Settled, cue: &Cue, wait: Duration) -> Result<()> {
+    pub fn write(&mut self, client: usize, settled: &Settled, cue: &Cue, wait: Duration) -> Result<()> {
         let (slot, wait_ms) = (settled.slot, format!("{:.1}", wait.as_secs_f64() * 1e3));
         let has_row = |it: &&TraderOutcome| {
             it.order.is_some() || it.outcome.status == Status::Filled || cue.orders.contains_key(&it.trader)
@@ -83,19 +87,58 @@ impl Diary {
                 self.reports.serialize((slot, it.maker, book.asset, book.side, book.band, line.fills, line.lots))?;
             }
         }
-        self.views.serialize((name, slot, settled.digest.to_string()))?;
-        [&mut self.outcomes, &mut self.reports, &mut self.views].into_iter().try_for_each(csv::Writer::flush)?;
-
         if matches!(settled.verdict, Verdict::Result { .. }) {
             self.unproved.insert((client, slot));
         }
-        let reported = self.reported.entry(slot).or_default();
-        *reported += 1;
-        if *reported == self.clients {
-            self.reported.remove(&slot);
-            self.next.send_replace(slot.next());
+        match self.agreement.hear(client, slot, settled.digest) {
+            Heard::Agrees => return Ok(()),
+            Heard::Completes => self.views.serialize((self.member, slot, settled.digest.to_string()))?,
+            Heard::Differs => {
+                self.views.serialize((format!("{}.{client}", self.member), slot, settled.digest.to_string()))?;
+            }
         }
+        [&mut self.outcomes, &mut self.reports, &mut self.views].into_iter().try_for_each(csv::Writer::flush)?;
+        self.next.send_replace(self.agreement.next());
         Ok(())
+    }
+}
+
+/// Whether a crowd's clients all see the same.
+struct Agreement {
+    /// By client, the slot that it should report next.
+    expected: Vec<Slot>,
+    /// For each slot that some have not reported: the first digest, and how many have reported that.
+    open: BTreeMap<Slot, (Digest, usize)>,
+}
+
+#[derive(Debug, PartialEq)]
+enum Heard {
+    Agrees,
+    Completes,
+    Differs,
+}
+
+impl Agreement {
+    fn new(clients: usize, first: Slot) -> Self {
+        Self { expected: vec![first; clients], open: BTreeMap::new() }
+    }
+
+    fn next(&self) -> Slot {
+        self.expected.iter().copied().min().unwrap_or_default()
+    }
+
+    fn hear(&mut self, client: usize, slot: Slot, digest: Digest) -> Heard {
+        let is_in_order = std::mem::replace(&mut self.expected[client], slot.next()) == slot;
+        let (first, count) = self.open.entry(slot).or_insert((digest, 0));
+        if !is_in_order || *first != digest {
+            return Heard::Differs;
+        }
+        *count += 1;
+        if *count < self.expected.len() {
+            return Heard::Agrees;
+        }
+        self.open.remove(&slot);
+        Heard::Completes
     }
 }
 
@@ -111,4 +154,22 @@ async fn keep_bookmark(path: PathBuf, tables: Vec<File>, mut moved: watch::Recei
         tokio::task::spawn_blocking(save).await??;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Heard::{Agrees, Completes, Differs};
+    use super::*;
+
+    #[test]
+    fn a_client_that_skips_repeats_or_sees_another_verdict_stands_out() {
+        let heard = |reports: [(usize, u64, u8); 3]| {
+            let mut agreement = Agreement::new(2, Slot(0));
+            reports.map(|(client, slot, digest)| agreement.hear(client, Slot(slot), Digest([digest; 32])))
+        };
+        assert_eq!(heard([(0, 0, 7), (0, 1, 8), (1, 0, 7)]), [Agrees, Agrees, Completes]);
+        assert_eq!(heard([(0, 0, 7), (0, 1, 8), (1, 1, 8)]), [Agrees, Agrees, Differs]);
+        assert_eq!(heard([(0, 0, 7), (1, 0, 7), (1, 0, 7)]), [Agrees, Completes, Differs]);
+        assert_eq!(heard([(0, 0, 7), (0, 1, 8), (1, 0, 9)]), [Agrees, Agrees, Differs]);
+    }
 }

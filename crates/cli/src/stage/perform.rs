@@ -41,9 +41,11 @@ pub async fn perform(machine: &Path, member: Member) -> Result<()> {
             Role::Recorder => recorder::record(folder.venue()?, &plan, &part, &meter).await,
         }
     };
+    // A hundred machines' parts must be small enough to gather, and nothing reads traders' counts closely.
+    let every = SAVE_COUNTS_EVERY * if plan.own_connections && member.role == Role::Traders { 10 } else { 1 };
     tokio::select! {
         played = play => played,
-        failed = save_counts(&meter, &part, member), if plan.slots.is_some() || plan.count_traffic => failed,
+        failed = save_counts(&meter, &part, member, every), if plan.slots.is_some() || plan.count_traffic => failed,
     }
 }
 
@@ -83,12 +85,12 @@ async fn run_node(server: Server, plan: &Plan, member: Member) -> Result<()> {
     server.run_node(|node| Scripted::new(node, identity, venue, script)).await
 }
 
-async fn save_counts(meter: &Meter, part: &Part, member: Member) -> Result<()> {
+async fn save_counts(meter: &Meter, part: &Part, member: Member, every: Duration) -> Result<()> {
     ["traffic", "sent"].into_iter().try_for_each(|table| part.retain(table, member, |_| true))?;
     let (mut traffic, mut sent) = (part.writer("traffic", member)?, part.writer("sent", member)?);
     let mut saved_bytes = 0;
     loop {
-        tokio::time::sleep(SAVE_COUNTS_EVERY).await;
+        tokio::time::sleep(every).await;
         for (slot, it) in meter.take_traffic() {
             traffic.serialize((slot, it.messages_in, it.bytes_in, it.messages_out, it.bytes_out))?;
         }

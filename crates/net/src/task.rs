@@ -1,0 +1,49 @@
+//! Drives a main core as a task on the links' own threads, for a process that holds hundreds of small clients.
+//!
+//! A thread for each would cost two switches for every message. And as they are all sent the same certificates,
+//! receipts and nonces, a thread that has checked some bytes for one does not check the very same for the next.
+
+use std::sync::Arc;
+
+use qm_primitives::{Time, sharing_checks};
+use qm_protocol::{Action, Core, Event};
+use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::time::timeout;
+
+use crate::driver::{Driver, LONGEST_SLEEP, Letter, Seat};
+
+/// Runs `core` until the shell stops. It must never take long over an event, as links wait meanwhile.
+pub(crate) async fn run<Note: Send + 'static>(
+    driver: Arc<Driver<Note>>,
+    core: Box<dyn Core<Note = Note>>,
+    mut inbox: UnboundedReceiver<Letter<Note>>,
+) {
+    let mut seat = Seat::main(&driver, core);
+    step(&driver, &mut seat, (Event::Start, None)).await;
+    while !driver.links.stopped.is_cancelled() {
+        if seat.is_due() {
+            step(&driver, &mut seat, (Event::Tick, None)).await;
+        }
+        let sleep = seat.core.wake_at().map_or(LONGEST_SLEEP, |at| at.since(Time::now()).min(LONGEST_SLEEP));
+        match timeout(sleep, inbox.recv()).await {
+            Ok(Some(letter)) => step(&driver, &mut seat, letter).await,
+            Ok(None) => return,
+            Err(_) => {}
+        }
+    }
+}
+
+async fn step<Note: Send + 'static>(driver: &Driver<Note>, seat: &mut Seat<Note>, (event, ticket): Letter<Note>) {
+    let (now, mut actions) = (seat.clock(), Vec::new());
+    let handle = std::panic::AssertUnwindSafe(|| sharing_checks(|| seat.core.handle(now, event, &mut actions)));
+    if std::panic::catch_unwind(handle).is_err() {
+        return driver.halt("a core panicked".into());
+    }
+    for action in actions {
+        match action {
+            _ if driver.links.stopped.is_cancelled() => return,
+            Action::Report(note) => drop(driver.reports.send(note).await),
+            action => seat.act(action, ticket.as_ref()),
+        }
+    }
+}
