@@ -38,8 +38,10 @@ impl Tls {
         let key_info = [&KEY_INFO[..], &identity.public().0].concat();
         let key = Arc::new(CertifiedKey::new(vec![key_info.into()], Arc::new(Identity(identity))));
         let cipher_suites = vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
+        // The provider would choose P-384, which is many times slower, and no stronger than the identity keys.
+        let kx_groups = vec![ring::kx_group::X25519];
         #[expect(deprecated, reason = "ring has no post-quantum exchange, and nor have the venue's own keys")]
-        let provider = Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() });
+        let provider = Arc::new(CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() });
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?

@@ -39,7 +39,7 @@ pub struct Staging {
     /// The size of each process's thread pools [default: a share of its machine's cores]
     #[arg(long)]
     pub threads: Option<usize>,
-    /// Give each simulated trader connections of its own
+    /// Give each simulated trader a client and connections of its own
     #[arg(long)]
     pub own_connections: bool,
     /// Has each process write down its traffic, even if the run is not recorded.
