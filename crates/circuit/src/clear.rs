@@ -10,6 +10,10 @@ use crate::{Circuit, Facts, Role, Source, TensorId};
 pub trait Dice {
     /// An entry of a [`Source::Bits`].
     fn bit(&mut self) -> bool;
+    /// An entry of a [`Source::Words`].
+    fn word(&mut self) -> Word {
+        Word::new((0..31).fold(0, |word, _| 2 * word + u32::from(self.bit())))
+    }
     /// An entry of a [`Source::Units`]. It must not be zero.
     fn unit(&mut self) -> Word;
     /// May add errors to a gate's values, as a liar in a small crew can.
@@ -61,6 +65,7 @@ pub fn evaluate(
         let value = |id: TensorId| run.values[id.0].as_slice();
         let values = match &tensor.source {
             Source::Bits => (0..tensor.len).map(|_| Word::from_bool(dice.bit())).collect(),
+            Source::Words => (0..tensor.len).map(|_| dice.word()).collect(),
             Source::Units => (0..tensor.len).map(|_| dice.unit()).collect(),
             Source::Inverses(units) => batch_multiplicative_inverse(value(*units)),
             Source::Monomials(left, right) => value(*left).iter().zip(value(*right)).map(|(&a, &b)| a * b).collect(),

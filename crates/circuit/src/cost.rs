@@ -24,7 +24,7 @@ impl Cost {
         self.tensors += 1;
         match &tensor.source {
             Source::Bits | Source::Inverses(_) | Source::Monomials(..) => self.tape_words += tensor.len,
-            Source::Units | Source::Input | Source::Carry => {}
+            Source::Words | Source::Units | Source::Input | Source::Carry => {}
             Source::Sum(_) => self.sum_words += tensor.len,
             Source::Gate(gate) => {
                 self.run_words += tensor.len;

@@ -53,11 +53,13 @@ pub struct Tensor {
 pub enum Source {
     /// Random bits. The word is zero, so the mask is minus the bit.
     Bits,
+    /// Random words. The word is zero. Nothing is opened to make them, and nothing is proved of them.
+    Words,
     /// Random words that are not zero. The word is zero.
     Units,
     /// The inverses of some [`Source::Units`]. The tape proof multiplies the two, which shows that neither is zero.
     Inverses(TensorId),
-    /// The product, entry by entry, of two tensors whose words are zero: bits, units, inverses, other monomials, or
+    /// The product, entry by entry, of two tensors whose words are zero: random ones, inverses, other monomials, or
     /// fixed sums of those with no constants. Its word is zero too, so its mask is minus the product of their masks.
     ///
     /// It is made and proved with the tape. So it costs a run nothing, and no liar in a run can add an error to it.

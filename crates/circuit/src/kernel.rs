@@ -87,6 +87,24 @@ pub fn add_scaled(coefficient: Word, x: &[Word], out: &mut [Word]) {
     }
 }
 
+/// `out[i] += polynomial(points[i]) * x[i]`, with the lowest power first.
+pub fn add_evaluated(polynomial: &[Word], points: &[Word], x: &[Word], out: &mut [Word]) {
+    // Horner's rule waits for each product, so this many vectors are taken side by side.
+    const VECTORS: usize = 4;
+    let (len, Some((&top, lower))) = (VECTORS * Packed::WIDTH, polynomial.split_last()) else { return };
+    let mut padded = [Packed::ZERO; VECTORS];
+    for (points, (x, out)) in points.chunks(len).zip(x.chunks(len).zip(out.chunks_mut(len))) {
+        padded.iter_mut().zip(points.chunks(Packed::WIDTH)).for_each(|(vector, points)| {
+            vector.as_slice_mut()[..points.len()].copy_from_slice(points);
+        });
+        let mut values = [Packed::from(top); VECTORS];
+        for &coefficient in lower.iter().rev() {
+            values.iter_mut().zip(padded).for_each(|(value, point)| *value = *value * point + coefficient);
+        }
+        add_entrywise(&Packed::unpack_slice(&values)[..x.len()], x, out);
+    }
+}
+
 /// `sum(left[i] * right[i])`, for fewer than 2^31 terms.
 #[inline]
 pub fn dot(left: &[Word], right: &[Word]) -> Word {

@@ -45,6 +45,7 @@ pub(crate) enum Input {
     OldPlaces,
     OldBlocks,
     OldMoves,
+    TransferSeatReads,
     TransferTraderReads,
     TransferMakerReads,
     TransferAmounts,

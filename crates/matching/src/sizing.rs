@@ -1,8 +1,11 @@
 //! Choosing the cheapest shape that rarely turns an order away.
 //!
+//! A cost is in words of a run, and counts a half for each word of the tape.
+//!
 //! The estimates here only guide the choice. The chosen shape goes into the genesis file, so nothing has to reproduce
 //! this floating-point arithmetic.
 
+use qm_circuit::gadgets::Packed;
 use qm_market::BOOKS_PER_ASSET;
 
 use crate::shape::{MAX_BLOCK, MAX_GROUP_LANES, MAX_LANES, MAX_PLACES, TOO_MANY_PLACES};
@@ -10,11 +13,12 @@ use crate::{Shape, ShapeError};
 
 /// A little under the promised half of a percent.
 const BUSY_TARGET: f64 = 0.0045;
-/// A round takes about as long as opening this many words: 2.5 ms, at 8 bytes a word and 150 MB/s.
-const ROUND_WORDS: f64 = 47_000.0;
-/// The words for one pivot in both searches, counting a quarter for each word of the tape.
-const PIVOT_WORDS: f64 = 78.0;
-const ROUNDS_PER_STEP: f64 = 9.0;
+/// A round takes about as long as opening this many words: 4 ms, against 130 ns.
+const ROUND_WORDS: f64 = 30_000.0;
+/// The cost of comparing a limit with one pivot.
+const PIVOT_WORDS: f64 = 58.0;
+/// The rounds from a lane's book to its reach. With few steps, the funds are slower than the search.
+const ROUNDS_BY_STEPS: [f64; 3] = [9.0, 9.0, 12.0];
 
 impl Shape {
     /// The cheapest shape in which under 0.5% of orders are `busy` when `peak` traders send one in the same slot.
@@ -38,19 +42,14 @@ impl Shape {
                     let (seats, chunks, radices) = (seats as u32, 1, [1; 3]);
                     let shape =
                         Self { traders, makers, transfers, block, seats, blocks, groups, group_lanes, chunks, radices };
-                    let cost = shape.estimate(assets);
+                    let cost = shape.seating_cost(assets);
                     best = best.filter(|(least, _)| *least <= cost).or(Some((cost, shape)));
                 }
             }
         }
-        let (_, mut shape) =
+        let (_, shape) =
             best.ok_or(ShapeError::Size("there must be traders, and a peak that 6,000 lanes can serve"))?;
-        shape.radices = shape.best_radices();
-        // Chunks cost a table of counts each, and save on the pairs of lanes that are compared.
-        let table = BOOKS_PER_ASSET * usize::from(assets.max(1)) * shape.width().max(1);
-        let lanes = shape.lanes();
-        shape.chunks =
-            (1..=lanes).min_by_key(|chunks| chunks * table + lanes * lanes * 5 / 8 / chunks).unwrap_or(1) as u32;
+        let shape = shape.with_best_search(assets);
         shape.validate().map(|()| shape)
     }
 
@@ -61,32 +60,45 @@ impl Shape {
         share(self.block, self.seats).unwrap_or(0.0) + share(self.block * self.blocks, self.group_lanes).unwrap_or(0.0)
     }
 
-    /// The part of a run's cost, in words, that depends on how orders reach lanes.
-    fn estimate(&self, assets: u8) -> f64 {
+    /// The part of the cost that depends on how orders reach lanes.
+    fn seating_cost(&self, assets: u8) -> f64 {
         let (account, seats, lanes) = (f64::from(assets) + 2.0, f64::from(self.seats), f64::from(self.group_lanes));
-        let scan_rounds = f64::from((self.block / 4).max(1).ilog2());
-        let place = account + 11.0 + seats * (2.0 + scan_rounds / 8.0);
-        let choosing = if self.blocks > 1 { 100.0 + lanes * (1.0 + seats * account / 100.0) } else { 0.0 };
-        let block = 3.0 * seats * (account + 1.0) + choosing;
-        let lane = 800.0 + 12.0 * account + 9.0 * f64::from(self.makers);
-        let rounds = if self.blocks > 1 { scan_rounds.max(5.0) } else { scan_rounds.max(4.0) };
+        let counting = if self.block > 8 { 2.5 * seats / 8.0 + f64::from(self.block - 8) / 32.0 } else { 0.0 };
+        let place = 1.5 * account + 16.0 + 2.5 * seats + counting;
+        let choosing = if self.blocks > 1 { 100.0 + lanes * (1.5 + seats * account / 100.0) } else { 0.0 };
+        let block = seats * (4.0 * account + 6.0) + choosing;
+        let lane = 1000.0 + 20.0 * account + 10.0 * f64::from(self.makers);
+        let rounds = if self.blocks > 1 || self.block > 8 { 2.0 } else { 0.0 };
         self.places() as f64 * place
             + self.all_blocks() as f64 * block
             + self.lanes() as f64 * lane
             + rounds * ROUND_WORDS
     }
 
-    fn best_radices(&self) -> [u16; 3] {
-        let width = self.makers.saturating_add(1);
-        let cost = |radices: &[u16; 3]| {
-            let step =
-                |&radix: &u16| f64::from(radix - 1) * PIVOT_WORDS * self.lanes() as f64 + ROUNDS_PER_STEP * ROUND_WORDS;
-            let positions: f64 = radices.iter().map(|&radix| f64::from(radix)).product();
-            (radices.iter().filter(|&&radix| radix > 1).map(step).sum::<f64>() + 6.0 * positions * self.lanes() as f64)
-                as u64
+    /// The part that depends on the radices and the chunks.
+    fn searching_cost(&self, assets: u8) -> f64 {
+        let (steps, lanes, chunks) = (self.steps(), self.lanes() as f64, f64::from(self.chunks));
+        let (width, stretches, stretch) = (self.width() as f64, self.stretches() as f64, self.stretch() as f64);
+        let (pivots, rank_row) = (steps.iter().map(|radix| radix - 1).sum::<usize>(), self.part() as f64 * stretch);
+        let narrowing = if steps.len() > 2 { 1.5 * width / steps[0] as f64 } else { 0.0 };
+        let (coarse, fine) = self.ticket_packings();
+        let tickets = |packed: Packed, count: f64| {
+            let words = (count / packed.per_word() as f64).ceil();
+            (words, words * (17.0 + packed.per_word() as f64 * (1.0 + 1.4 * packed.bits as f64)))
         };
-        let choices = (1..=32).flat_map(|a: u16| (a..=32).map(move |b| [a, b, width.div_ceil(a * b)]));
-        choices.min_by_key(cost).unwrap_or([1, 1, width])
+        let (coarse, fine) = (tickets(coarse, stretches), tickets(fine, stretch - 1.0));
+        let rows = 1.4 * width + 4.5 * rank_row + narrowing + stretches * (3.0 + 1.5 * fine.0) + 6.0 * stretch;
+        let lane = pivots as f64 * PIVOT_WORDS + coarse.1 + fine.1 + rows;
+        let ranking = chunks * (BOOKS_PER_ASSET * usize::from(assets)) as f64 * rank_row + 0.6 * lanes * lanes / chunks;
+        lanes * lane + 1.5 * ranking + ROUNDS_BY_STEPS[steps.len() - 1] * ROUND_WORDS
+    }
+
+    fn with_best_search(self, assets: u8) -> Self {
+        let least = self.makers.saturating_add(1);
+        let radices = (1..=16).flat_map(|a: u16| (1..=a).map(move |b| [a, b, least.div_ceil(a * b).max(2)]));
+        let chunks = 1..=self.lanes().min(16) as u32;
+        let shapes = radices.flat_map(|radices| chunks.clone().map(move |chunks| Self { radices, chunks, ..self }));
+        shapes.filter(|it| it.validate().is_ok()).min_by_key(|it| it.searching_cost(assets) as u64).unwrap_or(self)
     }
 }
 

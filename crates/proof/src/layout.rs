@@ -58,7 +58,7 @@ impl Layout {
             };
             let mut at = Places::default();
             match &tensor.source {
-                Source::Bits | Source::Units | Source::Inverses(_) | Source::Monomials(..) => {
+                Source::Bits | Source::Words | Source::Units | Source::Inverses(_) | Source::Monomials(..) => {
                     at.mask = take(&mut all.masks)
                 }
                 Source::Input | Source::Carry | Source::Sum(_) => {}

@@ -212,6 +212,7 @@ fn outline(circuit: &Circuit) -> Vec<Vec<u64>> {
         let source = match &tensor.source {
             Source::Bits => vec![0],
             Source::Units => vec![1],
+            Source::Words => vec![11],
             Source::Inverses(units) => vec![2, units.0],
             Source::Monomials(a, b) => vec![3, a.0, b.0],
             Source::Input => vec![4],

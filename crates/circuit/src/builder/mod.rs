@@ -43,6 +43,11 @@ impl Builder {
         self.source(shape, Source::Bits)
     }
 
+    /// Fresh random words.
+    pub fn words(&self, shape: &[usize]) -> Secret<'_> {
+        self.source(shape, Source::Words)
+    }
+
     /// Fresh random words that are not zero, and their inverses, which are the proof of that.
     pub fn units(&self, shape: &[usize]) -> (Secret<'_>, Secret<'_>) {
         let units = self.source(shape, Source::Units);
@@ -92,7 +97,7 @@ impl Builder {
             entry
         };
         let (early, word_is_zero, reads) = match &source {
-            Source::Bits | Source::Units | Source::Inverses(_) => (true, true, Vec::new()),
+            Source::Bits | Source::Words | Source::Units | Source::Inverses(_) => (true, true, Vec::new()),
             Source::Monomials(left, right) => {
                 assert!(read(*left).word_is_zero && read(*right).word_is_zero, "a monomial's factors are the tape's");
                 (true, true, Vec::new())

@@ -82,14 +82,6 @@ impl<'b> Quadratic<'b> {
         Self { linear: self.linear.reshape(shape), ..self }
     }
 
-    /// Slices or reorders a sum of entry-by-entry products, by doing so to each factor.
-    pub(crate) fn rearrange(&self, change: impl Fn(&Secret<'b>) -> Secret<'b>) -> Self {
-        assert!(self.matrix == (1, 1) && self.products.iter().all(|product| product.2 == 1));
-        let change = |secret: &Secret<'b>| change(&secret.reshape(self.shape()));
-        let products = self.products.iter().map(|(left, right, _)| (change(left), change(right), 1)).collect();
-        Self { matrix: self.matrix, products, linear: change(&self.linear) }
-    }
-
     /// Evaluates it as a secret that may be a factor.
     pub fn wire(self) -> Secret<'b> {
         if self.products.is_empty() && self.linear.is_early() { self.linear } else { self.gate(Role::Wire) }

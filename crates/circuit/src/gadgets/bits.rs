@@ -23,10 +23,16 @@ pub(super) struct Query {
 
 impl Query {
     /// `function(which, key, value)` is given for each `which` below `count`, where `value` is the number in `bits`.
-    pub fn new(key: Key, bits: Range<usize>, count: usize, function: impl Fn(usize, usize, usize) -> bool) -> Self {
+    pub fn new<T: Into<i64>>(
+        key: Key,
+        bits: Range<usize>,
+        count: usize,
+        function: impl Fn(usize, usize, usize) -> T,
+    ) -> Self {
         let subsets = 1 << bits.len();
         let coefficients = |which: usize| {
-            let values = |value| (0..key.bound()).map(|key| Word::from_bool(function(which, key, value))).collect();
+            let values =
+                |value| (0..key.bound()).map(|key| Word::from_i64(function(which, key, value).into())).collect();
             let mut table: Vec<Vec<Word>> = (0..subsets).map(values).collect();
             // The Möbius transform takes a truth table to the coefficients of its monomials.
             for bit in (0..bits.len()).map(|bit| 1 << bit) {

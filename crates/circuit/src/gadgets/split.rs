@@ -7,6 +7,8 @@
 //! Cutting `c` and `r` at bit k and ignoring the borrow gives the **rough** quotient: `floor(x / 2^k)`, or one more.
 //! If bit k of `x` is a **guard** that is known to be zero, that possible one lands in the guard, and the bits above
 //! it are exact. So a caller that can leave a guard never pays for the borrow out of the bits below.
+//!
+//! A **comparison** finds that borrow. It takes one round for up to 16 bits, and two for more.
 
 use std::cell::RefCell;
 use std::ops::Range;
@@ -15,14 +17,19 @@ use p3_field::PrimeCharacteristicRing;
 use qm_primitives::Word;
 
 use super::bits::{Bits, Query};
+use super::powers::{Functions, look_up};
 use crate::maps::{Key, Piece};
 use crate::{Quadratic, Secret, TensorId};
 
-const WORD_BITS: usize = 31;
+pub(super) const WORD_BITS: usize = 31;
 /// Small secrets are below 2 to this power in size.
 const SMALL_BITS: usize = 29;
+const OFFSET: Word = Word::new(1 << SMALL_BITS);
 /// A comparison looks up this many bits at once. Wider takes more of the tape, and narrower takes more rounds.
-const DIGIT_BITS: usize = 4;
+const DIGIT_BITS: usize = 3;
+/// It then joins this many digits in a round. Each one more doubles the cost on the tape.
+const GROUP: usize = 3;
+const LAST_GROUP: usize = 4;
 
 /// A tensor of secrets, opened under masks whose bits are known in secret.
 #[derive(Debug)]
@@ -59,78 +66,125 @@ impl<'b> Split<'b> {
         Piece { gate: self.opened, less, start: bits.start, width: bits.len() }
     }
 
-    /// Some bits of `c`, minus the same bits of `r`.
-    fn difference(&self, bits: Range<usize>) -> Secret<'b> {
-        let opened = self.wrapped.builder().public(self.wrapped.shape(), self.piece(Word::ZERO, bits.clone()));
+    /// Some bits of `c - less`, minus the same bits of `r`.
+    fn difference(&self, less: Word, bits: Range<usize>) -> Secret<'b> {
+        let opened = self.wrapped.builder().public(self.wrapped.shape(), self.piece(less, bits.clone()));
         opened.reading(self.opened) - self.mask.borrow().number(bits)
     }
 
     /// For small `x`: `floor(x / 2^k)`, or one more. It takes no round, but is not early.
     pub fn rough(&self, k: usize) -> Secret<'b> {
         let offset = 1 << (SMALL_BITS - k);
-        (self.difference(k..WORD_BITS) + &self.wrapped * (1 << (WORD_BITS - k)) - offset).reshape(&self.shape)
+        (self.difference(Word::ZERO, k..WORD_BITS) + &self.wrapped * (1 << (WORD_BITS - k)) - offset)
+            .reshape(&self.shape)
     }
 
     /// `x - 2^k * rough(k)`, which is at least `-2^k` and below `2^k`. It takes no round, but is not early.
     pub fn rest(&self, k: usize) -> Secret<'b> {
-        (self.difference(0..k) - &self.wrapped).reshape(&self.shape)
+        (self.difference(Word::ZERO, 0..k) - &self.wrapped).reshape(&self.shape)
     }
 
-    /// One-hot, along a new last axis of length `count`, of the `width` bits of a small `x` above a guard. For any
-    /// other `x` it is the one-hot of some number, cut to that length. It takes no round, but is not early.
+    /// For small `x`: `floor(x / 2^k)`. It takes a comparison, and is not early.
+    pub fn floor(&self, k: usize) -> Secret<'b> {
+        let borrow = self.mask_exceeds(&[(Word::ZERO, 0..k)], Some(&self.wrapped));
+        self.rough(k) - borrow.reshape(&self.shape)
+    }
+
+    /// The same for a small `x` with a guard below bit `k`, which shortens the comparison.
+    pub fn guarded_floor(&self, guard: usize, k: usize) -> Secret<'b> {
+        self.rough(k) - self.mask_exceeds(&[(Word::ZERO, guard..k)], None).reshape(&self.shape)
+    }
+
+    /// One-hot, along a new last axis of length `count`, of the `width` bits above a guard, for any `x` from 0 to p - 1. Without the
+    /// guard it is the one-hot of some number, cut to that length. It takes no round, but is not early.
     pub fn digit(&self, guard: usize, width: usize, count: usize) -> Secret<'b> {
         let bits = guard..guard + width + 1;
-        assert!(bits.end <= SMALL_BITS);
-        let key = Key::Piece(self.piece(Word::ZERO, bits.clone()));
+        let key = Key::Piece(self.piece(OFFSET, bits.clone()));
         let query = Query::new(key, bits, count, |digit, c, r| (c.wrapping_sub(r) >> 1) % (1 << width) == digit);
         let digits = self.mask.borrow_mut().look_up(self.opened, &[query]);
         digits.transpose().reshape(&[&self.shape[..], &[count]].concat())
     }
 
-    /// Whether `x >= 0`, for `-2^top <= x < 2^top` with a guard.
-    pub fn not_negative(&self, guard: usize, top: usize) -> Quadratic<'b> {
-        let borrow = self.mask_exceeds(guard..top, &[Word::ZERO]).reshape(&self.shape);
-        borrow * -1 + (self.rough(top) + 1)
+    /// The lowest `width` bits of any `x`, if neither they nor all its 31 start with two ones. It takes no round, but
+    /// is not early.
+    pub fn low_bits(&self, width: usize) -> Secret<'b> {
+        let borrows = self.borrows_into(&[width, WORD_BITS]);
+        (self.difference(OFFSET, 0..width) + borrows.at(0, 0) * (1 << width) - borrows.at(0, 1)).reshape(&self.shape)
     }
 
-    /// For each bound, whether `x`, taken from 0 to p - 1, is at most that. It is exact for every `x`, small or not.
-    pub fn at_most<const N: usize>(&self, bounds: [u32; N]) -> [Secret<'b>; N] {
+    /// Along a new last axis, the bit of any `x` just above each stretch. Each stretch starts with a guard, and another
+    /// follows that bit. It takes a comparison, and is not early.
+    pub(super) fn bits_above(&self, stretches: &[Range<usize>]) -> Secret<'b> {
+        let borrows_in = self.mask_exceeds(&Vec::from_iter(stretches.iter().map(|bits| (OFFSET, bits.clone()))), None);
+        let borrows_out = self.borrows_into(&Vec::from_iter(stretches.iter().map(|bits| bits.end + 2)));
+        let pairs = Vec::from_iter(stretches.iter().map(|bits| self.difference(OFFSET, bits.end..bits.end + 2)));
+        let bits = Secret::stack(0, &pairs) - borrows_in + borrows_out * 4;
+        bits.transpose().reshape(&[&self.shape[..], &[stretches.len()]].concat())
+    }
+
+    /// Whether `x`, taken from 0 to p - 1, is at most `bound`. It is exact for every `x`, small or not.
+    /// It takes a comparison, and is not early.
+    pub fn at_most(&self, bound: u32) -> Secret<'b> {
         // With `d = c - 2^29`, that says that `r` is among the `bound + 1` words that end at `d`, counting around `p`.
-        let less = std::iter::once(0).chain(bounds.map(|bound| bound + 1)).map(|n| Word::new(n + (1 << SMALL_BITS)));
-        let less: Vec<_> = less.collect();
-        let exceeds = self.mask_exceeds(0..WORD_BITS, &less).wire();
-        std::array::from_fn(|i| {
-            // Going down from `d` by `bound + 1` ends that much lower, or `p` above that if it went around.
-            let around =
-                self.wrapped.builder().public(self.wrapped.shape(), Around { gate: self.opened, bound: bounds[i] });
-            (exceeds.at(0, i + 1) - exceeds.at(0, 0) + around.reading(self.opened)).reshape(&self.shape)
-        })
+        let exceeds = self.mask_exceeds(&[0, bound + 1].map(|less| (OFFSET + Word::new(less), 0..WORD_BITS)), None);
+        // Going down from `d` by `bound + 1` ends that much lower, or `p` above that if it went around.
+        let around = self.wrapped.builder().public(self.wrapped.shape(), Around { gate: self.opened, bound });
+        (exceeds.at(0, 1) - exceeds.at(0, 0) + around.reading(self.opened)).reshape(&self.shape)
     }
 
-    /// `[less, column]`: whether some bits of `r` spell a greater number than the same bits of `c - less`.
-    fn mask_exceeds(&self, bits: Range<usize>, less: &[Word]) -> Quadratic<'b> {
-        let (mut digits, columns) = (bits.len().div_ceil(DIGIT_BITS).next_power_of_two(), self.wrapped.size());
-        let edge = |digit: usize| bits.start + digit * bits.len() / digits;
-        let look_up = |first: usize, relation: fn(&usize, &usize) -> bool| {
-            let query = |digit: usize, less: Word| {
-                let bits = edge(digit)..edge(digit + 1);
-                Query::new(Key::Piece(self.piece(less, bits.clone())), bits, 1, |_, c, r| relation(&r, &c))
-            };
-            let queries: Vec<_> = (first..digits).flat_map(|d| less.iter().map(move |&less| query(d, less))).collect();
-            self.mask.borrow_mut().look_up(self.opened, &queries).reshape(&[digits - first, less.len() * columns])
-        };
-        // Whether the lowest digit is equal never matters.
-        let mut exceeds = Quadratic::from(look_up(0, usize::gt));
-        let mut equal = look_up(1, usize::eq).wire();
-        while digits > 1 {
-            digits /= 2;
-            let half = |half: usize| move |x: &Secret<'b>| x.reshape(&[digits, 2, x.shape()[1]]).at(1, half);
-            let [low_equal, high_equal] = [0, 1].map(|i| half(i)(&equal.pad(0, 1, 0)));
-            exceeds = exceeds.rearrange(half(1)) + high_equal.times(&exceeds.rearrange(half(0)).wire());
-            equal = high_equal.slice(0, 1..digits).times(&low_equal.slice(0, 1..digits)).wire();
-        }
-        exceeds.reshape(&[less.len(), columns])
+    /// `[bit, column]`: the borrow into each bit in `x = c - 2^29 - r`. The one into bit 31 is also that into bit 0.
+    ///
+    /// A borrow passes through two bits only if it leaves them both ones. So if they are not, they alone decide it.
+    fn borrows_into(&self, bits: &[usize]) -> Secret<'b> {
+        let query = |&k: &usize| Query::new(Key::Piece(self.piece(OFFSET, k - 2..k)), k - 2..k, 1, |_, c, r| c < r);
+        self.mask.borrow_mut().look_up(self.opened, &Vec::from_iter(bits.iter().map(query)))
     }
+
+    /// `[case, column]`: whether some bits of `r`, plus `carry`, spell more than the same bits of `c - less`.
+    ///
+    /// Each case is a `less` and its bits, and all have equally many bits.
+    fn mask_exceeds(&self, cases: &[(Word, Range<usize>)], carry: Option<&Secret<'b>>) -> Secret<'b> {
+        let (len, columns) = (cases[0].1.len(), self.wrapped.size());
+        // A little wider digits are worth it, if they make one group.
+        let digits = len.div_ceil(DIGIT_BITS).min(if len <= (DIGIT_BITS + 1) * LAST_GROUP { LAST_GROUP } else { len });
+        let query = |digit: usize, (less, bits): &(Word, Range<usize>)| {
+            let bits = bits.start + digit * len / digits..bits.start + (digit + 1) * len / digits;
+            let is_lowest = digit == 0 && carry.is_none();
+            let sign = |_, c, r| i64::from(r > c) - i64::from(r < c && !is_lowest);
+            Query::new(Key::Piece(self.piece(*less, bits.clone())), bits, 1, sign)
+        };
+        let queries = Vec::from_iter((0..digits).flat_map(|digit| cases.iter().map(move |case| query(digit, case))));
+        let signs = self.mask.borrow_mut().look_up(self.opened, &queries).reshape(&[digits, cases.len() * columns]);
+        let signs = carry.map_or(signs.clone(), |carry| Secret::concat(0, &[carry.repeat(0, 1), signs]));
+        highest_is_positive(signs).reshape(&[cases.len(), columns])
+    }
+}
+
+/// For `[digit, column]`, lowest first, each -1, 0 or 1 and the lowest never -1: whether the highest that is not 0 is 1.
+///
+/// In a sum with doubling weights, each digit outweighs all below it. So a group's verdict is a function of a short
+/// number, and takes one round.
+fn highest_is_positive(mut signs: Secret) -> Secret {
+    while let count @ 2.. = signs.shape()[0] {
+        let size = if count <= LAST_GROUP { count } else { GROUP };
+        let (mut sums, mut functions, mut left_over) = (Vec::new(), Vec::new(), None);
+        for first in (0..count).step_by(size) {
+            let group = signs.slice(0, first..count.min(first + size));
+            let top = 1 << (group.shape()[0] - 1);
+            if top == 1 {
+                left_over = Some(group);
+            } else if first == 0 {
+                sums.push(group.weigh(0, |digit| 1 << digit.saturating_sub(1)));
+                functions.push(Functions::new(1 - top..=top, 1, |_, sum| (sum > 0).into()));
+            } else {
+                sums.push(group.weigh(0, |digit| 1 << digit));
+                functions.push(Functions::new(1 - 2 * top..=2 * top - 1, 1, |_, sum| sum.signum()));
+            }
+        }
+        let verdicts = look_up(Secret::stack(0, &sums), &functions);
+        signs = left_over.map_or(verdicts.clone(), |last| Secret::concat(0, &[verdicts, last]));
+    }
+    signs
 }
 
 /// One where counting down `bound + 1` words from `c - 2^29` passes zero.
@@ -143,12 +197,7 @@ struct Around {
 impl crate::Constant for Around {
     fn add_to(&self, known: &dyn crate::Known, out: &mut [Word]) {
         for (out, &c) in out.iter_mut().zip(known.opened(self.gate)) {
-            *out += Word::from_bool(c - Word::new(1 << SMALL_BITS) <= Word::new(self.bound));
+            *out += Word::from_bool(c - OFFSET <= Word::new(self.bound));
         }
     }
-}
-
-/// Whether `x >= 0`, for `-2^bits <= x < 2^bits` and `bits` at most 28. Doubling `x` gives it a guard.
-pub fn not_negative<'b>(x: impl Into<Quadratic<'b>>, bits: usize) -> Quadratic<'b> {
-    Split::new(x.into() * 2).not_negative(0, bits + 1)
 }

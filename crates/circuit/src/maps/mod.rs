@@ -3,11 +3,13 @@
 //! A late map reads its coefficients from a public input, which the circuit's author lays out. Indices in a public
 //! input must be in range: they are never a peer's words.
 
+mod expansion;
 mod late;
 mod lookup;
 mod prefix;
 mod strided;
 
+pub(crate) use expansion::{Expansion, Row};
 pub use late::{Entries, Matrix, Pick, Public};
 pub(crate) use lookup::{Key, Lookup, Piece, Table};
 pub(crate) use prefix::Prefix;

@@ -1,6 +1,6 @@
 use p3_field::{PrimeCharacteristicRing, PrimeField32};
 use qm_circuit::clear::{Dice, Loaded, evaluate};
-use qm_circuit::gadgets::{Split, non_squares_in_runs, not_negative};
+use qm_circuit::gadgets::{Functions, Packed, Split, look_up, non_squares_in_runs, not_negative};
 use qm_circuit::kernel::quadratic_characters;
 use qm_circuit::{Builder, Circuit, Quadratic, Role, Secret, TensorId};
 use qm_primitives::{MODULUS, Word};
@@ -52,8 +52,56 @@ fn the_pieces_of_a_small_secret_add_up_and_are_in_range() {
 #[test]
 fn a_sign_is_right_at_every_width() {
     for bits in 0..=28 {
-        for_every_mask(&edges(bits), |x| not_negative(x, bits).wire(), |x, out| assert_eq!(out, [i64::from(x >= 0)]));
+        for_every_mask(&edges(bits), |x| not_negative(x, bits), |x, out| assert_eq!(out, [i64::from(x >= 0)]));
     }
+}
+
+#[test]
+fn a_quotient_is_exact_at_every_width() {
+    for k in 1..=29 {
+        for_every_mask(&edges(29), |x| Split::new(x).floor(k), |x, out| assert_eq!(out, [x >> k]));
+    }
+}
+
+#[test]
+fn numbers_that_share_a_word_have_their_own_signs() {
+    for bits in [1, 5, 8, 13, 14, 28] {
+        let packed = Packed { bits };
+        for count in [1, packed.per_word(), packed.per_word() + 1] {
+            // Each number is `x` or its complement, so that neighbours sit at both ends of the range.
+            let number = |at: usize| if at % 3 == 1 { (-1, -1) } else { (1, 0) };
+            for_every_mask(
+                &edges(bits),
+                |x| {
+                    let numbers = Vec::from_iter((0..count).map(|at| &x * number(at).0 + number(at).1));
+                    packed.not_negative(packed.pack(&Secret::stack(1, &numbers)).into(), count)
+                },
+                |x, out| assert_eq!(out, Vec::from_iter((0..count).map(|at| i64::from((x >= 0) != (at % 3 == 1))))),
+            );
+        }
+    }
+}
+
+#[test]
+fn low_bits_are_exact_unless_they_or_the_word_start_with_two_ones() {
+    for width in [2, 10, 15, 29] {
+        let words = edges(31).into_iter().filter(|x| (0..3 << 29).contains(x) && x >> (width - 2) & 3 != 3);
+        let check = |x: i64, out: &[i64]| assert_eq!(out, [x % (1 << width)]);
+        for_every_mask(&Vec::from_iter(words), |x| Split::new(x).low_bits(width), check);
+    }
+}
+
+#[test]
+fn any_function_of_a_few_values_can_be_looked_up() {
+    let function = |which: usize, x: i64| [x.signum(), 7, i64::from(x == 2), x * x % 11, 0][which];
+    for_every_mask(
+        &Vec::from_iter(-3..=4),
+        |x| {
+            let by_row = [Functions::new(-3..=4, 5, function), Functions::new(-30..=40, 4, function)];
+            look_up(Secret::stack(0, &[x.clone(), x * 10]), &by_row).transpose()
+        },
+        |x, out| assert_eq!(out, Vec::from_iter((0..9).map(|at| function(at % 5, if at < 5 { x } else { 10 * x })))),
+    );
 }
 
 #[test]
@@ -61,7 +109,7 @@ fn bounds_are_exact_for_any_word() {
     const BOUNDS: [u32; 5] = [0, 1, 65_535, (1 << 30) - 1, (1 << 30) + 2];
     for_every_mask(
         &edges(30),
-        |x| Secret::stack(1, &Split::new(x).at_most(BOUNDS)),
+        |x| Secret::stack(1, &BOUNDS.map(|bound| Split::new(&x).at_most(bound))),
         |x, out| assert_eq!(out, BOUNDS.map(|bound| i64::from(x.rem_euclid(MODULUS.into()) <= bound.into()))),
     );
 }
@@ -74,8 +122,8 @@ fn a_digit_above_a_guard_is_exact_and_any_other_is_still_one_hot() {
             |x| Split::new(x).digit(guard, width, 1 << width),
             |x, out| {
                 assert!(out.iter().sum::<i64>() == 1 && out.iter().all(|bit| (0..=1).contains(bit)));
-                let is_guarded = (-(1 << 29)..1 << 29).contains(&x) && x >> guard & 1 == 0;
-                assert!(!is_guarded || out[(x >> (guard + 1)).rem_euclid(1 << width) as usize] == 1);
+                let x = x.rem_euclid(MODULUS.into());
+                assert!(x >> guard & 1 == 1 || out[(x >> (guard + 1)).rem_euclid(1 << width) as usize] == 1);
             },
         );
     }
@@ -89,10 +137,13 @@ fn non_squares_are_found_and_counted_in_every_kind_of_run() {
         |run: [i32; 4], place: usize, k: usize| run[place] < 0 && run[..place].iter().filter(|&&x| x < 0).count() == k;
     let expected: Vec<_> =
         runs.flat_map(|run| (0..16).map(move |i| Word::from_bool(is_kth(run, i / 4, i % 4)))).collect();
-    let circuit = circuit_of(words.len(), |x| non_squares_in_runs(&x.wire().reshape(&[81, 4])));
+    let counts: Vec<Word> = expected.chunks(16).map(|run| run.iter().copied().sum()).collect();
+    let counting = circuit_of(words.len(), |x| non_squares_in_runs(&x.wire().reshape(&[81, 4])).counts);
+    let circuit = circuit_of(words.len(), |x| non_squares_in_runs(&x.wire().reshape(&[81, 4])).ranked);
     for (seed, ones) in (0..).zip([0.0, 1.0].into_iter().chain([0.5; 100])) {
         let mut dice = Loaded { rng: ChaCha8Rng::seed_from_u64(seed), ones };
         assert_eq!(evaluate(&circuit, Vec::new(), &words, &[], &mut dice).state, expected);
+        assert_eq!(evaluate(&counting, Vec::new(), &words, &[], &mut dice).state, counts);
     }
 }
 
@@ -117,7 +168,7 @@ impl Dice for Liar<'_> {
 #[test]
 fn errors_that_cancel_do_not_tilt_an_opened_flag() {
     const FLAGS: usize = 4_000;
-    let circuit = circuit_of(FLAGS, |x| non_squares_in_runs(&x.wire().reshape(&[FLAGS, 1])));
+    let circuit = circuit_of(FLAGS, |x| non_squares_in_runs(&x.wire().reshape(&[FLAGS, 1])).ranked);
     let (opened, _) = circuit.gates().find(|(_, gate)| gate.role == Role::Open).unwrap();
     let mut rng = ChaCha8Rng::seed_from_u64(1);
     for case in 0..2 * 81 {

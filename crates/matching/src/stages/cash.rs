@@ -1,7 +1,8 @@
 //! Arithmetic on amounts of cash, which are too large for one word.
 
-use qm_circuit::gadgets::{Split, not_negative};
+use qm_circuit::gadgets::Split;
 use qm_circuit::{Quadratic, Secret};
+use qm_market::CASH_BOUND;
 
 use crate::state::{HIGH_BITS, MIDDLE_BITS};
 
@@ -48,11 +49,7 @@ impl<'b> Amount<'b> {
     }
 }
 
-/// Whether `low + 2^27 * high >= 0`, for a small `low`, and a `high` that is well inside 2^30 in size.
-///
-/// After the carry the high limb decides, unless it is zero. So the two limbs are compared side by side.
+/// Whether `low + 2^27 * high >= 0`, for a small `low`, and a total from `-2^56` to below `2^56`. Not early.
 pub fn is_covered<'b>(low: &Split<'b>, high: impl Into<Quadratic<'b>>) -> Secret<'b> {
-    let [high_is_zero, high_holds] = Split::new(high.into() + low.rough(HIGH_BITS)).at_most([0, (1 << 30) - 1]);
-    let low_holds = not_negative(low.rest(HIGH_BITS), HIGH_BITS).wire();
-    (high_is_zero.times(&(low_holds - 1)) + high_holds).wire()
+    Split::new(high.into() + low.floor(HIGH_BITS)).floor(CASH_BOUND.ilog2() as usize - HIGH_BITS) + 1
 }

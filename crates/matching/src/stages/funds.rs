@@ -1,10 +1,10 @@
 //! A buyer needs cash for size times limit, and a seller needs the lots.
 
 use qm_circuit::Secret;
-use qm_circuit::gadgets::{Split, not_negative};
-use qm_market::LOTS_BOUND;
+use qm_circuit::gadgets::Split;
+use qm_market::{BANDS, Side};
 
-use super::cash::{Amount, Cash, is_covered};
+use super::cash::{Amount, is_covered};
 use super::lanes::Lanes;
 use super::orders::Orders;
 use super::transfers::Transfers;
@@ -12,8 +12,8 @@ use crate::Matching;
 use crate::state::HIGH_BITS;
 
 pub struct Funds<'b> {
-    /// `[lane]`: whether its order is valid and covered.
-    pub funded: Secret<'b>,
+    /// `[lane]`: whether its order is covered. Any word, unless the order is valid.
+    pub covered: Secret<'b>,
     /// `[lane]`: the low limb of its trader's cash.
     pub low: Split<'b>,
 }
@@ -29,16 +29,20 @@ pub fn check<'b>(
     builder.stage("gather");
     let columns = [shape.block as usize, shape.blocks as usize, shape.groups as usize, layout.account];
     let by_place = table.reshape(&columns).permute(&[2, 1, 0, 3]);
-    let accounts = lanes.to_lanes(&(lanes.to_seats(&by_place) + &transfers.to_seats).wire()).wire();
+    let seated = (lanes.to_seats(&by_place) + &transfers.to_seats).wire();
+    let column = |column: usize| lanes.to_lanes(&seated.slice(1, column..column + 1)).reshape(&[shape.lanes()]);
+    let lots = lanes.to_lanes(&seated.slice(1, 0..layout.low)).wire();
+    let (low, high) = (Split::new(column(layout.low)), column(layout.high).wire());
 
     builder.stage("funds");
-    let low = Split::new(accounts.at(1, layout.low));
-    // A buyer's key is its limit. For a seller this is some other amount, and is not used.
-    let cost = Amount::cost(&orders.size, &orders.bound).cash();
-    let spare =
-        Cash { low: low.rest(HIGH_BITS), high: accounts.at(1, layout.high) + low.rough(HIGH_BITS) }.minus(&cost);
-    let has_cash = is_covered(&Split::new(spare.low), spare.high);
-    let spare_lots = orders.asset.dot(&accounts.slice(1, 0..layout.low)) - &orders.size;
-    let has_lots = not_negative(spare_lots, LOTS_BOUND.ilog2() as usize).wire();
-    Funds { funded: orders.valid.dot(&Secret::stack(1, &[has_cash, has_lots])).wire(), low }
+    // A buyer's key is its limit.
+    let buys = -&orders.sells + 1;
+    let size_bought = buys.times(&orders.size).wire();
+    let cost = Amount::cost(&size_bought, &orders.bound).cash();
+    let spare_low = Split::new(low.rest(HIGH_BITS) - cost.low);
+    let cash = buys.times(&(high + low.rough(HIGH_BITS)).wire()) - cost.high;
+    // One test serves both sides. A seller's low limb may borrow one, so its lots are doubled and given one to spare.
+    let asset_sold = orders.book.reshape(&[shape.lanes(), layout.low, 2, BANDS]).at(2, Side::Sell as usize).sum(2);
+    let lots = (asset_sold.dot(&lots) - (&orders.size - size_bought)) * 2 + &orders.sells;
+    Funds { covered: is_covered(&spare_low, cash + lots).wire(), low }
 }

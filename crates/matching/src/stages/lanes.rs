@@ -5,7 +5,7 @@
 //! adding two counts is multiplying two short polynomials.
 
 use p3_field::PrimeCharacteristicRing;
-use qm_circuit::gadgets::{Split, non_squares_in_runs, not_negative};
+use qm_circuit::gadgets::{Functions, NonSquares, Split, look_up, non_squares_in_runs};
 use qm_circuit::maps::Pick;
 use qm_circuit::{Quadratic, Secret};
 use qm_primitives::Word;
@@ -71,21 +71,22 @@ pub fn assign<'b>(matching: &Matching, packets: &Secret<'b>) -> Lanes<'b> {
 
     builder.stage("flags");
     let flags = deal(matching, packets, 0..1) + builder.public(&[places, 1], Input::AbsentFlags.constant());
-    let in_run = non_squares_in_runs(&flags.wire().reshape(&[places / run, run]));
+    let NonSquares { counts, ranked: in_run } = non_squares_in_runs(&flags.wire().reshape(&[places / run, run]));
     let real = in_run.sum(2).reshape(&[places]);
 
     builder.stage("seats");
     let in_run = in_run.slice(2, 0..run.min(seats));
     let more_than = in_run.sum(1).pad(1, 0, seats - run.min(seats));
     let at_least = Secret::concat(1, &[builder.constant(&[places / run, 1], 1), more_than.slice(1, 0..seats - 1)]);
-    let before = counts_before(&(at_least - more_than).shared(), block / run);
+    let counts = counts.reshape(&[groups * blocks, block / run]).shared();
+    let before = counts_before(&counts, &(at_least - more_than));
     let taken = in_run.matmul(&shifts(&before, run.min(seats))).state().reshape(&[groups * blocks, block, seats]);
 
     builder.stage("lanes");
     let first_lane = if blocks == 1 {
         builder.constant(&[groups, 1], 1).pad(1, 0, group_lanes - 1)
     } else {
-        let before = real.reshape(&[groups, blocks, block]).sum(2).sums_before(1).reshape(&[groups * blocks]);
+        let before = counts.sum(1).reshape(&[groups, blocks]).sums_before(1).reshape(&[groups * blocks]).shared();
         one_hot(&before, blocks * block, group_lanes)
     };
     let lanes = shifts(&first_lane, seats);
@@ -100,33 +101,38 @@ fn shifts<'b>(rows: &Secret<'b>, count: usize) -> Secret<'b> {
     Secret::stack(1, &(0..count).map(|by| rows.pad(1, by, 0).slice(1, 0..len)).collect::<Vec<_>>())
 }
 
-/// For counts `[run, seat]` in blocks of `runs`: the total of the earlier runs of the block, by Sklansky's scan.
-fn counts_before<'b>(counts: &Secret<'b>, runs: usize) -> Secret<'b> {
-    let (all_runs, seats) = (counts.shape()[0], counts.shape()[1]);
-    let (mut totals, mut span) = (counts.reshape(&[all_runs, 1, seats]), 1);
-    while span < runs {
-        let halves = totals.reshape(&[all_runs / (2 * span), 2, span, seats]);
-        // Nothing comes after a block's last run, so the block's own total is never needed.
-        let needed = if 2 * span == runs { span - 1 } else { span };
-        let (first, mut second) = (halves.at(1, 0), halves.at(1, 1).slice(1, 0..needed));
-        if needed > 0 {
-            second = second.matmul(&shifts(&first.at(1, span - 1), seats)).wire();
-        }
-        (totals, span) = (Secret::concat(1, &[first, second]), 2 * span);
+/// `[run, seat]`: the total of the earlier runs of the block. `counts` is `[block, run]`, and `each` their one-hots.
+///
+/// A lookup gives the total before each pair of runs, and a product adds the pair's first.
+fn counts_before<'b>(counts: &Secret<'b>, each: &Secret<'b>) -> Secret<'b> {
+    let (blocks, runs, seats) = (counts.shape()[0], counts.shape()[1], each.shape()[1]);
+    let zero = counts.builder().constant(&[blocks, 1, 1], 1).pad(2, 0, seats - 1);
+    if runs == 1 {
+        return zero.reshape(&[blocks, seats]);
     }
-    let zero = counts.builder().constant(&[all_runs / runs, 1, 1], 1).pad(2, 0, seats - 1);
-    Secret::concat(1, &[zero, totals.slice(1, 0..runs - 1)]).reshape(&[all_runs, seats])
+    let (pairs, firsts) = (runs / 2, each.reshape(&[blocks, runs / 2, 2, seats]).at(2, 0));
+    let mut before = Secret::stack(2, &[zero, firsts.slice(1, 0..1)]);
+    if pairs > 1 {
+        let totals = counts.reshape(&[blocks, pairs, 2]).sum(2).sums_before(1).slice(1, 1..pairs);
+        let one_hots = |pair: usize| Functions::new(0..=(2 * RUN * pair) as i64, seats, |k, x| (x == k as i64).into());
+        let even = look_up(totals.transpose(), &Vec::from_iter((1..pairs).map(one_hots))).wire();
+        let even = even.reshape(&[pairs - 1, seats, blocks]).permute(&[2, 0, 1]);
+        let odd = even.select(&shifts(&firsts.slice(1, 1..pairs).reshape(&[blocks * (pairs - 1), seats]), seats));
+        before = Secret::concat(1, &[before, Secret::stack(2, &[even, odd.wire()])]);
+    }
+    before.reshape(&[blocks * runs, seats])
 }
 
 /// For `0 <= x <= most`: its one-hot, cut off at `count`.
 fn one_hot<'b>(x: &Secret<'b>, most: usize, count: usize) -> Secret<'b> {
-    let low_bits = bits_of(count - 1) / 2;
-    let highs = count.div_ceil(1 << low_bits);
-    let low = Split::new(x * 2).digit(0, low_bits, 1 << low_bits).wire();
+    let (bits, top) = (bits_of(count - 1), bits_of(most.max(count)));
+    // The addend leaves the low digit as it is, and carries into the top bit just if `x` has too many bits.
+    let (low_bits, raised) = (bits / 2, Split::new((x + ((1 << top) - (1 << bits))) * 2));
+    let fits = (-raised.guarded_floor(0, top + 1) + 1).wire();
+    let low = raised.digit(0, low_bits, 1 << low_bits).shared();
     let exact = (x - low.weigh(1, |digit| digit as i64)).scale(Word::TWO.div_2exp_u64(low_bits as u64));
-    let high = Split::new(exact).digit(0, bits_of(highs - 1), highs).wire();
-    let fits = not_negative(-x + (count as i64 - 1), bits_of(most.max(count))).wire();
-    high.outer(&fits.times_each(&low).wire()).wire().slice(1, 0..count)
+    let high = Split::new(exact).digit(0, bits - low_bits, count.div_ceil(1 << low_bits)).wire();
+    high.outer(&fits.times_each(&low.wire()).wire()).wire().slice(1, 0..count)
 }
 
 pub fn publish(matching: &Matching, sealed: &Sealed, deal: &Deal, inputs: &mut Inputs) {

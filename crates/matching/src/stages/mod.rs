@@ -10,8 +10,8 @@ mod orders;
 mod pick;
 mod quotes;
 mod rank;
+mod reach;
 mod replies;
-mod search;
 mod settle;
 mod transfers;
 
@@ -31,19 +31,19 @@ impl Matching {
         // The state's gates are made in the order of its parts: seats, table, moves, changes, makers.
         let lanes = lanes::assign(self, &packets);
         let (makers, traders) = (accounts::makers(self, &carry), accounts::traders(self, &carry));
-        let transfers = transfers::check(self, &lanes, &traders, &makers);
+        let transfers = transfers::check(self, &lanes, &carry, &makers);
         let makers = makers + &transfers.to_makers;
 
         let quotes = quotes::find_live(self, &makers);
         let orders = orders::decode(self, &lanes, &packets);
         let funds = funds::check(self, &lanes, &traders, &transfers, &orders);
-        let reach = rank::reach(self, &orders, &funds.funded);
-        let rank = rank::in_book(self, &orders.book, &reach.quotes);
+        let reach = reach::search(self, &orders, &funds.covered);
+        let rank = rank::in_book(self, &orders.book, &reach);
         let picks = pick::quotes(self, &orders, &quotes.tickets, &reach, &rank);
         let traded = settle::trades(self, &lanes, &orders, &funds, &picks, &makers);
 
         // The outcomes' gates are made in the order of the parties.
-        replies::to_traders(self, &lanes, &orders, &funds, &picks, &traders, &transfers.moves);
+        replies::to_traders(self, &lanes, &orders, &picks, &traders, &transfers.moves);
         replies::to_makers(self, &orders, &picks, &traded, &quotes.live, &makers);
         replies::to_everybody(self, &transfers.verdicts);
         builder.finish(self.parties(), self.traders())

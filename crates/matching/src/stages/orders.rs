@@ -8,8 +8,8 @@
 
 use p3_field::PrimeCharacteristicRing;
 use qm_circuit::Secret;
-use qm_circuit::gadgets::Split;
-use qm_market::{BANDS, BOOKS_PER_ASSET, PRICE_BOUND};
+use qm_circuit::gadgets::{Split, not_negative};
+use qm_market::{BANDS, BOOKS_PER_ASSET, Book, Lots, PRICE_BOUND};
 use qm_primitives::Word;
 
 use super::bits_of;
@@ -27,7 +27,7 @@ pub struct Orders<'b> {
     pub size: Secret<'b>,
     /// The limit, as a key.
     pub bound: Split<'b>,
-    /// `[lane, side]`: whether it is a valid order of that side.
+    /// Whether the words are an order.
     pub valid: Secret<'b>,
 }
 
@@ -45,14 +45,14 @@ pub fn decode<'b>(matching: &Matching, lanes: &Lanes<'b>, packets: &Secret<'b>) 
     let fields = kind.weigh(1, |kind| (kind as i64) << KIND_AT) + asset.weigh(1, |asset| (asset as i64) << ASSET_AT);
     let size = (head.value() - fields).scale(Word::ONE.div_2exp_u64(SIZE_AT as u64)).shared();
 
-    let tops: [u32; BANDS + 1] =
-        std::array::from_fn(|i| i.checked_sub(1).map_or(0, |band| matching.limits.bands[band].0));
-    let at_most = Secret::stack(1, &Split::new(&size).at_most(tops));
-    let in_band = at_most.slice(1, 1..BANDS + 1) - at_most.slice(1, 0..BANDS);
-    let listed_kind = book.reshape(&[count, assets, 2, BANDS]).sum(1);
-    let fits = in_band.select(&listed_kind.transpose()).wire();
-    let [is_key] = bound.at_most([PRICE_BOUND - 1]);
-    let valid = is_key.times_each(&fits).wire();
+    // An asset that is not listed leaves its bits in the size, which is then in no band.
+    let [least, most] = [0, 1].map(|end| {
+        kind.weigh(1, |kind| <[Lots; 2]>::from(matching.limits.sizes(Book::from_index(kind)))[end].0.into())
+    });
+    let size_bits = bits_of(matching.limits.bands[BANDS - 1].0 as usize);
+    let is_near = Split::new(&size - least).at_most((1 << size_bits) - 1).wire();
+    let is_sound = bound.at_most(PRICE_BOUND - 1).wire().times(&is_near).wire();
+    let valid = is_sound.times(&not_negative(most - &size, size_bits + 1).wire()).wire();
 
     let sells = kind.slice(1, BANDS..BOOKS_PER_ASSET).sum(1).shared();
     Orders { asset, book, sells, size, bound, valid }

@@ -6,70 +6,63 @@
 
 use p3_field::PrimeCharacteristicRing;
 use qm_circuit::Secret;
-use qm_circuit::gadgets::{Split, not_negative};
-use qm_market::{Holding, LOTS_BOUND, MakerId, PRICE_BOUND};
+use qm_circuit::gadgets::{Packed, Split, not_negative};
+use qm_market::{Holding, LOTS_BOUND, MAX_FILLS, MakerId, PRICE_BOUND};
 use qm_primitives::Word;
 
 use super::bits_of;
 use super::cash::is_covered;
+use super::pick::Codes;
 use crate::lottery::maker_draw;
 use crate::packet::key;
 use crate::sealed::{Input, Inputs};
 use crate::state::limbs;
-use crate::{Matching, Sealed};
+use crate::{Matching, Sealed, Shape};
 
 pub struct Quotes<'b> {
     /// `[maker, holding]`, cash first: whether it covers the worst case of the quotes that it pays for.
     pub live: Secret<'b>,
-    /// `[book, position]`: the count of tickets and the position's maker, in one word as [`Packing`] says.
-    pub tickets: Secret<'b>,
+    pub tickets: Tickets<'b>,
 }
 
-/// From the lowest bit: a guard, the low digit of the maker, a guard, its high digit, a guard, the count of tickets.
-///
-/// Selecting one word for both saves a row of words in every lane.
-#[derive(Clone, Copy)]
-pub struct Packing {
-    pub low_bits: usize,
-    pub high_bits: usize,
+/// Each book's entries, `[book, word]`, packed for comparing as [`Shape::ticket_packings`] says.
+pub struct Tickets<'b> {
+    /// The last entry of each stretch.
+    pub ends: Secret<'b>,
+    /// The rest. Each stretch starts a new word.
+    pub others: Secret<'b>,
 }
 
-impl Packing {
-    pub fn of(matching: &Matching) -> Self {
-        let bits = bits_of(matching.makers() - 1);
-        Self { low_bits: bits / 2, high_bits: bits - bits / 2 }
-    }
-
-    pub fn high_guard(self) -> usize {
-        1 + self.low_bits
-    }
-
-    pub fn count_guard(self) -> usize {
-        self.high_guard() + 1 + self.high_bits
-    }
-
-    fn code(self, MakerId(maker): MakerId) -> usize {
-        let (high, low) = (usize::from(maker) >> self.low_bits, usize::from(maker) % (1 << self.low_bits));
-        low << 1 | high << (self.high_guard() + 1)
+impl Shape {
+    /// For the difference between a rank and any entry, and between a rank and an entry of its own stretch.
+    pub(crate) fn ticket_packings(&self) -> (Packed, Packed) {
+        let tickets = |positions: usize| positions * usize::from(MAX_FILLS);
+        let coarse = Packed { bits: bits_of(self.lanes().max(tickets(self.makers.into()))) };
+        (coarse, Packed { bits: bits_of(tickets(self.stretch() - 1)) })
     }
 }
 
 pub fn find_live<'b>(matching: &Matching, makers: &Secret<'b>) -> Quotes<'b> {
-    let (builder, layout) = (makers.builder(), matching.layout());
+    let (builder, shape, layout) = (makers.builder(), &matching.shape, matching.layout());
     builder.stage("live quotes");
     let spare = makers - builder.public(makers.shape(), Input::Needs.constant());
-    let has_cash = is_covered(&Split::new(spare.at(1, layout.low)), spare.at(1, layout.high));
+    let has_cash = is_covered(&Split::new(spare.at(1, layout.low)), spare.at(1, layout.high)).wire();
     let has_lots = not_negative(spare.slice(1, 0..layout.low), LOTS_BOUND.ilog2() as usize).wire();
     let live = Secret::concat(1, &[has_cash.repeat(1, 1), has_lots]).shared();
 
-    let books = [matching.limits.book_count(), matching.shape.width()];
-    let own = live.map(&books, Input::Tickets.entries()).shared();
-    let tickets = own.sums_before(1) + own + builder.public(&books, Input::MakerCodes.constant());
-    Quotes { live, tickets: tickets.wire() }
+    let (books, stretches, last) = (matching.limits.book_count(), shape.stretches(), shape.stretch() - 1);
+    let own = live.map(&[books, shape.width()], Input::Tickets.entries()).shared();
+    let entries = (own.sums_before(1) + own).shared().reshape(&[books * stretches, last + 1]);
+    let (coarse, fine) = shape.ticket_packings();
+    let ends = coarse.pack(&entries.at(1, last).reshape(&[books, stretches]));
+    let others = fine.pack(&entries.slice(1, 0..last));
+    let all = Secret::concat(1, &[ends.clone(), others.reshape(&[books, others.size() / books])]).wire();
+    let [ends, others] = [0..ends.shape()[1], ends.shape()[1]..all.shape()[1]].map(|words| all.slice(1, words));
+    Quotes { live, tickets: Tickets { ends, others } }
 }
 
 pub fn publish(matching: &Matching, Sealed { board, lottery, .. }: &Sealed, inputs: &mut Inputs) {
-    let (width, packing, assets) = (matching.shape.width(), Packing::of(matching), matching.assets());
+    let (width, codes, assets) = (matching.shape.width(), Codes::of(matching), matching.assets());
     let mut turn = vec![0; matching.makers()];
     maker_draw(&matching.shape, lottery)
         .iter()
@@ -88,15 +81,14 @@ pub fn publish(matching: &Matching, Sealed { board, lottery, .. }: &Sealed, inpu
         };
         for (position, &quote) in quotes.iter().enumerate() {
             let live = usize::from(quote.maker.0) * (assets + 1) + holding;
-            let tickets = i64::from(quote.fills) << (packing.count_guard() + 1);
-            inputs.entry(Input::Tickets, book.index() * width + position, live, tickets);
+            inputs.entry(Input::Tickets, book.index() * width + position, live, quote.fills.into());
             needs[live] += board.worst_case(book, quote);
         }
         // An empty position has a key that no limit accepts.
         let keys = quotes.iter().map(|quote| key(book.side, quote.price.0)).chain(std::iter::repeat(PRICE_BOUND));
         inputs.extend(Input::Keys, keys.take(width).map(Word::new));
-        let codes = quotes.iter().map(|quote| packing.code(quote.maker)).chain(std::iter::repeat(0));
-        inputs.numbers(Input::MakerCodes, codes.take(width));
+        let makers = quotes.iter().map(|quote| quote.maker).chain(std::iter::repeat(MakerId(0)));
+        inputs.numbers(Input::MakerCodes, codes.pack(&Vec::from_iter(makers.take(width))));
     }
     for needs in needs.chunks_exact(assets + 1) {
         let lots = needs[1..].iter().map(|&lots| Word::from_u64(lots));

@@ -1,57 +1,58 @@
 //! The order in which a book's orders are served: the most generous limit first, and then by the lottery.
 //!
-//! A limit's **reach** is how many of its book's quotes it accepts, live or not. Lanes are in the lottery's order.
+//! Lanes are in the lottery's order. A table of counts by book and reach settles everything but ties inside a chunk of
+//! lanes. Those go by pairs.
+//!
+//! A count is short, so a book is cut into a few **parts**, and each word has a field for each part. A word times a
+//! power of two is the same 31 bits, rotated. So the sum that picks a lane's word also brings its field to the bottom.
 
 use qm_circuit::Secret;
-use qm_circuit::gadgets::not_negative;
-use qm_circuit::maps::Matrix;
-use qm_market::PRICE_BOUND;
+use qm_circuit::gadgets::Split;
 
-use super::orders::Orders;
-use super::search::search;
-use crate::Matching;
-use crate::sealed::Input;
+use super::bits_of;
+use super::reach::Reach;
+use crate::{Matching, Shape};
 
 /// A chunk's pairs are a triangle, which is covered by this many rectangles.
-const TILES: usize = 4;
+const TILES: usize = 6;
 /// A smaller tile saves too few words to be worth a gate.
 const LEAST_TILE: usize = 16;
 
-pub struct Reach<'b> {
-    /// `[lane, position]`: the one-hot of the reach. All zero unless the order is funded.
-    pub quotes: Secret<'b>,
-    /// `[lane, position]`: the keys of the lane's book.
-    pub keys: Secret<'b>,
-}
+impl Shape {
+    /// The bits in a field. No count may start with two ones.
+    fn count_bits(&self) -> usize {
+        bits_of(self.lanes() / 3) + 2
+    }
 
-pub fn reach<'b>(matching: &Matching, orders: &Orders<'b>, funded: &Secret<'b>) -> Reach<'b> {
-    funded.builder().stage("limit search");
-    let (books, width) = (matching.limits.book_count(), matching.shape.width());
-    let table = Matrix { matrix: Input::Keys as usize, inner: books, cols: width };
-    let keys = orders.book.map(&[funded.size(), width], table).shared();
-    let wires = keys.wire();
-    let compare = |difference| not_negative(difference, PRICE_BOUND.ilog2() as usize);
-    let digits = search(orders.bound.value(), (&keys, &wires), &matching.shape.steps(), compare);
-    let quotes = digits.iter().fold(funded.repeat(1, 1), |leading, digit| leading.outer(digit).wire());
-    Reach { quotes, keys: wires }
+    /// The stretches in a part of a book.
+    pub(crate) fn part(&self) -> usize {
+        self.stretches().div_ceil(31 / self.count_bits())
+    }
 }
 
 /// `[lane]`: how many funded lanes of the same book reach further, or as far and come earlier. Zero if not funded.
-///
-/// A table of counts by book and reach settles everything but ties inside a chunk of lanes. Those go by pairs.
-pub fn in_book<'b>(matching: &Matching, book: &Secret<'b>, reach: &Secret<'b>) -> Secret<'b> {
+/// Not early.
+pub fn in_book<'b>(matching: &Matching, book: &Secret<'b>, reach: &Reach<'b>) -> Secret<'b> {
     book.builder().stage("rank");
-    let (lanes, chunks) = (matching.shape.lanes(), matching.shape.chunks as usize);
-    let chunk = lanes.div_ceil(chunks);
+    let shape = &matching.shape;
+    let (lanes, chunks, bits, part) = (shape.lanes(), shape.chunks as usize, shape.count_bits(), shape.part());
+    let (chunk, parts, words) = (lanes.div_ceil(chunks), shape.stretches().div_ceil(part), part * shape.stretch());
     let in_chunks =
         |rows: &Secret<'b>| rows.pad(0, 0, chunks * chunk - lanes).reshape(&[chunks, chunk, rows.shape()[1]]);
-    let (book, reach) = (in_chunks(book), in_chunks(reach));
 
+    let by_part = reach.stretch.pad(1, 0, parts * part - shape.stretches()).reshape(&[lanes, parts, part]);
+    let row = |weight: &dyn Fn(usize) -> i64| by_part.weigh(1, weight).outer(&reach.within).wire();
+    let own = in_chunks(&row(&|part| 1 << (bits * part)));
+    let picker = row(&|part| 1 << ((31 - bits * part) % 31));
+    // One more word, after all the others, counts a lane in every part that it reaches past.
+    let passed = by_part.sum(2).weigh(1, |own| (0..own).map(|part| 1 << (bits * part)).sum()).repeat(1, 1);
+
+    let (book, counted) = (in_chunks(book), Secret::concat(2, &[own.clone(), in_chunks(&passed)]));
     let by_book = book.transpose().shared();
-    let counts = by_book.matmul(&reach).wire();
-    let ahead = counts.sum(0).sums_after(1).repeat(0, chunks) + counts.sums_before(0);
-    let by_reach = (book.matmul(&ahead) + earlier_in_same_book(&book, &by_book).matmul(&reach)).wire();
-    reach.dot(&by_reach).wire().reshape(&[chunks * chunk]).slice(0, 0..lanes)
+    let counts = by_book.matmul(&counted).wire();
+    let ahead = (counts.sum(0).sums_after(1).repeat(0, chunks) + counts.sums_before(0)).slice(2, 0..words);
+    let by_reach = (book.matmul(&ahead) + earlier_in_same_book(&book, &by_book).matmul(&own)).wire();
+    Split::new(picker.dot(&by_reach.reshape(&[chunks * chunk, words]).slice(0, 0..lanes))).low_bits(bits).shared()
 }
 
 /// `[chunk, lane, other]`: whether the other lane comes earlier and has the same book.

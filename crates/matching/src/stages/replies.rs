@@ -3,7 +3,6 @@
 use qm_circuit::{Quadratic, Secret};
 use qm_market::Status;
 
-use super::funds::Funds;
 use super::lanes::Lanes;
 use super::orders::Orders;
 use super::pick::Picks;
@@ -17,7 +16,6 @@ pub fn to_traders<'b>(
     matching: &Matching,
     lanes: &Lanes<'b>,
     orders: &Orders<'b>,
-    funds: &Funds<'b>,
     picks: &Picks<'b>,
     table: &Secret<'b>,
     moves: &Secret<'b>,
@@ -25,8 +23,8 @@ pub fn to_traders<'b>(
     table.builder().stage("outcomes");
     // An order starts as busy, and each test that it passes moves it on.
     let step = |from: Status, to: Status| to as i64 - from as i64;
-    let status = orders.valid.sum(1) * step(Status::Invalid, Status::Unfunded)
-        + &funds.funded * step(Status::Unfunded, Status::NoQuote)
+    let status = &orders.valid * step(Status::Invalid, Status::Unfunded)
+        + &picks.funded * step(Status::Unfunded, Status::NoQuote)
         + &picks.filled * step(Status::NoQuote, Status::Filled)
         + step(Status::Busy, Status::Invalid);
     let by_lane = Secret::stack(1, &[status + picks.maker() * STATUSES.into(), picks.price.value().clone()]);

@@ -22,7 +22,7 @@ pub fn trades<'b>(
     let (builder, layout) = (makers.builder(), matching.layout());
     builder.stage("settle traders");
     // A price of zero is not enough to clear an invalid size: its two pieces may be 1 and -2^13.
-    let size = funds.funded.times(&orders.size).wire();
+    let size = picks.funded.times(&orders.size).wire();
     let signed_size = (orders.sells.times(&size) * -2 + &size).wire();
     let traded = picks.filled.times_each(&Secret::stack(1, &[size.clone(), signed_size])).wire();
     let bought = traded.at(1, 1).times_each(&orders.asset).wire();

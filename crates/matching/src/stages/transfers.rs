@@ -7,6 +7,8 @@
 //! The traders' table does not wait for the verdicts. What they move is a part of the state, which this run adds to
 //! whatever it reads from the table, and the next run adds to the table itself.
 
+use std::collections::BTreeMap;
+
 use p3_field::PrimeCharacteristicRing;
 use qm_circuit::gadgets::Split;
 use qm_circuit::maps::Pick;
@@ -31,16 +33,25 @@ pub struct Transfers<'b> {
     pub to_seats: Secret<'b>,
 }
 
-pub fn check<'b>(matching: &Matching, lanes: &Lanes<'b>, table: &Secret<'b>, makers: &Secret<'b>) -> Transfers<'b> {
-    let (builder, shape) = (table.builder(), &matching.shape);
+/// The parts of what a transfer reads of a trader, each with a word for every seat of the trader's old block.
+const SEAT_TAKEN: usize = 0;
+const SEAT_CHANGES: usize = 1;
+const PARTS: usize = 3;
+
+pub fn check<'b>(matching: &Matching, lanes: &Lanes<'b>, carry: &Secret<'b>, makers: &Secret<'b>) -> Transfers<'b> {
+    let (builder, shape) = (carry.builder(), &matching.shape);
     builder.stage("transfers");
     let (count, seats) = (shape.transfers as usize, shape.seats as usize);
 
-    let after = table.map(&[count, 2], Input::TransferTraderReads.entries())
+    // A trader's balance is put together from the parts of the old state, so that no verdict waits for the table.
+    let read = carry.map(&[PARTS, count, seats], Input::TransferSeatReads.entries()).wire();
+    let rest = carry.map(&[count, 2], Input::TransferTraderReads.entries())
         + makers.map(&[count, 2], Input::TransferMakerReads.entries())
         + builder.public(&[count, 2], Input::TransferAmounts.constant());
-    let low = Split::new(after.at(1, 0));
-    let verdicts = is_covered(&low, after.at(1, 1));
+    let [low, high] =
+        [0, 1].map(|limb| read.at(0, SEAT_TAKEN).dot(&read.at(0, SEAT_CHANGES + limb)) + rest.at(1, limb));
+    let low = Split::new(low);
+    let verdicts = is_covered(&low, high).wire();
 
     // The carry is taken whatever the verdict, or deposits would make the low limb grow without bound.
     let effects = Secret::stack(1, &[verdicts.clone(), low.rough(HIGH_BITS).wire()]);
@@ -56,6 +67,7 @@ pub fn check<'b>(matching: &Matching, lanes: &Lanes<'b>, table: &Secret<'b>, mak
 pub fn publish(matching: &Matching, sealed: &Sealed, places: &[usize], inputs: &mut Inputs) {
     let (shape, layout) = (&matching.shape, matching.layout());
     let seats = shape.seats as usize;
+    publish_reads(matching, sealed, inputs);
     for (at, transfer) in sealed.transfers.iter().enumerate() {
         let amounts = match transfer.holding {
             Holding::Cash => limbs(transfer.amount),
@@ -78,7 +90,6 @@ pub fn publish(matching: &Matching, sealed: &Sealed, places: &[usize], inputs: &
                         let to = (place / shape.block as usize * seats + seat) * layout.account + column;
                         add_effects(Input::TransferSeatWrites, to, 2 * (at * seats + seat));
                     }
-                    inputs.entry(Input::TransferTraderReads, moved, shape.row_of(place) * layout.account + column, 1);
                 }
                 Account::Maker(maker) => {
                     let word = usize::from(maker.0) * layout.account + column;
@@ -92,5 +103,31 @@ pub fn publish(matching: &Matching, sealed: &Sealed, places: &[usize], inputs: &
             Account::Maker(_) => Pick::NONE,
         };
         inputs.extend(Input::TransferPlaces, [place]);
+    }
+}
+
+/// Where the old state has each trader's balance.
+fn publish_reads(matching: &Matching, sealed: &Sealed, inputs: &mut Inputs) {
+    let (shape, layout) = (&matching.shape, matching.layout());
+    let (count, seats) = (shape.transfers as usize, shape.seats as usize);
+    let old_places = if sealed.transfers.is_empty() { Vec::new() } else { sealed.parent.places() };
+    let old_moves = layout.traders_moves(sealed.parent.moved()).map(|(trader, column, word)| ((trader, column), word));
+    let old_moves = BTreeMap::from_iter(old_moves);
+    for (trader, column, word) in layout.traders_moves(sealed.transfers.iter().map(|it| (it.account, it.holding))) {
+        let (place, at, limb) = (old_places[trader], word / 2, word % 2);
+        inputs.entry(Input::TransferTraderReads, word, layout.table + shape.row_of(place) * layout.account + column, 1);
+        if let Some(moved) = old_moves.get(&(trader, column)) {
+            inputs.entry(Input::TransferTraderReads, word, layout.moves + moved, 1);
+        }
+        for seat in 0..seats {
+            let change = layout.changes + (place / shape.block as usize * seats + seat) * layout.account + column;
+            let mut read =
+                |part: usize, from| inputs.entry(Input::TransferSeatReads, (part * count + at) * seats + seat, from, 1);
+            read(SEAT_CHANGES + limb, change);
+            // Every holding has a high limb.
+            if limb == 1 {
+                read(SEAT_TAKEN, place * seats + seat);
+            }
+        }
     }
 }

@@ -54,10 +54,10 @@ fn reads(gate: &Gate) -> impl Iterator<Item = TensorId> {
     gate.products.iter().flat_map(|product| [product.left, product.right]).chain(gate.linear)
 }
 
-/// The bits and units that a tensor depends on through no gate.
+/// The random tensors that a tensor depends on through no gate.
 fn randomness(circuit: &Circuit, id: TensorId) -> BTreeSet<TensorId> {
     match &circuit[id].source {
-        Source::Bits | Source::Units => [id].into(),
+        Source::Bits | Source::Words | Source::Units => [id].into(),
         Source::Inverses(units) => [*units].into(),
         Source::Monomials(left, right) => &randomness(circuit, *left) | &randomness(circuit, *right),
         Source::Sum(sum) => sum.terms.iter().flat_map(|(term, _)| randomness(circuit, *term)).collect(),
@@ -73,10 +73,14 @@ fn every_opening_is_the_first_use_of_a_full_width_mask_from_the_tape() {
     for (id, gate, own) in gates.iter().filter(|(_, gate, _)| gate.role == Role::Open) {
         let others = gates.iter().filter(|(other, earlier, _)| other != id && earlier.round <= gate.round);
         let fresh = others.fold(own.clone(), |fresh, (.., used)| &fresh - used);
-        let fresh: Vec<_> =
-            fresh.iter().map(|&id| (matches!(circuit[id].source, Source::Units), circuit[id].len)).collect();
-        let len = circuit[*id].len;
-        assert!(fresh == [(false, 31 * len)] || fresh == [(false, len), (true, len)], "in {}", circuit[*id].stage);
+        let (fresh, len) = (Vec::from_iter(fresh.iter().map(|&id| &circuit[id])), circuit[*id].len);
+        let lens = match fresh.iter().map(|tensor| &tensor.source).collect::<Vec<_>>()[..] {
+            [Source::Bits] => vec![31 * len],
+            [Source::Words] => vec![len],
+            [Source::Bits, Source::Units] => vec![len, len],
+            _ => panic!("no known mask in {}", circuit[*id].stage),
+        };
+        assert!(fresh.iter().map(|tensor| tensor.len).eq(lens), "in {}", circuit[*id].stage);
     }
 }
 
@@ -174,13 +178,14 @@ fn nothing_is_computed_and_then_left_unused() {
 }
 
 #[test]
-fn the_table_waits_for_nothing_but_the_previous_state() {
+fn the_table_has_ten_rounds_in_which_to_travel() {
     let circuit = for_peak(40_000, 120, 32, 500).circuit();
-    assert_eq!(circuit.gates().max_by_key(|&(id, _)| circuit[id].len).unwrap().1.round, 1);
+    let (table, gate) = circuit.gates().max_by_key(|&(id, _)| circuit[id].len).unwrap();
+    assert!(circuit[table].ready == 1 && gate.round >= 11);
 }
 
 #[test]
 fn the_full_size_run_has_not_grown() {
     let cost = for_peak(40_000, 120, 32, 500).circuit().cost();
-    assert!(cost.rounds <= 39 && cost.run_words < 4_100_000, "{cost:?}");
+    assert!(cost.rounds <= 37 && cost.run_words < 3_450_000 && cost.tape_words < 5_500_000, "{cost:?}");
 }

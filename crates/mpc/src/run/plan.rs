@@ -74,7 +74,7 @@ fn works(circuit: &Circuit) -> Vec<Work> {
     for tensor in &circuit.tensors {
         works.push(match &tensor.source {
             Source::Input | Source::Carry | Source::Gate(_) => Work::Unmask,
-            Source::Bits | Source::Units | Source::Inverses(_) | Source::Monomials(..) => Work::Negate,
+            Source::Bits | Source::Words | Source::Units | Source::Inverses(_) | Source::Monomials(..) => Work::Negate,
             Source::Sum(sum) => {
                 let parts_are_zero = sum.terms.iter().all(|(part, _)| works[part.0] == Work::Negate);
                 if tensor.early && sum.constants.is_empty() && parts_are_zero { Work::Negate } else { Work::Sum }

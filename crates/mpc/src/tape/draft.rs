@@ -64,7 +64,7 @@ impl<'a> Draft<'a> {
         let mut place = |t: usize| {
             let (tensor, mask) = (&circuit.tensors[t], Some((Label("mask", t as u64), 0)));
             match &tensor.source {
-                Source::Bits | Source::Units | Source::Monomials(..) => mask,
+                Source::Bits | Source::Words | Source::Units | Source::Monomials(..) => mask,
                 Source::Gate(gate) if gate.role == Role::Wire => mask,
                 Source::Gate(gate) if gate.role == Role::State => {
                     state_len += tensor.len;
@@ -88,7 +88,8 @@ impl<'a> Draft<'a> {
             (mask, extra)
         };
         let (masks, extras) = circuit.tensors.par_iter().enumerate().map(draw).unzip();
-        let settled = circuit.tensors.iter().map(|tensor| matches!(tensor.source, Source::Gate(_))).collect();
+        let settled =
+            circuit.tensors.iter().map(|tensor| matches!(tensor.source, Source::Words | Source::Gate(_))).collect();
         let mut draft = Self { circuit, masks, settled, extras };
         draft.derive();
         draft

@@ -46,7 +46,8 @@ pub(super) fn forge(
     };
     let (bits, units) =
         (values(|source| matches!(source, Source::Bits)), values(|source| matches!(source, Source::Units)));
-    let run = evaluate(circuit, public, input, carry, &mut TapeDice { bits, units, tamper });
+    let words = values(|source| matches!(source, Source::Words));
+    let run = evaluate(circuit, public, input, carry, &mut TapeDice { bits, words, units, tamper });
     let words = |id: TensorId| run.values[id.0].iter().zip(masks(id)).map(|(&value, mask)| value + mask);
     let rounds = circuit.gates_by_round().into_iter().map(|gates| Words::from_iter(gates.into_iter().flat_map(words)));
     RunWords::new(circuit, rounds.collect()).expect("the circuit's own lengths")
@@ -55,6 +56,7 @@ pub(super) fn forge(
 /// Throws what the tape holds.
 struct TapeDice<'a> {
     bits: std::vec::IntoIter<Word>,
+    words: std::vec::IntoIter<Word>,
     units: std::vec::IntoIter<Word>,
     tamper: Tamper<'a>,
 }
@@ -62,6 +64,10 @@ struct TapeDice<'a> {
 impl Dice for TapeDice<'_> {
     fn bit(&mut self) -> bool {
         self.bits.next() == Some(Word::ONE)
+    }
+
+    fn word(&mut self) -> Word {
+        self.words.next().unwrap_or(Word::ZERO)
     }
 
     fn unit(&mut self) -> Word {

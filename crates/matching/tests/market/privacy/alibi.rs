@@ -7,6 +7,7 @@
 //! | --- | --- |
 //! | a packet, or a masked word | its pad or mask |
 //! | a value that is opened under random bits | the bits. Negating a bit's word flips it, and keeps its square |
+//! | a value that is opened under a random word | that word |
 //! | a flag that is opened times a signed square | the sign, the square's root, and the root's partner |
 //! | a product of masks, opened under a random word | that word |
 //! | each node's share of those | the two words of its sharing of zero |
@@ -42,7 +43,7 @@ fn gaps<'a>(wanted: &'a [Word], got: &'a [Word]) -> impl Iterator<Item = Word> +
     wanted.iter().zip(got).map(|(&wanted, &got)| wanted - got)
 }
 
-/// Bits and units that were thrown beforehand, in the circuit's order.
+/// Random values that were thrown beforehand, in the circuit's order.
 struct Thrown(std::vec::IntoIter<Word>);
 
 impl Dice for Thrown {
@@ -50,18 +51,26 @@ impl Dice for Thrown {
         self.unit() == Word::ONE
     }
 
+    fn word(&mut self) -> Word {
+        self.unit()
+    }
+
     fn unit(&mut self) -> Word {
         self.0.next().unwrap()
     }
 }
 
+fn is_random(source: &Source) -> bool {
+    matches!(source, Source::Bits | Source::Words | Source::Units)
+}
+
 fn in_the_clear(circuit: &Circuit, played: &Played, inputs: &[Word], state: &[Word], dice: &[Vec<Word>]) -> Evaluation {
-    let thrown = circuit.tensors.iter().zip(dice).filter(|(it, _)| matches!(it.source, Source::Bits | Source::Units));
+    let thrown = circuit.tensors.iter().zip(dice).filter(|(it, _)| is_random(&it.source));
     let thrown = Vec::from_iter(thrown.flat_map(|(_, values)| values.clone()));
     evaluate(circuit, played.public.clone(), inputs, state, &mut Thrown(thrown.into_iter()))
 }
 
-/// A run on other inputs, with bits and units such that every open gate shows what it showed in the `real` one.
+/// A run on other inputs, with random values such that every open gate shows what it showed in the `real` one.
 fn with_same_openings(
     venue: &Venue,
     played: &Played,
@@ -74,9 +83,11 @@ fn with_same_openings(
         let (wanted, got) = (&real.values[gate], &in_the_clear(circuit, played, inputs, state, &dice).values[gate]);
         // A gadget throws its dice just before it opens anything.
         let latest = |test: fn(&Source) -> bool| (0..gate).rfind(|&it| test(&circuit.tensors[it].source)).unwrap();
-        let (bits, len) = (latest(|it| matches!(it, Source::Bits)), wanted.len());
+        let (last, bits, len) = (latest(is_random), latest(|it| matches!(it, Source::Bits)), wanted.len());
         for (at, (&wanted, &got)) in wanted.iter().zip(got).enumerate() {
-            if dice[bits].len() == 31 * len {
+            if matches!(circuit.tensors[last].source, Source::Words) {
+                dice[last][at] += wanted - got;
+            } else if dice[bits].len() == 31 * len {
                 let mask: Word = (0..31).map(|bit| dice[bits][bit * len + at] * Word::new(1 << bit)).sum();
                 let mask = (mask + wanted - got).as_canonical_u32();
                 (0..31).for_each(|bit| dice[bits][bit * len + at] = Word::new(mask >> bit & 1));
@@ -93,7 +104,7 @@ fn with_same_openings(
     in_the_clear(circuit, played, inputs, state, &dice)
 }
 
-/// Makes the tape hold the bits and units of `told`, and masks under which its values give the real words.
+/// Makes the tape hold the random values of `told`, and masks under which its values give the real words.
 fn move_masks(venue: &Venue, played: &Played, real: &Evaluation, told: &Evaluation) {
     let (tape, mut outcomes_before) = (tape_job(played.slot), BTreeMap::<usize, usize>::new());
     venue.shift(Stream::Random(tape, Label("state mask", 0)), 0, gaps(&real.state, &told.state));
@@ -112,6 +123,7 @@ fn move_masks(venue: &Venue, played: &Played, real: &Evaluation, told: &Evaluati
                 scale("mask", &|at| told[at] / real[at]);
                 scale("inverse", &|at| real[at] / told[at]);
             }
+            Source::Words => shift("mask", gaps(real, told).collect()),
             Source::Monomials(..) => shift("mask", gaps(told, real).collect()),
             Source::Gate(gate) => match gate.role {
                 Role::Wire => shift("mask", gaps(real, told).collect()),

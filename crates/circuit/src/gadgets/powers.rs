@@ -1,0 +1,97 @@
+//! Any function of a secret that has only a few possible values.
+//!
+//! On `n` values, a function is a polynomial `f` of degree below `n`. The secret is opened as `c = x + r`, for a random
+//! word `r` whose powers the tape holds. Then `f(x) = f(c - r)` is linear in those powers, and `c` gives the
+//! coefficients. That holds for every `r`. For an `x` that is none of the values, the result is some word.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use p3_field::{Field, PrimeCharacteristicRing};
+use qm_primitives::Word;
+
+use crate::maps::{Expansion, Row};
+use crate::{Quadratic, Secret};
+
+/// Some functions of one secret, as polynomials with the lowest power first.
+#[derive(Clone, Debug)]
+pub struct Functions(Vec<Vec<Word>>);
+
+impl Functions {
+    /// `function(which, x)` is given for each `which` below `count`, and each of the secret's `values`.
+    pub fn new(values: RangeInclusive<i64>, count: usize, function: impl Fn(usize, i64) -> i64) -> Self {
+        Self((0..count).map(|which| interpolate(values.clone(), |x| function(which, x))).collect())
+    }
+
+    fn degree(&self) -> usize {
+        self.0.iter().map(|polynomial| polynomial.len().saturating_sub(1)).max().unwrap_or(0)
+    }
+}
+
+/// For `x[row, column]`: each row's functions, as `[function, column]`. It takes one round, and is not early.
+pub fn look_up<'b>(x: impl Into<Quadratic<'b>>, by_row: &[Functions]) -> Secret<'b> {
+    let x = x.into();
+    let (builder, columns) = (x.builder(), x.shape()[1]);
+    let mask = builder.words(x.shape());
+    let gate = (x + &mask).open().tensor();
+
+    // Each layer doubles the highest power. A power's place is its layer and row, by its secret and exponent.
+    let mut layers = vec![mask];
+    let mut places: BTreeMap<_, _> = (0..by_row.len()).map(|of| ((of, 1), (0, of))).collect();
+    for done in (0..).map(|layer| 1 << layer).take_while(|&done| by_row.iter().any(|row| row.degree() > done)) {
+        let next = |(of, row): (usize, &Functions)| (done + 1..=row.degree().min(2 * done)).map(move |n| (of, n));
+        let powers: Vec<_> = by_row.iter().enumerate().flat_map(next).collect();
+        let factor = |exponent: &dyn Fn(usize) -> usize| {
+            let rows = powers.iter().map(|&(of, n)| places[&(of, exponent(n))]);
+            Secret::stack(0, &rows.map(|(layer, row)| layers[layer].at(0, row)).collect::<Vec<_>>())
+        };
+        let layer = factor(&|_| done).monomials(&factor(&|n| n - done));
+        places.extend(powers.iter().enumerate().map(|(row, &power)| (power, (layers.len(), row))));
+        layers.push(layer);
+    }
+
+    let functions = by_row.iter().enumerate().flat_map(|(of, row)| row.0.iter().map(move |f| (of, expand(f))));
+    let functions: Vec<_> = functions.collect();
+    let expansion = |row_of: &dyn Fn((usize, usize)) -> Option<usize>| {
+        let row = |(of, by_power): &(usize, Vec<Vec<Word>>)| {
+            let terms = by_power.iter().enumerate().filter_map(|(n, factor)| Some((row_of((*of, n))?, factor.clone())));
+            Row { opened: *of, terms: terms.collect() }
+        };
+        Expansion { gate, columns, rows: functions.iter().map(row).collect() }
+    };
+    let shape = [functions.len(), columns];
+    let mut sum = builder.public(&shape, expansion(&|(_, n)| (n == 0).then_some(0)));
+    for (index, layer) in layers.iter().enumerate() {
+        sum = sum + layer.map(&shape, expansion(&|power| places.get(&power).filter(|at| at.0 == index).map(|at| at.1)));
+    }
+    sum.reading(gate)
+}
+
+/// The polynomial of least degree with these values, by Newton's differences.
+fn interpolate(values: RangeInclusive<i64>, function: impl Fn(i64) -> i64) -> Vec<Word> {
+    let mut differences: Vec<_> = values.clone().map(|x| Word::from_i64(function(x))).collect();
+    let (mut polynomial, mut basis) = (Vec::new(), vec![Word::ONE]);
+    for (x, count) in values.zip(1..) {
+        if differences.iter().all(Word::is_zero) {
+            break;
+        }
+        polynomial.push(Word::ZERO);
+        polynomial.iter_mut().zip(&basis).for_each(|(sum, &word)| *sum += differences[0] * word);
+        let over = Word::new(count).inverse();
+        differences = differences.windows(2).map(|pair| (pair[1] - pair[0]) * over).collect();
+        basis.insert(0, Word::ZERO);
+        (1..basis.len()).for_each(|k| basis[k - 1] = basis[k - 1] - basis[k] * Word::from_i64(x));
+    }
+    polynomial
+}
+
+/// By power of `r`: its coefficient in `f(c - r)`, as a polynomial in `c`.
+fn expand(f: &[Word]) -> Vec<Vec<Word>> {
+    let mut by_power = vec![f.to_vec()];
+    for n in 1..f.len() {
+        let over = -Word::from_usize(n).inverse();
+        let derivative = by_power[n - 1].iter().zip(0..).skip(1).map(|(&word, k)| word * Word::new(k) * over);
+        by_power.push(derivative.collect());
+    }
+    by_power
+}
