@@ -27,8 +27,7 @@ one run of `two-down` refused nothing, and its slowest 1% was 3,976 ms. Next, in
 - A node keeps its bond if it gives up on jobs, keeps back its words, sends wrong shares under a right header, or lies on a tape whose making another stalls. No answer is
   wrong, and it loses its place in crews. Signing the hash of each payload would convict the third.
 - Checking a wrong tape message replays the making inside the validators, which holds up blocks. We did not time it at full size.
-- A tape's last opening is not kept for a full crew. Nine openings suffice against two corrupt nodes when all seven can prove, and may not otherwise.
-  A result that can never be proved stays in the backlog, and 31 stop the venue.
+- Three or four nodes stop trading after two to four proofs in a row have failed after their permits, as the openings that are left are kept for five.
 - Nobody can have a slashing undone. The simulator found one way in which all seven honest nodes were slashed, in 20,000 schedules. There may be others.
 
 ## Testing

@@ -146,7 +146,7 @@ impl Ledger {
         let (crew, tape) = if present.len() >= FULL_CREW && !stuck {
             (Crew { members: answering, mode: Mode::Vouched }, tape)
         } else {
-            let can_open = |item| if self.openings_left(item) > 0 { self.makers_of(item) } else { NodeSet::EMPTY };
+            let can_open = |item| if self.has_slack(item) { self.makers_of(item) } else { NodeSet::EMPTY };
             let provers = present & can_open(sheet.id) & parent.map_or(NodeSet::ALL, |(_, tape)| can_open(tape));
             match self.small_crew(record, provers) {
                 Ok((triple, tape)) => (Crew::whole(triple), tape),
@@ -164,7 +164,8 @@ impl Ledger {
 
     /// A triple that keeps failing gets one try in a slot, so it burns tapes no faster than trading would.
     fn small_crew(&self, record: &SlotRecord, provers: NodeSet) -> Result<(NodeSet, &StockItem), Refusal> {
-        let tape_for = |triple| self.tapes(record.epoch).find(|tape| tape.makers().covers(triple));
+        let tape_for =
+            |triple| self.tapes(record.epoch).find(|tape| tape.makers().covers(triple) && self.has_slack(tape.id));
         let may_try = |triple| !record.tried.contains(&Crew::whole(triple)) || self.state.crews.strikes(triple) <= 1;
         let triple = self.state.crews.triple(provers, |triple| may_try(triple) && tape_for(triple).is_some());
         let refusal = if record.tried.iter().any(|crew| crew.mode == Mode::Whole) {

@@ -6,7 +6,7 @@
 //! If a member says that a job was spoilt, the culprit is looked for. A spoilt making of a tape is **void**, and its
 //! seeds may be revealed. It never entered the stock, so no void tape is ever assigned, nor an assigned one voided. A
 //! sheet or a join is never void, as its seeds would strip the padding from live commitments. A spoilt run or proof
-//! gets an **inquiry**, once five nodes answer.
+//! gets an **inquiry**, once five nodes answer. So does a guarded job that had its permit, until it is salvaged.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -204,7 +204,13 @@ impl Ledger {
         match work.job.task {
             Task::Run(_) | Task::Prove(_) if self.is_urgent(&work) => run = self.abandon_attempt(&work),
             Task::Prove(slot) if said(|failure| *failure == Failure::WordsLost) => self.record_words_lost(slot),
-            Task::Inquire(failed) => self.count_failed_inquiry(failed),
+            Task::Inquire(failed) => {
+                let lost = self.salvaged_by(&work).filter(|_| said(|failure| *failure == Failure::WordsLost));
+                if let Some(Task::Prove(slot)) = lost.map(|proof| proof.job.task.clone()) {
+                    self.record_words_lost(slot);
+                }
+                self.count_failed_inquiry(failed);
+            }
             _ => {}
         }
         if matches!(work.job.task, Task::Prove(_)) {
@@ -231,7 +237,8 @@ impl Ledger {
     }
 
     pub(crate) fn remember_failure(&mut self, work: OpenJob, run: Option<JobId>) {
-        let failed = FailedJob { work, ended: self.state.time, spoilt: false, inquiries_left: 0, run };
+        let inquiries_left = work.guarded_permit().is_some().into();
+        let failed = FailedJob { work, ended: self.state.time, spoilt: false, inquiries_left, run };
         self.state.failed.insert(failed.work.job.id, failed);
     }
 
@@ -240,7 +247,9 @@ impl Ledger {
         let Some(failed) = self.state.failed.get_mut(&id).filter(|failed| !failed.spoilt) else { return };
         failed.spoilt = true;
         let job = &failed.work.job;
-        if has_room && job.crew.mode == Mode::Whole && matches!(job.task, Task::Run(_) | Task::Prove(_)) {
+        let is_replayable = job.crew.mode == Mode::Whole && matches!(job.task, Task::Run(_) | Task::Prove(_));
+        // A salvage is an inquiry too, and one that is over must not be made again.
+        if has_room && is_replayable && failed.work.guarded_permit().is_none() {
             failed.inquiries_left = INQUIRY_TRIES;
         }
         if let Some(run) = failed.run {
@@ -257,28 +266,37 @@ impl Ledger {
         }
         let Some(failed) = self.failed_jobs().find(|failed| failed.inquiries_left > 0) else { return };
         let (id, epoch) = (failed.work.job.id, failed.work.job.epoch);
-        let members = failed.work.attempt.as_ref().map_or(NodeSet::EMPTY, |it| self.present(epoch) & self.holders(it));
+        let members = self.present(epoch) & self.inquirers(&failed.work);
         if members.len() >= FULL_CREW {
             self.open_job(epoch, Task::Inquire(id), Crew { members, mode: Mode::Vouched });
         }
+    }
+
+    /// The nodes that have the keys to play a job again.
+    fn inquirers(&self, work: &OpenJob) -> NodeSet {
+        work.attempt.as_ref().map_or(self.members(work.job.epoch), |attempt| self.holders(attempt))
     }
 
     pub(crate) fn close_inquiry(&mut self, id: JobId) {
         self.state.failed.entry(id).and_modify(|failed| failed.inquiries_left = 0);
     }
 
-    fn count_failed_inquiry(&mut self, id: JobId) {
-        self.state.failed.entry(id).and_modify(|it| it.inquiries_left = it.inquiries_left.saturating_sub(1));
+    /// A salvage is given up only when a member has been ejected, as only that bounds the openings that are wasted.
+    pub(crate) fn count_failed_inquiry(&mut self, id: JobId) {
+        let is_intact = |it: &FailedJob| self.members(it.work.job.epoch).covers(it.work.job.crew.members);
+        if !self.failed_job(id).is_some_and(|failed| failed.awaits_salvage() && is_intact(failed)) {
+            self.state.failed.entry(id).and_modify(|it| it.inquiries_left = it.inquiries_left.saturating_sub(1));
+        }
     }
 
     pub(crate) fn prune_failures(&mut self) {
         for id in Vec::from_iter(self.state.failed.keys().copied()) {
             let Some(failed) = self.failed_job(id) else { continue };
             let (job, memory) = (&failed.work.job, if failed.is_void() { PATIENCE_TOLERANCES } else { 1 });
-            let members = failed.work.attempt.as_ref().map_or(NodeSet::EMPTY, |attempt| self.holders(attempt));
             let convicted =
                 job.crew.members.iter().any(|it| self.bond_of(job.epoch, it).is_some_and(|it| it.left == 0));
-            if failed.inquiries_left > 0 && (convicted || members.len() < FULL_CREW) {
+            let is_moot = if failed.awaits_salvage() { !self.is_wanted(job) } else { convicted };
+            if failed.inquiries_left > 0 && (is_moot || self.inquirers(&failed.work).len() < FULL_CREW) {
                 self.close_inquiry(id);
             } else if failed.inquiries_left == 0 && self.since(failed.ended) >= self.tolerance() * memory {
                 self.state.failed.remove(&id);

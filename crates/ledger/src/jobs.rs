@@ -1,8 +1,7 @@
-//! Jobs: opening them, what their members report, and the permits that count openings of commitments.
+//! Jobs: opening them, and what their members report.
 //!
-//! A permit is given only when the whole crew asks for it on one transcript, so no two nodes can use up a commitment's
-//! padding. A product is taken when the whole crew reports the same, or five of them do, so an honest node is always
-//! among those who vouch for it.
+//! A product is taken when the whole crew reports the same, or five of them do, so an honest node is always among
+//! those who vouch for it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,7 +12,6 @@ use qm_primitives::{Digest, FULL_CREW, NodeId, NodeSet, Time};
 use qm_protocol::{Epoch, Failure, Job, Product, SlotResult, Task};
 
 use crate::rejection::{Checked, early_if, obsolete_if, valid_if};
-use crate::stock::RESERVED_OPENINGS;
 use crate::{Attempt, Ledger, ProofRoots, Rejection};
 
 /// A job, all that it starts from, and what its crew has said so far.
@@ -29,6 +27,8 @@ pub struct OpenJob {
     pub result: Option<Arc<SlotResult>>,
     /// For a proof: the commitments as they stood when it was opened.
     pub roots: Option<Arc<ProofRoots>>,
+    /// Whether its crew must make sure, before it asks for a permit, that an inquiry could finish the job.
+    pub guarded: bool,
     /// The transcript on which each member has asked for a permit.
     pub asked: BTreeMap<NodeId, Digest>,
     /// The transcript on which its crew may open columns, and since when.
@@ -95,6 +95,7 @@ impl Ledger {
             attempt: None,
             result: None,
             roots: None,
+            guarded: false,
             asked: BTreeMap::new(),
             permit: None,
             done: BTreeMap::new(),
@@ -127,31 +128,15 @@ impl Ledger {
         }
     }
 
-    /// Gives each permit that a whole crew has asked for, and counts it against every commitment that it opens.
-    pub(crate) fn grant_permits(&mut self) {
-        let waiting = self.jobs().filter(|work| work.permit.is_none());
-        for (id, transcript) in
-            Vec::from_iter(waiting.filter_map(|work| Some((work.job.id, work.agreed_transcript()?))))
-        {
-            let opened = self.job(id).map(commitments_opened).unwrap_or_default();
-            if opened.iter().all(|&item| self.may_open(item)) {
-                opened.iter().for_each(|&item| self.count_opening(item));
-                self.state.jobs.entry(id).and_modify(|work| work.permit = Some((transcript, self.state.time)));
-            }
-        }
-    }
-
-    /// A commitment's reserved openings go one at a time, so that one bad crew costs it only one of them.
-    fn may_open(&self, item: JobId) -> bool {
-        let left = self.openings_left(item);
-        let being_opened = || self.jobs().any(|work| work.permit.is_some() && commitments_opened(work).contains(&item));
-        left >= RESERVED_OPENINGS || (left > 0 && !being_opened())
-    }
-
     pub(crate) fn check_done(&self, epoch: Epoch, node: NodeId, id: JobId, product: &Product) -> Checked {
         let work = self.job_awaiting(epoch, node, id)?;
         early_if(opens_columns(&work.job.task) && work.permit.is_none(), "that job has no permit")?;
+        let salvaged = self.salvaged_by(work).filter(|_| *product != Product::Nothing);
+        let work = salvaged.unwrap_or(work);
         match (&work.job.task, product) {
+            (_, Product::Exposed(nodes)) if salvaged.is_some() => {
+                valid_if(!nodes.is_empty() && work.job.crew.members.covers(*nodes), "only members can be exposed")
+            }
             (Task::MakeTape(_) | Task::MakeSheet(..) | Task::Join(_), Product::Stock { words, roots, .. }) => {
                 self.check_stock(&work.job, words, roots)
             }
@@ -173,13 +158,24 @@ impl Ledger {
     /// Takes the product of a job that has one.
     pub(crate) fn finish(&mut self, id: JobId) {
         let Some(work) = self.close_job(id) else { return };
-        match (&work.job.task, work.product()) {
-            (_, Some((Product::Stock { words, roots, proof }, _))) => {
-                self.record_stock(&work.job, *words, roots, *proof)
+        let Some((product, _)) = work.product() else { return };
+        let salvaged = self.salvaged_by(&work).cloned();
+        let played = salvaged.as_ref().unwrap_or(&work);
+        match product {
+            Product::Stock { words, roots, proof } => self.record_stock(&played.job, *words, roots, *proof),
+            Product::Proof { commitments, proof, .. } => {
+                self.count_served(played);
+                self.record_proof(played, *commitments, *proof);
             }
-            (_, Some((Product::Proof { commitments, proof, .. }, _))) => self.record_proof(&work, *commitments, *proof),
-            (Task::Rerun(slot), _) => self.record_rerun(*slot),
-            (Task::Inquire(failed), _) => self.close_inquiry(*failed),
+            Product::Exposed(nodes) => self.eject_exposed(played.job.epoch, *nodes),
+            Product::Nothing => {}
+        }
+        match work.job.task {
+            Task::Rerun(slot) => self.record_rerun(slot),
+            Task::Inquire(failed) if salvaged.is_some() && *product == Product::Nothing => {
+                self.count_failed_inquiry(failed);
+            }
+            Task::Inquire(failed) => self.close_inquiry(failed),
             _ => {}
         }
     }
@@ -193,13 +189,4 @@ impl Ledger {
 
 fn opens_columns(task: &Task) -> bool {
     matches!(task, Task::MakeTape(_) | Task::MakeSheet(..) | Task::Join(_) | Task::Prove(_))
-}
-
-/// A making opens only what it makes, and that is counted when it enters the stock.
-fn commitments_opened(work: &OpenJob) -> Vec<JobId> {
-    match (&work.job.task, &work.attempt) {
-        (Task::Join(item), _) => vec![*item],
-        (Task::Prove(_), Some(attempt)) => attempt.stock().collect(),
-        _ => Vec::new(),
-    }
 }

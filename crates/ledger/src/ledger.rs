@@ -173,6 +173,7 @@ impl Ledger {
         self.advance_slots();
         self.open_proofs();
         self.open_stock_jobs();
+        self.guard_new_jobs();
         self.open_inquiry();
     }
 

@@ -22,6 +22,7 @@ mod ledger;
 #[cfg(test)]
 mod models;
 mod notices;
+mod openings;
 mod proofs;
 mod quotes;
 mod rejection;

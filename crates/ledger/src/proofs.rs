@@ -60,6 +60,12 @@ impl Ledger {
         attempt.stock().fold(self.holders(attempt), |provers, item| provers & self.makers_of(item))
     }
 
+    /// Whether every triple that could prove an attempt now has been at fault, if there is one at all.
+    pub(crate) fn lacks_provers(&self, attempt: &Attempt) -> bool {
+        let provers = self.provers(attempt) & self.answering(attempt.epoch);
+        provers.subsets(SMALL_CREW).all(|triple| self.state.crews.strikes(triple) > 0)
+    }
+
     pub(crate) fn open_proofs(&mut self) {
         let unproved = self.slots().filter(|record| record.is_settled() && record.proof.is_none());
         for slot in Vec::from_iter(unproved.map(|record| record.slot)) {
@@ -69,7 +75,8 @@ impl Ledger {
                 return;
             }
             let Some(attempt) = self.slot(slot).and_then(|record| record.attempt.as_ref()) else { continue };
-            if busy.contains(&slot) || attempt.stock().any(|item| self.openings_left(item) == 0) {
+            let needs_rerun = self.slot(slot).is_some_and(|record| record.words_lost);
+            if busy.contains(&slot) || !(needs_rerun || attempt.stock().all(|item| self.can_be_opened(item))) {
                 continue;
             }
             let provers = self.provers(attempt) & self.answering(attempt.epoch);

@@ -26,7 +26,7 @@ const MAX_MAKING: usize = 8;
 const MAX_MAKING_PER_SLOT: usize = 3;
 const STRAINED_BACKLOG: usize = 4;
 const MAX_JOINING: usize = 2;
-/// A join in the background leaves this many openings: two for proofs, and four for those that two nodes can spoil.
+/// A join in the background leaves this many openings, which is the largest reserve that a commitment can have.
 pub(crate) const RESERVED_OPENINGS: usize = 6;
 
 /// A tape or a sheet that has been made and proved.
@@ -48,6 +48,8 @@ pub struct StockItem {
     pub makings: Vec<Making>,
     /// How many times its columns have been opened, or permitted to be.
     pub openings: u8,
+    /// How many recorded slot proofs have opened it.
+    pub(crate) served: u8,
     /// For a tape, the one attempt that it serves.
     pub assigned: Option<JobId>,
     /// For a tape, the commitment to the state under its masks, once a proof has named it.
@@ -103,14 +105,6 @@ impl Ledger {
 
     pub(crate) fn makers_of(&self, item: JobId) -> NodeSet {
         self.stock_item(item).map_or(NodeSet::EMPTY, StockItem::makers)
-    }
-
-    pub(crate) fn openings_left(&self, item: JobId) -> usize {
-        self.stock_item(item).map_or(0, |it| self.venue.genesis.proof.openings().saturating_sub(it.openings.into()))
-    }
-
-    pub(crate) fn count_opening(&mut self, item: JobId) {
-        self.state.stock.entry(item).and_modify(|item| item.openings += 1);
     }
 
     pub(crate) fn tape_is_coming(&self, epoch: Epoch) -> bool {
@@ -201,12 +195,12 @@ impl Ledger {
         let can_join = |id: JobId, reserve: usize| {
             let lacking = |it: &StockItem| !it.makers().covers(crew) && (it.makers() & crew).len() >= SMALL_CREW;
             let item = self.stock_item(id).filter(|item| item.epoch == epoch && lacking(item));
-            item.is_some() && !joining.contains(&id) && self.openings_left(id) > reserve
+            item.is_some() && !joining.contains(&id) && self.can_be_opened(id) && self.openings_left(id) > reserve
         };
         let unproved = self.slots().filter(|record| record.is_settled() && record.proof.is_none());
         let attempts = unproved.filter_map(|record| record.attempt.as_deref());
-        let blocked = attempts.filter(|it| (self.provers(it) & self.answering(it.epoch)).len() < SMALL_CREW);
-        let needed = blocked.flat_map(|attempt| attempt.stock()).find(|&id| can_join(id, 2));
+        let blocked = attempts.filter(|it| self.lacks_provers(it));
+        let needed = blocked.flat_map(|attempt| attempt.stock()).find(|&id| can_join(id, self.proofs_to_serve(id)));
         let is_unused =
             |item: &&StockItem| item.assigned.is_none() && item.sheet_of.is_none_or(|it| it >= self.state.next_seal);
         let mut useful = self
@@ -248,6 +242,7 @@ impl Ledger {
                     roots: roots.clone(),
                     makings: vec![making],
                     openings: 1,
+                    served: 0,
                     assigned: None,
                     state_root: None,
                 };

@@ -37,6 +37,8 @@ pub struct Stage {
     pub up: NodeSet,
     /// A whole crew with any of these in it reports its job spoilt: a proof after its permit, as late as can be.
     pub spoilers: NodeSet,
+    /// An inquiry exposes these, and so salvages no job that they were in.
+    pub miscommitters: NodeSet,
     /// Nobody works on the jobs that this picks.
     pub hold: fn(&Job) -> bool,
     /// The traders below this send packets.
@@ -79,6 +81,7 @@ impl Stage {
             now: Time(1_000_000_000),
             up: NodeSet::ALL,
             spoilers: NodeSet::EMPTY,
+            miscommitters: NodeSet::EMPTY,
             hold: |_| false,
             covered: true,
             keys: BTreeMap::new(),
@@ -235,6 +238,10 @@ impl Stage {
 
     /// What a crew reports when it finishes any job but a run. Its proof is just the job's encoded id.
     pub fn product(&self, work: &OpenJob) -> Product {
+        if let Some(salvaged) = self.ledger.salvaged_by(work) {
+            let exposed = salvaged.job.crew.members & self.miscommitters;
+            return if exposed.is_empty() { self.product(salvaged) } else { Product::Exposed(exposed) };
+        }
         let (name, crew) = (|id| Digest::of("staged", &id), work.job.crew.members);
         let proof = proof_digest(&encode(&work.job.id));
         let stock = |id, makers| Product::Stock { words: name(id), roots: Roots::placeholder(name(id), makers), proof };
@@ -278,7 +285,7 @@ impl Stage {
         match task {
             Task::Run(_) => None,
             _ if crew.mode == Mode::Whole && !self.up.covers(crew.members) => None,
-            Task::Rerun(_) | Task::Inquire(_) => Some(Says::Done(id, Product::Nothing)),
+            Task::Rerun(_) | Task::Inquire(_) => Some(Says::Done(id, self.product(work))),
             _ if !work.asked.contains_key(&node) => Some(Says::AskPermit(id, Digest::default())),
             _ if work.permit.is_none() => None,
             _ if spoilt => (!self.spoilers.contains(node) || self.spoilers.covers(crew.members))

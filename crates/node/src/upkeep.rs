@@ -33,6 +33,9 @@ pub(crate) fn prune(cx: &mut Context, store: &mut Store) {
         let tape = JobId(label.number);
         match label.kind {
             Kind::State => runs.contains(&tape) || states.contains(&tape),
+            Kind::Record => {
+                ledger.job(JobId(label.number)).is_some() || ledger.failed_job(JobId(label.number)).is_some()
+            }
             Kind::Words => runs.contains(&tape),
             Kind::Tape => {
                 let is_being_made = ledger.job(tape).is_some_and(|work| matches!(work.job.task, Task::MakeTape(_)));

@@ -117,6 +117,26 @@ impl Block {
         }
     }
 
+    /// The salts of the columns at `queries`.
+    pub fn salts_at(&self, queries: &[usize]) -> impl Iterator<Item = Word> {
+        queries.iter().flat_map(|&query| self.salt(query)).copied()
+    }
+
+    /// The columns at `queries`, one after another.
+    pub fn columns(&self, params: &Params, queries: &[usize]) -> Words {
+        let code = Code::of_length(params.columns());
+        let (rows, wanted) = (0..self.shape(params).rows(), code.queries(queries));
+        let rows = rows.into_par_iter().with_min_len(4 * rows_a_task(params)).map_init(
+            || Room::new(params),
+            |room, row| {
+                self.read_row(params, row, &mut room.coefficients);
+                code.columns(&room.coefficients, &wanted, &mut room.values)
+            },
+        );
+        let rows: Vec<_> = rows.collect();
+        (0..queries.len()).flat_map(|i| rows.iter().map(move |row| row[i])).collect()
+    }
+
     /// A commitment that has no true root, and cannot be opened.
     pub fn without_tree(self) -> Commitment {
         Commitment { block: self, subtrees: Vec::new() }
@@ -161,24 +181,15 @@ impl Commitment {
 
     /// Shows the columns at `queries`.
     pub fn open(&self, params: &Params, queries: &[usize]) -> Opening {
-        let (block, code) = (&self.block, Code::of_length(params.columns()));
-        let (rows, wanted) = (0..block.shape(params).rows(), code.queries(queries));
-        let rows = rows.into_par_iter().with_min_len(4 * rows_a_task(params)).map_init(
-            || Room::new(params),
-            |room, row| {
-                block.read_row(params, row, &mut room.coefficients);
-                code.columns(&room.coefficients, &wanted, &mut room.values)
-            },
-        );
-        let rows: Vec<_> = rows.collect();
-        let column = |i: usize| rows.iter().map(move |row| row[i]);
+        let paths = self.unsalted_paths(params, queries).salted(self.block.salts_at(queries).collect());
+        Opening { columns: self.block.columns(params, queries), paths }
+    }
+
+    /// The paths to `queries`, which say nothing about any column.
+    pub fn unsalted_paths(&self, params: &Params, queries: &[usize]) -> Paths {
         let leaves = subtree_leaves(params);
-        let paths = Paths {
-            cap: self.cap(),
-            salts: queries.iter().flat_map(|&query| block.salt(query)).copied().collect(),
-            below: queries.iter().map(|query| self.subtrees[query / leaves].path(query % leaves)).collect(),
-        };
-        Opening { columns: (0..queries.len()).flat_map(column).collect(), paths }
+        let below = queries.iter().map(|query| self.subtrees[query / leaves].path(query % leaves)).collect();
+        Paths { cap: self.cap(), salts: Words::default(), below }
     }
 }
 
@@ -202,6 +213,10 @@ impl Opening {
 }
 
 impl Paths {
+    pub fn salted(self, salts: Words) -> Self {
+        Self { salts, ..self }
+    }
+
     /// Whether `columns` are those at `queries` in the block with this root and shape.
     pub fn show(&self, params: &Params, root: &Digest, shape: Shape, queries: &[usize], columns: &[Word]) -> bool {
         let (leaves, rows, salt) = (subtree_leaves(params), shape.rows(), shape.salt());

@@ -14,7 +14,7 @@ const SECURE_BITS: f64 = 100.0;
 /// A tape is opened by its own proof, by its slot's, and by the next slot's.
 const FEWEST_OPENINGS: u8 = 3;
 
-/// Those three, two joins, and the four proofs that two corrupt nodes can spoil before a clean triple is found.
+/// Those three, two joins, two that corrupt nodes can waste, and two to spare, which triples may risk.
 const OPENINGS: u8 = FEWEST_OPENINGS + 2 + 4;
 
 /// A little under the logarithm of the number of challenges.

@@ -64,7 +64,7 @@ pub enum Task {
     Rerun(Slot),
     /// Prove a run.
     Prove(Slot),
-    /// Find who spoilt a failed job.
+    /// Find who spoilt a failed job, or finish a guarded one that had its permit.
     Inquire(JobId),
 }
 
@@ -114,6 +114,8 @@ pub enum Product {
     },
     /// A rerun or an inquiry has run its course.
     Nothing,
+    /// An inquiry has found that these members of a guarded job committed to something wrong.
+    Exposed(NodeSet),
 }
 
 /// The hash that the ledger knows a proof by, and that it is fetched by.

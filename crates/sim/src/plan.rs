@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use qm_market::Slot;
 use qm_primitives::{NodeId, NodeSet};
+use qm_proof::Params;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -18,6 +19,9 @@ pub(crate) const SLOT_MS: u64 = 1000;
 
 /// As in a real venue, a run then has rounds of both kinds.
 const STRIPED_FROM_WORDS: usize = 64;
+
+/// The making, and the reserve of a tape that five nodes have made.
+const FEWEST_SAFE_OPENINGS: u8 = 7;
 
 /// All that decides a run.
 #[derive(Clone, Debug)]
@@ -46,6 +50,8 @@ pub struct Plan {
     pub sliced_tapes: bool,
     /// The shortest round that nodes send in stripes. The tiny market has none of the usual length.
     pub striped_from_words: usize,
+    /// How many times a commitment may be opened. With few, proofs are soon guarded.
+    pub openings: u8,
     /// A planted bug: a process that starts again draws the same random numbers as before.
     pub stale_entropy: bool,
     /// In any order. Those of one role must not overlap.
@@ -129,6 +135,7 @@ impl Plan {
             catch_all: false,
             sliced_tapes: false,
             striped_from_words: STRIPED_FROM_WORDS,
+            openings: Params::toy().openings,
             stale_entropy: false,
             faults: Vec::new(),
         }
@@ -146,6 +153,9 @@ impl Plan {
     pub fn drawn(seed: u64) -> Self {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed ^ 0x706c_616e);
         let mut plan = Self { stock_slots: rng.random_range(3..8), ..Self::calm(seed, 12) };
+        if seed % 4 == 3 {
+            plan.openings = FEWEST_SAFE_OPENINGS;
+        }
         let mut nodes: Vec<_> = NodeId::all().collect();
         nodes.shuffle(rng);
         let (unlucky, others) = nodes.split_at(2);

@@ -1,6 +1,6 @@
 //! What came of a run.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use qm_audit::{Clerk, Dossier};
@@ -50,6 +50,8 @@ pub struct Record {
     pub finished_in: BTreeMap<Slot, Slot>,
     /// The slot in which each tape's making was opened, and whether it stalled with nobody saying that it was spoilt.
     pub makings: BTreeMap<JobId, (Slot, bool)>,
+    /// The guarded jobs that failed after their permits.
+    pub salvages: BTreeSet<JobId>,
     /// How many stripes with any words in them nodes sent.
     pub stripes: usize,
     /// How many demands the ledger took.
@@ -77,6 +79,7 @@ impl Record {
             provers: BTreeMap::new(),
             finished_in: BTreeMap::new(),
             makings: BTreeMap::new(),
+            salvages: BTreeSet::new(),
             stripes: 0,
             demands: 0,
             replays: 0,
@@ -106,6 +109,7 @@ impl Record {
             *provers = *provers | job.crew.members;
         }
         self.note_makings();
+        self.salvages.extend(self.ledger.failed_jobs().filter(|it| it.awaits_salvage()).map(|it| it.work.job.id));
         for bulletin in header.bulletins {
             match bulletin {
                 Bulletin::Verdict(slot, verdict) => {

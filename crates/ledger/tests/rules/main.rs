@@ -7,6 +7,7 @@ mod attempts;
 mod epochs;
 mod evidence;
 mod follower;
+mod openings;
 mod proofs;
 mod silence;
 mod stock;

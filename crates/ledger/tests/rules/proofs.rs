@@ -86,7 +86,7 @@ fn no_two_nodes_can_keep_a_result_unproved(start: impl Fn() -> Stage) {
         stage.hold = |job| is_proof(&job.task);
         stage.slots(3);
         stage.spoilers = spoilers;
-        stage.hold = |job| !is_proof(&job.task) && !is_run(&job.task);
+        stage.hold = |job| Task::commits_to_stock(job.id);
         while stage.ledger.next_seal() < end {
             stage.step();
             assert!(stage.ledger.stock().all(|item| item.openings <= budget));
@@ -94,16 +94,6 @@ fn no_two_nodes_can_keep_a_result_unproved(start: impl Fn() -> Stage) {
         stage.slots(0);
         assert_eq!(stage.ledger.backlog(), 0, "{spoilers:?}");
     }
-}
-
-#[test]
-fn a_commitment_whose_padding_is_used_up_is_never_opened_again() {
-    let mut stage = Stage::opened();
-    stage.spoilers = nodes(0..5);
-    stage.hold = |job| !is_proof(&job.task) && !is_run(&job.task);
-    let tape = next_job(&mut stage, is_proof).attempt.unwrap().tape;
-    stage.slots(8);
-    assert_eq!(stage.ledger.stock_item(tape).unwrap().openings, stage.venue.genesis.proof.openings);
 }
 
 #[test]
@@ -168,6 +158,11 @@ fn no_two_nodes_can_keep_a_result_unproved_when_proofs_are_shared_out() {
 /// Plays out the proofs of `slots`, spoilt ones first. The bits of `turns` choose between two such.
 fn spoil_in_turn(stage: &mut Stage, slots: &[Slot], spoilers: NodeSet, turns: u32) {
     for turn in 0..16 {
+        let inquiry = |stage: &Stage| stage.ledger.jobs().find(|it| matches!(it.job.task, Task::Inquire(_))).cloned();
+        while let Some(work) = inquiry(stage) {
+            let done = |node| stage.says(FIRST, node, Says::Done(work.job.id, stage.product(&work)));
+            stage.block(work.job.crew.members.iter().map(done).collect());
+        }
         let open = stage.ledger.jobs().filter(|it| is_proof(&it.job.task) && slots.contains(&it.job.slot));
         let (clean, spoilt): (Vec<_>, Vec<_>) =
             open.cloned().partition(|it| (it.job.crew.members & spoilers).is_empty());

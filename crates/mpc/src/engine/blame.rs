@@ -7,7 +7,7 @@ use super::{Header, Kind, Mode, Part, Payload};
 use crate::{Demand, Evidence, WrongShare};
 
 /// Longer announcements are left out of a record, or a liar could make it too long to send.
-const RECORDED_BYTES: usize = 1 << 14;
+const RECORDED_BYTES: usize = 1 << 19;
 
 impl Exchange {
     /// Checks the signatures of `nodes` in a round, and gives those that are good. A header with a bad one is

@@ -14,6 +14,8 @@ use super::{Crew, Fault, Header, JobId, Kind, Message, Mode, Part, Payload, Setu
 use crate::Evidence;
 
 pub(super) const MAX_ROUNDS: u32 = 1024;
+/// The one round of an inquiry that its failed crew never had. No program gets this far by itself.
+pub(super) const SALVAGE_ROUND: u32 = MAX_ROUNDS - 1;
 /// 16 million words in one round. Six such headers are under 1 MB, and so is any wrong-share evidence.
 pub(super) const MAX_CHUNKS: usize = 4096;
 /// What one member may have stored for rounds that this node has not reached, over a whole job. Anything more is

@@ -7,7 +7,7 @@ use std::task::Poll;
 use borsh::BorshSerialize;
 use qm_primitives::{Digest, FULL_CREW, NodeId, SMALL_CREW, Signed, Statement, Word, Words};
 
-use super::exchange::{Exchange, MAX_CHUNKS, MAX_ROUNDS, Shared, after_opening};
+use super::exchange::{Exchange, MAX_CHUNKS, SALVAGE_ROUND, Shared, after_opening};
 use super::products::{self, Slices};
 use super::{Committee, Crew, Fault, Header, JobId, Kind, Mode, Opening, Part, Payload, Setup};
 use super::{hash_bytes, hash_chunks};
@@ -83,6 +83,11 @@ impl Link {
     /// Whether what this node announces is ignored: in a replay, and in an inquiry.
     pub fn announcements_are_fixed(&self) -> bool {
         self.setup.inquiry.is_some() || self.shared.lock().replayed.is_some()
+    }
+
+    /// See [`Setup::guarded`]. In an inquiry, it is whether the job that failed was.
+    pub fn is_guarded(&self) -> bool {
+        self.setup.guarded
     }
 
     /// Signs with this node's identity key.
@@ -184,6 +189,19 @@ impl Link {
         self.wait(|exchange| (exchange.permit == exchange.wanted_permit).then_some(Ok(()))).await
     }
 
+    /// In an inquiry, takes the place of [`Link::permit`] and of all that follows it: opens the `shares` that the
+    /// failed crew was permitted to show. It stops unless the ledger counted an opening for this very transcript.
+    pub async fn salvage(&mut self, shares: Vec<Word>) -> Result<Opening, Fault> {
+        self.confirm().await?;
+        if self.setup.inquiry.as_ref().and_then(|failed| failed.permit) != Some(self.transcript()) {
+            return Err(Fault::Stopped);
+        }
+        let shares = self.told(shares);
+        self.shared.lock().next_round = SALVAGE_ROUND;
+        self.shared.lock().post(Kind::Shares, hash_chunks(&shares), Payload::Words(shares.into()))?;
+        self.wait(Exchange::try_open).await
+    }
+
     pub(super) fn check_crew(&self) -> Result<(), Fault> {
         let Setup { crew, me, inquiry, .. } = &*self.setup;
         let fewest = if crew.mode == Mode::Vouched { FULL_CREW } else { SMALL_CREW };
@@ -199,7 +217,8 @@ impl Link {
 
     /// In a whole crew, has every member sign the transcript.
     async fn agree(&mut self, kind: Kind) -> Result<(), Fault> {
-        if self.crew().mode == Mode::Whole {
+        let is_salvaged = self.shared.lock().next_round > SALVAGE_ROUND;
+        if self.crew().mode == Mode::Whole && !is_salvaged {
             self.shared.lock().post(kind, Vec::new(), Payload::None)?;
             self.wait(Exchange::try_gather).await?;
         }
@@ -207,7 +226,7 @@ impl Link {
     }
 
     async fn send(&mut self, kind: Kind, hashes: Vec<Digest>, payload: Payload) -> Result<(), Fault> {
-        if hashes.len() > MAX_CHUNKS || self.shared.lock().next_round + 2 >= MAX_ROUNDS {
+        if hashes.len() > MAX_CHUNKS || self.shared.lock().next_round + 4 >= SALVAGE_ROUND {
             return Err(Fault::Unfit("the job is too large"));
         }
         self.shared.lock().promise(kind, &hashes);

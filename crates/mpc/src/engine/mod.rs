@@ -11,7 +11,8 @@
 //! - A [`Mode::Vouched`] crew uses a word only when five headers fit. Three of those are honest, so it is right.
 //!   Three members' having gone on from the word can stand for the fifth.
 //! - A [`Mode::Whole`] crew sends nothing until every member has signed that it is ready on the same transcript.
-//! - An [`Inquiry`] sends a share only if the whole failed crew signed for the transcript that it follows from.
+//! - An [`Inquiry`] sends a share only if the whole failed crew signed for the transcript that it follows from, or
+//!   to [salvage](Link::salvage) an opening of columns that the ledger has counted.
 //!
 //! **Signatures.** Links are authenticated, so a header that comes from its author is a vouch whether or not its
 //! signature is good. A vouched crew therefore checks a signature only when it needs the header as evidence. A whole
@@ -41,6 +42,9 @@ pub enum Fault {
     /// At least one of these members sent something wrong.
     #[error("one of {0:?} sent something wrong")]
     Spoilt(NodeSet),
+    /// An inquiry has opened the true columns, and they are not what these members of the failed crew committed to.
+    #[error("{0:?} committed to something wrong")]
+    Exposed(NodeSet),
     /// A random word was zero. It happens to about one honest making in a thousand at full size, and a liar can feign it.
     #[error("a random word was zero")]
     Unlucky,

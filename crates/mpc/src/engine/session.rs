@@ -31,6 +31,8 @@ pub struct Setup {
     pub patience: Patience,
     /// The shortest round that this node sends in stripes. Members need not agree on it.
     pub striped_from_words: usize,
+    /// Whether the program is to make sure, before it asks for a permit, that an inquiry could finish it.
+    pub guarded: bool,
     /// Set if the job looks into another. Its crew must then be vouched.
     pub inquiry: Option<Inquiry>,
 }
@@ -39,7 +41,7 @@ impl Setup {
     /// An ordinary job, with the usual patience.
     pub fn new(committee: Arc<Committee>, me: NodeId, key: SigningKey, job: JobId, crew: Crew) -> Self {
         let (patience, striped_from_words) = (Patience::default(), STRIPED_FROM_WORDS);
-        Self { committee, me, key, job, crew, patience, striped_from_words, inquiry: None }
+        Self { committee, me, key, job, crew, patience, striped_from_words, guarded: false, inquiry: None }
     }
 }
 
@@ -52,6 +54,8 @@ pub struct Inquiry {
     pub crew: Crew,
     /// This node's [`Session::record`] of it. Empty if it was not a member.
     pub record: Vec<Part>,
+    /// The transcript on which it was permitted to open columns, if it was guarded.
+    pub permit: Option<Digest>,
 }
 
 /// When a session asks for what has not come. Both should be longer than any wait in a healthy job, so that every
@@ -149,6 +153,11 @@ impl<T> Session<T> {
     pub fn wants_permit(&self) -> Option<Digest> {
         let exchange = self.shared.lock();
         exchange.wanted_permit.filter(|_| self.program.is_some() && exchange.permit != exchange.wanted_permit)
+    }
+
+    /// See [`Setup::guarded`].
+    pub fn is_guarded(&self) -> bool {
+        self.shared.lock().setup.guarded
     }
 
     /// Says that the ledger has counted an opening for this transcript.

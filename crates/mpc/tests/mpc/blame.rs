@@ -231,7 +231,12 @@ fn a_liar_in_a_triple_cannot_split_it_onto_two_transcripts() {
 
 fn inquiry(world: &World, failed: Crew, records: &BTreeMap<NodeId, Vec<Part>>, members: NodeSet) -> Network<Run> {
     Network::new(members.iter().map(|me| {
-        let inquiry = Some(Inquiry { job: RUN, crew: failed, record: records.get(&me).cloned().unwrap_or_default() });
+        let inquiry = Some(Inquiry {
+            job: RUN,
+            crew: failed,
+            record: records.get(&me).cloned().unwrap_or_default(),
+            permit: None,
+        });
         let setup = Setup { inquiry, ..world.dealer.setup(me, JobId(3), Crew { members, ..ALL }) };
         (me, Session::new(setup, |link| world.program(link)))
     }))

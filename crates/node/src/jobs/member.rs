@@ -30,7 +30,8 @@ pub(crate) enum Order {
 
 /// From a member to the main core.
 pub(crate) enum Progress {
-    WantsPermit(Digest),
+    /// In a guarded job it comes with the record so far, which an inquiry would need.
+    WantsPermit(Digest, Option<Vec<Part>>),
     /// The session has long been waiting for these members.
     Stalled(NodeSet),
     Ended(Result<Made, Fault>),
@@ -104,7 +105,7 @@ impl Member {
     fn new_permit(&mut self) -> Option<Progress> {
         let wanted = self.session.wants_permit().filter(|&wanted| self.asked_permit != Some(wanted))?;
         self.asked_permit = Some(wanted);
-        Some(Progress::WantsPermit(wanted))
+        Some(Progress::WantsPermit(wanted, self.session.is_guarded().then(|| self.session.record())))
     }
 }
 

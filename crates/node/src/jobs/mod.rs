@@ -138,8 +138,8 @@ impl Jobs {
             Task::Inquire(failed) => {
                 let played = &cx.ledger.failed_job(failed)?.work;
                 let post = self.posts.get(&failed).filter(|post| post.worker.is_some() || post.record.is_some());
-                let record = post.map_or(Some(Vec::new()), |post| post.record.clone())?;
-                (played, Some(Inquiry { job: failed, crew: played.job.crew, record }))
+                let record = post.map_or_else(|| store.record_of(cx, failed), |post| post.record.clone())?;
+                (played, Some(Inquiry { job: failed, crew: played.job.crew, record, permit: played.guarded_permit() }))
             }
             _ => (work, None),
         };
@@ -150,7 +150,7 @@ impl Jobs {
             cx.say(work.job.epoch, Says::Failed(work.job.id, failure));
             return None;
         };
-        let member = member(cx, &work.job, urgency, inquiry, own_keys, plan)?;
+        let member = member(cx, &work.job, urgency, (played.guarded, inquiry), own_keys, plan)?;
         self.posts.insert(work.job.id, Post::new(work, cx.spawn(urgency, member), urgency));
         tracing::debug!(job = work.job.id.0, task = ?work.job.task, crew = ?work.job.crew, ms = cx.since_close_ms(work.job.slot), "started");
         Some(())
@@ -171,15 +171,20 @@ fn member(
     cx: &Context,
     job: &Job,
     urgency: Urgency,
-    inquiry: Option<Inquiry>,
+    (guarded, inquiry): (bool, Option<Inquiry>),
     keys: qm_mpc::NodeKeys,
     plan: Plan,
 ) -> Option<Member> {
     let (patience, stall) = patience(cx.slots(1), urgency);
     let (committee, key) = (Arc::new(cx.ledger.signers(job.epoch)?), cx.own.secrets.identity.clone());
     let striped_from_words = cx.own.config.striped_from_words;
-    let setup =
-        Setup { patience, striped_from_words, inquiry, ..Setup::new(committee, cx.seat, key, job.id, job.crew) };
+    let setup = Setup {
+        patience,
+        striped_from_words,
+        guarded,
+        inquiry,
+        ..Setup::new(committee, cx.seat, key, job.id, job.crew)
+    };
     let (accusations, accused) = mpsc::channel();
     let bench = Bench { venue: cx.own.venue.clone(), keys, job: job.clone(), accusations };
     Some(Member::new(job, Session::new(setup, |link| bench.play(link, plan)), accused, stall))

@@ -10,7 +10,7 @@ use qm_protocol::{Action, Body, Failure, Job, Message, Peer, Product, Says, Slot
 use super::member::{Order, Progress};
 use super::program::{Made, Report};
 use crate::context::Context;
-use crate::store::{Goods, Store};
+use crate::store::{Goods, Label, Store};
 
 /// How long after a job has succeeded a worker is kept: to finish, to answer slower members, and to judge late headers.
 const LINGER_SLOTS: u32 = 3;
@@ -29,7 +29,7 @@ pub(crate) struct Post {
     wants_permit: Option<Digest>,
     has_ended: bool,
     was_stopped: bool,
-    /// What must be on disk before the report is made.
+    /// What must be on disk before a permit is asked for, or the report is made.
     unwritten: Vec<Digest>,
     report: Option<Report>,
     failure: Option<Failure>,
@@ -90,7 +90,15 @@ impl Post {
     pub(super) fn on_progress(&mut self, cx: &mut Context, store: &mut Store, progress: Progress) {
         let Job { id, slot, ref task, .. } = self.job;
         match progress {
-            Progress::WantsPermit(transcript) => self.wants_permit = Some(transcript),
+            Progress::WantsPermit(transcript, record) => {
+                self.wants_permit = Some(transcript);
+                // It may be the only honest member, and a crash must not lose what it takes to finish the proof.
+                if let Some(record) = record {
+                    let label = Label::of_record(id, &record);
+                    self.unwritten.push(label.digest);
+                    store.put(cx, label, Goods::Record(record.into()), self.urgency);
+                }
+            }
             Progress::Stalled(nodes) => {
                 tracing::warn!(job = id.0, ?task, waiting_for = ?nodes, "a job has stalled");
                 self.failure.get_or_insert(Failure::Stalled(nodes));
@@ -109,15 +117,21 @@ impl Post {
     fn on_end(&mut self, cx: &mut Context, store: &mut Store, result: Result<Made, Fault>) {
         match result {
             Err(Fault::Stopped) if self.was_stopped => {}
-            // An inquiry makes nothing. It has run its course when it has gone as far as it may.
-            Ok(_) | Err(Fault::Stopped | Fault::Spoilt(_)) if matches!(self.job.task, Task::Inquire(_)) => {
+            Err(Fault::Exposed(nodes)) => {
+                tracing::warn!(job = self.job.id.0, ?nodes, "an inquiry has exposed a wrong commitment");
+                self.report = Some(Report::Done(Product::Exposed(nodes)));
+            }
+            // An inquiry that salvages no proof has run its course when it has gone as far as it may.
+            Ok(Made { report: Report::Vote(_), .. }) | Err(Fault::Stopped | Fault::Spoilt(_))
+                if matches!(self.job.task, Task::Inquire(_)) =>
+            {
                 self.report = Some(Report::Done(Product::Nothing));
             }
             Ok(made) => self.keep(cx, store, made),
             Err(fault) => {
                 tracing::warn!(job = self.job.id.0, task = ?self.job.task, "a job has failed: {fault}");
                 self.failure = Some(match fault {
-                    Fault::Spoilt(nodes) => Failure::Spoilt(nodes),
+                    Fault::Spoilt(nodes) | Fault::Exposed(nodes) => Failure::Spoilt(nodes),
                     // Whoever opens a slice can put a zero in it. Only the void tape's seeds tell that from chance.
                     Fault::Unlucky => Failure::Spoilt(NodeSet::EMPTY),
                     Fault::Stopped | Fault::Unfit(_) => Failure::Unable,
@@ -127,8 +141,10 @@ impl Post {
     }
 
     fn keep(&mut self, cx: &mut Context, store: &mut Store, Made { goods, report }: Made) {
+        let salvaged = if let Task::Inquire(failed) = self.job.task { cx.ledger.failed_job(failed) } else { None };
+        let task = salvaged.map_or(&self.job.task, |failed| &failed.work.job.task);
         for (label, goods) in goods {
-            if let (Task::Prove(slot), Goods::Proof(proof)) = (&self.job.task, &goods) {
+            if let (Task::Prove(slot), Goods::Proof(proof)) = (task, &goods) {
                 cx.send(cx.relays(), Message::Proof(*slot, proof.clone()));
             }
             self.unwritten.extend(label.kind.is_durable().then_some(label.digest));
@@ -144,7 +160,8 @@ impl Post {
     /// Tells the ledger what it has still to hear about an open job, and the worker what the ledger has said.
     pub(super) fn advance(&mut self, cx: &mut Context, store: &Store, work: &OpenJob) {
         let Job { id, epoch, .. } = self.job;
-        if let Some((transcript, worker)) = self.wants_permit.zip(self.worker) {
+        self.unwritten.retain(|digest| !store.is_on_disk(digest));
+        if let Some((transcript, worker)) = self.wants_permit.zip(self.worker).filter(|_| self.unwritten.is_empty()) {
             if work.permit.is_some_and(|(permitted, _)| permitted == transcript) {
                 self.wants_permit = None;
                 cx.tell(worker, Order::Grant(transcript));
@@ -152,7 +169,6 @@ impl Post {
                 cx.say(epoch, Says::AskPermit(id, transcript));
             }
         }
-        self.unwritten.retain(|digest| !store.is_on_disk(digest));
         match (self.report.as_mut().filter(|_| self.unwritten.is_empty()), self.failure) {
             (Some(Report::Vote(vote)), _) => {
                 if !cx.repeat(&mut self.vote_at, cx.slots(1) / 2) {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use qm_ledger::{HiddenState, StockItem};
 use qm_market::Slot;
-use qm_mpc::{JobId, RunWords, TapeWords, hash_words};
+use qm_mpc::{JobId, Part, RunWords, TapeWords, hash_words};
 use qm_primitives::{Digest, Words, encode};
 use qm_protocol::{Claim, Venue, proof_digest};
 
@@ -18,13 +18,15 @@ pub(crate) enum Kind {
     Words,
     /// The proof of a slot, a making or a join.
     Proof,
+    /// What the crew of a guarded job signed, up to its permit.
+    Record,
 }
 
 /// What something is called.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Label {
     pub kind: Kind,
-    /// What pruning goes by: a proof's slot, or the tape that anything else belongs to.
+    /// What pruning goes by: a proof's slot, a record's job, or the tape that anything else belongs to.
     pub number: u64,
     /// Its hash, which is on the ledger.
     pub digest: Digest,
@@ -37,13 +39,14 @@ pub(crate) enum Goods {
     Tape(TapeWords),
     Words(Arc<RunWords>),
     Proof(Arc<Vec<u8>>),
+    Record(Arc<Vec<Part>>),
 }
 
 impl Kind {
-    const ALL: [Self; 4] = [Self::State, Self::Tape, Self::Words, Self::Proof];
+    const ALL: [Self; 5] = [Self::State, Self::Tape, Self::Words, Self::Proof, Self::Record];
 
     fn name(self) -> &'static str {
-        ["state", "tape", "words", "proof"][self as usize]
+        ["state", "tape", "words", "proof", "record"][self as usize]
     }
 
     /// A run's words are several times the size of its state, and a rerun can open them again.
@@ -70,6 +73,10 @@ impl Label {
         Self { kind: Kind::Proof, number: slot.0, digest: proof_digest(proof) }
     }
 
+    pub fn of_record(job: JobId, record: &[Part]) -> Self {
+        Self { kind: Kind::Record, number: job.0, digest: record_digest(record) }
+    }
+
     pub fn file_name(&self) -> String {
         format!("{}-{:012}-{}", self.kind.name(), self.number, self.digest)
     }
@@ -88,6 +95,7 @@ impl Label {
             Kind::Tape => Goods::Tape(borsh::from_slice(&bytes).ok()?),
             Kind::Words => Goods::Words(Arc::new(RunWords::new(venue.circuit(), borsh::from_slice(&bytes).ok()?)?)),
             Kind::Proof => Goods::Proof(bytes),
+            Kind::Record => Goods::Record(Arc::new(borsh::from_slice(&bytes).ok()?)),
         };
         (goods.digest() == self.digest).then_some(goods)
     }
@@ -100,6 +108,7 @@ impl Goods {
             Self::Tape(words) => Arc::new(encode(words)),
             Self::Words(words) => Arc::new(encode(words.rounds())),
             Self::Proof(bytes) => bytes.clone(),
+            Self::Record(parts) => Arc::new(encode(&**parts)),
         }
     }
 
@@ -109,12 +118,17 @@ impl Goods {
             Self::Tape(words) => words.digest(),
             Self::Words(words) => rounds_digest(&words.digests()),
             Self::Proof(bytes) => proof_digest(bytes),
+            Self::Record(parts) => record_digest(parts),
         }
     }
 }
 
 fn rounds_digest(rounds: &[Digest]) -> Digest {
     Digest::of("quillmark run words", rounds)
+}
+
+fn record_digest(record: &[Part]) -> Digest {
+    Digest::of("quillmark record", record)
 }
 
 #[cfg(test)]

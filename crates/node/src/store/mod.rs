@@ -13,7 +13,7 @@ use std::io;
 use std::sync::Arc;
 
 pub(crate) use goods::{Goods, Kind, Label};
-use qm_mpc::JobId;
+use qm_mpc::{JobId, Part};
 use qm_primitives::{Digest, NodeId};
 use qm_protocol::{Disk, Urgency};
 use search::Search;
@@ -48,6 +48,13 @@ impl Store {
             self.search(cx, label);
         }
         self.in_memory.get(&label.digest).map(|(_, goods)| goods.clone())
+    }
+
+    /// The record of a job that an earlier life left on the disk, once it has been read. It is empty if there is none.
+    pub fn record_of(&mut self, cx: &mut Context, job: JobId) -> Option<Vec<Part>> {
+        let kept = self.on_disk.values().find(|label| (label.kind, label.number) == (Kind::Record, job.0));
+        let Some(&label) = kept else { return Some(Vec::new()) };
+        if let Goods::Record(record) = self.need(cx, label)? { Some(record.to_vec()) } else { None }
     }
 
     /// Puts off looking for what belongs to these tapes.

@@ -8,6 +8,7 @@
 
 mod argument;
 mod opening;
+mod salvage;
 mod slot;
 mod stock;
 

@@ -31,11 +31,16 @@ struct Showing {
     secret: Vec<Opening>,
 }
 
-/// The columns that the crew has shown.
-pub(crate) struct Shown {
+/// What follows from the crew's shares of the response.
+pub(crate) struct Drawn {
     values: Words,
     response: Words,
-    queries: Vec<usize>,
+    pub queries: Vec<usize>,
+}
+
+/// The columns that the crew has shown.
+pub(crate) struct Shown {
+    drawn: Drawn,
     /// Each member's pledge, and its opening of each block.
     members: Vec<(Signed<Pledge>, Vec<Opening>)>,
 }
@@ -47,11 +52,23 @@ impl Argued {
         flatten(shares[..SMALL_CREW].iter().filter_map(value)).into()
     }
 
+    /// Mixes the response, and draws the queries.
+    pub fn draw(&mut self, shares: &[Words]) -> Drawn {
+        let (params, values) = (&self.instance.params, self.values(shares));
+        let first: Vec<_> = shares[..SMALL_CREW].iter().map(|share| View::of_planes(share)).collect();
+        let response = Vector::combination(params.row(), &self.reduced.member_weights(&values), &first).to_words();
+        Drawn { queries: self.reduced.queries(params, &response), values, response }
+    }
+
+    /// Each block's shape, and the root that the member at `rank` has for it.
+    pub(super) fn roots_of(&self, rank: usize) -> impl Iterator<Item = (Shape, Digest)> {
+        self.shapes().zip(self.instance.blocks.iter().map(move |held| held.roots[rank]).chain([self.kits[rank]]))
+    }
+
     /// What the member at `rank` must pledge, if its share of the response is `share`.
     fn pledge(&self, job: qm_mpc::JobId, (rank, author): (usize, NodeId), share: &Words) -> Pledge {
-        let roots = self.instance.blocks.iter().map(|held| held.roots[rank]).chain([self.kits[rank]]);
         let row_weights = hash_words(&flatten(self.reduced.row_weights.iter().copied()));
-        Pledge { job, author, blocks: self.shapes().zip(roots).collect(), row_weights, response: hash_words(share) }
+        Pledge { job, author, blocks: self.roots_of(rank).collect(), row_weights, response: hash_words(share) }
     }
 
     fn shapes(&self) -> impl Iterator<Item = Shape> {
@@ -59,14 +76,19 @@ impl Argued {
     }
 
     /// Puts the proof together.
-    pub fn into_proof(self, shown: Shown) -> Proof {
+    pub fn into_proof(self, Shown { drawn, members }: Shown) -> Proof {
+        self.assemble(drawn, &Vec::from_iter(members.into_iter().map(|(_, openings)| openings)))
+    }
+
+    /// The same, from each member's opening of each block.
+    pub(super) fn assemble(self, Drawn { values, response, .. }: Drawn, members: &[Vec<Opening>]) -> Proof {
         let openings = self.shapes().enumerate().map(|(block, shape)| {
-            let mut each = shown.members.iter().map(|(_, openings)| openings[block].clone());
+            let mut each = members.iter().map(|openings| openings[block].clone());
             let first = each.by_ref().take(if shape.secret { SMALL_CREW } else { 1 }).collect();
             Openings { first, rest: each.filter(|_| shape.secret).map(|opening| opening.paths).collect() }
         });
         let openings = openings.collect();
-        Proof { kits: self.kits, messages: self.messages, values: shown.values, response: shown.response, openings }
+        Proof { kits: self.kits, messages: self.messages, values, response, openings }
     }
 }
 
@@ -78,7 +100,15 @@ impl Prover<'_> {
         if !argued.reduced.sums_up(&argued.instance, &argued.values(&shares)) {
             return Err(self.link.spoilt());
         }
-        let shown = self.show(&mut argued, &shares).await?;
+        let drawn = argued.draw(&shares);
+        if self.link.is_guarded() {
+            let paths = self.announce_paths(&argued, &drawn.queries).await?;
+            if self.link.announcements_are_fixed() {
+                let members = self.salvage(&argued, &drawn.queries, paths).await?;
+                return Ok(argued.assemble(drawn, &members));
+            }
+        }
+        let shown = self.show(&argued, &shares, drawn).await?;
         self.check_members(&argued, &shares, &shown)?;
         Ok(argued.into_proof(shown))
     }
@@ -97,15 +127,12 @@ impl Prover<'_> {
         Ok(argued.instance.crew.iter().map(|node| opening.share(node).into()).collect())
     }
 
-    /// Draws the queries, waits for the ledger to count the opening, and exchanges the columns.
-    pub(crate) async fn show(&mut self, argued: &mut Argued, shares: &[Words]) -> Result<Shown, Fault> {
-        let (params, me, values) = (self.setting.params, self.link.me(), argued.values(shares));
-        let first: Vec<_> = shares[..SMALL_CREW].iter().map(|share| View::of_planes(share)).collect();
-        let response = Vector::combination(params.row(), &argued.reduced.member_weights(&values), &first).to_words();
-        let queries = argued.reduced.queries(&params, &response);
+    /// Waits for the ledger to count the opening, and exchanges the columns.
+    pub(crate) async fn show(&mut self, argued: &Argued, shares: &[Words], drawn: Drawn) -> Result<Shown, Fault> {
+        let (params, me) = (self.setting.params, self.link.me());
         self.link.permit().await?;
 
-        let own: Vec<_> = argued.blocks.par_iter().map(|block| block.open(&params, &queries)).collect();
+        let own: Vec<_> = argued.blocks.par_iter().map(|block| block.open(&params, &drawn.queries)).collect();
         let rank = argued.instance.crew.iter().take_while(|&node| node != me).count();
         let secret =
             own.iter().zip(argued.shapes()).filter(|(_, shape)| shape.secret).map(|(opening, _)| opening.clone());
@@ -120,13 +147,13 @@ impl Prover<'_> {
         };
         let members =
             announcements.iter().map(|theirs| read(theirs).ok_or(Fault::Spoilt(theirs.header.body.author.into())));
-        Ok(Shown { values, response, members: members.collect::<Result<_, _>>()?, queries })
+        Ok(Shown { drawn, members: members.collect::<Result<_, _>>()? })
     }
 
     /// Checks each member's columns against its roots and its share of the response. The shares lie on one polynomial
     /// and meet the claim, so the proof then verifies.
     fn check_members(&self, argued: &Argued, shares: &[Words], shown: &Shown) -> Result<(), Fault> {
-        let (params, queries) = (&self.setting.params, &shown.queries);
+        let (params, queries) = (&self.setting.params, &shown.drawn.queries);
         let (job, committee, accuse) = (self.link.job(), self.link.committee(), self.accuse);
         let is_sound = |(rank, node): (usize, NodeId)| {
             let ((pledge, openings), share) = (&shown.members[rank], &shares[rank]);

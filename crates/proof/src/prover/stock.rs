@@ -99,9 +99,18 @@ impl Prover<'_> {
 
     /// Adds the crew's commitments to an `earlier` tape or sheet. At least three members must be among its makers.
     pub async fn join(&mut self, holding: Holding<'_>, earlier: &Roots) -> Result<ProvedStock, Fault> {
+        self.join_with(holding, holding.blocks(&self.setting), earlier).await
+    }
+
+    pub(crate) async fn join_with(
+        &mut self,
+        holding: Holding<'_>,
+        blocks: Vec<Block>,
+        earlier: &Roots,
+    ) -> Result<ProvedStock, Fault> {
         let crew = self.link.crew().members;
         self.link.absorb(&holding.name());
-        let committed = self.commit_stock(holding.blocks(&self.setting), DEGREE).await?;
+        let committed = self.commit_stock(blocks, DEGREE).await?;
         let mut roots = earlier.clone();
         crew.iter().for_each(|node| roots.seats[node.index()].clone_from(&committed.seats[node.index()]));
         let changed: NodeSet = earlier.makers().iter().filter(|&node| roots.of(node) != earlier.of(node)).collect();

@@ -28,7 +28,8 @@ pub(super) async fn persist(prover: &mut Prover<'_>, mut argued: Argued) -> Resu
             *share = words.into();
         }
     }
-    let shown = prover.show(&mut argued, &shares).await?;
+    let drawn = argued.draw(&shares);
+    let shown = prover.show(&argued, &shares, drawn).await?;
     Ok(argued.into_proof(shown))
 }
 

@@ -137,8 +137,10 @@ fn an_inquiry_convicts_the_sender_of_any_wrong_message_of_a_slot_proof() {
         let inquirers = Crew { members: nodes(&[0, 1, 2, 3, 5]), mode: Mode::Vouched };
         let mut network = Network::new(inquirers.members.iter().map(|me| {
             let record = failed.sessions.get(&me).map(Session::record).unwrap_or_default();
-            let setup =
-                Setup { inquiry: Some(Inquiry { job, crew, record }), ..honest.dealer.setup(me, inquiry, inquirers) };
+            let setup = Setup {
+                inquiry: Some(Inquiry { job, crew, record, permit: None }),
+                ..honest.dealer.setup(me, inquiry, inquirers)
+            };
             (me, Session::new(setup, |link| program(&honest, link)))
         }));
         network.settle();

@@ -6,6 +6,7 @@ mod blame;
 mod honest;
 mod lies;
 mod privacy;
+mod salvage;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};

@@ -1,5 +1,5 @@
 //! Asks for each permit, and then says no more in that job. The opening is counted and nothing is proved, so it is
-//! an attempt to use up a commitment's padding.
+//! an attempt to use up a commitment's padding. Nor does it ever give an inquiry its record of such a job.
 
 use std::collections::BTreeSet;
 
@@ -20,7 +20,14 @@ impl Adversary for Squanderer {
             if let Some(&Says::AskPermit(job, _)) = said(message).filter(|_| scene.is_on()) {
                 self.abandoned.insert(job);
             }
-            !matches!(message, Message::Work(_, work) if self.abandoned.contains(&work.job()))
+            let is_about = |job| self.abandoned.contains(&job);
+            match message {
+                Message::Work(_, qm_mpc::Message::Record(_, parts)) => {
+                    !parts.iter().any(|it| is_about(it.header.body.job))
+                }
+                Message::Work(_, work) => !is_about(work.job()),
+                _ => true,
+            }
         });
     }
 }

@@ -121,6 +121,33 @@ fn two_nodes_that_squander_openings_keep_no_result_unproved() {
     assert!(record.provers.values().any(|provers| provers.len() > 3));
 }
 
+/// With five openings even the first try is guarded. Its only honest prover crashes once the opening is counted.
+#[test]
+fn nor_do_they_if_the_third_prover_crashes_for_five_nodes_finish_that_very_proof() {
+    let plan = Plan { openings: 5, ..stocked(20, 6) }.with(3000..3500, Role::nodes([2]), KILL);
+    let record = keeps_its_promises(&attack(plan, Role::nodes([0, 1]), Misbehaviour::Squander));
+    assert!(!record.salvages.is_empty());
+    assert_eq!(record.provers[&Slot(0)], crate::seats(&[0, 1, 2]));
+}
+
+#[test]
+fn nor_do_they_if_they_are_two_of_only_five_makers_and_the_others_crash_in_turn() {
+    let mut plan = attack(stocked(21, 30), Role::nodes([0, 1]), Misbehaviour::Squander);
+    (plan.openings, plan.latecomers) = (7, crate::seats(&[5, 6]));
+    for turn in 0..6 {
+        plan = plan.with(3000 + 4000 * turn..3500 + 4000 * turn, Role::nodes([2 + turn as usize % 3]), KILL);
+    }
+    assert!(!keeps_its_promises(&plan).salvages.is_empty());
+}
+
+/// Each candidate whose proof fails has opened the tape of the balances.
+#[test]
+fn a_squanderer_among_three_leaves_the_next_full_crews_result_provable() {
+    let plan = Plan { stock_slots: 24, ..Plan::calm(22, 32) }.with(1500..28_500, Role::nodes(3..7), Harm::Pause);
+    let record = keeps_its_promises(&attack(plan, Role::nodes([0]), Misbehaviour::Squander));
+    assert!(record.refused().len() > 20 && record.runs.contains_key(&Slot(31)));
+}
+
 #[test]
 fn a_flood_of_false_reports_and_evidence_costs_one_replay_and_no_slot() {
     let plan = attack(Plan::calm(10, 10), Role::nodes([6]), Misbehaviour::Accuse(node(1)));

@@ -1,0 +1,129 @@
+//! Counting the openings of commitments, so that no padding is overused and no result is left unprovable.
+//!
+//! No node opens columns without a **permit**. It is given once for a job, when the whole crew asks on one transcript,
+//! and is counted against every commitment that the job opens. A job that fails after that has wasted an opening.
+//!
+//! Each commitment keeps a **reserve**: an opening for each proof that it has yet to serve, one for each member that
+//! may have to join it, and one for each node that may be corrupt. An ordinary job may use only what is over, which is
+//! the **slack**. The reserve goes to **guarded** jobs, one at a time. If such a job fails after its permit, whether by
+//! a crash or by malice, an inquiry **salvages** it: any five nodes finish that very proof, with no further opening.
+//!
+//! Only a member that sent a wrong share or made a wrong commitment can prevent that. The inquiry convicts the one and
+//! exposes the other, and either is ejected. So two corrupt nodes can waste two openings of a reserve, and crashes none.
+//!
+//! A triple's candidate cannot wait for five nodes, so it is never guarded, and needs slack.
+
+use qm_mpc::JobId;
+use qm_primitives::{Digest, FULL_CREW, NODES, NodeSet};
+use qm_protocol::{Epoch, Task};
+
+use crate::stock::RESERVED_OPENINGS;
+use crate::{FailedJob, Ledger, OpenJob};
+
+const MAX_CORRUPT: usize = NODES - FULL_CREW;
+
+impl OpenJob {
+    /// Its permit, if an inquiry may use that to finish the job.
+    pub fn guarded_permit(&self) -> Option<Digest> {
+        self.permit.filter(|_| self.guarded).map(|(transcript, _)| transcript)
+    }
+
+    /// A making opens only what it makes, and that is counted when it enters the stock.
+    fn commitments_opened(&self) -> Vec<JobId> {
+        match (&self.job.task, &self.attempt) {
+            (Task::Join(item), _) => vec![*item],
+            (Task::Prove(_), Some(attempt)) => attempt.stock().collect(),
+            _ => Vec::new(),
+        }
+    }
+}
+
+impl FailedJob {
+    /// Whether an inquiry is to finish it.
+    pub fn awaits_salvage(&self) -> bool {
+        self.inquiries_left > 0 && self.work.guarded_permit().is_some()
+    }
+}
+
+impl Ledger {
+    pub(crate) fn openings_left(&self, item: JobId) -> usize {
+        self.stock_item(item).map_or(0, |it| self.venue.genesis.proof.openings().saturating_sub(it.openings.into()))
+    }
+
+    /// A sheet serves its slot's proof, and a tape the next slot's as well.
+    pub(crate) fn proofs_to_serve(&self, item: JobId) -> usize {
+        let left = self.stock_item(item).map(|it| (2 - u8::from(it.sheet_of.is_some())).saturating_sub(it.served));
+        left.map_or(0, usize::from)
+    }
+
+    /// Whether a commitment can afford to have an opening wasted.
+    pub(crate) fn has_slack(&self, item: JobId) -> bool {
+        let may_join = self.stock_item(item).map_or(0, |it| (self.members(it.epoch) - it.makers()).len());
+        self.openings_left(item) > self.proofs_to_serve(item) + may_join + MAX_CORRUPT
+    }
+
+    /// Whether it is of any use to start a job that would open a commitment.
+    pub(crate) fn can_be_opened(&self, item: JobId) -> bool {
+        let mut salvaged = self.failed_jobs().filter(|failed| failed.awaits_salvage());
+        self.openings_left(item) > 0 && !salvaged.any(|failed| failed.work.commitments_opened().contains(&item))
+    }
+
+    /// Guards the jobs that this block has opened, if they may need a reserve.
+    pub(crate) fn guard_new_jobs(&mut self) {
+        let new = self.jobs().filter(|work| work.height == self.state.height && !self.is_urgent(work));
+        let tight = new.filter(|work| !work.commitments_opened().into_iter().all(|item| self.has_slack(item)));
+        for id in Vec::from_iter(tight.map(|work| work.job.id)) {
+            self.state.jobs.entry(id).and_modify(|work| work.guarded = true);
+        }
+    }
+
+    /// Gives each permit that a whole crew has asked for, or ends the job if it can have none.
+    pub(crate) fn grant_permits(&mut self) {
+        let waiting = self.jobs().filter(|work| work.permit.is_none());
+        for (id, transcript) in
+            Vec::from_iter(waiting.filter_map(|work| Some((work.job.id, work.agreed_transcript()?))))
+        {
+            let Some((opened, guarded)) = self.job(id).map(|it| (it.commitments_opened(), it.guarded)) else {
+                continue;
+            };
+            if opened.iter().any(|&item| self.must_take_turns(item)) {
+                continue;
+            }
+            if opened.iter().all(|&item| self.can_be_opened(item) && (guarded || self.has_slack(item))) {
+                for item in opened {
+                    self.state.stock.entry(item).and_modify(|item| item.openings += 1);
+                }
+                self.state.jobs.entry(id).and_modify(|work| work.permit = Some((transcript, self.state.time)));
+            } else {
+                self.fail(id);
+            }
+        }
+    }
+
+    /// A commitment's last openings go one at a time, so that one bad node costs it only one of them.
+    fn must_take_turns(&self, item: JobId) -> bool {
+        (self.openings_left(item) < RESERVED_OPENINGS || !self.has_slack(item))
+            && self.jobs().any(|work| work.permit.is_some() && work.commitments_opened().contains(&item))
+    }
+
+    /// A slot proof has been recorded.
+    pub(crate) fn count_served(&mut self, proof: &OpenJob) {
+        for item in proof.commitments_opened() {
+            self.state.stock.entry(item).and_modify(|item| item.served += 1);
+        }
+    }
+
+    /// The job that an inquiry is to finish, if it is one of those.
+    pub(crate) fn salvaged_by(&self, inquiry: &OpenJob) -> Option<&OpenJob> {
+        let Task::Inquire(failed) = inquiry.job.task else { return None };
+        self.failed_job(failed).filter(|failed| failed.awaits_salvage()).map(|failed| &failed.work)
+    }
+
+    /// Five nodes' word is no evidence, so it costs no bond. But three of them are honest, so it costs the seat.
+    pub(crate) fn eject_exposed(&mut self, epoch: Epoch, exposed: NodeSet) {
+        let nodes = self.epoch(epoch).map(|record| &record.nodes);
+        for key in Vec::from_iter(exposed.iter().filter_map(|node| Some(nodes?[node.index()].endpoint.key))) {
+            self.unseat(key);
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! A guarded proof that had its permit can be finished without its provers, and no other can.
+
+use std::fmt::Debug;
+
+use qm_mpc::testing::Network;
+use qm_mpc::{Crew, Fault, Inquiry, JobId, Link, Mode, Part, Session, Setup};
+use qm_primitives::Digest;
+
+use super::*;
+use crate::{Holding, Prover, Stock};
+
+/// What is left of a guarded job whose members all fall silent when they have asked for the permit.
+struct Abandoned {
+    job: JobId,
+    crew: Crew,
+    /// The first member's.
+    record: Vec<Part>,
+    transcript: Digest,
+}
+
+fn abandon<T, F>(world: &World, members: NodeSet, program: impl Fn(Link) -> F) -> Abandoned
+where
+    T: Send + 'static,
+    F: Future<Output = Result<T, Fault>> + Send + 'static,
+{
+    let (job, crew) = (world.next_job(), Crew::whole(members));
+    let start = |me| (me, Session::new(Setup { guarded: true, ..world.dealer.setup(me, job, crew) }, &program));
+    let mut sessions = Vec::from_iter(members.iter().map(start));
+    while sessions[0].1.wants_permit().is_none() {
+        for from in 0..sessions.len() {
+            let author = sessions[from].0;
+            for (to, message) in sessions[from].1.poll(Default::default()) {
+                sessions.iter_mut().find(|(node, _)| *node == to).unwrap().1.receive(author, message);
+            }
+        }
+    }
+    Abandoned { job, crew, record: sessions[0].1.record(), transcript: sessions[0].1.wants_permit().unwrap() }
+}
+
+impl Abandoned {
+    /// What five nodes make of it. Only node 0 has the record.
+    fn inquire<T, F>(&self, world: &World, permit: Option<Digest>, program: impl Fn(Link) -> F) -> Result<T, Fault>
+    where
+        T: Debug + PartialEq + Send + 'static,
+        F: Future<Output = Result<T, Fault>> + Send + 'static,
+    {
+        let (inquiry, inquirers) = (world.next_job(), Crew { members: nodes(&[0, 3, 4, 5, 6]), mode: Mode::Vouched });
+        let mut network = Network::new(inquirers.members.iter().map(|me| {
+            let record = if me.index() == 0 { self.record.clone() } else { Vec::new() };
+            let failed = Some(Inquiry { job: self.job, crew: self.crew, record, permit });
+            let setup = Setup { guarded: true, inquiry: failed, ..world.dealer.setup(me, inquiry, inquirers) };
+            (me, Session::new(setup, &program))
+        }));
+        network.settle();
+        let mut results = Vec::from_iter(network.results().into_values());
+        assert!(network.evidence().is_empty());
+        assert!(results.len() == 5 && results.windows(2).all(|pair| pair[0] == pair[1]));
+        results.remove(0)
+    }
+}
+
+#[test]
+fn five_nodes_make_the_very_proof_that_was_permitted_and_none_that_was_not() {
+    let world = world(SMALL);
+    let ((_, play), provers) = (two_slots(&world), nodes(&[0, 1, 2]));
+    let run = honest_run(&world, &play);
+    let program = |link| world.clone().slot_program(link, play.clone(), run.clone(), Conduct::Honest);
+    let abandoned = abandon(&world, provers, program);
+    for permit in [None, Some(Digest::default())] {
+        assert_eq!(abandoned.inquire(&world, permit, program), Err(Fault::Stopped));
+    }
+
+    let (job, proved) = (abandoned.job, abandoned.inquire(&world, Some(abandoned.transcript), program).unwrap());
+    assert_eq!(world.work(job, provers, |_, link| program(link)), Ok(proved.clone()));
+    assert_eq!(world.verify_slot(&play, &run.outcomes(), &Proving { job, provers, proved }), Ok(()));
+}
+
+#[test]
+fn so_they_do_for_a_join_unless_a_member_committed_to_something_else_and_then_they_name_it() {
+    let world = world(SMALL);
+    let (sheet, crew) = (world.make_sheet(nodes(&[0, 1, 2, 3, 4]), 0).unwrap(), nodes(&[0, 1, 2, 5, 6]));
+    let join = |mut link: Link, liars: NodeSet| {
+        let (world, sheet) = (world.clone(), sheet.clone());
+        async move {
+            let (me, setting, accuse) = (link.me(), world.setting(), drop);
+            let (prss, pads, made) = (world.prss(me, link.job()), world.pads(me, 0), world.prss(me, sheet.job));
+            let mut prover = Prover { setting, link: &mut link, prss: &prss, accuse: &accuse };
+            let holding = Holding::Sheet(0, &pads, &made);
+            let mut blocks = holding.blocks(&setting);
+            // A wrong salt shows in no share.
+            blocks[0].salts.iter_mut().for_each(|salt| *salt += Word::from_bool(liars.contains(me)));
+            prover.join_with(holding, blocks, &sheet.proved.roots).await
+        }
+    };
+    let honest = |link| join(link, NodeSet::EMPTY);
+    let abandoned = abandon(&world, crew, honest);
+    let joined = abandoned.inquire(&world, Some(abandoned.transcript), honest).unwrap();
+    let (earlier, setting) = (&sheet.proved.roots, world.setting());
+    assert_eq!(
+        setting.verify_join(Stock::Sheet(0), abandoned.job, crew, earlier, &joined.roots, &joined.proof),
+        Ok(())
+    );
+
+    let abandoned = abandon(&world, crew, |link| join(link, nodes(&[5])));
+    assert_eq!(abandoned.inquire(&world, Some(abandoned.transcript), honest), Err(Fault::Exposed(nodes(&[5]))));
+}
