@@ -24,9 +24,8 @@ one run of `two-down` refused nothing, and its slowest 1% was 3,976 ms. Next, in
 5. Give up on a run early when it cannot meet the deadline, so that one slot is refused and not three.
 
 ## Accountability
-- A node keeps its bond if it gives up on jobs, keeps back its words, sends wrong shares under a right header, or lies on a tape whose making another stalls. No answer is
-  wrong, and it loses its place in crews. Signing the hash of each payload would convict the third.
-- Checking a wrong tape message replays the making inside the validators, which holds up blocks. We did not time it at full size.
+- A node keeps its bond if it sends a wrong share late in a making by exactly five, signs columns that do not parse, or keeps back only its nonces. No answer is
+  wrong. `docs/security.md` says what each would take, and why keeping back words can never be punished.
 - Three or four nodes stop trading after two to four proofs in a row have failed after their permits, as the openings that are left are kept for five.
 - Nobody can have a slashing undone. The simulator found one way in which all seven honest nodes were slashed, in 20,000 schedules. There may be others.
 

@@ -112,6 +112,8 @@ impl Signer {
                 self.sign(Some(&self.keyring.custodian().identity), instruction);
             }
             Transaction::Evidence(_, evidence) => self.evidence(evidence),
+            // One validator may be corrupt, and no more.
+            Transaction::Finding(finding) => self.sign(Some(&self.keyring.validator(0).identity), finding),
         }
     }
 

@@ -120,6 +120,11 @@ impl Dossier {
                 "It gave no receipt from slot {from} to slot {slot}. {shown} certified seals, over {seconds:.1} seconds, \
                  lack it. The tolerance is {tolerance} slots."
             ),
+            (None, Ground::Unanswered(owed)) if owed.is_account() => format!(
+                "Job {} failed while waiting for it, and the ledger called on it to speak. {seconds:.1} seconds later it \
+                 had said nothing. The tolerance is {tolerance} slots.",
+                owed.job.0
+            ),
             (None, Ground::Unanswered(owed)) => format!(
                 "Its message for round {} of job {} was demanded on the ledger, and {seconds:.1} seconds later it had \
                  not answered. The tolerance is {tolerance} slots.",

@@ -2,10 +2,6 @@
 //!
 //! A bond belongs to an identity key, and so follows its operator from epoch to epoch. Evidence takes all that is left
 //! of it, and silence a tenth. An operator with nothing left is ejected, and can lose nothing more.
-//!
-//! Evidence of a wrong tape takes every validator and follower seconds to check. So only a node may bring it, over its
-//! own signature, and it is checked only when its block is applied. Then the accused loses its bond, or else the accuser
-//! loses the right to accuse. So each operator can cause two such checks in its life.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -96,7 +92,7 @@ impl Ledger {
         &self.state.bonds.slashings
     }
 
-    fn bond_mut(&mut self, epoch: Epoch, node: NodeId) -> Option<&mut Bond> {
+    pub(crate) fn bond_mut(&mut self, epoch: Epoch, node: NodeId) -> Option<&mut Bond> {
         let key = self.epoch(epoch)?.nodes[node.index()].endpoint.key;
         self.state.bonds.by_key.get_mut(&key)
     }
@@ -185,36 +181,15 @@ impl Ledger {
     pub(crate) fn check_evidence(&self, epoch: Epoch, evidence: &Evidence) -> Checked {
         valid_if(!evidence.needs_replay(), "only a node may bring evidence of a wrong tape, in a notice")?;
         self.check_at_stake(epoch, evidence.accused())?;
-        self.verify_evidence(epoch, evidence)
-    }
-
-    pub(crate) fn check_accusation(&self, epoch: Epoch, by: NodeId, evidence: &Evidence) -> Checked {
-        valid_if(evidence.needs_replay(), "that evidence needs no accuser")?;
-        obsolete_if(
-            self.bond_of(epoch, by).is_none_or(|it| it.accused_falsely),
-            "the node has accused falsely before",
-        )?;
-        self.check_at_stake(epoch, evidence.accused())
-    }
-
-    fn check_at_stake(&self, epoch: Epoch, accused: NodeId) -> Checked {
-        self.known_epoch(epoch)?;
-        let bond = self.bond_of(epoch, accused);
-        obsolete_if(bond.is_none_or(|bond| bond.left == 0), "the node has lost its whole bond already")?;
-        obsolete_if(bond.is_some_and(|bond| bond.released), "the node has retired, and its bond has been released")
-    }
-
-    fn verify_evidence(&self, epoch: Epoch, evidence: &Evidence) -> Checked {
         let record = self.known_epoch(epoch)?;
         evidence.verify(&self.venue, &record.nodes, record.keys.as_ref()).map_err(Rejection::invalid)
     }
 
-    pub(crate) fn record_accusation(&mut self, epoch: Epoch, by: NodeId, evidence: &Evidence) {
-        if self.verify_evidence(epoch, evidence).is_ok() {
-            self.record_evidence(epoch, evidence);
-        } else if let Some(bond) = self.bond_mut(epoch, by) {
-            bond.accused_falsely = true;
-        }
+    pub(crate) fn check_at_stake(&self, epoch: Epoch, accused: NodeId) -> Checked {
+        self.known_epoch(epoch)?;
+        let bond = self.bond_of(epoch, accused);
+        obsolete_if(bond.is_none_or(|bond| bond.left == 0), "the node has lost its whole bond already")?;
+        obsolete_if(bond.is_some_and(|bond| bond.released), "the node has retired, and its bond has been released")
     }
 
     pub(crate) fn record_evidence(&mut self, epoch: Epoch, evidence: &Evidence) {
@@ -234,6 +209,7 @@ impl Ledger {
         let slashing = Slashing { slot: self.last_sealed(), epoch, node, offence, amount, ground };
         self.state.bonds.slashings.push(slashing.clone());
         self.bulletins.push(Bulletin::Slashed(slashing));
+        self.prune_accusations();
     }
 
     /// Takes an operator off every committee that it sits on.

@@ -7,13 +7,17 @@
 //! A job can be demanded while it is open, and for a tolerance after it has failed. A full crew's run succeeds without
 //! two of its members, so it can be demanded for a few slots after that too. Every other job that succeeds has had all
 //! its members' headers.
+//!
+//! A member that never signs that it is ready leaves no round to show, and neither does a run with under five signers.
+//! So when a job fails, the ledger itself **calls to account** those who are said to have stalled it. They may have been
+//! kept waiting themselves, so any answer clears them, at no cost. No answer is silence.
 
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_mpc::{Demand, Header, JobId, Owed};
-use qm_primitives::{NodeId, NodeSet, Signed, Time};
-use qm_protocol::{Bulletin, Epoch, Job};
+use qm_primitives::{NodeId, NodeSet, SMALL_CREW, Signed, Time};
+use qm_protocol::{Bulletin, Epoch, Failure, Job};
 
 use crate::rejection::{Checked, obsolete_if, valid_if};
 use crate::{Ledger, OpenJob, Rejection};
@@ -22,6 +26,8 @@ use crate::{Ledger, OpenJob, Rejection};
 const MAX_DEMANDS: usize = 32;
 /// How long a run that has succeeded can be demanded. Its members keep their sessions for so long.
 const FINISHED_RUN_SLOTS: u32 = 3;
+/// All of a triple are called to account for a job that fails after this long.
+const DRAGGING_SLOTS: u32 = 2;
 
 /// A message that some nodes must put on the ledger.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -33,7 +39,8 @@ pub struct OpenDemand {
     /// The nodes that have not answered.
     pub owing: NodeSet,
     accused: NodeSet,
-    by: NodeId,
+    /// `None` for a call to account.
+    by: Option<NodeId>,
     beat: u64,
 }
 
@@ -104,7 +111,7 @@ impl Ledger {
         let (now, kept) = (self.state.time, self.span(FINISHED_RUN_SLOTS));
         self.state.demands.finished_runs.retain(|_, run| now.since(run.ended) < kept);
         let mut made = std::mem::take(&mut self.state.demands.made);
-        made.retain(|demand| !demand.owing.is_empty() || self.demandable(demand.owed.job).is_some());
+        made.retain(|it| !it.owing.is_empty() || it.by.is_some() && self.demandable(it.owed.job).is_some());
         self.state.demands.made = made;
     }
 
@@ -119,7 +126,7 @@ impl Ledger {
         let job = self.demandable(owed.job).map_or_else(|| self.known_job(owed.job).map(|work| &work.job), Ok)?;
         valid_if(job.epoch == epoch && job.crew.members.contains(by), "only a member of the crew may demand")?;
         obsolete_if(self.newly_accused(epoch, demand).is_empty(), "that has been demanded already")?;
-        let on_record = self.state.demands.made.iter().filter(|other| other.by == by).count();
+        let on_record = self.state.demands.made.iter().filter(|other| other.by == Some(by)).count();
         obsolete_if(on_record >= MAX_DEMANDS, "the node has too many demands on record")?;
         let signers = self.signers(epoch).ok_or(Rejection::Early("that epoch has not begun"))?;
         demand.verify(&signers, job.crew).map(drop).map_err(Rejection::invalid)
@@ -128,7 +135,7 @@ impl Ledger {
     /// A node is asked for one message of a job at most, and not at all if it has since said that it was away.
     fn newly_accused(&self, epoch: Epoch, demand: &Demand) -> NodeSet {
         let job = demand.owed().map(|owed| owed.job);
-        let earlier = self.state.demands.made.iter().filter(|other| Some(other.owed.job) == job);
+        let earlier = self.state.demands.made.iter().filter(|other| other.by.is_some() && Some(other.owed.job) == job);
         let opened = job.and_then(|job| self.demandable_from(job)).map(|(_, height)| height);
         let forgot = |&node: &NodeId| self.away_height(epoch, node) > opened;
         let excused = demand.accused.iter().filter(forgot).collect();
@@ -137,6 +144,25 @@ impl Ledger {
 
     pub(crate) fn record_demand(&mut self, epoch: Epoch, by: NodeId, demand: &Demand) {
         let (Some(owed), accused) = (demand.owed(), self.newly_accused(epoch, demand)) else { return };
+        self.open_demand(epoch, Some(by), accused, owed);
+    }
+
+    /// Nodes that give no receipts are being counted silent already, and one call at a time is enough.
+    pub(crate) fn call_to_account(&mut self, failed: &OpenJob) {
+        let Job { id, epoch, crew, opened, .. } = failed.job;
+        let is_named = |node| failed.gave_up.values().any(|it| matches!(it, Failure::Stalled(by) if by.contains(node)));
+        let is_called = |node| self.demands().any(|demand| demand.by.is_none() && demand.owing.contains(node));
+        // A triple whose lottery one member keeps back never starts, so nobody reports a stall.
+        let has_dragged = crew.members.len() == SMALL_CREW && self.since(opened) >= self.span(DRAGGING_SLOTS);
+        let must_speak =
+            |&node: &NodeId| (has_dragged || is_named(node)) && !failed.has_reported(node) && !is_called(node);
+        let called: NodeSet = (crew.members & self.present(epoch)).iter().filter(must_speak).collect();
+        if !called.is_empty() {
+            self.open_demand(epoch, None, called, Owed::account_of(id));
+        }
+    }
+
+    fn open_demand(&mut self, epoch: Epoch, by: Option<NodeId>, accused: NodeSet, owed: Owed) {
         let beat = self.beats();
         self.state.demands.made.push(OpenDemand { epoch, owed, owing: accused, accused, by, beat });
         self.bulletins.push(Bulletin::Demanded(epoch, accused, owed));
@@ -153,7 +179,7 @@ impl Ledger {
 
     pub(crate) fn record_answer(&mut self, epoch: Epoch, node: NodeId, owed: &Owed, supplied: bool) {
         self.state.demands.made.iter_mut().filter(|it| it.owed == *owed).for_each(|it| it.owing.remove(node));
-        if !supplied {
+        if !supplied && !owed.is_account() {
             self.count_absence(epoch, node);
         }
     }

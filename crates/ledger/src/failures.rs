@@ -4,7 +4,8 @@
 //! have given up. Timeouts are only the last resort.
 //!
 //! If a member says that a job was spoilt, the culprit is looked for. A spoilt making of a tape is **void**, and its
-//! seeds may be revealed. It never entered the stock, so no void tape is ever assigned, nor an assigned one voided. A
+//! seeds may be revealed. So is one that a member gave up on, or a stall could hide an accomplice's lie.
+//! It never entered the stock, so no void tape is ever assigned, nor an assigned one voided. A
 //! sheet or a join is never void, as its seeds would strip the padding from live commitments. A spoilt run or proof
 //! gets an **inquiry**, once five nodes answer. So does a guarded job that had its permit, until it is salvaged.
 
@@ -24,6 +25,8 @@ use crate::{Ledger, OpenJob};
 const INQUIRY_TRIES: u8 = 3;
 /// The most failed jobs that may wait for an inquiry.
 const MAX_INQUIRIES: usize = 16;
+/// The most stalled makings that are void at once. Each costs every maker a replay, and is remembered for six tolerances.
+const MAX_AUDITS: usize = 8;
 /// How many tolerances a background job may take, and how long a failed job is remembered.
 const PATIENCE_TOLERANCES: u32 = 6;
 
@@ -36,6 +39,8 @@ pub struct FailedJob {
     pub ended: Time,
     /// Whether a member says that it was spoilt.
     pub spoilt: bool,
+    /// Whether it is a making that is to be replayed, though nobody has seen a lie in it.
+    audited: bool,
     /// How many more inquiries into it may be opened. Its crew keeps the messages that it saw while this is not zero.
     pub inquiries_left: u8,
     /// For a proof of a candidate: the run, which may be what was spoilt.
@@ -45,7 +50,7 @@ pub struct FailedJob {
 impl FailedJob {
     /// Whether its seeds may be revealed.
     pub fn is_void(&self) -> bool {
-        self.spoilt && matches!(self.work.job.task, Task::MakeTape(_))
+        (self.spoilt || self.audited) && matches!(self.work.job.task, Task::MakeTape(_))
     }
 }
 
@@ -217,9 +222,13 @@ impl Ledger {
             self.recall_provers(&work);
         }
         self.state.crews.rest_until = self.state.time + self.span(1) / 8;
+        self.call_to_account(&work);
+        let is_abandoned_tape = matches!(work.job.task, Task::MakeTape(_)) && !work.gave_up.is_empty();
         self.remember_failure(work, run);
         if spoilt {
             self.mark_spoilt(id);
+        } else if is_abandoned_tape && self.failed_jobs().filter(|it| it.audited).count() < MAX_AUDITS {
+            self.state.failed.entry(id).and_modify(|failed| failed.audited = true);
         }
     }
 
@@ -238,7 +247,7 @@ impl Ledger {
 
     pub(crate) fn remember_failure(&mut self, work: OpenJob, run: Option<JobId>) {
         let inquiries_left = work.guarded_permit().is_some().into();
-        let failed = FailedJob { work, ended: self.state.time, spoilt: false, inquiries_left, run };
+        let failed = FailedJob { work, ended: self.state.time, spoilt: false, audited: false, inquiries_left, run };
         self.state.failed.insert(failed.work.job.id, failed);
     }
 

@@ -18,7 +18,7 @@ use crate::crews::Crews;
 use crate::demands::Demands;
 use crate::quotes::QuoteBook;
 use crate::rejection::Checked;
-use crate::{EpochRecord, FailedJob, HiddenState, OpenJob, Rejection, SlotRecord, StockItem};
+use crate::{EpochRecord, FailedJob, HiddenState, OpenAccusation, OpenJob, Rejection, SlotRecord, StockItem};
 
 /// A checkpoint is due after this many slots, or this many blocks. It waits for a quiet moment, but not twice as long.
 const CHECKPOINT_SLOTS: u64 = 30;
@@ -47,6 +47,8 @@ pub(crate) struct State {
     pub epochs: Vec<EpochRecord>,
     pub bonds: Bonds,
     pub demands: Demands,
+    /// Oldest first, and at most one by each seat against each other.
+    pub accusations: Vec<OpenAccusation>,
     pub accounts: Accounts,
     pub quotes: QuoteBook,
     pub next_seal: Slot,
@@ -95,6 +97,7 @@ impl Ledger {
             epochs: vec![EpochRecord::first(genesis)],
             bonds: Bonds::new(genesis),
             demands: Demands::default(),
+            accusations: Vec::new(),
             accounts: Accounts::new(genesis),
             quotes: QuoteBook::default(),
             next_seal: Slot(0),
@@ -128,6 +131,7 @@ impl Ledger {
             Transaction::References(references) => self.check_references(references),
             Transaction::Instruction { instruction, consents } => self.check_instruction(instruction, consents),
             Transaction::Evidence(epoch, evidence) => self.check_evidence(*epoch, evidence),
+            Transaction::Finding(finding) => self.check_finding(finding),
         }
     }
 
@@ -162,6 +166,7 @@ impl Ledger {
             Transaction::References(references) => self.state.quotes.queue_references(&references.body),
             Transaction::Instruction { instruction, .. } => self.record_instruction(&instruction.body),
             Transaction::Evidence(epoch, evidence) => self.record_evidence(*epoch, evidence),
+            Transaction::Finding(finding) => self.record_finding(&finding.body),
         }
         Ok(())
     }
@@ -186,6 +191,7 @@ impl Ledger {
         self.prune_demands();
         self.prune_stock();
         self.release_bonds();
+        self.prune_accusations();
     }
 
     fn checkpoint_is_due(&self) -> bool {

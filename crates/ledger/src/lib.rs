@@ -7,6 +7,7 @@
 //! `docs/protocol.md` states the rules in words. To read them in code, start at [`Ledger::apply`].
 
 mod accounts;
+mod accusations;
 mod attempts;
 mod attendance;
 mod bonds;
@@ -33,6 +34,7 @@ mod stock;
 pub mod testing;
 
 pub use accounts::{Instructed, SettledTransfer};
+pub use accusations::OpenAccusation;
 pub use attempts::{Attempt, HiddenState};
 pub use attendance::{AwayMark, WINDOW_TOLERANCES};
 pub use bonds::Bond;

@@ -13,10 +13,10 @@ use std::time::Instant;
 use qm_market::{Board, Limits, Slot};
 use qm_matching::{Matching, Sealed, Seating, Shape};
 use qm_mpc::testing::Dealer;
-use qm_mpc::{Fault, state_masks};
+use qm_mpc::{Crew, Fault, Purpose, VoidTape, state_masks};
 use qm_primitives::{Digest, NodeId, NodeSet, Word};
 use qm_proof::testing::{Proving, State, World};
-use qm_proof::{Params, ParentState, Prover, SlotWitness, Stock};
+use qm_proof::{Params, ParentState, Prover, SlotWitness, Stock, replay_tape};
 
 /// The allocator of the `quillmark` program.
 #[global_allocator]
@@ -30,6 +30,19 @@ fn timed<T>(work: impl FnOnce() -> T) -> (T, [f64; 2]) {
     };
     let (start, used) = (Instant::now(), processor_ms());
     (work(), [start.elapsed().as_secs_f64() * 1e3, processor_ms() - used])
+}
+
+/// The most that checking a wrong tape message can take.
+fn time_replay(world: &World) -> Result<[f64; 2], Box<dyn Error>> {
+    let (job, crew, dealer) = (world.next_job(), Crew::whole(NodeSet::ALL), &world.dealer);
+    let mut network = dealer.start(job, crew, |link| world.clone().tape_program(link));
+    network.settle();
+    let record = network.sessions.into_values().next().map(|session| session.record()).unwrap_or_default();
+    let void = VoidTape { crew, keys: dealer.keys.clone(), seeds: dealer.reveals(Purpose::Seed(job)) };
+    let making = replay_tape(world.params, world.circuit.clone());
+    let (liars, time) = timed(|| void.find_liars(&dealer.committee, &record, &making));
+    liars?;
+    Ok(time)
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
@@ -61,6 +74,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let (tape, sheet) = (tape?, sheet?);
     let (bare, bare_making) = timed(|| world.make_bare_tape(NodeSet::ALL));
     bare?;
+
+    let replay_time = time_replay(&world)?;
 
     let parent = State { words: vec![Word::default(); circuit.state_len()].into(), tape: Some(parent_tape) };
     let packets = vec![Word::default(); circuit.senders * circuit.input_words];
@@ -109,6 +124,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     println!(
         "Shares are opened {tape_openings} times for a tape with its making, and {} for a slot proof.",
         openings()
+    );
+    println!(
+        "Replaying a making by seven to its end takes {:.0} ms, and {:.0} CPU ms.",
+        replay_time[0], replay_time[1]
     );
     println!("The slot proof carries {} opened words.", run.opened().len());
     Ok(())

@@ -1,11 +1,13 @@
 //! What goes on the ledger.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::{Account, Asset, MakerId, Price, Rule, Slot, Transfer};
 use qm_mpc::{Complaint, Dealing, Demand, JobId, Owed, Pair, Point, Reveal};
 use qm_primitives::{Digest, NodeId, Signature, Signed, Statement};
 
-use crate::{AccountKeys, Epoch, Evidence, Failure, Operator, Product, Receipt, Seal, SlotResult};
+use crate::{AccountKeys, Epoch, Evidence, Failure, Operator, Product, Receipt, Seal, SlotResult, ValidatorId};
 
 /// One entry in a block. Applying an entry that is invalid, or applying one twice, changes nothing.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -32,6 +34,8 @@ pub enum Transaction {
     /// Against a member of this epoch's committee. Anyone may submit it, unless it [needs a
     /// replay](Evidence::needs_replay).
     Evidence(Epoch, Evidence),
+    /// Signed by a validator that has replayed a making.
+    Finding(Signed<Finding>),
 }
 
 impl Transaction {
@@ -47,9 +51,34 @@ impl Transaction {
             | Self::Notice(Signed { body: Notice { epoch, says: Says::Accuse(evidence), .. }, .. }) => {
                 Some((evidence, evidence.id(*epoch)))
             }
+            Self::Finding(Signed { body: Finding { accusation, .. }, .. }) => {
+                Some((&accusation.evidence, accusation.evidence.id(accusation.epoch)))
+            }
             _ => None,
         }
     }
+}
+
+/// Evidence that [needs a replay](Evidence::needs_replay), and who brought it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Accusation {
+    /// The committee that both sit on.
+    pub epoch: Epoch,
+    /// The accuser.
+    pub by: NodeId,
+    /// What it brought.
+    pub evidence: Evidence,
+}
+
+/// What came of one validator's replay.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Finding {
+    /// The signer.
+    pub validator: ValidatorId,
+    /// It is given in full, so that the block of a slashing holds its evidence.
+    pub accusation: Arc<Accusation>,
+    /// Whether the evidence is good.
+    pub holds: bool,
 }
 
 /// Replaces a maker's rules for some assets.
@@ -150,4 +179,8 @@ impl Statement for Instruction {
 
 impl Statement for Notice {
     const DOMAIN: &'static str = "quillmark notice";
+}
+
+impl Statement for Finding {
+    const DOMAIN: &'static str = "quillmark finding";
 }

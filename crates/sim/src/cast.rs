@@ -106,6 +106,7 @@ impl Cast {
         let shape = if plan.sliced_tapes { Shape { transfers: 64, ..shape } } else { shape };
         let mut blueprint = Blueprint::new(Limits { assets: ASSETS, ..Limits::default() }, shape, Params::toy());
         blueprint.proof.openings = plan.openings;
+        blueprint.terms.tolerance_slots = plan.tolerance_slots.unwrap_or(blueprint.terms.tolerance_slots);
         blueprint.terms.opening_stock_slots = plan.stock_slots;
         blueprint.terms.stock_slots = plan.stock_slots;
         blueprint.traders = (0..TRADERS as usize - 1).map(|i| opening_balances(i, 20_000)).collect();

@@ -32,6 +32,8 @@ pub struct Plan {
     pub slots: u64,
     /// The tapes and sheets that the nodes keep.
     pub stock_slots: u32,
+    /// How long a node may be silent at no cost, if not as long as usual.
+    pub tolerance_slots: Option<u32>,
     /// The network.
     pub weather: Weather,
     /// What traders ask for.
@@ -114,7 +116,9 @@ impl Harm {
         match self {
             Self::Kill(_) | Self::Pause | Self::Partition(_) | Self::FullDisk => true,
             Self::SplitFromNodes(_) | Self::Skew(_) => false,
-            Self::Misbehave(how) => matches!(how, Misbehaviour::Withhold | Misbehaviour::Garble | Misbehaviour::Shirk),
+            Self::Misbehave(how) => {
+                matches!(how, Misbehaviour::Withhold | Misbehaviour::Garble | Misbehaviour::Shirk | Misbehaviour::Quit)
+            }
         }
     }
 }
@@ -126,6 +130,7 @@ impl Plan {
             seed,
             slots,
             stock_slots: 4,
+            tolerance_slots: None,
             weather: Weather::FAIR,
             demand: Demand::Mixed,
             latecomers: NodeSet::EMPTY,

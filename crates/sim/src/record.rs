@@ -2,15 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use qm_audit::{Clerk, Dossier};
 use qm_client::{Report, Settled};
 use qm_ledger::{Applied, Attempt, Ledger, Rejection};
 use qm_market::{Account, Balances, Order, Slot, TraderId};
-use qm_mpc::{JobId, Payload};
-use qm_primitives::{Digest, NodeSet, Time};
-use qm_protocol::{Block, Bulletin, Failure, FinalBlock, LedgerMessage, Message, Slashing, Task, Verdict};
+use qm_mpc::{JobId, Kind, Payload};
+use qm_primitives::{Digest, NodeSet, SMALL_CREW, Time};
+use qm_protocol::{Block, Bulletin, Failure, FinalBlock, LedgerMessage, Message, Slashing, Task, Transaction, Verdict};
 
+use crate::plan::SLOT_MS;
 use crate::world::Transmission;
 use crate::{Broken, Plan, Role};
 
@@ -48,15 +50,20 @@ pub struct Record {
     pub provers: BTreeMap<Slot, NodeSet>,
     /// For each result, the last slot that had closed when it came.
     pub finished_in: BTreeMap<Slot, Slot>,
-    /// The slot in which each tape's making was opened, and whether it stalled with nobody saying that it was spoilt.
-    pub makings: BTreeMap<JobId, (Slot, bool)>,
+    /// For each job that failed, the last slot that had closed by then, and those who were needed: any that
+    /// honest members were waiting for, or all of a triple that took two slots.
+    pub stalls: BTreeMap<JobId, (Slot, NodeSet)>,
+    /// Who sent a message of degree 4, and for which slot's making.
+    pub multiplied: BTreeSet<(Role, Slot)>,
+    /// Who sent a vote, and for which slot.
+    pub voted: BTreeSet<(Role, Slot)>,
     /// The guarded jobs that failed after their permits.
     pub salvages: BTreeSet<JobId>,
     /// How many stripes with any words in them nodes sent.
     pub stripes: usize,
     /// How many demands the ledger took.
     pub demands: usize,
-    /// How many times it replayed the making of a tape.
+    /// How many accusations it took that need the making of a tape replayed.
     pub replays: usize,
     /// How many invalid transactions were in final blocks.
     pub invalid: usize,
@@ -78,7 +85,9 @@ impl Record {
             disk_bytes: Vec::new(),
             provers: BTreeMap::new(),
             finished_in: BTreeMap::new(),
-            makings: BTreeMap::new(),
+            stalls: BTreeMap::new(),
+            multiplied: BTreeSet::new(),
+            voted: BTreeSet::new(),
             salvages: BTreeSet::new(),
             stripes: 0,
             demands: 0,
@@ -103,12 +112,12 @@ impl Record {
         let Applied { header, rejected, .. } = self.ledger.apply(block);
         self.invalid += rejected.iter().filter(|(_, why)| matches!(why, Rejection::Invalid(_))).count();
         let taken = block.transactions.iter().enumerate().filter(|(at, _)| rejected.iter().all(|it| it.0 != *at));
-        self.replays += taken.filter_map(|(_, it)| it.evidence()).filter(|(it, _)| it.needs_replay()).count();
+        self.replays += taken.filter(|(_, it)| matches!(it, Transaction::Notice(_)) && it.evidence().is_some()).count();
         for job in self.ledger.jobs().map(|work| &work.job).filter(|job| matches!(job.task, Task::Prove(_))) {
             let provers = self.provers.entry(job.slot).or_default();
             *provers = *provers | job.crew.members;
         }
-        self.note_makings();
+        self.note_stalls();
         self.salvages.extend(self.ledger.failed_jobs().filter(|it| it.awaits_salvage()).map(|it| it.work.job.id));
         for bulletin in header.bulletins {
             match bulletin {
@@ -118,8 +127,7 @@ impl Record {
                     };
                     if let (Verdict::Result { .. }, Some(run)) = (&verdict, self.ledger.slot(slot).and_then(run)) {
                         self.runs.insert(slot, run);
-                        let open = self.ledger.schedule().map_or(slot, |schedule| schedule.open_slot(header.time));
-                        self.finished_in.insert(slot, Slot(open.0.saturating_sub(1)));
+                        self.finished_in.insert(slot, self.last_closed());
                     }
                     self.verdicts.push((slot, verdict));
                 }
@@ -131,21 +139,31 @@ impl Record {
         }
     }
 
-    fn note_makings(&mut self) {
-        for job in self.ledger.jobs().map(|work| &work.job).filter(|job| matches!(job.task, Task::MakeTape(_))) {
-            self.makings.entry(job.id).or_insert((job.slot, false));
-        }
-        for failed in self.ledger.failed_jobs() {
-            let stalled = failed.work.gave_up.values().any(|failure| matches!(failure, Failure::Stalled(_)));
-            self.makings.entry(failed.work.job.id).and_modify(|making| making.1 = stalled && !failed.spoilt);
+    fn last_closed(&self) -> Slot {
+        Slot(self.ledger.schedule().map_or(0, |schedule| schedule.open_slot(self.ledger.time()).0.saturating_sub(1)))
+    }
+
+    fn note_stalls(&mut self) {
+        let now = self.last_closed();
+        for work in self.ledger.failed_jobs().map(|failed| &failed.work) {
+            let honest = work.gave_up.iter().filter(|(node, _)| !self.plan.is_corrupt(Role::Node(**node)));
+            let awaited =
+                honest.filter_map(|(_, it)| if let Failure::Stalled(by) = it { Some(by.iter()) } else { None });
+            let (crew, took) = (work.job.crew.members, self.ledger.time().since(work.job.opened));
+            let has_dragged = crew.len() == SMALL_CREW && took >= Duration::from_millis(2 * SLOT_MS);
+            self.stalls
+                .entry(work.job.id)
+                .or_insert((now, if has_dragged { crew } else { awaited.flatten().collect() }));
         }
     }
 
     /// Takes any message that is sent.
-    pub(crate) fn overhear(&mut self, message: &Message) {
+    pub(crate) fn overhear(&mut self, from: Role, message: &Message) {
         match message {
             Message::Ledger(LedgerMessage::Block(block)) => self.file_evidence(block),
-            Message::Work(_, qm_mpc::Message::Part(_, part)) => {
+            Message::Vote(vote) => _ = self.voted.insert((from, vote.claim.slot)),
+            Message::Work(slot, qm_mpc::Message::Part(_, part)) => {
+                self.multiplied.extend((part.header.body.kind == Kind::Products).then_some((from, *slot)));
                 self.stripes += usize::from(matches!(&part.payload, Payload::Stripe(words) if !words.is_empty()));
             }
             _ => {}

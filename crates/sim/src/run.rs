@@ -231,7 +231,7 @@ impl Run {
                         _ => None,
                     };
                     let whole = whole.map(|block| Message::Ledger(LedgerMessage::Block(block)));
-                    self.record.overhear(whole.as_ref().unwrap_or(&message));
+                    self.record.overhear(self.cast.roles()[machine.0], whole.as_ref().unwrap_or(&message));
                     self.wire.see(&self.record, self.cast.roles()[machine.0], &message);
                 }
                 Happening::Halt(machine, why) => self.record.halts.push((self.cast.roles()[machine.0], why)),

@@ -182,7 +182,7 @@ impl Validator {
         first
     }
 
-    fn submit_own(&mut self, transaction: Transaction) {
+    pub(crate) fn submit_own(&mut self, transaction: Transaction) {
         if self.ledger.check(&transaction).is_ok() {
             self.pool.add(Peer::Validator(self.me), transaction.id(), transaction);
         }

@@ -9,6 +9,8 @@
 //! 3. Once the block is final, `chain` executes it, and `attest` gathers the signatures on its header.
 //! 4. `history` sends it to followers, and `archive` puts it on disk.
 //!
+//! Beside these, `judging` checks the one kind of evidence that is too slow for a block.
+//!
 //! `docs/ledger.md` says what this guarantees.
 
 mod archive;
@@ -18,6 +20,7 @@ mod conflicts;
 pub mod consensus;
 mod history;
 mod intake;
+mod judging;
 mod leading;
 mod ordering;
 mod pool;

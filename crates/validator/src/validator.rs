@@ -7,7 +7,8 @@ use std::sync::Arc;
 use qm_ledger::Ledger;
 use qm_primitives::{NodeId, SigningKey, Time, VerifyingKey};
 use qm_protocol::{
-    Action, Block, Core, Disk, Epoch, Event, LedgerMessage, Message, Peer, RelayId, Shelf, Urgency, ValidatorId, Venue,
+    Action, Block, Core, Disk, Epoch, Event, Finding, LedgerMessage, Message, Peer, RelayId, Shelf, Urgency,
+    ValidatorId, Venue,
 };
 
 use crate::archive::Archive;
@@ -16,6 +17,7 @@ use crate::chain::{CatchUp, reload};
 use crate::conflicts::Conflicts;
 use crate::history::{ARCHIVE, History};
 use crate::intake::Parked;
+use crate::judging::Judging;
 use crate::leading::{Proposal, Turn};
 use crate::pool::Pool;
 use crate::sealing::Sealing;
@@ -47,6 +49,8 @@ pub enum Note {
     Reply(Reply<Block>),
     /// To or from its own worker.
     Archive(ArchiveNote),
+    /// From the worker that has checked an accusation.
+    Finding(Finding),
 }
 
 /// Why a validator cannot start.
@@ -83,6 +87,7 @@ pub struct Validator {
     pub(crate) sealing: Sealing,
     pub(crate) tallies: Tallies,
     pub(crate) conflicts: Conflicts,
+    pub(crate) judging: Judging,
     pub(crate) parked: Vec<Parked>,
     pub(crate) turn: Option<Turn>,
     pub(crate) proposals: Vec<Proposal>,
@@ -112,6 +117,7 @@ impl Validator {
             pool: Pool::default(),
             tallies: Tallies::default(),
             conflicts: Conflicts::new(),
+            judging: Judging::default(),
             parked: Vec::new(),
             turn: None,
             proposals: Vec::new(),
@@ -202,9 +208,11 @@ impl Core for Validator {
                 self.unexecuted.insert(height, block);
             }
             Event::Note(Note::Archive(ArchiveNote(errand))) => self.history.errand_done(now, errand, out),
+            Event::Note(Note::Finding(finding)) => self.take_finding(finding, out),
         }
         self.advance_chain(now, out);
         self.introduce_nodes(out);
+        self.check_accusations(out);
         self.vet(now, out);
         self.propose(now, out);
         self.history.advance(now, out);

@@ -1,8 +1,12 @@
+use std::sync::Arc;
+
 use qm_ledger::testing::{Stage, node, nodes};
 use qm_market::Slot;
-use qm_mpc::{Demand, Header, JobId, Kind, WrongShare, hash_chunks};
+use qm_mpc::{Crew, Demand, Header, JobId, Kind, VoidTape, WrongShare, WrongTape, hash_chunks};
 use qm_primitives::{Digest, NodeSet, Signed, Word};
-use qm_protocol::{Command, Evidence, Ground, Offence, Receipt, Says, Transaction};
+use qm_protocol::{
+    Accusation, Command, Evidence, Failure, Finding, Ground, Offence, Receipt, Says, Transaction, ValidatorId,
+};
 
 use crate::*;
 
@@ -126,6 +130,47 @@ fn a_replaced_operator_answers_for_its_past_until_its_bond_is_released_and_its_s
     assert!(is_obsolete(&stage, &evidence));
 }
 
+/// Node `by` accuses node 6 of a wrong tape message. The ledger cannot tell whether that is true.
+fn accusation(stage: &Stage, by: usize) -> (Transaction, Arc<Accusation>) {
+    let keys = stage.ledger.latest_epoch().keys.clone().unwrap();
+    let tape = VoidTape { crew: Crew::whole(NodeSet::ALL), keys, seeds: Vec::new() };
+    let wrong = WrongTape { accused: header(stage, JobId(1), 6, Kind::Products, 8), tape, announced: Vec::new() };
+    let evidence = Evidence::Engine(Box::new(qm_mpc::Evidence::WrongTape(Box::new(wrong))));
+    assert!(is_invalid(stage, &Transaction::Evidence(FIRST, evidence.clone())));
+    let notice = stage.says(FIRST, node(by), Says::Accuse(evidence.clone()));
+    (notice, Arc::new(Accusation { epoch: FIRST, by: node(by), evidence }))
+}
+
+fn finding(stage: &Stage, (validator, signer): (u8, usize), accusation: &Arc<Accusation>, holds: bool) -> Transaction {
+    let finding = Finding { validator: ValidatorId(validator), accusation: accusation.clone(), holds };
+    Transaction::Finding(stage.keyring.validator(signer).identity.sign(&stage.venue.id, finding))
+}
+
+#[test]
+fn an_accusation_is_settled_by_two_validators_and_one_corrupt_one_can_neither_frame_nor_shield() {
+    for holds in [false, true] {
+        let mut stage = Stage::opened();
+        let ((first, case), (second, later)) = (accusation(&stage, 0), accusation(&stage, 1));
+        assert!(is_obsolete(&stage, &finding(&stage, (0, 0), &case, true)), "nobody has brought it");
+        accept(&mut stage, first);
+        accept(&mut stage, second);
+        for finding in [finding(&stage, (0, 0), &case, !holds), finding(&stage, (1, 1), &case, holds)] {
+            accept(&mut stage, finding);
+        }
+        assert!(is_obsolete(&stage, &finding(&stage, (0, 0), &case, holds)));
+        assert!(is_invalid(&stage, &finding(&stage, (2, 0), &case, !holds)));
+        stage.slots(2);
+        assert_eq!((stage.ledger.slashings(), stage.refusals()), (&[][..], vec![]));
+
+        let deciding = finding(&stage, (2, 2), &case, holds);
+        accept(&mut stage, deciding);
+        let taken = Vec::from_iter(stage.ledger.slashings().iter().map(|it| (it.node, it.offence)));
+        assert_eq!(taken, Vec::from_iter(holds.then_some((node(6), Offence::WrongTape))));
+        assert_eq!(stage.ledger.bond_of(FIRST, node(0)).unwrap().accused_falsely, !holds);
+        assert_eq!(stage.ledger.next_accusation().map(|open| &open.accusation), (!holds).then_some(&later));
+    }
+}
+
 /// Node 0 demands the first message of nodes 5 and 6 in a run that then fails.
 fn demanded() -> (Stage, Demand) {
     let mut stage = Stage::opened();
@@ -189,4 +234,40 @@ fn a_node_that_no_longer_has_a_demanded_message_can_say_so() {
     stage.block(vec![forgot, stage.says(FIRST, node(6), Says::Away([0; 16]))]);
     stage.slots(15);
     assert_eq!(stage.ledger.slashings(), []);
+}
+
+#[test]
+fn those_who_are_said_to_stall_a_job_are_called_to_account_and_any_answer_is_free() {
+    let mut stage = Stage::opened();
+    stage.hold = |job| is_tape(&job.task) && job.slot == Slot(0);
+    let job = next_job(&mut stage, is_tape).job.id;
+    let stalled = stage.says(FIRST, node(0), Says::Failed(job, Failure::Stalled(nodes([5, 6]))));
+    accept(&mut stage, stalled);
+    stage.until(|ledger| ledger.job(job).is_none());
+    stage.hold = |_| false;
+    let owed = qm_mpc::Owed::account_of(job);
+    let answer = stage.says(FIRST, node(5), Says::Answer(owed, None));
+    accept(&mut stage, answer);
+    stage.slots(11);
+    assert_eq!(stage.ledger.slashings(), []);
+    stage.slots(15);
+    let taken = Vec::from_iter(stage.ledger.slashings().iter().map(|it| (it.node, it.ground)));
+    assert_eq!(taken, [(node(6), Ground::Unanswered(owed))]);
+    assert_eq!(stage.ledger.bond_of(FIRST, node(5)).unwrap().absences(), 0);
+}
+
+#[test]
+fn stalled_makings_are_void_too_but_only_eight_at_a_time() {
+    let mut stage = Stage::opened();
+    stage.hold = |job| is_tape(&job.task);
+    let mut void = Vec::new();
+    for _ in 0..10 {
+        let job = next_job(&mut stage, is_tape).job;
+        let reporter = job.crew.members.iter().next().unwrap();
+        let stalled = stage.says(FIRST, reporter, Says::Failed(job.id, Failure::Stalled(NodeSet::EMPTY)));
+        accept(&mut stage, stalled);
+        stage.until(|ledger| ledger.job(job.id).is_none());
+        void.push(stage.ledger.failed_job(job.id).unwrap().is_void());
+    }
+    assert_eq!(void, [&[true; 8][..], &[false; 2]].concat());
 }

@@ -49,7 +49,8 @@ impl VoidTapes {
             job.crew.members.iter().any(|node| ledger.bond_of(job.epoch, node).is_none_or(|bond| bond.left == 0))
         };
         let mut earlier = std::mem::take(&mut self.0);
-        let mut is_busy = earlier.values().any(|case| case.replay.is_some());
+        // An accusation that validators are checking may well solve every case.
+        let mut is_busy = ledger.next_accusation().is_some() || earlier.values().any(|case| case.replay.is_some());
         for failed in ledger.failed_jobs().filter(|failed| failed.is_void() && !is_solved(failed)) {
             let id = failed.work.job.id;
             if let Some(mut case) = earlier.remove(&id).or_else(|| Case::new(cx, keys, failed)) {

@@ -12,6 +12,7 @@ mod framer;
 mod garbler;
 mod liar;
 mod mad_maker;
+mod quitter;
 mod scene;
 mod scribbler;
 mod scripted;
@@ -48,6 +49,8 @@ pub enum Misbehaviour {
     VoteTwice,
     /// A node gives receipts, and does nothing else.
     Shirk,
+    /// A node gives up on every job, and admits an absence for every demand.
+    Quit,
     /// A node keeps its part in each job from one peer.
     Snub,
     /// A node does its part in each job, and then keeps the ledger waiting.
@@ -119,6 +122,7 @@ impl Misbehaviour {
             Self::Equivocate => Box::new(equivocator::Equivocator::default()),
             Self::VoteTwice => Box::new(double_voter::DoubleVoter),
             Self::Shirk => Box::new(shirker::Shirker),
+            Self::Quit => Box::new(quitter::Quitter::default()),
             Self::Snub => Box::new(snubber::Snubber),
             Self::Dawdle => Box::new(dawdler::Dawdler),
             Self::Squander => Box::new(squanderer::Squanderer::default()),

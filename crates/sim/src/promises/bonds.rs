@@ -1,7 +1,10 @@
 //! A node that lies, equivocates or goes silent loses its bond. No honest node is slashed for gaps under the tolerance.
 
+use std::collections::BTreeSet;
+
+use qm_market::Slot;
 use qm_mpc::Mode;
-use qm_primitives::NodeId;
+use qm_primitives::{NodeId, NodeSet};
 use qm_protocol::{Epoch, Offence, Slashing};
 
 use super::promise;
@@ -24,8 +27,8 @@ fn tolerance(record: &Record) -> u64 {
     record.ledger.venue().genesis.terms.tolerance_slots.into()
 }
 
-/// A node that gives its receipts can be silent only by leaving a demand unanswered, and nothing can be demanded of
-/// it until five others have finished a run without it. That may be some slots after the run's own.
+/// A node that gives its receipts is silent from the end of the first job that it has left to others: one that failed
+/// for want of it, or a run that was finished without it.
 fn is_plain_silence(record: &Record, fault: &Fault) -> bool {
     let long = tolerance(record) + 5;
     match (fault.harm, fault.role) {
@@ -33,10 +36,17 @@ fn is_plain_silence(record: &Record, fault: &Fault) -> bool {
             let (first, end) = (fault.ms.start / SLOT_MS, fault.ms.end / SLOT_MS);
             let is_in_time = |slot| record.finished_in.get(slot).is_some_and(|finished| finished.0 + long <= end);
             let mut runs = record.runs.iter().filter(|(slot, _)| first <= slot.0 && is_in_time(*slot));
+            let stalled = |(ended, by): &(Slot, NodeSet)| by.contains(seat) && first < ended.0 && ended.0 + long <= end;
             runs.any(|(_, (attempt, _))| attempt.crew.mode == Mode::Vouched && attempt.crew.members.contains(seat))
+                || record.stalls.values().any(stalled)
         }
         (harm, _) => harm.silences() && (fault.ms.end - fault.ms.start) / SLOT_MS >= long,
     }
+}
+
+/// Whether the message that an adversary falsifies left it at all.
+fn sent(messages: &BTreeSet<(Role, Slot)>, fault: &Fault) -> bool {
+    messages.iter().any(|(from, slot)| *from == fault.role && fault.slots().contains(slot))
 }
 
 pub fn only_offenders_are_slashed(record: &Record, broken: &mut Vec<Broken>) {
@@ -62,11 +72,8 @@ pub fn offenders_are_slashed(record: &Record, broken: &mut Vec<Broken>) {
         (Harm::Misbehave(Misbehaviour::LieInProof), Role::Node(seat)) => {
             record.provers.range(fault.slots()).any(|(_, provers)| provers.contains(seat))
         }
-        (Harm::Misbehave(Misbehaviour::VoteTwice), _) => record.runs.range(fault.slots()).next().is_some(),
-        // A making that stalls is dropped unchecked, with any lie that is in it.
-        (Harm::Misbehave(Misbehaviour::LieOnTape), _) => {
-            record.makings.values().any(|(slot, stalled)| fault.slots().contains(slot) && !stalled)
-        }
+        (Harm::Misbehave(Misbehaviour::VoteTwice), _) => sent(&record.voted, fault),
+        (Harm::Misbehave(Misbehaviour::LieOnTape), _) => sent(&record.multiplied, fault),
         _ => true,
     };
     let is_plain_offence = |fault: &Fault| {

@@ -87,6 +87,31 @@ fn a_shirker_is_slashed_for_a_run_that_finishes_slots_late() {
     assert_eq!(offences(&keeps_its_promises(&plan)), [(4, Offence::Silence)]);
 }
 
+/// No run has five signers, and the shirker lets none begin, so there is no round to demand.
+#[test]
+fn so_it_is_among_three_where_it_is_called_to_account() {
+    let plan = attack(stocked(23, 18), Role::nodes([0]), Misbehaviour::Shirk);
+    let record = keeps_its_promises(&plan.with(0..18_000, Role::nodes(3..7), Harm::Pause));
+    let ground = record.slashings.iter().find(|slashing| slashing.node == node(0)).map(|slashing| slashing.ground);
+    assert!(matches!(ground, Some(Ground::Unanswered(owed)) if owed.is_account()), "{ground:?}");
+}
+
+/// It is absent from more than half of sixty tolerances, which here are short.
+#[test]
+fn a_node_that_gives_up_on_every_job_is_slashed_for_its_absences_and_costs_no_slot() {
+    let plan = Plan { tolerance_slots: Some(2), ..stocked(24, 75) };
+    let record = costs_no_slot(&attack(plan, Role::nodes([3]), Misbehaviour::Quit));
+    assert_eq!(offences(&record), [(3, Offence::Silence)]);
+    assert!(matches!(record.slashings[0].ground, Ground::Absences(_)));
+}
+
+#[test]
+fn a_liar_on_tapes_is_caught_though_its_accomplice_stalls_every_making_that_it_lies_in() {
+    let plan = stocked(25, 12).with(1000..4500, Role::nodes([2]), Harm::Misbehave(Misbehaviour::LieOnTape));
+    let record = keeps_its_promises(&attack(plan, Role::nodes([1]), Misbehaviour::Snub));
+    assert_eq!(offences(&record), [(2, Offence::WrongTape)]);
+}
+
 #[test]
 fn a_liar_is_caught_and_costs_no_slot_whether_all_rounds_are_striped_or_some_or_none() {
     let stripes = [0, Plan::calm(19, 4).striped_from_words, usize::MAX].map(|striped_from_words| {
