@@ -35,14 +35,16 @@ pub(crate) struct Hook(#[cfg(feature = "testing")] pub Option<Tweak>);
 
 impl Hook {
     #[cfg(not(feature = "testing"))]
-    pub fn apply(&self, _: Pair, _: Stream, _start: usize, _words: &mut [u32]) {}
+    pub fn apply(&self, _: Pair, _: Stream, _start: usize, _draws: &mut [[u8; 4]]) {}
 
     #[cfg(feature = "testing")]
-    pub fn apply(&self, pair: Pair, stream: Stream, start: usize, words: &mut [u32]) {
+    #[inline]
+    pub fn apply(&self, pair: Pair, stream: Stream, start: usize, draws: &mut [[u8; 4]]) {
         use p3_field::PrimeField32;
         if let Some(tweak) = &self.0 {
-            for (index, word) in (start..).zip(words) {
-                *word = tweak(pair, stream, index, qm_primitives::Word::new(*word)).as_canonical_u32();
+            for (index, draw) in (start..).zip(draws) {
+                let word = qm_primitives::Word::new(u32::from_le_bytes(*draw) & qm_primitives::MODULUS);
+                *draw = tweak(pair, stream, index, word).as_canonical_u32().to_le_bytes();
             }
         }
     }

@@ -3,12 +3,12 @@
 use qm_primitives::Word;
 use zeroize::Zeroizing;
 
-use super::source::{Scratch, Source};
+use super::source::{Long, Scratch, Source};
 use super::{Hook, Seat, Stream};
 use crate::{JobId, PAIRS, Pair, Point};
 
-/// A trader has a few words, and only the few makers need more than one batch.
-type Batch = Scratch<16>;
+/// Enough for all of a trader's words. Only the few makers have more.
+type Short = Scratch<2>;
 
 pub(crate) type PartyKey = Zeroizing<[u8; 32]>;
 
@@ -48,10 +48,12 @@ pub(crate) fn party_words(
     purpose: &PartyPurpose,
     out: &mut [Word],
 ) {
-    let mut scratch = Batch::new();
-    for (start, out) in (0..).step_by(Batch::WORDS).zip(out.chunks_mut(Batch::WORDS)) {
-        let sources = seat.weights.iter().zip(keys).map(|(&weight, key)| purpose.source(party, weight, key));
-        scratch.mix(sources, hook, start, out);
+    // A key schedule is one long chain of steps. One after another, with nothing that waits for them, they overlap.
+    let sources = Vec::from_iter(seat.weights.iter().zip(keys).map(|(&weight, key)| purpose.source(party, weight, key)));
+    if out.len() <= 4 * Short::WORDS {
+        Short::new().mix(&sources, hook, 0, out);
+    } else {
+        Long::new().mix(&sources, hook, 0, out);
     }
 }
 

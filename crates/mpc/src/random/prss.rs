@@ -4,13 +4,10 @@ use qm_primitives::{Digest, NodeId, Word, encode};
 use rayon::prelude::*;
 use zeroize::Zeroizing;
 
-use super::source::{BLOCK_WORDS, Scratch, Source};
+use super::source::{Long, Source};
 use super::{Hook, Seat, Stream};
 use crate::shares::GRAIN_WORDS;
 use crate::{JobId, NodeKeys, Pair, PairKeys, Point, Purpose, Revealed, Shares};
-
-/// Words are made this many at a time, so that the counters, the words and their sums stay in the first-level cache.
-type Batch = Scratch<256>;
 
 /// Names one list of random words within a job. No two uses may share a label.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -93,15 +90,8 @@ impl Prss {
     /// Writes the sum of some random sharings, each times a power of the node's point.
     fn mix(&self, terms: &[(Label, u8)], start: usize, out: &mut [Word]) {
         let sources: Vec<_> = terms.iter().flat_map(|&(label, power)| self.sources(label, power)).collect();
-        out.par_chunks_mut(GRAIN_WORDS).enumerate().for_each(|(i, mut out)| {
-            let mut scratch = Batch::new();
-            let mut at = start + i * GRAIN_WORDS;
-            while !out.is_empty() {
-                let len = out.len().min(Batch::WORDS - at % BLOCK_WORDS);
-                scratch.mix(sources.iter(), &self.hook, at, out.split_off_mut(..len).unwrap_or_default());
-                at += len;
-            }
-        });
+        let grains = out.par_chunks_mut(GRAIN_WORDS).enumerate();
+        grains.for_each(|(i, out)| Long::new().mix(&sources, &self.hook, start + i * GRAIN_WORDS, out));
     }
 
     fn sources(&self, label: Label, power: u8) -> impl Iterator<Item = Source> {

@@ -37,19 +37,28 @@ impl Seat {
     }
 }
 
-pub(super) fn accumulate(sums: &mut [i64], weight: i32, words: &[u32]) {
-    for (sum, &word) in sums.iter_mut().zip(words) {
-        *sum = sum.wrapping_add(i64::from(weight).wrapping_mul(i64::from(word as i32)));
+/// Adds `weight` times the low 31 bits of each four bytes of `draws`, by turns to `even` and `odd`.
+#[inline(always)]
+pub(super) fn accumulate(even: &mut [i64], odd: &mut [i64], weight: i32, draws: &[u8]) {
+    let weigh = |bits: u64| i64::from(weight) * (bits & u64::from(MODULUS)) as i64;
+    for ((even, odd), &two) in even.iter_mut().zip(odd).zip(draws.as_chunks().0) {
+        let two = u64::from_le_bytes(two);
+        (*even, *odd) = (even.wrapping_add(weigh(two)), odd.wrapping_add(weigh(two >> 32)));
     }
 }
 
 /// Divides sums, each below 2^60 in size, by the denominator.
-pub(super) fn reduce(sums: &[i64], out: &mut [Word]) {
+#[inline(always)]
+pub(super) fn reduce(even: &[i64], odd: &[i64], out: &mut [Word]) {
     let fold = |x: u64| (x & u64::from(MODULUS)) + (x >> 31);
-    for (out, &sum) in out.iter_mut().zip(sums) {
+    let divide = |sum: i64| {
         let positive = (sum + (i64::from(MODULUS) << 30)) as u64;
         let scaled = u64::from(fold(fold(positive)) as u32) * OVER_DENOMINATOR;
-        *out = Word::new(fold(fold(scaled)) as u32);
+        // The mask changes nothing. It shows the compiler that the check cannot fail.
+        Word::new_checked(fold(fold(scaled)) as u32 & MODULUS).unwrap_or_default()
+    };
+    for ((out, &even), &odd) in out.as_chunks_mut().0.iter_mut().zip(even).zip(odd) {
+        *out = [divide(even), divide(odd)];
     }
 }
 
@@ -62,8 +71,10 @@ mod tests {
     #[test]
     fn the_largest_sums_reduce_exactly() {
         let sums = [0, 1, -1, 2520, i64::from(MODULUS), (1 << 60) - 1, 1 - (1 << 60)];
-        let mut out = [Word::ZERO; 7];
-        reduce(&sums, &mut out);
-        assert_eq!(out.map(|word| word * Word::from_i64(DENOMINATOR)), sums.map(Word::from_i64));
+        for sum in sums {
+            let mut out = [Word::ZERO; 2];
+            reduce(&[sum], &[-sum], &mut out);
+            assert_eq!(out.map(|word| word * Word::from_i64(DENOMINATOR)), [sum, -sum].map(Word::from_i64));
+        }
     }
 }
