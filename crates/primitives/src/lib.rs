@@ -5,6 +5,7 @@
 
 mod checks;
 mod digest;
+pub mod lanes;
 pub mod merkle;
 mod nodes;
 mod pages;

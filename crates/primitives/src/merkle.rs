@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::Digest;
+use crate::lanes::hash_each;
 
 /// A leaf's hash is keyed BLAKE3, with this key.
 pub const LEAF_KEY: &[u8; 32] = b"quillmark merkle leaf...........";
@@ -13,8 +14,22 @@ pub fn leaf(bytes: &[u8]) -> Digest {
     Digest(blake3::keyed_hash(LEAF_KEY, bytes).into())
 }
 
+/// The [`leaf`] of each `len` of `bytes`, which is a whole number of them.
+pub fn leaves(bytes: &[u8], len: usize) -> Vec<Digest> {
+    let mut leaves = vec![Digest::default(); bytes.len() / len];
+    hash_each(LEAF_KEY, |i| &bytes[i * len..][..len], &mut leaves);
+    leaves
+}
+
 fn branch(children: [Digest; 2]) -> Digest {
-    Digest(blake3::keyed_hash(BRANCH_KEY, children.map(|child| child.0).as_flattened()).into())
+    Digest(blake3::keyed_hash(BRANCH_KEY, &join(children)).into())
+}
+
+fn join([left, right]: [Digest; 2]) -> [u8; 64] {
+    let mut bytes = [0; 64];
+    bytes[..32].copy_from_slice(&left.0);
+    bytes[32..].copy_from_slice(&right.0);
+    bytes
 }
 
 /// A tree over some leaves, filled up to a power of two with all-zero hashes.
@@ -34,8 +49,9 @@ impl Tree {
         let width = leaves.len().next_power_of_two();
         let mut hashes = vec![Digest::default(); 2 * width];
         hashes[width..][..leaves.len()].copy_from_slice(leaves);
-        for i in (1..width).rev() {
-            hashes[i] = branch([hashes[2 * i], hashes[2 * i + 1]]);
+        for level in (0..width.ilog2()).rev().map(|depth| 1 << depth) {
+            let (above, children) = hashes.split_at_mut(2 * level);
+            hash_each(BRANCH_KEY, |i| join([children[2 * i], children[2 * i + 1]]), &mut above[level..]);
         }
         Self { hashes }
     }
@@ -43,6 +59,11 @@ impl Tree {
     /// The hash that stands for all the leaves.
     pub fn root(&self) -> Digest {
         self.hashes[1]
+    }
+
+    /// The leaves, and the zeros that fill them up.
+    pub fn leaves(&self) -> &[Digest] {
+        &self.hashes[self.hashes.len() / 2..]
     }
 
     /// The root that the tree would have with some leaves replaced. Their indices are in the tree, and ascend.
@@ -92,7 +113,7 @@ mod tests {
 
     #[test]
     fn a_path_shows_its_own_leaf_at_its_own_place_only() {
-        for count in 1..10u8 {
+        for count in (1..10u8).chain([100]) {
             let leaves: Vec<_> = (0..count).map(|i| leaf(&[i])).collect();
             let tree = Tree::new(&leaves);
             for (i, &hash) in leaves.iter().enumerate() {
@@ -100,7 +121,7 @@ mod tests {
                 assert!(path.shows(&tree.root(), i, hash));
                 assert!(!path.shows(&tree.root(), i, leaf(b"other")));
                 assert!(!path.shows(&tree.root(), i ^ 1, hash));
-                assert!(!path.shows(&tree.root(), i + 16, hash));
+                assert!(!path.shows(&tree.root(), i + 128, hash));
             }
         }
     }

@@ -87,7 +87,7 @@ impl Pages {
     pub fn new(mut bytes: Vec<u8>, page_bytes: usize) -> Self {
         let paging = Paging { page_bytes, total_bytes: bytes.len() };
         bytes.resize(paging.page_count() * page_bytes, 0);
-        let tree = Tree::new(&Vec::from_iter(bytes.chunks(page_bytes).map(merkle::leaf)));
+        let tree = Tree::new(&merkle::leaves(&bytes, page_bytes));
         Self { paging, bytes, tree }
     }
 

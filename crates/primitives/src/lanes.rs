@@ -1,0 +1,133 @@
+//! Keyed BLAKE3 on many short inputs at once, one in each lane of a vector.
+//!
+//! The library hashes one input at a time, and fills its lanes only on inputs of 16 KB or so. A tree's inputs are far
+//! shorter. Only those who build trees use this. Every check of a path uses the library, and tests hold this to it.
+
+use std::array;
+
+use crate::Digest;
+
+/// The words in one block of input.
+pub const BLOCK_WORDS: usize = 16;
+/// The blocks in one chunk.
+pub const CHUNK_BLOCKS: usize = 16;
+/// The flag on a chunk's first block.
+pub const CHUNK_START: u32 = 1;
+/// The flag on a chunk's last block.
+pub const CHUNK_END: u32 = 2;
+/// The flag on a block that joins two subtrees of chunks.
+pub const PARENT: u32 = 4;
+/// The flag on the last block of all.
+pub const ROOT: u32 = 8;
+
+const KEYED: u32 = 16;
+const IV: [u32; 4] = [0x6A09_E667, 0xBB67_AE85, 0x3C6E_F372, 0xA54F_F53A];
+const PERMUTATION: [usize; BLOCK_WORDS] = [2, 6, 3, 10, 7, 0, 4, 13, 1, 11, 12, 5, 9, 14, 15, 8];
+const BLOCK_BYTES: usize = 4 * BLOCK_WORDS;
+/// The lanes of the widest vectors.
+const WIDEST: usize = 16;
+
+/// The state between two blocks.
+pub type Chaining<const LANES: usize> = [[u32; LANES]; 8];
+
+/// The state before a chunk's first block.
+pub fn start<const LANES: usize>(key: &[u8; 32]) -> Chaining<LANES> {
+    array::from_fn(|i| [u32::from_le_bytes(key.as_chunks().0[i]); LANES])
+}
+
+/// One lane's hash, from the state after the last block.
+pub fn digest<const LANES: usize>(chaining: &Chaining<LANES>, lane: usize) -> Digest {
+    let mut bytes = [0; 32];
+    bytes.as_chunks_mut().0.iter_mut().zip(chaining).for_each(|(bytes, word)| *bytes = word[lane].to_le_bytes());
+    Digest(bytes)
+}
+
+/// Sets `out[i]` to the hash of `input(i)`. The inputs are all of one length.
+pub(crate) fn hash_each<T: AsRef<[u8]>>(key: &[u8; 32], input: impl Fn(usize) -> T, out: &mut [Digest]) {
+    for (first, out) in (0..).step_by(WIDEST).zip(out.chunks_mut(WIDEST)) {
+        let len = input(first).as_ref().len();
+        if out.len() < WIDEST || !(1..=CHUNK_BLOCKS * BLOCK_BYTES).contains(&len) {
+            (first..).zip(out).for_each(|(i, out)| *out = Digest(blake3::keyed_hash(key, input(i).as_ref()).into()));
+            continue;
+        }
+        let (inputs, mut chaining) = (array::from_fn::<_, WIDEST, _>(|lane| input(first + lane)), start(key));
+        for at in (0..len).step_by(BLOCK_BYTES) {
+            let (bytes, mut block) = (BLOCK_BYTES.min(len - at), [[0; WIDEST]; BLOCK_WORDS]);
+            for (lane, input) in inputs.iter().enumerate() {
+                let (rest, mut padded) = (&input.as_ref()[at..], [0; BLOCK_BYTES]);
+                let whole = rest.first_chunk().unwrap_or_else(|| {
+                    padded[..bytes].copy_from_slice(rest);
+                    &padded
+                });
+                block.iter_mut().zip(whole.as_chunks().0).for_each(|(row, &word)| row[lane] = u32::from_le_bytes(word));
+            }
+            let flags = if at == 0 { CHUNK_START } else { 0 } | if at + bytes == len { CHUNK_END | ROOT } else { 0 };
+            chaining = compress(&chaining, &block, 0, bytes, flags);
+        }
+        out.iter_mut().enumerate().for_each(|(lane, out)| *out = digest(&chaining, lane));
+    }
+}
+
+/// Takes in one block of `bytes` bytes. The loop over the lanes is the one that the compiler turns into vector instructions.
+pub fn compress<const LANES: usize>(
+    chaining: &Chaining<LANES>,
+    block: &[[u32; LANES]; BLOCK_WORDS],
+    counter: u32,
+    bytes: usize,
+    flags: u32,
+) -> Chaining<LANES> {
+    let mut out = [[0; LANES]; 8];
+    let rest = [IV[0], IV[1], IV[2], IV[3], counter, 0, bytes as u32, flags | KEYED];
+    for lane in 0..LANES {
+        let mut state = array::from_fn(|i| if i < 8 { chaining[i][lane] } else { rest[i - 8] });
+        let mut message = array::from_fn(|i| block[i][lane]);
+        // Seven rounds. The compiler would not unroll a loop this long.
+        round(&mut state, &mut message);
+        round(&mut state, &mut message);
+        round(&mut state, &mut message);
+        round(&mut state, &mut message);
+        round(&mut state, &mut message);
+        round(&mut state, &mut message);
+        round(&mut state, &mut message);
+        out.iter_mut().enumerate().for_each(|(i, out)| out[lane] = state[i] ^ state[i + 8]);
+    }
+    out
+}
+
+#[inline(always)]
+fn round(state: &mut [u32; 16], message: &mut [u32; BLOCK_WORDS]) {
+    mix(state, [0, 4, 8, 12], [message[0], message[1]]);
+    mix(state, [1, 5, 9, 13], [message[2], message[3]]);
+    mix(state, [2, 6, 10, 14], [message[4], message[5]]);
+    mix(state, [3, 7, 11, 15], [message[6], message[7]]);
+    mix(state, [0, 5, 10, 15], [message[8], message[9]]);
+    mix(state, [1, 6, 11, 12], [message[10], message[11]]);
+    mix(state, [2, 7, 8, 13], [message[12], message[13]]);
+    mix(state, [3, 4, 9, 14], [message[14], message[15]]);
+    *message = array::from_fn(|i| message[PERMUTATION[i]]);
+}
+
+#[inline(always)]
+fn mix(state: &mut [u32; 16], [a, b, c, d]: [usize; 4], words: [u32; 2]) {
+    for (word, [first, second]) in [(words[0], [16, 12]), (words[1], [8, 7])] {
+        state[a] = state[a].wrapping_add(state[b]).wrapping_add(word);
+        state[d] = (state[d] ^ state[a]).rotate_right(first);
+        state[c] = state[c].wrapping_add(state[d]);
+        state[b] = (state[b] ^ state[c]).rotate_right(second);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_input_gets_the_hash_that_the_library_gives() {
+        for len in [0, 1, 63, 64, 65, 128, 200, 1024, 1025] {
+            let (input, mut out) =
+                (|i| Vec::from_iter((0..len).map(|at| (at * 7 + i * 31) as u8)), [Digest::default(); 37]);
+            hash_each(&[9; 32], input, &mut out);
+            assert!(out.iter().enumerate().all(|(i, hash)| blake3::keyed_hash(&[9; 32], &input(i)) == hash.0));
+        }
+    }
+}
