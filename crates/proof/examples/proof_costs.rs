@@ -94,7 +94,8 @@ fn main() -> Result<(), Box<dyn Error>> {
                 let ((tape, pads), masks) = (&held[me.index()], &state_masks(&world.circuit, on_parent));
                 let parent = Some(ParentState { words: &play.parent.words, masks, prss: on_parent });
                 let witness = SlotWitness { tape: (tape, on_tape), sheet: (pads, on_sheet), words: &run, parent };
-                let mut prover = Prover { setting: world.setting(), link: &mut link, prss, accuse: &drop };
+                let (setting, leaves) = (world.setting(), world.leaves());
+                let mut prover = Prover { setting, link: &mut link, prss, accuse: &drop, leaves };
                 prover.prove_slot(&play.statement(job, three, &outcomes), witness).await
             }
         })

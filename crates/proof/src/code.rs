@@ -13,13 +13,16 @@ use p3_field::extension::{Complex, ComplexExtendable};
 use p3_field::{PackedValue, PrimeCharacteristicRing};
 use qm_primitives::Word;
 
-use crate::vector::Lanes;
+use crate::vector::{Lanes, dot};
 
 /// The longest code is 2 to this power.
 pub const MAX_LOG_COLUMNS: u8 = 20;
 
 /// Below this many values, a transform goes layer by layer.
 const SHORT: usize = 64;
+
+/// A query's last steps are one inner product of this length.
+const LAST_WORDS: usize = 512;
 
 /// The code of one length.
 ///
@@ -30,6 +33,8 @@ pub struct Code {
     twiddles: Vec<Vec<Lanes>>,
     /// For each value of the high bits, the product of their functions, which is constant on a run.
     high: Vec<Lanes>,
+    /// Each bit's function, on the first half of each stretch that the bit splits. On the second it is the opposite.
+    functions: Vec<Vec<Word>>,
 }
 
 impl Code {
@@ -60,7 +65,7 @@ impl Code {
             .product()
         };
         let high = (0..Lanes::WIDTH).map(|index| Lanes::from_fn(|run| on_run(index, run))).collect();
-        Self { twiddles: low.iter().map(by_run).collect(), high }
+        Self { twiddles: low.iter().map(by_run).collect(), high, functions }
     }
 
     /// The columns in one run, and so the entries in an encoded row.
@@ -74,18 +79,48 @@ impl Code {
         self.transform(values, 0);
     }
 
-    /// The row's columns at `queries`. `values` is room to work in.
+    /// The row's columns at `queries`. `values` is room to work in, of twice the row's size or more.
     pub fn columns(&self, row: &[Word], queries: &Queries, values: &mut [Lanes]) -> Vec<Word> {
-        self.spread(row, values);
-        self.transform_at(values, 0, &queries.entries);
-        queries.columns.iter().map(|column| values[column % self.run()].as_slice()[column / self.run()]).collect()
+        let mut columns = Word::zero_vec(queries.0.len());
+        self.descend(row, &queries.0, values, &mut columns);
+        columns
     }
 
     /// Prepares to ask for some columns of many rows.
-    pub fn queries<'a>(&self, columns: &'a [usize]) -> Queries<'a> {
-        let mut entries: Vec<_> = columns.iter().map(|column| column % self.run()).collect();
-        entries.sort_unstable();
-        Queries { columns, entries }
+    pub fn queries(&self, columns: &[usize]) -> Queries {
+        let query = |(place, &column): (usize, &usize)| {
+            let mut basis = vec![Word::ONE];
+            for (bit, values) in self.functions.iter().enumerate().take(LAST_WORDS.ilog2() as usize) {
+                let value = values[column >> (bit + 1)];
+                let value = if column >> bit & 1 == 0 { value } else { -value };
+                (0..basis.len()).for_each(|index| basis.push(basis[index] * value));
+            }
+            Query { column, place, basis }
+        };
+        let mut queries: Vec<_> = columns.iter().enumerate().map(query).collect();
+        queries.sort_by_key(|query| query.column);
+        Queries(queries)
+    }
+
+    /// Sums out the top bit, once for each stretch that has any of the `wanted` columns, and goes on with the rest.
+    fn descend(&self, row: &[Word], wanted: &[Query], room: &mut [Lanes], columns: &mut [Word]) {
+        if row.len() <= LAST_WORDS || wanted.is_empty() {
+            return wanted.iter().for_each(|query| columns[query.place] = dot(row, &query.basis));
+        }
+        let (bit, (low, high)) = (row.len().ilog2() - 1, Lanes::pack_slice(row).split_at(row.len() / Lanes::WIDTH / 2));
+        let (halves, room) = room.split_at_mut(2 * low.len());
+        let (first, second) = halves.split_at_mut(low.len());
+        for wanted in wanted.chunk_by(|a, b| a.column >> (bit + 1) == b.column >> (bit + 1)) {
+            let twiddle = Lanes::from(self.functions[bit as usize][wanted[0].column >> (bit + 1)]);
+            let out = first.iter_mut().zip(second.iter_mut());
+            for ((first, second), (&low, &high)) in out.zip(low.iter().zip(high)) {
+                let product = high * twiddle;
+                (*first, *second) = (low + product, low - product);
+            }
+            let (below, above) = wanted.split_at(wanted.partition_point(|query| query.column >> bit & 1 == 0));
+            self.descend(Lanes::unpack_slice(first), below, room, columns);
+            self.descend(Lanes::unpack_slice(second), above, room, columns);
+        }
     }
 
     /// Sums out the high bits, which leaves each lane the coefficients of the row on its own run.
@@ -119,16 +154,6 @@ impl Code {
         }
     }
 
-    /// As [`Self::transform`], but only the `wanted` entries come out right. They are sorted, and all in the stretch.
-    fn transform_at(&self, values: &mut [Lanes], stretch: usize, wanted: &[usize]) {
-        if values.len() > 1 && !wanted.is_empty() {
-            let (low, high) = self.split(values, stretch);
-            let (below, above) = wanted.split_at(wanted.partition_point(|&at| at < (2 * stretch + 1) * low.len()));
-            self.transform_at(low, 2 * stretch, below);
-            self.transform_at(high, 2 * stretch + 1, above);
-        }
-    }
-
     /// Turns the coefficients for one stretch into those for each of its halves.
     fn split<'a>(&self, values: &'a mut [Lanes], stretch: usize) -> (&'a mut [Lanes], &'a mut [Lanes]) {
         butterflies(values, self.twiddles[values.len().ilog2() as usize - 1][stretch]);
@@ -136,10 +161,15 @@ impl Code {
     }
 }
 
-/// Some columns, and the entries of an encoded row that hold them.
-pub struct Queries<'a> {
-    columns: &'a [usize],
-    entries: Vec<usize>,
+/// Some columns, in their order in the code.
+pub struct Queries(Vec<Query>);
+
+struct Query {
+    column: usize,
+    /// Its place among those that were asked for.
+    place: usize,
+    /// The first basis functions, at that column.
+    basis: Vec<Word>,
 }
 
 #[inline(always)]

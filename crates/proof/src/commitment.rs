@@ -7,18 +7,22 @@
 //! A node commits to its *shares* of the words and the padding. Encoding is linear, so any three nodes' columns give
 //! the true column, and every other node's.
 //!
-//! The encoded rows are not kept. An opening works out the few columns that it needs again.
+//! The encoded rows are not kept. An opening works out the few columns that it needs again. The leaves can be
+//! kept, which saves encoding a block again for each proof that opens it.
+
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use p3_field::{PackedValue, PrimeCharacteristicRing, PrimeField32};
 use qm_mpc::Shares;
+use qm_primitives::lanes::BLOCK_WORDS;
 use qm_primitives::merkle::{self, Path, Tree};
 use qm_primitives::{Digest, Word, Words};
 use rayon::prelude::*;
 
 use crate::Params;
 use crate::code::Code;
-use crate::leaves::{BLOCK_WORDS, LeafHasher};
+use crate::leaves::LeafHasher;
 use crate::vector::{Ext, Lanes, Vector, View, element, wipe};
 
 /// The words of salt in a secret block's column.
@@ -47,6 +51,10 @@ pub struct Commitment {
     /// The tree without its top levels. Nearly all of those are on the path of some query, so they are sent whole.
     subtrees: Vec<Tree>,
 }
+
+/// The hash of each column of a secret block. They say nothing about it.
+#[derive(Clone)]
+pub struct Leaves(Arc<[Digest]>);
 
 /// What ties the queried columns to a root. Its size does not depend on the queries.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -165,14 +173,36 @@ impl Block {
         }
         let leaf = |column: usize| hashers[column % code.run()].digest(column / code.run());
         let leaves: Vec<_> = (0..params.columns()).into_par_iter().with_min_len(4096).map(leaf).collect();
-        let subtrees = leaves.par_chunks(subtree_leaves(params)).map(Tree::new).collect();
-        Commitment { block: self, subtrees }
+        self.under(params, &leaves)
+    }
+
+    /// As [`Self::commit`], but if any of the `known` leaves are this block's it uses those.
+    ///
+    /// They are recognised by the first column. That has its own salt, and any wrong word in a row changes it, so a
+    /// node whose shares have gone wrong still finds out before it signs anything.
+    pub fn commit_again(self, params: &Params, known: &[Leaves]) -> Commitment {
+        if known.is_empty() || !self.shape(params).secret {
+            return self.commit(params);
+        }
+        let first = leaf(&Shares::from(self.columns(params, &[0]).into_vec()), self.salt(0));
+        match known.iter().find(|Leaves(leaves)| leaves.first() == Some(&first)) {
+            Some(Leaves(leaves)) => self.under(params, leaves),
+            None => self.commit(params),
+        }
+    }
+
+    fn under(self, params: &Params, leaves: &[Digest]) -> Commitment {
+        Commitment { block: self, subtrees: leaves.par_chunks(subtree_leaves(params)).map(Tree::new).collect() }
     }
 }
 
 impl Commitment {
     pub fn root(&self) -> Digest {
         cap_root(&self.cap())
+    }
+
+    pub fn leaves(&self) -> Leaves {
+        Leaves(Vec::from_iter(self.subtrees.iter().map(Tree::leaves)).concat().into())
     }
 
     fn cap(&self) -> Vec<Digest> {
@@ -221,9 +251,7 @@ impl Paths {
     pub fn show(&self, params: &Params, root: &Digest, shape: Shape, queries: &[usize], columns: &[Word]) -> bool {
         let (leaves, rows, salt) = (subtree_leaves(params), shape.rows(), shape.salt());
         let shows = |(i, (path, &query)): (usize, (&Path, &usize))| {
-            let column: Vec<_> =
-                columns[i * rows..][..rows].iter().chain(&self.salts[i * salt..][..salt]).map(bytes).collect();
-            let leaf = merkle::leaf(column.as_flattened());
+            let leaf = leaf(&columns[i * rows..][..rows], &self.salts[i * salt..][..salt]);
             path.0.len() == leaves.ilog2() as usize
                 && self.cap.get(query / leaves).is_some_and(|top| path.shows(top, query % leaves, leaf))
         };
@@ -273,6 +301,36 @@ fn cap_root(cap: &[Digest]) -> Digest {
     Digest::of("block root", cap)
 }
 
-fn bytes(word: &Word) -> [u8; 4] {
-    word.as_canonical_u32().to_le_bytes()
+fn leaf(column: &[Word], salt: &[Word]) -> Digest {
+    let mut bytes = vec![[0; 4]; column.len() + salt.len()];
+    let (for_column, for_salt) = bytes.split_at_mut(column.len());
+    for (bytes, words) in [(for_column, column), (for_salt, salt)] {
+        bytes.iter_mut().zip(words).for_each(|(bytes, word)| *bytes = word.as_canonical_u32().to_le_bytes());
+    }
+    merkle::leaf(bytes.as_flattened())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn kept_leaves_serve_their_own_block_and_none_that_differs_in_a_word() {
+        let params = Params::toy();
+        let list = |len: usize| Shares::from_iter((1..=len as u32).map(|i| Word::new(i.wrapping_mul(2_654_435_761))));
+        let block =
+            || Block { words: list(1000), padding: list(3 * params.padding()), salts: list(params.columns() * SALT) };
+        let first = block().commit(&params);
+        assert_eq!(block().commit_again(&params, &[first.leaves()]).root(), first.root());
+
+        let mut marked = first.leaves().0.to_vec();
+        marked[1] = Digest::default();
+        assert_ne!(block().commit_again(&params, &[Leaves(marked.into())]).root(), first.root(), "they are used");
+
+        for at in [0, 474, 475, 999] {
+            let mut wrong = block();
+            wrong.words[at] += Word::ONE;
+            assert_ne!(wrong.commit_again(&params, &[first.leaves()]).root(), first.root());
+        }
+    }
 }

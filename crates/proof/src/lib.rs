@@ -33,6 +33,7 @@ mod transcript;
 mod vector;
 mod verifier;
 
+pub use commitment::Leaves;
 pub use evidence::Evidence;
 pub use fingerprint::{Fingerprint, FingerprintWeights, fingerprints};
 pub use params::Params;

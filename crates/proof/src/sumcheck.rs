@@ -5,13 +5,15 @@
 //! challenge `t`, each `f` tiles fold into one: `sum(t^i * left[i])`, and `sum(t^-j * right[j])`. The new claim is
 //! `sum + sum(t^d * C[d])`. If the old claim was false, the new one is true for at most `2f - 2` challenges.
 //!
-//! A round costs `f - 1` products for each entry. So the first two are narrow, and the later ones, on short vectors, are
-//! wide: that saves exchanges.
+//! A round costs `f - 1` products for each entry. But each round is also two passes over memory, and an exchange. So
+//! the first two fold eight tiles, and the later ones, on short vectors, sixteen.
 
 use p3_field::{Field, PrimeCharacteristicRing};
+use qm_primitives::Word;
 use rayon::prelude::*;
 
-use crate::vector::{Ext, STRIPE, Vector, View, add_combination, par_chunks};
+use crate::vector::{DEGREE, Ext, Lanes, STRIPE, Vector, View};
+use crate::vector::{add_combination, basis, dot_by_lane, element, par_chunks, sum_of_lanes};
 
 /// The most tiles that one round folds into one.
 pub const MAX_ARITY: usize = 16;
@@ -19,11 +21,14 @@ pub const MAX_ARITY: usize = 16;
 /// The most cross terms that two sumchecks send, if each starts from at most 2^32 tiles.
 pub const MAX_PADS: usize = 2 * 9 * (2 * MAX_ARITY - 2);
 
+/// This many entries of each tile are crossed at a time, so that eight tiles' words stay in the first-level cache.
+const CROSSED: usize = 1024;
+
 /// The arity of each round, to fold `tiles` tiles down to at most `until`.
 pub fn arities(mut tiles: usize, until: usize) -> Vec<usize> {
     let mut arities = Vec::new();
     while tiles > until {
-        let arity = (4 << arities.len().saturating_sub(1)).min(MAX_ARITY).min(tiles.div_ceil(until));
+        let arity = (8 << arities.len().saturating_sub(1)).min(MAX_ARITY).min(tiles.div_ceil(until));
         arities.push(arity);
         tiles = tiles.div_ceil(arity);
     }
@@ -38,20 +43,31 @@ pub fn message_len(arity: usize) -> usize {
 /// The message of a round: `C[d]`, for `d` from `1 - arity` up to `arity - 1`, without zero.
 pub fn cross_terms(arity: usize, left: &[View], right: &[View]) -> Vec<Ext> {
     let width = left.iter().map(|tile| tile.len()).max().unwrap_or(0);
-    let stripes = width.div_ceil(STRIPE);
-    let zero = || vec![Ext::ZERO; message_len(arity)];
-    let work = (0..left.len().div_ceil(arity) * stripes).into_par_iter().with_min_len(STRIPE.div_ceil(width.max(1)));
-    let sums = work.fold(zero, |mut terms, task| {
-        let (group, start) = (task / stripes * arity, task % stripes * STRIPE);
-        for (i, left) in left.iter().skip(group).take(arity).enumerate() {
-            for (j, right) in right.iter().skip(group).take(arity).enumerate().filter(|&(j, _)| j != i) {
-                let term = left.slice(start..start + STRIPE).dot(right.slice(start..start + STRIPE));
-                terms[arity - 1 + i - j - usize::from(i > j)] += term;
+    let stripes = width.div_ceil(CROSSED);
+    // Each term is kept as the inner products of its planes, lane by lane, so the inner loop is nothing but products.
+    let zero = || vec![[[Lanes::ZERO; DEGREE]; DEGREE]; message_len(arity)];
+    let work = (0..left.len().div_ceil(arity) * stripes).into_par_iter().with_min_len(16);
+    let sums = work.fold(zero, |mut sums, task| {
+        let (group, start) = (task / stripes * arity, task % stripes * CROSSED);
+        let left = planes(&left[group..], arity, start);
+        for (j, d, right) in planes(right.get(group..).unwrap_or_default(), arity, start) {
+            for &(i, c, left) in left.iter().filter(|&&(i, ..)| i != j) {
+                sums[arity - 1 + i - j - usize::from(i > j)][c][d] += dot_by_lane(left, right);
             }
         }
-        terms
+        sums
     });
-    sums.reduce(zero, |a, b| a.into_iter().zip(b).map(|(a, b)| a + b).collect())
+    let term =
+        |sums: [[Lanes; DEGREE]; DEGREE]| (0..DEGREE).map(|c| basis(c) * element(|d| sum_of_lanes(sums[c][d]))).sum();
+    let terms = sums.map(|sums| sums.into_iter().map(term).collect());
+    terms.reduce(|| vec![Ext::ZERO; message_len(arity)], |a, b| a.into_iter().zip(b).map(|(a, b)| a + b).collect())
+}
+
+/// One stripe of the first `arity` tiles: the tile, the coordinate and the words of each plane that has any.
+fn planes<'a>(tiles: &[View<'a>], arity: usize, start: usize) -> Vec<(usize, usize, &'a [Word])> {
+    let stripes = tiles.iter().take(arity).map(|tile| tile.slice(start..start + CROSSED)).enumerate();
+    let planes = stripes.flat_map(|(i, stripe)| (0..DEGREE).map(move |c| (i, c, stripe.0[c])));
+    planes.filter(|(.., plane)| !plane.is_empty()).collect()
 }
 
 /// One round, once its challenge is drawn.

@@ -131,7 +131,7 @@ impl Vector {
 
     /// The planes, for a thread each if `len` entries are worth that.
     pub fn par_planes(&mut self, len: usize) -> impl IndexedParallelIterator<Item = &mut Vec<Word>> {
-        self.0.par_iter_mut().with_min_len(if len < 8 * STRIPE { DEGREE } else { 1 })
+        self.0.par_iter_mut().with_min_len(planes_a_task(len))
     }
 
     /// Borrows it.
@@ -139,23 +139,9 @@ impl Vector {
         View(self.0.each_ref().map(Vec::as_slice))
     }
 
-    /// Adds `other` to the entries from `start` on.
-    pub fn add(&mut self, start: usize, other: View) {
-        self.update(start, other, |a, b| a + b);
-    }
-
-    /// Subtracts `other` from the entries from `start` on.
-    pub fn subtract(&mut self, start: usize, other: View) {
-        self.update(start, other, |a, b| a - b);
-    }
-
-    fn update(&mut self, start: usize, other: View, with: impl Fn(Word, Word) -> Word + Sync) {
-        let entries = self.0.each_mut().map(|plane| &mut plane[start..][..other.len()]);
-        par_chunks(entries, 4 * STRIPE).enumerate().for_each(|(i, planes)| {
-            for (plane, other) in planes.into_iter().zip(other.slice(i * 4 * STRIPE..usize::MAX).0) {
-                plane.iter_mut().zip(other).for_each(|(a, &b)| *a = with(*a, b));
-            }
-        });
+    /// Borrows the entries in `range`, to write to them.
+    pub fn slice_mut(&mut self, range: Range<usize>) -> ViewMut<'_> {
+        self.0.each_mut().map(|plane| &mut plane[range.clone()])
     }
 
     /// Borrows all of it, to write to it.
@@ -184,6 +170,43 @@ impl Vector {
     }
 }
 
+/// The fewest planes of `len` entries that are worth handing to another thread.
+pub fn planes_a_task(len: usize) -> usize {
+    if len < 8 * STRIPE { DEGREE } else { 1 }
+}
+
+/// `out += other`.
+pub fn add(out: ViewMut, other: View) {
+    update(out, other, |a, b| a + b, |a, b| a + b);
+}
+
+/// `out -= other`.
+pub fn subtract(out: ViewMut, other: View) {
+    update(out, other, |a, b| a - b, |a, b| a - b);
+}
+
+fn update(out: ViewMut, other: View, lanes: impl Fn(Lanes, Lanes) -> Lanes + Sync, one: fn(Word, Word) -> Word) {
+    par_chunks(out, 4 * STRIPE).enumerate().for_each(|(i, planes)| {
+        for (plane, other) in planes.into_iter().zip(other.slice(i * 4 * STRIPE..usize::MAX).0) {
+            update_plane(plane, other, &lanes, one);
+        }
+    });
+}
+
+/// `out[i] = with(out[i], other[i])`, as far as the shorter goes. The same function is given for lanes and for one word.
+pub fn update_plane(
+    out: &mut [Word],
+    other: &[Word],
+    lanes: impl Fn(Lanes, Lanes) -> Lanes,
+    one: fn(Word, Word) -> Word,
+) {
+    let len = out.len().min(other.len());
+    let ((out, out_rest), (other, rest)) =
+        (Lanes::pack_slice_with_suffix_mut(&mut out[..len]), Lanes::pack_slice_with_suffix(&other[..len]));
+    out.iter_mut().zip(other).for_each(|(a, &b)| *a = lanes(*a, b));
+    out_rest.iter_mut().zip(rest).for_each(|(a, &b)| *a = one(*a, b));
+}
+
 /// Overwrites shares that are no longer needed.
 pub fn wipe<T: PrimeCharacteristicRing>(shares: &mut [T]) {
     shares.fill(T::ZERO);
@@ -198,24 +221,33 @@ pub fn par_chunks(out: ViewMut<'_>, size: usize) -> impl IndexedParallelIterator
 
 /// The inner product of two lists of words, as far as the shorter goes.
 pub fn dot(a: &[Word], b: &[Word]) -> Word {
+    sum_of_lanes(dot_by_lane(a, b))
+}
+
+/// The sum of a vector's lanes.
+pub fn sum_of_lanes(lanes: Lanes) -> Word {
+    lanes.as_slice().iter().copied().sum()
+}
+
+/// Lanes that sum to [`dot`].
+#[inline]
+pub fn dot_by_lane(a: &[Word], b: &[Word]) -> Lanes {
     /// Products that are summed before the sum is reduced.
-    const RUN: usize = 8;
+    const RUN: usize = 16;
     let len = a.len().min(b.len());
-    if len == 0 {
-        return Word::ZERO;
-    }
     let ((a, a_rest), (b, b_rest)) =
         (Lanes::pack_slice_with_suffix(&a[..len]), Lanes::pack_slice_with_suffix(&b[..len]));
     let ((a_runs, a), (b_runs, b)) = (a.as_chunks::<RUN>(), b.as_chunks::<RUN>());
     let runs = a_runs.iter().zip(b_runs).fold(Lanes::ZERO, |sum, (a, b)| sum + Lanes::dot_product(a, b));
-    let lanes = a.iter().zip(b).fold(runs, |sum, (&a, &b)| sum + a * b);
-    lanes.as_slice().iter().copied().sum::<Word>() + a_rest.iter().zip(b_rest).map(|(&a, &b)| a * b).sum::<Word>()
+    let mut lanes = a.iter().zip(b).fold(runs, |sum, (&a, &b)| sum + a * b);
+    lanes.as_slice_mut().iter_mut().zip(a_rest.iter().zip(b_rest)).for_each(|(sum, (&a, &b))| *sum += a * b);
+    lanes
 }
 
 /// `out += sum(weight * vector)`. No vector may be longer than `out`.
 pub fn add_combination<'a>(mut out: ViewMut, terms: impl IntoIterator<Item = (Ext, View<'a>)>) {
     let len = out[0].len();
-    let (mut group, mut waiting) = ([(Ext::ZERO, &[][..]); 4], 0);
+    let (mut group, mut waiting) = ([(Ext::ZERO, &[][..]); 8], 0);
     for (weight, vector) in terms {
         for (c, plane) in vector.0.into_iter().enumerate().filter(|(_, plane)| !plane.is_empty()) {
             let term = (if c == 0 { weight } else { weight * basis(c) }, plane);
@@ -230,7 +262,9 @@ pub fn add_combination<'a>(mut out: ViewMut, terms: impl IntoIterator<Item = (Ex
             }
         }
     }
-    group[..waiting].iter().for_each(|&term| add_planes(&mut out, [term]));
+    let (fours, rest) = group[..waiting].as_chunks::<4>();
+    fours.iter().for_each(|&four| add_planes(&mut out, four));
+    rest.iter().for_each(|&term| add_planes(&mut out, [term]));
 }
 
 /// `out += sum(weight * plane)`, for planes of one length.
@@ -245,11 +279,11 @@ fn add_planes<const N: usize>(out: &mut ViewMut, terms: [(Ext, &[Word]); N]) {
             return;
         }
         let (mut out, planes) = (out.map(|plane| &mut plane[..len]), planes.map(|plane| &plane[..len]));
-        let weights: [[P; N]; DEGREE] = array::from_fn(|c| weights.map(|weight| coordinates(weight)[c].into()));
+        let weights: [[Word; N]; DEGREE] = array::from_fn(|c| weights.map(|weight| coordinates(weight)[c]));
         for at in 0..len {
             let words: [P; N] = array::from_fn(|n| planes[n][at]);
             for (out, weights) in out.iter_mut().zip(&weights) {
-                out[at] += if N == 1 { weights[0] * words[0] } else { P::dot_product(weights, &words) };
+                out[at] += if N == 1 { words[0] * weights[0] } else { P::mixed_dot_product(&words, weights) };
             }
         }
     }

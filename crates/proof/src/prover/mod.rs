@@ -19,7 +19,7 @@ use qm_primitives::{Digest, encode};
 pub use slot::{ParentState, ProvedSlot, SlotWitness};
 pub use stock::{Holding, ProvedStock, replay_tape};
 
-use crate::commitment::{Block, Commitment, SALT, Shape};
+use crate::commitment::{Block, Commitment, Leaves, SALT, Shape};
 use crate::{Evidence, Params, Rejected, Setting};
 
 /// One node's part in one proof.
@@ -33,6 +33,8 @@ pub struct Prover<'a> {
     pub prss: &'a Prss,
     /// Takes evidence against other members. The program then fails, and names them.
     pub accuse: &'a (dyn Fn(Evidence) + Sync),
+    /// What this node has kept of its earlier commitments, if anything. A making or a join leaves its own here instead.
+    pub leaves: Vec<Leaves>,
 }
 
 /// The secret blocks. Each has its own padding and salts.
@@ -68,8 +70,10 @@ impl Prover<'_> {
     /// Commits to a block. A replay and an inquiry take the crew's roots as given, so they skip the secret blocks.
     fn committer(&self) -> impl Fn(Block) -> Commitment + Sync + use<> {
         let (params, roots_are_given) = (self.setting.params, self.link.announcements_are_fixed());
-        move |block| {
-            if roots_are_given && block.shape(&params).secret { block.without_tree() } else { block.commit(&params) }
+        let known = self.leaves.clone();
+        move |block| match roots_are_given && block.shape(&params).secret {
+            true => block.without_tree(),
+            false => block.commit_again(&params, &known),
         }
     }
 

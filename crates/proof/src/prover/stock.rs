@@ -57,14 +57,16 @@ impl Holding<'_> {
         match self {
             Self::Tape(tape, prss) => {
                 let layout = Layout::of(setting.circuit);
-                let (mut masks, mut state) = (Shares::zeros(layout.masks), Shares::zeros(layout.state));
+                // The layout takes the tensors in this order, so nothing needs clearing first.
+                let (mut masks, mut state) = (Vec::with_capacity(layout.masks), Vec::with_capacity(layout.state));
                 for (id, places) in layout.places.iter().enumerate() {
                     let id = TensorId(id);
-                    places.mask.iter().for_each(|at| masks[at.clone()].copy_from_slice(tape.mask(id)));
-                    places.product.iter().for_each(|at| masks[at.clone()].copy_from_slice(tape.product(id)));
-                    places.state.iter().for_each(|at| state[at.clone()].copy_from_slice(tape.mask(id)));
+                    places.mask.iter().for_each(|_| masks.extend_from_slice(tape.mask(id)));
+                    places.product.iter().for_each(|_| masks.extend_from_slice(tape.product(id)));
+                    places.state.iter().for_each(|_| state.extend_from_slice(tape.mask(id)));
                 }
-                masks[layout.fingerprint_masks].copy_from_slice(tape.blinders());
+                masks.extend_from_slice(tape.blinders());
+                let (masks, state) = (masks.into(), state.into());
                 let params = &setting.params;
                 vec![Secret::Masks.block(params, prss, masks), Secret::StateMasks.block(params, prss, state)]
             }
@@ -137,6 +139,7 @@ impl Prover<'_> {
     pub(crate) async fn commit_stock(&mut self, mut blocks: Vec<Block>, kit_rows: usize) -> Result<Committed, Fault> {
         blocks.push(self.kit(kit_rows)?);
         let blocks: Vec<_> = blocks.into_par_iter().map(self.committer()).collect();
+        self.leaves = blocks[..blocks.len() - 1].iter().map(Commitment::leaves).collect();
         let (mut seats, mut kits) = (<[Vec<Digest>; NODES]>::default(), Vec::new());
         for (node, mut roots) in self.link.crew().members.iter().zip(self.announce_roots(&blocks).await?) {
             kits.extend(roots.pop());
@@ -177,7 +180,9 @@ pub fn replay_tape(params: Params, circuit: Arc<Circuit>) -> impl Fn(Link, Prss)
         Box::pin(async move {
             let setting = Setting { venue: link.venue(), params, circuit: &circuit };
             let tape = qm_mpc::make_tape(&mut link, &circuit, &prss, OutcomeShares::zeros(&circuit)).await?;
-            Prover { setting, link: &mut link, prss: &prss, accuse: &drop }.fold_tape(tape.shares()).await?;
+            Prover { setting, link: &mut link, prss: &prss, accuse: &drop, leaves: Vec::new() }
+                .fold_tape(tape.shares())
+                .await?;
             Err(Fault::Stopped)
         })
     }

@@ -1,44 +1,78 @@
 //! Weights on a circuit's tensors, on their way back to the committed words.
+//!
+//! The weights on a committed tensor are summed where they will stay, in its block's. They are four times the size of
+//! the words, so each pass over them that is saved counts.
 
 use qm_circuit::{Circuit, Known, Sum, TensorId};
 use rayon::prelude::*;
 
-use crate::vector::Vector;
+use crate::vector::{Vector, View, ViewMut, add, planes_a_task};
 
-/// A weight on each entry of each tensor. Most are zero at any moment, and those take no room.
+/// Where the weights on one tensor are kept.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Home {
+    /// In the block with this number, from this entry on.
+    Block(usize, usize),
+    /// On their own, until they are taken. They take no room while they are zero.
+    Apart,
+    /// The tensor is zero, so its weights are not worked out.
+    Nowhere,
+}
+
+/// A weight on each entry of each tensor.
 pub struct Adjoint<'a> {
     circuit: &'a Circuit,
-    weights: Vec<Option<Vector>>,
+    homes: Vec<Home>,
+    apart: Vec<Option<Vector>>,
+    pub blocks: Vec<Vector>,
 }
 
 impl<'a> Adjoint<'a> {
-    pub fn new(circuit: &'a Circuit) -> Self {
-        Self { circuit, weights: vec![None; circuit.tensors.len()] }
+    /// `blocks` has each block's length.
+    pub fn new(circuit: &'a Circuit, blocks: &[usize], homes: Vec<Home>) -> Self {
+        let blocks = blocks.iter().map(|&len| Vector::zero(len)).collect();
+        Self { circuit, homes, apart: vec![None; circuit.tensors.len()], blocks }
     }
 
-    /// The weights on `tensor`, to add to.
-    pub fn on(&mut self, tensor: TensorId) -> &mut Vector {
-        self.weights[tensor.0].get_or_insert_with(|| Vector::zero(self.circuit.tensors[tensor.0].len))
+    /// The weights on `tensor`, to add to, if they matter.
+    pub fn on(&mut self, tensor: TensorId) -> Option<ViewMut<'_>> {
+        let len = self.circuit[tensor].len;
+        match self.homes[tensor.0] {
+            Home::Block(block, start) => Some(self.blocks[block].slice_mut(start..start + len)),
+            Home::Apart => Some(self.apart[tensor.0].get_or_insert_with(|| Vector::zero(len)).view_mut()),
+            Home::Nowhere => None,
+        }
+    }
+
+    /// The weights on `tensor`.
+    pub fn get(&self, tensor: TensorId) -> View<'_> {
+        match self.homes[tensor.0] {
+            Home::Block(block, start) => self.blocks[block].view().slice(start..start + self.circuit[tensor].len),
+            _ => self.apart[tensor.0].as_ref().map(Vector::view).unwrap_or_default(),
+        }
     }
 
     /// Adds to the weights on `tensor`.
     pub fn add(&mut self, tensor: TensorId, more: Vector) {
-        match &mut self.weights[tensor.0] {
-            Some(weights) => weights.add(0, more.view()),
-            none => *none = Some(more),
+        if self.homes[tensor.0] == Home::Apart && self.apart[tensor.0].is_none() {
+            self.apart[tensor.0] = Some(more);
+        } else if let Some(out) = self.on(tensor) {
+            add(out, more.view());
         }
     }
 
-    /// Takes away the weights on `tensor`, unless they are all zero.
+    /// Takes away the weights on a tensor that is kept apart, unless they are all zero.
     pub fn take(&mut self, tensor: TensorId) -> Option<Vector> {
-        self.weights[tensor.0].take()
+        self.apart[tensor.0].take()
     }
 
-    /// Moves the weights that were on `sum` to its terms.
-    pub fn push_back(&mut self, sum: &Sum, known: &dyn Known, weights: &Vector) {
+    /// Moves the weights on `id`, which is this `sum`, to its terms.
+    pub fn push_back(&mut self, id: TensorId, sum: &Sum, known: &dyn Known) {
+        let Some(weights) = self.take(id) else { return };
         for (term, map) in &sum.terms {
-            let out = self.on(*term);
-            let planes = out.par_planes(weights.view().len().max(out.view().len())).zip(&weights.0);
+            let Some(out) = self.on(*term) else { continue };
+            let least = planes_a_task(weights.view().len().max(out[0].len()));
+            let planes = out.into_par_iter().zip(&weights.0).with_min_len(least);
             planes.for_each(|(out, weights)| map.add_transposed(known, weights, out));
         }
     }

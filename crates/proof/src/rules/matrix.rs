@@ -6,7 +6,15 @@ use qm_primitives::Word;
 use rayon::prelude::*;
 
 use super::RuleWeights;
-use crate::vector::{DEGREE, Ext, STRIPE, Vector, View, add_combination, add_products, par_chunks};
+use crate::vector::{DEGREE, Ext, STRIPE, Vector, View, ViewMut};
+use crate::vector::{add_combination, add_products, par_chunks, subtract, update_plane};
+
+/// The `len` weights `tiles[t] * within_tile[c]`, not yet written out.
+pub struct Outer<'a> {
+    pub tiles: Vec<Ext>,
+    pub within_tile: View<'a>,
+    pub len: usize,
+}
 
 /// The weights `u[b, i] * v[j]` on one gate's outputs.
 pub struct GateWeights<'a> {
@@ -17,14 +25,17 @@ pub struct GateWeights<'a> {
 
 impl<'a> GateWeights<'a> {
     pub fn new(weights: &RuleWeights, id: TensorId, gate: &'a Gate) -> Self {
-        Self { gate, u: weights.rows(id, gate.batch * gate.rows), v: weights.columns(id, gate.cols) }
+        Self { gate, u: weights.rows(id, gate.batch * gate.rows).write_out(), v: weights.columns(id, gate.cols) }
     }
 
-    /// The weight of each output.
-    pub fn outputs(&self) -> Vector {
-        let mut outputs = Vector::zero(self.u.view().len() * self.gate.cols);
-        self.spread_right(&self.u, &mut outputs);
-        outputs
+    /// `out[b, i, j] -= u[b, i] * v[j]`.
+    pub fn subtract_outputs(&self, out: ViewMut) {
+        let (u, cols) = (self.u.view(), self.gate.cols);
+        if cols == 1 {
+            return subtract(out, u);
+        }
+        let minus_v: Vector = (0..cols).map(|j| -self.v.view().get(j)).collect();
+        add_outer_products(out, u, u.len(), minus_v.view(), cols);
     }
 
     /// `out[b, k] = sum(u[b, i] * left[b, i, k])`.
@@ -45,53 +56,85 @@ impl<'a> GateWeights<'a> {
         each_plane(&self.v, dims.rows, |v, sums| add_matmul(dims, right, v, sums))
     }
 
-    /// `out[b, i, k] += u[b, i] * weights[b, k]`.
-    pub fn spread_left(&self, product: &Product, weights: &Vector, out: &mut Vector) {
-        add_outer_products(out, self.u.view(), self.gate.rows, weights.view(), product.inner);
+    /// `out[b, i, k] += u[b, i] * sum(weights[b, k])`.
+    pub fn spread_left(&self, product: &Product, weights: &[&Outer], out: Option<ViewMut>) {
+        let Some(out) = out else { return };
+        let mut sum = Vector::zero(self.gate.batch * product.inner);
+        add_outers(sum.view_mut(), weights);
+        add_outer_products(out, self.u.view(), self.gate.rows, sum.view(), product.inner);
     }
 
     /// `out[b, k, j] += weights[b, k] * v[j]`.
-    pub fn spread_right(&self, weights: &Vector, out: &mut Vector) {
-        match self.gate.cols {
-            1 => out.add(0, weights.view()),
-            cols => add_outer_products(out, weights.view(), weights.view().len(), self.v.view(), cols),
+    pub fn spread_right(&self, weights: &Outer, out: Option<ViewMut>) {
+        match (out, self.gate.cols) {
+            (None, _) => {}
+            (Some(out), 1) => add_outers(out, &[weights]),
+            (Some(out), cols) => add_outer_products(out, weights.write_out().view(), weights.len, self.v.view(), cols),
         }
     }
 }
 
-/// The first `len` entries of `out[t, c] = tiles[t] * within_tile[c]`.
-pub fn outer(tiles: &[Ext], within_tile: View, len: usize) -> Vector {
-    let mut product = Vector::zero(len);
-    par_chunks(product.view_mut(), within_tile.len()).zip(tiles).for_each(|(out, &weight)| {
-        let within_tile = within_tile.slice(0..out[0].len());
-        add_combination(out, [(weight, within_tile)]);
+impl Outer<'_> {
+    pub fn write_out(&self) -> Vector {
+        let mut weights = Vector::zero(self.len);
+        add_outers(weights.view_mut(), &[self]);
+        weights
+    }
+
+    /// Each weight, times its word.
+    pub fn times(&self, words: &[Word]) -> Vector {
+        let (mut product, tile) = (Vector::zero(self.len), self.within_tile.len());
+        let tiles = par_chunks(product.view_mut(), tile).zip(&self.tiles).zip(words.par_chunks(tile));
+        tiles.for_each(|((mut out, &weight), words)| {
+            add_combination(
+                out.each_mut().map(|plane| &mut **plane),
+                [(weight, self.within_tile.slice(0..words.len()))],
+            );
+            multiply(out, words);
+        });
+        product
+    }
+
+    #[must_use]
+    pub fn negated(self) -> Self {
+        Self { tiles: self.tiles.into_iter().map(|weight| -weight).collect(), ..self }
+    }
+}
+
+/// `out += sum(outers)`, in one pass. Their tiles are equally long.
+pub fn add_outers(out: ViewMut, outers: &[&Outer]) {
+    let Some(first) = outers.first() else { return };
+    par_chunks(out, first.within_tile.len()).enumerate().for_each(|(tile, out)| {
+        let len = out[0].len();
+        add_combination(out, outers.iter().map(|outer| (outer.tiles[tile], outer.within_tile.slice(0..len))));
     });
-    product
 }
 
 /// `out[i] = weights[i] * words[i]`.
-pub fn scale(mut weights: Vector, words: &[Word]) -> Vector {
-    par_chunks(weights.view_mut(), STRIPE).zip(words.par_chunks(STRIPE)).for_each(|(planes, words)| {
-        planes.into_iter().for_each(|plane| plane.iter_mut().zip(words).for_each(|(weight, &word)| *weight *= word));
-    });
+fn scale(mut weights: Vector, words: &[Word]) -> Vector {
+    par_chunks(weights.view_mut(), STRIPE).zip(words.par_chunks(STRIPE)).for_each(|(out, words)| multiply(out, words));
     weights
 }
 
+fn multiply(out: ViewMut, words: &[Word]) {
+    out.into_iter().for_each(|plane| update_plane(plane, words, |a, b| a * b, |a, b| a * b));
+}
+
 /// `out[i] += a[i] * b[i]`.
-pub fn add_pointwise(out: &mut Vector, a: View, b: View) {
-    par_chunks(out.view_mut(), STRIPE).enumerate().for_each(|(i, out)| {
+pub fn add_pointwise(out: ViewMut, a: View, b: View) {
+    par_chunks(out, STRIPE).enumerate().for_each(|(i, out)| {
         let at = i * STRIPE..(i + 1) * STRIPE;
         add_products(out, a.slice(at.clone()), b.slice(at));
     });
 }
 
 /// `out[b, i, k] += a[b, i] * c[b, k]`, for `i` below `rows` and `k` below `cols`.
-fn add_outer_products(out: &mut Vector, a: View, rows: usize, c: View, cols: usize) {
+fn add_outer_products(out: ViewMut, a: View, rows: usize, c: View, cols: usize) {
     if (rows, cols) == (1, 1) {
         return add_pointwise(out, a, c);
     }
     let room = || [Vector::zero(STRIPE), Vector::zero(STRIPE)];
-    par_chunks(out.view_mut(), STRIPE).enumerate().for_each_init(room, |[left, right], (stripe, out)| {
+    par_chunks(out, STRIPE).enumerate().for_each_init(room, |[left, right], (stripe, out)| {
         // Both factors are written out in full, a row at a time, so that they can be multiplied entry by entry.
         let (len, mut at) = (out[0].len(), 0);
         let (mut row, mut col) = (stripe * STRIPE / cols, stripe * STRIPE % cols);

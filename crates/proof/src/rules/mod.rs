@@ -19,6 +19,7 @@ mod wires;
 
 use std::ops::Range;
 
+use matrix::Outer;
 use p3_field::PrimeCharacteristicRing;
 use qm_circuit::TensorId;
 use qm_primitives::Digest;
@@ -71,9 +72,9 @@ impl RuleWeights {
     }
 
     /// `u`: a weight for each of a tensor's first `len` rules, or each of a gate's rows.
-    fn rows(&self, tensor: TensorId, len: usize) -> Vector {
+    fn rows(&self, tensor: TensorId, len: usize) -> Outer<'_> {
         let tiles = self.expand("rows", tensor, len.div_ceil(self.within_tile.view().len()));
-        matrix::outer(&tiles, self.within_tile.view(), len)
+        Outer { tiles, within_tile: self.within_tile.view(), len }
     }
 
     /// `v`: a weight for each of a gate's columns. The first is one, so that a gate with one column needs no work.
@@ -106,17 +107,18 @@ pub struct Side {
 }
 
 impl Point {
-    fn left(&self, segment: usize) -> Vector {
-        self.weights(&self.left, segment)
+    fn left(&self, segment: usize) -> Outer<'_> {
+        self.left.on(&self.segments[segment])
     }
 
-    fn right(&self, segment: usize) -> Vector {
-        self.weights(&self.right, segment)
+    fn right(&self, segment: usize) -> Outer<'_> {
+        self.right.on(&self.segments[segment])
     }
+}
 
-    fn weights(&self, side: &Side, segment: usize) -> Vector {
-        let (tiles, len) = self.segments[segment].clone();
-        matrix::outer(&side.tiles[tiles], side.within_tile.view(), len)
+impl Side {
+    fn on(&self, (tiles, len): &(Range<usize>, usize)) -> Outer<'_> {
+        Outer { tiles: self.tiles[tiles.clone()].to_vec(), within_tile: self.within_tile.view(), len: *len }
     }
 }
 

@@ -9,13 +9,16 @@
 //! Every product has a masked word as one factor, which goes in `X`. So every node knows `X`, and the sumcheck's
 //! messages are shares of degree two.
 
+use std::mem::take;
+use std::ops::Range;
+
 use p3_field::PrimeCharacteristicRing;
-use qm_circuit::{Circuit, Gate, Known, Product, Source, TensorId};
+use qm_circuit::{Circuit, Gate, Known, Product, Source, Sum, TensorId};
 use qm_mpc::{RunWords, Shares, TapeShares};
 use qm_primitives::Word;
 use rayon::prelude::*;
 
-use super::adjoint::Adjoint;
+use super::adjoint::{Adjoint, Home};
 use super::matrix::GateWeights;
 use super::wires::Wires;
 use super::{Functional, Point, RuleWeights, Rules, Segment};
@@ -23,7 +26,13 @@ use crate::SlotCommitments;
 use crate::fingerprint::{self, Secret};
 use crate::layout::Layout;
 use crate::statement::{Parent, SlotStatement};
-use crate::vector::{Ext, Vector, View, coordinates, elements};
+use crate::vector::{Ext, Vector, coordinates, elements, subtract};
+
+/// The numbers of the blocks of masks, and of words, in the backward pass. Pads are masks that have no block of words.
+const WIRES: usize = 0;
+const STATE: usize = 1;
+const PARENT: usize = 2;
+const PADS: usize = 3;
 
 /// The rules of a slot. Its blocks are in the order of [`SlotBlocks::into_list`].
 pub struct SlotRules<'a> {
@@ -93,6 +102,30 @@ impl SlotRules<'_> {
         segments.collect()
     }
 
+    /// Where the weights on each tensor's masks go, and those on its words.
+    fn homes(&self, has_parent: bool) -> [Vec<Home>; 2] {
+        let (mut masks, mut words) = (Vec::new(), Vec::new());
+        for (tensor, at) in self.circuit.tensors.iter().zip(&self.layout.places) {
+            let wire = |at: &Option<Range<usize>>| at.as_ref().map_or(Home::Apart, |at| Home::Block(WIRES, at.start));
+            let is_zero = |sum: &Sum| {
+                sum.constants.is_empty() && sum.terms.iter().all(|(term, _)| words[term.0] == Home::Nowhere)
+            };
+            let (mask, word) = match (&tensor.source, &at.state) {
+                (_, Some(at)) => (Home::Block(STATE, at.start), Home::Block(STATE, at.start)),
+                (Source::Input, _) => (Home::Block(PADS, 0), Home::Apart),
+                (Source::Carry, _) if has_parent => (Home::Block(PARENT, 0), Home::Block(PARENT, 0)),
+                (Source::Sum(sum), _) if is_zero(sum) => (Home::Apart, Home::Nowhere),
+                (Source::Bits | Source::Units | Source::Inverses(_) | Source::Monomials(..), _) => {
+                    (wire(&at.mask), Home::Nowhere)
+                }
+                (Source::Gate(_) | Source::Carry | Source::Sum(_), _) => (wire(&at.mask), wire(&at.word)),
+            };
+            masks.push(mask);
+            words.push(word);
+        }
+        [masks, words]
+    }
+
     /// The words of a tensor that the statement or the proof gives in the clear.
     fn published(&self, id: TensorId) -> Option<&[Word]> {
         let at = &self.layout.places[id.0];
@@ -116,41 +149,44 @@ impl Rules for SlotRules<'_> {
     }
 
     fn functional(&self, weights: &RuleWeights, point: &Point) -> Functional {
-        let (layout, state) = (self.layout, || Vector::zero(self.layout.state));
+        let (layout, has_parent) = (self.layout, matches!(self.statement.parent, Parent::Run(_)));
+        let ([masks, words], parent) = (self.homes(has_parent), if has_parent { layout.state } else { 0 });
         let mut pass = BackwardPass {
             rules: self,
-            values: Adjoint::new(self.circuit),
-            words: Adjoint::new(self.circuit),
+            masks: Adjoint::new(self.circuit, &[layout.masks, layout.state, parent, layout.pads], masks),
+            words: Adjoint::new(self.circuit, &[layout.words, layout.state, parent], words),
             segment: point.segments.len(),
             constant: Ext::ZERO,
-            blocks: SlotBlocks {
-                masks: Vector::zero(layout.masks),
-                state_masks: state(),
-                pads: Vector::zero(layout.pads),
-                words: Vector::zero(layout.words),
-                state_words: state(),
-                parent: matches!(self.statement.parent, Parent::Run(_)).then(|| (state(), state())),
-            },
         };
-        pass.fingerprints(weights);
         for (id, tensor) in self.circuit.tensors.iter().enumerate().rev() {
             if let Source::Gate(gate) = &tensor.source {
                 pass.gate(TensorId(id), gate, weights, point);
             }
             pass.settle(TensorId(id));
         }
-        Functional { blocks: pass.blocks.into_list(), constant: pass.constant }
+        // These weigh masks and not values, so they wait until all is settled.
+        pass.fingerprints(weights);
+        let (masks, words) = (&mut pass.masks.blocks, &mut pass.words.blocks);
+        let blocks = SlotBlocks {
+            masks: take(&mut masks[WIRES]),
+            state_masks: take(&mut masks[STATE]),
+            pads: take(&mut masks[PADS]),
+            words: take(&mut words[WIRES]),
+            state_words: take(&mut words[STATE]),
+            parent: has_parent.then(|| (take(&mut masks[PARENT]), take(&mut words[PARENT]))),
+        };
+        Functional { blocks: blocks.into_list(), constant: pass.constant }
     }
 }
 
-/// The weights are kept on values and words, as most tensors have weights on their values alone.
+/// Most tensors have weights on their values alone, and those should be carried back once, and not twice. So `masks` has
+/// the weights on `m - w`, and `words` the rest of those on `w`, until a tensor is settled.
 struct BackwardPass<'a> {
     rules: &'a SlotRules<'a>,
-    values: Adjoint<'a>,
+    masks: Adjoint<'a>,
     words: Adjoint<'a>,
     /// The segments from this one on are done.
     segment: usize,
-    blocks: SlotBlocks<Vector>,
     constant: Ext,
 }
 
@@ -161,8 +197,8 @@ impl BackwardPass<'_> {
         self.constant -= elements(fingerprints).zip(&parties).map(|(print, &weight)| print * weight).sum::<Ext>();
         fingerprint::for_each_term(circuit, layout, &commitments.weights, |party, weight, secret| {
             let (block, at) = match secret {
-                Secret::Mask(at) => (&mut self.blocks.masks, at),
-                Secret::Pad(at) => (&mut self.blocks.pads, at),
+                Secret::Mask(at) => (&mut self.masks.blocks[WIRES], at),
+                Secret::Pad(at) => (&mut self.masks.blocks[PADS], at),
             };
             block.0.iter_mut().zip(coordinates(weight * parties[party])).for_each(|(plane, word)| plane[at] += word);
         });
@@ -174,60 +210,44 @@ impl BackwardPass<'_> {
         for product in gate.products.iter().rev() {
             self.segment -= 2;
             let (first, second) = (self.segment, self.segment + 1);
-            // A weight on minus the mask is that weight on the value, less the same on the word.
-            let (mut on_word, on_minus_mask) = (point.left(first), point.right(second));
-            on_word.subtract(0, on_minus_mask.view());
-            on.spread_left(product, &on_word, self.words.on(product.left));
-            on.spread_left(product, &on_minus_mask, self.values.on(product.left));
+            // A weight on a mask is that weight on `m - w`, and the same again on the word.
+            let on_mask = point.right(second).negated();
+            on.spread_left(product, &[&point.left(first), &on_mask], self.words.on(product.left));
+            on.spread_left(product, &[&on_mask], self.masks.on(product.left));
             on.spread_right(&point.left(second), self.words.on(product.right));
-            on.spread_right(&point.right(first), self.values.on(product.right));
+            on.spread_right(&point.right(first).negated(), self.masks.on(product.right));
         }
-        let outputs = on.outputs();
-        self.values.on(id).subtract(0, outputs.view());
+        let mut minus_outputs = Vector::zero(self.rules.circuit[id].len);
+        on.subtract_outputs(minus_outputs.view_mut());
+        self.masks.on(id).into_iter().for_each(|out| subtract(out, minus_outputs.view()));
         if let Some(at) = &self.rules.layout.places[id.0].product {
-            self.blocks.masks.add(at.start, outputs.view());
+            subtract(self.masks.blocks[WIRES].slice_mut(at.clone()), minus_outputs.view());
         }
         if let Some(linear) = gate.linear {
-            self.values.add(linear, outputs);
+            self.masks.add(linear, minus_outputs);
         }
     }
 
     /// Moves the weights on a tensor, which are now complete, to what it is made of.
     fn settle(&mut self, id: TensorId) {
-        let (rules, blocks) = (self.rules, &mut self.blocks);
-        let (tensor, at) = (&rules.circuit.tensors[id.0], &rules.layout.places[id.0]);
-        let (on_value, on_word) = (self.values.take(id), self.words.take(id));
-        let on_words = || on_value.iter().chain(&on_word).map(Vector::view);
-        let mut add_known =
-            |words: &[Word]| self.constant += on_words().map(|on| on.par_dot(words.into())).sum::<Ext>();
-
+        let (rules, tensor) = (self.rules, &self.rules.circuit[id]);
         if let Source::Sum(sum) = &tensor.source {
             if !sum.constants.is_empty() {
                 let mut addends = Word::zero_vec(tensor.len);
                 sum.constants.iter().for_each(|constant| constant.add_to(rules, &mut addends));
-                add_known(&addends);
+                self.add_known(id, &addends);
             }
-            rayon::join(
-                || on_value.iter().for_each(|weights| self.values.push_back(sum, rules, weights)),
-                || on_word.iter().for_each(|weights| self.words.push_back(sum, rules, weights)),
-            );
-            return;
+            rayon::join(|| self.masks.push_back(id, sum, rules), || self.words.push_back(id, sum, rules));
+        } else if let Some(words) = rules.published(id) {
+            self.add_known(id, words);
+            drop((self.masks.take(id), self.words.take(id)));
+        } else if let Some(out) = self.words.on(id) {
+            subtract(out, self.masks.get(id));
         }
-        rules.published(id).into_iter().for_each(add_known);
-        let (masks, words) = match (&tensor.source, &at.state, &mut blocks.parent) {
-            (Source::Input, ..) => (Some((&mut blocks.pads, 0)), None),
-            (Source::Carry, _, Some((masks, words))) => (Some((masks, 0)), Some((words, 0))),
-            (_, Some(at), _) => (Some((&mut blocks.state_masks, at.start)), Some((&mut blocks.state_words, at.start))),
-            _ => (
-                at.mask.as_ref().map(|at| (&mut blocks.masks, at.start)),
-                at.word.as_ref().map(|at| (&mut blocks.words, at.start)),
-            ),
-        };
-        if let (Some((block, start)), Some(on_value)) = (masks, &on_value) {
-            block.subtract(start, on_value.view());
-        }
-        if let Some((block, start)) = words {
-            on_words().for_each(|weights: View| block.add(start, weights));
-        }
+    }
+
+    /// Adds a part of a tensor's words that everybody knows, under their weights.
+    fn add_known(&mut self, id: TensorId, words: &[Word]) {
+        self.constant += self.words.get(id).par_dot(words.into()) - self.masks.get(id).par_dot(words.into());
     }
 }

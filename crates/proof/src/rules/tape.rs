@@ -9,11 +9,14 @@ use qm_circuit::{Circuit, Facts, Product, Source, TensorId};
 use qm_mpc::TapeShares;
 use rayon::prelude::*;
 
-use super::adjoint::Adjoint;
-use super::matrix::{self, GateWeights};
+use super::adjoint::{Adjoint, Home};
+use super::matrix::{GateWeights, Outer, add_outers, add_pointwise};
 use super::{Functional, Point, RuleWeights, Rules, Segment, total};
 use crate::layout::Layout;
 use crate::vector::{Ext, Vector};
+
+const MASKS: usize = 0;
+const STATE_MASKS: usize = 1;
 
 /// The rules of a tape, on its blocks of masks and of state masks.
 pub struct TapeRules<'a> {
@@ -38,7 +41,7 @@ impl TapeRules<'_> {
             let id = TensorId(id);
             match (&tensor.source, pointwise_factors(id, &tensor.source)) {
                 (_, Some([a, b])) => {
-                    let left = matrix::scale(weights.rows(id, tensor.len), tape.mask(a));
+                    let left = weights.rows(id, tensor.len).times(tape.mask(a));
                     vec![Segment { left, right: tape.mask(b).to_vec().into() }]
                 }
                 (Source::Gate(gate), _) if !gate.products.is_empty() => {
@@ -69,38 +72,50 @@ impl Rules for TapeRules<'_> {
     }
 
     fn functional(&self, weights: &RuleWeights, point: &Point) -> Functional {
-        let (mut masks, mut state_masks) = (Vector::zero(self.layout.masks), Vector::zero(self.layout.state));
-        let (mut adjoint, mut constant, mut segment) = (Adjoint::new(self.circuit), Ext::ZERO, point.segments.len());
+        let homes = self.circuit.tensors.iter().zip(&self.layout.places).map(|(tensor, at)| {
+            match (&tensor.source, &at.mask, &at.state) {
+                (Source::Sum(_), ..) => Home::Apart,
+                (_, Some(at), _) => Home::Block(MASKS, at.start),
+                (_, _, Some(at)) => Home::Block(STATE_MASKS, at.start),
+                // An open gate's mask is zero, and the input and the carry are not factors.
+                _ => Home::Nowhere,
+            }
+        });
+        let mut adjoint = Adjoint::new(self.circuit, &[self.layout.masks, self.layout.state], homes.collect());
+        // A pointwise rule's weight, times that on its entry of `X`, is again a weight on the tile times one within it.
+        let mut both = Vector::zero(weights.within_tile.view().len());
+        add_pointwise(both.view_mut(), weights.within_tile.view(), point.left.within_tile.view());
+        let (mut constant, mut segment) = (Ext::ZERO, point.segments.len());
         for (id, tensor) in self.circuit.tensors.iter().enumerate().rev() {
             let (at, id) = (&self.layout.places[id], TensorId(id));
             if let Some([a, b]) = pointwise_factors(id, &tensor.source) {
                 segment -= 1;
-                let rows = weights.rows(id, tensor.len);
-                matrix::add_pointwise(adjoint.on(a), rows.view(), point.left(segment).view());
-                adjoint.add(b, point.right(segment));
+                let (rows, on_b) = (weights.rows(id, tensor.len), point.right(segment));
+                let tiles = rows.tiles.iter().zip(point.left(segment).tiles).map(|(&rule, left)| rule * left).collect();
+                let on_a = Outer { tiles, within_tile: both.view(), len: tensor.len };
+                let mut terms = vec![(a, &on_a), (b, &on_b)];
                 match tensor.source {
-                    Source::Inverses(_) => constant -= total(rows.view()),
-                    _ => adjoint.add(id, rows),
+                    Source::Inverses(_) => constant -= total(rows.write_out().view()),
+                    _ => terms.push((id, &rows)),
+                }
+                for terms in terms.chunk_by(|x, y| x.0 == y.0) {
+                    let outers = Vec::from_iter(terms.iter().map(|&(_, outer)| outer));
+                    adjoint.on(terms[0].0).into_iter().for_each(|out| add_outers(out, &outers));
                 }
             }
             if let (Source::Gate(gate), Some(products)) = (&tensor.source, &at.product) {
                 let on = GateWeights::new(weights, id, gate);
-                masks.subtract(products.start, on.outputs().view());
+                on.subtract_outputs(adjoint.blocks[MASKS].slice_mut(products.clone()));
                 for product in gate.products.iter().rev() {
                     segment -= 1;
-                    on.spread_left(product, &point.left(segment), adjoint.on(product.left));
+                    on.spread_left(product, &[&point.left(segment)], adjoint.on(product.left));
                     on.spread_right(&point.right(segment), adjoint.on(product.right));
                 }
             }
-            let Some(on_mask) = adjoint.take(id) else { continue };
-            match (&tensor.source, &at.mask, &at.state) {
-                (Source::Sum(sum), ..) => adjoint.push_back(sum, &Facts::default(), &on_mask),
-                (_, Some(at), _) => masks.add(at.start, on_mask.view()),
-                (_, _, Some(at)) => state_masks.add(at.start, on_mask.view()),
-                // An open gate's mask is zero, and the input and the carry are not factors.
-                _ => {}
+            if let Source::Sum(sum) = &tensor.source {
+                adjoint.push_back(id, sum, &Facts::default());
             }
         }
-        Functional { blocks: vec![masks, state_masks], constant }
+        Functional { blocks: adjoint.blocks, constant }
     }
 }

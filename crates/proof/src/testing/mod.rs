@@ -34,6 +34,8 @@ pub struct World {
     pub wire: Wire,
     /// The evidence that provers have found.
     pub accused: Arc<Mutex<Vec<Evidence>>>,
+    /// What all nodes have kept of their honest makings.
+    pub leaves: Arc<Mutex<Vec<Leaves>>>,
     last_job: Arc<Mutex<u64>>,
 }
 
@@ -150,7 +152,8 @@ macro_rules! proving {
     ($world:ident, $link:ident, |$prover:ident| $body:expr) => {{
         let prss = $world.prss($link.me(), $link.job());
         let accuse = |evidence| $world.accused.lock().expect("no test has panicked").push(evidence);
-        let mut $prover = Prover { setting: $world.setting(), link: &mut $link, prss: &prss, accuse: &accuse };
+        let (setting, leaves) = ($world.setting(), $world.leaves());
+        let mut $prover = Prover { setting, link: &mut $link, prss: &prss, accuse: &accuse, leaves };
         $body
     }};
 }
@@ -160,7 +163,16 @@ impl World {
     pub fn new(dealer: impl Into<Arc<Dealer>>, circuit: Arc<Circuit>, params: Params) -> Self {
         let dealer = dealer.into();
         let (venue, wire) = (dealer.committee.venue, Arc::new(|_, _, _: &mut [Word]| ()));
-        Self { dealer, circuit, params, venue, wire, accused: Arc::default(), last_job: Arc::default() }
+        Self {
+            dealer,
+            circuit,
+            params,
+            venue,
+            wire,
+            accused: Arc::default(),
+            leaves: Arc::default(),
+            last_job: Arc::default(),
+        }
     }
 
     /// What its proofs are checked in.
@@ -173,6 +185,16 @@ impl World {
         let mut last = self.last_job.lock().expect("no test has panicked");
         *last += 1;
         JobId(*last)
+    }
+
+    /// A copy of [`Self::leaves`].
+    pub fn leaves(&self) -> Vec<Leaves> {
+        self.leaves.lock().expect("no test has panicked").clone()
+    }
+
+    fn keep<T>(&self, made: T, prover: Prover) -> T {
+        self.leaves.lock().expect("no test has panicked").extend(prover.leaves);
+        made
     }
 
     /// A node's randomness for a job.
@@ -224,7 +246,7 @@ impl World {
     /// One node's program for making and proving a tape.
     pub async fn tape_program(self, mut link: Link) -> Result<MadeTape, Fault> {
         let (job, outcomes) = (link.job(), self.dealer.outcome_shares(link.me(), &self.circuit, link.job()));
-        let (tape, proved) = proving!(self, link, |prover| prover.make_tape(outcomes).await?);
+        let (tape, proved) = proving!(self, link, |prover| self.keep(prover.make_tape(outcomes).await?, prover));
         Ok(MadeTape { job, words: tape.shares().words().clone(), proved })
     }
 
@@ -269,7 +291,8 @@ impl World {
         let job = self.next_job();
         self.work(job, makers, |world, mut link| async move {
             let pads = world.pads(link.me(), slot);
-            Ok(MadeSheet { job, slot, proved: proving!(world, link, |prover| prover.make_sheet(slot, &pads).await?) })
+            let proved = proving!(world, link, |prover| world.keep(prover.make_sheet(slot, &pads).await?, prover));
+            Ok(MadeSheet { job, slot, proved })
         })
     }
 

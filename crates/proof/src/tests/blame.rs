@@ -31,7 +31,7 @@ async fn wrong_sheet(
     let (prss, mut pads) = (world.prss(link.me(), link.job()), world.pads(link.me(), 0));
     pads[0] += Word::from_bool(liars.contains(link.me()));
     let (setting, job, accuse) = (world.setting(), link.job(), |evidence| world.accused.lock().unwrap().push(evidence));
-    let mut prover = Prover { setting, link: &mut link, prss: &prss, accuse: &accuse };
+    let mut prover = Prover { setting, link: &mut link, prss: &prss, accuse: &accuse, leaves: Vec::new() };
     let committed = prover.commit_stock(Holding::Sheet(0, &pads, &prss).blocks(&setting), 4).await?;
     let roots = setting.first_roots(Stock::Sheet(0), job, committed.seats);
     let instance = setting.making(Stock::Sheet(0), job, &roots)?;
