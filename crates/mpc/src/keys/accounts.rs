@@ -27,6 +27,7 @@ pub struct Accounts {
 }
 
 /// A node's shares of all parties' masks on one tape.
+#[derive(Clone)]
 pub struct OutcomeShares {
     /// [`BLINDER_WORDS`] for each party.
     pub(crate) blinders: Shares,

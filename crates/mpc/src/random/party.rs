@@ -49,7 +49,8 @@ pub(crate) fn party_words(
     out: &mut [Word],
 ) {
     // A key schedule is one long chain of steps. One after another, with nothing that waits for them, they overlap.
-    let sources = Vec::from_iter(seat.weights.iter().zip(keys).map(|(&weight, key)| purpose.source(party, weight, key)));
+    let sources =
+        Vec::from_iter(seat.weights.iter().zip(keys).map(|(&weight, key)| purpose.source(party, weight, key)));
     if out.len() <= 4 * Short::WORDS {
         Short::new().mix(&sources, hook, 0, out);
     } else {

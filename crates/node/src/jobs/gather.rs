@@ -78,7 +78,8 @@ impl Supplies<'_, '_> {
             return None;
         };
         let (tape, pads, parent) = (tape?.shares.clone(), pads?, parent?);
-        Some(ProvePlan { work: work.clone(), attempt, claim: claim.digest(), tape, pads, parent, words })
+        let leaves = self.prepared.kept.leaves(attempt.stock());
+        Some(ProvePlan { work: work.clone(), attempt, claim: claim.digest(), tape, pads, parent, words, leaves })
     }
 
     fn tape(&mut self, id: JobId) -> Option<Arc<Expanded>> {

@@ -5,6 +5,7 @@
 //! a life, and only if it was opened in this life, so the node never signs twice for one round.
 
 mod gather;
+mod kept;
 mod member;
 mod post;
 mod program;
@@ -61,7 +62,10 @@ impl Jobs {
         }
     }
 
-    pub fn on_progress(&mut self, cx: &mut Context, store: &mut Store, job: JobId, progress: Progress) {
+    pub fn on_progress(&mut self, cx: &mut Context, store: &mut Store, job: JobId, mut progress: Progress) {
+        if let Progress::Ended(Ok(made)) = &mut progress {
+            made.keepsake.take().into_iter().for_each(|(item, keepsake)| self.prepared.kept.insert(item, keepsake));
+        }
         if let Some(post) = self.posts.get_mut(&job) {
             post.on_progress(cx, store, progress);
         }

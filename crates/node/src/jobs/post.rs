@@ -140,7 +140,7 @@ impl Post {
         }
     }
 
-    fn keep(&mut self, cx: &mut Context, store: &mut Store, Made { goods, report }: Made) {
+    fn keep(&mut self, cx: &mut Context, store: &mut Store, Made { goods, report, .. }: Made) {
         let salvaged = if let Task::Inquire(failed) = self.job.task { cx.ledger.failed_job(failed) } else { None };
         let task = salvaged.map_or(&self.job.task, |failed| &failed.work.job.task);
         for (label, goods) in goods {

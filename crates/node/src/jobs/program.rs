@@ -7,9 +7,10 @@ use qm_ledger::{Attempt, OpenJob, RunInputs, StockItem};
 use qm_market::Slot;
 use qm_mpc::{Accounts, Fault, Inputs, JobId, Link, NodeKeys, RunWords, Shares, Tape, TapeShares, hash_words};
 use qm_primitives::{Digest, Words};
-use qm_proof::{Evidence, Holding, ParentState, ProvedStock, Prover, SlotWitness};
+use qm_proof::{Evidence, Holding, Leaves, ParentState, ProvedStock, Prover, SlotWitness};
 use qm_protocol::{Claim, Job, Product, Roster, SlotResult, Venue, outcome_pages};
 
+use super::kept::Keepsake;
 use crate::keys::parties;
 use crate::lottery::Drawn;
 use crate::store::{Goods, Kind, Label};
@@ -48,6 +49,7 @@ pub(super) struct ProvePlan {
     pub pads: Arc<Shares>,
     pub parent: Parent,
     pub words: Arc<RunWords>,
+    pub leaves: Vec<Leaves>,
 }
 
 /// The state that a run starts from.
@@ -67,6 +69,8 @@ pub(crate) struct Made {
     /// For the store. What is durable must be on disk before the node says anything.
     pub goods: Vec<(Label, Goods)>,
     pub report: Report,
+    /// Of the tape or sheet that it made or joined.
+    pub keepsake: Option<(JobId, Keepsake)>,
 }
 
 /// What a member has to say when it has finished.
@@ -91,21 +95,24 @@ impl Bench {
         let (job, circuit) = (link.job(), self.venue.circuit());
         let (prss, accuse) = (self.keys.prss(job), |evidence| drop(self.accusations.send(evidence)));
         let setting = self.venue.setting();
-        let mut prover = Prover { setting, link: &mut link, prss: &prss, accuse: &accuse };
+        let mut prover = Prover { setting, link: &mut link, prss: &prss, accuse: &accuse, leaves: Vec::new() };
         let no_keys = |_| Fault::Unfit("keys have not been agreed with every account");
         match plan {
             Plan::MakeTape(accounts, roster) => {
                 let outcomes = accounts.outcome_shares(circuit, job, &parties(&self.venue, roster)).map_err(no_keys)?;
-                let (tape, proved) = prover.make_tape(outcomes).await?;
+                let (tape, proved) = prover.make_tape(outcomes.clone()).await?;
+                let keepsake = Keepsake { leaves: prover.leaves, outcomes: Some(Arc::new(outcomes)), pads: None };
                 let words = tape.shares().words().clone();
                 let label = Label { kind: Kind::Tape, number: job.0, digest: words.digest() };
-                let mut made = self.stock(label.digest, proved);
+                let mut made = self.stock(label.digest, proved, (job, keepsake));
                 made.goods.push((label, Goods::Tape(words)));
                 Ok(made)
             }
             Plan::MakeSheet(accounts, roster, slot) => {
                 let pads = accounts.pad_shares(circuit, slot.0, &parties(&self.venue, roster)).map_err(no_keys)?;
-                Ok(self.stock(Digest::default(), prover.make_sheet(slot.0, &pads).await?))
+                let proved = prover.make_sheet(slot.0, &pads).await?;
+                let keepsake = Keepsake { leaves: prover.leaves, outcomes: None, pads: Some(Arc::new(pads)) };
+                Ok(self.stock(Digest::default(), proved, (job, keepsake)))
             }
             Plan::Join(item, joined) => {
                 let making = self.keys.prss(item.id);
@@ -113,17 +120,18 @@ impl Bench {
                     Joined::Tape(shares) => Holding::Tape(shares, &making),
                     Joined::Sheet(slot, pads) => Holding::Sheet(slot.0, pads, &making),
                 };
-                Ok(self.stock(item.words, prover.join(holding, &item.roots).await?))
+                let proved = prover.join(holding, &item.roots).await?;
+                Ok(self.stock(item.words, proved, (item.id, Keepsake { leaves: prover.leaves, ..Keepsake::default() })))
             }
             Plan::Run(plan) => self.run(&mut link, *plan).await,
             Plan::Prove(plan) => self.prove(&mut prover, &plan).await,
         }
     }
 
-    fn stock(&self, words: Digest, ProvedStock { roots, proof }: ProvedStock) -> Made {
+    fn stock(&self, words: Digest, ProvedStock { roots, proof }: ProvedStock, keepsake: (JobId, Keepsake)) -> Made {
         let label = Label::of_proof(self.job.slot, &proof);
         let report = Report::Done(Product::Stock { words, roots, proof: label.digest });
-        Made { goods: vec![(label, Goods::Proof(Arc::new(proof)))], report }
+        Made { goods: vec![(label, Goods::Proof(Arc::new(proof)))], report, keepsake: Some(keepsake) }
     }
 
     async fn run(&self, link: &mut Link, plan: RunPlan) -> Result<Made, Fault> {
@@ -153,15 +161,16 @@ impl Bench {
         };
         let words = (Label::of_words(attempt.tape, &claim), Goods::Words(Arc::new(run.words)));
         if rerun.is_some() {
-            return Ok(Made { goods: vec![words], report: Report::Done(Product::Nothing) });
+            return Ok(Made { goods: vec![words], report: Report::Done(Product::Nothing), keepsake: None });
         }
         let state = (Label { kind: Kind::State, number: attempt.tape.0, digest: claim.state }, Goods::State(state));
         let vote = SlotResult { claim, signatures: Vec::new(), outcomes, lottery: lottery.reveals };
-        Ok(Made { goods: vec![state, words], report: Report::Vote(Box::new(vote)) })
+        Ok(Made { goods: vec![state, words], report: Report::Vote(Box::new(vote)), keepsake: None })
     }
 
     async fn prove(&self, prover: &mut Prover<'_>, plan: &ProvePlan) -> Result<Made, Fault> {
-        let ProvePlan { work, attempt, claim, tape, pads, parent, words } = plan;
+        let ProvePlan { work, attempt, claim, tape, pads, parent, words, leaves } = plan;
+        prover.leaves.clone_from(leaves);
         let inputs = work.proof_inputs(&self.venue).ok_or(MISFIT)?;
         let parent_prss;
         let parent = match parent {
@@ -176,6 +185,10 @@ impl Bench {
         let proved = prover.prove_slot(&inputs.statement(), witness).await?;
         let label = Label::of_proof(attempt.slot, &proved.proof);
         let product = Product::Proof { claim: *claim, commitments: proved.commitments, proof: label.digest };
-        Ok(Made { goods: vec![(label, Goods::Proof(Arc::new(proved.proof)))], report: Report::Done(product) })
+        Ok(Made {
+            goods: vec![(label, Goods::Proof(Arc::new(proved.proof)))],
+            report: Report::Done(product),
+            keepsake: None,
+        })
     }
 }

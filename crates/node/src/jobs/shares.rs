@@ -9,6 +9,7 @@ use qm_ledger::StockItem;
 use qm_mpc::{JobId, Shares, Tape, TapeShares, state_masks};
 use qm_protocol::{Epoch, Urgency};
 
+use super::kept::Kept;
 use crate::chore::Later;
 use crate::context::Context;
 use crate::keys::{Keys, parties};
@@ -19,6 +20,7 @@ pub(super) struct Prepared {
     tapes: Cache<Expanded>,
     pads: Cache<Shares>,
     state_masks: Cache<Shares>,
+    pub kept: Kept,
 }
 
 pub(super) struct Expanded {
@@ -72,11 +74,14 @@ impl Prepared {
         urgency: Urgency,
     ) -> Option<Arc<Expanded>> {
         self.tapes.get(item.id, urgency, || {
-            let accounts = keys.of_accounts(item.epoch, item.roster)?.clone();
+            let (accounts, kept) = (keys.of_accounts(item.epoch, item.roster)?.clone(), self.kept.outcomes(item.id));
             let Goods::Tape(words) = store.need(cx, Label::of_tape(item))? else { return None };
             let (venue, id, covered) = (cx.own.venue.clone(), item.id, parties(&cx.own.venue, item.roster));
             Some(cx.vital_chore(urgency, move || {
-                let outcomes = accounts.outcome_shares(venue.circuit(), id, &covered).map_err(unfit)?;
+                let outcomes = match kept {
+                    Some(outcomes) => Arc::unwrap_or_clone(outcomes),
+                    None => accounts.outcome_shares(venue.circuit(), id, &covered).map_err(unfit)?,
+                };
                 let tape = Tape::expand(venue.circuit(), &accounts.keys().prss(id), words, outcomes).map_err(unfit)?;
                 Ok(Arc::new(Expanded { shares: tape.shares().clone(), unused: Mutex::new(Some(tape)) }))
             }))
@@ -94,6 +99,9 @@ impl Prepared {
     }
 
     pub fn pads(&mut self, cx: &mut Context, keys: &Keys, sheet: &StockItem, urgency: Urgency) -> Option<Arc<Shares>> {
+        if let Some(pads) = self.kept.pads(sheet.id) {
+            return Some(pads);
+        }
         self.pads.get(sheet.id, urgency, || {
             let (accounts, slot) = (keys.of_accounts(sheet.epoch, sheet.roster)?.clone(), sheet.sheet_of?);
             let (venue, covered) = (cx.own.venue.clone(), parties(&cx.own.venue, sheet.roster));
@@ -138,8 +146,8 @@ impl Prepared {
 
     /// Ends a pass. Zeroising a tape takes milliseconds, so a worker does it.
     pub fn sweep(&mut self, cx: &mut Context) {
-        let spare = (self.tapes.sweep(), self.pads.sweep(), self.state_masks.sweep());
-        if !(spare.0.is_empty() && spare.1.is_empty() && spare.2.is_empty()) {
+        let spare = (self.tapes.sweep(), self.pads.sweep(), self.state_masks.sweep(), self.kept.sweep(cx.ledger));
+        if !(spare.0.is_empty() && spare.1.is_empty() && spare.2.is_empty() && spare.3.is_empty()) {
             cx.chore(Urgency::Background, move || drop(spare));
         }
     }

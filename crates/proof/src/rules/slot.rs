@@ -115,7 +115,7 @@ impl SlotRules<'_> {
                 (Source::Input, _) => (Home::Block(PADS, 0), Home::Apart),
                 (Source::Carry, _) if has_parent => (Home::Block(PARENT, 0), Home::Block(PARENT, 0)),
                 (Source::Sum(sum), _) if is_zero(sum) => (Home::Apart, Home::Nowhere),
-                (Source::Bits | Source::Units | Source::Inverses(_) | Source::Monomials(..), _) => {
+                (Source::Bits | Source::Words | Source::Units | Source::Inverses(_) | Source::Monomials(..), _) => {
                     (wire(&at.mask), Home::Nowhere)
                 }
                 (Source::Gate(_) | Source::Carry | Source::Sum(_), _) => (wire(&at.mask), wire(&at.word)),
