@@ -20,7 +20,7 @@ use crate::Halted;
 use crate::frame::LinkError;
 use crate::link::{Lane, Ticket};
 use crate::links::{Arrival, Links};
-use crate::threads::spawn_in_background;
+use crate::threads::spawn_in_pool;
 
 /// A sleeping core reads the clock again this often, in case it has been set.
 pub(crate) const LONGEST_SLEEP: Duration = Duration::from_millis(500);
@@ -88,6 +88,7 @@ impl<Note: Send + 'static> Driver<Note> {
         let ((sender, inbox), stopped) = (channel(), self.links.stopped.child_token());
         let worker = Worker { inbox: sender, _stops_when_dropped: stopped.clone().drop_guard() };
         self.with_workers(|workers| workers.insert(id, worker));
+        let is_parallel = core.is_parallel();
         let mut seat = Seat { driver: self.clone(), core, role: Role::Worker(urgency), stopped, now: Time::now() };
         let run = move || {
             seat.step((Event::Start, None));
@@ -95,8 +96,8 @@ impl<Note: Send + 'static> Driver<Note> {
         };
         let name = format!("worker-{}", id.0);
         let started = match urgency {
-            Urgency::Now => thread::Builder::new().name(name).spawn(run).map(drop),
-            Urgency::Background => spawn_in_background(name, run),
+            Urgency::Now if !is_parallel => thread::Builder::new().name(name).spawn(run).map(drop),
+            _ => spawn_in_pool(name, urgency, run),
         };
         if let Err(error) = started {
             self.halt(format!("cannot start a thread: {error}"));

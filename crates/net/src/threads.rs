@@ -6,11 +6,14 @@
 use std::io;
 use std::sync::OnceLock;
 
+use qm_protocol::Urgency;
 use rayon::ThreadPoolBuilder;
 use tokio::runtime::{Builder, Runtime};
 
 /// The most threads that one background worker has.
 const WORKER_THREADS: usize = 4;
+/// The most that an urgent one has.
+const URGENT_THREADS: usize = 16;
 /// On a core that both want, a normal thread gets nine times as much as one this nice. In the idle class it would be 340
 /// times, but that holds for other programs' threads too, and one busy neighbour would starve the stock.
 const BACKGROUND_NICENESS: i32 = 10;
@@ -41,15 +44,24 @@ impl Threads {
     }
 }
 
-/// Runs `work` at low priority, in a small pool of its own that ends with it.
+/// Runs `work` in a pool of its own that ends with it. In the background that is small, and has low priority.
 ///
 /// In one shared pool a job's every message waits for a thread to be free of other jobs' arithmetic, and a thread that
-/// waits for part of one job takes up a long step of another. Between separate pools the kernel is fair.
-pub(crate) fn spawn_in_background(name: String, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
+/// waits for part of one job takes up a long step of another. Between separate pools the kernel is fair. And a parallel
+/// step that starts inside a pool needs no other thread to wake, unless it is long enough to be shared.
+pub(crate) fn spawn_in_pool(name: String, urgency: Urgency, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
+    let threads = match (urgency, rayon::current_num_threads()) {
+        (Urgency::Now, cores) => cores.min(URGENT_THREADS),
+        (Urgency::Background, cores) => cores.div_ceil(2).min(WORKER_THREADS),
+    };
     let pool = ThreadPoolBuilder::new()
-        .num_threads(rayon::current_num_threads().div_ceil(2).min(WORKER_THREADS))
+        .num_threads(threads)
         .thread_name(move |_| name.clone())
-        .start_handler(|_| lower_priority())
+        .start_handler(move |_| {
+            if urgency == Urgency::Background {
+                lower_priority();
+            }
+        })
         // The worker has already halted the process.
         .panic_handler(drop);
     pool.build().map(|pool| pool.spawn(work)).map_err(io::Error::other)

@@ -55,6 +55,11 @@ pub trait Core: Send + 'static {
 
     /// When it next wants an [`Event::Tick`]. It is asked again after every event.
     fn wake_at(&self) -> Option<Time>;
+
+    /// Whether it takes many short parallel steps, and so is worth a pool of threads to itself.
+    fn is_parallel(&self) -> bool {
+        false
+    }
 }
 
 /// What happens to a core. A worker gets only `Start`, `Tick` and `Note`.

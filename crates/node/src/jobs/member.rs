@@ -131,6 +131,10 @@ impl Core for Member {
     fn wake_at(&self) -> Option<Time> {
         self.session.wake_at().into_iter().chain((!self.session.is_finished()).then_some(self.look_at)).min()
     }
+
+    fn is_parallel(&self) -> bool {
+        true
+    }
 }
 
 /// Gathers the receivers of each message, so that it is encoded once. Each receiver's order is kept.

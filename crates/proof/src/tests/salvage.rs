@@ -84,7 +84,7 @@ fn so_they_do_for_a_join_unless_a_member_committed_to_something_else_and_then_th
         async move {
             let (me, setting, accuse) = (link.me(), world.setting(), drop);
             let (prss, pads, made) = (world.prss(me, link.job()), world.pads(me, 0), world.prss(me, sheet.job));
-            let mut prover = Prover { setting, link: &mut link, prss: &prss, accuse: &accuse };
+            let mut prover = Prover { setting, link: &mut link, prss: &prss, accuse: &accuse, leaves: Vec::new() };
             let holding = Holding::Sheet(0, &pads, &made);
             let mut blocks = holding.blocks(&setting);
             // A wrong salt shows in no share.
