@@ -89,12 +89,12 @@ impl<Note: Send + 'static> Driver<Note> {
         let worker = Worker { inbox: sender, _stops_when_dropped: stopped.clone().drop_guard() };
         self.with_workers(|workers| workers.insert(id, worker));
         let is_parallel = core.is_parallel();
+        let name = format!("{}-{}", core.name(), id.0);
         let mut seat = Seat { driver: self.clone(), core, role: Role::Worker(urgency), stopped, now: Time::now() };
         let run = move || {
             seat.step((Event::Start, None));
             seat.run(&inbox);
         };
-        let name = format!("worker-{}", id.0);
         let started = match urgency {
             Urgency::Now if !is_parallel => thread::Builder::new().name(name).spawn(run).map(drop),
             _ => spawn_in_pool(name, urgency, run),

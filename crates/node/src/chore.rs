@@ -25,18 +25,20 @@ impl<T: Send + Sync + 'static> Later<T> {
 /// A worker that does one thing. If that fails, the node halts with the reason.
 pub(crate) struct Chore {
     id: WorkerId,
+    name: &'static str,
     work: Option<Box<dyn FnOnce() -> Result<Delivery, String> + Send>>,
 }
 
 impl Chore {
     pub fn new<T: Send + Sync + 'static>(
         id: WorkerId,
+        name: &'static str,
         work: impl FnOnce() -> Result<T, String> + Send + 'static,
     ) -> (Self, Later<T>) {
         let cell = Arc::new(OnceLock::new());
         let later = Later(cell.clone());
         let deliver = move |value| -> Delivery { Box::new(move || drop(cell.set(value))) };
-        (Self { id, work: Some(Box::new(move || work().map(deliver))) }, later)
+        (Self { id, name, work: Some(Box::new(move || work().map(deliver))) }, later)
     }
 }
 
@@ -51,5 +53,9 @@ impl Core for Chore {
 
     fn wake_at(&self) -> Option<Time> {
         None
+    }
+
+    fn name(&self) -> &'static str {
+        self.name
     }
 }

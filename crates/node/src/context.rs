@@ -191,7 +191,7 @@ impl Context<'_> {
         urgency: Urgency,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Later<T> {
-        self.vital_chore(urgency, move || Ok(work()))
+        self.vital_chore("chore", urgency, move || Ok(work()))
     }
 
     /// Starts work on the disk. If that fails the node halts, since it could not keep what it signs for.
@@ -200,17 +200,18 @@ impl Context<'_> {
         urgency: Urgency,
         work: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> Later<T> {
-        self.vital_chore(urgency, move || work().map_err(|error| disk_failure(&error)))
+        self.vital_chore("disk", urgency, move || work().map_err(|error| disk_failure(&error)))
     }
 
     /// Starts work that the node cannot go on without.
     pub fn vital_chore<T: Send + Sync + 'static>(
         &mut self,
+        name: &'static str,
         urgency: Urgency,
         work: impl FnOnce() -> Result<T, String> + Send + 'static,
     ) -> Later<T> {
         let id = self.next_worker();
-        let (chore, later) = Chore::new(id, work);
+        let (chore, later) = Chore::new(id, name, work);
         self.out.push(Action::Spawn(id, urgency, Box::new(chore)));
         later
     }

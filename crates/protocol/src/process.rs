@@ -60,6 +60,11 @@ pub trait Core: Send + 'static {
     fn is_parallel(&self) -> bool {
         false
     }
+
+    /// What kind of worker it is. Its threads have this name, so a profile tells the kinds apart.
+    fn name(&self) -> &'static str {
+        "worker"
+    }
 }
 
 /// What happens to a core. A worker gets only `Start`, `Tick` and `Note`.

@@ -8,6 +8,7 @@
 
 pub mod adversary;
 mod cast;
+mod costs;
 mod flow;
 mod ordering;
 mod plan;
@@ -18,6 +19,7 @@ mod run;
 pub mod world;
 
 pub use cast::Role;
+pub use costs::Costs;
 pub use flow::Demand;
 pub use plan::{Fault, Harm, Leftovers, Plan};
 pub use playback::{Heard, Playback};

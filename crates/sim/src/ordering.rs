@@ -22,6 +22,8 @@ const SKIP_TIMEOUT: Duration = Duration::from_millis(20);
 pub(crate) struct Ordering {
     /// How many votes have been against a block.
     pub objections: usize,
+    /// How long a validator takes to get a request.
+    pub hop: Duration,
     machines: [MachineId; VALIDATORS],
     /// The block at height `h` is at `h - 1`.
     chain: Vec<Arc<Block>>,
@@ -37,6 +39,7 @@ impl Ordering {
     pub fn new(machines: [MachineId; VALIDATORS], now: Time) -> Self {
         Self {
             objections: 0,
+            hop: HOP,
             machines,
             chain: Vec::new(),
             view: 0,
@@ -137,6 +140,6 @@ impl Ordering {
     }
 
     fn ask(&self, world: &mut World, validator: usize, request: Request<Block>) {
-        world.tell(self.machines[validator], Note::Request(request), HOP);
+        world.tell(self.machines[validator], Note::Request(request), self.hop);
     }
 }

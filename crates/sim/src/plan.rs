@@ -12,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::adversary::Misbehaviour;
 use crate::cast::{RELAYS, TRADER_CLIENTS, VALIDATORS};
 use crate::world::Weather;
-use crate::{Demand, Role};
+use crate::{Costs, Demand, Role};
 
 /// The length of a slot.
 pub(crate) const SLOT_MS: u64 = 1000;
@@ -36,6 +36,8 @@ pub struct Plan {
     pub tolerance_slots: Option<u32>,
     /// The network.
     pub weather: Weather,
+    /// How long work takes once the venue has opened, if it takes any time.
+    pub costs: Option<Costs>,
     /// What traders ask for.
     pub demand: Demand,
     /// Nodes that do not start until the venue has opened.
@@ -132,6 +134,7 @@ impl Plan {
             stock_slots: 4,
             tolerance_slots: None,
             weather: Weather::FAIR,
+            costs: None,
             demand: Demand::Mixed,
             latecomers: NodeSet::EMPTY,
             new_epoch: None,

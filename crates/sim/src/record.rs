@@ -61,6 +61,8 @@ pub struct Record {
     pub salvages: BTreeSet<JobId>,
     /// How many stripes with any words in them nodes sent.
     pub stripes: usize,
+    /// At each seal: the unused tapes, and the results that lack their proofs.
+    pub levels: Vec<(usize, usize)>,
     /// How many demands the ledger took.
     pub demands: usize,
     /// How many accusations it took that need the making of a tape replayed.
@@ -90,6 +92,7 @@ impl Record {
             voted: BTreeSet::new(),
             salvages: BTreeSet::new(),
             stripes: 0,
+            levels: Vec::new(),
             demands: 0,
             replays: 0,
             invalid: 0,
@@ -130,6 +133,10 @@ impl Record {
                         self.finished_in.insert(slot, self.last_closed());
                     }
                     self.verdicts.push((slot, verdict));
+                }
+                Bulletin::Sealed { slot, .. } => {
+                    let tapes = self.ledger.tapes(self.ledger.epoch_of(slot).epoch).count();
+                    self.levels.push((tapes, self.ledger.backlog()));
                 }
                 Bulletin::Proved { slot, .. } => self.proved.push(slot),
                 Bulletin::Demanded(..) => self.demands += 1,
@@ -190,9 +197,14 @@ impl Record {
         (0..self.plan.slots).map(Slot).filter(|slot| !self.runs.contains_key(slot)).collect()
     }
 
-    /// The longest that the makers' client waited for a slot with orders, from its close.
-    pub fn longest_wait_ms(&self) -> u128 {
+    /// How long the makers' client waited for each slot with orders, from its close.
+    pub fn waits_ms(&self) -> Vec<u128> {
         let wait = |(at, settled): (Time, &Settled)| Some(at.since(self.ledger.schedule()?.close(settled.slot)));
-        self.settled(Role::Makers).take(self.plan.slots as usize).filter_map(wait).max().unwrap_or_default().as_millis()
+        self.settled(Role::Makers).take(self.plan.slots as usize).filter_map(wait).map(|it| it.as_millis()).collect()
+    }
+
+    /// The longest of [`Record::waits_ms`].
+    pub fn longest_wait_ms(&self) -> u128 {
+        self.waits_ms().into_iter().max().unwrap_or_default()
     }
 }

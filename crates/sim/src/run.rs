@@ -221,6 +221,13 @@ impl Run {
         self.start(role);
     }
 
+    fn price_work(&mut self) {
+        if let Some(costs) = self.record.plan.costs.filter(|_| self.record.ledger.schedule().is_some()) {
+            costs.price(&self.record.ledger, &mut self.world.load);
+            self.ordering.hop = Duration::from_millis(costs.hop_ms);
+        }
+    }
+
     /// Runs until something happens, or until `end`.
     fn step(&mut self, end: Time) {
         for happening in self.world.run_until(end.min(self.ordering.wake_at())) {
@@ -241,6 +248,7 @@ impl Run {
                             && let Some(block) = self.ordering.hear(&mut self.world, index, reply)
                         {
                             self.record.apply(&block);
+                            self.price_work();
                         }
                     }
                     (role, note) => {

@@ -77,7 +77,7 @@ impl Prepared {
             let (accounts, kept) = (keys.of_accounts(item.epoch, item.roster)?.clone(), self.kept.outcomes(item.id));
             let Goods::Tape(words) = store.need(cx, Label::of_tape(item))? else { return None };
             let (venue, id, covered) = (cx.own.venue.clone(), item.id, parties(&cx.own.venue, item.roster));
-            Some(cx.vital_chore(urgency, move || {
+            Some(cx.vital_chore("tape", urgency, move || {
                 let outcomes = match kept {
                     Some(outcomes) => Arc::unwrap_or_clone(outcomes),
                     None => accounts.outcome_shares(venue.circuit(), id, &covered).map_err(unfit)?,
@@ -106,7 +106,7 @@ impl Prepared {
             let (accounts, slot) = (keys.of_accounts(sheet.epoch, sheet.roster)?.clone(), sheet.sheet_of?);
             let (venue, covered) = (cx.own.venue.clone(), parties(&cx.own.venue, sheet.roster));
             let pads = move || accounts.pad_shares(venue.circuit(), slot.0, &covered).map(Arc::new).map_err(unfit);
-            Some(cx.vital_chore(urgency, pads))
+            Some(cx.vital_chore("pads", urgency, pads))
         })
     }
 

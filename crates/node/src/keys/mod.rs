@@ -123,7 +123,7 @@ impl Keys {
         }
         let points = Vec::from_iter(exchange_keys(cx.ledger, newcomers.map(|id| Account::Trader(TraderId(id)))));
         let (own, earlier, is_opening) = (cx.own.clone(), self.macs.clone(), cx.ledger.schedule().is_none());
-        self.more_macs = Some(cx.vital_chore(Urgency::Background, move || {
+        self.more_macs = Some(cx.vital_chore("keys", Urgency::Background, move || {
             // A venue that has opened has had this checked by five nodes, and a node that restarts is in a hurry.
             if is_opening && earlier.is_empty() {
                 own.venue.check_accounts().map_err(|error| format!("the genesis file is bad: {error}"))?;
@@ -191,7 +191,7 @@ fn agree(cx: &mut Context, keys: NodeKeys, earlier: Option<Agreed>) -> Later<Agr
     let traders = (from.traders..roster.traders).map(|id| Account::Trader(TraderId(id)));
     let makers = (from.makers..roster.makers).map(|id| Account::Maker(MakerId(id)));
     let (newcomers, venue) = (Vec::from_iter(exchange_keys(cx.ledger, traders.chain(makers))), cx.own.venue.clone());
-    cx.vital_chore(Urgency::Background, move || {
+    cx.vital_chore("keys", Urgency::Background, move || {
         let empty = || Accounts::new(keys, venue.matching.parties());
         let mut accounts = earlier.map_or_else(empty, |agreed| Arc::unwrap_or_clone(agreed.accounts));
         accounts.admit(&newcomers).map_err(unusable_account)?;

@@ -128,4 +128,8 @@ impl<Note: Send + 'static> Core for Scripted<Note> {
     fn wake_at(&self) -> Option<Time> {
         self.honest.wake_at()
     }
+
+    fn name(&self) -> &'static str {
+        self.honest.name()
+    }
 }

@@ -3,6 +3,7 @@
 //! Everything that happens is an entry in one queue, ordered by time and then by when it was entered, and every delay
 //! and loss is drawn from one seed. So a run repeats exactly.
 
+mod load;
 mod network;
 mod process;
 
@@ -15,6 +16,7 @@ use qm_protocol::{Core, Message, Peer, WorkerId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+pub(crate) use load::Load;
 use network::{LinkId, Network};
 pub use network::{Transmission, Weather};
 pub(crate) use process::Input;
@@ -74,6 +76,12 @@ enum Entry {
         link: LinkId,
         message: Message,
     },
+    /// A worker has paid for a step.
+    Step {
+        to: MachineId,
+        life: u32,
+        effects: Vec<Effect>,
+    },
     /// Every process tries the links that it wants and lacks, and finds which are dead.
     Dial,
 }
@@ -87,6 +95,7 @@ pub struct World {
     machines: Vec<Machine>,
     network: Network,
     happenings: Vec<Happening>,
+    pub(crate) load: Load,
     /// Sees all that main cores are given.
     pub(crate) listener: Option<Listener>,
 }
@@ -108,6 +117,7 @@ impl World {
             machines: Vec::new(),
             network: Network::new(weather),
             happenings: Vec::new(),
+            load: Load::default(),
             listener: None,
         };
         world.enter(start, Entry::Dial);
@@ -141,6 +151,7 @@ impl World {
         machine.alarms.clear();
         machine.busy_until.clear();
         self.network.forget(id);
+        self.load.forget(id);
     }
 
     /// Whether a process runs on `id`, is not paused, and is not cut off from `from`.
@@ -227,10 +238,16 @@ impl World {
     }
 
     fn happen(&mut self, entry: Entry) {
-        if let Entry::Input { to, .. } | Entry::Alarm { to, .. } | Entry::Arrival { to, .. } = entry
+        if let Entry::Input { to, .. } | Entry::Alarm { to, .. } | Entry::Arrival { to, .. } | Entry::Step { to, .. } =
+            entry
             && let Some(backlog) = &mut self.machines[to.0].backlog
         {
             return backlog.push(entry);
+        }
+        if let Entry::Input { to, core: Some(worker), .. } | Entry::Alarm { to, core: Some(worker), .. } = entry
+            && let Some(until) = self.load.busy_until(to, worker).filter(|&until| until > self.now)
+        {
+            return self.enter(until, entry);
         }
         match entry {
             Entry::Input { to, life, core, input } if self.machines[to.0].life == life => self.feed(to, core, input),
@@ -240,7 +257,8 @@ impl World {
                     self.feed(to, core, Input::Tick);
                 }
             }
-            Entry::Input { .. } | Entry::Alarm { .. } => {}
+            Entry::Step { to, life, effects } if self.machines[to.0].life == life => self.carry_out(to, effects),
+            Entry::Input { .. } | Entry::Alarm { .. } | Entry::Step { .. } => {}
             Entry::Arrival { to, link, message } => {
                 if let Some(from) = self.network.sender(link, to) {
                     self.feed(to, None, Input::Message(from, message));
@@ -264,7 +282,17 @@ impl World {
             listener(id, self.now, &input);
         }
         let _span = tracing::info_span!("on", machine = id.0, ms = self.now.0 / 1000 % 1_000_000).entered();
-        for effect in process.feed(Time(self.now.0.saturating_add_signed(machine.skew_us)), core, input) {
+        let effects = process.feed(Time(self.now.0.saturating_add_signed(machine.skew_us)), core, input);
+        let (life, worker) = (machine.life, core.and_then(|worker| Some((worker, process.worker(worker)?))));
+        match worker.and_then(|(worker, kind)| self.load.charge(self.now, (id, worker), kind, &effects)) {
+            Some(paid) => self.enter(paid, Entry::Step { to: id, life, effects }),
+            None => self.carry_out(id, effects),
+        }
+        self.set_alarm(id, core);
+    }
+
+    fn carry_out(&mut self, id: MachineId, effects: Vec<Effect>) {
+        for effect in effects {
             match effect {
                 Effect::Send(peers, message) => {
                     self.send(id, &peers, &message);
@@ -283,7 +311,6 @@ impl World {
                 }
             }
         }
-        self.set_alarm(id, core);
     }
 
     fn send(&mut self, from: MachineId, peers: &[Peer], message: &Message) {

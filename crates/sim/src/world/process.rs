@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use qm_primitives::{Time, VerifyingKey};
-use qm_protocol::{Action, Core, Event, Message, Peer, WorkerId};
+use qm_protocol::{Action, Core, Event, Message, Peer, Urgency, WorkerId};
 
 use super::AnyNote;
 
@@ -30,15 +30,18 @@ pub enum Effect {
 pub trait Process {
     fn feed(&mut self, now: Time, core: Option<WorkerId>, input: Input) -> Vec<Effect>;
     fn wake_at(&self, core: Option<WorkerId>) -> Option<Time>;
+    /// A worker's name and urgency, unless it has been stopped.
+    fn worker(&self, worker: WorkerId) -> Option<(&'static str, Urgency)>;
 }
 
 pub struct Hosted<Note> {
     cores: BTreeMap<Option<WorkerId>, Box<dyn Core<Note = Note>>>,
+    urgencies: BTreeMap<WorkerId, Urgency>,
 }
 
 impl<Note> Hosted<Note> {
     pub fn new(main: impl Core<Note = Note>) -> Self {
-        Self { cores: BTreeMap::from([(None, Box::new(main) as _)]) }
+        Self { cores: BTreeMap::from([(None, Box::new(main) as _)]), urgencies: BTreeMap::new() }
     }
 }
 
@@ -50,12 +53,14 @@ impl<Note: Send + 'static> Hosted<Note> {
             Action::Hangup(peer) => Effect::Hangup(peer),
             // Simulated links are never full, so no message is in another's way.
             Action::Hush(_) => return None,
-            Action::Spawn(worker, _, new) => {
+            Action::Spawn(worker, urgency, new) => {
+                self.urgencies.insert(worker, urgency);
                 self.cores.insert(Some(worker), new);
                 Effect::Give(Some(worker), Input::Start)
             }
             Action::Tell(worker, note) => Effect::Give(Some(worker), Input::Note(Box::new(note))),
             Action::Stop(worker) => {
+                self.urgencies.remove(&worker);
                 self.cores.remove(&Some(worker));
                 return None;
             }
@@ -85,5 +90,9 @@ impl<Note: Send + 'static> Process for Hosted<Note> {
 
     fn wake_at(&self, core: Option<WorkerId>) -> Option<Time> {
         self.cores.get(&core)?.wake_at()
+    }
+
+    fn worker(&self, worker: WorkerId) -> Option<(&'static str, Urgency)> {
+        Some((self.cores.get(&Some(worker))?.name(), *self.urgencies.get(&worker)?))
     }
 }

@@ -1,0 +1,70 @@
+//! What work would cost in a larger venue. The simulated market is tiny, so by itself it takes no time at all.
+//!
+//! This is a coarse model. It shows whether the rules let a venue keep up, and does not predict a wait. Arithmetic and
+//! bytes are one cost, and neither fetches nor the hush on long frames are in it.
+
+use std::time::Duration;
+
+use qm_ledger::Ledger;
+use qm_market::Slot;
+use qm_protocol::Task;
+
+use crate::world::Load;
+
+/// A job other than a run pays in its first rounds. Each has at least this many.
+const PAYING_ROUNDS: u32 = 3;
+
+/// The milliseconds that each kind of work takes, on a machine that has no other.
+#[derive(Clone, Copy, Debug)]
+pub struct Costs {
+    /// A run.
+    pub run_ms: u64,
+    /// One slot whose run takes another time.
+    pub slow_run: Option<(Slot, u64)>,
+    /// A slot proof.
+    pub proof_ms: u64,
+    /// Making a tape. Joining one takes half of it.
+    pub tape_ms: u64,
+    /// Making or joining a sheet.
+    pub sheet_ms: u64,
+    /// Expanding a tape. Its pads take a fifth of that again.
+    pub expansion_ms: u64,
+    /// Reading or writing a file.
+    pub disk_ms: u64,
+    /// Each of the three steps of consensus.
+    pub hop_ms: u64,
+}
+
+impl Costs {
+    /// About what 40,000 traders cost on eight cores, when a healthy run took 700 to 1,000 ms beside the other work.
+    pub const FULL_SIZE: Self = Self {
+        run_ms: 600,
+        slow_run: None,
+        proof_ms: 800,
+        tape_ms: 1400,
+        sheet_ms: 150,
+        expansion_ms: 200,
+        disk_ms: 25,
+        hop_ms: 16,
+    };
+
+    /// Prices the chores, and the jobs that are open.
+    pub(crate) fn price(&self, ledger: &Ledger, load: &mut Load) {
+        let ms = Duration::from_millis;
+        load.chores =
+            vec![("tape", ms(self.expansion_ms)), ("pads", ms(self.expansion_ms / 5)), ("disk", ms(self.disk_ms))];
+        let run_rounds = ledger.venue().circuit().rounds as u32;
+        for job in ledger.jobs().map(|work| &work.job) {
+            let is_sheet = |item| ledger.stock_item(item).is_some_and(|item| item.sheet_of.is_some());
+            let (cost_ms, rounds) = match job.task {
+                Task::Run(slot) => (self.slow_run.filter(|it| it.0 == slot).map_or(self.run_ms, |it| it.1), run_rounds),
+                Task::Rerun(_) | Task::Inquire(_) => (self.run_ms, run_rounds),
+                Task::Prove(_) => (self.proof_ms, 3 * PAYING_ROUNDS),
+                Task::MakeTape(_) => (self.tape_ms, 3 * PAYING_ROUNDS),
+                Task::Join(item) if !is_sheet(item) => (self.tape_ms / 2, PAYING_ROUNDS),
+                Task::Join(_) | Task::MakeSheet(..) => (self.sheet_ms, PAYING_ROUNDS),
+            };
+            load.jobs.insert(job.id, (ms(cost_ms) / rounds, rounds));
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! Workers that take time, and slow each other down. What a worker does in one step is held back until it is paid for.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use qm_mpc::{JobId, Kind};
+use qm_primitives::Time;
+use qm_protocol::{Message, Urgency, WorkerId};
+
+use super::MachineId;
+use super::process::Effect;
+
+/// What one busy worker adds to the step of another on its machine, in hundredths.
+const fn drag(of: Urgency, on: Urgency) -> u32 {
+    match (of, on) {
+        (Urgency::Background, Urgency::Now) => 8,
+        (Urgency::Background, Urgency::Background) => 20,
+        (Urgency::Now, _) => 40,
+    }
+}
+
+/// Nothing costs anything until it is priced.
+#[derive(Default)]
+pub struct Load {
+    /// What one round of a job costs, and how many of its rounds do.
+    pub jobs: BTreeMap<JobId, (Duration, u32)>,
+    /// What a worker with this name costs.
+    pub chores: Vec<(&'static str, Duration)>,
+    paid: BTreeMap<(MachineId, JobId), BTreeSet<u32>>,
+    busy: BTreeMap<(MachineId, WorkerId), (Urgency, Time)>,
+}
+
+impl Load {
+    pub(super) fn busy_until(&self, machine: MachineId, worker: WorkerId) -> Option<Time> {
+        self.busy.get(&(machine, worker)).map(|&(_, until)| until)
+    }
+
+    /// Says when a step with these effects ends, unless it is free.
+    pub(super) fn charge(
+        &mut self,
+        now: Time,
+        (machine, worker): (MachineId, WorkerId),
+        (name, urgency): (&str, Urgency),
+        effects: &[Effect],
+    ) -> Option<Time> {
+        let chore = self.chores.iter().find(|(it, _)| *it == name && !effects.is_empty()).map(|&(_, cost)| cost);
+        let cost: Duration = effects.iter().filter_map(|effect| self.new_round(machine, effect)).chain(chore).sum();
+        if cost.is_zero() {
+            return None;
+        }
+        self.busy.retain(|_, (_, until)| *until > now);
+        let others = self.busy.iter().filter(|((on, _), _)| *on == machine);
+        let until = now + cost * (100 + others.map(|(_, &(of, _))| drag(of, urgency)).sum::<u32>()) / 100;
+        self.busy.insert((machine, worker), (urgency, until));
+        Some(until)
+    }
+
+    fn new_round(&mut self, machine: MachineId, effect: &Effect) -> Option<Duration> {
+        let Effect::Send(_, Message::Work(_, qm_mpc::Message::Part(job, part))) = effect else { return None };
+        let (header, &(cost, rounds)) = (&part.header.body, self.jobs.get(job)?);
+        let paid = self.paid.entry((machine, *job)).or_default();
+        let is_work = !matches!(header.kind, Kind::Ready | Kind::Confirm);
+        (is_work && paid.len() < rounds as usize && paid.insert(header.round)).then_some(cost)
+    }
+
+    pub(super) fn forget(&mut self, machine: MachineId) {
+        self.busy.retain(|&(on, _), _| on != machine);
+    }
+}
