@@ -60,10 +60,12 @@ impl Accounts {
         }
     }
 
-    /// The oldest transfers that one run can apply. Those for one balance keep their order.
-    pub fn next_transfers(&self, roster: Roster, most: usize) -> Vec<Instructed> {
+    /// The oldest transfers that one run can apply, after the runs that have `earlier` ones. Those for one balance keep
+    /// their order.
+    pub fn next_transfers(&self, roster: Roster, most: usize, earlier: &[u64]) -> Vec<Instructed> {
         let mut taken: Vec<Instructed> = Vec::new();
-        for queued in self.queued.iter().filter(|queued| roster.covers(queued.transfer.account)) {
+        let left = self.queued.iter().filter(|queued| !earlier.contains(&queued.sequence));
+        for queued in left.filter(|queued| roster.covers(queued.transfer.account)) {
             if taken.len() < most && !taken.iter().any(|it| it.transfer.clashes_with(&queued.transfer)) {
                 taken.push(*queued);
             }

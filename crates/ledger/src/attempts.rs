@@ -1,8 +1,10 @@
-//! Starting attempts, and refusing slots. Only the first slot without a verdict is worked on, so verdicts come in slot
-//! order, and every attempt starts from the last final state.
+//! Attempts: starting them, and giving them up.
 //!
 //! An attempt takes a tape out of the stock for good. Two transcripts on one tape would reveal secrets, so whatever
 //! becomes of the attempt, no other gets that tape.
+//!
+//! The attempts without a verdict form a chain. The first starts from the last final state, and each other from the
+//! one before it. If one fails, so do all after it. None of them is ever settled, so their nonces never come out.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,13 +13,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;
 use qm_matching::Seating;
 use qm_mpc::{Crew, JobId, Mode};
-use qm_primitives::{Digest, FULL_CREW, NODES, NodeSet, SMALL_CREW, Time};
-use qm_protocol::{Bulletin, Epoch, PacketTable, Refusal, Roster, Task, Venue, Verdict};
+use qm_primitives::{Digest, NODES, NodeSet, Time};
+use qm_protocol::{Claim, Epoch, PacketTable, Roster, Task, Venue};
 
-use crate::{Instructed, Ledger, OpenJob, Quotes, SlotRecord, StockItem};
-
-/// A full crew, and five triples.
-const MAX_ATTEMPTS: usize = 6;
+use crate::planning::Start;
+use crate::{Instructed, Ledger, OpenJob, Quotes, SlotRecord};
 
 /// Names the masked balances that some result left.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -49,7 +49,7 @@ pub struct Attempt {
     pub slot: Slot,
     /// Who runs it.
     pub crew: Crew,
-    /// When it was opened.
+    /// When it was opened, or if that was later, when the result that it follows was recorded.
     pub opened: Time,
     /// The tape that serves it alone.
     pub tape: JobId,
@@ -57,8 +57,10 @@ pub struct Attempt {
     pub sheet: JobId,
     /// The accounts that both cover. Any other trader's packet counts as cover.
     pub roster: Roster,
-    /// The balances that it starts from.
+    /// The balances that it starts from. While it `follows` a run, only their slot and tape are known.
     pub parent: HiddenState,
+    /// The run that will leave those balances, until its result is recorded. See [`Attempt::after`].
+    pub follows: Option<JobId>,
     /// The sealed packets.
     pub packets: Arc<PacketTable>,
     /// The sealed rules and references.
@@ -72,13 +74,26 @@ impl Attempt {
     pub fn stock(&self) -> impl Iterator<Item = JobId> + use<> {
         [self.tape, self.sheet].into_iter().chain(self.parent.tape.map(|(_, tape)| tape))
     }
-}
 
-/// What to do about the first slot without a verdict.
-enum Plan {
-    Wait,
-    Refuse(Refusal),
-    Run { crew: Crew, tape: JobId, sheet: JobId, roster: Roster },
+    /// The balances that it leaves, if this is its claim.
+    pub fn state(&self, venue: &Venue, claim: &Claim) -> HiddenState {
+        let transfers = Vec::from_iter(self.transfers.iter().map(|it| it.transfer));
+        let seating = self.parent.seating.next(&venue.genesis.shape, &claim.lottery, &transfers);
+        HiddenState { digest: claim.state, seating, ..self.state_to_come() }
+    }
+
+    /// Only the slot and the tape are true.
+    fn state_to_come(&self) -> HiddenState {
+        let (slot, tape, seating) = (Some(self.slot), Some((self.epoch, self.tape)), self.parent.seating.clone());
+        HiddenState { slot, digest: Digest::default(), tape, seating }
+    }
+
+    /// This attempt, given the state that the run before it has left. A full crew's words are right, so a member that
+    /// has finished that run knows the only result that the ledger can take, and need not wait for it to.
+    #[must_use]
+    pub fn after(&self, parent: HiddenState) -> Self {
+        Self { parent, follows: None, ..self.clone() }
+    }
 }
 
 impl Ledger {
@@ -87,11 +102,9 @@ impl Ledger {
         &self.state.hidden
     }
 
-    /// The tape that the next attempt would get, if it had a full crew of those who answer now.
-    pub fn next_tape(&self) -> Option<&StockItem> {
-        let waiting = self.slots().find(|record| record.verdict.is_none() && record.attempt.is_none());
-        let epoch = waiting.map_or_else(|| self.epoch_of(self.state.next_seal).epoch, |record| record.epoch);
-        self.best_tape(epoch, self.answering(epoch))
+    /// The attempts that have no verdict, in slot order, each with its slot's record.
+    pub fn chain(&self) -> impl DoubleEndedIterator<Item = (&SlotRecord, &Arc<Attempt>)> + Clone {
+        self.undecided().filter_map(|record| Some((record, record.attempt.as_ref()?)))
     }
 
     /// The nodes that have the keys for an attempt and for its parent.
@@ -99,148 +112,99 @@ impl Ledger {
         self.members(attempt.epoch) & attempt.parent.tape.map_or(NodeSet::ALL, |(epoch, _)| self.members(epoch))
     }
 
-    pub(crate) fn advance_slots(&mut self) {
-        while let Some(record) = self.slot(self.state.next_verdict) {
-            match self.plan(record) {
-                Plan::Wait => return,
-                Plan::Refuse(refusal) => self.refuse(refusal),
-                Plan::Run { crew, tape, sheet, roster } => return self.start_attempt(crew, tape, sheet, roster),
-            }
-        }
-    }
-
-    fn plan(&self, record: &SlotRecord) -> Plan {
-        let terms = self.terms();
-        let close = self.state.schedule.map_or(record.sealed, |schedule| schedule.close(record.slot));
-        let time_left = (close + self.span(terms.deadline_slots)).since(self.state.time);
-        if record.attempt.is_some() {
-            return if time_left.is_zero() { Plan::Refuse(Refusal::Deadline) } else { Plan::Wait };
-        }
-        // A venue that has fallen behind would otherwise start every slot just too late, and finish none.
-        let needed = Duration::from_micros(self.state.crews.pace_us).min(self.span(terms.deadline_slots) / 2);
-        if record.receipts.len() < SMALL_CREW {
-            Plan::Refuse(Refusal::TooFewNodes)
-        } else if record.packets.count() < terms.floor_traders as usize {
-            Plan::Refuse(Refusal::BelowFloor)
-        } else if self.backlog() > terms.backlog_slots as usize {
-            Plan::Refuse(Refusal::Backlog)
-        } else if time_left <= needed || record.tried.len() >= MAX_ATTEMPTS {
-            Plan::Refuse(Refusal::Deadline)
-        } else {
-            self.plan_attempt(record)
-        }
-    }
-
-    fn plan_attempt(&self, record: &SlotRecord) -> Plan {
-        let (epoch, parent) = (record.epoch, self.state.hidden.tape);
-        let holders = parent.map_or(NodeSet::ALL, |(epoch, _)| self.members(epoch));
-        let (present, answering) = (self.present(epoch) & holders, self.answering(epoch) & holders);
-        if present.len() < SMALL_CREW {
-            return if answering.len() < SMALL_CREW { Plan::Refuse(Refusal::TooFewNodes) } else { Plan::Wait };
-        }
-        let (Some(sheet), Some(tape)) = (self.sheet_of(record.slot), self.best_tape(epoch, answering)) else {
-            let coming = self.sheet_is_coming(record.slot) && self.tape_is_coming(epoch);
-            return if coming { Plan::Wait } else { Plan::Refuse(Refusal::NoStock) };
+    pub(crate) fn start_attempt(&mut self, slot: Slot, Start { crew, tape, sheet, roster }: Start) {
+        let Some(record) = self.slot(slot) else { return };
+        let (epoch, packets, quotes) = (record.epoch, record.packets.clone(), record.quotes.clone());
+        let taken = Vec::from_iter(self.chain().flat_map(|(_, attempt)| &attempt.transfers).map(|it| it.sequence));
+        let transfers = self.state.accounts.next_transfers(roster, self.venue.genesis.shape.transfers as usize, &taken);
+        let (parent, follows) = match self.chain().next_back() {
+            Some((SlotRecord { result: Some(result), .. }, last)) => (last.state(&self.venue, &result.claim), None),
+            Some((_, last)) => (last.state_to_come(), Some(last.job)),
+            None => (self.state.hidden.clone(), None),
         };
-        let stuck = self.state.crews.stuck.is_some_and(|crew| crew.covers(present));
-        let (crew, tape) = if present.len() >= FULL_CREW && !stuck {
-            (Crew { members: answering, mode: Mode::Vouched }, tape)
-        } else {
-            let can_open = |item| if self.has_slack(item) { self.makers_of(item) } else { NodeSet::EMPTY };
-            let provers = present & can_open(sheet.id) & parent.map_or(NodeSet::ALL, |(_, tape)| can_open(tape));
-            match self.small_crew(record, provers) {
-                Ok((triple, tape)) => (Crew::whole(triple), tape),
-                Err(refusal) => return Plan::Refuse(refusal),
-            }
-        };
-        let roster = tape.roster.common(sheet.roster);
-        // Only traders who take part hide each other.
-        let taking_part = record.packets.packets().take_while(|(trader, _)| trader.0 < roster.traders);
-        if taking_part.take(self.terms().floor_traders as usize).count() < self.terms().floor_traders as usize {
-            return Plan::Refuse(Refusal::BelowFloor);
-        }
-        Plan::Run { crew, tape: tape.id, sheet: sheet.id, roster }
-    }
-
-    /// A triple that keeps failing gets one try in a slot, so it burns tapes no faster than trading would.
-    fn small_crew(&self, record: &SlotRecord, provers: NodeSet) -> Result<(NodeSet, &StockItem), Refusal> {
-        let tape_for =
-            |triple| self.tapes(record.epoch).find(|tape| tape.makers().covers(triple) && self.has_slack(tape.id));
-        let may_try = |triple| !record.tried.contains(&Crew::whole(triple)) || self.state.crews.strikes(triple) <= 1;
-        let triple = self.state.crews.triple(provers, |triple| may_try(triple) && tape_for(triple).is_some());
-        let refusal = if record.tried.iter().any(|crew| crew.mode == Mode::Whole) {
-            Refusal::TooFewNodes
-        } else {
-            Refusal::NoStock
-        };
-        triple.and_then(|triple| Some((triple, tape_for(triple)?))).ok_or(refusal)
-    }
-
-    fn start_attempt(&mut self, crew: Crew, tape: JobId, sheet: JobId, roster: Roster) {
-        let Some(record) = self.slot(self.state.next_verdict) else { return };
-        let (slot, epoch, packets, quotes) = (record.slot, record.epoch, record.packets.clone(), record.quotes.clone());
-        let transfers = self.state.accounts.next_transfers(roster, self.venue.genesis.shape.transfers as usize);
-        let (parent, opened) = (self.state.hidden.clone(), self.state.time);
 
         let work = self.open_job(epoch, Task::Run(slot), crew);
-        let job = work.job.id;
-        let attempt =
-            Attempt { job, epoch, slot, crew, opened, tape, sheet, roster, parent, packets, quotes, transfers };
-        let attempt = Arc::clone(work.attempt.insert(Arc::new(attempt)));
+        let (job, opened) = (work.job.id, work.job.opened);
+        let attempt = Attempt {
+            job,
+            epoch,
+            slot,
+            crew,
+            opened,
+            tape,
+            sheet,
+            roster,
+            parent,
+            follows,
+            packets,
+            quotes,
+            transfers,
+        };
+        self.set_attempt(attempt);
+        self.state.slots.entry(slot).and_modify(|record| record.tried.push(crew));
         self.state.stock.entry(tape).and_modify(|tape| tape.assigned = Some(job));
         if crew.mode == Mode::Whole {
             self.state.crews.keep(crew.members);
         }
-        self.state.slots.entry(slot).and_modify(|record| {
-            record.attempt = Some(attempt);
-            record.tried.push(crew);
-        });
+    }
+
+    /// Tells the attempt that follows a `run`, if there is one, what that has just left.
+    pub(crate) fn hand_on(&mut self, run: JobId) {
+        let next = self.chain().find(|(_, attempt)| attempt.follows == Some(run));
+        if let Some(attempt) = next.map(|(_, attempt)| attempt.after(self.state.hidden.clone())) {
+            self.set_attempt(Attempt { opened: self.state.time, ..attempt });
+        }
+    }
+
+    fn set_attempt(&mut self, attempt: Attempt) {
+        let attempt = Arc::new(attempt);
+        self.state.jobs.entry(attempt.job).and_modify(|work| work.attempt = Some(Arc::clone(&attempt)));
+        self.state.slots.entry(attempt.slot).and_modify(|record| record.attempt = Some(attempt));
     }
 
     /// A run, or the proof of a candidate, has failed. Gives the candidate's run.
     pub(crate) fn abandon_attempt(&mut self, work: &OpenJob) -> Option<JobId> {
-        let members = work.job.crew.members;
         if work.job.crew.mode == Mode::Vouched && !work.gave_up.is_empty() {
-            self.state.crews.stuck = Some(members);
+            self.state.crews.stuck = Some(work.job.crew.members);
         }
-        let record = self.state.slots.get_mut(&self.state.next_verdict)?;
-        (record.attempt, record.result) = (None, None);
+        let later = self.chain().filter(|(record, _)| record.slot > work.job.slot).map(|(_, it)| Arc::clone(it));
+        for attempt in Vec::from_iter(later.rev()) {
+            self.end_attempt(&attempt);
+        }
+        self.forget_attempt(work.job.slot)
+    }
+
+    /// Ends an attempt as if it had failed, so that a member may still say that it was spoilt.
+    fn end_attempt(&mut self, attempt: &Attempt) {
+        let running = self.jobs().find(|work| work.attempt.as_ref().is_some_and(|it| it.job == attempt.job));
+        running.map(|work| work.job.id).into_iter().for_each(|id| self.fail(id));
+        self.forget_attempt(attempt.slot);
+    }
+
+    fn forget_attempt(&mut self, slot: Slot) -> Option<JobId> {
+        let record = self.state.slots.get_mut(&slot)?;
+        let (attempt, _, proof) = (record.attempt.take(), record.result.take(), record.proof.take());
+        // Its sheet has that proof to serve all over again.
+        for item in attempt.filter(|_| proof.is_some()).into_iter().flat_map(|attempt| attempt.stock()) {
+            self.state.stock.entry(item).and_modify(|item| item.served = item.served.saturating_sub(1));
+        }
         let run = record.candidate_run.take()?;
         let id = run.job.id;
         self.remember_failure(run, None);
         Some(id)
     }
 
-    fn refuse(&mut self, refusal: Refusal) {
-        let slot = self.state.next_verdict;
-        if let Some(attempt) = self.slot(slot).and_then(|record| record.attempt.clone()) {
-            self.record_pace(&attempt);
-            let running = self.jobs().find(|work| work.attempt.as_ref().is_some_and(|it| it.job == attempt.job));
-            running.map(|work| work.job.id).into_iter().for_each(|id| self.fail(id));
-            match attempt.crew.mode {
-                // An attempt that started late is not its crew's fault.
-                _ if self.since(attempt.opened) < self.span(self.terms().deadline_slots) / 2 => {}
-                Mode::Whole => self.blame(attempt.crew.members, attempt.opened, Duration::ZERO),
-                Mode::Vouched if attempt.crew.members.len() < NODES => {
-                    self.state.crews.stuck = Some(attempt.crew.members);
-                }
-                Mode::Vouched => {}
-            }
+    /// Ends an attempt that is out of time.
+    pub(crate) fn cut_short(&mut self, attempt: &Attempt) {
+        let (Crew { members, mode }, took) = (attempt.crew, self.since(attempt.opened));
+        self.state.pace.note_unfinished(mode, took);
+        self.end_attempt(attempt);
+        match mode {
+            // An attempt that started late is not its crew's fault.
+            _ if took < self.span(self.terms().deadline_slots) / 2 => {}
+            Mode::Whole => self.blame(members, attempt.opened, Duration::ZERO),
+            Mode::Vouched if members.len() < NODES => self.state.crews.stuck = Some(members),
+            Mode::Vouched => {}
         }
-        self.state.slots.entry(slot).and_modify(|it| (it.attempt, it.result, it.candidate_run) = (None, None, None));
-        self.give_verdict(Verdict::Refused(refusal));
-    }
-
-    pub(crate) fn record_pace(&mut self, attempt: &Attempt) {
-        self.state.crews.pace_us = self.state.time.0.saturating_sub(attempt.opened.0).saturating_mul(5) / 4;
-    }
-
-    pub(crate) fn give_verdict(&mut self, verdict: Verdict) {
-        let slot = self.state.next_verdict;
-        self.state.next_verdict = slot.next();
-        self.state.slots.entry(slot).and_modify(|record| record.verdict = Some(verdict.clone()));
-        self.bulletins.push(Bulletin::Verdict(slot, verdict));
-        let ticker = self.slot(slot).map(|record| record.quotes.ticker(&self.venue.genesis.limits));
-        self.bulletins.extend(ticker.map(|halves| Bulletin::Ticker(slot, halves.map(|half| half.digest()))));
     }
 }

@@ -46,8 +46,6 @@ pub(crate) struct Crews {
     triple: Option<NodeSet>,
     /// A full crew that failed although it answered. It is not tried again until a tape has been made since.
     pub stuck: Option<NodeSet>,
-    /// How long the last attempt took.
-    pub pace_us: u64,
     /// No background job is opened before this, so that one that fails at once cannot spin.
     pub rest_until: Time,
     /// Oldest first.
@@ -123,6 +121,10 @@ impl Crews {
     ) -> Option<NodeSet> {
         let suspects = self.suspects();
         triples.min_by_key(|&triple| (Reverse(clean_cases(&suspects, triple)), self.strikes(triple), load(triple)))
+    }
+
+    pub fn kept(&self) -> Option<NodeSet> {
+        self.triple
     }
 
     pub fn keep(&mut self, triple: NodeSet) {

@@ -16,6 +16,7 @@ use crate::accounts::Accounts;
 use crate::bonds::Bonds;
 use crate::crews::Crews;
 use crate::demands::Demands;
+use crate::pace::Pace;
 use crate::quotes::QuoteBook;
 use crate::rejection::Checked;
 use crate::{EpochRecord, FailedJob, HiddenState, OpenAccusation, OpenJob, Rejection, SlotRecord, StockItem};
@@ -62,6 +63,7 @@ pub(crate) struct State {
     pub jobs: BTreeMap<JobId, OpenJob>,
     pub failed: BTreeMap<JobId, FailedJob>,
     pub crews: Crews,
+    pub pace: Pace,
 }
 
 /// What came of a block.
@@ -110,6 +112,7 @@ impl Ledger {
             jobs: BTreeMap::new(),
             failed: BTreeMap::new(),
             crews: Crews::default(),
+            pace: Pace::default(),
         };
         Self { head: venue.id, venue, state, bulletins: Vec::new() }
     }

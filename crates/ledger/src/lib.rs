@@ -24,6 +24,8 @@ mod ledger;
 mod models;
 mod notices;
 mod openings;
+mod pace;
+mod planning;
 mod proofs;
 mod quotes;
 mod rejection;

@@ -16,7 +16,7 @@ use qm_protocol::{Bulletin, Task};
 use crate::rejection::{Checked, valid_if};
 use crate::{Attempt, Ledger, OpenJob};
 
-/// The most results that are being proved at once, besides a candidate.
+/// The most results that are being proved at once, besides candidates.
 const MAX_PROVING: usize = 6;
 /// With this many proofs under way, the next goes to whichever triple has least to do.
 const SHARED_FROM: usize = 2;
@@ -143,9 +143,18 @@ impl Ledger {
         let (slot, job, provers) = (attempt.slot, work.job.id, work.job.crew.members);
         let proof = ProofRecord { job, provers, roots, commitments, digest, at: self.state.time };
         self.state.slots.entry(slot).and_modify(|record| record.proof = Some(proof));
-        if slot == self.state.next_verdict {
-            self.settle();
+        if slot < self.state.next_verdict {
+            self.announce_proof(slot);
+        } else {
+            self.state.pace.note(attempt.crew.mode, self.since(attempt.opened));
+            self.settle_in_order();
         }
-        self.bulletins.push(Bulletin::Proved { slot, proof: digest, commitments });
+    }
+
+    /// Nobody is told of a candidate's proof before its verdict: it shows nothing if an earlier candidate fails.
+    pub(crate) fn announce_proof(&mut self, slot: Slot) {
+        if let Some(&ProofRecord { digest, commitments, .. }) = self.slot(slot).and_then(|it| it.proof.as_ref()) {
+            self.bulletins.push(Bulletin::Proved { slot, proof: digest, commitments });
+        }
     }
 }

@@ -1,18 +1,19 @@
-//! Taking results, and the nonces that follow them.
+//! Taking results, giving verdicts, and the nonces that follow them.
 //!
 //! A full crew's words are right, so its result is final at once. It needs five votes, so that any three survivors
 //! include a node that has the new state on disk. A triple's words may be wrong, so its result is only a candidate
-//! until its proof is recorded. No nonce is taken, and no honest node releases one, before the verdict.
+//! until its proof is recorded, and every slot before it has a verdict. No nonce is taken, and no honest node releases
+//! one, before the verdict.
 
 use std::sync::Arc;
 
 use qm_market::Slot;
-use qm_mpc::{Mode, PAIRS, PairKeys, Purpose, Reveal, Revealed};
+use qm_mpc::{JobId, Mode, PAIRS, PairKeys, Purpose, Reveal, Revealed};
 use qm_primitives::{FULL_CREW, NodeSet, SMALL_CREW};
-use qm_protocol::{Epoch, SlotResult, Verdict, outcome_pages};
+use qm_protocol::{Bulletin, Claim, Epoch, Refusal, SlotResult, Verdict, outcome_pages};
 
 use crate::rejection::{Checked, early_if, obsolete_if, valid_if};
-use crate::{Attempt, HiddenState, Ledger, Rejection, SettledTransfer};
+use crate::{Attempt, Ledger, Rejection, SettledTransfer};
 
 /// Far more than any circuit has.
 const MAX_ROUNDS: usize = 4096;
@@ -37,9 +38,7 @@ impl Ledger {
     /// the outcomes or the lottery.
     pub fn check_signatures(&self, result: &SlotResult) -> Result<usize, Rejection> {
         let claim = &result.claim;
-        let work = self.known_job(claim.attempt)?;
-        let attempt = work.attempt.as_ref().filter(|attempt| attempt.job == claim.attempt);
-        let attempt = attempt.ok_or_else(|| Rejection::invalid("that job is not an attempt"))?;
+        let attempt = self.attempt_to_vote_on(claim.attempt)?;
         let place = (attempt.epoch, attempt.slot, attempt.parent.digest);
         valid_if(
             (claim.epoch, claim.slot, claim.parent) == place,
@@ -58,6 +57,12 @@ impl Ledger {
         Ok(if attempt.crew.mode == Mode::Vouched { FULL_CREW } else { SMALL_CREW })
     }
 
+    pub(crate) fn attempt_to_vote_on(&self, id: JobId) -> Checked<&Attempt> {
+        let attempt = self.known_job(id)?.attempt.as_deref().filter(|attempt| attempt.job == id);
+        let attempt = attempt.ok_or_else(|| Rejection::invalid("that job is not an attempt"))?;
+        early_if(attempt.follows.is_some(), "the run that it follows has no result").map(|()| attempt)
+    }
+
     pub(crate) fn check_result(&self, result: &SlotResult) -> Checked {
         valid_if(result.signatures.len() >= self.check_vote(result)?, "the result has too few votes")
     }
@@ -69,8 +74,10 @@ impl Ledger {
         run.result = record.result.clone();
         match run.job.crew.mode {
             Mode::Vouched => {
+                let opened = run.attempt.as_ref().map_or(run.job.opened, |attempt| attempt.opened);
+                self.state.pace.note(Mode::Vouched, self.since(opened));
                 self.remember_finished_run(run);
-                self.settle();
+                self.settle_in_order();
             }
             Mode::Whole => {
                 let triple = run.job.crew.members;
@@ -80,26 +87,52 @@ impl Ledger {
         }
     }
 
-    /// Makes final the result of the first slot without a verdict.
-    pub(crate) fn settle(&mut self) {
-        let Some(record) = self.state.slots.get_mut(&self.state.next_verdict) else { return };
-        let (Some(attempt), Some(result)) = (record.attempt.clone(), record.result.clone()) else { return };
-        record.candidate_run = None;
-        let (claim, Attempt { epoch, slot, tape, roster, .. }) = (&result.claim, &*attempt);
-        let transfers = Vec::from_iter(attempt.transfers.iter().map(|it| it.transfer));
-        let seating = attempt.parent.seating.next(&self.venue.genesis.shape, &claim.lottery, &transfers);
-        self.state.hidden =
-            HiddenState { slot: Some(*slot), digest: claim.state, tape: Some((*epoch, *tape)), seating };
+    /// Gives every verdict that is due, in slot order.
+    pub(crate) fn give_verdicts(&mut self) {
+        loop {
+            self.settle_in_order();
+            let Some(record) = self.undecided().next() else { return };
+            let refusal = match (record.refusal, record.attempt.clone()) {
+                (Some(refusal), _) => refusal,
+                (None, Some(attempt)) if self.is_out_of_time(record, &attempt) => {
+                    self.cut_short(&attempt);
+                    Refusal::Deadline
+                }
+                _ => return,
+            };
+            self.give_verdict(Verdict::Refused(refusal));
+        }
+    }
+
+    /// Makes final each result that is known to be right, up to the first slot that has none.
+    pub(crate) fn settle_in_order(&mut self) {
+        while let Some(record) = self.state.slots.get_mut(&self.state.next_verdict) {
+            let (Some(attempt), Some(result)) = (record.attempt.clone(), record.result.clone()) else { return };
+            if attempt.crew.mode == Mode::Whole && record.proof.is_none() {
+                return;
+            }
+            record.candidate_run = None;
+            self.settle(&attempt, &result.claim);
+        }
+    }
+
+    fn settle(&mut self, attempt: &Attempt, claim: &Claim) {
+        let &Attempt { epoch, slot, tape, roster, .. } = attempt;
+        self.state.hidden = attempt.state(&self.venue, claim);
         self.state.accounts.dequeue(&attempt.transfers);
-        self.record_pace(&attempt);
-        self.give_verdict(Verdict::Result {
-            claim: claim.digest(),
-            epoch: *epoch,
-            tape: *tape,
-            roster: *roster,
-            packets: attempt.packets.root(),
-            outcomes: claim.outcomes,
-        });
+        self.hand_on(attempt.job);
+        let (packets, outcomes) = (attempt.packets.root(), claim.outcomes);
+        self.give_verdict(Verdict::Result { claim: claim.digest(), epoch, tape, roster, packets, outcomes });
+        self.announce_proof(slot);
+    }
+
+    fn give_verdict(&mut self, verdict: Verdict) {
+        let slot = self.state.next_verdict;
+        self.state.next_verdict = slot.next();
+        self.state.slots.entry(slot).and_modify(|record| record.verdict = Some(verdict.clone()));
+        self.bulletins.push(Bulletin::Verdict(slot, verdict));
+        let ticker = self.slot(slot).map(|record| record.quotes.ticker(&self.venue.genesis.limits));
+        self.bulletins.extend(ticker.map(|halves| Bulletin::Ticker(slot, halves.map(|half| half.digest()))));
     }
 
     fn keys(&self, epoch: Epoch) -> Checked<&PairKeys> {

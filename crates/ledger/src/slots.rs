@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;
 use qm_mpc::{Crew, PairSet, Reveal};
 use qm_primitives::{NodeSet, SMALL_CREW, Signed, Time};
-use qm_protocol::{Bulletin, Epoch, PacketTable, Receipt, Seal, SlotResult, Verdict};
+use qm_protocol::{Bulletin, Epoch, PacketTable, Receipt, Refusal, Seal, SlotResult, Verdict};
 
 use crate::rejection::{Checked, early_if, obsolete_if, valid_if};
 use crate::{Attempt, Ledger, OpenJob, ProofRecord, Quotes, Rejection};
@@ -37,8 +37,10 @@ pub struct SlotRecord {
     pub verdict: Option<Verdict>,
     /// The nonces of the attempt's tape that have been released so far.
     pub nonces: Vec<Reveal>,
-    /// Its proof.
+    /// Its proof. A candidate may have one while it waits for the verdicts before its own.
     pub proof: Option<ProofRecord>,
+    /// Why it will be refused, once the slots before it have their verdicts.
+    pub(crate) refusal: Option<Refusal>,
     /// The crew of every attempt so far.
     pub(crate) tried: Vec<Crew>,
     /// A candidate's run, in case it must be looked into.
@@ -83,6 +85,11 @@ impl Ledger {
     /// The slots that are kept, in order. Whatever they and [`Ledger::failed_jobs`] do not refer to, a node may prune.
     pub fn slots(&self) -> impl DoubleEndedIterator<Item = &SlotRecord> + Clone {
         self.state.slots.values()
+    }
+
+    /// The sealed slots that have no verdict, in order.
+    pub(crate) fn undecided(&self) -> impl DoubleEndedIterator<Item = &SlotRecord> + Clone {
+        self.state.slots.range(self.state.next_verdict..).map(|(_, record)| record)
     }
 
     /// Slot 0, before any is sealed.
@@ -141,6 +148,7 @@ impl Ledger {
             verdict: None,
             nonces: Vec::new(),
             proof: None,
+            refusal: None,
             tried: Vec::new(),
             candidate_run: None,
             words_lost: false,

@@ -98,9 +98,11 @@ impl Ledger {
         self.stock().find(|item| item.sheet_of == Some(slot) && item.epoch == epoch)
     }
 
-    /// The oldest of the tapes that the most of `nodes` have committed to.
-    pub(crate) fn best_tape(&self, epoch: Epoch, nodes: NodeSet) -> Option<&StockItem> {
-        self.tapes(epoch).min_by_key(|tape| (nodes - tape.makers()).len())
+    /// The unused tapes: first those that the most of `nodes` have committed to, and of those the oldest.
+    pub(crate) fn best_tapes(&self, epoch: Epoch, nodes: NodeSet) -> Vec<&StockItem> {
+        let mut tapes = Vec::from_iter(self.tapes(epoch));
+        tapes.sort_by_key(|tape| (nodes - tape.makers()).len());
+        tapes
     }
 
     pub(crate) fn makers_of(&self, item: JobId) -> NodeSet {
@@ -163,7 +165,12 @@ impl Ledger {
 
     /// Whether runs or proofs are falling behind. Making up lost stock then waits, or it would keep them behind.
     fn is_strained(&self) -> bool {
-        self.state.next_seal > self.state.next_verdict.next() || self.backlog() > STRAINED_BACKLOG
+        self.is_behind() || self.backlog() > STRAINED_BACKLOG
+    }
+
+    /// Whether a sealed slot is waiting for another.
+    fn is_behind(&self) -> bool {
+        self.undecided().count() > 1
     }
 
     fn next_making(&self, epoch: Epoch) -> Option<Task> {
@@ -173,11 +180,11 @@ impl Ledger {
             self.making(epoch, kind).count() < MAX_MAKING && this_slot < most
         };
         // Slots that are sealed and waiting will take tapes, and their share of the making is not put off until then.
-        let waiting =
-            self.slots().filter(|it| it.epoch == epoch && it.verdict.is_none() && it.attempt.is_none()).count();
+        let waiting = self.waiting().filter(|it| it.epoch == epoch).count();
         let tapes = self.tapes(epoch).count() + self.making(epoch, is_tape).count();
         // Runs that have fallen behind catch up fastest on a quiet network, and half of the stock is there to buy that.
-        let wanted = self.tapes_wanted(epoch) / if waiting > 0 { 2 } else { 1 };
+        let wanted = self.tapes_wanted(epoch)
+            / if self.is_behind() && self.epoch_of(self.state.next_verdict).epoch == epoch { 2 } else { 1 };
         if tapes < wanted + waiting && has_room(is_tape) {
             return Some(Task::MakeTape(self.roster()));
         }

@@ -123,6 +123,7 @@ impl Stage {
         let runs = self.ledger.jobs().filter(|work| matches!(work.job.task, Task::Run(_)) && !(self.hold)(&work.job));
         let can_finish =
             |work: &&OpenJob| (work.job.crew.members & self.up).len() >= work.job.crew.members.len().min(FULL_CREW);
+        let runs = runs.filter(|work| work.attempt.as_ref().is_some_and(|attempt| attempt.follows.is_none()));
         transactions.extend(runs.filter(can_finish).map(|work| Transaction::Result(self.result(work, self.up))));
         let slot = self.ledger.next_seal();
         if self.ledger.schedule().is_some_and(|schedule| schedule.close(slot) <= self.now) {

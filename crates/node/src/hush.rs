@@ -19,6 +19,8 @@ impl Hush {
         let open = schedule.open_slot(cx.now + lead);
         cx.wake_at(schedule.close(open) - lead);
         let waiting = open.0.checked_sub(1).map(Slot).filter(|&slot| slot >= cx.ledger.next_verdict());
+        // Traders are waiting for a candidate's proof too.
+        let waiting = waiting.filter(|_| cx.ledger.chain().all(|(record, _)| record.result.is_none()));
         let until = waiting.map_or(Time::default(), |slot| schedule.close(slot) + longest);
         if std::mem::replace(&mut self.until, until) != until {
             cx.out.push(Action::Hush(until));

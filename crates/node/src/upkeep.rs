@@ -52,7 +52,8 @@ pub(crate) fn prune(cx: &mut Context, store: &mut Store) {
 
 /// The tapes of the attempts that may still be run, proved or looked into, and those of the states that are needed.
 fn runs_in_use(ledger: &Ledger) -> (BTreeSet<JobId>, BTreeSet<JobId>) {
-    let unproved = ledger.slots().filter(|record| record.proof.is_none()).filter_map(|record| record.attempt.as_ref());
+    let unproved = ledger.slots().filter(|record| record.proof.is_none() || record.verdict.is_none());
+    let unproved = unproved.filter_map(|record| record.attempt.as_ref());
     let failed = ledger.failed_jobs().filter(|failed| failed.work.attempt.is_some());
     // A report that a job was spoilt may come after its end, and an inquiry with it.
     let open_to_inquiry = failed.filter(|failed| failed.inquiries_left > 0 || !failed.spoilt);

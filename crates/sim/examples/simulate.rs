@@ -1,4 +1,4 @@
-//! Runs the plans drawn from a range of seeds, or one plan with its log.
+//! Runs the plans drawn from a range of seeds, or one plan with its log. With `COSTS` set, work takes time.
 //!
 //!     cargo run --release -p qm-sim --example simulate -- 0 20000
 //!     RUST_LOG=debug cargo run --release -p qm-sim --example simulate -- 17
@@ -10,10 +10,11 @@ use qm_sim::{Plan, explore, simulate};
 
 fn main() -> Result<ExitCode, Box<dyn Error>> {
     let seeds: Vec<u64> = std::env::args().skip(1).map(|text| text.parse()).collect::<Result<_, _>>()?;
+    let draw = if std::env::var_os("COSTS").is_some() { Plan::drawn_with_costs } else { Plan::drawn };
     let failures = match seeds[..] {
-        [first, end] => explore(first..end),
+        [first, end] => explore(first..end, draw),
         [seed] => {
-            let plan = Plan::drawn(seed);
+            let plan = draw(seed);
             println!("{plan:?}");
             let record = simulate(&plan);
             println!(

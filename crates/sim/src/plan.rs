@@ -225,6 +225,13 @@ impl Plan {
         plan
     }
 
+    /// The same faults, in a venue whose runs and proofs are slow enough for each slot to begin before the last is over.
+    pub fn drawn_with_costs(seed: u64) -> Self {
+        let run_ms = 400 + seed % 5 * 100;
+        let costs = Costs { run_ms, tape_ms: 400, sheet_ms: 50, ..Costs::FULL_SIZE };
+        Self { costs: Some(costs), stock_slots: 12, ..Self::drawn(seed) }
+    }
+
     /// When the last fault ends.
     pub(crate) fn healed_ms(&self) -> u64 {
         self.faults.iter().map(|fault| fault.ms.end).max().unwrap_or(0)

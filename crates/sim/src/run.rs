@@ -58,10 +58,11 @@ pub fn simulate(plan: &Plan) -> Record {
     pool.install(|| remembering_checks(|| Run::new(plan).play()))
 }
 
-/// Runs the plan drawn from each seed, on every core, and returns the first broken promise of each run that has one.
-pub fn explore(seeds: Range<u64>) -> Vec<(u64, Broken)> {
+/// Runs the plan that `draw` gives for each seed, on every core, and returns the first broken promise of each run that
+/// has one.
+pub fn explore(seeds: Range<u64>, draw: fn(u64) -> Plan) -> Vec<(u64, Broken)> {
     let next = AtomicU64::new(seeds.start);
-    let attempt = |seed| match catch_unwind(AssertUnwindSafe(|| simulate(&Plan::drawn(seed)).broken_promises())) {
+    let attempt = |seed| match catch_unwind(AssertUnwindSafe(|| simulate(&draw(seed)).broken_promises())) {
         Ok(broken) => broken.into_iter().next().map(|first| (seed, first)),
         Err(_) => Some((seed, Broken { promise: "no process stops", how: "one panicked".to_owned() })),
     };

@@ -141,7 +141,7 @@ impl Session {
             println!("It has no verdict yet. `transfers` will show one.");
             return Ok(());
         }
-        let awaited = |ledger: &Ledger| match ledger.next_tape() {
+        let awaited = |ledger: &Ledger| match ledger.next_tapes().first() {
             Some(tape) if !tape.roster.covers(transfer.account) => "waiting for stock that covers the new account",
             _ => "waiting for a slot with a result",
         };

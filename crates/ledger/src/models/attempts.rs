@@ -5,10 +5,11 @@ use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use qm_market::Slot;
+use qm_market::{Account, Direction, Holding, Slot, TraderId, Transfer};
+use qm_matching::Seating;
 use qm_mpc::{JobId, Mode};
 use qm_primitives::{Digest, NodeSet, Words, encode};
-use qm_protocol::{Bulletin, Claim, Failure, Seal, SlotResult, Task, Transaction, Verdict};
+use qm_protocol::{Bulletin, Claim, Command, Failure, Seal, SlotResult, Task, Transaction, Verdict};
 use stateright::{Checker, Model, Property};
 
 use crate::testing::{Stage, nodes};
@@ -31,6 +32,7 @@ struct World {
     attempts: BTreeMap<JobId, Arc<Attempt>>,
     /// Each verdict, and for a result the attempt that it settles, and whether that was proved by then.
     verdicts: Vec<(Slot, Option<(JobId, bool)>)>,
+    told_too_soon: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -51,7 +53,11 @@ impl Attempts {
         let stage = Stage::new(|it| {
             (it.terms.deadline_slots, it.terms.opening_stock_slots, it.terms.stock_slots) = (DEADLINE_SLOTS, 3, 3);
         });
-        let stage = stage.open();
+        let mut stage = stage.open();
+        for amount in 1..=SLOTS {
+            let (account, holding, direction) = (Account::Trader(TraderId(0)), Holding::Cash, Direction::Deposit);
+            stage.block(vec![stage.instruct(Command::Transfer(Transfer { account, holding, amount, direction }), &[])]);
+        }
         let crews = [NodeSet::ALL, nodes(0..4), nodes(0..3), nodes(4..7), nodes(0..2)];
         let seals = (0..SLOTS).flat_map(|slot| crews.map(|crew| stage.seal(Slot(slot), crew)));
         let seals = seals.filter_map(|it| if let Transaction::Seal(seal) = it { Some(seal) } else { None }).collect();
@@ -69,7 +75,7 @@ impl Attempts {
             Event::Close => {}
             Event::Seal(at) => ledger.record_seal(&self.seals[at]),
             Event::Votes(id) => {
-                ledger.known_job(id).is_ok().then(|| ledger.record_result(&result_of(&world.attempts[&id])))?
+                ledger.attempt_to_vote_on(id).is_ok().then(|| ledger.record_result(&result_of(&world.attempts[&id])))?
             }
             Event::Permit(id) => crew(ledger.job(id)?).for_each(|node| ledger.record_ask(node, id, Digest::default())),
             Event::Proved(id) => {
@@ -91,7 +97,7 @@ impl Attempts {
 
 fn result_of(attempt: &Attempt) -> SlotResult {
     let (epoch, slot, parent, state) = (attempt.epoch, attempt.slot, attempt.parent.digest, state_of(attempt.job));
-    let (outcomes, lottery) = (Digest::default(), Digest::default());
+    let (outcomes, lottery) = (Digest::default(), Digest::of("modelled lottery", &slot));
     let claim = Claim { epoch, slot, attempt: attempt.job, parent, state, outcomes, lottery, rounds: Vec::new() };
     SlotResult { claim, signatures: Vec::new(), outcomes: Words::default(), lottery: Vec::new() }
 }
@@ -109,6 +115,9 @@ impl World {
         let opened = self.ledger.jobs().filter_map(|work| work.attempt.clone());
         self.attempts.extend(opened.map(|attempt| (attempt.job, attempt)));
         for bulletin in std::mem::take(&mut self.ledger.bulletins) {
+            if let Bulletin::Proved { slot, .. } = bulletin {
+                self.told_too_soon |= self.verdicts.iter().all(|&(decided, _)| decided != slot);
+            }
             let Bulletin::Verdict(slot, verdict) = bulletin else { continue };
             let is_claimed = |it: &&Arc<Attempt>| matches!(verdict, Verdict::Result { claim, .. } if claim == result_of(it).claim.digest());
             let proved = self.ledger.slot(slot).is_some_and(|record| record.proof.is_some());
@@ -118,8 +127,17 @@ impl World {
 
     fn identity(&self) -> Vec<u8> {
         let state = &self.ledger.state;
-        let moving = (state.height, state.time, &state.slots, &state.stock, &state.jobs, &state.failed, &state.crews);
-        encode(&(moving, self.faults, &self.attempts, &self.verdicts))
+        let moving = (
+            state.height,
+            state.time,
+            &state.slots,
+            &state.stock,
+            &state.jobs,
+            &state.failed,
+            &state.crews,
+            &state.pace,
+        );
+        encode(&(moving, self.faults, &self.attempts, &self.verdicts, self.told_too_soon))
     }
 }
 
@@ -128,7 +146,13 @@ impl Model for Attempts {
     type Action = Event;
 
     fn init_states(&self) -> Vec<World> {
-        vec![World { ledger: self.stage.ledger.clone(), faults: 0, attempts: BTreeMap::new(), verdicts: Vec::new() }]
+        vec![World {
+            ledger: self.stage.ledger.clone(),
+            faults: 0,
+            attempts: BTreeMap::new(),
+            verdicts: Vec::new(),
+            told_too_soon: false,
+        }]
     }
 
     fn actions(&self, world: &World, events: &mut Vec<Event>) {
@@ -166,14 +190,44 @@ impl Model for Attempts {
             Property::always("a tape serves one attempt", |_, world: &World| {
                 world.attempts.values().map(|it| it.tape).collect::<BTreeSet<_>>().len() == world.attempts.len()
             }),
-            Property::always("one attempt is under way at most", |_, world: &World| {
-                world
-                    .ledger
-                    .jobs()
-                    .filter(|it| it.attempt.is_some() && it.job.slot >= world.ledger.next_verdict())
-                    .count()
-                    <= 1
+            Property::always(
+                "every job that traders wait for is the one job of an attempt in the chain",
+                |_, world: &World| {
+                    let urgent = world.ledger.jobs().filter(|work| world.ledger.is_urgent(work));
+                    let mut attempts = Vec::from_iter(urgent.filter_map(|work| work.attempt.as_ref()));
+                    attempts.sort_by_key(|attempt| attempt.slot);
+                    let unproved = world.ledger.chain().filter(|(record, _)| record.proof.is_none());
+                    attempts.into_iter().eq(unproved.map(|(_, attempt)| attempt))
+                },
+            ),
+            Property::always(
+                "each attempt starts from the one before, or from the last final state",
+                |_, world: &World| {
+                    let tapes = world.ledger.chain().map(|(_, it)| Some((it.epoch, it.tape)));
+                    let parents = std::iter::once(world.ledger.hidden_state().tape).chain(tapes);
+                    world.ledger.chain().zip(parents).all(|((_, it), parent)| it.parent.tape == parent)
+                },
+            ),
+            Property::always("only the triple that made it works on a state that is not proved", |_, world: &World| {
+                let mut pairs = world.ledger.chain().zip(world.ledger.chain().skip(1));
+                pairs.all(|((record, first), (_, next))| match first.crew.mode {
+                    Mode::Whole => record.result.is_some() && next.crew == first.crew && next.follows.is_none(),
+                    Mode::Vouched => next.crew.mode == Mode::Vouched && next.follows == Some(first.job),
+                })
             }),
+            Property::always("a transfer is applied once, and in its turn", |_, world: &World| {
+                let applied = world.settled().flat_map(|(it, _)| &it.transfers).map(|it| it.sequence);
+                applied.chain(world.ledger.queued_transfers().iter().map(|it| it.sequence)).eq(0..SLOTS)
+            }),
+            Property::always("the seating is dealt once for each result", |_, world: &World| {
+                let shape = &world.ledger.venue.genesis.shape;
+                let deal = |seating: Seating, (it, _): (&Attempt, _)| {
+                    let transfers = Vec::from_iter(it.transfers.iter().map(|it| it.transfer));
+                    seating.next(shape, &result_of(it).claim.lottery, &transfers)
+                };
+                world.settled().fold(Seating::opening(shape), deal) == world.ledger.hidden_state().seating
+            }),
+            Property::always("no proof is announced before its verdict", |_, world: &World| !world.told_too_soon),
             Property::always("each slot has one verdict, in order", |_, world: &World| {
                 world.verdicts.iter().map(|(slot, _)| slot.0).eq(0..world.ledger.next_verdict().0)
             }),
@@ -198,6 +252,16 @@ impl Model for Attempts {
             Property::sometimes("a triple settles a slot that a disjoint one began", |_, world: &World| {
                 let began = |slot| world.attempts.values().any(|it| it.slot == slot && it.crew.members == nodes(0..3));
                 world.settled().any(|(it, _)| it.crew.members == nodes(4..7) && began(it.slot))
+            }),
+            Property::sometimes("a candidate is proved before the one that it starts from", |_, world: &World| {
+                world.ledger.chain().any(|(record, _)| record.proof.is_some())
+            }),
+            Property::sometimes("a slot settles after an attempt at it on a state that did not", |_, world: &World| {
+                let is_orphan = |it: &&Arc<Attempt>| {
+                    world.settled().all(|(other, _)| it.parent.tape != Some((other.epoch, other.tape)))
+                };
+                let mut orphans = world.attempts.values().filter(|it| it.parent.tape.is_some()).filter(is_orphan);
+                orphans.any(|orphan| world.settled().any(|(it, _)| it.slot == orphan.slot))
             }),
             Property::sometimes("both slots settle", |_, world: &World| world.settled().count() == 2),
         ]

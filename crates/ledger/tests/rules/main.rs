@@ -4,6 +4,7 @@
 
 mod accounts;
 mod attempts;
+mod chain;
 mod epochs;
 mod evidence;
 mod follower;

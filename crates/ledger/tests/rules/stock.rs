@@ -100,7 +100,7 @@ fn only_a_tape_that_never_entered_the_stock_can_be_void_and_it_never_does() {
     let mut stage = Stage::opened();
     let spoilt = |stage: &Stage, id| stage.says(FIRST, node(0), Says::Failed(id, Failure::Spoilt(nodes([1]))));
     let used = next_job(&mut stage, is_run).attempt.unwrap().tape;
-    let in_stock = stage.ledger.next_tape().unwrap().id;
+    let in_stock = stage.ledger.next_tapes()[0].id;
     assert!(is_obsolete(&stage, &spoilt(&stage, used)) && is_obsolete(&stage, &spoilt(&stage, in_stock)));
 
     stage.hold = |job| !is_run(&job.task);

@@ -1,12 +1,14 @@
 //! Gathering what a job starts from. Whatever is not at hand is asked for, all of it at once, and the next pass tries
 //! again.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use qm_ledger::{Attempt, OpenJob};
 use qm_mpc::JobId;
 use qm_protocol::{Failure, Task, Urgency};
 
+use super::Post;
 use super::program::{Joined, Parent, Plan, ProvePlan, RunPlan};
 use super::shares::{Expanded, Prepared};
 use crate::context::Context;
@@ -20,6 +22,7 @@ pub(super) struct Supplies<'a, 'b> {
     pub store: &'a mut Store,
     pub lotteries: &'a Lotteries,
     pub prepared: &'a mut Prepared,
+    pub posts: &'a BTreeMap<JobId, Post>,
     pub urgency: Urgency,
 }
 
@@ -60,7 +63,7 @@ impl Supplies<'_, '_> {
     }
 
     fn run(&mut self, work: &OpenJob) -> Option<RunPlan> {
-        let attempt = work.attempt.clone()?;
+        let attempt = self.attempt(work.attempt.as_ref()?)?;
         let (tape, pads, parent) = (self.tape(attempt.tape), self.pads(&attempt), self.parent(&attempt));
         let lottery = match &work.result {
             Some(result) => Drawn { digest: result.claim.lottery, reveals: result.lottery.clone() },
@@ -69,6 +72,13 @@ impl Supplies<'_, '_> {
         let rerun = work.result.as_ref().filter(|_| matches!(work.job.task, Task::Rerun(_)));
         let (tape, pads, parent, rerun) = (tape?, pads?, parent?, rerun.map(|result| result.claim.rounds.clone()));
         Some(RunPlan { tape: self.prepared.take_tape(self.cx, &tape)?, attempt, pads, parent, lottery, rerun })
+    }
+
+    /// A run that follows another starts as soon as this node has finished that one.
+    fn attempt(&self, attempt: &Arc<Attempt>) -> Option<Arc<Attempt>> {
+        let Some(last) = attempt.follows else { return Some(attempt.clone()) };
+        let (claim, last) = (self.posts.get(&last)?.claim()?, self.cx.ledger.job(last)?.attempt.as_ref()?);
+        Some(Arc::new(attempt.after(last.state(&self.cx.own.venue, claim))))
     }
 
     fn prove(&mut self, work: &OpenJob) -> Option<ProvePlan> {

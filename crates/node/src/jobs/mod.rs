@@ -148,14 +148,17 @@ impl Jobs {
             _ => (work, None),
         };
         let own_keys = keys.of_node(work.job.epoch)?.clone();
-        let mut supplies = Supplies { cx, keys, store, lotteries, prepared: &mut self.prepared, urgency };
+        let (prepared, posts) = (&mut self.prepared, &self.posts);
+        let mut supplies = Supplies { cx, keys, store, lotteries, prepared, posts, urgency };
         let Some(plan) = supplies.plan(played) else {
             let failure = supplies.failure(played).filter(|_| !work.has_reported(cx.seat))?;
             cx.say(work.job.epoch, Says::Failed(work.job.id, failure));
             return None;
         };
         let member = member(cx, &work.job, urgency, (played.guarded, inquiry), own_keys, plan)?;
-        self.posts.insert(work.job.id, Post::new(work, cx.spawn(urgency, member), urgency));
+        // Traders wait for a candidate's proof, but it gives way to the next run: proofs can overlap, and runs cannot.
+        let class = if matches!(work.job.task, Task::Run(_)) { urgency } else { Urgency::Background };
+        self.posts.insert(work.job.id, Post::new(work, cx.spawn(class, member), urgency));
         tracing::debug!(job = work.job.id.0, task = ?work.job.task, crew = ?work.job.crew, ms = cx.since_close_ms(work.job.slot), "started");
         Some(())
     }

@@ -5,7 +5,9 @@ use std::collections::BTreeSet;
 use qm_ledger::OpenJob;
 use qm_mpc::{Fault, JobId, Part};
 use qm_primitives::{Digest, NodeSet, Time};
-use qm_protocol::{Action, Body, Failure, Job, Message, Peer, Product, Says, SlotResult, Task, Urgency, WorkerId};
+use qm_protocol::{
+    Action, Body, Claim, Failure, Job, Message, Peer, Product, Says, SlotResult, Task, Urgency, WorkerId,
+};
 
 use super::member::{Order, Progress};
 use super::program::{Made, Report};
@@ -68,6 +70,11 @@ impl Post {
         let makes_goods = matches!(self.job.task, Task::Run(_) | Task::MakeTape(_));
         let grace = if self.urgency == Urgency::Now { cx.slots(1) / 4 } else { cx.slots(1) };
         (makes_goods && self.is_working() && !cx.is_due(self.closed? + grace)).then_some(self.tape)
+    }
+
+    /// What came of its run, until the ledger has the result.
+    pub(super) fn claim(&self) -> Option<&Claim> {
+        if let Some(Report::Vote(vote)) = &self.report { Some(&vote.claim) } else { None }
     }
 
     pub(super) fn send_vote_again(&mut self) {
@@ -171,7 +178,9 @@ impl Post {
         }
         match (self.report.as_mut().filter(|_| self.unwritten.is_empty()), self.failure) {
             (Some(Report::Vote(vote)), _) => {
-                if !cx.repeat(&mut self.vote_at, cx.slots(1) / 2) {
+                // Validators can check a vote only once they have the result that it follows.
+                let is_early = work.attempt.as_ref().is_some_and(|attempt| attempt.follows.is_some());
+                if is_early || !cx.repeat(&mut self.vote_at, cx.slots(1) / 2) {
                     return;
                 }
                 // Relays get a vote too, so that traders have their paths by the time that the result is final.
@@ -202,8 +211,7 @@ impl Post {
         if let Some(failure @ Failure::Spoilt(_)) = self.failure.filter(|_| failed.is_some_and(|it| !it.spoilt)) {
             cx.say(self.job.epoch, Says::Failed(id, failure));
         }
-        let is_candidate =
-            ledger.slot(ledger.next_verdict()).and_then(|it| it.attempt.as_ref()).is_some_and(|it| it.job == id);
+        let is_candidate = ledger.chain().any(|(_, attempt)| attempt.job == id);
         let is_demanded = ledger.demands().any(|demand| demand.owed.job == id) || ledger.demandable(id).is_some();
         let slots = if failed.is_some() { cx.own.venue.genesis.terms.tolerance_slots + 1 } else { LINGER_SLOTS };
         if !is_candidate && !is_demanded && cx.is_due(closed + cx.slots(slots)) {

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use qm_ledger::StockItem;
+use qm_market::Slot;
 use qm_mpc::{JobId, Shares, Tape, TapeShares, state_masks};
 use qm_protocol::{Epoch, Urgency};
 
@@ -14,6 +15,10 @@ use crate::chore::Later;
 use crate::context::Context;
 use crate::keys::{Keys, parties};
 use crate::store::{Goods, Label, Store};
+
+/// Runs that are behind follow each other faster than a tape is expanded in spare time, and one that fails needs
+/// another tape at once.
+const AHEAD_SLOTS: usize = 2;
 
 #[derive(Default)]
 pub(super) struct Prepared {
@@ -123,25 +128,39 @@ impl Prepared {
         })
     }
 
-    /// Keeps what the slot under way will be proved with, and what the next will be run with. Work on those starts
-    /// only when `may_start`.
+    /// Has ready all that the next runs will start from, and keeps what those under way will be proved with. Work
+    /// starts only when `may_start`.
     pub fn look_ahead(&mut self, cx: &mut Context, keys: &Keys, store: &mut Store, may_start: bool) {
-        let ledger = cx.ledger;
-        let under_way = ledger.slot(ledger.next_verdict()).and_then(|record| record.attempt.as_ref());
-        let next_slot = if under_way.is_some() { ledger.next_verdict().next() } else { ledger.next_verdict() };
-        let (tape, sheet, state) = (ledger.next_tape(), ledger.sheet_of(next_slot), ledger.hidden_state().tape);
-        if may_start {
-            tape.and_then(|tape| self.tape(cx, (keys, store), tape, Urgency::Background));
-            sheet.and_then(|sheet| self.pads(cx, keys, sheet, Urgency::Background));
-            state.and_then(|state| self.state_masks(cx, keys, state, Urgency::Background));
+        let (ledger, mut tapes, mut sheets, mut states) = (cx.ledger, Vec::new(), Vec::new(), Vec::new());
+        states.extend(ledger.hidden_state().tape);
+        for (_, attempt) in ledger.chain() {
+            tapes.extend(ledger.stock_item(attempt.tape));
+            sheets.extend(ledger.stock_item(attempt.sheet));
+            states.push((attempt.epoch, attempt.tape));
         }
-        for id in tape.map(|tape| tape.id).into_iter().chain(under_way.map(|attempt| attempt.tape)) {
-            self.tapes.keep(id);
+        let next_slot = ledger.waiting().next().map_or(ledger.next_seal(), |record| record.slot);
+        tapes.extend(ledger.next_tapes().into_iter().take(AHEAD_SLOTS));
+        sheets.extend((next_slot.0..).take(AHEAD_SLOTS).filter_map(|slot| ledger.sheet_of(Slot(slot))));
+        // A proof may have to wait before it starts, and must not then find its run's tape thrown away.
+        let mine = ledger.jobs().filter(|work| work.job.crew.members.contains(cx.seat) && work.asked.is_empty());
+        for id in mine.filter_map(|work| work.attempt.as_ref()).flat_map(|attempt| attempt.stock()) {
+            _ = (self.tapes.keep(id), self.pads.keep(id), self.state_masks.keep(id));
         }
-        for id in sheet.map(|sheet| sheet.id).into_iter().chain(under_way.map(|attempt| attempt.sheet)) {
-            self.pads.keep(id);
+        for tape in tapes {
+            if self.tapes.keep(tape.id).is_none() && may_start {
+                self.tape(cx, (keys, store), tape, Urgency::Background);
+            }
         }
-        state.and_then(|(_, tape)| self.state_masks.keep(tape));
+        for sheet in sheets {
+            if self.pads.keep(sheet.id).is_none() && may_start {
+                self.pads(cx, keys, sheet, Urgency::Background);
+            }
+        }
+        for state in states {
+            if self.state_masks.keep(state.1).is_none() && may_start {
+                self.state_masks(cx, keys, state, Urgency::Background);
+            }
+        }
     }
 
     /// Ends a pass. Zeroising a tape takes milliseconds, so a worker does it.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use qm_market::{Slot, TraderId};
-use qm_mpc::{JobId, Kind};
+use qm_mpc::{JobId, Kind, Purpose, Reveal};
 use qm_primitives::Digest;
 use qm_protocol::{LedgerMessage, Message, Says, ToRelay, Transaction};
 
@@ -61,12 +61,12 @@ impl Wire {
                 }
             }
             Message::Seeds(tape, _) => self.once(Place::Fate(*tape), &"void"),
-            Message::Release(slot, _) => self.release(record, from, *slot),
+            Message::Release(slot, nonces) => self.release(record, from, *slot, nonces),
             Message::Ledger(LedgerMessage::Submit(transaction)) if from.is_node() => match transaction {
                 Transaction::LateReceipt(receipt) => self.once(Place::Receipt(from, receipt.body.slot), receipt),
                 Transaction::Notice(notice) => {
-                    if let Says::Release(slot, _) = notice.body.says {
-                        self.release(record, from, slot);
+                    if let Says::Release(slot, nonces) = &notice.body.says {
+                        self.release(record, from, *slot, nonces);
                     }
                 }
                 _ => {}
@@ -75,8 +75,12 @@ impl Wire {
         }
     }
 
-    fn release(&mut self, record: &Record, from: Role, slot: Slot) {
-        let is_final = record.runs.contains_key(&slot);
+    fn release(&mut self, record: &Record, from: Role, slot: Slot, nonces: &Reveal) {
+        // Those of an attempt that was abandoned must stay in for ever.
+        let is_final = record.runs.get(&slot).is_some_and(|(attempt, _)| {
+            let keys = record.ledger.epoch(attempt.epoch).and_then(|epoch| epoch.keys.as_ref());
+            keys.is_some_and(|keys| nonces.verify(keys, Purpose::Nonce(attempt.tape)).is_ok())
+        });
         promise!(self.broken, "nonces come out only after the result", is_final, "{from:?}, slot {slot}");
     }
 

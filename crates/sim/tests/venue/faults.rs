@@ -209,10 +209,20 @@ fn disks_stay_flat() {
 }
 
 /// `QUILLMARK_SCHEDULES` says how many.
+fn schedules_keep_every_promise(draw: fn(u64) -> Plan, setting: &str) {
+    let count = std::env::var("QUILLMARK_SCHEDULES").map_or(8, |text| text.parse().expect("a number"));
+    let failures: Vec<_> =
+        explore(0..count, draw).iter().map(|(seed, broken)| format!("seed {seed}: {broken}")).collect();
+    let repeat = format!("to repeat one: {setting}cargo run --release -p qm-sim --example simulate -- SEED");
+    assert!(failures.is_empty(), "{}\n{repeat}", failures.join("\n"));
+}
+
 #[test]
 fn schedules_of_mixed_faults_keep_every_promise() {
-    let count = std::env::var("QUILLMARK_SCHEDULES").map_or(8, |text| text.parse().unwrap());
-    let failures: Vec<_> = explore(0..count).iter().map(|(seed, broken)| format!("seed {seed}: {broken}")).collect();
-    let repeat = "to repeat one: cargo run --release -p qm-sim --example simulate -- SEED";
-    assert!(failures.is_empty(), "{}\n{repeat}", failures.join("\n"));
+    schedules_keep_every_promise(Plan::drawn, "");
+}
+
+#[test]
+fn schedules_of_mixed_faults_keep_every_promise_when_slots_overlap() {
+    schedules_keep_every_promise(Plan::drawn_with_costs, "COSTS=1 ");
 }

@@ -2,6 +2,7 @@
 
 mod adversaries;
 mod faults;
+mod keeping_up;
 mod planted;
 mod privacy;
 

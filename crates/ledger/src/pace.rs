@@ -1,0 +1,35 @@
+//! How long attempts take. An attempt that cannot meet its deadline wastes a tape, and the time of the slots behind it.
+//! A venue that had fallen behind would start every slot just too late, and finish none. So it is not started.
+//!
+//! The guess is the middle one of the last three. One slow attempt is taken for an accident, and costs no other slot.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qm_mpc::Mode;
+
+/// The microseconds that the last three attempts took, oldest first.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Pace {
+    full_crews: [u64; 3],
+    /// These include the proof.
+    triples: [u64; 3],
+}
+
+impl Pace {
+    pub fn note(&mut self, mode: Mode, took: Duration) {
+        let last = if mode == Mode::Vouched { &mut self.full_crews } else { &mut self.triples };
+        *last = [last[1], last[2], took.as_micros().try_into().unwrap_or(u64::MAX)];
+    }
+
+    /// Were it noted as it is, the next attempt would be given as little time, and be cut short too.
+    pub fn note_unfinished(&mut self, mode: Mode, took: Duration) {
+        self.note(mode, took * 2);
+    }
+
+    pub fn usual(&self, mode: Mode) -> Duration {
+        let mut last = if mode == Mode::Vouched { self.full_crews } else { self.triples };
+        last.sort_unstable();
+        Duration::from_micros(last[1])
+    }
+}

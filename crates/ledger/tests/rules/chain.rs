@@ -1,0 +1,157 @@
+//! Attempts that do not wait for the verdict before them.
+
+use std::time::Duration;
+
+use qm_ledger::testing::{Stage, node, nodes};
+use qm_market::{Account, Direction, Holding, Slot, TraderId, Transfer};
+use qm_mpc::{Mode, Purpose};
+use qm_primitives::NodeSet;
+use qm_protocol::{Bulletin, Command, Failure, Refusal, Says, Task, Transaction};
+
+use crate::*;
+
+/// Three nodes, whose proof of slot 0 is held up until this many more slots have closed.
+fn with_a_slow_proof(later_slots: u64, adjust: impl FnOnce(&mut qm_protocol::Blueprint)) -> Stage {
+    let mut stage = Stage::new(adjust).open();
+    stage.up = nodes(0..3);
+    stage.hold = |job| job.task == Task::Prove(Slot(0));
+    stage.slots(later_slots + 1);
+    stage
+}
+
+fn chain(stage: &Stage) -> Vec<u64> {
+    stage.ledger.chain().map(|(record, _)| record.slot.0).collect()
+}
+
+#[test]
+fn a_triple_runs_on_its_candidates_state_and_nothing_of_it_comes_out_before_that_is_proved() {
+    let mut stage = with_a_slow_proof(2, |_| {});
+    let [first, second] = [0, 1].map(|slot| stage.ledger.slot(Slot(slot)).unwrap().clone());
+    let attempt = second.attempt.unwrap();
+    assert_eq!(attempt.parent.digest, first.result.unwrap().claim.state);
+    assert!(second.proof.is_some() && second.verdict.is_none());
+    assert!(!stage.bulletins().any(|it| matches!(it, Bulletin::Proved { .. } | Bulletin::Verdict(..))));
+    let nonces = Says::Release(Slot(1), stage.reveals(FIRST, Purpose::Nonce(attempt.tape)).remove(0));
+    assert!(is_early(&stage, &stage.says(FIRST, node(0), nonces)));
+
+    stage.hold = |_| false;
+    stage.slots(1);
+    assert_eq!((stage.refusals(), stage.ledger.next_verdict()), (vec![], Slot(4)));
+    assert_eq!(stage.bulletins().filter(|it| matches!(it, Bulletin::Proved { .. })).count(), 4);
+}
+
+#[test]
+fn a_triple_runs_at_most_three_candidates_ahead() {
+    assert_eq!(chain(&with_a_slow_proof(6, |it| it.terms.deadline_slots = 9)), [0, 1, 2, 3]);
+}
+
+#[test]
+fn a_candidate_that_fails_takes_the_later_ones_with_it_though_they_are_proved() {
+    let mut stage = with_a_slow_proof(2, |_| {});
+    let doomed = Vec::from_iter(stage.ledger.chain().map(|(_, attempt)| attempt.tape));
+    let proof = next_job(&mut stage, is_proof).job.id;
+    let failed = stage.says(FIRST, node(1), Says::Failed(proof, Failure::Spoilt(nodes([0]))));
+    accept(&mut stage, failed);
+    assert_eq!(chain(&stage), [0]);
+
+    stage.hold = |_| false;
+    stage.slots(1);
+    assert_eq!((doomed.len(), stage.refusals()), (3, vec![]));
+    let mut used = stage.ledger.slots().filter_map(|record| record.attempt.as_ref());
+    assert!(used.all(|attempt| !doomed.contains(&attempt.tape)));
+}
+
+#[test]
+fn a_lie_in_a_later_attempt_is_looked_into_though_an_earlier_one_failed_first() {
+    let mut stage = Stage::opened();
+    stage.up = nodes(0..3);
+    stage.hold = |job| is_proof(&job.task);
+    stage.slots(2);
+    let proofs = Vec::from_iter(stage.ledger.jobs().filter(|work| is_proof(&work.job.task)).cloned());
+    for (seat, proof, failure) in [(0, 0, Failure::Unable), (1, 1, Failure::Spoilt(nodes([0, 2])))] {
+        let failed = stage.says(FIRST, node(seat), Says::Failed(proofs[proof].job.id, failure));
+        accept(&mut stage, failed);
+    }
+    assert!(stage.ledger.failed_job(proofs[1].attempt.as_ref().unwrap().job).unwrap().inquiries_left > 0);
+}
+
+#[test]
+fn a_full_crew_does_not_start_from_a_state_that_is_not_proved() {
+    let mut stage = with_a_slow_proof(0, |_| {});
+    stage.up = NodeSet::ALL;
+    stage.slots(2);
+    assert_eq!(chain(&stage), [0]);
+    stage.hold = |_| false;
+    assert_eq!(next_job(&mut stage, is_run).job.crew.mode, Mode::Vouched);
+}
+
+#[test]
+fn a_full_crews_next_run_is_opened_early_and_its_result_is_taken_only_on_the_one_that_it_follows() {
+    let mut stage = Stage::opened();
+    stage.hold = |job| is_run(&job.task);
+    stage.slots(3);
+    assert_eq!(chain(&stage), [0, 1]);
+    let mut runs = Vec::from_iter(stage.ledger.jobs().filter(|work| is_run(&work.job.task)).cloned());
+    let (first, blind) = (stage.result(&runs[0], NodeSet::ALL), stage.result(&runs[1], NodeSet::ALL));
+    let parent = runs[0].attempt.as_ref().unwrap().state(&stage.venue, &first.claim);
+    let attempt = runs[1].attempt.as_ref().unwrap().after(parent);
+    runs[1].attempt = Some(attempt.clone().into());
+    let second = stage.result(&runs[1], NodeSet::ALL);
+    assert!([&second, &blind].iter().all(|&it| is_early(&stage, &Transaction::Result(it.clone()))));
+
+    accept(&mut stage, Transaction::Result(first));
+    assert_eq!(&attempt.parent, stage.ledger.hidden_state());
+    assert!(is_invalid(&stage, &Transaction::Result(blind)));
+    accept(&mut stage, Transaction::Result(second));
+}
+
+#[test]
+fn a_transfer_is_in_one_attempt_of_the_chain_and_is_taken_again_if_that_fails() {
+    let mut stage = Stage::opened();
+    for amount in [1, 2] {
+        let (account, holding, direction) = (Account::Trader(TraderId(0)), Holding::Cash, Direction::Deposit);
+        let deposit = stage.instruct(Command::Transfer(Transfer { account, holding, amount, direction }), &[]);
+        accept(&mut stage, deposit);
+    }
+    stage.up = nodes(0..3);
+    stage.hold = |job| job.task == Task::Prove(Slot(0));
+    stage.slots(3);
+    let amounts = |it: &qm_ledger::Attempt| Vec::from_iter(it.transfers.iter().map(|it| it.transfer.amount));
+    assert_eq!(Vec::from_iter(stage.ledger.chain().map(|(_, it)| amounts(it))), [vec![1], vec![2], vec![]]);
+    stage.slots(5);
+    let settled = stage.ledger.settled_transfers().map(|it| (it.slot.0, it.instructed.transfer.amount));
+    assert_eq!(Vec::from_iter(settled), [(1, 1), (2, 2)]);
+}
+
+/// Has each run take this long from when it could start, for this many slots.
+fn run_at(stage: &mut Stage, slots: u64, ms: impl Fn(Slot) -> u64) {
+    stage.hold = |job| is_run(&job.task);
+    while stage.ledger.next_verdict() < Slot(slots) {
+        let first = stage.ledger.chain().next().map(|(_, attempt)| attempt);
+        let due = first.filter(|it| stage.now.since(it.opened) >= Duration::from_millis(ms(it.slot)));
+        match due.and_then(|attempt| stage.ledger.job(attempt.job)) {
+            Some(run) => stage.block(vec![Transaction::Result(stage.result(run, NodeSet::ALL))]),
+            None => stage.step(),
+        };
+    }
+}
+
+#[test]
+fn one_slow_run_costs_at_most_its_own_slot() {
+    for (slow_ms, refusals) in
+        [(4500, vec![]), (4800, vec![(4, Refusal::Deadline)]), (60_000, vec![(4, Refusal::Deadline)])]
+    {
+        let mut stage = Stage::opened();
+        run_at(&mut stage, 12, |slot| if slot == Slot(4) { slow_ms } else { 900 });
+        assert_eq!(stage.refusals(), refusals);
+    }
+}
+
+#[test]
+fn a_venue_that_cannot_keep_up_refuses_only_what_it_has_no_time_for_and_wastes_no_attempt() {
+    let mut stage = Stage::opened();
+    run_at(&mut stage, 40, |_| 1250);
+    // The 44 seconds up to the last deadline hold 35 runs.
+    assert!(stage.refusals().len() <= 6, "{:?}", stage.refusals());
+    assert_eq!(stage.ledger.failed_jobs().count(), 0);
+}

@@ -1,0 +1,47 @@
+//! Faults, when work costs what it does at full size.
+
+use qm_market::Slot;
+use qm_sim::adversary::Misbehaviour;
+use qm_sim::{Costs, Harm, Plan, Record, Role};
+
+use crate::{KILL, keeps_its_promises, offences};
+
+fn full_size(seed: u64, slots: u64) -> Plan {
+    Plan { stock_slots: 24, costs: Some(Costs::FULL_SIZE), ..Plan::calm(seed, slots) }
+}
+
+#[track_caller]
+fn keeps_up(plan: &Plan, longest_wait_ms: u128) -> Record {
+    let record = keeps_its_promises(plan);
+    println!("waits {:?}\ntapes and unproved results {:?}", record.waits_ms(), record.levels);
+    assert_eq!(record.refused(), []);
+    assert!(record.longest_wait_ms() < longest_wait_ms, "a client waited {} ms", record.longest_wait_ms());
+    record
+}
+
+#[test]
+fn a_healthy_venue_keeps_its_stock() {
+    keeps_up(&full_size(30, 20), 1500);
+}
+
+#[test]
+fn three_nodes_keep_up_while_the_stock_lasts() {
+    keeps_up(&full_size(31, 26).with(5300..22_000, Role::nodes([0, 2, 3, 6]), KILL), 5000);
+}
+
+/// Its honest half takes the others' words, so the crew stays in step, and goes on from the state that it has spoilt.
+#[test]
+fn a_liar_among_three_that_run_ahead_causes_no_wrong_answer_and_is_named_when_five_are_back() {
+    let plan = Plan { catch_all: true, ..full_size(36, 16) }
+        .with(1500..10_500, Role::nodes([0, 2, 3, 6]), Harm::Pause)
+        .with(4000..5000, Role::nodes([1]), Harm::Misbehave(Misbehaviour::Lie));
+    assert_eq!(offences(&keeps_its_promises(&plan)).len(), 1);
+}
+
+#[test]
+fn one_slow_run_costs_at_most_its_own_slot() {
+    let slow =
+        |ms| Plan { costs: Some(Costs { slow_run: Some((Slot(4), ms)), ..Costs::FULL_SIZE }), ..full_size(34, 16) };
+    keeps_up(&slow(3000), 5000);
+    assert_eq!(keeps_its_promises(&slow(9000)).refused(), [Slot(4)]);
+}
