@@ -12,6 +12,8 @@
 //! | makers | `[maker, account + 1]` | with three limbs of cash, worth `low + 2^13 * middle + 2^27 * high` |
 //!
 //! So a trader's balance is its row of the table, plus its transfers' moves, plus the change in its seat if it has one.
+//!
+//! The table and the changes are each two **halves**, one after the other: all the lots, and then all the cash.
 
 use p3_field::{PrimeCharacteristicRing, PrimeField32};
 use qm_market::plain::Accounts;
@@ -31,14 +33,40 @@ pub(crate) struct Layout {
     pub account: usize,
     pub low: usize,
     pub high: usize,
-    pub table: usize,
+    /// The lots, and the cash.
+    pub halves: [Half; 2],
     pub moves: usize,
-    pub changes: usize,
     pub makers: usize,
     pub len: usize,
 }
 
+/// Some columns of the table and of the changes: how many, and where they start in the state.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Half {
+    pub width: usize,
+    pub table: usize,
+    pub changes: usize,
+}
+
 impl Layout {
+    /// The half that has a column, and that column's word in a row of it.
+    pub fn locate(self, row: usize, column: usize) -> (usize, usize) {
+        let half = usize::from(column >= self.low);
+        (half, row * self.halves[half].width + column - half * self.low)
+    }
+
+    /// Where the state has a word of the table.
+    pub fn in_table(self, row: usize, column: usize) -> usize {
+        let (half, word) = self.locate(row, column);
+        self.halves[half].table + word
+    }
+
+    /// Where it has a word of the changes. Seats are numbered through all blocks.
+    pub fn in_changes(self, seat: usize, column: usize) -> usize {
+        let (half, word) = self.locate(seat, column);
+        self.halves[half].changes + word
+    }
+
     /// The limbs that a holding has, each with its column in an account.
     pub fn columns(self, holding: Holding) -> impl Iterator<Item = (usize, usize)> {
         let (low, high) = match holding {
@@ -82,7 +110,13 @@ impl Matching {
         let changes = moves + 2 * self.shape.transfers as usize;
         let makers = changes + self.shape.all_blocks() * seats * account;
         let len = makers + self.makers() * (account + 1);
-        Layout { account, low: account - 2, high: account - 1, table, moves, changes, makers, len }
+        let half = |first: usize, width: usize| Half {
+            width,
+            table: table + self.shape.places() * first,
+            changes: changes + self.shape.all_blocks() * seats * first,
+        };
+        let halves = [half(0, self.assets()), half(self.assets(), 2)];
+        Layout { account, low: account - 2, high: account - 1, halves, moves, makers, len }
     }
 
     /// The number of words in a state.
@@ -97,18 +131,19 @@ impl Matching {
         let (layout, places) = (self.layout(), Seating::opening(&self.shape).places());
         let mut state = Word::zero_vec(layout.len);
         for (account, balances) in accounts {
-            let (start, high) = match account {
+            let lots = balances.lots[..self.assets()].iter().map(|lots| Word::new(lots.0));
+            let words = lots.chain(limbs(balances.cash).map(Word::from_i64)).enumerate();
+            match account {
                 Account::Trader(trader) if trader.0 < self.shape.traders => {
-                    (layout.table + self.shape.row_of(places[trader.0 as usize]) * layout.account, layout.high)
+                    let row = self.shape.row_of(places[trader.0 as usize]);
+                    words.for_each(|(column, word)| state[layout.in_table(row, column)] = word);
                 }
                 Account::Maker(maker) if maker.0 < self.shape.makers => {
-                    (layout.makers + usize::from(maker.0) * (layout.account + 1), layout.high + 1)
+                    let start = layout.makers + usize::from(maker.0) * (layout.account + 1);
+                    words.for_each(|(column, word)| state[start + column + usize::from(column == layout.high)] = word);
                 }
-                _ => continue,
-            };
-            let words = &mut state[start..];
-            words.iter_mut().zip(&balances.lots[..self.assets()]).for_each(|(word, lots)| *word = Word::new(lots.0));
-            [words[layout.low], words[high]] = limbs(balances.cash).map(Word::from_i64);
+                _ => {}
+            }
         }
         state
     }
@@ -119,16 +154,16 @@ impl Matching {
         if state.len() != layout.len || !self.is_own(seating) {
             return Err(Garbled);
         }
-        let row = |start: usize, index: usize| &state[start + index * layout.account..][..layout.account];
         let moves = Vec::from_iter(layout.traders_moves(seating.moved()));
         let trader = |(trader, &place): (usize, &usize)| {
-            let mut account = row(layout.table, self.shape.row_of(place)).to_vec();
+            let (row, first_seat) = (self.shape.row_of(place), place / self.shape.block as usize * seats);
+            let word = |column: usize| {
+                let change = |seat| state[place * seats + seat] * state[layout.in_changes(first_seat + seat, column)];
+                state[layout.in_table(row, column)] + (0..seats).map(change).sum::<Word>()
+            };
+            let mut account = Vec::from_iter((0..layout.account).map(word));
             for &(_, column, moved) in moves.iter().filter(|(whose, ..)| *whose == trader) {
                 account[column] += state[layout.moves + moved];
-            }
-            for (seat, &taken) in state[place * seats..][..seats].iter().enumerate() {
-                let change = row(layout.changes, place / self.shape.block as usize * seats + seat);
-                account.iter_mut().zip(change).for_each(|(word, &change)| *word += taken * change);
             }
             self.read_account(&account, &[0, HIGH_BITS])
         };

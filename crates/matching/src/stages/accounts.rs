@@ -5,7 +5,8 @@
 //! seat's change to the trader who had the seat. That product needs the old blocks to be whole, and so the table is
 //! laid out as the old blocks, shuffled. The new blocks are its columns.
 //!
-//! The table reads nothing but the previous state and the deal, so it is open after two rounds.
+//! The table reads nothing but the previous state and the deal, so its shares can travel while the orders are
+//! being read. Its lots are a gate of their own, as they are needed some rounds later than its cash.
 
 use qm_circuit::Secret;
 use qm_circuit::gadgets::Split;
@@ -13,19 +14,25 @@ use qm_circuit::gadgets::Split;
 use super::cash::Amount;
 use crate::lottery::Deal;
 use crate::sealed::{Input, Inputs};
+use crate::state::Half;
 use crate::{Matching, Sealed};
 
-/// The state's table, `[row, account]`: the traders' accounts as the previous slot left them.
-pub fn traders<'b>(matching: &Matching, carry: &Secret<'b>) -> Secret<'b> {
+/// By half of the table.
+const OLD_MOVES: [Input; 2] = [Input::OldLotsMoves, Input::OldCashMoves];
+
+/// The halves of the state's table, `[row, column]`: the traders' accounts as the previous slot left them.
+pub fn traders<'b>(matching: &Matching, carry: &Secret<'b>) -> [Secret<'b>; 2] {
     carry.builder().stage("accounts");
     let (shape, layout) = (&matching.shape, matching.layout());
     let (blocks, block, seats) = (shape.all_blocks(), shape.block as usize, shape.seats as usize);
     let took = carry.map(&[blocks, block, seats], Input::OldPlaces.rows(0, seats)).wire();
-    let changes = Input::OldBlocks.rows(layout.changes, seats * layout.account);
-    let changes = carry.map(&[blocks, seats, layout.account], changes).wire();
-    let table = [shape.places(), layout.account];
-    let before = carry.map(&table, Input::OldRows.rows(layout.table, layout.account));
-    (took.matmul(&changes).reshape(&table) + before + carry.map(&table, Input::OldMoves.entries())).state()
+    [0, 1].map(|half| {
+        let Half { width, table, changes } = layout.halves[half];
+        let changes = carry.map(&[blocks, seats, width], Input::OldBlocks.rows(changes, seats * width)).wire();
+        let rows = [shape.places(), width];
+        let before = carry.map(&rows, Input::OldRows.rows(table, width)) + carry.map(&rows, OLD_MOVES[half].entries());
+        (took.matmul(&changes).reshape(&rows) + before).state()
+    })
 }
 
 /// The makers' accounts, `[maker, account]`, with their three limbs of cash carried into two. Not early.
@@ -41,8 +48,8 @@ pub fn makers<'b>(matching: &Matching, carry: &Secret<'b>) -> Secret<'b> {
 pub fn publish(matching: &Matching, sealed: &Sealed, deal: &Deal, places: &[usize], inputs: &mut Inputs) {
     let layout = matching.layout();
     for (trader, column, moved) in layout.traders_moves(sealed.parent.moved()) {
-        let row = matching.shape.row_of(places[trader]);
-        inputs.entry(Input::OldMoves, row * layout.account + column, layout.moves + moved, 1);
+        let (half, word) = layout.locate(matching.shape.row_of(places[trader]), column);
+        inputs.entry(OLD_MOVES[half], word, layout.moves + moved, 1);
     }
     let old_places = || deal.old_places.iter().map(|&place| place as usize);
     inputs.numbers(Input::OldPlaces, old_places());

@@ -21,20 +21,20 @@ pub struct Funds<'b> {
 pub fn check<'b>(
     matching: &Matching,
     lanes: &Lanes<'b>,
-    table: &Secret<'b>,
+    table: &[Secret<'b>; 2],
     transfers: &Transfers<'b>,
     orders: &Orders<'b>,
 ) -> Funds<'b> {
-    let (builder, shape, layout) = (table.builder(), &matching.shape, matching.layout());
+    let (builder, shape) = (orders.size.builder(), &matching.shape);
     builder.stage("gather");
-    let columns = [shape.block as usize, shape.blocks as usize, shape.groups as usize, layout.account];
-    let by_place = table.reshape(&columns).permute(&[2, 1, 0, 3]);
-    let seated = (lanes.to_seats(&by_place) + &transfers.to_seats).wire();
-    let column = |column: usize| lanes.to_lanes(&seated.slice(1, column..column + 1)).reshape(&[shape.lanes()]);
-    let lots = lanes.to_lanes(&seated.slice(1, 0..layout.low)).wire();
-    let (low, high) = (Split::new(column(layout.low)), column(layout.high).wire());
+    let [lots, cash] = [0, 1].map(|half| {
+        let columns = [shape.block as usize, shape.blocks as usize, shape.groups as usize, table[half].shape()[1]];
+        let by_place = table[half].reshape(&columns).permute(&[2, 1, 0, 3]);
+        lanes.to_lanes(&(lanes.to_seats(&by_place) + &transfers.to_seats[half]).wire()).wire()
+    });
 
     builder.stage("funds");
+    let (low, high) = (Split::new(cash.at(1, 0)), cash.at(1, 1));
     // A buyer's key is its limit.
     let buys = -&orders.sells + 1;
     let size_bought = buys.times(&orders.size).wire();
@@ -42,7 +42,8 @@ pub fn check<'b>(
     let spare_low = Split::new(low.rest(HIGH_BITS) - cost.low);
     let cash = buys.times(&(high + low.rough(HIGH_BITS)).wire()) - cost.high;
     // One test serves both sides. A seller's low limb may borrow one, so its lots are doubled and given one to spare.
-    let asset_sold = orders.book.reshape(&[shape.lanes(), layout.low, 2, BANDS]).at(2, Side::Sell as usize).sum(2);
+    let asset_sold =
+        orders.book.reshape(&[shape.lanes(), matching.assets(), 2, BANDS]).at(2, Side::Sell as usize).sum(2);
     let lots = (asset_sold.dot(&lots) - (&orders.size - size_bought)) * 2 + &orders.sells;
     Funds { covered: is_covered(&spare_low, cash + lots).wire(), low }
 }

@@ -17,10 +17,10 @@ pub fn to_traders<'b>(
     lanes: &Lanes<'b>,
     orders: &Orders<'b>,
     picks: &Picks<'b>,
-    table: &Secret<'b>,
+    [lots, cash]: &[Secret<'b>; 2],
     moves: &Secret<'b>,
 ) {
-    table.builder().stage("outcomes");
+    moves.builder().stage("outcomes");
     // An order starts as busy, and each test that it passes moves it on.
     let step = |from: Status, to: Status| to as i64 - from as i64;
     let status = &orders.valid * step(Status::Invalid, Status::Unfunded)
@@ -32,10 +32,10 @@ pub fn to_traders<'b>(
     let by_place = (lanes.back_to_places(&lanes.back_to_seats(&by_lane).wire()) + busy).wire();
 
     let by_trader = by_place.map(&[matching.traders(), 2], Input::NewPlaces.rows(0, 2));
-    let [word, high] = [Input::TraderStatement, Input::TraderStatementHigh]
-        .map(|picks| table.map(&[matching.traders(), 1], picks.rows(0, 1)));
+    let [lots, cash, high] = [(lots, Input::LotsStatement), (cash, Input::CashStatement), (cash, Input::HighStatement)]
+        .map(|(half, picks)| half.map(&[matching.traders(), 1], picks.rows(0, 1)));
     let statement =
-        word + high * (1 << HIGH_BITS) + moves.map(&[matching.traders(), 1], Input::MovedStatement.entries());
+        lots + cash + high * (1 << HIGH_BITS) + moves.map(&[matching.traders(), 1], Input::MovedStatement.entries());
     Quadratic::from(Secret::concat(1, &[by_trader, statement])).outcome(0);
 }
 
@@ -67,15 +67,15 @@ pub fn to_everybody(matching: &Matching, verdicts: &Secret) {
 pub fn publish(matching: &Matching, sealed: &Sealed, places: &[usize], inputs: &mut Inputs) {
     let (layout, places) = (matching.layout(), &places[..matching.traders()]);
     inputs.numbers(Input::NewPlaces, places.iter().copied());
-    let columns: &[usize] = match Turn::of(sealed.slot, matching.assets()) {
-        Turn::Lots(asset) => &[asset],
-        Turn::CashResidue => &[layout.low, layout.high],
-        Turn::CashRoughly => &[layout.high],
+    let terms: &[_] = match Turn::of(sealed.slot, matching.assets()) {
+        Turn::Lots(asset) => &[(Input::LotsStatement, asset, 1)],
+        Turn::CashResidue => {
+            &[(Input::CashStatement, layout.low, 1), (Input::HighStatement, layout.high, 1 << HIGH_BITS)]
+        }
+        Turn::CashRoughly => &[(Input::CashStatement, layout.high, 1)],
     };
-    for (&column, (picks, weight)) in
-        columns.iter().zip([(Input::TraderStatement, 1), (Input::TraderStatementHigh, 1 << HIGH_BITS)])
-    {
-        inputs.numbers(picks, places.iter().map(|&place| matching.shape.row_of(place) * layout.account + column));
+    for &(picks, column, weight) in terms {
+        inputs.numbers(picks, places.iter().map(|&place| layout.locate(matching.shape.row_of(place), column).1));
         let moves = layout.traders_moves(sealed.transfers.iter().map(|it| (it.account, it.holding)));
         for (trader, _, moved) in moves.filter(|&(_, moved_column, _)| moved_column == column) {
             inputs.entry(Input::MovedStatement, trader, moved, weight);

@@ -30,8 +30,8 @@ pub fn trades<'b>(
     // The change also carries out of the trader's low limb, which is what keeps that limb bounded.
     let carry = funds.low.rough(HIGH_BITS);
     let cash = Cash { low: &carry * -(1 << HIGH_BITS), high: carry }.minus(&paid.cash());
-    let change = Secret::concat(1, &[bought.clone(), Secret::stack(1, &[cash.low, cash.high]).wire()]);
-    lanes.back_to_seats(&change).state();
+    lanes.back_to_seats(&bought).state();
+    lanes.back_to_seats(&Secret::stack(1, &[cash.low, cash.high]).wire()).state();
 
     builder.stage("settle makers");
     let whose = picks.maker_high.outer(&picks.maker_low).wire().slice(1, 0..matching.makers());

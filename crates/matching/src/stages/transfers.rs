@@ -29,14 +29,16 @@ pub struct Transfers<'b> {
     pub moves: Secret<'b>,
     /// What to add to the makers' accounts. Not early.
     pub to_makers: Secret<'b>,
-    /// `[seat, account]`: what to add to the accounts of the traders who have seats. Not early.
-    pub to_seats: Secret<'b>,
+    /// By half, `[seat, column]`: what to add to the accounts of the traders who have seats. Not early.
+    pub to_seats: [Secret<'b>; 2],
 }
 
 /// The parts of what a transfer reads of a trader, each with a word for every seat of the trader's old block.
 const SEAT_TAKEN: usize = 0;
 const SEAT_CHANGES: usize = 1;
 const PARTS: usize = 3;
+/// By half of the table.
+const SEAT_WRITES: [Input; 2] = [Input::TransferLotsWrites, Input::TransferCashWrites];
 
 pub fn check<'b>(matching: &Matching, lanes: &Lanes<'b>, carry: &Secret<'b>, makers: &Secret<'b>) -> Transfers<'b> {
     let (builder, shape) = (carry.builder(), &matching.shape);
@@ -59,8 +61,9 @@ pub fn check<'b>(matching: &Matching, lanes: &Lanes<'b>, carry: &Secret<'b>, mak
     let to_makers = moves.map(makers.shape(), Input::TransferMakerWrites.entries());
 
     let seat_taken = lanes.seats.map(&[count, seats], Input::TransferPlaces.rows(0, seats)).wire();
-    let by_seat = [shape.all_blocks() * seats, matching.layout().account];
-    let to_seats = seat_taken.outer(&effects).wire().map(&by_seat, Input::TransferSeatWrites.entries());
+    let (by_seat, halves) = (seat_taken.outer(&effects).wire(), matching.layout().halves);
+    let to_seats =
+        [0, 1].map(|half| by_seat.map(&[shape.all_blocks() * seats, halves[half].width], SEAT_WRITES[half].entries()));
     Transfers { verdicts, moves, to_makers, to_seats }
 }
 
@@ -87,8 +90,8 @@ pub fn publish(matching: &Matching, sealed: &Sealed, places: &[usize], inputs: &
                 Account::Trader(trader) => {
                     let place = places[trader.0 as usize];
                     for seat in 0..seats {
-                        let to = (place / shape.block as usize * seats + seat) * layout.account + column;
-                        add_effects(Input::TransferSeatWrites, to, 2 * (at * seats + seat));
+                        let (half, to) = layout.locate(place / shape.block as usize * seats + seat, column);
+                        add_effects(SEAT_WRITES[half], to, 2 * (at * seats + seat));
                     }
                 }
                 Account::Maker(maker) => {
@@ -115,12 +118,12 @@ fn publish_reads(matching: &Matching, sealed: &Sealed, inputs: &mut Inputs) {
     let old_moves = BTreeMap::from_iter(old_moves);
     for (trader, column, word) in layout.traders_moves(sealed.transfers.iter().map(|it| (it.account, it.holding))) {
         let (place, at, limb) = (old_places[trader], word / 2, word % 2);
-        inputs.entry(Input::TransferTraderReads, word, layout.table + shape.row_of(place) * layout.account + column, 1);
+        inputs.entry(Input::TransferTraderReads, word, layout.in_table(shape.row_of(place), column), 1);
         if let Some(moved) = old_moves.get(&(trader, column)) {
             inputs.entry(Input::TransferTraderReads, word, layout.moves + moved, 1);
         }
         for seat in 0..seats {
-            let change = layout.changes + (place / shape.block as usize * seats + seat) * layout.account + column;
+            let change = layout.in_changes(place / shape.block as usize * seats + seat, column);
             let mut read =
                 |part: usize, from| inputs.entry(Input::TransferSeatReads, (part * count + at) * seats + seat, from, 1);
             read(SEAT_CHANGES + limb, change);

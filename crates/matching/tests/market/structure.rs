@@ -178,10 +178,10 @@ fn nothing_is_computed_and_then_left_unused() {
 }
 
 #[test]
-fn the_table_has_ten_rounds_in_which_to_travel() {
+fn the_table_has_eight_rounds_in_which_to_travel() {
     let circuit = for_peak(40_000, 120, 32, 500).circuit();
     let (table, gate) = circuit.gates().max_by_key(|&(id, _)| circuit[id].len).unwrap();
-    assert!(circuit[table].ready == 1 && gate.round >= 11);
+    assert!(gate.round >= circuit[table].ready + 8);
 }
 
 #[test]
