@@ -87,11 +87,21 @@ pub fn interpolate(shares: &[(NodeId, &[Word])], x: Word) -> Vec<Word> {
 /// `out[i] = sum(weights[j] * lists[j][start + i])`.
 pub(crate) fn combine(weights: &[Word], lists: &[&[Word]], start: usize, out: &mut [Word]) {
     out.fill(Word::ZERO);
-    for (&weight, list) in weights.iter().zip(lists) {
-        let (packed, rest) = Packed::pack_slice_with_suffix(&list[start..][..out.len()]);
-        let (out_packed, out_rest) = Packed::pack_slice_with_suffix_mut(out);
-        out_packed.iter_mut().zip(packed).for_each(|(out, &words)| *out += words * weight);
-        out_rest.iter_mut().zip(rest).for_each(|(out, &word)| *out += word * weight);
+    // Three products are added up before they are reduced.
+    let ((by_three, weights), (three_lists, lists)) = (weights.as_chunks::<3>(), lists.as_chunks::<3>());
+    by_three.iter().zip(three_lists).for_each(|(weights, lists)| add_combined(weights, lists, start, out));
+    weights.iter().zip(lists).for_each(|(&weight, &list)| add_combined(&[weight], &[list], start, out));
+}
+
+fn add_combined<const N: usize>(weights: &[Word; N], lists: &[&[Word]; N], start: usize, out: &mut [Word]) {
+    let (lists, wide) =
+        (lists.map(|list| Packed::pack_slice_with_suffix(&list[start..][..out.len()])), weights.map(Packed::from));
+    let (out, out_rest) = Packed::pack_slice_with_suffix_mut(out);
+    for (i, out) in out.iter_mut().enumerate() {
+        *out += Packed::dot_product(&wide, &std::array::from_fn(|j| lists[j].0[i]));
+    }
+    for (i, out) in out_rest.iter_mut().enumerate() {
+        *out += Word::dot_product(weights, &std::array::from_fn(|j| lists[j].1[i]));
     }
 }
 

@@ -191,23 +191,33 @@ impl Exchange {
         }
         self.next_round += 1;
         self.chase = Some(Chase::new(number));
+        let Round { parts, ahead, sent, .. } = &self.rounds[&number];
+        let Some(Part { header, payload }) = parts[setup.me.index()].clone().filter(|_| *sent) else { return Ok(()) };
+        let mut stripes = match (kind, &payload) {
+            (Kind::Shares, Payload::Words(shares)) => self.stripes(shares.len(), ahead.sent, &shares[ahead.sent..]),
+            _ => Default::default(),
+        };
         // Shares first: they take longest to arrive.
-        let (first, rest): (Vec<_>, Vec<_>) =
-            setup.others().iter().partition(|to| self.peers[to.index()].wants(number));
-        first.into_iter().for_each(|to| self.send_part(to, number, true));
-        rest.into_iter().for_each(|to| self.send_part(to, number, false));
+        let mut peers = Vec::from_iter(setup.others().iter().map(|to| (to, self.peers[to.index()].wants(number))));
+        peers.sort_by_key(|&(_, wants)| !wants);
+        for (to, wants) in peers {
+            match stripes[to.index()].take().map(Payload::Stripe) {
+                Some(payload) => {
+                    self.outbox.push((to, Message::Part(setup.job, Part { header: header.clone(), payload })))
+                }
+                None => self.send_part(to, number, wants),
+            }
+        }
         Ok(())
     }
 
     pub fn send_part(&mut self, to: NodeId, round: u32, with_shares: bool) {
-        let Some(round) = self.rounds.get(&round).filter(|round| round.sent) else { return };
-        let Some(Part { header, payload }) = &round.parts[self.setup.me.index()] else { return };
+        let round = self.rounds.get(&round).filter(|round| round.sent);
+        let Some(Part { header, payload }) = round.and_then(|round| round.parts[self.setup.me.index()].as_ref()) else {
+            return;
+        };
         let payload = match (header.body.kind, payload) {
-            (Kind::Shares, Payload::Words(shares)) => {
-                let stripe = self.stripe_for(to, shares.len(), round.ahead.sent, &shares[round.ahead.sent..]);
-                let stripe = stripe.map(Payload::Stripe);
-                stripe.unwrap_or_else(|| if with_shares { payload.clone() } else { Payload::None })
-            }
+            (Kind::Shares, _) if !with_shares => Payload::None,
             (Kind::Products, Payload::Words(words)) => {
                 Payload::Words(words[Slices::new(self.setup.crew.members, words.len()).words(to)].to_vec().into())
             }

@@ -8,8 +8,13 @@ use super::{CHUNK_WORDS, Header, Kind, hash_chunk, hash_chunks, hash_of_chunks};
 use crate::shares::combine;
 use crate::{interpolate, lagrange, point};
 
-/// Three nodes' shares, of one length.
-pub(super) type Basis = [(NodeId, Words); SMALL_CREW];
+/// Three nodes' shares of each chunk of a round.
+#[derive(Clone, Debug)]
+pub(super) struct Basis {
+    pub own: (NodeId, Words),
+    /// Two others' shares of each stripe. Chunks are dealt to the stripes in turn, so a single stripe is whole lists.
+    pub stripes: Vec<[(NodeId, Words); 2]>,
+}
 
 /// The outcome of opening degree-2 shares.
 #[derive(Clone, Debug)]
@@ -31,36 +36,54 @@ pub(super) struct Polynomial {
     hashes: [Vec<Digest>; NODES],
 }
 
-impl Opening {
-    /// A node's shares of the words: for a member of a whole crew, the very ones that it signed for.
-    pub fn share(&self, node: NodeId) -> Vec<Word> {
-        share(&self.basis, node, 0..self.words.len())
+impl Basis {
+    fn nodes(&self, stripe: usize) -> [NodeId; SMALL_CREW] {
+        let [(a, _), (b, _)] = self.stripes[stripe];
+        [self.own.0, a, b]
+    }
+
+    /// A chunk's stripe, and the shares of that stripe's nodes.
+    fn chunk(&self, chunk: usize) -> (usize, [&[Word]; SMALL_CREW]) {
+        let own = self.own.1.chunks(CHUNK_WORDS).nth(chunk).unwrap_or_default();
+        let (stripe, start) = (chunk % self.stripes.len(), chunk / self.stripes.len() * CHUNK_WORDS);
+        let [a, b] = self.stripes[stripe].each_ref().map(|(_, shares)| &shares[start..][..own.len()]);
+        (stripe, [own, a, b])
+    }
+
+    fn share(&self, node: NodeId, chunk: usize) -> Vec<Word> {
+        let (stripe, lists) = self.chunk(chunk);
+        interpolate(&Vec::from_iter(self.nodes(stripe).into_iter().zip(lists)), point(node))
     }
 }
 
-fn share(basis: &Basis, node: NodeId, range: std::ops::Range<usize>) -> Vec<Word> {
-    interpolate(&basis.each_ref().map(|(node, shares)| (*node, &shares[range.clone()])), point(node))
+impl Opening {
+    /// A node's shares of the words: for a member of a whole crew, the very ones that it signed for.
+    pub fn share(&self, node: NodeId) -> Vec<Word> {
+        (0..self.words.len().div_ceil(CHUNK_WORDS)).flat_map(|chunk| self.basis.share(node, chunk)).collect()
+    }
 }
 
 impl Polynomial {
-    /// Interpolates, and hashes the shares of `others`, in one pass. `own` is the header for the first of the basis.
+    /// Interpolates, and hashes the shares of `others`, in one pass. `own` is the header for this node's shares.
     pub fn new(basis: Basis, own: &Header, others: NodeSet) -> Self {
-        let (nodes, lists) = (basis.each_ref().map(|(node, _)| *node), basis.each_ref().map(|(_, shares)| &**shares));
-        let at_zero = lagrange(&nodes, Word::ZERO);
-        let derived = Vec::from_iter(others.iter().map(|node| (node, lagrange(&nodes, point(node)))));
-        let mut words = Word::zero_vec(lists[0].len());
+        let stripes = Vec::from_iter((0..basis.stripes.len()).map(|stripe| {
+            let nodes = basis.nodes(stripe);
+            (nodes, lagrange(&nodes, Word::ZERO), Vec::from_iter(others.iter().map(|it| lagrange(&nodes, point(it)))))
+        }));
+        let mut words = Word::zero_vec(basis.own.1.len());
         let hash = |(chunk, out): (usize, &mut [Word])| {
-            let (start, mut hashes) = (chunk * CHUNK_WORDS, [Digest::default(); NODES]);
-            for (node, weights) in &derived {
-                hashes[node.index()] = match nodes.iter().position(|given| given == node) {
-                    Some(given) => hash_chunk(&lists[given][start..][..out.len()]),
+            let ((stripe, lists), mut hashes) = (basis.chunk(chunk), [Digest::default(); NODES]);
+            let (nodes, at_zero, at_others) = &stripes[stripe];
+            for (node, weights) in others.iter().zip(at_others) {
+                hashes[node.index()] = match nodes.iter().position(|&given| given == node) {
+                    Some(given) => hash_chunk(lists[given]),
                     None => {
-                        combine(weights, &lists, start, out);
+                        combine(weights, &lists, 0, out);
                         hash_chunk(out)
                     }
                 };
             }
-            combine(&at_zero, &lists, start, out);
+            combine(at_zero, &lists, 0, out);
             (hash_chunk(out), hashes)
         };
         let (opened, by_chunk): (Vec<_>, Vec<_>) =
@@ -70,8 +93,9 @@ impl Polynomial {
         Self { basis, words: words.into(), digest: hash_of_chunks(&opened), hashes }
     }
 
+    /// Those whose shares it was drawn through.
     pub fn nodes(&self) -> NodeSet {
-        self.basis.iter().map(|(node, _)| *node).collect()
+        (0..self.basis.stripes.len()).flat_map(|stripe| self.basis.nodes(stripe)).collect()
     }
 
     pub fn fits(&self, header: &Header) -> bool {
@@ -88,7 +112,6 @@ impl Polynomial {
     }
 
     pub fn chunk(&self, node: NodeId, chunk: usize) -> Words {
-        let start = chunk * CHUNK_WORDS;
-        share(&self.basis, node, start..self.basis[0].1.len().min(start + CHUNK_WORDS)).into()
+        self.basis.share(node, chunk).into()
     }
 }

@@ -11,13 +11,10 @@
 //! not, or if one is late, the node asks for whole shares, and its peers send it no more stripes in that job.
 
 use qm_primitives::{NODES, NodeId, Word, Words};
-use rayon::prelude::*;
 
 use super::exchange::{EARLY_BYTES, Exchange, MAX_ROUNDS, Round};
-use super::polynomial::Polynomial;
+use super::polynomial::{Basis, Polynomial};
 use super::{CHUNK_WORDS, Message, Mode, Payload, Setup};
-use crate::shares::combine;
-use crate::{lagrange, point};
 
 /// A shorter round is over sooner if it waits for two peers than for six.
 pub const STRIPED_FROM_WORDS: usize = 8 * CHUNK_WORDS;
@@ -75,13 +72,16 @@ fn stripe_len(len: usize, stripe: usize, stripes: usize) -> usize {
 }
 
 impl Exchange {
-    /// What `to` gets of these `shares`, which begin at `start` in a round of `len`, if that round is striped.
-    pub fn stripe_for(&self, to: NodeId, len: usize, start: usize, shares: &[Word]) -> Option<Words> {
+    /// By seat, what each peer gets of these `shares`, which begin at `start` in a round of `len`, if that is striped.
+    pub fn stripes(&self, len: usize, start: usize, shares: &[Word]) -> [Option<Words>; NODES] {
         let is_long = self.setup.may_stripe() && len >= self.setup.striped_from_words;
-        let is_striped = is_long && self.peers[to.index()].takes_stripes;
-        let senders = self.setup.senders(to);
-        let stripe = senders.iter().position(|pair| is_striped && pair.contains(&self.setup.me))?;
-        Some(cut(shares, start, stripe, senders.len()).into())
+        let mut cuts = [const { None }; NODES];
+        std::array::from_fn(|seat| {
+            let is_taker = |&to: &NodeId| is_long && self.setup.others().contains(to) && self.peers[seat].takes_stripes;
+            let senders = self.setup.senders(NodeId::new(seat).filter(is_taker)?);
+            let stripe = senders.iter().position(|pair| pair.contains(&self.setup.me))?;
+            Some(cuts[stripe].get_or_insert_with(|| Words::from(cut(shares, start, stripe, senders.len()))).clone())
+        })
     }
 
     pub fn send_ahead(&mut self, rounds_on: u32, len: usize, shares: &[Word]) {
@@ -91,8 +91,8 @@ impl Exchange {
         let round = self.next_round - 1 + rounds_on;
         let sent = &mut self.rounds.entry(round).or_default().ahead.sent;
         let start = std::mem::replace(sent, *sent + shares.len());
-        for to in self.setup.others().iter() {
-            if let Some(piece) = self.stripe_for(to, len, start, shares).filter(|piece| !piece.is_empty()) {
+        for (to, piece) in NodeId::all().zip(self.stripes(len, start, shares)) {
+            if let Some(piece) = piece.filter(|piece| !piece.is_empty()) {
                 self.outbox.push((to, Message::Ahead(self.setup.job, round, piece)));
             }
         }
@@ -113,27 +113,15 @@ impl Exchange {
 impl Round {
     /// The polynomial through this node's shares and its peers' stripes, once they are all in.
     pub(super) fn through_stripes(&self, setup: &Setup) -> Option<Polynomial> {
-        let (me, senders) = (setup.me, setup.senders(setup.me));
-        let own = self.shares(me).filter(|_| setup.may_stripe())?;
+        let (own, senders) = (self.shares(setup.me).filter(|_| setup.may_stripe())?, setup.senders(setup.me));
         let stripe_of = |node: NodeId, stripe| match &self.parts[node.index()].as_ref()?.payload {
-            Payload::Stripe(words) if words.len() == stripe_len(own.len(), stripe, senders.len()) => Some(&**words),
+            Payload::Stripe(words) if words.len() == stripe_len(own.len(), stripe, senders.len()) => {
+                Some((node, words.clone()))
+            }
             _ => None,
         };
         let given = |(stripe, &[a, b]): (usize, &[NodeId; 2])| Some([stripe_of(a, stripe)?, stripe_of(b, stripe)?]);
-        let stripes: Vec<_> = senders.iter().enumerate().map(given).collect::<Option<_>>()?;
-
-        let whole = |node: NodeId| {
-            let weights = Vec::from_iter(senders.iter().map(|&[a, b]| lagrange(&[me, a, b], point(node))));
-            let mut shares = vec![Word::default(); own.len()];
-            shares.par_chunks_mut(CHUNK_WORDS).enumerate().with_min_len(8).for_each(|(chunk, out)| {
-                let (stripe, start) = (chunk % senders.len(), chunk / senders.len() * CHUNK_WORDS);
-                let [a, b] = stripes[stripe].map(|shares| &shares[start..]);
-                combine(&weights[stripe], &[&own[chunk * CHUNK_WORDS..], a, b], 0, out);
-            });
-            (node, Words::from(shares))
-        };
-        let &[a, b] = senders.first()?;
-        let (a, b) = rayon::join(|| whole(a), || whole(b));
-        Some(Polynomial::new([(me, own.clone()), a, b], self.expected.as_ref()?, setup.others()))
+        let stripes = senders.iter().enumerate().map(given).collect::<Option<_>>()?;
+        Some(Polynomial::new(Basis { own: (setup.me, own.clone()), stripes }, self.expected.as_ref()?, setup.others()))
     }
 }

@@ -8,7 +8,7 @@ use qm_primitives::{Digest, FULL_CREW, NodeId, NodeSet, SMALL_CREW, Words};
 
 use super::chase::Chase;
 use super::exchange::{Exchange, Round, after_opening};
-use super::polynomial::Polynomial;
+use super::polynomial::{Basis, Polynomial};
 use super::{Fault, Mode, Opening, Setup, Want};
 
 impl Round {
@@ -43,9 +43,9 @@ fn search(
         if chase.tried.iter().any(|tried| tried.nodes().covers(two)) {
             continue;
         }
-        let basis =
-            std::iter::once(setup.me).chain(two.iter()).filter_map(|node| Some((node, round.shares(node)?.clone())));
-        let basis = Vec::from_iter(basis).try_into().ok()?;
+        let shares = |node| Some((node, round.shares(node)?.clone()));
+        let whole = Vec::from_iter(two.iter().filter_map(shares)).try_into().ok()?;
+        let basis = Basis { own: shares(setup.me)?, stripes: vec![whole] };
         let polynomial = Polynomial::new(basis, round.expected.as_ref()?, setup.authors() - setup.me.into());
         let found = is_vouched(&polynomial);
         chase.tried.push(polynomial);
