@@ -23,3 +23,7 @@ settling results that cannot be proved.
 
 **A test that showed too little.** The first test of a crash passed without reading the crashed node's disk, because the two `squanderer`s'
 honest cores gave the inquiry their own records. They now keep them back.
+
+**A hole in the first version,** found by reading it again. A link's transcript covers the opened words, but the queries follow from the members'
+*shares*. Two liars in a triple could shift their shares and leave the words alone. The inquiry, which has the true shares, then drew other queries
+on the same transcript: it would have opened columns that were never counted, and exposed the honest member. The queries are now in the transcript.

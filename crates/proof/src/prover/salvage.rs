@@ -22,6 +22,9 @@ impl Prover<'_> {
         argued: &Argued,
         queries: &[usize],
     ) -> Result<Vec<Vec<Paths>>, Fault> {
+        // Two liars in a triple can move the queries and leave the opened words as they are. An inquiry must then fall
+        // out of step, or it would open other columns than were counted, and find fault with the third member's paths.
+        self.link.absorb(&Vec::from_iter(queries.iter().map(|&query| query as u64)));
         let (params, are_given) = (&self.setting.params, self.link.announcements_are_fixed());
         let secret = argued.blocks.iter().filter(|it| it.block.shape(params).secret && !are_given);
         let own = encode(&Vec::from_iter(secret.map(|block| block.unsalted_paths(params, queries))));

@@ -3,7 +3,7 @@
 use std::fmt::Debug;
 
 use qm_mpc::testing::Network;
-use qm_mpc::{Crew, Fault, Inquiry, JobId, Link, Mode, Part, Session, Setup};
+use qm_mpc::{Crew, Fault, Inquiry, JobId, Link, Mode, Part, Session, Setup, point};
 use qm_primitives::Digest;
 
 use super::*;
@@ -16,6 +16,8 @@ struct Abandoned {
     /// The first member's.
     record: Vec<Part>,
     transcript: Digest,
+    /// Those whom an inquiry must convict.
+    liars: NodeSet,
 }
 
 fn abandon<T, F>(world: &World, members: NodeSet, program: impl Fn(Link) -> F) -> Abandoned
@@ -34,7 +36,13 @@ where
             }
         }
     }
-    Abandoned { job, crew, record: sessions[0].1.record(), transcript: sessions[0].1.wants_permit().unwrap() }
+    Abandoned {
+        job,
+        crew,
+        record: sessions[0].1.record(),
+        transcript: sessions[0].1.wants_permit().unwrap(),
+        liars: NodeSet::EMPTY,
+    }
 }
 
 impl Abandoned {
@@ -53,8 +61,8 @@ impl Abandoned {
         }));
         network.settle();
         let mut results = Vec::from_iter(network.results().into_values());
-        assert!(network.evidence().is_empty());
-        assert!(results.len() == 5 && results.windows(2).all(|pair| pair[0] == pair[1]));
+        assert_eq!(NodeSet::from_iter(network.evidence().iter().map(|it| it.accused().body.author)), self.liars);
+        assert!(results.len() == 5 && results.windows(2).all(|pair| pair[0] == pair[1] || !self.liars.is_empty()));
         results.remove(0)
     }
 }
@@ -103,4 +111,22 @@ fn so_they_do_for_a_join_unless_a_member_committed_to_something_else_and_then_th
 
     let abandoned = abandon(&world, crew, |link| join(link, nodes(&[5])));
     assert_eq!(abandoned.inquire(&world, Some(abandoned.transcript), honest), Err(Fault::Exposed(nodes(&[5]))));
+}
+
+#[test]
+fn two_liars_that_move_the_queries_are_convicted_and_no_other_column_is_opened() {
+    let honest = world(SMALL);
+    let ((_, play), provers) = (two_slots(&honest), nodes(&[0, 1, 2]));
+    let run = honest_run(&honest, &play);
+    let response = openings_in(&honest, |world| world.prove_slot(provers, &play, &run, Conduct::Honest)) - 1;
+    let (mut lying, third) = (honest.clone(), point(provers.iter().next().unwrap()));
+    // This changes neither the opened word nor the honest member's share.
+    lying.wire = Arc::new(move |node, count, shares| {
+        shares[0] += Word::from_bool(count == response) * point(node) * (point(node) - third);
+    });
+    let program =
+        |world: &World, link| world.clone().slot_program(world.wired(link), play.clone(), run.clone(), Conduct::Honest);
+    let abandoned = Abandoned { liars: nodes(&[1, 2]), ..abandon(&honest, provers, |link| program(&lying, link)) };
+    let result = abandoned.inquire(&honest, Some(abandoned.transcript), |link| program(&honest, link));
+    assert!(matches!(result, Err(Fault::Spoilt(_))), "{result:?}");
 }

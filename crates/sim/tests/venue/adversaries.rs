@@ -170,7 +170,8 @@ fn nor_do_they_if_they_are_two_of_only_five_makers_and_the_others_crash_in_turn(
 fn a_squanderer_among_three_leaves_the_next_full_crews_result_provable() {
     let plan = Plan { stock_slots: 24, ..Plan::calm(22, 32) }.with(1500..28_500, Role::nodes(3..7), Harm::Pause);
     let record = keeps_its_promises(&attack(plan, Role::nodes([0]), Misbehaviour::Squander));
-    assert!(record.refused().len() > 20 && record.runs.contains_key(&Slot(31)));
+    let (slot, (attempt, _)) = record.runs.range(Slot(2)..).next().expect("trading resumes");
+    assert!(slot.0 > 28 && attempt.parent.slot == Some(Slot(1)) && record.proved.contains(slot), "slot {slot}");
 }
 
 #[test]
