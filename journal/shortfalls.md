@@ -39,11 +39,6 @@ one run of `two-down` refused nothing, and its slowest 1% was 3,976 ms. Next, in
 - The fuzzers ran for two or three minutes each. The `node` target saw about 300 inputs.
 - A node's memory rose from 4.4 to 6.8 GB, and from 4.8 to 7.7 GB, in two runs of ten minutes at full size. We think that is the allocator's lists filling, which stops at 4 GB, and did not show it.
 
-## Code
-- Two mechanisms keep background work out of a run's way: `Jobs::is_quiet` delays its start, and `Hush` its long frames. Each has its own idea of when the run
-  is on. One window should serve both, but that changes timing, so it needs measuring.
-- `Links::send` exempts fetches from the hush by name, and `driver::lane` sorts messages by name too. One function should give both answers.
-
 ## Use
 - The units' command lines are run in the tests, but never under systemd, so its sandbox settings are untried.
 - In a long stall a relay lets go of the oldest transactions, and says so. The client sends rules again by itself, and references and instructions are their sender's to repeat.

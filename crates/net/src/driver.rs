@@ -169,7 +169,8 @@ impl<Note: Send + 'static> Seat<Note> {
         match action {
             Action::Send(peers, message) => {
                 let urgency = if let Role::Worker(urgency) = self.role { urgency } else { Urgency::Now };
-                links.send(&peers, &message, lane(urgency, &message), urgency);
+                let (lane, may_wait) = route(urgency, &message);
+                links.send(&peers, &message, lane, may_wait);
             }
             Action::Know { peer, endpoint, dial } => links.know(peer, endpoint, dial),
             Action::Hangup(peer) => links.link_to(peer).iter().for_each(|link| links.end(link, &LinkError::HungUp)),
@@ -197,12 +198,14 @@ impl<Note: Send + 'static> Drop for Seat<Note> {
     }
 }
 
-fn lane(sender: Urgency, message: &Message) -> Lane {
-    match message {
+/// A message's lane, and whether its sender waits for the end of a hush.
+fn route(sender: Urgency, message: &Message) -> (Lane, bool) {
+    match (message, sender) {
         // A follower needs snapshots and blocks in the order in which they were sent.
-        Message::Ledger(_) => Lane::Urgent,
-        Message::Proof(..) | Message::Fetched(..) => Lane::Bulk,
-        _ if sender == Urgency::Background => Lane::Bulk,
-        _ => Lane::Urgent,
+        (Message::Ledger(_), _) => (Lane::Urgent, false),
+        // A run may be waiting for a fetched state or tape.
+        (Message::Fetched(..), _) | (Message::Proof(..), Urgency::Now) => (Lane::Bulk, false),
+        (_, Urgency::Background) => (Lane::Bulk, true),
+        (_, Urgency::Now) => (Lane::Urgent, false),
     }
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use prometheus_client::metrics::gauge::Gauge;
 use qm_primitives::{Digest, VerifyingKey};
-use qm_protocol::{Endpoint, Message, Peer, Urgency};
+use qm_protocol::{Endpoint, Message, Peer};
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 use tracing::{debug, error, info, warn};
@@ -91,13 +91,12 @@ impl Links {
         self.table.read().up.get(&peer).cloned()
     }
 
-    pub fn send(&self, peers: &[Peer], message: &Message, lane: Lane, urgency: Urgency) {
+    pub fn send(&self, peers: &[Peer], message: &Message, lane: Lane, may_wait: bool) {
         let frame = match frame::encode(message) {
             Ok(frame) => frame,
             Err(error) => return error!(%error, "a message cannot be encoded"),
         };
-        // A run may be waiting for a fetched state or tape.
-        if urgency == Urgency::Background && !matches!(message, Message::Fetched(..)) {
+        if may_wait {
             self.hush.admit(frame.len());
         }
         for link in peers.iter().filter_map(|&peer| self.link_to(peer)) {

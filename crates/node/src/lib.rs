@@ -11,7 +11,6 @@
 //! | `receipts` | taking packets, and signing for them |
 //! | `lottery`, `release` | revealing a slot's lottery once it is sealed, and its nonces once it is settled |
 //! | `jobs` | its part in makings, runs, proofs and inquiries |
-//! | `hush` | keeping bulk traffic off the network while traders wait |
 //! | `blame` | demands, answers, and the search for whoever spoilt a tape |
 //! | `store`, `upkeep` | states, tapes, words and proofs: keeping, fetching, serving and pruning them |
 //!
@@ -22,7 +21,6 @@ mod blame;
 mod chore;
 mod config;
 mod context;
-mod hush;
 mod jobs;
 mod keys;
 mod life;

@@ -12,7 +12,6 @@ use zeroize::Zeroizing;
 
 use crate::blame::{Demands, VoidTapes};
 use crate::context::{Context, Outbox, Own, seat_in};
-use crate::hush::Hush;
 use crate::jobs::{Jobs, Progress};
 use crate::keys::Keys;
 use crate::life::Life;
@@ -45,7 +44,6 @@ struct Duties {
     lotteries: Lotteries,
     releases: Releases,
     jobs: Jobs,
-    hush: Hush,
     demands: Demands,
     void_tapes: VoidTapes,
     store: Store,
@@ -222,7 +220,6 @@ impl Duties {
             self.is_ready =
                 self.has_had_state && cx.serves(serving) && self.keys.are_ready(&cx.own.venue, serving.epoch);
             self.receipts.pass(cx, mark, self.is_ready);
-            self.hush.pass(cx);
             self.demands.pass(cx, &self.jobs);
             self.void_tapes.pass(cx, &self.keys, &self.jobs);
             if self.is_ready {

@@ -5,6 +5,7 @@
 //! a life, and only if it was opened in this life, so the node never signs twice for one round.
 
 mod gather;
+mod hush;
 mod kept;
 mod member;
 mod post;
@@ -16,13 +17,14 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use gather::Supplies;
+use hush::Hush;
 use member::Member;
 pub(crate) use member::{Order, Progress};
 pub(crate) use post::Post;
 use program::{Bench, Made, Plan};
 use qm_ledger::{AwayMark, OpenJob};
 use qm_mpc::{Inquiry, JobId, Message, Patience, Session, Setup};
-use qm_primitives::{Digest, NodeId, Time};
+use qm_primitives::{Digest, NodeId};
 use qm_protocol::{Body, Job, Peer, Says, Task, Urgency};
 use shares::Prepared;
 
@@ -39,8 +41,7 @@ pub(crate) struct Jobs {
     prepared: Prepared,
     /// The latest job that has been seen open.
     newest: JobId,
-    /// The slot's job that traders are waiting for, and when this node first saw it.
-    urgent: Option<(JobId, Time)>,
+    hush: Hush,
 }
 
 impl Jobs {
@@ -96,18 +97,20 @@ impl Jobs {
         });
         store.expect(self.posts.values().filter_map(|post| post.is_about_to_make(cx)).collect());
 
-        let is_quiet = self.is_quiet(cx);
+        let is_hushed = self.hush.pass(cx);
         for work in ledger.jobs() {
             self.newest = self.newest.max(work.job.id);
             let is_mine =
                 work.job.crew.members.contains(cx.seat) && ledger.epoch(work.job.epoch).is_some_and(|it| cx.serves(it));
             let urgency = if ledger.is_urgent(work) { Urgency::Now } else { Urgency::Background };
-            let may_start = work.height >= mark.height && (urgency == Urgency::Now || is_quiet);
+            let may_start = work.height >= mark.height && (urgency == Urgency::Now || !is_hushed);
             if is_mine && may_start && !self.posts.contains_key(&work.job.id) {
                 self.try_to_start(cx, (keys, lotteries, store), work, urgency);
             }
         }
-        self.prepared.look_ahead(cx, keys, store, is_quiet);
+        // Once a slot waits behind another, runs follow each other with no pause to wait for.
+        let is_behind = ledger.next_seal() > ledger.next_verdict().next();
+        self.prepared.look_ahead(cx, keys, store, !is_hushed || is_behind);
         self.prepared.sweep(cx);
 
         let (posts, newest) = (&self.posts, self.newest);
@@ -118,17 +121,6 @@ impl Jobs {
                 cx.tell(worker, Order::Receive(from, message));
             }
         }
-    }
-
-    /// Whether other work may start. The seal that opens a run also opens the next makings, whose shares would compete
-    /// with the run's for the network. So they wait for the run, though never for long.
-    fn is_quiet(&mut self, cx: &mut Context) -> bool {
-        let ledger = cx.ledger;
-        let Some(run) = ledger.jobs().find(|work| matches!(work.job.task, Task::Run(_))) else { return true };
-        let (_, seen) =
-            *self.urgent.insert(self.urgent.filter(|&(id, _)| id == run.job.id).unwrap_or((run.job.id, cx.now)));
-        // Once a slot has waited behind another, runs follow each other with no pause to wait for.
-        ledger.next_seal() > run.job.slot.next() || cx.is_due(seen + cx.slots(1) / 2)
     }
 
     fn try_to_start(

@@ -1,4 +1,7 @@
-//! The network is the run's from a slot's close until its verdict. Tapes and proofs have the rest of the slot.
+//! The machine is the run's from a slot's close until its verdict. Tapes and proofs have the rest of the slot.
+//!
+//! The seal that opens a run also opens the next makings. During the hush those do not start, and the shell holds back
+//! the long frames of any that are still under way.
 
 use qm_market::Slot;
 use qm_primitives::Time;
@@ -7,13 +10,14 @@ use qm_protocol::Action;
 use crate::context::Context;
 
 #[derive(Default)]
-pub(crate) struct Hush {
+pub(super) struct Hush {
     until: Time,
 }
 
 impl Hush {
-    pub fn pass(&mut self, cx: &mut Context) {
-        let Some(schedule) = cx.ledger.schedule() else { return };
+    /// Says whether the hush is on.
+    pub fn pass(&mut self, cx: &mut Context) -> bool {
+        let Some(schedule) = cx.ledger.schedule() else { return false };
         // What the kernel already holds takes a while to leave. And however slow runs are, tapes must still be made.
         let (lead, longest) = (cx.slots(1) / 20, cx.slots(1) * 3 / 5);
         let open = schedule.open_slot(cx.now + lead);
@@ -25,5 +29,6 @@ impl Hush {
         if std::mem::replace(&mut self.until, until) != until {
             cx.out.push(Action::Hush(until));
         }
+        !cx.is_due(until)
     }
 }
