@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use qm_primitives::Time;
-use qm_protocol::{Action, Core, Event, Message, Urgency, WorkerId};
+use qm_protocol::{Action, Core, Event, Message, Peer, Urgency, WorkerId};
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
@@ -156,10 +156,18 @@ impl<Note: Send + 'static> Seat<Note> {
         }
         let (now, mut actions) = (self.clock(), Vec::new());
         self.core.handle(now, event, &mut actions);
-        for action in actions {
-            if !self.stopped.is_cancelled() {
-                self.act(action, ticket.as_ref());
-            }
+        let mut actions = actions.into_iter().peekable();
+        while !self.stopped.is_cancelled() {
+            let to_guests = |action: &Action<Note>| {
+                let is_guest = |peer: &Peer| matches!(peer, Peer::Guest(_));
+                self.role == Role::Main && matches!(action, Action::Send(peers, _) if peers.iter().all(is_guest))
+            };
+            self.driver.links.send_together(std::iter::from_fn(|| match actions.next_if(to_guests)? {
+                Action::Send(peers, message) => Some((peers, route(Urgency::Now, &message).0, message)),
+                _ => None,
+            }));
+            let Some(action) = actions.next() else { return };
+            self.act(action, ticket.as_ref());
         }
     }
 

@@ -107,6 +107,31 @@ impl Links {
         }
     }
 
+    /// Queues all of one link's frames before the next link's, so that they leave in one write. With thousands of links
+    /// it is the writes that cost, and not the bytes.
+    pub fn send_together(&self, sends: impl Iterator<Item = (Vec<Peer>, Lane, Message)>) {
+        let (mut frames, mut order) = (Vec::new(), Vec::new());
+        for (peers, lane, message) in sends {
+            match frame::encode(&message) {
+                Ok(frame) => {
+                    order.extend(peers.into_iter().map(|peer| (peer, frames.len())));
+                    frames.push((lane, frame, message.counted_under()));
+                }
+                Err(error) => error!(%error, "a message cannot be encoded"),
+            }
+        }
+        order.sort();
+        for own in order.chunk_by(|a, b| a.0 == b.0) {
+            let Some(link) = self.link_to(own[0].0) else { continue };
+            for (lane, frame, under) in own.iter().map(|&(_, nth)| &frames[nth]) {
+                match link.push(*lane, frame) {
+                    Ok(()) => self.meter.sent(*under, frame.len()),
+                    Err(error) => self.end(&link, &error),
+                }
+            }
+        }
+    }
+
     pub fn deliver(&self, link: &Link, message: Message, ticket: Ticket) {
         let table = self.table.read();
         if table.up.get(&link.peer).is_some_and(|current| current.id == link.id) {

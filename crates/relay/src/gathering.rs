@@ -5,7 +5,7 @@
 //! | three receipts have one root | those receipts, and each trader's path |
 //! | the seal is final | the other receipts; paths in the sealed table if it differs; paths in a node's own table to the traders that still lack three receipts |
 //! | three nodes vote for one set of outcomes | each party's path. Consensus is still at work, so this takes nobody's time |
-//! | the verdict is final | the certificate |
+//! | the verdict is final | the certificate, which waits a moment for the nonces |
 //! | three nodes have released | the nonces |
 //!
 //! In a healthy slot that is the same number of messages and bytes whichever nodes come first.

@@ -1,6 +1,7 @@
 //! What the ledger and the nodes tell the relay, and which slot's record it goes to.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use qm_ledger::{Followed, Rejection};
 use qm_market::Slot;
@@ -18,6 +19,9 @@ use crate::{Out, Relay};
 const AHEAD_SLOTS: u64 = 8;
 /// Even empty slots are forgotten once there are this many times the retention.
 const EMPTY_SLOTS_FACTOR: u64 = 64;
+/// A result's certificate is of no use without the nonces, which are one hop behind it. So it waits this long for them,
+/// and each link is written to once and not twice.
+const NONCES_PATIENCE: Duration = Duration::from_millis(50);
 
 impl Relay {
     pub(crate) fn hear_node(&mut self, now: Time, node: NodeId, message: Message, out: &mut Out) {
@@ -145,7 +149,16 @@ impl Relay {
         let last = ended.last().map(|&(slot, _)| slot);
         let concerned =
             self.guests.clients().filter(|(_, guest)| is_news || last.is_some_and(|slot| guest.awaits(slot)));
-        item.send(&self.venue, last.unwrap_or_default(), concerned, out);
+        let mut sends = Vec::new();
+        item.send(&self.venue, last.unwrap_or_default(), concerned, &mut sends);
+        if !sends.is_empty() {
+            out.extend(self.held.take().into_iter().flat_map(|(_, earlier)| earlier));
+            if !is_news && matches!(ended[..], [(_, Verdict::Result { .. })]) {
+                self.held = Some((now + NONCES_PATIENCE, sends));
+            } else {
+                out.append(&mut sends);
+            }
+        }
         for (slot, verdict) in ended {
             self.archive.entry(slot).into_iter().for_each(|record| record.settlement.items.push(item.clone()));
             self.read_verdict(now, slot, verdict, out);
@@ -219,6 +232,7 @@ impl Relay {
         let in_reach = slot.0 <= self.follower.ledger().next_seal().0 + AHEAD_SLOTS;
         let Some(record) = in_reach.then(|| self.archive.entry(slot)).flatten() else { return };
         for item in step(&mut record.gathering) {
+            out.extend(self.held.take().into_iter().flat_map(|(_, certificate)| certificate));
             item.send(&self.venue, slot, self.guests.clients().filter(|(_, guest)| guest.awaits(slot)), out);
             record.settlement.items.push(item);
         }

@@ -41,6 +41,8 @@ pub struct Relay {
     /// Whom the relay knows as the holder of each seat.
     pub(crate) seats: [Option<VerifyingKey>; NODES],
     pub(crate) allowance: Allowance,
+    /// A certificate that is to go out with whatever is published next, or else at this time.
+    pub(crate) held: Option<(Time, Out)>,
     quiet_at: Time,
 }
 
@@ -82,6 +84,7 @@ impl Relay {
             retained: VecDeque::new(),
             seats: [None; NODES],
             allowance: Allowance::new(&venue),
+            held: None,
             quiet_at: Time(0),
             venue,
             config,
@@ -127,6 +130,7 @@ impl Relay {
                 self.read(now, followed, out);
             }
         }
+        out.extend(self.held.take_if(|(at, _)| *at <= now).into_iter().flat_map(|(_, certificate)| certificate));
         self.shelf.ask(now, out);
         self.feed_followers(now, out);
         if self.quiet_at <= now {
@@ -191,6 +195,7 @@ impl Core for Relay {
 
     fn wake_at(&self) -> Option<Time> {
         let wakes = [self.intake.as_ref().map(Intake::wake_at), self.follower.wake_at(), self.passing.wake_at()];
-        wakes.into_iter().flatten().chain(self.shelf.wake_at()).chain([self.quiet_at]).min()
+        let held_until = self.held.as_ref().map(|&(at, _)| at);
+        wakes.into_iter().flatten().chain(self.shelf.wake_at()).chain(held_until).chain([self.quiet_at]).min()
     }
 }
