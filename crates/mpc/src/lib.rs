@@ -32,6 +32,6 @@ pub use engine::*;
 pub use evidence::*;
 pub use keys::*;
 pub use random::{Label, Prss, Stream};
-pub use run::{Inputs, Run, RunWords, run};
+pub use run::{Inputs, Run, RunWords, run, run_watched};
 pub use shares::{Shares, interpolate, lagrange, point};
 pub use tape::{Tape, TapeShares, TapeWords, make_tape, state_masks, unmask_state};

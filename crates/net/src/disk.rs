@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use parking_lot::Mutex;
 use qm_protocol::Disk;
 
 const UNFINISHED: &str = ".unfinished";
@@ -13,6 +14,35 @@ const UNFINISHED: &str = ".unfinished";
 #[derive(Debug)]
 pub struct FolderDisk {
     folder: PathBuf,
+    /// The latest head that was written ahead, and the draft that holds it.
+    ahead: Mutex<Option<(Vec<u8>, Draft)>>,
+}
+
+/// A file on its way to its place. One that does not get there is removed, so a full disk does not stay full of drafts.
+#[derive(Debug)]
+struct Draft {
+    path: PathBuf,
+    file: File,
+}
+
+impl Draft {
+    fn beside(path: &Path) -> io::Result<Self> {
+        static WRITES: AtomicU64 = AtomicU64::new(0);
+        let mut path = path.as_os_str().to_owned();
+        path.push(format!(".{}{UNFINISHED}", WRITES.fetch_add(1, Ordering::Relaxed)));
+        Ok(Self { file: File::create(&path)?, path: path.into() })
+    }
+
+    fn append(mut self, parts: &[&[u8]]) -> io::Result<Self> {
+        parts.iter().try_for_each(|part| self.file.write_all(part))?;
+        self.file.sync_data().map(|()| self)
+    }
+}
+
+impl Drop for Draft {
+    fn drop(&mut self) {
+        let _ = fs::remove_file(&self.path);
+    }
 }
 
 impl FolderDisk {
@@ -27,7 +57,7 @@ impl FolderDisk {
                 fs::remove_file(path)?;
             }
         }
-        Ok(Self { folder })
+        Ok(Self { folder, ahead: Mutex::default() })
     }
 
     /// A name may hold slashes, but never leads out of the folder.
@@ -51,18 +81,11 @@ fn sync_parent(path: &Path) -> io::Result<()> {
 
 /// Replaces a file with `parts`, one after another. Whenever the power is cut, the file is whole: old or new.
 pub fn write_atomically(path: &Path, parts: &[&[u8]]) -> io::Result<()> {
-    static WRITES: AtomicU64 = AtomicU64::new(0);
-    let mut draft = path.as_os_str().to_owned();
-    draft.push(format!(".{}{UNFINISHED}", WRITES.fetch_add(1, Ordering::Relaxed)));
-    let written = File::create(&draft).and_then(|mut file| {
-        parts.iter().try_for_each(|part| file.write_all(part))?;
-        file.sync_data()?;
-        fs::rename(&draft, path)
-    });
-    if written.is_err() {
-        // A full disk should not stay full of drafts. The error that matters is the first.
-        let _ = fs::remove_file(&draft);
-    }
+    finish(Draft::beside(path), path, parts)
+}
+
+fn finish(draft: io::Result<Draft>, path: &Path, parts: &[&[u8]]) -> io::Result<()> {
+    let written = draft.and_then(|draft| fs::rename(&draft.append(parts)?.path, path));
     written.and_then(|()| sync_parent(path)).map_err(|error| {
         let is_full = matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
         let advice = if is_full { ". Make room on that disk, and start again" } else { "" };
@@ -72,7 +95,19 @@ pub fn write_atomically(path: &Path, parts: &[&[u8]]) -> io::Result<()> {
 
 impl Disk for FolderDisk {
     fn write(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        write_atomically(&self.path(name)?, &[bytes, checksum(name, bytes).as_bytes()])
+        let (path, sum) = (self.path(name)?, checksum(name, bytes));
+        let ahead = self.ahead.lock().take_if(|(head, _)| bytes.starts_with(head));
+        match ahead {
+            Some((head, draft)) => finish(Ok(draft), &path, &[&bytes[head.len()..], sum.as_bytes()]),
+            None => write_atomically(&path, &[bytes, sum.as_bytes()]),
+        }
+    }
+
+    fn write_ahead(&self, head: Vec<u8>) -> io::Result<()> {
+        let draft = Draft::beside(&self.folder.join("ahead"))?.append(&[&head])?;
+        let unused = self.ahead.lock().replace((head, draft));
+        drop(unused);
+        Ok(())
     }
 
     fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
@@ -125,6 +160,18 @@ mod tests {
         disk.remove("tape/2").unwrap();
         assert_eq!(disk.read("tape/2").unwrap(), None);
         assert!(disk.write("../outside", b"").is_err());
+    }
+
+    #[test]
+    fn a_head_written_ahead_goes_only_into_a_file_that_starts_with_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let (disk, files) = (FolderDisk::open(folder.path()).unwrap(), || fs::read_dir(folder.path()).unwrap().count());
+        ["unused", "head"].into_iter().for_each(|head| disk.write_ahead(head.into()).unwrap());
+        assert_eq!((disk.list("").unwrap().len(), files()), (0, 1));
+        for (name, bytes, count) in [("a", "heat", 2), ("b", "head, tail", 2), ("c", "head again", 3)] {
+            disk.write(name, bytes.as_bytes()).unwrap();
+            assert_eq!((disk.read(name).unwrap().unwrap(), files()), (bytes.into(), count));
+        }
     }
 
     #[test]

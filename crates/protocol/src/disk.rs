@@ -9,6 +9,11 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 pub trait Disk: Send + Sync + 'static {
     /// Replaces a file. Once this returns it survives a power cut, and a cut before that leaves the old file.
     fn write(&self, name: &str, bytes: &[u8]) -> io::Result<()>;
+    /// Says that a file which starts with these bytes will soon be written, so that a slow disk can get on with it. It
+    /// changes nothing that can be read.
+    fn write_ahead(&self, _head: Vec<u8>) -> io::Result<()> {
+        Ok(())
+    }
     /// A file's contents, or `None` if it is absent or fails its checksum.
     fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>>;
     /// Removes a file, if it is there.

@@ -102,6 +102,10 @@ impl<'a> Evaluation<'a> {
         self.words.rounds.push(words);
     }
 
+    pub fn words(&self) -> &RunWords {
+        &self.words
+    }
+
     pub fn finish(self) -> RunWords {
         self.words
     }

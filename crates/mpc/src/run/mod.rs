@@ -79,6 +79,17 @@ impl Inputs<'_> {
 /// A vouched crew's words are right. A whole crew's are those that all its members confirmed, and only the slot proof
 /// shows whether they are right.
 pub async fn run(link: &mut Link, circuit: &Circuit, tape: Tape, inputs: Inputs<'_>) -> Result<Run, Fault> {
+    run_watched(link, circuit, tape, inputs, |_| {}).await
+}
+
+/// The same as [`run`], and shows `watch` the words so far after each round.
+pub async fn run_watched(
+    link: &mut Link,
+    circuit: &Circuit,
+    tape: Tape,
+    inputs: Inputs<'_>,
+    mut watch: impl FnMut(&RunWords),
+) -> Result<Run, Fault> {
     if !inputs.fit(circuit) {
         return Err(Fault::Unfit("the inputs are for another circuit"));
     }
@@ -94,6 +105,7 @@ pub async fn run(link: &mut Link, circuit: &Circuit, tape: Tape, inputs: Inputs<
         }
         digests.push(opening.digest);
         evaluation.take_opened(opening.words);
+        watch(evaluation.words());
     }
     Ok(Run { words: evaluation.finish(), digests, tape })
 }

@@ -61,6 +61,12 @@ impl RunWords {
         self.all(|role| role == Role::State)
     }
 
+    /// In a run that is under way, the state's first gates, as far as they have all been opened.
+    pub fn state_so_far(&self) -> impl Iterator<Item = &[Word]> {
+        let gates = self.places.iter().flatten().filter(|place| place.role == Role::State);
+        gates.take_while(|place| place.round < self.rounds.len()).map(|place| self.at(place))
+    }
+
     /// The words of the outcome gates, in order.
     pub fn outcomes(&self) -> Words {
         self.all(|role| matches!(role, Role::Outcome { .. }))

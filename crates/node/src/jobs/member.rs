@@ -4,7 +4,7 @@ use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use qm_market::Slot;
-use qm_mpc::{Demand, Fault, Header, JobId, Message, Owed, Part, Session};
+use qm_mpc::{Demand, Fault, Header, JobId, Message, Owed, Part, RunWords, Session};
 use qm_primitives::{Digest, NodeId, NodeSet, Signed, Time};
 use qm_protocol::{Action, Core, Event, Evidence, Job, Peer};
 
@@ -34,6 +34,8 @@ pub(crate) enum Progress {
     WantsPermit(Digest, Option<Vec<Part>>),
     /// The session has long been waiting for these members.
     Stalled(NodeSet),
+    /// A run has opened most of its new state.
+    Midway(RunWords),
     Ended(Result<Made, Fault>),
     /// What the crew signed in a job that has failed.
     Record(Vec<Part>),
@@ -49,6 +51,7 @@ pub(crate) struct Member {
     session: Session<Made>,
     /// What the provers find. The session has what the engine finds.
     accusations: Receiver<qm_proof::Evidence>,
+    midway: Receiver<RunWords>,
     asked_permit: Option<Digest>,
     look_every: Duration,
     look_at: Time,
@@ -58,13 +61,20 @@ pub(crate) struct Member {
 
 impl Member {
     /// It reports a stall once it has waited for `stall` in one round.
-    pub fn new(job: &Job, session: Session<Made>, accusations: Receiver<qm_proof::Evidence>, stall: Duration) -> Self {
+    pub fn new(
+        job: &Job,
+        session: Session<Made>,
+        accusations: Receiver<qm_proof::Evidence>,
+        midway: Receiver<RunWords>,
+        stall: Duration,
+    ) -> Self {
         let (job, slot, look_every) = (job.id, job.slot, stall / LOOKS_PER_STALL);
         Self {
             job,
             slot,
             session,
             accusations,
+            midway,
             asked_permit: None,
             look_every,
             look_at: Time::default(),
@@ -122,7 +132,8 @@ impl Core for Member {
         for (peers, message) in by_message(self.session.poll(now)) {
             out.push(Action::Send(peers, qm_protocol::Message::Work(self.slot, message)));
         }
-        let news = [reply, stall, self.new_permit(), self.session.take_result().map(Progress::Ended)];
+        let midway = self.midway.try_recv().ok().map(Progress::Midway);
+        let news = [reply, stall, midway, self.new_permit(), self.session.take_result().map(Progress::Ended)];
         let job = self.job;
         let news = self.take_evidence().map(Progress::Evidence).chain(news.into_iter().flatten());
         out.extend(news.map(|progress| Action::Report(Inner::Progress(job, Box::new(progress)).into())));

@@ -184,7 +184,7 @@ fn member(
         inquiry,
         ..Setup::new(committee, cx.seat, key, job.id, job.crew)
     };
-    let (accusations, accused) = mpsc::channel();
-    let bench = Bench { venue: cx.own.venue.clone(), keys, job: job.clone(), accusations };
-    Some(Member::new(job, Session::new(setup, |link| bench.play(link, plan)), accused, stall))
+    let ((accusations, accused), (midway, passed)) = (mpsc::channel(), mpsc::channel());
+    let bench = Bench { venue: cx.own.venue.clone(), keys, job: job.clone(), accusations, midway };
+    Some(Member::new(job, Session::new(setup, |link| bench.play(link, plan)), accused, passed, stall))
 }

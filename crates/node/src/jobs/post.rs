@@ -115,6 +115,7 @@ impl Post {
                 self.has_ended = true;
                 self.on_end(cx, store, result);
             }
+            Progress::Midway(words) => store.begin_state(cx, words),
             Progress::Record(record) => self.record = Some(record),
             Progress::Evidence(evidence) => cx.accuse(self.job.epoch, evidence),
             Progress::Demand(_) | Progress::Answer(..) => {}

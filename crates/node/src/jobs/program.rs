@@ -87,6 +87,8 @@ pub(super) struct Bench {
     pub keys: NodeKeys,
     pub job: Job,
     pub accusations: Sender<Evidence>,
+    /// Takes a run's words once, when they hold most of its state.
+    pub midway: Sender<RunWords>,
 }
 
 impl Bench {
@@ -145,7 +147,12 @@ impl Bench {
         };
         let (state, state_masks, rerun) = (&*state, &**state_masks, rerun.as_deref());
         let inputs = Inputs { state, state_masks, packets: &packets, pads: &pads, public: &public, rerun };
-        let run = qm_mpc::run(link, self.venue.circuit(), tape, inputs).await?;
+        let mut midway = rerun.is_none().then_some(&self.midway);
+        let watch = |words: &RunWords| {
+            let is_midway = |_: &mut _| 2 * words.state_so_far().map(<[_]>::len).sum::<usize>() > state.len();
+            midway.take_if(is_midway).into_iter().for_each(|midway| drop(midway.send(words.clone())));
+        };
+        let run = qm_mpc::run_watched(link, self.venue.circuit(), tape, inputs, watch).await?;
 
         let (state, outcomes) = (run.words.state(), run.words.outcomes());
         let (state_digest, outcomes_root) = rayon::join(|| hash_words(&state), || outcome_pages(&outcomes).root());

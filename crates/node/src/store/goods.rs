@@ -123,6 +123,13 @@ impl Goods {
     }
 }
 
+/// How the encoding of a run's state will start.
+pub(super) fn state_head(venue: &Venue, words: &RunWords) -> Vec<u8> {
+    let mut head = encode(&Words::from(Vec::from_iter(words.state_so_far()).concat()));
+    head[..size_of::<u32>()].copy_from_slice(&encode(&(venue.matching.state_len() as u32)));
+    head
+}
+
 fn rounds_digest(rounds: &[Digest]) -> Digest {
     Digest::of("quillmark run words", rounds)
 }

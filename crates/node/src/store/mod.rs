@@ -13,7 +13,7 @@ use std::io;
 use std::sync::Arc;
 
 pub(crate) use goods::{Goods, Kind, Label};
-use qm_mpc::{JobId, Part};
+use qm_mpc::{JobId, Part, RunWords};
 use qm_primitives::{Digest, NodeId};
 use qm_protocol::{Disk, Urgency};
 use search::Search;
@@ -85,6 +85,12 @@ impl Store {
         }
         self.wanted.insert(digest);
         self.in_memory.insert(digest, (label, goods));
+    }
+
+    /// Starts to write the state that a run is making, so that its vote waits only for the rest.
+    pub fn begin_state(&self, cx: &mut Context, words: RunWords) {
+        let own = cx.own.clone();
+        cx.disk_chore(Urgency::Now, move || own.disk.write_ahead(goods::state_head(&own.venue, &words)));
     }
 
     /// Whether the goods would survive a power cut.
