@@ -14,6 +14,8 @@ from pathlib import Path
 
 BPS_PER_100_LOTS, MOST_BPS = 0.25, 20
 
+if len(sys.argv) != 4 or not Path(sys.argv[1], "address").exists():
+    sys.exit(f"{__doc__}\nThe folder must be that of a running daemon.")
 folder, symbol, target = Path(sys.argv[1]), sys.argv[2], int(sys.argv[3])
 address, token = ((folder / name).read_text().strip() for name in ("address", "token"))
 direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))

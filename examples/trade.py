@@ -12,6 +12,8 @@ import uuid
 from decimal import Decimal
 from pathlib import Path
 
+if len(sys.argv) != 4 or not Path(sys.argv[1], "address").exists():
+    sys.exit(f"{__doc__}\nThe folder must be that of a running daemon.")
 folder, symbol, size = Path(sys.argv[1]), sys.argv[2], int(sys.argv[3])
 direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))  # no proxy may see an order
 
@@ -35,12 +37,13 @@ def call(path, body=None):
 
 
 bands = [band for asset in call("quotes")["assets"] if asset["symbol"] == symbol for band in asset["bands"]]
-ask = next((band["ask"] for band in bands if size <= band["up_to"]), None) or sys.exit("nobody quotes that")
+ask = next((band["ask"] for band in bands if size <= band["up_to"]), None) or sys.exit("nobody quotes that: see `quillmark quotes`")
 limit = (Decimal(ask) * Decimal("1.005")).quantize(Decimal(ask))
 
 order = {"id": str(uuid.uuid4()), "side": "buy", "size": size, "symbol": symbol, "limit": str(limit), "retry_slots": 30}
 order = call("orders", order)
 while not order["done"]:
     order = call(f"orders/{order['id']}?after={order['revision']}")  # waits for the next change
-    print(f"slot {order['slot']}: {order['state']}", order["price"] or order["reason"] or "", order["proof"] or "")
+    outcome = {"filled": order["price"], "unfilled": order["reason"]}.get(order["state"], "")
+    print(f"slot {order['slot']}: {order['state']}", outcome, order["proof"] or "")
 sys.exit(order["state"] != "filled")

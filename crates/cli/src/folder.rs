@@ -61,6 +61,7 @@ impl Folder {
     /// Reads `config.toml`.
     pub fn config(&self) -> Result<Config> {
         let path = self.0.join("config.toml");
+        ensure!(self.0.is_dir(), "there is no folder {}: `quillmark keygen` makes one", self.0.display());
         toml::from_str(&read_text(&path)?).with_context(|| format!("{} is wrong", path.display()))
     }
 

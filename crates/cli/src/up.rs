@@ -108,8 +108,10 @@ impl Up {
         println!(
             "Their folders are `trader` and `maker`. `spare-trader` and `spare-maker` are funded, and yours to run."
         );
-        println!("\nIn another terminal:\n  export QUILLMARK_DAEMON={folder}/trader");
-        println!("  {program} order buy 250 ACME --limit 101.25\n\nCtrl-C stops all of it.");
+        println!(
+            "\nIn another terminal:\n  export QUILLMARK_DAEMON={folder}/trader QUILLMARK_GENESIS={folder}/genesis.json"
+        );
+        println!("  {program} order buy 250 ACME --limit 101.25\n  {program} status\n\nCtrl-C stops all of it.");
 
         let mut status = StatusLine::default();
         loop {

@@ -133,6 +133,9 @@ fn a_script_gets_its_errors_in_json(trader: &Home) {
         ("quotes ACNE", 1, "unknown_symbol", "use one of ACME"),
         ("order buy 1 ACME --limit 1.001", 1, "bad_price", "at most 2"),
         ("order buy 1.5 ACME --limit 1", 2, "usage", "whole number"),
+        ("order buy 1 ACME --limit -1", 1, "bad_price", "plain decimal"),
+        ("stop-trying a/b", 1, "malformed", "letters, digits"),
+        ("rule show", 1, "failed", "name a maker's folder"),
         ("balances --daemon nowhere", 1, "failed", "no daemon has run"),
         ("status --genesis nothing", 1, "failed", "cannot read"),
     ] {

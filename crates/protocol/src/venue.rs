@@ -30,7 +30,7 @@ pub struct Venue {
 pub enum GenesisError {
     #[error(transparent)]
     Shape(#[from] ShapeError),
-    #[error("it is not a genesis file: {0}")]
+    #[error("it is not a genesis file, which `quillmark genesis` makes from a description")]
     Json(#[from] serde_json::Error),
     #[error("limits: {0}")]
     Limits(#[from] LimitsError),

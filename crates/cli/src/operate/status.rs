@@ -3,7 +3,7 @@
 use std::fmt;
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use qm_gateway::Listing;
 use qm_ledger::Ledger;
 use qm_primitives::{FULL_CREW, NodeId, NodeSet, Time};
@@ -88,7 +88,8 @@ struct Alarm {
 
 impl ShowStatus {
     pub async fn run(self) -> Result<()> {
-        let reader = Reader::connect_even_if_stalled(&read_venue(&self.genesis)?).await?;
+        let venue = read_venue(&self.genesis).context("name the venue with --genesis or QUILLMARK_GENESIS")?;
+        let reader = Reader::connect_even_if_stalled(&venue).await?;
         let status = Status::of(&reader.ledger, reader.is_stalled);
         let text = if self.json { serde_json::to_string_pretty(&status)? + "\n" } else { status.to_string() };
         crate::output::print(&text)?;

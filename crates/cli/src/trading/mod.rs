@@ -11,9 +11,9 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use qm_gateway::{Code, Fill, Quotes, Status, Ticket};
+use qm_gateway::{Code, Fill, OrderRequest, Quotes, Ticket};
 
-use self::remote::{Remote, Target};
+use self::remote::Target;
 
 #[derive(clap::Subcommand)]
 pub enum Trading {
@@ -71,7 +71,8 @@ impl Trading {
         match self {
             Self::Order(order) => order.run(),
             Self::StopTrying { id, target } => {
-                let ticket: Ticket = target.connect()?.post(&format!("/v1/orders/{id}/stop"), &())?;
+                OrderRequest::check_id(&id)?;
+                let ticket: Ticket = target.trader()?.post(&format!("/v1/orders/{id}/stop"), &())?;
                 target.print(&ticket, |it| show::orders(std::slice::from_ref(it)))
             }
             Self::Rule(rule) => rule.run(),
@@ -100,13 +101,7 @@ impl Trading {
                 written.with_context(|| format!("cannot make {}: name a new file", file.display()))?;
                 target.print(&file, |file| format!("Whoever has {} can read this account's history.\n", file.display()))
             }
-            Self::Page(target) => target.print(&target.connect()?.page(), |page| format!("{page}\n")),
+            Self::Page(target) => target.print(&target.trader()?.page(), |page| format!("{page}\n")),
         }
-    }
-}
-
-impl Remote {
-    fn is_maker(&self) -> Result<bool> {
-        Ok(self.get::<Status>("/v1/status")?.account.starts_with("maker"))
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, bail};
 use qm_gateway::{Code, OrderRequest, OrderState, Problem, Proof, Ticket};
 use qm_market::Side;
 use qm_primitives::SMALL_CREW;
@@ -14,6 +14,7 @@ use crate::status_line::meanwhile;
 const NOT_FILLED: i32 = 3;
 
 #[derive(clap::Args)]
+#[command(allow_negative_numbers = true)]
 pub struct Order {
     #[arg(value_parser = ["buy", "sell"])]
     side: String,
@@ -40,8 +41,7 @@ pub struct Order {
 
 impl Order {
     pub fn run(self) -> Result<()> {
-        let remote = self.target.connect()?;
-        ensure!(!remote.is_maker()?, "that is a maker's daemon: name a trader's folder with --daemon");
+        let remote = self.target.trader()?;
         let id = self.id.unwrap_or_else(|| hex::encode(rand::random::<[u8; 6]>()));
         let side = if self.side == "buy" { Side::Buy } else { Side::Sell };
         let Self { size, symbol, limit, retry_slots, .. } = self;
@@ -79,7 +79,7 @@ impl Order {
 }
 
 fn parse_size(size: &str) -> Result<u32, &'static str> {
-    size.parse().map_err(|_| "give a whole number of lots, such as 250")
+    size.parse().map_err(|_| "give a whole number of lots above zero, such as 250")
 }
 
 /// All that has happened in an order's latest try. A step that passed between two looks is still told.

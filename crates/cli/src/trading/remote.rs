@@ -3,9 +3,9 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use qm_gateway::Problem;
+use anyhow::{Context, Result, ensure};
 use qm_gateway::http::Token;
+use qm_gateway::{Problem, Status};
 use serde::{Serialize, de::DeserializeOwned};
 
 /// Longer than the daemon's longest wait.
@@ -43,12 +43,28 @@ impl Target {
         Ok(Remote { agent: config.build().into(), address: address.trim().to_owned(), token })
     }
 
+    pub fn trader(&self) -> Result<Remote> {
+        let remote = self.connect()?;
+        ensure!(!remote.is_maker()?, "that is a maker's daemon: name a trader's folder with --daemon");
+        Ok(remote)
+    }
+
+    pub fn maker(&self) -> Result<Remote> {
+        let remote = self.connect()?;
+        ensure!(remote.is_maker()?, "that is a trader's daemon: name a maker's folder with --daemon");
+        Ok(remote)
+    }
+
     pub fn print<T: Serialize>(&self, value: &T, in_words: impl FnOnce(&T) -> String) -> Result<()> {
         Ok(crate::output::print(&if self.json { serde_json::to_string(value)? + "\n" } else { in_words(value) })?)
     }
 }
 
 impl Remote {
+    pub fn is_maker(&self) -> Result<bool> {
+        Ok(self.get::<Status>("/v1/status")?.account.starts_with("maker"))
+    }
+
     pub fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
         Ok(serde_json::from_str(&self.text(path, None)?)?)
     }

@@ -63,9 +63,9 @@ impl Rule {
             Self::Send { file, target } => {
                 let rules =
                     RuleSet::from_toml(&read_text(&file)?).with_context(|| format!("{} is wrong", file.display()))?;
-                target.print(&target.connect()?.post("/v1/rules", &rules)?, show::quoting)
+                target.print(&target.maker()?.post("/v1/rules", &rules)?, show::quoting)
             }
-            Self::Show(target) => target.print(&target.connect()?.get("/v1/rules")?, show::quoting),
+            Self::Show(target) => target.print(&target.maker()?.get("/v1/rules")?, show::quoting),
         }
     }
 }
@@ -79,7 +79,7 @@ impl Check {
         let rules = read_rules(&self.file, &listing)?;
 
         // A daemon that is not running only leaves the references and balances unknown.
-        let remote = self.target.connect().ok().filter(|_| self.genesis.is_none());
+        let remote = self.target.maker().ok().filter(|_| self.genesis.is_none());
         let quotes = remote.as_ref().and_then(|remote| remote.get::<Quotes>("/v1/quotes").ok());
         let held = remote.as_ref().and_then(|remote| remote.get::<Holdings>("/v1/balances").ok());
         let references = self.references(&listing, quotes)?;

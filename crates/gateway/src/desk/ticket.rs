@@ -36,12 +36,18 @@ pub struct OrderRequest {
 }
 
 impl OrderRequest {
-    /// The order in the venue's own units, or what to change.
-    pub fn order(&self, listing: &Listing) -> Result<Order, Problem> {
-        let plain = self.id.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.:".contains(&byte));
-        if !plain || self.id.len() > LONGEST_ID || self.id.bytes().all(|byte| byte == b'.') {
+    /// Whether an order could have this id. One that can is safe in a path.
+    pub fn check_id(id: &str) -> Result<(), Problem> {
+        let plain = id.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.:".contains(&byte));
+        if !plain || id.len() > LONGEST_ID || id.bytes().all(|byte| byte == b'.') {
             return Err(Code::Malformed.because(format!("an id must be 1 to {LONGEST_ID} letters, digits and -_.:")));
         }
+        Ok(())
+    }
+
+    /// The order in the venue's own units, or what to change.
+    pub fn order(&self, listing: &Listing) -> Result<Order, Problem> {
+        Self::check_id(&self.id)?;
         if self.retry_slots > MOST_RETRY_SLOTS {
             return Err(Code::Malformed.because(format!("an order may try again for at most {MOST_RETRY_SLOTS} slots")));
         }
