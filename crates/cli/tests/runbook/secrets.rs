@@ -27,7 +27,7 @@ pub fn none_reach_a_log_or_a_metric(site: &Site) {
     let words = Vec::from_iter(OF_THE_ORDERS.into_iter().chain(AMOUNTS));
     assert_eq!(found(&own, &words), words[..6]);
     let keys = keys(site);
-    assert!(keys.len() > 2 * site.names().len());
+    assert!(keys.len() > 4 * (site.names().len() + 7), "the nodes' epoch keys were not found");
     for name in site.names() {
         let [metrics, health] = ["/metrics", "/health"].map(|path| site.monitor(&name, path));
         let log = site.read(&format!("{name}.log"));
@@ -54,7 +54,7 @@ fn series(site: &Site) -> BTreeSet<String> {
     site.names().into_iter().flat_map(of).collect()
 }
 
-/// Each token, and the first half of each lasting key and epoch key, both in hex and as `Debug` lists bytes.
+/// Each token, and each random-looking 16 bytes of a key file, both in hex and as `Debug` lists bytes.
 fn keys(site: &Site) -> Vec<String> {
     let (mut tokens, mut seeds) = (Vec::new(), Vec::new());
     for name in site.names().into_iter().chain(["custodian".into(), "prices".into()]) {
@@ -65,6 +65,7 @@ fn keys(site: &Site) -> Vec<String> {
         let epochs = data.filter(|file| file.file_name().to_string_lossy().starts_with(qm_node::KEYS_PREFIX));
         seeds.extend(epochs.filter_map(|file| fs::read(file.path()).ok()));
     }
-    let forms = |seed: &Vec<u8>| [hex::encode(&seed[..16]), format!("{:?}", &seed[..16]).replace(['[', ']'], "")];
-    seeds.iter().flat_map(forms).chain(tokens).collect()
+    let pieces = seeds.iter().flat_map(|seed| seed.chunks_exact(16)).filter(|it| BTreeSet::from_iter(*it).len() > 8);
+    let forms = |piece: &[u8]| [hex::encode(piece), format!("{piece:?}").replace(['[', ']'], "")];
+    pieces.flat_map(forms).chain(tokens).collect()
 }

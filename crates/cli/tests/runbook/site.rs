@@ -6,6 +6,7 @@ use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -39,10 +40,32 @@ impl Drop for Running {
     }
 }
 
+/// Shows how a log ends, if the test fails before this is dropped.
+struct LogOnFailure(PathBuf);
+
+impl Drop for LogOnFailure {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            let log = fs::read_to_string(&self.0).unwrap_or_default();
+            Vec::from_iter(log.lines().rev().take(10)).iter().rev().for_each(|line| println!("{line}"));
+        }
+    }
+}
+
 /// The servers that the example description names, by role.
 pub fn servers() -> impl Iterator<Item = (&'static str, String)> {
     let counts = [("node", 7), ("relay", 2), ("validator", 4)];
     counts.into_iter().flat_map(|(role, count)| (0..count).map(move |index| (role, format!("{role}{index}"))))
+}
+
+fn is_small_machine() -> bool {
+    std::thread::available_parallelism().unwrap().get() < 8
+}
+
+/// A small machine has room for one running venue, so the tests that start one take turns.
+pub fn take_turn() -> Option<MutexGuard<'static, ()>> {
+    static TURN: Mutex<()> = Mutex::new(());
+    is_small_machine().then(|| TURN.lock().unwrap_or_else(PoisonError::into_inner))
 }
 
 impl Site {
@@ -64,7 +87,7 @@ impl Site {
         ];
         let parties = Vec::from_iter(servers().chain(others.map(|(role, name)| (role, name.to_owned()))));
         parties.iter().for_each(|(role, name)| site.keygen(role, name));
-        let slot_ms = if std::thread::available_parallelism().unwrap().get() >= 8 { 1000 } else { 2000 };
+        let slot_ms = if is_small_machine() { 2000 } else { 1000 };
         let description = DESCRIPTION.replace("slot_ms = 1000", &format!("slot_ms = {slot_ms}"));
         site.write("venue.toml", &description.replace("\nstock_slots = 120", "\nstock_slots = 5"));
         site.ok("genesis venue.toml");
@@ -230,6 +253,7 @@ impl Site {
     }
 
     pub fn until_healthy(&self, name: &str) {
+        let _log = LogOnFailure(self.path(&format!("{name}.log")));
         self.until(&format!("{name} to be healthy"), || self.monitor(name, "/health").ends_with("ok\n"));
     }
 

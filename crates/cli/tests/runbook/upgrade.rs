@@ -9,10 +9,11 @@ use std::time::{Duration, Instant};
 
 use serde_json::Value;
 
-use crate::site::{PATIENCE, PROGRAM, Site, servers};
+use crate::site::{PATIENCE, PROGRAM, Site, servers, take_turn};
 
 #[test]
 fn a_venue_is_upgraded_and_changes_its_keys_and_a_node_under_load_and_loses_no_order_or_bond() {
+    let _turn = take_turn();
     let mut site = Site::founded();
     site.install(&std::env::var_os("QUILLMARK_UPGRADE_FROM").map_or(PROGRAM.into(), PathBuf::from));
     site.open();
