@@ -37,3 +37,8 @@ daemon was not yet in touch with the venue. That is safe, and the text says to t
 ## Floods
 Rejecting what comes over the rate would put a refusal of a live order's repeat into the client's books. Reading more
 slowly loses nothing, so the rest waits in the socket, and a News says so once a second.
+
+## A second reading of the test
+One order's fill is to be lost in flight. The test first made the line deaf once that order was placed, but the fill follows the receipts so closely that it could get through, so the
+cut was moved to just after the order is queued. That loses more, and the test still demands PossDupFlag on the fill, so it cannot pass without a loss. But it had dropped the one check that
+this order is ever reported as placed. The test now checks, for every order that fills, that the engine got just *pending new*, *new* and *filled*, in that order.

@@ -42,7 +42,7 @@ each of two peers were no faster than one on the slow nodes, so the limit is for
 These are within the noise of each other. **We kept the best of them, and that was a mistake.** With nine tenths, once runs follow
 each other with no gap, the pause never ends: tapes took 13 to 25 s, a fault killed all that were under way, and `two-down` and `liars` refused 57 of
 100 and 36 of 60 slots at full size (78267b5). The pause also held up fetches that a run might be waiting for. It is three fifths again, and fetches pass
-(15aa36b). Makings still start after the run. The idle class has a cost too: on a machine that other programs keep busy, tapes starve.
+(15aa36b). Makings still start after the run. The idle class has a cost too: on a machine that other programs keep busy, tapes starve. So it is nice 10 now (`first-use.md`).
 
 **Stripes.** A node took each round's shares from two peers. Now a long round is cut in three, and each pair of peers sends a third
 (`mpc/src/engine/stripes.rs`). Both designs ran alternately, while the machines' hosts were much busier than before:
