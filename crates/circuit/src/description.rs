@@ -42,7 +42,7 @@ pub struct Tensor {
     pub source: Source,
     /// Whether its masks are known when the tape is made.
     pub early: bool,
-    /// The first round by which all that it reads has been opened. A gate may be opened later than that.
+    /// The first round by which all that it waits for has been opened. A gate may be opened later than that.
     pub ready: usize,
     /// The part of the circuit that it belongs to, for counting costs.
     pub stage: &'static str,
@@ -98,7 +98,10 @@ pub struct Gate {
     pub linear: Option<TensorId>,
     /// What its mask is.
     pub role: Role,
-    /// The round that opens it, from 0. Everything that it reads is opened in earlier rounds.
+    /// A relayed wire is not early, and its readers do not wait for it. They are opened as if its words were zero, in
+    /// its own round or later, and then everybody adds what its words would have. That changes no word of a run.
+    pub relayed: bool,
+    /// The round that opens it, from 0. All that it reads is opened in earlier rounds, unless that is relayed.
     pub round: usize,
 }
 

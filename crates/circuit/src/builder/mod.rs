@@ -112,7 +112,8 @@ impl Builder {
                 let factors = gate.products.iter().flat_map(|product| [product.left, product.right]);
                 assert!(factors.clone().all(|id| read(id).tensor.early), "a factor must be early: make it a wire");
                 gate.linear.into_iter().for_each(|id| _ = read(id));
-                (!matches!(gate.role, Role::Outcome { .. }), false, factors.chain(gate.linear).collect())
+                let early = !gate.relayed && !matches!(gate.role, Role::Outcome { .. });
+                (early, false, factors.chain(gate.linear).collect())
             }
         };
         let tensor = Tensor { len, source, early, ready: 0, stage: self.stage.get() };

@@ -87,6 +87,11 @@ impl<'b> Quadratic<'b> {
         if self.products.is_empty() && self.linear.is_early() { self.linear } else { self.gate(Role::Wire) }
     }
 
+    /// Evaluates it as a secret that is only added to later gates, which then need not wait for it.
+    pub fn relay(self) -> Secret<'b> {
+        self.gate_with(Role::Wire, true)
+    }
+
     /// Evaluates it as the next part of the state. It may also be a factor.
     pub fn state(self) -> Secret<'b> {
         self.gate(Role::State)
@@ -104,6 +109,10 @@ impl<'b> Quadratic<'b> {
     }
 
     fn gate(self, role: Role) -> Secret<'b> {
+        self.gate_with(role, false)
+    }
+
+    fn gate_with(self, role: Role, relayed: bool) -> Secret<'b> {
         let (builder, len, (rows, cols)) = (self.builder(), self.linear.size(), self.matrix);
         if len == 0 {
             return builder.constant(self.shape(), 0);
@@ -111,7 +120,7 @@ impl<'b> Quadratic<'b> {
         let products = self.products.iter().filter(|(left, right, _)| !left.is_zero() && !right.is_zero());
         let products = products.map(|(a, b, inner)| Product { left: a.tensor(), right: b.tensor(), inner: *inner });
         let (products, linear) = (products.collect(), (!self.linear.is_zero()).then(|| self.linear.tensor()));
-        let gate = Gate { batch: len / (rows * cols), rows, cols, products, linear, role, round: 0 };
+        let gate = Gate { batch: len / (rows * cols), rows, cols, products, linear, role, relayed, round: 0 };
         Secret::of(builder, builder.push(len, Source::Gate(gate), &[]), self.shape())
     }
 }

@@ -15,6 +15,7 @@ pub(super) fn schedule(entries: &mut [Entry]) -> usize {
     // By tensor, the first round that could not do without it.
     let mut due = vec![rounds; entries.len()];
     for (t, entry) in entries.iter().enumerate().rev() {
+        due[t] = rounds.min(due[t] + usize::from(entry.is_relayed()));
         let own = due[t] - usize::from(entry.is_gate());
         entry.reads.iter().for_each(|read| due[read.0] = due[read.0].min(own));
     }
@@ -26,21 +27,30 @@ pub(super) fn schedule(entries: &mut [Entry]) -> usize {
 
 /// Opens each gate `delay(tensor, ready)` rounds after it is ready.
 fn place(entries: &mut [Entry], delay: impl Fn(usize, usize) -> usize) -> usize {
-    let mut readable = Vec::with_capacity(entries.len());
+    // By tensor, the first round whose shares may read it, and the last that opens a relayed wire in it.
+    let (mut readable, mut relayed_in, mut rounds) = (Vec::new(), Vec::new(), 0);
     for (t, Entry { tensor, reads, .. }) in entries.iter_mut().enumerate() {
         tensor.ready = reads.iter().map(|read| readable[read.0]).max().unwrap_or(0);
-        readable.push(match &mut tensor.source {
+        let earliest = reads.iter().map(|read| relayed_in[read.0]).max().unwrap_or(0);
+        let (from, until) = match &mut tensor.source {
             Source::Gate(gate) => {
-                gate.round = tensor.ready + delay(t, tensor.ready);
-                gate.round + 1
+                gate.round = earliest.max(tensor.ready + delay(t, tensor.ready));
+                rounds = rounds.max(gate.round + 1);
+                if gate.relayed { (0, gate.round) } else { (gate.round + 1, 0) }
             }
-            _ => tensor.ready,
-        });
+            _ => (tensor.ready, earliest),
+        };
+        readable.push(from);
+        relayed_in.push(until);
     }
-    readable.into_iter().max().unwrap_or(0)
+    rounds
 }
 
 impl Entry {
+    fn is_relayed(&self) -> bool {
+        matches!(&self.tensor.source, Source::Gate(gate) if gate.relayed)
+    }
+
     fn is_gate(&self) -> bool {
         matches!(self.tensor.source, Source::Gate(_))
     }

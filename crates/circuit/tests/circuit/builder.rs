@@ -147,3 +147,21 @@ fn a_large_gate_beside_the_longest_chain_is_put_off_until_it_is_needed() {
     let rounds = Vec::from_iter(circuit.gates().map(|(id, gate)| (circuit[id].ready, gate.round)));
     assert_eq!(rounds, [(0, 0), (0, 4), (1, 1), (2, 2), (3, 3), (4, 4), (5, 5)]);
 }
+
+#[test]
+fn the_reader_of_a_relayed_wire_is_ready_without_it_and_shares_its_round() {
+    let builder = Builder::default();
+    let x = builder.input(2, 1).wire();
+    Quadratic::from(x.times(&x).relay() * 2).outcome(0);
+    let circuit = builder.finish(2, 2);
+    let rounds = Vec::from_iter(circuit.gates().map(|(id, gate)| (circuit[id].ready, gate.round)));
+    assert_eq!((rounds, circuit.rounds), (vec![(0, 0), (1, 1), (0, 1)], 2));
+}
+
+#[test]
+#[should_panic(expected = "a factor must be early")]
+fn a_relayed_wire_is_no_factor() {
+    let builder = Builder::default();
+    let x = Quadratic::from(builder.input(2, 2)).relay();
+    x.times(&x).wire();
+}

@@ -29,7 +29,7 @@ pub fn to_traders<'b>(
         + step(Status::Busy, Status::Invalid);
     let by_lane = Secret::stack(1, &[status + picks.maker() * STATUSES.into(), picks.price.value().clone()]);
     let busy = (&lanes.real * step(Status::Cover, Status::Busy)).repeat(1, 1).pad(1, 0, 1);
-    let by_place = (lanes.back_to_places(&lanes.back_to_seats(&by_lane).wire()) + busy).wire();
+    let by_place = (lanes.back_to_places(&lanes.back_to_seats(&by_lane).wire()) + busy).relay();
 
     let by_trader = by_place.map(&[matching.traders(), 2], Input::NewPlaces.rows(0, 2));
     let [lots, cash, high] = [(lots, Input::LotsStatement), (cash, Input::CashStatement), (cash, Input::HighStatement)]

@@ -145,7 +145,7 @@ fn a_gate_needs_nothing_that_is_opened_in_its_own_round_or_later() {
             (gates().flat_map(|(_, gate)| reads(gate)).collect(), [].into());
         while let Some(id) = pending.pop() {
             match &circuit[id].source {
-                Source::Gate(gate) => assert!(gate.round < round),
+                Source::Gate(gate) => assert!(gate.round < round + usize::from(gate.relayed)),
                 Source::Sum(sum) if seen.insert(id) => {
                     assert!(sum.affine(circuit[id].len, &so_far, |term| &run.values[term.0]) == run.values[id.0]);
                     pending.extend(sum.terms.iter().map(|(term, _)| *term));

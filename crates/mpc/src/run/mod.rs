@@ -19,6 +19,7 @@
 
 mod evaluate;
 mod plan;
+mod relay;
 mod words;
 
 use evaluate::Evaluation;
@@ -99,12 +100,12 @@ pub async fn run_watched(
     for round in 0..circuit.rounds {
         link.offer(evaluation.shares(round)).await?;
         evaluation.work_ahead(round, link).await;
-        let opening = link.opening().await?;
-        if inputs.rerun.is_some_and(|digests| digests[round] != opening.digest) {
+        let (words, digest) = relay::complete(circuit, &evaluation, round, link.opening().await?);
+        if inputs.rerun.is_some_and(|digests| digests[round] != digest) {
             return Err(link.spoilt());
         }
-        digests.push(opening.digest);
-        evaluation.take_opened(opening.words);
+        digests.push(digest);
+        evaluation.take_opened(words);
         watch(evaluation.words());
     }
     Ok(Run { words: evaluation.finish(), digests, tape })

@@ -7,7 +7,7 @@ use qm_circuit::{Circuit, Source, Tensor, TensorId};
 pub(super) enum Work {
     /// They are its words minus its masks.
     Unmask,
-    /// Its words are zero, so they are minus its masks.
+    /// Its words are zero, or are relayed, so they are minus its masks.
     Negate,
     /// They are a sum of other values.
     Sum,
@@ -73,6 +73,7 @@ fn works(circuit: &Circuit) -> Vec<Work> {
     let mut works = Vec::new();
     for tensor in &circuit.tensors {
         works.push(match &tensor.source {
+            Source::Gate(gate) if gate.relayed => Work::Negate,
             Source::Input | Source::Carry | Source::Gate(_) => Work::Unmask,
             Source::Bits | Source::Words | Source::Units | Source::Inverses(_) | Source::Monomials(..) => Work::Negate,
             Source::Sum(sum) => {

@@ -77,6 +77,11 @@ impl RunWords {
         self.all(|role| role == Role::Open)
     }
 
+    /// Where a gate is among the words of a round, if that round opens it.
+    pub(super) fn range_in(&self, round: usize, gate: TensorId) -> Option<Range<usize>> {
+        self.places[gate.0].as_ref().filter(|place| place.round == round).map(|place| place.range.clone())
+    }
+
     fn at(&self, place: &Place) -> &[Word] {
         self.rounds.get(place.round).map_or(&[], |round| &round[place.range.clone()])
     }
