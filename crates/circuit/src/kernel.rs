@@ -4,6 +4,9 @@ use p3_field::{Field, PackedValue, PrimeCharacteristicRing, PrimeField32};
 use qm_primitives::{MODULUS, Word};
 
 type Packed = <Word as Field>::Packing;
+/// Where each product waits for the one before, a few vectors are taken side by side.
+type Vectors = [Packed; VECTORS];
+const VECTORS: usize = 4;
 
 /// Below this many terms, handing work to another thread costs more than it saves.
 const PARALLEL_TERMS: usize = 1 << 18;
@@ -89,17 +92,11 @@ pub fn add_scaled(coefficient: Word, x: &[Word], out: &mut [Word]) {
 
 /// `out[i] += polynomial(points[i]) * x[i]`, with the lowest power first.
 pub fn add_evaluated(polynomial: &[Word], points: &[Word], x: &[Word], out: &mut [Word]) {
-    // Horner's rule waits for each product, so this many vectors are taken side by side.
-    const VECTORS: usize = 4;
     let (len, Some((&top, lower))) = (VECTORS * Packed::WIDTH, polynomial.split_last()) else { return };
-    let mut padded = [Packed::ZERO; VECTORS];
     for (points, (x, out)) in points.chunks(len).zip(x.chunks(len).zip(out.chunks_mut(len))) {
-        padded.iter_mut().zip(points.chunks(Packed::WIDTH)).for_each(|(vector, points)| {
-            vector.as_slice_mut()[..points.len()].copy_from_slice(points);
-        });
-        let mut values = [Packed::from(top); VECTORS];
+        let (points, mut values) = (load(points), [Packed::from(top); VECTORS]);
         for &coefficient in lower.iter().rev() {
-            values.iter_mut().zip(padded).for_each(|(value, point)| *value = *value * point + coefficient);
+            values.iter_mut().zip(points).for_each(|(value, point)| *value = *value * point + coefficient);
         }
         add_entrywise(&Packed::unpack_slice(&values)[..x.len()], x, out);
     }
@@ -113,19 +110,31 @@ pub fn dot(left: &[Word], right: &[Word]) -> Word {
 
 /// `x[i]^((p - 1) / 2)`: one for a square, minus one for a non-square, and zero for zero.
 pub fn quadratic_characters(x: &[Word]) -> Vec<Word> {
-    fn character<T: PrimeCharacteristicRing + Copy>(x: T) -> T {
+    let mut out = x.to_vec();
+    for words in out.chunks_mut(VECTORS * Packed::WIDTH) {
         // The exponent is thirty ones, and `ones_n` is `x` to the power of n ones.
-        let extend = |high: T, count: usize, low: T| high.exp_power_of_2(count) * low;
+        let times = |a: Vectors, b: Vectors| std::array::from_fn(|i| a[i] * b[i]);
+        let extend = |high, count: usize, low| times((0..count).fold(high, |x, _| times(x, x)), low);
+        let x = load(words);
         let ones_3 = extend(extend(x, 1, x), 1, x);
         let ones_6 = extend(ones_3, 3, ones_3);
         let ones_15 = extend(extend(ones_6, 6, ones_6), 3, ones_3);
-        extend(ones_15, 15, ones_15)
+        words.copy_from_slice(&Packed::unpack_slice(&extend(ones_15, 15, ones_15))[..words.len()]);
     }
-    let mut out = x.to_vec();
-    let (packed, rest) = Packed::pack_slice_with_suffix_mut(&mut out);
-    packed.iter_mut().for_each(|x| *x = character(*x));
-    rest.iter_mut().for_each(|x| *x = character(*x));
     out
+}
+
+/// Zeros follow the words, if they are too few.
+#[inline(always)]
+fn load(words: &[Word]) -> Vectors {
+    let mut vectors = [Packed::ZERO; VECTORS];
+    if words.len() == VECTORS * Packed::WIDTH {
+        return std::array::from_fn(|i| Packed::pack_slice(words)[i]);
+    }
+    for (vector, words) in vectors.iter_mut().zip(words.chunks(Packed::WIDTH)) {
+        vector.as_slice_mut()[..words.len()].copy_from_slice(words);
+    }
+    vectors
 }
 
 #[inline(always)]

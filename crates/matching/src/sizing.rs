@@ -18,7 +18,7 @@ const ROUND_WORDS: f64 = 30_000.0;
 /// The cost of comparing a limit with one pivot.
 const PIVOT_WORDS: f64 = 58.0;
 /// The rounds from a lane's book to its reach. With few steps, the funds are slower than the search.
-const ROUNDS_BY_STEPS: [f64; 3] = [9.0, 9.0, 12.0];
+const ROUNDS_BY_STEPS: [f64; 3] = [10.0, 10.0, 12.0];
 
 impl Shape {
     /// The cheapest shape in which under 0.5% of orders are `busy` when `peak` traders send one in the same slot.
