@@ -40,7 +40,8 @@ against 0.7 to 6.7 s. But proofs starved. At full size, nice 10 was within the n
 ## The runbook, run as written
 - **Upgrade.** `runbook/upgrade.rs` rolled seven nodes, two relays, four validators, the price source and three daemons from one build to the next, which differed in the
   engine and the node, and then rotated the keys and replaced a node. Two traders sent 117 orders meanwhile. 115 filled and were proved, and 2 were in a slot that was refused. No bond was
-  touched, and every balance was right. With the machine overloaded, a build upgraded to itself refused 102 slots of 264, and still lost no order or bond.
+  touched, and every balance was right. With the machine overloaded, a build upgraded to itself refused 102 slots of 264, and in another run 174 of 446, and still lost no order or bond.
+- **A release that changes the ledger** stopped the first node that it was put on, with "check the version", so the test does not get past that node.
 - **systemd** would not start here, as it was not the machine's first process. The units' own command lines ran, as their own user and in their own folders.
 - **What the runbook lacked:** that the price unit's file must exist first, that the units expect folders named for the role, and a Prometheus configuration with the job name that the rules need.
 - **A slow stream could not be told why it was closed**, since the reason had to go through the very socket that was full. It now waits there for a minute. What the

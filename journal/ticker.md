@@ -22,5 +22,5 @@ have come to 4,995 bytes, with no room for the next field in a header. It is **4
 
 It goes out a quarter slot before the close, with the fingerprints, and so is not in a trader's wait. There is nothing to switch on.
 
-**The price.** The minimum over makers is now taken by the ledger, and so by every validator, node, relay and auditor, and no longer by the trader. A trader
+**The price.** The minimum over makers is now taken by the ledger, and so by every validator, node, relay and auditor, and no longer by the trader. For 3,840 rules that takes 0.3 ms (best of 200), and it is in the block that gives the verdict. A trader
 picks its asset, side and band locally, and sees no depth behind the best price. Whoever wants the rules can follow the ledger. Makers still get them, to price their fills.

@@ -50,7 +50,7 @@ impl Reader {
         let addresses = Vec::from_iter(venue.genesis.validators.iter().map(|it| it.address.as_str())).join(", ");
         ensure!(
             reader.ledger.height() > 0,
-            "no validator sent a block. Check that {} of {addresses} are running with this genesis file, and can be reached",
+            "no validator sent a block. Check that {} of {addresses} are running this release and genesis file, and can be reached",
             venue.quorum()
         );
         Ok(reader)
