@@ -1,5 +1,7 @@
 # The circuit's rounds and words
 
+This is the circuit as it was first built. [A cheaper circuit](a-cheaper-circuit.md) has what came after.
+
 A round costs about as much as 47,000 opened words (2.5 ms, against 53 ns a word). Those two prices come from the
 measurements behind the protocol's design, so the times here are estimates. The counts are measured, with
 `examples/costs.rs` in `matching`, for 40,000 traders, 120 makers, 32 assets and a peak of 500.

@@ -31,3 +31,6 @@ it on with each result, in 0.4 ms. Reading a balance out of a state takes a shor
 **Not built.** This stage needs no packet. If the deal and the transfers were fixed one slot early, and an attempt could
 start before its seal, it would leave the wait altogether: 39% of the words. That changes when the lottery is drawn, so
 it is a change to the market's rules as well as to the ledger.
+
+Since then the table has stopped waiting for the transfers, and travels while the orders are being read: see
+[a cheaper circuit](a-cheaper-circuit.md).

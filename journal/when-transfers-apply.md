@@ -14,9 +14,9 @@ So liveness and the funds check see the balance after the slot's transfers. A ma
 quotes in that very slot, and a deposit can be traded on at once.
 
 Transfers are checked side by side. Two on one balance would have to be checked one after the other, so a slot takes at
-most one for each balance, and the ledger holds the others back. 32 transfers cost 2,976 words.
+most one for each balance, and the ledger holds the others back. 32 transfers cost 1,280 words.
 
 The verdicts are the outcome of a party whose keys are public. So they come out with the nonces, after the result is final.
 
 The price is paid by small venues, where lanes are found quickly and everything waits for the transfers: the smallest
-market still takes 32 rounds.
+market still takes 35 rounds.

@@ -1,6 +1,6 @@
 //! One slot, as a circuit. Each stage is a file, which also writes the public inputs that the stage reads.
 //!
-//! Every gate goes in the earliest round that it can, so stages that do not need each other run side by side.
+//! Stages that do not need each other run side by side.
 
 mod accounts;
 mod cash;
