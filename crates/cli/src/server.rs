@@ -96,6 +96,7 @@ impl Server {
             if let qm_relay::Note::Status(status) = shell.report().await? {
                 let readings = [
                     ("accounts", "Accounts that the guests carry", status.accounts as u64),
+                    ("archive_bytes", "What is kept for clients that were away", status.archive_bytes as u64),
                     ("nodes_linked", "Links up to nodes", status.nodes as u64),
                 ];
                 let cut_off = (status.nodes < SMALL_CREW).then_some("this relay reaches fewer than three nodes");

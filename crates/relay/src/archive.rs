@@ -59,6 +59,16 @@ impl Archive {
         (slot >= self.kept_from).then(|| self.records.entry(slot).or_default())
     }
 
+    /// The size of the pages that it keeps. A slot has three sets, and more if its nodes disagreed or it ran twice.
+    pub fn bytes(&self) -> usize {
+        let items = self.records.values().flat_map(|record| record.settlement.items.iter().chain(&record.proof.items));
+        let bytes = |item: &Item| match item {
+            Item::Tree(_, pages) | Item::Table(pages, _) => pages.bytes().len(),
+            Item::Common(_) => 0,
+        };
+        items.map(bytes).sum()
+    }
+
     pub fn forget_before(&mut self, slot: Slot) {
         self.kept_from = self.kept_from.max(slot);
         self.records = self.records.split_off(&self.kept_from);

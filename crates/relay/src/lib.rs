@@ -59,4 +59,6 @@ pub struct Status {
     pub accounts: usize,
     /// How many nodes it has links to.
     pub nodes: usize,
+    /// The size of the tables, outcomes and fingerprints that it keeps for clients that were away.
+    pub archive_bytes: usize,
 }

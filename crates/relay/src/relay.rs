@@ -164,6 +164,7 @@ impl Relay {
             links,
             accounts,
             nodes: self.linked.len(),
+            archive_bytes: self.archive.bytes(),
         })));
     }
 }

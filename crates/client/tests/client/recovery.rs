@@ -239,6 +239,21 @@ fn a_trader_that_was_away_for_longer_than_relays_keep_slots_is_told_which_it_los
 }
 
 #[test]
+fn a_relay_keeps_no_more_as_slots_go_by_or_when_a_trader_vanishes() {
+    let mut rig = Rig::new();
+    rig.start_relay(0, qm_relay::Config { retention_slots: 4 });
+    let alice = rig.alice(Config::default(), None);
+    let most_until = |rig: &mut Rig, slot| {
+        rig.run_to(slot, 0);
+        rig.gauges.drain(..).map(|status| status.archive_bytes).max().unwrap()
+    };
+    let (filling, full) = (most_until(&mut rig, 2), most_until(&mut rig, 8));
+    rig.world.pause(alice);
+    assert!(filling < full);
+    assert_eq!(most_until(&mut rig, 20), full);
+}
+
+#[test]
 fn relays_that_start_from_a_snapshot_serve_a_new_client() {
     let mut rig = Rig::new();
     rig.run_to(33, 200);

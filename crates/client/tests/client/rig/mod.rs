@@ -47,6 +47,8 @@ pub struct Rig {
     pub reports: BTreeMap<MachineId, Vec<Report>>,
     /// What each bare guest has been sent, and `None` where it was cut off.
     pub heard: BTreeMap<MachineId, Vec<Option<Message>>>,
+    /// What relay 0 has said of itself, once in each slot.
+    pub gauges: Vec<qm_relay::Status>,
     backstage: Arc<Mutex<Backstage>>,
     links: Vec<SigningKey>,
 }
@@ -80,8 +82,9 @@ impl Rig {
             world.start(machine, Mouth::new(peer, backstage.clone()));
         }
         let relays = [0, 1].map(|relay| world.add_machine(venue.genesis.relays[relay].key));
-        let (reports, heard, links) = Default::default();
-        let mut rig = Self { world, venue, keyring, relays, crowd: MachineId(0), reports, heard, backstage, links };
+        let (reports, heard, gauges, links) = Default::default();
+        let mut rig =
+            Self { world, venue, keyring, relays, crowd: MachineId(0), reports, heard, gauges, backstage, links };
         (0..2).for_each(|relay| rig.start_relay(relay, qm_relay::Config::default()));
 
         rig.crowd = rig.machine();
@@ -194,6 +197,11 @@ impl Rig {
                 match happening {
                     Happening::Halt(machine, why) => panic!("{machine:?} halted: {why}"),
                     Happening::Sent(..) => {}
+                    Happening::Report(machine, note) if machine == self.relays[0] => {
+                        if let Ok(qm_relay::Note::Status(status)) = note.downcast().map(|note| *note) {
+                            self.gauges.push(status);
+                        }
+                    }
                     Happening::Report(machine, note) => match note.downcast::<Note>().map(|note| *note) {
                         Ok(Note::Report(report)) => self.reports.entry(machine).or_default().push(report),
                         Ok(note) => panic!("{note:?} left its process"),
