@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::SystemTime;
 
 use commonware_runtime::deterministic::{self, Context};
@@ -37,6 +37,8 @@ struct Venue {
     record: Arc<Mutex<Record>>,
     running: [Option<Handle<Stopped>>; 4],
     cut: [Arc<AtomicBool>; 4],
+    /// Unless it is zero, validator 2 is cut off when it has sent and received so many more messages.
+    fuse: Arc<AtomicU64>,
     boots: u8,
     /// Those that are booted from now on are told to recover.
     recover: bool,
@@ -44,8 +46,15 @@ struct Venue {
 
 impl Venue {
     fn start(context: Context, record: Arc<Mutex<Record>>, members: &[usize]) -> Self {
-        let mut venue =
-            Self { context, record, running: Default::default(), cut: Default::default(), boots: 0, recover: false };
+        let mut venue = Self {
+            context,
+            record,
+            running: Default::default(),
+            cut: Default::default(),
+            fuse: Arc::default(),
+            boots: 0,
+            recover: false,
+        };
         members.iter().for_each(|&index| venue.boot(index, "first"));
         venue
     }
@@ -56,7 +65,9 @@ impl Venue {
 
     fn boot_with(&mut self, index: usize, disk: &str, damaged: bool) {
         let key = |index: usize| Secrets::from_seed(&[index as u8; 32]);
-        let cut = self.cut[index].clone();
+        let (cut, fuse) = (self.cut[index].clone(), self.fuse.clone());
+        let burns_out =
+            move || fuse.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |it| it.checked_sub(1)) == Ok(1);
         // This runtime never frees a port, so each life has a new address behind the same name.
         self.boots += 1;
         let ip = Ipv4Addr::new(10, 0, 0, self.boots);
@@ -69,7 +80,7 @@ impl Venue {
             partition: format!("{disk}{index}"),
             damaged,
             recover: self.recover,
-            cut_off: Arc::new(move || cut.load(Ordering::Relaxed)),
+            cut_off: Arc::new(move || cut.fetch_or(index == 2 && burns_out(), Ordering::Relaxed)),
             meter: qm_net::Meter::default(),
         };
         let record = self.record.clone();
@@ -268,20 +279,28 @@ fn nothing_final_is_lost_when_all_lose_power() {
     }
 }
 
-/// Validators 0 and 1 may have been the only ones to see the last block become final. `count_blocks` checks that no
+/// In the worst case only the two that lose their disks saw the last block become final. `count_blocks` checks that no
 /// height ever gets a second block.
 #[test]
 fn two_lost_disks_lose_no_final_block_once_all_four_are_told_to_recover() {
-    for seed in 0..12 {
+    for seed in 0..4 {
         runner(seed).start(|context| async move {
             let mut venue = Venue::start(context, Arc::default(), &[0, 1, 2, 3]);
-            assert!(venue.blocks_in(3 * SECOND + Duration::from_millis(7 * seed)).await >= 20);
+            assert!(venue.blocks_in(3 * SECOND + Duration::from_millis(13 * seed)).await >= 20);
             if seed % 2 == 0 {
                 venue.cut[3].store(true, Ordering::Relaxed);
                 venue.blocks_in(SECOND).await;
+                // Validator 2 is cut off after one message, then after two, until that falls just after its vote.
+                for messages in (1..40).cycle() {
+                    venue.fuse.store(messages, Ordering::Relaxed);
+                    venue.blocks_in(SECOND / 2).await;
+                    if venue.record.lock().chain.values().next_back().is_some_and(|(_, given, _)| !given.contains(&2)) {
+                        break;
+                    }
+                    venue.cut[2].store(false, Ordering::Relaxed);
+                    venue.blocks_in(SECOND).await;
+                }
             }
-            venue.cut[2].store(true, Ordering::Relaxed);
-            venue.blocks_in(Duration::from_millis(seed)).await;
             for index in 0..4 {
                 venue.kill(index).await;
                 venue.cut[index].store(false, Ordering::Relaxed);
