@@ -20,7 +20,8 @@ fn misbehaving(seed: u64, both: [Misbehaviour; 2]) -> Plan {
 
 /// Short, as processes are played through it for every input. A node loses its disk, and another lies on a tape.
 pub fn short() -> Playback {
-    let plan = Plan::calm(1, 3).with(200..900, Role::nodes([1]), Harm::Kill(Leftovers::Nothing));
+    let plan =
+        Plan { stock_slots: 2, ..Plan::calm(1, 3) }.with(200..900, Role::nodes([1]), Harm::Kill(Leftovers::Nothing));
     Playback::record(&plan.with(0..2000, Role::nodes([2]), Harm::Misbehave(LieOnTape)))
 }
 
