@@ -12,6 +12,9 @@ costs no wait, but about as much work and traffic. So we scored a design as `run
 | lots and cash apart (c00f498) | 37 | 3,432,542 | 1,432,322 | 5,494,566 | 88 million | 7.29 million |
 | outcomes relayed (43bf66a) | 37 | 3,432,542 | 1,232,322 | 5,494,566 | 88 million | 7.29 million |
 
+With `examples/on_shares.rs`, a node sends 27.6 MB in a run, against 32.7, and 37.8 MB in a making, against 40.5. A making
+has three more layers of monomials, and so 150 messages a node, against 96. The machine was too busy to show a change in time.
+
 At a peak of 250 it went from 40 rounds, 3,232,589 and 4,155,613 words to 37 rounds, 2,857,689 and 4,162,941.
 
 We had hoped for 3.0 million run words, 4 million on the tape and 32 rounds, and did not get there. Each place costs 54

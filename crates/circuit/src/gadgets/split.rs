@@ -95,8 +95,9 @@ impl<'b> Split<'b> {
         self.rough(k) - self.mask_exceeds(&[(Word::ZERO, guard..k)], None).reshape(&self.shape)
     }
 
-    /// One-hot, along a new last axis of length `count`, of the `width` bits above a guard, for any `x` from 0 to p - 1. Without the
-    /// guard it is the one-hot of some number, cut to that length. It takes no round, but is not early.
+    /// One-hot, along a new last axis of length `count`, of the `width` bits above a guard, for any `x` from 0 to
+    /// p - 1. Without the guard it is the one-hot of some number, cut to that length. It takes no round, but is not
+    /// early.
     pub fn digit(&self, guard: usize, width: usize, count: usize) -> Secret<'b> {
         let bits = guard..guard + width + 1;
         let key = Key::Piece(self.piece(OFFSET, bits.clone()));
@@ -160,7 +161,8 @@ impl<'b> Split<'b> {
     }
 }
 
-/// For `[digit, column]`, lowest first, each -1, 0 or 1 and the lowest never -1: whether the highest that is not 0 is 1.
+/// For `[digit, column]`, lowest first, each -1, 0 or 1 and the lowest never -1: whether the highest that is not zero
+/// is one.
 ///
 /// In a sum with doubling weights, each digit outweighs all below it. So a group's verdict is a function of a short
 /// number, and takes one round.
