@@ -57,6 +57,14 @@ impl Pair {
         NodeSet::ALL - self.members()
     }
 
+    /// The pair and one more node, in each of two Fano planes that share no line. In a plane any two nodes lie on one line.
+    pub fn lines(self) -> [NodeSet; 2] {
+        [[0, 1, 3], [0, 2, 3]].map(|first| {
+            let line = |by: usize| first.into_iter().filter_map(|seat| NodeId::new((seat + by) % NODES)).collect();
+            (0..NODES).map(line).find(|line: &NodeSet| line.covers(self.members())).unwrap_or_default()
+        })
+    }
+
     pub(crate) fn seats(self) -> [usize; 2] {
         MEMBERS[self.index()]
     }
@@ -71,6 +79,11 @@ impl PairSet {
     /// The 15 pairs whose keys `node` holds.
     pub fn held_by(node: NodeId) -> Self {
         Pair::all().filter(|pair| !pair.members().contains(node)).collect()
+    }
+
+    /// The pairs that lie within `nodes`.
+    pub fn within(nodes: NodeSet) -> Self {
+        Pair::all().filter(|pair| nodes.covers(pair.members())).collect()
     }
 
     /// The pairs of which `node` is the first holder in `team`. In a triple these are 15, 5 and 1, with no overlap.

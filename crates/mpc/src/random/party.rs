@@ -5,7 +5,7 @@ use zeroize::Zeroizing;
 
 use super::source::{Long, Scratch, Source};
 use super::{Hook, Seat, Stream};
-use crate::{JobId, PAIRS, Pair, Point};
+use crate::{JobId, PAIRS, Pair, PairSet, Point};
 
 /// Enough for all of a trader's words. Only the few makers have more.
 type Short = Scratch<2>;
@@ -35,7 +35,7 @@ impl PartyPurpose<'_> {
                 (Stream::Outcome { party, tape }, half(key, 1) ^ half(nonce, 0), half(nonce, 1))
             }
         };
-        Source::new((pair, weight), stream, &key.to_le_bytes(), origin ^ (party as u128) << 32)
+        Source::new(PairSet::from_iter([pair]), weight, stream, &key.to_le_bytes(), origin ^ (party as u128) << 32)
     }
 }
 

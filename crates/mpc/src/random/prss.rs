@@ -1,13 +1,15 @@
 //! A job's random words. Each pair's seed gives a key and a first counter for each label.
 
-use qm_primitives::{Digest, NodeId, Word, encode};
+use std::collections::BTreeSet;
+
+use qm_primitives::{Digest, NodeId, NodeSet, Word, encode};
 use rayon::prelude::*;
 use zeroize::Zeroizing;
 
 use super::source::{Long, Source};
 use super::{Hook, Seat, Stream};
 use crate::shares::GRAIN_WORDS;
-use crate::{JobId, NodeKeys, Pair, PairKeys, Point, Purpose, Revealed, Shares};
+use crate::{JobId, NodeKeys, Pair, PairKeys, PairSet, Point, Purpose, Revealed, Shares};
 
 /// Names one list of random words within a job. No two uses may share a label.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -71,13 +73,33 @@ impl Prss {
 
     /// Writes the part of [`Prss::random`] that begins at `start`.
     pub fn fill(&self, label: Label, start: usize, out: &mut [Word]) {
-        self.mix(&[(label, 0)], start, out);
+        let name = encode(&(label.0, label.1, 0u8));
+        let source = |(&(pair, weight), seed): (_, &Zeroizing<_>)| {
+            source(PairSet::from_iter([pair]), weight, Stream::Random(self.job, label), blake3::keyed_hash(seed, &name))
+        };
+        self.mix(&Vec::from_iter(self.seat.weights.iter().zip(&self.seeds).map(source)), start, out);
     }
 
     /// Degree-4 shares of `len` zeros. Every word of a degree-4 message needs one of its own.
+    ///
+    /// Each of the 14 [lines](Pair::lines) gives a word, from the seeds of the three pairs on it, which only the four
+    /// nodes off it all have. It weighs the quartic that vanishes at zero and on the line. Any two nodes lie on two
+    /// lines, whose quartics span all that vanish at zero and on those two. So a node needs 8 words, and not 30.
     pub fn zero(&self, label: Label, len: usize) -> Shares {
+        let lines: BTreeSet<_> = Pair::all().flat_map(|pair| (1u8..).zip(pair.lines())).collect();
+        let source = |(plane, line): (u8, NodeSet)| {
+            let (pairs, mut secret) = (PairSet::within(line), blake3::Hasher::new_derive_key("quillmark zero"));
+            let seeds = self.seat.weights.iter().zip(&self.seeds).filter(|((pair, _), _)| pairs.contains(*pair));
+            seeds.for_each(|(_, seed)| _ = secret.update(&**seed));
+            let secret = secret.update(&encode(&(label.0, label.1))).finalize();
+            source(pairs, self.seat.zero_weight(line), Stream::Zero(self.job, label, plane), secret)
+        };
         let mut shares = Shares::zeros(len);
-        self.mix(&[(label, 1), (label, 2)], 0, &mut shares);
+        self.mix(
+            &Vec::from_iter(lines.into_iter().filter(|(_, line)| !line.contains(self.node)).map(source)),
+            0,
+            &mut shares,
+        );
         shares
     }
 
@@ -87,20 +109,39 @@ impl Prss {
         Digest::of("quillmark salt", &(label.0, label.1, seeds))
     }
 
-    /// Writes the sum of some random sharings, each times a power of the node's point.
-    fn mix(&self, terms: &[(Label, u8)], start: usize, out: &mut [Word]) {
-        let sources: Vec<_> = terms.iter().flat_map(|&(label, power)| self.sources(label, power)).collect();
+    fn mix(&self, sources: &[Source], start: usize, out: &mut [Word]) {
         let grains = out.par_chunks_mut(GRAIN_WORDS).enumerate();
-        grains.for_each(|(i, out)| Long::new().mix(&sources, &self.hook, start + i * GRAIN_WORDS, out));
+        grains.for_each(|(i, out)| Long::new().mix(sources, &self.hook, start + i * GRAIN_WORDS, out));
     }
+}
 
-    fn sources(&self, label: Label, power: u8) -> impl Iterator<Item = Source> {
-        let stream = if power == 0 { Stream::Random(self.job, label) } else { Stream::Zero(self.job, label, power) };
-        let name = encode(&(label.0, label.1, power));
-        self.seat.weights.iter().zip(&self.seeds).map(move |(&(pair, weight), seed)| {
-            let secret = Zeroizing::new(<[u8; 32]>::from(blake3::keyed_hash(seed, &name)));
-            let [key, origin] = [0, 1].map(|half| &secret.as_chunks().0[half]);
-            Source::new((pair, weight * self.seat.x.pow(power.into())), stream, key, u128::from_le_bytes(*origin))
-        })
+/// Half of the `secret` is the key, and half the first counter.
+fn source(pairs: PairSet, weight: i32, stream: Stream, secret: blake3::Hash) -> Source {
+    let secret = Zeroizing::new(<[u8; 32]>::from(secret));
+    let [key, origin] = [0, 1].map(|half| &secret.as_chunks().0[half]);
+    Source::new(pairs, weight, stream, key, u128::from_le_bytes(*origin))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The privacy tests' hook stands for a key only if the words that it changes cannot be had without that key.
+    #[test]
+    fn each_pair_is_on_two_lines_whose_words_need_its_key() {
+        let zero = |node: NodeId, changed: Option<Pair>| {
+            let (seat, name, hook) = (Seat::of(node), Digest::default(), Hook::default());
+            let seed = |&(pair, _): &(Pair, _)| Digest::of("seed", &(pair, Some(pair) == changed)).0.into();
+            let seeds = seat.weights.iter().map(seed).collect();
+            Prss { node, job: JobId(1), name, seat, seeds, hook }.zero(Label("test", 0), 1)[0]
+        };
+        for pair in Pair::all() {
+            let [first, second] = pair.lines();
+            assert_eq!((first.len(), second.len(), first & second), (3, 3, pair.members()));
+            assert!(PairSet::within(first).iter().all(|other| other.lines()[0] == first));
+            assert!(PairSet::within(second).iter().all(|other| other.lines()[1] == second));
+            let moved: NodeSet = NodeId::all().filter(|&node| zero(node, None) != zero(node, Some(pair))).collect();
+            assert_eq!(moved, pair.holders());
+        }
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! The weights are small integers over one denominator. So a share is summed in 64 bits, and reduced once.
 
-use qm_primitives::{MODULUS, NodeId, Word};
+use qm_primitives::{MODULUS, NodeId, NodeSet, Word};
 
 use crate::{Pair, PairSet};
 
@@ -26,6 +26,11 @@ impl Seat {
     /// The point of the secret itself, for a party that holds all 21 keys.
     pub fn secret() -> Self {
         Self::new(0, PairSet::ALL)
+    }
+
+    /// The weight here of the quartic that vanishes at zero and on three nodes.
+    pub fn zero_weight(&self, line: NodeSet) -> i32 {
+        line.iter().map(|node| self.x - (node.index() as i32 + 1)).product::<i32>() * self.x * DENOMINATOR as i32
     }
 
     fn new(x: i64, pairs: PairSet) -> Self {

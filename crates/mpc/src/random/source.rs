@@ -9,19 +9,18 @@ use qm_primitives::{MODULUS, Word};
 
 use super::seat::{accumulate, reduce};
 use super::{Hook, Stream};
-use crate::Pair;
+use crate::{PAIRS, PairSet};
 
 const BLOCK_WORDS: usize = 4;
-/// A share of zero has two for each of a node's 15 keys.
-const MOST_SOURCES: usize = 30;
 /// As many sums as stay in registers.
 const SUMS: usize = 64;
 /// Marks the counters of second draws.
 const AGAIN: u64 = 1 << 63;
 
-/// One pair's version of one stream.
+/// One key's version of one stream.
 pub(super) struct Source {
-    pair: Pair,
+    /// Those whose keys it takes to work it out.
+    pairs: PairSet,
     weight: i32,
     stream: Stream,
     cipher: Aes128Enc,
@@ -32,7 +31,7 @@ pub(super) struct Source {
 /// Room to make the words of `BLOCKS` blocks. It is zeroised when dropped.
 #[repr(C, align(64))]
 pub(super) struct Scratch<const BLOCKS: usize> {
-    blocks: [[[u8; 16]; BLOCKS]; MOST_SOURCES],
+    blocks: [[[u8; 16]; BLOCKS]; PAIRS],
     words: [[Word; BLOCK_WORDS]; BLOCKS],
 }
 
@@ -41,8 +40,8 @@ pub(super) type Long = Scratch<64>;
 
 impl Source {
     #[inline]
-    pub fn new((pair, weight): (Pair, i32), stream: Stream, key: &[u8; 16], origin: u128) -> Self {
-        Self { pair, weight, stream, cipher: Aes128Enc::new(key.into()), origin }
+    pub fn new(pairs: PairSet, weight: i32, stream: Stream, key: &[u8; 16], origin: u128) -> Self {
+        Self { pairs, weight, stream, cipher: Aes128Enc::new(key.into()), origin }
     }
 
     fn counter(&self, position: u64) -> [u8; 16] {
@@ -95,7 +94,7 @@ impl<const BLOCKS: usize> Scratch<BLOCKS> {
         let draws = blocks.as_flattened_mut().as_flattened_mut().as_chunks_mut().0;
         redraw(draws, |i| sources[i / Self::WORDS].again(first + i % Self::WORDS));
         for (source, draws) in sources.iter().zip(draws.chunks_exact_mut(Self::WORDS)) {
-            hook.apply(source.pair, source.stream, first + wanted.start, &mut draws[wanted.clone()]);
+            hook.apply(source.pairs, source.stream, first + wanted.start, &mut draws[wanted.clone()]);
         }
         let words = self.words.as_flattened_mut();
         for (at, words) in (0..).step_by(4 * SUMS).zip(words.chunks_mut(SUMS)) {

@@ -161,16 +161,18 @@ fn move_zeros(venue: &Venue, played: &Played) {
     assert!(made != played.making, "the sharings of zero are needed");
     let others = Vec::from_iter(venue.pair.holders().iter().take(2));
     let (x, y) = (point(others[0]), point(others[1]));
-    // At a node's point `x` the two words count as `weight(x) * (first + x * second)`.
-    let weight = |x: Word| x * venue.pair.members().iter().map(|it| Word::ONE - x / point(it)).product::<Word>();
+    // At a node's point `x` the two words count as `weight(x) * (first * (x - c) + second * (x - d))`.
+    let weight = |x: Word| x * venue.pair.members().iter().map(|it| x - point(it)).product::<Word>();
+    let [c, d] = venue.pair.lines().map(|line| point((line - venue.pair.members()).iter().next().unwrap()));
     for (round, _) in played.view.tape.0.iter().enumerate() {
         let [at_x, at_y] = [others[0], others[1]].map(|node| {
             let over = weight(point(node)).inverse();
             Vec::from_iter(gaps(&played.making[&node][round], &made[&node][round]).map(|gap| gap * over))
         });
-        let second = Vec::from_iter(gaps(&at_y, &at_x).map(|gap| gap / (y - x)));
-        let stream = |power| Stream::Zero(tape_job(played.slot), Label("tape zero", round as u64), power);
-        venue.shift(stream(1), 0, at_x.iter().zip(&second).map(|(&sum, &second)| sum - x * second));
-        venue.shift(stream(2), 0, second);
+        let line_at =
+            |z: Word| at_x.iter().zip(&at_y).map(move |(&at_x, &at_y)| at_x + (at_y - at_x) * (z - x) / (y - x));
+        let stream = |plane| Stream::Zero(tape_job(played.slot), Label("tape zero", round as u64), plane);
+        venue.shift(stream(1), 0, line_at(d).map(|value| value / (d - c)));
+        venue.shift(stream(2), 0, line_at(c).map(|value| value / (c - d)));
     }
 }
