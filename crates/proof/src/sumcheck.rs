@@ -8,12 +8,15 @@
 //! A round costs `f - 1` products for each entry. But each round is also two passes over memory, and an exchange. So
 //! the first two fold eight tiles, and the later ones, on short vectors, sixteen.
 
-use p3_field::{Field, PrimeCharacteristicRing};
-use qm_primitives::Word;
+use std::array;
+use std::ops::Range;
+
+use p3_field::{Field, PrimeCharacteristicRing, PrimeField32};
+use qm_mpc::Shares;
+use qm_primitives::{MODULUS, Word};
 use rayon::prelude::*;
 
-use crate::vector::{DEGREE, Ext, Lanes, STRIPE, Vector, View};
-use crate::vector::{add_combination, basis, dot_by_lane, element, par_chunks, sum_of_lanes};
+use crate::vector::{DEGREE, Ext, STRIPE, Vector, View, add_combination, basis, par_chunks};
 
 /// The most tiles that one round folds into one.
 pub const MAX_ARITY: usize = 16;
@@ -21,8 +24,10 @@ pub const MAX_ARITY: usize = 16;
 /// The most cross terms that two sumchecks send, if each starts from at most 2^32 tiles.
 pub const MAX_PADS: usize = 2 * 9 * (2 * MAX_ARITY - 2);
 
-/// This many entries of each tile are crossed at a time, so that eight tiles' words stay in the first-level cache.
-const CROSSED: usize = 1024;
+/// This many tiles of each side are crossed at once. As many products of centred words just fit in 63 bits.
+const CROSSED: usize = 8;
+
+static ZEROS: [Word; STRIPE] = [Word::ZERO; STRIPE];
 
 /// The arity of each round, to fold `tiles` tiles down to at most `until`.
 pub fn arities(mut tiles: usize, until: usize) -> Vec<usize> {
@@ -43,31 +48,98 @@ pub fn message_len(arity: usize) -> usize {
 /// The message of a round: `C[d]`, for `d` from `1 - arity` up to `arity - 1`, without zero.
 pub fn cross_terms(arity: usize, left: &[View], right: &[View]) -> Vec<Ext> {
     let width = left.iter().map(|tile| tile.len()).max().unwrap_or(0);
-    let stripes = width.div_ceil(CROSSED);
-    // Each term is kept as the inner products of its planes, lane by lane, so the inner loop is nothing but products.
-    let zero = || vec![[[Lanes::ZERO; DEGREE]; DEGREE]; message_len(arity)];
-    let work = (0..left.len().div_ceil(arity) * stripes).into_par_iter().with_min_len(16);
-    let sums = work.fold(zero, |mut sums, task| {
-        let (group, start) = (task / stripes * arity, task % stripes * CROSSED);
-        let left = planes(&left[group..], arity, start);
-        for (j, d, right) in planes(right.get(group..).unwrap_or_default(), arity, start) {
-            for &(i, c, left) in left.iter().filter(|&&(i, ..)| i != j) {
-                sums[arity - 1 + i - j - usize::from(i > j)][c][d] += dot_by_lane(left, right);
+    let stripes = width.div_ceil(STRIPE);
+    let zero = || vec![Ext::ZERO; message_len(arity)];
+    let work = (0..left.len().div_ceil(arity) * stripes).into_par_iter().with_min_len(STRIPE.div_ceil(width.max(1)));
+    let sums = work.fold(zero, |mut terms, task| {
+        let (group, start) = (task / stripes * arity, task % stripes * STRIPE);
+        let len = STRIPE.min(width - start);
+        let [left, right] =
+            [left, right].map(|tiles| Planes::of(tiles.iter().skip(group).take(arity), start..start + len));
+        for (left, right) in left.iter().flat_map(|left| right.iter().map(move |right| (left, right))) {
+            let weight = basis(left.coordinate) * basis(right.coordinate);
+            // Entry `k` has the products of tile `i` of the left and `j` of the right, where `i - j = k + 1 - CROSSED`.
+            for (k, sum) in convolve(left.lists(len), right.lists(len)).into_iter().enumerate() {
+                let (i, j) = (left.first + k, right.first + CROSSED - 1);
+                if i != j && i.abs_diff(j) < arity {
+                    terms[arity - 1 + i - j - usize::from(i > j)] += weight * sum;
+                }
             }
         }
-        sums
+        terms
     });
-    let term =
-        |sums: [[Lanes; DEGREE]; DEGREE]| (0..DEGREE).map(|c| basis(c) * element(|d| sum_of_lanes(sums[c][d]))).sum();
-    let terms = sums.map(|sums| sums.into_iter().map(term).collect());
-    terms.reduce(|| vec![Ext::ZERO; message_len(arity)], |a, b| a.into_iter().zip(b).map(|(a, b)| a + b).collect())
+    sums.reduce(zero, |a, b| a.into_iter().zip(b).map(|(a, b)| a + b).collect())
 }
 
-/// One stripe of the first `arity` tiles: the tile, the coordinate and the words of each plane that has any.
-fn planes<'a>(tiles: &[View<'a>], arity: usize, start: usize) -> Vec<(usize, usize, &'a [Word])> {
-    let stripes = tiles.iter().take(arity).map(|tile| tile.slice(start..start + CROSSED)).enumerate();
-    let planes = stripes.flat_map(|(i, stripe)| (0..DEGREE).map(move |c| (i, c, stripe.0[c])));
-    planes.filter(|(.., plane)| !plane.is_empty()).collect()
+/// One coordinate of one stripe of [`CROSSED`] tiles.
+struct Planes<'a> {
+    first: usize,
+    coordinate: usize,
+    /// Each tile's words, and if they end within the stripe, a copy that is filled up with zeros.
+    words: [(&'a [Word], Shares); CROSSED],
+}
+
+impl<'a> Planes<'a> {
+    /// All that are not zero throughout.
+    fn of<'b>(tiles: impl Iterator<Item = &'b View<'a>>, stripe: Range<usize>) -> Vec<Self>
+    where
+        'a: 'b,
+    {
+        let tiles = Vec::from_iter(tiles.map(|tile| tile.slice(stripe.clone())));
+        let planes = |(first, coordinate): (usize, usize)| {
+            let words = array::from_fn(|i| {
+                let words = tiles.get(first + i).map_or(&[][..], |tile| tile.0[coordinate]);
+                let is_short = (1..stripe.len()).contains(&words.len());
+                (
+                    words,
+                    if is_short {
+                        [words, &ZEROS[words.len()..stripe.len()]].concat().into()
+                    } else {
+                        Shares::default()
+                    },
+                )
+            });
+            words.iter().any(|(words, _)| !words.is_empty()).then_some(Self { first, coordinate, words })
+        };
+        let all = (0..tiles.len()).step_by(CROSSED).flat_map(|first| (0..DEGREE).map(move |c| (first, c)));
+        all.filter_map(planes).collect()
+    }
+
+    fn lists(&self, len: usize) -> [&[Word]; CROSSED] {
+        self.words.each_ref().map(|(words, filled)| words.get(..len).or(filled.get(..len)).unwrap_or(&ZEROS[..len]))
+    }
+}
+
+/// `out[i + CROSSED - 1 - j] = sum(<left[i], right[j]>)`, for lists of one length that is at most a stripe.
+///
+/// Reading all sixteen lists side by side keeps the memory busy while the products are worked out. The compiler turns the
+/// outer loop into vector instructions.
+#[inline(never)]
+fn convolve(left: [&[Word]; CROSSED], right: [&[Word]; CROSSED]) -> [Word; 2 * CROSSED - 1] {
+    let len = left[0].len();
+    let (left, right) = (left.map(|list| &list[..len]), right.map(|list| &list[..len]));
+    let centred = |word: Word| {
+        let value = word.as_canonical_u32() as i32;
+        i64::from(value - (MODULUS as i32 & -(value >> 30)))
+    };
+    let shorten = |sum: i64| (sum & i64::from(MODULUS)) + (sum >> 31);
+    let (mut up, mut down) = ([0; CROSSED], [0; CROSSED]);
+    for at in 0..len {
+        let a: [_; CROSSED] = array::from_fn(|i| centred(left[i][at]));
+        let b: [_; CROSSED] = array::from_fn(|j| centred(right[j][at]));
+        for gap in 0..CROSSED {
+            let (mut above, mut below) = (0, 0);
+            for i in 0..CROSSED {
+                if i + gap < CROSSED {
+                    (above, below) = (above + a[i + gap] * b[i], below + a[i] * b[i + gap]);
+                }
+            }
+            (up[gap], down[gap]) = (up[gap] + shorten(above), down[gap] + shorten(below));
+        }
+    }
+    // Made positive first, so that nothing branches on a sign.
+    let word = |sum: i64| Word::from_u64((sum + (i64::from(MODULUS) << 20)) as u64);
+    array::from_fn(|k| word(if k < CROSSED { down[CROSSED - 1 - k] } else { up[k + 1 - CROSSED] }))
 }
 
 /// One round, once its challenge is drawn.
@@ -114,4 +186,36 @@ pub fn tile_weights<'a>(tiles: usize, folds: impl DoubleEndedIterator<Item = &'a
     let mut weights = folds.rev().fold(vec![Ext::ONE], spread);
     weights.truncate(tiles);
     weights
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::transcript::expand;
+
+    #[test]
+    fn cross_terms_are_the_tiles_inner_products_however_ragged_or_large_they_are() {
+        let random: Vector = expand(&Default::default(), STRIPE + 50).into_iter().collect();
+        let largest = [1 << 30, (1 << 30) - 1].map(|word| vec![Word::new(word); STRIPE + 50]);
+        let tile = |i: usize| match i % 5 {
+            0 => random.view().slice(i..usize::MAX),
+            1 => View::from(&random.0[1][..i * 100]),
+            2 => View::default(),
+            _ => random.view(),
+        };
+        let ragged = (Vec::from_iter((0..19).map(tile)), Vec::from_iter((3..20).map(tile)));
+        let [low, high] = largest.each_ref().map(|words| vec![View::from(&words[..]); 16]);
+        for (left, right) in [ragged, (low.clone(), high), (low.clone(), low)] {
+            for arity in [2, 5, 8, 9, 16] {
+                let mut terms = vec![Ext::ZERO; 2 * arity - 1];
+                for (left, right) in left.chunks(arity).zip(right.chunks(arity)) {
+                    for (i, j) in (0..left.len()).flat_map(|i| (0..right.len()).map(move |j| (i, j))) {
+                        terms[arity - 1 + i - j] += left[i].dot(right[j]);
+                    }
+                }
+                _ = terms.remove(arity - 1);
+                assert_eq!(cross_terms(arity, &left, &right), terms);
+            }
+        }
+    }
 }

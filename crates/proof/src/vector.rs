@@ -221,27 +221,18 @@ pub fn par_chunks(out: ViewMut<'_>, size: usize) -> impl IndexedParallelIterator
 
 /// The inner product of two lists of words, as far as the shorter goes.
 pub fn dot(a: &[Word], b: &[Word]) -> Word {
-    sum_of_lanes(dot_by_lane(a, b))
-}
-
-/// The sum of a vector's lanes.
-pub fn sum_of_lanes(lanes: Lanes) -> Word {
-    lanes.as_slice().iter().copied().sum()
-}
-
-/// Lanes that sum to [`dot`].
-#[inline]
-pub fn dot_by_lane(a: &[Word], b: &[Word]) -> Lanes {
     /// Products that are summed before the sum is reduced.
-    const RUN: usize = 16;
+    const RUN: usize = 8;
     let len = a.len().min(b.len());
+    if len == 0 {
+        return Word::ZERO;
+    }
     let ((a, a_rest), (b, b_rest)) =
         (Lanes::pack_slice_with_suffix(&a[..len]), Lanes::pack_slice_with_suffix(&b[..len]));
     let ((a_runs, a), (b_runs, b)) = (a.as_chunks::<RUN>(), b.as_chunks::<RUN>());
     let runs = a_runs.iter().zip(b_runs).fold(Lanes::ZERO, |sum, (a, b)| sum + Lanes::dot_product(a, b));
-    let mut lanes = a.iter().zip(b).fold(runs, |sum, (&a, &b)| sum + a * b);
-    lanes.as_slice_mut().iter_mut().zip(a_rest.iter().zip(b_rest)).for_each(|(sum, (&a, &b))| *sum += a * b);
-    lanes
+    let lanes = a.iter().zip(b).fold(runs, |sum, (&a, &b)| sum + a * b);
+    lanes.as_slice().iter().copied().sum::<Word>() + a_rest.iter().zip(b_rest).map(|(&a, &b)| a * b).sum::<Word>()
 }
 
 /// `out += sum(weight * vector)`. No vector may be longer than `out`.
