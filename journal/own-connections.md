@@ -23,6 +23,10 @@ With 10,000 links and three-second slots, a relay used 2.1 core-seconds a slot a
 3.6 writes for each link and slot. But that run, at a load of 240, missed a quarter of its orders, and one more run of each build did not finish. So **we have no time for the fan-out**, and the gain is
 not shown. At 2 core-seconds, 10,000 links fit in four cores with one-second slots, without much to spare.
 
+**Falling behind.** In one of those runs the waits grew to 30 s. The machine was starved, but reading the relay showed that it would also have made things worse: it sent a slot again to any client
+whose position was half a slot late, so slow clients got two slots or more for each new one. It now does so only when a position stands still, or is too far back for the client to have had room. A lost
+message, which a real link does not have, is therefore made good up to a slot later.
+
 **The record.** A row for each trader and slot would be 72 million rows. A process now compares its clients' views itself, and writes one row for a slot unless one differs.
 That moves a comparison out of `check.py`, as the script that it replaces did. For a lost machine we thought of working out its traders' rows from the blocks and the seed. But receipts and waits are what a client
 saw, so those would be made up. It has to be replaced, from a copy of its part. We tried that once: copied at slot 36 of 50, killed at 42 and replaced at once, and `check.py` passed.

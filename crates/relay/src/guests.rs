@@ -34,6 +34,8 @@ pub(crate) struct Guest {
     pub position: Option<Position>,
     /// It has been sent what was published before it carried its accounts.
     pub synced: bool,
+    /// What it lacks of this slot and later ones is taken to be on its way.
+    pub live_from: Slot,
     /// The latest slot whose quotes it has been sent.
     pub last_board: Option<Slot>,
     pub spent: Spent,
@@ -63,6 +65,7 @@ impl Guests {
             checking: 0,
             position: None,
             synced: false,
+            live_from: Slot(0),
             last_board: None,
             spent: Spent::default(),
         };

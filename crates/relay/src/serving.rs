@@ -2,6 +2,10 @@
 //!
 //! Every link may catch up on two slots for each position, which is faster than slots go by. More than that comes out
 //! of an allowance that all links share, so clients that ask for much can slow each other's catching up and no more.
+//!
+//! A client that is only slow is sent nothing twice. If it were, a relay that had once fallen behind with thousands of
+//! them would have three times the work, and stay behind. So what a link was sent live is sent again only once its
+//! position stands still, or is so far back that the client will have had no room for it.
 
 use qm_market::{Account, Slot};
 use qm_primitives::Time;
@@ -73,11 +77,23 @@ impl Relay {
         if position.board {
             self.boards.serve(link, guest, out);
         }
+        let (decided, last) = (self.follower.ledger().next_verdict(), guest.position.as_ref());
+        let is_far_back = position.next.is_some_and(|next| decided.0.saturating_sub(next.0) >= CATCH_UP_SLOTS);
+        if is_far_back || last.is_none_or(|last| last.next == position.next) {
+            guest.live_from = guest.live_from.max(decided);
+        }
+        let lacks_proof = last.is_none_or(|last| last.unproved.first() == position.unproved.first());
         guest.position = Some(position);
         if guest.synced {
-            // What was finished a moment ago is still on its way.
-            let settled = now - self.venue.genesis.terms.span(1) / 2;
-            self.catch_up(link, |chapter| chapter.finished.is_some_and(|at| at <= settled), out);
+            // What was finished a moment ago is still on its way, and a client may put off fingerprints for a slot.
+            let (length, live_from) = (self.venue.genesis.terms.span(1), guest.live_from);
+            let is_older = |chapter: &Chapter, age| chapter.finished.is_some_and(|at| at + age <= now);
+            self.catch_up(
+                link,
+                |slot, settlement| slot < live_from && is_older(settlement, length / 2),
+                |slot, proof| (slot < live_from || lacks_proof) && is_older(proof, length * 3 / 2),
+                out,
+            );
         } else {
             self.sync(link, out);
         }
@@ -90,23 +106,29 @@ impl Relay {
         let carried = |position: &Position| guest.checking == 0 && position.next.is_some();
         if !guest.synced && guest.position.as_ref().is_some_and(carried) {
             guest.synced = true;
+            guest.live_from = self.follower.ledger().next_seal().next();
             guest.spent.positions += 1;
             if guest.spent.positions <= ANSWERED_POSITIONS {
-                self.catch_up(link, |_| true, out);
+                self.catch_up(link, |_, _| true, |_, _| true, out);
             }
         }
     }
 
-    fn catch_up(&mut self, link: u64, is_due: impl Fn(&Chapter) -> bool, out: &mut Out) {
+    fn catch_up(
+        &mut self,
+        link: u64,
+        settlement_is_due: impl Fn(Slot, &Chapter) -> bool,
+        proof_is_due: impl Fn(Slot, &Chapter) -> bool,
+        out: &mut Out,
+    ) {
         let Some(guest) = self.guests.get(link) else { return };
         let Some(Position { next: Some(next), unproved, .. }) = &guest.position else { return };
         let slots = (0..CATCH_UP_SLOTS).map(|ahead| Slot(next.0.saturating_add(ahead)));
         let settlements = slots.filter_map(|slot| Some((slot, &self.archive.get(slot)?.settlement)));
         let proofs = unproved.iter().filter_map(|&slot| Some((slot, &self.archive.get(slot)?.proof)));
-        let due = |(_, chapter): &(Slot, &Chapter)| !chapter.items.is_empty() && is_due(chapter);
-        for (nth, (slot, chapter)) in
-            settlements.filter(due).enumerate().chain(proofs.filter(due).take(CATCH_UP_SLOTS as usize).enumerate())
-        {
+        let settlements = settlements.filter(|&(slot, it)| !it.items.is_empty() && settlement_is_due(slot, it));
+        let proofs = proofs.filter(|&(slot, it)| !it.items.is_empty() && proof_is_due(slot, it));
+        for (nth, (slot, chapter)) in settlements.enumerate().chain(proofs.take(CATCH_UP_SLOTS as usize).enumerate()) {
             if nth >= ASSURED_SLOTS {
                 let Some(left) = self.allowance.catching_up.checked_sub(guest.accounts.len().max(1)) else { continue };
                 self.allowance.catching_up = left;

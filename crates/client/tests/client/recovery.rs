@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use qm_client::{Command, Config, Declined, Feed, Report, Trouble};
 use qm_market::{Asset, MakerId, Price, Slot, Status};
-use qm_protocol::{LedgerMessage, MemoryDisk, Message, ToRelay, Transaction};
+use qm_protocol::{LedgerMessage, MemoryDisk, Message, ToClient, ToRelay, Transaction};
 
 use crate::rig::{Rig, Tampering, buy, rule};
 
@@ -263,4 +263,23 @@ fn relays_that_start_from_a_snapshot_serve_a_new_client() {
     rig.order(alice, 37, buy(1));
     rig.run_to(37, 400);
     assert_eq!(rig.statuses(alice), [(37, Status::Filled)]);
+}
+
+#[test]
+fn a_client_that_is_always_two_slots_behind_is_sent_nothing_twice() {
+    let (mut rig, sent) = (Rig::new(), Arc::new(Mutex::new(Vec::new())));
+    for relay in 0..2 {
+        let (sent, mut held) = (sent.clone(), BTreeMap::new());
+        rig.corrupt_relay(relay, move |message| {
+            let Message::ToClient(ToClient::Nonces(slot, _)) = message else { return vec![message] };
+            sent.lock().unwrap().push(slot.0);
+            held.insert(slot.0, message);
+            Vec::from_iter(slot.0.checked_sub(2).and_then(|due| held.remove(&due)))
+        });
+    }
+    let alice = rig.alice(Config::default(), None);
+    rig.run_to(10, 400);
+    rig.assert_settled(alice, 0..9);
+    let sent = sent.lock().unwrap();
+    assert!((4..=10).all(|slot| sent.iter().filter(|&&it| it == slot).count() == 2), "{sent:?}");
 }
