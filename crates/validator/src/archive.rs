@@ -123,7 +123,11 @@ impl Core for Archive {
         let Event::Note(Note::Archive(ArchiveNote(errand))) = event else { return };
         match self.run(errand) {
             Ok(answer) => out.extend(answer.map(|answer| Action::Report(answer.into()))),
-            Err(error) => out.push(Action::Halt(format!("cannot keep the ledger's blocks on disk: {error}"))),
+            Err(error) => {
+                let is_full = matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
+                let cause = if is_full { "the disk is full" } else { "the disk has failed" };
+                out.push(Action::Halt(format!("cannot keep the ledger's blocks on disk: {error} ({cause})")));
+            }
         }
     }
 
