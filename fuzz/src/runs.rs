@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::mem::discriminant;
 
 use qm_primitives::{NodeId, NodeSet, encode};
-use qm_protocol::{FinalBlock, LedgerMessage, Message, Transaction};
+use qm_protocol::{Abridged, FinalBlock, LedgerMessage, Message, Transaction};
 use qm_sim::adversary::Misbehaviour::{self, *};
 use qm_sim::{Harm, Heard, Leftovers, Plan, Playback, Role};
+use qm_validator::Request;
 
 /// The only nodes that misbehave in these runs.
 pub fn corrupt() -> NodeSet {
@@ -45,13 +46,27 @@ pub fn messages(run: &Playback) -> impl Iterator<Item = &Message> {
         .filter_map(|(_, heard)| if let Heard::Message(_, it) = heard { Some(it) } else { None })
 }
 
-/// The chain, from its first block.
+/// The chain, from its first block. Followers are sent some abridged, so the bodies are those that validators were given.
 pub fn blocks(run: &Playback) -> Vec<FinalBlock> {
-    let blocks = messages(run).filter_map(|message| match message {
-        Message::Ledger(LedgerMessage::Block(block)) => Some((block.certificate.header.height, block)),
+    let bodies = BTreeMap::from_iter(run.heard.values().flatten().filter_map(|(_, heard)| match heard {
+        Heard::Request(Request::Final { height, block }) => Some((*height, block)),
         _ => None,
-    });
-    BTreeMap::from_iter(blocks).into_values().cloned().collect()
+    }));
+    let certificates = BTreeMap::from_iter(messages(run).filter_map(|message| match message {
+        Message::Ledger(LedgerMessage::Block(it) | LedgerMessage::Abridged(Abridged(it))) => {
+            Some((it.certificate.header.height, &it.certificate))
+        }
+        _ => None,
+    }));
+    let whole = |height| {
+        Some(FinalBlock {
+            certificate: certificates.get(&height).copied()?.clone(),
+            block: bodies.get(&height).copied()?.clone(),
+        })
+    };
+    let blocks = Vec::from_iter((1..).map_while(whole));
+    assert_eq!(blocks.len(), certificates.len(), "the chain has a gap");
+    blocks
 }
 
 pub fn kind_of_transaction(transaction: &Transaction) -> String {
@@ -69,6 +84,7 @@ pub fn kind_of_message(message: &Message) -> String {
         Message::Ledger(LedgerMessage::Submit(transaction)) => kind_of_transaction(transaction),
         Message::Work(_, qm_mpc::Message::Part(_, part)) => format!("part {:?}", part.header.body.kind),
         Message::Work(_, work) => format!("work {:?}", discriminant(work)),
+        Message::Body(_, body) => format!("body {:?}", discriminant(body)),
         Message::ToRelay(_) | Message::ToClient(_) | Message::Ledger(_) => format!("{:?}", &encode(message)[..2]),
         _ => format!("plain {:?}", discriminant(message)),
     }

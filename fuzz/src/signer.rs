@@ -56,7 +56,10 @@ impl Signer {
     }
 
     fn result(&self, result: &mut SlotResult) {
-        result.claim.outcomes = qm_protocol::outcome_pages(&result.outcomes).root();
+        // A bare vote names outcomes that came before it.
+        if !result.outcomes.is_empty() {
+            result.claim.outcomes = qm_protocol::outcome_pages(&result.outcomes).root();
+        }
         for (node, signature) in &mut result.signatures {
             *signature = self.key(*node).map_or(*signature, |key| key.signature(&self.venue, &result.claim));
         }
@@ -124,6 +127,7 @@ impl Signer {
                 full.receipt.body.root = full.table.root();
                 self.receipt(&mut full.receipt);
             }
+            Message::BareReceipt(receipt) => self.receipt(receipt),
             Message::Vote(result) => self.result(result),
             Message::Work(_, work) => parts(work).iter_mut().for_each(|part| self.header(&mut part.header)),
             Message::Ledger(LedgerMessage::Submit(transaction)) => self.transaction(transaction),
