@@ -45,7 +45,8 @@ share. It stays so, and the liar now keeps to what it has said.
 **Four offenders lost nothing.** A double voter had no run to vote in (10305). Two shirkers gave up in time (2668, 10378): the check counted
 from the run's slot, and the run finished four slots late. With the first kept at it for longer, it is slashed. The fourth (15707) is a
 limit of the venue: a `snubber` stalled every making in the liar's slots, and a stalled making is dropped unchecked. Nothing of it is used.
-These three checks now ask whether the offender had the chance, and `planted.rs` shows that each can still fail.
+We first loosened these three checks, and so hid two real gaps. The ledger now calls a stalling member to account, and has stalled makings
+replayed, and the checks ask for that. Seeds 356, 2668, 10378 and 15707 each end in a slashing. The double voter of 10305 is still let off, as it never votes.
 
 ## Bugs that came out of writing the adversaries
 These were seen in the code and fixed before the adversary first ran, so no run shows the old behaviour.

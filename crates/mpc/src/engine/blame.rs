@@ -127,3 +127,23 @@ impl Exchange {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use qm_primitives::{Digest, SigningKey, Word, encode};
+
+    use super::super::exchange::MAX_CHUNKS;
+    use super::*;
+    use crate::{CHUNK_WORDS, JobId};
+
+    #[test]
+    fn a_wrong_share_in_the_longest_round_is_shown_in_under_a_megabyte() {
+        let (author, zero) = (NodeId::all().next().unwrap(), Digest::default());
+        let hashes = vec![zero; MAX_CHUNKS];
+        let header = Header { job: JobId(0), round: 0, author, transcript: zero, kind: Kind::Shares, hashes };
+        let accused = SigningKey::from_seed(&[0; 32]).sign(&zero, header);
+        let witnesses = std::array::from_fn(|_| accused.clone());
+        let shares = std::array::from_fn(|_| vec![Word::default(); CHUNK_WORDS].into());
+        assert!(encode(&WrongShare { accused, witnesses, chunk: 0, shares }).len() < 1_000_000);
+    }
+}
