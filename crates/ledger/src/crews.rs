@@ -8,7 +8,8 @@
 //!   spoiling or stalling jobs leaves the others time to make up the stock.
 //! - A triple is kept until it fails. The next is the one that is clean in the most cases, of all the ways in which
 //!   two faulty nodes could explain the conflicts. Among seven that finds a clean triple within five tries.
-//!   Proofs that overlap are shared out among triples that are equally clean.
+//!   Proofs that overlap are shared out among triples that are equally clean. A first try goes by the conflicts that
+//!   are still heeded, or four nodes that were each down for a moment would leave every proof to the other three.
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
@@ -121,6 +122,11 @@ impl Crews {
     ) -> Option<NodeSet> {
         let suspects = self.suspects();
         triples.min_by_key(|&triple| (Reverse(clean_cases(&suspects, triple)), self.strikes(triple), load(triple)))
+    }
+
+    /// The same, without the conflicts that are no longer heeded.
+    pub fn forgiving(&self, now: Time) -> Self {
+        Self { conflicts: self.conflicts.iter().filter(|it| now < it.heeded_until).cloned().collect(), ..self.clone() }
     }
 
     pub fn kept(&self) -> Option<NodeSet> {

@@ -28,6 +28,7 @@ mod pace;
 mod planning;
 mod proofs;
 mod quotes;
+mod ration;
 mod rejection;
 mod results;
 mod slots;

@@ -7,10 +7,13 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_mpc::Mode;
+use qm_primitives::Time;
 
-/// The microseconds that the last three attempts took, oldest first.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Pace {
+    /// When a sealed slot last waited for another.
+    pub behind_at: Time,
+    /// The microseconds that the last three attempts took, oldest first.
     full_crews: [u64; 3],
     /// These include the proof.
     triples: [u64; 3],

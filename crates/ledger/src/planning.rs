@@ -48,6 +48,9 @@ impl Ledger {
     }
 
     pub(crate) fn advance_slots(&mut self) {
+        if self.is_behind() {
+            self.state.pace.behind_at = self.state.time;
+        }
         loop {
             self.give_verdicts();
             let Some((slot, plan)) = self.waiting().next().map(|record| (record.slot, self.plan(record))) else {

@@ -16,8 +16,6 @@ use qm_protocol::{Bulletin, Task};
 use crate::rejection::{Checked, valid_if};
 use crate::{Attempt, Ledger, OpenJob};
 
-/// The most results that are being proved at once, besides candidates.
-const MAX_PROVING: usize = 6;
 /// With this many proofs under way, the next goes to whichever triple has least to do.
 const SHARED_FROM: usize = 2;
 
@@ -71,7 +69,7 @@ impl Ledger {
         for slot in Vec::from_iter(unproved.map(|record| record.slot)) {
             let proving = self.jobs().filter(|work| matches!(work.job.task, Task::Prove(_) | Task::Rerun(_)));
             let busy: Vec<_> = proving.map(|work| work.job.slot).filter(|&it| it < self.state.next_verdict).collect();
-            if busy.len() >= MAX_PROVING || self.state.time < self.state.crews.rest_until {
+            if busy.len() >= self.proof_ration() || self.state.time < self.state.crews.rest_until {
                 return;
             }
             let Some(attempt) = self.slot(slot).and_then(|record| record.attempt.as_ref()) else { continue };
@@ -80,22 +78,30 @@ impl Ledger {
                 continue;
             }
             let provers = self.provers(attempt) & self.answering(attempt.epoch);
-            if let Some(triple) = self.triple_to_prove(provers) {
+            if let Some(triple) = self.triple_to_prove(slot, provers) {
                 self.open_proof(slot, triple);
             }
         }
     }
 
     /// The same triple makes every proof while it keeps up, so that each node's traffic is the same in every slot. Once
-    /// proofs overlap they are shared out, or those three would slow every run and tape down to their own pace.
-    fn triple_to_prove(&self, from: NodeSet) -> Option<NodeSet> {
+    /// proofs overlap or runs are behind they are shared out, or those three would slow everything to their own pace.
+    fn triple_to_prove(&self, slot: Slot, from: NodeSet) -> Option<NodeSet> {
         let proving = self.jobs().filter(|work| matches!(work.job.task, Task::Prove(_)));
-        let load = |triple: NodeSet| proving.clone().map(|work| (work.job.crew.members & triple).len()).sum();
+        // Without the last proof, ties would always go to the same seats.
+        let last = self.slots().rev().find_map(|record| record.proof.as_ref()).map(|proof| proof.provers);
+        let load = |triple: NodeSet| {
+            let busy: usize = proving.clone().map(|work| (work.job.crew.members & triple).len()).sum();
+            busy * (SMALL_CREW + 1) + last.map_or(0, |last| (last & triple).len())
+        };
         let crews = &self.state.crews;
-        if proving.clone().count() < SHARED_FROM {
+        let is_retry = self.failed_jobs().any(|failed| failed.work.job.task == Task::Prove(slot));
+        if proving.clone().count() < SHARED_FROM && !self.is_behind() {
             crews.triple(from, |_| true)
-        } else {
+        } else if is_retry {
             crews.least_suspect(from.subsets(SMALL_CREW), load)
+        } else {
+            crews.forgiving(self.state.time).least_suspect(from.subsets(SMALL_CREW), load)
         }
     }
 

@@ -21,10 +21,6 @@ use crate::rejection::{Checked, valid_if};
 
 /// The most makings of tapes, and of sheets, that one epoch has under way.
 const MAX_MAKING: usize = 8;
-/// While slots are being served, a stock that is short grows by at most two a slot, so that runs keep their share of
-/// the processor.
-const MAX_MAKING_PER_SLOT: usize = 3;
-const STRAINED_BACKLOG: usize = 4;
 const MAX_JOINING: usize = 2;
 /// A join in the background leaves this many openings, which is the largest reserve that a commitment can have.
 pub(crate) const RESERVED_OPENINGS: usize = 6;
@@ -163,35 +159,22 @@ impl Ledger {
         }
     }
 
-    /// Whether runs or proofs are falling behind. Making up lost stock then waits, or it would keep them behind.
-    fn is_strained(&self) -> bool {
-        self.is_behind() || self.backlog() > STRAINED_BACKLOG
-    }
-
-    /// Whether a sealed slot is waiting for another.
-    fn is_behind(&self) -> bool {
-        self.undecided().count() > 1
-    }
-
     fn next_making(&self, epoch: Epoch) -> Option<Task> {
+        let ration = self.ration(epoch);
         let has_room = |kind: fn(&Task) -> bool| {
             let this_slot = self.state.opened_since_seal.iter().filter(|(of, task)| *of == epoch && kind(task)).count();
-            let most = if self.is_strained() { 1 } else { MAX_MAKING_PER_SLOT };
-            self.making(epoch, kind).count() < MAX_MAKING && this_slot < most
+            self.making(epoch, kind).count() < MAX_MAKING && this_slot < ration.makings
         };
         // Slots that are sealed and waiting will take tapes, and their share of the making is not put off until then.
         let waiting = self.waiting().filter(|it| it.epoch == epoch).count();
         let tapes = self.tapes(epoch).count() + self.making(epoch, is_tape).count();
-        // Runs that have fallen behind catch up fastest on a quiet network, and half of the stock is there to buy that.
-        let wanted = self.tapes_wanted(epoch)
-            / if self.is_behind() && self.epoch_of(self.state.next_verdict).epoch == epoch { 2 } else { 1 };
-        if tapes < wanted + waiting && has_room(is_tape) {
+        if tapes < self.tapes_wanted(epoch).min(ration.stock) + waiting && has_room(is_tape) {
             return Some(Task::MakeTape(self.roster()));
         }
         let made = self.stock().filter(|item| item.epoch == epoch).filter_map(|item| item.sheet_of);
         let coming = self.making(epoch, is_sheet).filter_map(|job| job.task.sheet_slot());
         let covered: BTreeSet<_> = made.chain(coming).collect();
-        let ahead = (self.state.next_seal.0..self.state.next_seal.0 + u64::from(self.terms().stock_slots)).map(Slot);
+        let ahead = (self.state.next_seal.0..).take(ration.stock).map(Slot);
         let slot = ahead.filter(|slot| !covered.contains(slot)).find(|&slot| self.epoch_of(slot).epoch == epoch)?;
         has_room(is_sheet).then(|| Task::MakeSheet(slot, self.roster()))
     }
@@ -217,8 +200,8 @@ impl Ledger {
             .map(|(_, tape)| tape)
             .into_iter()
             .chain(self.stock().filter(is_unused).map(|it| it.id));
-        let next =
-            needed.or_else(|| useful.find(|&id| can_join(id, RESERVED_OPENINGS)).filter(|_| !self.is_strained()));
+        let has_room = joining.len() < self.ration(epoch).joins;
+        let next = needed.or_else(|| useful.find(|&id| has_room && can_join(id, RESERVED_OPENINGS)));
         next.filter(|_| joining.len() < MAX_JOINING).map(Task::Join)
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use qm_ledger::Ledger;
 use qm_mpc::JobId;
-use qm_protocol::Task;
+use qm_protocol::{Schedule, Task};
 
 use crate::context::Context;
 use crate::store::{Kind, Label, Store};
@@ -16,10 +16,13 @@ pub(crate) fn fetch_state(cx: &mut Context, store: &mut Store) -> bool {
 }
 
 /// Fetches missing tapes, one at a time and oldest first, so that any three nodes can go on with the whole stock.
+/// A tape is about as long as all that a node sends in a run, so a fetch starts only well clear of one.
 pub(crate) fn fetch_tapes(cx: &mut Context, store: &mut Store) {
     let mut unused = cx.ledger.stock().filter(|item| item.sheet_of.is_none() && item.assigned.is_none());
     let serves = |epoch| cx.ledger.epoch(epoch).is_some_and(|record| cx.serves(record));
-    if let Some(tape) = unused.find(|tape| !store.has(&tape.words) && serves(tape.epoch)) {
+    let Some(tape) = unused.find(|tape| !store.has(&tape.words) && serves(tape.epoch)) else { return };
+    let is_idle = |schedule: Schedule| schedule.open_slot(cx.now + cx.slots(1) / 4) <= cx.ledger.next_verdict();
+    if store.is_seeking(&tape.words) || cx.ledger.schedule().is_none_or(is_idle) {
         store.need(cx, Label::of_tape(tape));
     }
 }

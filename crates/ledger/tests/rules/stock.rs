@@ -140,3 +140,22 @@ fn a_node_that_keeps_accusing_others_is_the_one_left_out() {
     assert_eq!(stage.refusals(), []);
     assert!(spoilt <= 30, "it spoilt {spoilt} makings");
 }
+
+#[test]
+fn while_runs_are_behind_half_the_stock_is_spent_and_nothing_is_joined() {
+    let mut stage = Stage::new(|it| it.terms.deadline_slots = 20).open();
+    stage.up = nodes(0..5);
+    stage.slots(2);
+    stage.hold = |job| job.task == Task::Run(Slot(2));
+    stage.slots(2);
+    stage.up = NodeSet::ALL;
+    let opened = jobs_of(&mut stage, 3);
+    assert!(opened.iter().all(|job| !Task::commits_to_stock(job.id)), "{opened:?}");
+    stage.slots(4);
+    assert!((0..4).all(|ahead| stage.ledger.sheet_of(Slot(stage.ledger.next_seal().0 + ahead)).is_some()));
+
+    stage.hold = |_| false;
+    stage.slots(8);
+    assert_eq!((stage.refusals(), stage.ledger.tapes(FIRST).count()), (vec![], 8));
+    assert!(stage.ledger.tapes(FIRST).all(|tape| tape.makers() == NodeSet::ALL));
+}

@@ -139,7 +139,10 @@ impl Prepared {
             states.push((attempt.epoch, attempt.tape));
         }
         let next_slot = ledger.waiting().next().map_or(ledger.next_seal(), |record| record.slot);
-        tapes.extend(ledger.next_tapes().into_iter().take(AHEAD_SLOTS));
+        let next_tapes = ledger.next_tapes();
+        tapes.extend(next_tapes.iter().take(AHEAD_SLOTS));
+        // After a fault each new tape goes before those that some node missed, which must not be expanded over and over.
+        next_tapes.iter().take(2 * AHEAD_SLOTS).for_each(|tape| _ = self.tapes.keep(tape.id));
         sheets.extend((next_slot.0..).take(AHEAD_SLOTS).filter_map(|slot| ledger.sheet_of(Slot(slot))));
         // A proof may have to wait before it starts, and must not then find its run's tape thrown away.
         let mine = ledger.jobs().filter(|work| work.job.crew.members.contains(cx.seat) && work.asked.is_empty());
@@ -147,7 +150,7 @@ impl Prepared {
             _ = (self.tapes.keep(id), self.pads.keep(id), self.state_masks.keep(id));
         }
         for tape in tapes {
-            if self.tapes.keep(tape.id).is_none() && may_start {
+            if self.tapes.keep(tape.id).is_none() && (may_start || store.is_seeking(&tape.words)) {
                 self.tape(cx, (keys, store), tape, Urgency::Background);
             }
         }

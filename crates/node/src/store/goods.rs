@@ -49,6 +49,16 @@ impl Kind {
         ["state", "tape", "words", "proof", "record"][self as usize]
     }
 
+    /// About how long goods of this kind are, if that is long.
+    pub fn words(self, venue: &Venue) -> usize {
+        match self {
+            Self::State => venue.circuit().state_len(),
+            Self::Tape => venue.circuit().cost().tape_words,
+            Self::Words => venue.circuit().cost().run_words,
+            Self::Record | Self::Proof => 0,
+        }
+    }
+
     /// A run's words are several times the size of its state, and a rerun can open them again.
     pub fn is_durable(self) -> bool {
         self != Self::Words

@@ -103,6 +103,11 @@ impl Store {
         self.in_memory.contains_key(digest) || self.on_disk.contains_key(digest)
     }
 
+    /// Whether the goods are being read or fetched. That is given up unless each pass asks for them again.
+    pub fn is_seeking(&self, digest: &Digest) -> bool {
+        self.searches.contains_key(digest)
+    }
+
     /// Whether every peer has been asked for the goods in vain.
     pub fn is_lost(&self, digest: &Digest) -> bool {
         self.searches.get(digest).is_some_and(Search::has_asked_all)

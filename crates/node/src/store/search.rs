@@ -11,8 +11,11 @@ use super::{Goods, Label};
 use crate::chore::Later;
 use crate::context::Context;
 
-/// After this long the next peer is asked as well. A slow peer's answer is still taken.
+/// After this long, and the time that the goods take to come, the next peer is asked as well. A slow peer's answer is
+/// still taken.
 const PATIENCE: Duration = Duration::from_millis(400);
+/// That is 25 MB/s. Were it left out, a busy node would have all six peers send it the same tape, and be busier still.
+const WORD_TIME: Duration = Duration::from_nanos(160);
 
 pub(super) struct Search {
     label: Label,
@@ -23,6 +26,7 @@ pub(super) struct Search {
     awaited: NodeSet,
     /// Who has been asked in this round of asking.
     asked: NodeSet,
+    patience: Duration,
     ask_at: Time,
     has_asked_all: bool,
 }
@@ -37,6 +41,7 @@ impl Search {
             checking: Vec::new(),
             awaited: NodeSet::EMPTY,
             asked: NodeSet::EMPTY,
+            patience: PATIENCE + WORD_TIME * label.kind.words(&cx.own.venue).try_into().unwrap_or(u32::MAX),
             ask_at: cx.now,
             has_asked_all: false,
         }
@@ -80,7 +85,7 @@ impl Search {
         let likely = unasked & cx.ledger.present(cx.ledger.latest_epoch().epoch);
         let choice = if likely.is_empty() { unasked } else { likely };
         let turn = usize::from(Task::serial(JobId(self.label.number)) as u8) + cx.seat.index();
-        self.ask_at = cx.now + PATIENCE;
+        self.ask_at = cx.now + self.patience;
         match choice.iter().cycle().nth(turn) {
             Some(peer) => {
                 self.asked.insert(peer);

@@ -1,8 +1,9 @@
 //! Faults, when work costs what it does at full size.
 
 use qm_market::Slot;
+use qm_primitives::NodeSet;
 use qm_sim::adversary::Misbehaviour;
-use qm_sim::{Costs, Harm, Plan, Record, Role};
+use qm_sim::{Costs, Harm, Leftovers, Plan, Record, Role};
 
 use crate::{KILL, keeps_its_promises, offences};
 
@@ -21,7 +22,8 @@ fn keeps_up(plan: &Plan, longest_wait_ms: u128) -> Record {
 
 #[test]
 fn a_healthy_venue_keeps_its_stock() {
-    keeps_up(&full_size(30, 20), 1500);
+    let record = keeps_up(&full_size(30, 20), 1500);
+    assert!(record.levels.iter().all(|&(tapes, unproved)| tapes >= 18 && unproved <= 4));
 }
 
 #[test]
@@ -36,6 +38,30 @@ fn a_liar_among_three_that_run_ahead_causes_no_wrong_answer_and_is_named_when_fi
         .with(1500..10_500, Role::nodes([0, 2, 3, 6]), Harm::Pause)
         .with(4000..5000, Role::nodes([1]), Harm::Misbehave(Misbehaviour::Lie));
     assert_eq!(offences(&keeps_its_promises(&plan)).len(), 1);
+}
+
+#[test]
+fn two_nodes_that_fail_and_come_back_cost_no_slot() {
+    let plan = full_size(32, 45)
+        .with(5300..10_300, Role::nodes([0]), KILL)
+        .with(5300..10_300, Role::nodes([4]), Harm::Pause)
+        .with(22_300..25_300, Role::nodes([2]), Harm::Kill(Leftovers::Nothing))
+        .with(22_300..28_300, Role::nodes([6]), Harm::Partition(1));
+    let record = keeps_up(&plan, 3000);
+    let provers = record.provers.range(Slot(36)..).fold(NodeSet::EMPTY, |all, (_, &triple)| all | triple);
+    assert_eq!(provers, NodeSet::ALL, "those that were down take their share of the proofs again");
+}
+
+#[test]
+fn five_nodes_keep_up_with_runs_proofs_and_makings_after_two_are_ejected() {
+    let plan = full_size(33, 50).with(3000..6000, Role::nodes([1]), Harm::Misbehave(Misbehaviour::Lie)).with(
+        10_000..13_000,
+        Role::nodes([5]),
+        Harm::Misbehave(Misbehaviour::Equivocate),
+    );
+    let record = keeps_up(&plan, 3000);
+    assert_eq!(offences(&record).len(), 2);
+    assert!(record.levels.iter().all(|&(tapes, unproved)| tapes >= 6 && unproved <= 6));
 }
 
 #[test]
