@@ -180,6 +180,12 @@ impl Venue {
         Setting { venue: self.id, params: self.genesis.proof, circuit: self.circuit() }
     }
 
+    /// The same venue with a circuit that is not its own, which is what a node whose program was tampered with has.
+    #[must_use]
+    pub fn with_circuit(self, circuit: Circuit) -> Self {
+        Self { circuit: Arc::new(circuit).into(), ..self }
+    }
+
     /// The circuit that every slot runs. It is built on first use, as clients and relays never need it.
     pub fn circuit(&self) -> &Arc<Circuit> {
         self.circuit.get_or_init(|| Arc::new(self.matching.circuit()))

@@ -14,7 +14,7 @@ use qm_protocol::{Blueprint, Core, Disk, Keyring, MemoryDisk, Schedule, Secrets,
 use qm_relay::Relay;
 use qm_validator::Validator;
 
-use crate::adversary::Scripted;
+use crate::adversary::{Scripted, tampered};
 use crate::world::{MachineId, World};
 use crate::{Harm, Leftovers, Plan};
 
@@ -86,6 +86,8 @@ pub(crate) struct Cast {
     pub keyring: Keyring,
     /// For the adversaries.
     pub schedule: Arc<OnceLock<Schedule>>,
+    /// The node whose program is not its own.
+    pub tampered: Option<Role>,
     members: BTreeMap<Role, Member>,
     roles: Vec<Role>,
 }
@@ -117,7 +119,8 @@ impl Cast {
         let servers = (0..VALIDATORS).map(Role::Validator).chain((0..RELAYS).map(Role::Relay));
         let clients = (0..TRADER_CLIENTS).map(Role::Traders).chain([Role::Makers, Role::Feed]);
         let roles = Role::nodes(0..NODES).chain(servers).chain(clients).chain(newcomers).collect();
-        let mut cast = Self { venue, keyring, schedule: Arc::default(), members: BTreeMap::new(), roles };
+        let mut cast =
+            Self { venue, keyring, schedule: Arc::default(), tampered: None, members: BTreeMap::new(), roles };
         for role in cast.roles.clone() {
             let machine = world.add_machine(cast.secrets(role).identity.public());
             let (disk, backup) = Default::default();
@@ -131,7 +134,7 @@ impl Cast {
         let (machine, (disk, backup)) = (world.add_machine(self.secrets(role).identity.public()), Default::default());
         let members = BTreeMap::from([(role, Member { machine, disk, backup, starts: 0 })]);
         let (venue, keyring) = (self.venue.clone(), self.keyring.clone());
-        Self { venue, keyring, schedule: Arc::default(), members, roles: vec![role] }
+        Self { venue, keyring, schedule: Arc::default(), tampered: None, members, roles: vec![role] }
     }
 
     /// In the order of their machines.
@@ -181,6 +184,7 @@ impl Cast {
                 let mut config = qm_node::Config::default();
                 config.keep_proofs_slots = plan.history_slots.unwrap_or(config.keep_proofs_slots);
                 config.striped_from_words = plan.striped_from_words;
+                let venue = if self.tampered == Some(role) { Arc::new(tampered(&venue)) } else { venue };
                 let core = Node::new(venue, secrets, disk, config, entropy);
                 self.launch(world, plan, role, core.expect("a disk in memory can be read"));
             }

@@ -90,6 +90,8 @@ pub enum Harm {
     FullDisk,
     /// It is corrupt.
     Misbehave(Misbehaviour),
+    /// A node is started again with a program that spoils the balances, and at the end with its own.
+    Tamper,
 }
 
 /// What a restarted process finds on its disk. It always has its identity.
@@ -117,7 +119,7 @@ impl Harm {
     pub(crate) fn silences(self) -> bool {
         match self {
             Self::Kill(_) | Self::Pause | Self::Partition(_) | Self::FullDisk => true,
-            Self::SplitFromNodes(_) | Self::Skew(_) => false,
+            Self::SplitFromNodes(_) | Self::Skew(_) | Self::Tamper => false,
             Self::Misbehave(how) => {
                 matches!(how, Misbehaviour::Withhold | Misbehaviour::Garble | Misbehaviour::Shirk | Misbehaviour::Quit)
             }
@@ -239,7 +241,7 @@ impl Plan {
 
     /// Whether a role misbehaves at any time.
     pub(crate) fn is_corrupt(&self, role: Role) -> bool {
-        self.faults_of(role).any(|fault| matches!(fault.harm, Harm::Misbehave(_)))
+        self.faults_of(role).any(|fault| matches!(fault.harm, Harm::Misbehave(_) | Harm::Tamper))
     }
 
     /// The faults of one role.

@@ -26,6 +26,8 @@ pub struct Record {
     pub verdicts: Vec<(Slot, Verdict)>,
     /// For each result, the attempt that made it, and what drew its lottery.
     pub runs: BTreeMap<Slot, (Arc<Attempt>, Digest)>,
+    /// Every attempt, whatever became of it.
+    pub attempts: BTreeMap<JobId, Arc<Attempt>>,
     /// The results that have a proof.
     pub proved: Vec<Slot>,
     /// Every penalty.
@@ -92,6 +94,7 @@ impl Record {
             voted: BTreeSet::new(),
             salvages: BTreeSet::new(),
             stripes: 0,
+            attempts: BTreeMap::new(),
             levels: Vec::new(),
             demands: 0,
             replays: 0,
@@ -122,6 +125,7 @@ impl Record {
         }
         self.note_stalls();
         self.salvages.extend(self.ledger.failed_jobs().filter(|it| it.awaits_salvage()).map(|it| it.work.job.id));
+        self.attempts.extend(self.ledger.chain().map(|(_, attempt)| (attempt.job, attempt.clone())));
         for bulletin in header.bulletins {
             match bulletin {
                 Bulletin::Verdict(slot, verdict) => {

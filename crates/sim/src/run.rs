@@ -191,6 +191,10 @@ impl Run {
             Harm::SplitFromNodes(side) => self.world.set_clique(machine, side),
             Harm::Skew(ms) => self.world.set_skew(machine, ms * 1000),
             Harm::FullDisk => self.cast.disk(role).set_full(true),
+            Harm::Tamper => {
+                self.cast.tampered = Some(role);
+                self.start(role);
+            }
             Harm::Misbehave(_) => {}
         }
     }
@@ -204,6 +208,10 @@ impl Run {
             Harm::Partition(_) => self.world.set_side(machine, 0),
             Harm::SplitFromNodes(_) => self.world.set_clique(machine, 0),
             Harm::Skew(_) => self.world.set_skew(machine, 0),
+            Harm::Tamper => {
+                self.cast.tampered = None;
+                self.start(role);
+            }
             Harm::FullDisk => {
                 self.cast.disk(role).set_full(false);
                 if !self.world.answers(machine, machine) {

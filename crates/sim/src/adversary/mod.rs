@@ -21,6 +21,7 @@ mod smuggler;
 mod snubber;
 mod splitter;
 mod squanderer;
+mod tampered;
 mod time_warper;
 mod two_faced;
 mod withholder;
@@ -29,6 +30,7 @@ use qm_primitives::NodeId;
 use qm_protocol::{Block, Message, Offence, Peer};
 use scene::{Scene, Sent};
 pub use scripted::Scripted;
+pub(crate) use tampered::tampered;
 
 /// A way to misbehave.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -52,7 +52,10 @@ fn sent(messages: &BTreeSet<(Role, Slot)>, fault: &Fault) -> bool {
 pub fn only_offenders_are_slashed(record: &Record, broken: &mut Vec<Broken>) {
     for slashing in &record.slashings {
         let role = offender(record, slashing);
-        let did_it = |harm| matches!(harm, Harm::Misbehave(how) if how.offences().contains(&slashing.offence));
+        let did_it = |harm| match harm {
+            Harm::Misbehave(how) => how.offences().contains(&slashing.offence),
+            harm => harm == Harm::Tamper && slashing.offence == Offence::WrongShare,
+        };
         let is_guilty = record.plan.faults_of(role).any(|fault| did_it(fault.harm))
             || slashing.offence == Offence::Silence && longest_gap_slots(record, role) >= tolerance(record);
         promise!(broken, "no honest node is slashed", is_guilty, "{slashing:?}");

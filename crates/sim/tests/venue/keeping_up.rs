@@ -2,6 +2,7 @@
 
 use qm_market::Slot;
 use qm_primitives::NodeSet;
+use qm_protocol::Offence;
 use qm_sim::adversary::Misbehaviour;
 use qm_sim::{Costs, Harm, Leftovers, Plan, Record, Role};
 
@@ -31,13 +32,27 @@ fn three_nodes_keep_up_while_the_stock_lasts() {
     keeps_up(&full_size(31, 26).with(5300..22_000, Role::nodes([0, 2, 3, 6]), KILL), 5000);
 }
 
-/// Its honest half takes the others' words, so the crew stays in step, and goes on from the state that it has spoilt.
+/// The first spoilt run is slow, so that the next slot is waiting. The ledger is slow too, so that the next run is over
+/// before the spoilt proof is heard of.
+#[test]
+fn a_run_on_a_spoilt_state_is_never_settled_and_only_the_node_that_spoilt_it_is_slashed() {
+    let costs = Costs { run_ms: 40, slow_run: Some((Slot(7), 1200)), hop_ms: 60, ..Costs::FULL_SIZE };
+    let plan = Plan { costs: Some(costs), ..full_size(37, 16) }
+        .with(3500..12_000, Role::nodes([0, 2, 3, 6]), Harm::Pause)
+        .with(5500..10_500, Role::nodes([1]), Harm::Tamper);
+    let record = keeps_its_promises(&plan);
+    let is_final = |tape| record.runs.values().any(|(attempt, _)| attempt.tape == tape);
+    let mut of_triples = record.attempts.values().filter(|attempt| attempt.crew.members.len() == 3);
+    assert!(of_triples.any(|attempt| attempt.parent.tape.is_some_and(|(_, tape)| !is_final(tape))));
+    assert_eq!(offences(&record), [(1, Offence::WrongShare)]);
+}
+
 #[test]
 fn a_liar_among_three_that_run_ahead_causes_no_wrong_answer_and_is_named_when_five_are_back() {
     let plan = Plan { catch_all: true, ..full_size(36, 16) }
         .with(1500..10_500, Role::nodes([0, 2, 3, 6]), Harm::Pause)
         .with(4000..5000, Role::nodes([1]), Harm::Misbehave(Misbehaviour::Lie));
-    assert_eq!(offences(&keeps_its_promises(&plan)).len(), 1);
+    assert_eq!(offences(&keeps_its_promises(&plan)), [(1, Offence::WrongShare)]);
 }
 
 #[test]
