@@ -12,7 +12,7 @@ mod post;
 mod program;
 mod shares;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
@@ -37,6 +37,9 @@ use crate::store::Store;
 #[derive(Default)]
 pub(crate) struct Jobs {
     posts: BTreeMap<JobId, Post>,
+    /// The jobs whose inputs are on their way. They go on through a hush, or what takes longer than the time between
+    /// two would be thrown away and begun again for ever.
+    gathering: BTreeSet<JobId>,
     mail: Mail,
     prepared: Prepared,
     /// The latest job that has been seen open.
@@ -98,14 +101,17 @@ impl Jobs {
         store.expect(self.posts.values().filter_map(|post| post.is_about_to_make(cx)).collect());
 
         let is_hushed = self.hush.pass(cx);
+        let gathering = std::mem::take(&mut self.gathering);
         for work in ledger.jobs() {
             self.newest = self.newest.max(work.job.id);
             let is_mine =
                 work.job.crew.members.contains(cx.seat) && ledger.epoch(work.job.epoch).is_some_and(|it| cx.serves(it));
             let urgency = if ledger.is_urgent(work) { Urgency::Now } else { Urgency::Background };
-            let may_start = work.height >= mark.height && (urgency == Urgency::Now || !is_hushed);
+            let may_start = work.height >= mark.height
+                && (urgency == Urgency::Now || !is_hushed || gathering.contains(&work.job.id));
             if is_mine && may_start && !self.posts.contains_key(&work.job.id) {
-                self.try_to_start(cx, (keys, lotteries, store), work, urgency);
+                let started = self.try_to_start(cx, (keys, lotteries, store), work, urgency);
+                self.gathering.extend(started.is_none().then_some(work.job.id));
             }
         }
         // Once a slot waits behind another, runs follow each other with no pause to wait for.

@@ -80,7 +80,7 @@ pub fn offenders_are_slashed(record: &Record, broken: &mut Vec<Broken>) {
         _ => true,
     };
     let is_plain_offence = |fault: &Fault| {
-        matches!(fault.harm, Harm::Misbehave(how) if !how.offences().is_empty())
+        (fault.harm == Harm::Tamper || matches!(fault.harm, Harm::Misbehave(how) if !how.offences().is_empty()))
             && fault.ms.end - fault.ms.start >= 3 * SLOT_MS
             && had_the_chance(fault)
     };

@@ -37,7 +37,7 @@ fn three_nodes_keep_up_while_the_stock_lasts() {
 #[test]
 fn a_run_on_a_spoilt_state_is_never_settled_and_only_the_node_that_spoilt_it_is_slashed() {
     let costs = Costs { run_ms: 40, slow_run: Some((Slot(7), 1200)), hop_ms: 60, ..Costs::FULL_SIZE };
-    let plan = Plan { costs: Some(costs), ..full_size(37, 16) }
+    let plan = Plan { costs: Some(costs), catch_all: true, ..full_size(37, 16) }
         .with(3500..12_000, Role::nodes([0, 2, 3, 6]), Harm::Pause)
         .with(5500..10_500, Role::nodes([1]), Harm::Tamper);
     let record = keeps_its_promises(&plan);
