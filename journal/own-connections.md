@@ -20,8 +20,9 @@ A client that calls in vain also slows down now, to once a second, so that 10,00
 together, and a result's certificate waits up to 50 ms for the nonces, so that one write is left between the verdict and the outcome.
 
 With 10,000 links and three-second slots, a relay used 2.1 core-seconds a slot and 1.25 GB before that change, in a run that passed `check.py`. After it, it used 1.8, and made
-3.6 writes for each link and slot. But that run, at a load of 240, missed a quarter of its orders, and one more run of each build did not finish. So **we have no time for the fan-out**, and the gain is
-not shown. At 2 core-seconds, 10,000 links fit in four cores with one-second slots, without much to spare.
+3.6 writes for each link and slot. But that run, at a load of 240, missed a quarter of its orders, and one more run of each build did not finish. Two runs with two-second slots, at loads of 100 to 130, fail `check.py` too:
+packets reached the relays late. So **we have no time for the fan-out**, and the gain is
+not shown. By processor time alone 10,000 links fit in four cores with one-second slots. No run shows that they do.
 
 **Falling behind.** In one of those runs the waits grew to 30 s. The machine was starved, but reading the relay showed that it would also have made things worse: it sent a slot again to any client
 whose position was half a slot late, so slow clients got two slots or more for each new one. It now does so only when a position stands still, or is too far back for the client to have had room. A lost

@@ -22,8 +22,8 @@ costs a round trip to a node that has not finished the run, for which nobody is 
 **The state** is written in two goes: its head in mid-run, and the rest at the end. Two files would have touched all that reads, serves, copies or prunes a state. Instead the
 disk takes the head as a hint, and uses its draft only if the file that it is later given starts with those bytes.
 
-**Not built:** ordering blocks without their bodies. A voter would have to keep them on a disk of its own, and fetch them when it catches up. From proposal to certificate is
-17 ms for a seal and 20 for a result on quiet machines, and only part of that is the body. Nor are outcome keys prepared ahead: the nonces go into the cipher's key, on purpose.
+**Not built:** ordering blocks without their bodies. A voter would have to keep them on a disk of its own, and fetch them when it catches up. From proposal to final is
+about 30 ms on quiet machines, and an empty block takes about 8, so this is the largest gain that is left here. Nor are outcome keys prepared ahead: the nonces go into the cipher's key, on purpose.
 
 **Bytes**, with 4,000 traders and 120 makers on loopback, over the same 20 slots, one run each. The machine's load was about 200, so the waits meant nothing.
 
