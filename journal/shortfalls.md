@@ -19,9 +19,7 @@ one run of `two-down` refused nothing, and its slowest 1% was 3,976 ms. Next, in
 
 1. Take the balances off the trader's path. They are two fifths of a run's words. Deal the traders one slot early, or rewrite only part of the table in each slot.
 2. Open long rounds through one node for each slice: 8/7 of a word in place of 2.
-3. Start the next run on five votes, without waiting for the ledger, which takes about 0.2 s from each cycle.
-4. Let a making survive the loss of one member. Today one paused node ends all eight that are under way.
-5. Give up on a run early when it cannot meet the deadline, so that one slot is refused and not three.
+3. Let a making survive the loss of one member. Today one paused node ends all eight that are under way.
 
 ## Accountability
 - A node keeps its bond if it sends a wrong share late in a making by exactly five, signs columns that do not parse, or keeps back only its nonces. No answer is
