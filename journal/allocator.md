@@ -31,3 +31,18 @@ each size. Everything smaller is glibc's. One run of 20 or 25 slots each, at 40,
 **It did not fix what we hoped that it would.** The last two runs refused 4 and 2 slots, and a prover used 88 and 89 CPU seconds. The
 limit was elsewhere (`holding-full-size.md`). We kept it for the memory, and for the profile. Asking glibc for huge pages as well
 (`glibc.malloc.hugetlb=1`) made no difference that we could see. The price is the project's only unsafe code, about 50 lines.
+
+## Giving memory back
+In two runs of ten minutes at full size, a node grew by 2.4 and 2.9 GB. Each list stayed as long as it had ever been, so the process was the sum of every class's worst moment,
+and each burst (a backlog of proofs, a stock being refilled) could only add to it. Now, every 30 s, the blocks that no class has needed in that time are unmapped. They are mapped
+directly too, as glibc starts to keep large blocks once it has been given some back.
+
+1,000 traders, 20 makers and 8 assets, for 600 slots, on a machine whose load made the bursts. One run each, not at the same time. Half the traders were stopped after about 400 slots.
+
+| five nodes' memory, least to most, MB | at 2 minutes | 5 | 8 | 10 |
+| --- | --- | --- | --- | --- |
+| lists only grow | 355-427 | 355-437 | 386-445 | 452-478 |
+| idle blocks go back | 329-349 | 326-370 | 279-384 | 250-360 |
+
+In a third run, each node's lists held 101 to 109 MB after the opening stock, and 28 to 53 MB from then on, with up to 13 MB going back each time. That is what used to stay.
+**We did not run this at full size**, nor measure what mapping those blocks again costs. `QUILLMARK_LOG=info,qm_alloc=debug` shows both figures.

@@ -1,14 +1,13 @@
 # Fuzzing
 
-    cargo install cargo-fuzz --locked
     fuzz/run 120                # every target for 120 s, four at a time; or name some
 
-libFuzzer, with overflow checks and debug assertions, and no sanitizer, as there is no unsafe code. No corpus is kept:
+libFuzzer, with overflow checks and debug assertions, and no sanitizer, as there is no unsafe code in what is fuzzed. No corpus is kept:
 each target makes real objects when it starts, most of them by running the simulator.
 
 ## Getting past lengths and signatures
 Mutated bytes stop at the decoder or at a signature, and the checks behind those are the ones that matter. Deriving
-`Arbitrary` would touch every type, and still give nothing that a real ledger would take. So ten of the fifteen targets
+`Arbitrary` would touch every type, and still give nothing that a real ledger would take. So ten of the sixteen targets
 read their input as choices: a real object, a field to change, and whose keys sign for the result. The fields are found
 by watching Borsh's reads, so there is no schema to keep up (`fuzz/src/bend.rs`). A whole process is played again through what it
 heard in a simulated run (`qm_sim::Playback`), with bent messages put in between, dozens to an input.
@@ -38,8 +37,31 @@ libFuzzer's count after the first, libraries included. Line coverage was not mea
 
 **They found no fault in the venue.** The one failure was a mistake in the `genesis` target itself.
 
-`node` manages two inputs a second, and both runs above only went through its corpus. With two earlier runs, of 40 s and
-150 s, it has seen about 300 different inputs. It needs hours.
+### Later runs
+At the lowest priority on a busy machine, so each cell gives the inputs and the processor seconds that they got, starting up included.
+
+| target | 90ebc4f | 9a8341f, with the faster `processes.rs` |
+| --- | --- | --- |
+| `tls`: either side of a handshake, a meddler between them, and the greeting and frames at a real shell | 37,779 in 28 | |
+| `frame` | 2,484,448 in 72 | |
+| `consensus`, now with remains | 2,321,193 in 60 | |
+| `keys`, now with handovers | 247,710 in 53 | |
+| `ledger` | could not start | 29,154 in 95 |
+| `certified` | 66,106 in 63 | 154,141 in 112 |
+| `sessions` | 2,848 in 67 | 5,403 in 114 |
+| `proofs` | 43,368 in 33 | |
+| `evidence` | 18,310 in 116 | 21,174 in 145 |
+| `client` | 10,517 in 80 | 16,253 in 110 |
+| `relay` | 1,823 in 56 | 2,381 in 62 |
+| `validator` | 837 in 71 | 1,259 in 95 |
+| `node` | 1,236 in 356; then, made faster, 1,603 in 178 | 867 in 132, most of them the last run's again |
+| `genesis`, `http`, `fix` | 697,787 in 138; 3,823,287 in 38; 417,351 in 29 | |
+
+They too found no fault in the venue. `ledger` had stopped working when blocks began to be abridged, as it read its chain off the wire. CI only compiles the targets, so it could not tell.
+
+**Making `node` faster.** It ran two inputs a second, as each plays a whole node from its start. We guessed that the counters in the curve and hash libraries were the cost, and left them
+out (`fuzz/instrument`): 3.5 a second. The profile was then flat, but for a fifth in libFuzzer's own entropic schedule, which is now off. With that, half the stock, and seven inputs in eight stopping once
+every kind of message has been heard, it is 9. Much more would take copying a running node, which a core does not allow. It still needs hours.
 
 ## Can they fail?
 Ten checks were taken out, and each target was started from its seeds alone.
@@ -62,6 +84,6 @@ The `ledger` target has no model of what should be admitted, so it sees only wha
 bad rules a second time. Nothing has yet shown that this target catches a fault.
 
 ## Not fuzzed
-The TLS handshake and the greeting after it, commonware's own messages, HTTP and WebSocket framing, a live auditor, and
+Malformed messages inside the encrypted part of a TLS handshake, commonware's own links and requests for blocks, HTTP and WebSocket framing, a live auditor, and
 what is read from disk. A strange transaction that the ledger admits is followed through the ledger, and not on into
 nodes and clients. Proofs are at toy sizes.

@@ -21,3 +21,6 @@ answers logs a warning. Erased epochs stay closed, as nobody is left who could a
 
 **A trap.** Keeping the returned secrets only in memory passes any test with one fault. But lose five disks one after another, over months, and then
 restart: nobody has the keys, and the balances are gone. So they are filed, and `every_node_in_turn_comes_back_with_only_its_identity_key` does just that.
+
+**Timing.** 4,000 traders and 120 makers, on one machine at load 260. From its start with an empty folder, a node had read the ledger after 0.5 s, had its keys 2 ms after it asked,
+had agreed keys with every account after 2.4 s, and began a run in the crew after **3.0 s**. One run. It passed `check.py` and `audit`, and refused 9 of its 45 slots, with half a core for each node.
