@@ -24,7 +24,7 @@ pages: 34% of the benchmark with mimalloc's defaults, and 13 to 20% with `MIMALL
 in one process for one slot, so it overstates what a node that reuses its memory pays. With the defaults the last version takes
 899 ms for a tape, and 1,107 for a slot. mimalloc has since been taken out (`allocator.md`).
 
-**No tree is cached.** A slot's provers commit to the tape again, to get its paths. By the profile that is about 0.2 s
+**No tree was cached** (the leaves now are: `processor-time.md`). A slot's provers commit to the tape again, to get its paths. By the profile that is about 0.2 s
 of their 0.9. Keeping the leaves would cost 4 MB a tape, or 480 MB for a stock, at all seven nodes. Committing again also
 checks a node's shares against its root on the ledger, before it signs anything that could convict it.
 

@@ -10,7 +10,7 @@
 | three nodes keep up | **Missed.** 23 of 60 slots were refused |
 | proofs within 5 slots | **Missed** over 600 slots: 6.5 s. About 3 s in the short runs that kept up |
 | a node uses 3.5 cores, 80 MB/s and 12 GB | 3.1 cores and 8.0 GB, but **83 to 89 MB/s** |
-| one 32-core machine holds 250 orders a slot under 1,000 ms | **Missed.** 1,670 ms at best, and proofs fall behind |
+| one 32-core machine holds 250 orders a slot under 1,000 ms | **Met on a quiet host**: 253 to 271 ms, over 30 slots. On a busy host an earlier commit took 1,670 ms, and that was not tried again |
 | 40,000 traders on their own connections, on 100 small machines | **Missed.** A core carried 77 traders, and not 308. Since then 400 take a fifth of a core on loopback (`own-connections.md`) |
 
 **The cause is one thing: there is no slack.** A run sends 32 MB a node in 39 rounds, and takes 0.7 to 1.0 s on our machines. Runs cannot overlap, as each

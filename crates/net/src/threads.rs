@@ -1,7 +1,7 @@
 //! The threads that all of a process's shells share.
 //!
-//! Links, and work that a trader waits for, run at normal priority: two runtimes, and rayon's global pool. Background
-//! workers run on nicer threads.
+//! Links, and work that a trader waits for, run at normal priority: two runtimes, rayon's global pool, and a pool for
+//! each urgent job. Background workers run on nicer threads.
 
 use std::io;
 use std::sync::OnceLock;
