@@ -56,7 +56,7 @@ All of these but the zeros and the cross terms, against the commit before them (
 - *That idle pools were spinning.* Switching and waking threads was about 240 ms of 3,000, and stealing work hardly showed.
 - *That short streams were slow for the same reason as long ones.* They are bound by the instruction that schedules a key. A party's pad shares took 1.1 us before
   and after, so we stopped deriving them again instead.
-- *That cross terms wanted longer inner products* (17d6bb3, the loser). They were no faster: two lists at a time leave the memory idle while the products are worked
+- *That cross terms wanted longer inner products* (the loser, which is in de91804). They were no faster: two lists at a time leave the memory idle while the products are worked
   out. Copying stripes into the first-level cache first was slower, 109 to 128 ms against 81. Widening them to 64 bits there gave 59 to 70 against 68 to 82. Reading sixteen lists side by side
   in one plain loop won, and beat the same loop in the field library's vectors by 36 to 38 ms against 56 to 61, though in a later run the two were close. These were on a busy machine, so compare only within a sentence.
 
