@@ -6,7 +6,8 @@
 //!
 //! A job can be demanded while it is open, and for a tolerance after it has failed. A full crew's run succeeds without
 //! two of its members, so it can be demanded for a few slots after that too. Every other job that succeeds has had all
-//! its members' headers.
+//! its members' headers. In a full crew's run that has failed, "I have none" costs nothing: two nodes can keep a third
+//! behind for a moment, and if another is down they can end the run in that moment.
 //!
 //! A member that never signs that it is ready leaves no round to show, and neither does a run with under five signers.
 //! So when a job fails, the ledger itself **calls to account** those who are said to have stalled it. They may have been
@@ -15,7 +16,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qm_mpc::{Demand, Header, JobId, Owed};
+use qm_mpc::{Demand, Header, JobId, Mode, Owed};
 use qm_primitives::{NodeId, NodeSet, SMALL_CREW, Signed, Time};
 use qm_protocol::{Bulletin, Epoch, Failure, Job};
 
@@ -179,7 +180,8 @@ impl Ledger {
 
     pub(crate) fn record_answer(&mut self, epoch: Epoch, node: NodeId, owed: &Owed, supplied: bool) {
         self.state.demands.made.iter_mut().filter(|it| it.owed == *owed).for_each(|it| it.owing.remove(node));
-        if !supplied && !owed.is_account() {
+        let was_cut_short = self.failed_job(owed.job).is_some_and(|failed| failed.work.job.crew.mode == Mode::Vouched);
+        if !supplied && !owed.is_account() && !was_cut_short {
             self.count_absence(epoch, node);
         }
     }

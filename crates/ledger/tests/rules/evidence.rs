@@ -2,7 +2,7 @@ use std::sync::Arc;
 
 use qm_ledger::testing::{Stage, node, nodes};
 use qm_market::Slot;
-use qm_mpc::{Crew, Demand, Header, JobId, Kind, VoidTape, WrongShare, WrongTape, hash_chunks};
+use qm_mpc::{Crew, Demand, Header, JobId, Kind, Mode, VoidTape, WrongShare, WrongTape, hash_chunks};
 use qm_primitives::{Digest, NodeSet, Signed, Word};
 use qm_protocol::{
     Accusation, Command, Evidence, Failure, Finding, Ground, Offence, Receipt, Says, Transaction, ValidatorId,
@@ -270,4 +270,29 @@ fn stalled_makings_are_void_too_but_only_eight_at_a_time() {
         void.push(stage.ledger.failed_job(job.id).unwrap().is_void());
     }
     assert_eq!(void, [&[true; 8][..], &[false; 2]].concat());
+}
+
+/// With one node down, two can end a run when they like. They keep their shares from a third, so that it is behind.
+#[test]
+fn two_nodes_that_end_each_run_cannot_run_up_the_absences_of_one_that_it_left_behind() {
+    let mut stage = Stage::new(|blueprint| blueprint.terms.tolerance_slots = 2).open();
+    stage.up = nodes(0..6);
+    stage.hold = |job| is_run(&job.task) && job.crew.mode == Mode::Vouched;
+    stage.slots(2);
+    let is_hopeless = |work: &&OpenJob| is_run(&work.job.task) && work.job.crew.members == nodes(0..6);
+    let mut demands = 0;
+    while stage.ledger.next_seal() < Slot(130) {
+        let Some(job) = stage.ledger.jobs().filter(is_hopeless).map(|work| work.job.id).next() else {
+            stage.step();
+            continue;
+        };
+        let headers = (0..5).map(|seat| header(&stage, job, seat, Kind::Shares, 7)).collect();
+        let demand = Demand { accused: nodes([5]), headers };
+        stage.block([0, 1].map(|seat| stage.says(FIRST, node(seat), Says::Failed(job, Failure::Unable))).into());
+        let answer = stage.says(FIRST, node(5), Says::Answer(demand.owed().unwrap(), None));
+        assert_eq!(stage.block(vec![stage.says(FIRST, node(0), Says::Demand(demand)), answer]).rejected, []);
+        demands += 1;
+    }
+    assert!(demands > 100, "{demands}");
+    assert!(stage.ledger.slashings().iter().all(|it| it.node == node(6)));
 }
