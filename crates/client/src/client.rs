@@ -101,7 +101,7 @@ pub(crate) struct RelayState {
     pub faults: u32,
     /// How many of its remarks, which cannot be checked, have been passed on in this slot.
     pub remarks: u32,
-    /// It says that it has nothing before this slot, and first said so at this time.
+    /// It says that it has nothing before this slot, and the others have been waited for since this time.
     pub kept_from: Option<(Slot, Time)>,
 }
 

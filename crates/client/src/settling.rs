@@ -51,7 +51,13 @@ impl Client {
             out.extend(troubles.into_iter().map(|trouble| report(Report::Trouble(trouble))));
             self.unproved.extend(keys.map(|keys| (slot, keys)));
             self.move_on(now, slot.next(), out);
+            self.renew_patience(now);
         }
+    }
+
+    /// A lone relay's claim to have lost slots must stand for a whole wait in which the others had no excuse.
+    fn renew_patience(&mut self, now: Time) {
+        self.relays.values_mut().flat_map(|state| &mut state.kept_from).for_each(|(_, since)| *since = now);
     }
 
     fn move_on(&mut self, now: Time, next: Slot, out: &mut Out) {
@@ -102,6 +108,10 @@ impl Client {
 
     /// Says what has not come in time, and forgets what is no longer of use.
     pub(crate) fn give_up(&mut self, now: Time, schedule: Schedule, out: &mut Out) {
+        // While the ledger is stalled no relay has anything to give.
+        if now.since(self.ledger_time) > self.venue.genesis.terms.span(PATIENCE_SLOTS / 2) {
+            self.renew_patience(now);
+        }
         let terms = &self.venue.genesis.terms;
         self.next_unknown = self.next_unknown.max(self.next);
         // A refusal is recorded only once the deadline has passed, so it gets half a slot to arrive.

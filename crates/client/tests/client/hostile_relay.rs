@@ -219,3 +219,27 @@ fn an_order_with_no_receipt_is_unknown_until_its_slot_is_heard_of_and_may_have_f
     rig.assert_settled(alice, 0..8);
     assert_eq!(rig.backstage().nodes.balances().traders[0].lots[0].0, 4001);
 }
+
+/// A lone claim is believed after a minute. That must be a minute in which the other relay gave nothing that it could have.
+#[test]
+fn one_relay_cannot_keep_such_a_word_standing_until_a_slot_is_slow_or_the_ledger_stalls() {
+    let mut rig = Rig::new();
+    rig.corrupt_relay(0, |message| match message {
+        Message::ToClient(ToClient::Nonces(..)) => vec![Message::ToClient(ToClient::KeptFrom(Slot(u64::MAX)))],
+        other => vec![other],
+    });
+    let alice = rig.alice(Config::default(), None);
+    [65, 70].into_iter().for_each(|slot| rig.order(alice, slot, buy(1)));
+    rig.run_to(65, -100);
+    rig.backstage().nodes.conduct.stall = true;
+    rig.run_to(66, 100);
+    rig.backstage().nodes.conduct.stall = false;
+    rig.run_to(70, 400);
+    assert_eq!(rig.statuses(alice), [65, 70].map(|slot| (slot, Status::Filled)));
+
+    rig.backstage().frozen = true;
+    rig.run_to(140, 0);
+    rig.backstage().frozen = false;
+    rig.run_to(150, -100);
+    rig.assert_settled(alice, 0..150);
+}
