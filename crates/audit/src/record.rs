@@ -72,8 +72,15 @@ impl Record {
         }
     }
 
-    /// Starts the record afresh from a checkpoint.
+    /// Starts the record afresh from a checkpoint. Any blocks that it had are set aside, since a hostile relay may have
+    /// offered the checkpoint to be rid of them.
     pub fn create_from(&self, snapshot: &Snapshot) -> io::Result<BlockWriter> {
+        if self.blocks().is_ok_and(|mut blocks| blocks.next().is_some()) {
+            for name in ["blocks", "snapshot"].into_iter().filter(|name| self.0.join(name).exists()) {
+                let aside = format!("{name}-before-{}", snapshot.certificate.header.height);
+                fs::rename(self.0.join(name), self.0.join(aside))?;
+            }
+        }
         let blocks = self.create()?;
         fs::write(self.0.join("snapshot"), encode(snapshot)).map(|()| blocks)
     }

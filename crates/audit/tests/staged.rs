@@ -206,3 +206,13 @@ fn the_verdicts_on_transfers_are_held_to_the_public_partys_fingerprint() {
     let outcome = followed(&stage, 1, only_the_slots).remove(0);
     assert!(matches!(&outcome, Err(ProofError::False { subject, .. }) if subject.contains("verdicts")), "{outcome:?}");
 }
+
+#[test]
+fn a_jump_to_a_checkpoint_erases_no_block() {
+    let (stage, folder) = (offenders(), tempfile::tempdir().unwrap());
+    let (record, snapshot) = (Record(folder.path().into()), &stage.snapshots[0]);
+    record.create().unwrap().append(&stage.blocks[0]).unwrap();
+    record.create_from(snapshot).unwrap();
+    let aside = fs::read(record.0.join(format!("blocks-before-{}", snapshot.certificate.header.height)));
+    assert_eq!((aside.unwrap(), record.blocks().unwrap().count()), (encode(&stage.blocks[0]), 0));
+}

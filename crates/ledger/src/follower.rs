@@ -167,6 +167,8 @@ impl Follower {
 
     /// Takes a message. Call [`Follower::advance`] afterwards.
     pub fn receive(&mut self, now: Time, peer: Peer, message: LedgerMessage) -> Option<Followed> {
+        // Jumping costs its owner the history, so no source can make it while blocks are coming in time.
+        let may_jump = !self.is_caught_up(now);
         let source = self.sources.iter_mut().find(|source| source.peer == peer)?;
         let height = self.ledger.height();
         match message {
@@ -182,7 +184,7 @@ impl Follower {
                 }
                 None
             }
-            LedgerMessage::Snapshot(snapshot) if snapshot.certificate.header.height > height => {
+            LedgerMessage::Snapshot(snapshot) if may_jump && snapshot.certificate.header.height > height => {
                 self.ledger = Ledger::restore(Arc::clone(self.ledger.venue()), &snapshot).ok()?;
                 self.ahead = self.ahead.split_off(&(self.ledger.height() + 1));
                 (source.heard, self.applied) = (Some(now), Some(now));

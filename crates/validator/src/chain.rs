@@ -10,6 +10,7 @@ use qm_protocol::{Action, Block, FinalBlock, LedgerMessage, Message, Peer, Snaps
 
 use crate::archive::Archive;
 use crate::attest::Executed;
+use crate::history::SNAPSHOT_SAVES_BLOCKS;
 use crate::sealing::Sealing;
 use crate::{Out, Validator};
 
@@ -24,6 +25,8 @@ pub(crate) struct CatchUp {
     asked: Time,
     due: Time,
     turn: usize,
+    /// When it last had a block certified.
+    certified: Time,
 }
 
 impl CatchUp {
@@ -73,10 +76,11 @@ impl Validator {
             self.history.push(now, block, out);
             snapshot.into_iter().for_each(|snapshot| self.history.push_snapshot(snapshot, out));
             self.catch_up.due = (now + QUIET).min(self.catch_up.asked + LOYALTY);
+            self.catch_up.certified = now;
         }
         if now >= self.catch_up.due {
             let colleagues = self.colleagues();
-            self.catch_up = CatchUp { asked: now, due: now + QUIET, turn: self.catch_up.turn + 1 };
+            self.catch_up = CatchUp { asked: now, due: now + QUIET, turn: self.catch_up.turn + 1, ..self.catch_up };
             if let Some(&peer) = colleagues.get(self.catch_up.turn % colleagues.len().max(1)) {
                 out.push(Action::Send(vec![peer], Message::Ledger(LedgerMessage::Follow(self.history.height() + 1))));
                 self.attest_again(colleagues, out);
@@ -108,7 +112,9 @@ impl Validator {
 
     /// Jumps to a snapshot that a peer sent in place of blocks.
     pub(crate) fn jump(&mut self, now: Time, snapshot: Arc<Snapshot>, out: &mut Out) {
-        if snapshot.certificate.header.height <= self.history.height() || self.history.is_backed_up() {
+        // A jump leaves a gap in the history. It must save many blocks, unless no peer has lately given any.
+        let least = if now < self.catch_up.certified + 4 * QUIET { SNAPSHOT_SAVES_BLOCKS } else { 1 };
+        if snapshot.certificate.header.height < self.history.height() + least || self.history.is_backed_up() {
             return;
         }
         let Ok(ledger) = Ledger::restore(self.venue.clone(), &snapshot) else { return };

@@ -29,7 +29,7 @@ const CATCH_UP_BYTES_PER_MS: u64 = 100_000;
 /// How far a follower's feed may run ahead of that rate.
 const BURST: Duration = Duration::from_millis(20);
 /// A node or validator needs only the state. If the snapshot saves it this many blocks, it gets that.
-const SNAPSHOT_SAVES_BLOCKS: u64 = 256;
+pub(crate) const SNAPSHOT_SAVES_BLOCKS: u64 = 256;
 
 pub(crate) struct History {
     /// The last certified block.

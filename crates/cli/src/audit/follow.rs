@@ -66,6 +66,10 @@ impl Findings {
                 self.slashings += 1;
                 warn!(node = %dossier.slashing.node, "{}", dossier.explain(venue));
             }
+            Note::Restored(snapshot) if self.height > 0 => {
+                (self.unchecked, self.lacked_the_last_proof) = (self.unchecked + 1, true);
+                warn!(from = self.height, to = snapshot.certificate.header.height, "NOT CHECKED: jumped over blocks");
+            }
             Note::Restored(snapshot) => {
                 info!(height = snapshot.certificate.header.height, "starting from a certified checkpoint");
             }

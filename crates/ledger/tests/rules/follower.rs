@@ -109,6 +109,19 @@ fn only_what_a_quorum_certified_is_taken() {
     assert_eq!(give(&mut follower, stage.now, next, &mut out).len(), 1);
 }
 
+/// A relay that jumps forgets every slot that it kept for its clients, and an auditor leaves a gap in its record.
+#[test]
+fn one_source_cannot_make_a_follower_that_is_up_to_date_jump() {
+    let (mut stage, mut out) = (Stage::opened(), Vec::new());
+    stage.slots(31);
+    let (mut follower, snapshot) = (follower(&stage, &mut out), Arc::new(stage.snapshots[0].clone()));
+    let (height, now) = (snapshot.certificate.header.height as usize, snapshot.certificate.header.time);
+    stage.blocks[..height - 1].iter().for_each(|block| drop(give(&mut follower, now, block, &mut out)));
+    let mut jumps = |now| follower.receive(now, validator(3), LedgerMessage::Snapshot(snapshot.clone())).is_some();
+    assert!(!jumps(now));
+    assert!(jumps(now + Duration::from_secs(1)), "the block may be gone");
+}
+
 #[test]
 fn sources_that_are_silent_or_only_repeat_old_blocks_are_replaced() {
     let (stage, mut out) = (Stage::opened(), Vec::new());

@@ -198,6 +198,25 @@ fn old_blocks_give_way_to_a_snapshot() {
 }
 
 #[test]
+fn a_colleague_that_is_first_with_a_snapshot_leaves_no_gap_in_the_history() {
+    // The same again gives the same snapshot, which the colleague then has a moment before it is certified.
+    let mut first = bench(None);
+    first.run_until(|bench| !bench.seats[0].disk.list("snapshot").unwrap().is_empty());
+    follow(&mut first, GUEST, 0, 0);
+    first.run(SECOND);
+    let (height, _) = heights(&first, GUEST)[0];
+    let (_, snapshot) = first.received.remove(&GUEST).unwrap().remove(0);
+
+    let mut bench = bench(None);
+    bench.run_until(|bench| bench.chain.len() as u64 == height - 1);
+    bench.send(Peer::Validator(ValidatorId(3)), 0..3, Message::Ledger(snapshot));
+    bench.run(SECOND);
+    follow(&mut bench, GUEST, 0, height);
+    bench.run(SECOND);
+    assert_eq!(heights(&bench, GUEST)[0], (height, false));
+}
+
+#[test]
 fn a_guest_gets_the_snapshot_in_place_of_kept_blocks_only_if_it_asks() {
     let mut bench = bench(None);
     bench.run_until(|bench| !bench.seats[0].disk.list("snapshot").unwrap().is_empty());
