@@ -15,9 +15,6 @@ use qm_protocol::{Accusation, Epoch, Evidence, Finding, ValidatorId};
 use crate::rejection::{Checked, obsolete_if, valid_if};
 use crate::{Ledger, Rejection};
 
-/// True evidence is far shorter.
-const MAX_EVIDENCE_BYTES: usize = 1 << 20;
-
 /// An accusation that awaits the validators' findings.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct OpenAccusation {
@@ -35,7 +32,6 @@ impl Ledger {
 
     pub(crate) fn check_accusation(&self, epoch: Epoch, by: NodeId, evidence: &Evidence) -> Checked {
         valid_if(evidence.needs_replay(), "that evidence needs no accuser")?;
-        valid_if(borsh::object_length(evidence).is_ok_and(|it| it <= MAX_EVIDENCE_BYTES), "the evidence is too long")?;
         let mut open = self.state.accusations.iter().map(|it| (it.accusation.by, it.accusation.evidence.accused()));
         obsolete_if(open.any(|it| it == (by, evidence.accused())), "the node's last accusation is being checked")?;
         self.check_standing(epoch, by, evidence.accused())

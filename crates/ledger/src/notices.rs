@@ -6,10 +6,17 @@ use qm_protocol::{Epoch, Notice, Says};
 use crate::rejection::{Checked, obsolete_if, valid_if};
 use crate::{Ceremony, Ledger};
 
+/// True notices are far shorter. What a node says goes to every follower, and some of it into the state.
+const NOTICE_BYTES: usize = 4 << 10;
+const LONG_NOTICE_BYTES: usize = 1 << 20;
+
 impl Ledger {
     pub(crate) fn check_notice(&self, signed: &Signed<Notice>) -> Checked {
         let Notice { epoch, node, ref says } = signed.body;
         let record = if matches!(says, Says::Away(_)) { self.latest_epoch() } else { self.known_epoch(epoch)? };
+        let has_headers = matches!(says, Says::Demand(_) | Says::Answer(..) | Says::Accuse(_));
+        let most_bytes = if has_headers { LONG_NOTICE_BYTES } else { NOTICE_BYTES };
+        valid_if(borsh::object_length(says).is_ok_and(|bytes| bytes <= most_bytes), "the notice is too long")?;
         let key = &record.nodes[node.index()].endpoint.key;
         valid_if(signed.verify(&self.venue.id, key).is_ok(), "the notice is not signed by the holder of that seat")?;
         obsolete_if(record.out.contains(node), "the node has been ejected or replaced")?;

@@ -57,6 +57,11 @@ impl Ledger {
         Ok(if attempt.crew.mode == Mode::Vouched { FULL_CREW } else { SMALL_CREW })
     }
 
+    /// Whether a vote on an attempt must wait for a later block.
+    pub fn is_early_for(&self, attempt: JobId) -> bool {
+        matches!(self.attempt_to_vote_on(attempt), Err(Rejection::Early(_)))
+    }
+
     pub(crate) fn attempt_to_vote_on(&self, id: JobId) -> Checked<&Attempt> {
         let attempt = self.known_job(id)?.attempt.as_deref().filter(|attempt| attempt.job == id);
         let attempt = attempt.ok_or_else(|| Rejection::invalid("that job is not an attempt"))?;

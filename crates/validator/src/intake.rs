@@ -9,12 +9,11 @@ use qm_protocol::{
 };
 
 use crate::conflicts::Heard;
-use crate::consensus::MAX_BLOCK_BYTES;
 use crate::pool::{QUEUE_BYTES, weight};
 use crate::{Out, Validator};
 
-/// So that a result, a seal and the pool's share always fit in one block.
-const MOST_VOTE_BYTES: usize = MAX_BLOCK_BYTES / 4;
+/// More than the claim, the lottery and the signatures of any result that the ledger would take.
+const RESULT_OVERHEAD_BYTES: usize = 192 << 10;
 /// How many of a node's messages may be parked, and for how many blocks.
 const PARKED_MESSAGES: usize = 8;
 const PARKED_BLOCKS: u64 = 8;
@@ -138,18 +137,23 @@ impl Validator {
         let &[(node, signature)] = vote.signatures.as_slice() else { return None };
         let key = self.seat_key(vote.claim.epoch, node).filter(|key| self.peers.get(&peer) == Some(key))?;
         key.verify(&self.venue.id, &vote.claim, &signature).ok()?;
-        borsh::object_length(&vote).ok().filter(|&bytes| bytes <= MOST_VOTE_BYTES)?;
-        let is_open = self.ledger.job(vote.claim.attempt).is_some();
-        if !is_open && matches!(self.ledger.check_signatures(&vote), Err(Rejection::Early(_))) {
+        self.has_room_for(&vote).then_some(())?;
+        if self.ledger.is_early_for(vote.claim.attempt) {
             return Some(vote);
         }
         if self.hear_votes(&vote)
-            && is_open
+            && self.ledger.job(vote.claim.attempt).is_some()
             && let Err(reason) = self.tallies.add(&self.ledger, vote)
         {
             tracing::warn!(%node, %reason, "dropped a vote");
         }
         None
+    }
+
+    /// Whether a vote or a result is no longer than a true one can be.
+    pub(crate) fn has_room_for(&self, result: &SlotResult) -> bool {
+        let most = 4 * self.venue.matching.outcomes_len() + RESULT_OVERHEAD_BYTES;
+        borsh::object_length(result).is_ok_and(|bytes| bytes <= most)
     }
 
     /// Whether a receipt is good, and is for a slot that has come. Made-up future ones could push real ones out of
@@ -197,13 +201,13 @@ impl Validator {
     }
 }
 
-/// The ids of a block's transactions, but for the long ones that are never in a pool.
+/// A block's transactions, but for the long ones that are never in a pool.
+pub(crate) fn pooled(block: &Block) -> impl Iterator<Item = &Transaction> {
+    block.transactions.iter().filter(|it| !matches!(it, Transaction::Seal(_) | Transaction::Result(_)))
+}
+
 pub(crate) fn pooled_ids(block: &Block) -> impl Iterator<Item = qm_primitives::Digest> {
-    block
-        .transactions
-        .iter()
-        .filter(|it| !matches!(it, Transaction::Seal(_) | Transaction::Result(_)))
-        .map(Transaction::id)
+    pooled(block).map(Transaction::id)
 }
 
 fn invalid(reason: &str) -> Rejection {

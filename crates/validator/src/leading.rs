@@ -1,7 +1,7 @@
 //! Making blocks, and vetting other leaders'.
 //!
 //! The ledger skips a transaction that is invalid, so a voter need not check any. It checks only what the ledger
-//! cannot: that the block's time is about right, and that a seal leaves out no receipt and does not come too soon.
+//! cannot: the block's time and size, and that a seal leaves out no receipt and does not come too soon.
 //! Whatever else a hostile leader leaves out, the next leader puts in.
 //!
 //! A node signs its receipt only once it has seen the seal before, and it sees only certified blocks. So no seal is made
@@ -14,11 +14,11 @@ use std::time::Duration;
 
 use qm_market::Slot;
 use qm_mpc::JobId;
-use qm_primitives::{Digest, Time};
+use qm_primitives::{Digest, NODES, Time};
 use qm_protocol::{Action, Block, Message, Seal, SlotResult, Transaction};
 
-use crate::intake::pooled_ids;
-use crate::pool::MOST_IN_A_BLOCK;
+use crate::intake::{pooled, pooled_ids};
+use crate::pool::{QUEUE_BYTES, weight};
 use crate::sealing::Judgement;
 use crate::{Note, Out, Reply, Validator};
 
@@ -133,7 +133,7 @@ impl Validator {
         if block.time > *seen + AHEAD || block.time < *seen - BEHIND {
             return Judgement::Unsound("its time is far from this validator's clock");
         }
-        if block.transactions.len() > MOST_IN_A_BLOCK + 2 || seals(block).count() > 1 || results(block).count() > 1 {
+        if self.is_stuffed(block) {
             return Judgement::Unsound("it holds more than a block may");
         }
         let not_before = block.time - self.venue.genesis.terms.span(1) / 2;
@@ -148,6 +148,21 @@ impl Validator {
             // The block that makes this slot the next has not been executed and certified here, or does not exist.
             (Some(_), _) => Judgement::Wait(None),
         }
+    }
+
+    /// Whether a block holds more than an honest leader's ever could. Every node has to read it, valid or not.
+    fn is_stuffed(&self, block: &Block) -> bool {
+        let traders = self.venue.trader_capacity();
+        let is_plausible = |Seal { packets, receipts, .. }: &Seal| {
+            let mut differences = receipts.iter().map(|sealed| sealed.differences.len());
+            packets.is_for(traders) && receipts.len() <= NODES && differences.all(|count| count <= traders)
+        };
+        let fits = seals(block).count() <= 1
+            && results(block).count() <= 1
+            && seals(block).all(is_plausible)
+            && results(block).all(|result| self.has_room_for(result))
+            && pooled(block).map(weight).fold(0, usize::saturating_add) <= QUEUE_BYTES;
+        !fits
     }
 
     fn seal_at(&self, turn: &Turn) -> Option<Time> {

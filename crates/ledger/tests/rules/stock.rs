@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 
 use qm_ledger::testing::{Stage, node, nodes};
 use qm_market::Slot;
-use qm_primitives::{Digest, NodeSet};
+use qm_primitives::{Digest, NODES, NodeSet, encode};
 use qm_proof::Roots;
 use qm_protocol::{Failure, Job, Product, Says, Task, Transaction};
 
@@ -139,6 +139,21 @@ fn a_node_that_keeps_accusing_others_is_the_one_left_out() {
     }
     assert_eq!(stage.refusals(), []);
     assert!(spoilt <= 30, "it spoilt {spoilt} makings");
+}
+
+#[test]
+fn a_maker_cannot_fill_blocks_and_the_state_with_roots() {
+    let mut stage = Stage::opened();
+    stage.hold = |job| is_tape(&job.task);
+    let making = next_job(&mut stage, is_tape).job.id;
+    let ask = |node| stage.says(FIRST, node, Says::AskPermit(making, Digest::default()));
+    stage.block(NodeSet::ALL.iter().map(ask).collect());
+    for (each, passes) in [(2, true), (10_000, false)] {
+        let seats = [(); NODES].map(|()| vec![Digest::default(); each]);
+        let roots = borsh::from_slice(&encode(&(Digest::default(), seats))).unwrap();
+        let product = Product::Stock { words: Digest::default(), roots, proof: Digest::default() };
+        assert_eq!(stage.ledger.check(&stage.says(FIRST, node(0), Says::Done(making, product))).is_ok(), passes);
+    }
 }
 
 #[test]

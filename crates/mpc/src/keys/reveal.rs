@@ -119,6 +119,10 @@ impl Collector {
 
     /// Takes a reveal, and says whether it added anything. One that could add nothing is not checked.
     pub fn add(&mut self, reveal: &Reveal) -> Result<bool, KeyError> {
+        // One that adds nothing is not checked, so it must at least be short: it may be passed on among the others.
+        if reveal.pairs.len() != reveal.values.len() {
+            return Err(KeyError::Pairs);
+        }
         if (reveal.pairs & self.missing()).is_empty() {
             return Ok(false);
         }

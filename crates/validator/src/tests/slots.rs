@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qm_ledger::testing::{Stage, node, nodes};
-use qm_market::{Slot, TraderId};
-use qm_primitives::{Digest, NodeSet, Time};
+use qm_market::{Asset, Price, Slot, TraderId};
+use qm_primitives::{Digest, NodeSet, Time, Word, encode};
 use qm_protocol::*;
 
 use super::bench::{Bench, MS};
@@ -231,6 +231,65 @@ fn the_fifth_good_vote_makes_the_result() {
     slots.vote(&votes[6], ALL);
     slots.bench.run(200 * MS);
     assert_eq!((slots.count(|it| matches!(it, Transaction::Result(_))), slots.slashed()), (1, Vec::new()));
+}
+
+/// Nodes send the vote for a run that follows another the moment that they see the first result.
+#[test]
+fn a_vote_that_overtakes_the_result_before_it_is_kept() {
+    let mut slots = Slots::new();
+    let first = slots.votes();
+    slots.play(1, 0..7);
+    let mut ledger = slots.bench.core(0).ledger().clone();
+    let signatures = first.iter().map(|vote| vote.signatures[0]).collect();
+    let result = Transaction::Result(SlotResult { signatures, ..first[0].clone() });
+    ledger.apply(&Block { time: slots.bench.now, transactions: vec![result] });
+    let run = ledger.jobs().find(|work| work.job.task == Task::Run(Slot(1))).unwrap();
+    for vote in
+        Vec::from_iter(NodeSet::ALL.iter().map(|voter| slots.stage.result(run, voter.into()))).iter().chain(&first)
+    {
+        slots.vote(vote, ALL);
+    }
+    slots.bench.run(200 * MS);
+    assert!(slots.bench.core(0).ledger().slot(Slot(1)).unwrap().is_settled());
+}
+
+/// A result carries the lottery of its first vote, into a block and into the ledger's state.
+#[test]
+fn the_first_voter_cannot_stuff_the_result() {
+    let mut slots = Slots::new();
+    let mut votes = slots.votes();
+    // A reveal is its pairs, its values and its proof. This one adds no pair, and has 100 KB of values.
+    let mut junk = encode(&votes[0].lottery[0]);
+    let (count, at) = (3200, encode(&votes[0].lottery[0].pairs()).len());
+    let values = at..at + 4 + 32 * votes[0].lottery[0].pairs().len();
+    junk.splice(values, encode(&vec![[0u8; 32]; count]));
+    votes[0].lottery.push(borsh::from_slice(&junk).unwrap());
+    votes.iter().for_each(|vote| slots.vote(vote, ALL));
+    slots.bench.run(200 * MS);
+    let result = slots.bench.core(0).ledger().slot(Slot(0)).unwrap().result.clone().unwrap();
+    assert!(result.lottery == votes[1].lottery);
+}
+
+/// Every node must read every block, and one that falls behind the ledger is counted silent.
+#[test]
+fn a_leader_cannot_stuff_its_block_with_more_than_an_honest_one_could_hold() {
+    let mut slots = Slots::new();
+    let vote = slots.votes().remove(0);
+    let junk = |bytes: usize| {
+        let prices = vec![(Asset(0), Price(1)); bytes / 5];
+        let key = slots.stage.keyring.node(0).identity;
+        Transaction::References(key.sign(&slots.stage.venue.id, References { from: Slot(0), prices }))
+    };
+    let long_result = SlotResult { outcomes: vec![Word::new(0); 1 << 20].into(), ..vote };
+    let old_seal = Seal { slot: Slot(0), packets: PacketTable::new(1 << 18).into(), receipts: Vec::new() };
+    for (stuffing, passes) in [
+        (vec![junk(1 << 20); 3], true),
+        (vec![junk(1 << 20); 5], false),
+        (vec![Transaction::Result(long_result)], false),
+        (vec![Transaction::Seal(old_seal)], false),
+    ] {
+        assert_eq!(slots.bench.forge(Duration::ZERO, stuffing, |_| {}), passes);
+    }
 }
 
 #[test]
