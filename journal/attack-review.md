@@ -64,15 +64,68 @@ By reading and reasoning only, unless a test is named above.
 - **Evidence.** No way was found to make any kind convict an honest node, in its own epoch or under another's keys.
 
 ## Left open
-- Openings can still run out if fewer than seven can prove, or honest provers crash too. Such a result stays in the
-  backlog for good, and 31 of them stop the venue. The cure is for all to commit to a kit, so that others can finish a
-  spoilt proof at the same queries.
 - In a full crew a liar that signs badly, or sends wrong shares under a right header, is not convicted. It changes no
   word. The first is demanded like a missing header, and the second is only avoided as a source.
 - All seven can keep a false proof back. The audit then calls it missing: a failure for the last ten results, but only
   "no longer kept" or "not checked" otherwise.
 
-## Not read
+## Not read that time
 The validator and its consensus, the follower, TLS and the relay, the gateway and FIX, dossiers, `pages.rs` and packet
 tables, the circuit's maps and kernels, `vector.rs`, the statement reader, the client's inbox and outbox, and
 side channels. The limb bounds of cash and the evenness of the deal were read, and not worked through.
+
+# A second reading: the servers, the clients, and what was added since
+Another reader who wrote none of it, again for under an hour, from commit 866a086 up to ed785dd. The attacker had two nodes, one
+validator, and any relays, traders and makers. Nothing was found that opens a secret or settles a wrong answer, but for one hole that had been
+closed minutes before: two liars in a triple could move a guarded proof's queries, so that its salvage opened more columns and exposed the third (43e5a34).
+
+## What was found
+Each test was seen to fail before its fix, but for the two marked *, which were written with it.
+
+| attacker | could | fix | test |
+| --- | --- | --- | --- |
+| two nodes, with a third down | have an honest node slashed for absences | "I have none" is free in a full crew's run that failed | `two_nodes_that_end_each_run_cannot_run_up_...` |
+| one relay | make a client give up a slot in which its order had filled | the wait starts again at each slot, and in a stall | `one_relay_cannot_keep_such_a_word_standing_...` |
+| one validator, or relay | make every relay forget what it kept for its clients, leave a gap in every validator's history, or erase a live auditor's record, at each checkpoint | no jump while blocks come in time; the auditor keeps its old record, and says what it skipped | `one_source_cannot_make_a_follower_...`, `a_colleague_that_is_first_with_a_snapshot_...`, `a_jump_to_a_checkpoint_erases_no_block`* |
+| one node | put 8 MB into each result's block, and into the state | a reveal that is not checked must still be short | `the_first_voter_cannot_stuff_the_result` |
+| one node | do the same with 4 MB for each making | notices have a length | `a_maker_cannot_fill_blocks_and_the_state_with_roots`* |
+| one validator | make every node read 32 MB in each of its turns | voters hold a block to an honest one's size | `a_leader_cannot_stuff_its_block_...` |
+| nobody | a validator that was a block behind dropped, for good, the votes for a run that follows another | they are parked | `a_vote_that_overtakes_the_result_before_it_is_kept` |
+
+**The absences.** Two nodes keep their shares from a third, which waits a quarter of a second before it asks others. With six in the crew, the two
+then give up, which ends the run at once. They demand the third's header for a round that five had signed, and it has none. A new tape clears the
+full crew for another try in each slot, so this can go on for 300. The test plays the ledger's side of that. The lag is taken from the engine's code, and is not mounted.
+
+**The standing claim.** A relay may say that it no longer has a slot, and a lone relay is believed after 60 slots. But the 60 ran from its first
+claim, however well the other relay did meanwhile. From then on, any slot that took over three quarters of a second was reported `Lost`.
+
+**The early snapshot.** A certified snapshot is true, so it was always taken. But taking one throws history away, and a corrupt validator has each
+certificate first, as it can keep its own signature back.
+
+## Read, and nothing found
+By reading and reasoning only.
+- **Gadgets.** Powers of a mask, packed comparisons, `low_bits` and the doubling weights were worked through for a mask of zero or all ones,
+  and for each field's range as the market uses it. Every opening has a mask of its own, straight from the tape. A relayed wire and its reader have two.
+- **Shares sent ahead** follow from vouched words only, and count only in a polynomial that five headers fit.
+- **Chains of attempts.** A failure ends all after it, and none of those is settled. A proof on a spoilt parent shows only fingerprints whose
+  blinders are keyed with nonces that never come out.
+- **Openings.** Each permit is counted. A salvage needs the permit's transcript. The padding's even length is above the odd one that is needed.
+- **Zero from two Fano planes.** Two nodes miss two lines' words, whose quartics span all that they must not know.
+- **Void makings, findings, handed-back keys, abridged blocks, bare receipts, the ticker, kept leaves, and shared checks,** whose keys hold all that they depend on.
+- **Clients.** No send, position, reconnection or write depends on an order, in the client or the daemon. A desk tries again only on a certified verdict.
+- **TLS and the gateway.** A link's name follows from the key that it proved. The token is compared in constant time, and foreign origins and hosts are refused.
+
+## Left open
+[The security page](../docs/security.md#known-limits) has the first four.
+- Junk within the new bounds, and transactions that are slow to reject. Voting only for transactions that the voter finds good was considered and not built:
+  a node could feed each honest leader some that have gone stale by the vote, and so stop the ledger.
+- A validator with an empty disk believes any two colleagues. If one is corrupt and the other behind, it can vote twice, with or without its journal.
+- A salvage needs the honest prover's record.
+- A follower that is already a second behind can still be made to jump.
+- With slots far shorter than the engine's patience, two nodes might keep a third so far behind that runs end before it starts them, which would
+  be absences. This was not tried.
+
+## Not read
+commonware's Simplex and rustls; the command line, but for the live auditor; the rest of the auditor, and dossiers; the maker's daemon, the store, the
+console's reader and FIX's conversation, reports and journal; the circuit's older maps and its kernels; the proof's code, sumcheck, transcript and
+vectors; the lane hashing; dealings; the allocator; and side channels. The proof's rewritten backward pass was read, and not worked through.
