@@ -55,6 +55,10 @@ ended in its last few hundred milliseconds is lost in place of the next. With ru
 **Our own mistake.** Halving the stock while runs are behind at first applied to a new epoch too, which then never reached its opening level. Two of
 40 schedules with costs found that.
 
+**A triple that is too slow.** We replayed `three-left` with 4,000 traders and 300 ms slots on a machine that was twice oversubscribed, so that a run took
+longer than a slot. The record verified, but 47 of 60 slots were refused, and in the log one candidate after another missed its deadline while the next run took the cores. So a
+triple whose attempts keep being cut off now takes one at a time, and a proof yields only if there is a run behind it.
+
 ## What is left
 - One paused node still ends every making that is under way. They now come back one a slot, and the stock pays.
 - A venue with no slack at all stays at half its stock, and does not join what was missed.

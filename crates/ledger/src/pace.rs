@@ -31,8 +31,12 @@ impl Pace {
     }
 
     pub fn usual(&self, mode: Mode) -> Duration {
-        let mut last = if mode == Mode::Vouched { self.full_crews } else { self.triples };
-        last.sort_unstable();
-        Duration::from_micros(last[1])
+        let middle = |mut last: [u64; 3]| {
+            last.sort_unstable();
+            last[1]
+        };
+        // A triple that has yet to be timed will be no faster than a full crew.
+        let is_timed = mode == Mode::Whole && middle(self.triples) > 0;
+        Duration::from_micros(middle(if is_timed { self.triples } else { self.full_crews }))
     }
 }

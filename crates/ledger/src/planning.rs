@@ -83,9 +83,11 @@ impl Ledger {
     fn plan(&self, record: &SlotRecord) -> Result<Start, Hitch> {
         let (terms, chain) = (self.terms(), self.chain());
         let full_crews = chain.clone().filter(|(_, attempt)| attempt.crew.mode == Mode::Vouched).count();
+        // Running ahead slows the proofs. If they are missing their deadlines, it would leave no slot served at all.
+        let proofs_come_in_time = self.state.pace.usual(Mode::Whole) < self.span(terms.deadline_slots);
         let may_follow = chain.clone().next_back().is_none_or(|(last, attempt)| match attempt.crew.mode {
             Mode::Vouched => attempt.follows.is_none(),
-            Mode::Whole => last.result.is_some() && chain.count() <= MAX_CANDIDATES,
+            Mode::Whole => last.result.is_some() && chain.count() <= MAX_CANDIDATES && proofs_come_in_time,
         });
         if record.receipts.len() < SMALL_CREW {
             Err(Hitch::Refuse(Refusal::TooFewNodes))

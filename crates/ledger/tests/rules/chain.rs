@@ -46,6 +46,21 @@ fn a_triple_runs_at_most_three_candidates_ahead() {
 }
 
 #[test]
+fn a_triple_whose_proofs_keep_missing_their_deadlines_stops_running_ahead_until_they_come_in_time() {
+    let mut stage = Stage::new(|it| (it.terms.opening_stock_slots, it.terms.stock_slots) = (40, 40)).open();
+    stage.up = nodes(0..3);
+    stage.hold = |job| is_proof(&job.task);
+    stage.slots(20);
+    for _ in 0..5 {
+        stage.slots(1);
+        assert!(chain(&stage).len() <= 1);
+    }
+    stage.hold = |job| job.task == Task::Prove(Slot(30));
+    stage.slots(7);
+    assert_eq!(chain(&stage), [30, 31]);
+}
+
+#[test]
 fn a_candidate_that_fails_takes_the_later_ones_with_it_though_they_are_proved() {
     let mut stage = with_a_slow_proof(2, |_| {});
     let doomed = Vec::from_iter(stage.ledger.chain().map(|(_, attempt)| attempt.tape));

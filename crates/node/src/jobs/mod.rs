@@ -155,7 +155,9 @@ impl Jobs {
         };
         let member = member(cx, &work.job, urgency, (played.guarded, inquiry), own_keys, plan)?;
         // Traders wait for a candidate's proof, but it gives way to the next run: proofs can overlap, and runs cannot.
-        let class = if matches!(work.job.task, Task::Run(_)) { urgency } else { Urgency::Background };
+        let has_run_behind = cx.ledger.chain().any(|(record, _)| record.slot > work.job.slot);
+        let class =
+            if matches!(work.job.task, Task::Prove(_)) && has_run_behind { Urgency::Background } else { urgency };
         self.posts.insert(work.job.id, Post::new(work, cx.spawn(class, member), urgency));
         tracing::debug!(job = work.job.id.0, task = ?work.job.task, crew = ?work.job.crew, ms = cx.since_close_ms(work.job.slot), "started");
         Some(())
