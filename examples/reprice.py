@@ -6,6 +6,7 @@
 Rules are public, so a maker that reprices on its fills tells the market that it traded.
 """
 import json
+import signal
 import sys
 import time
 import urllib.error
@@ -28,6 +29,7 @@ def call(path, body=None):
         return json.load(answer)
 
 
+signal.signal(signal.SIGINT, signal.SIG_DFL)  # Ctrl-C is how it ends, and needs no traceback
 slot_seconds, shown = call("status")["slot_ms"] / 1000, None
 while True:
     try:
