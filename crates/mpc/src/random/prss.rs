@@ -126,21 +126,37 @@ fn source(pairs: PairSet, weight: i32, stream: Stream, secret: blake3::Hash) -> 
 mod tests {
     use super::*;
 
+    /// A node's shares of zero, with another seed for one pair.
+    fn zeros(node: NodeId, changed: Option<Pair>) -> Shares {
+        let (seat, name, hook) = (Seat::of(node), Digest::default(), Hook::default());
+        let seed = |&(pair, _): &(Pair, _)| Digest::of("seed", &(pair, Some(pair) == changed)).0.into();
+        let seeds = seat.weights.iter().map(seed).collect();
+        Prss { node, job: JobId(1), name, seat, seeds, hook }.zero(Label("test", 0), 2)
+    }
+
+    /// Five honest shares of a quartic, less its secret and two corrupt shares, are two words. So the missing key must
+    /// move them in two directions. That it does at any two holders covers every crew and every slice.
+    #[test]
+    fn the_key_that_two_nodes_lack_moves_any_two_other_shares_independently() {
+        for pair in Pair::all() {
+            let moves = |node| [0, 1].map(|at| zeros(node, Some(pair))[at] - zeros(node, None)[at]);
+            for two in pair.holders().subsets(2) {
+                let [[a, b], [c, d]] = Vec::from_iter(two.iter().map(moves))[..] else { panic!("two nodes") };
+                assert_ne!(a * d, b * c, "{pair:?}, {two:?}");
+            }
+        }
+    }
+
     /// The privacy tests' hook stands for a key only if the words that it changes cannot be had without that key.
     #[test]
     fn each_pair_is_on_two_lines_whose_words_need_its_key() {
-        let zero = |node: NodeId, changed: Option<Pair>| {
-            let (seat, name, hook) = (Seat::of(node), Digest::default(), Hook::default());
-            let seed = |&(pair, _): &(Pair, _)| Digest::of("seed", &(pair, Some(pair) == changed)).0.into();
-            let seeds = seat.weights.iter().map(seed).collect();
-            Prss { node, job: JobId(1), name, seat, seeds, hook }.zero(Label("test", 0), 1)[0]
-        };
         for pair in Pair::all() {
             let [first, second] = pair.lines();
             assert_eq!((first.len(), second.len(), first & second), (3, 3, pair.members()));
             assert!(PairSet::within(first).iter().all(|other| other.lines()[0] == first));
             assert!(PairSet::within(second).iter().all(|other| other.lines()[1] == second));
-            let moved: NodeSet = NodeId::all().filter(|&node| zero(node, None) != zero(node, Some(pair))).collect();
+            let moved: NodeSet =
+                NodeId::all().filter(|&node| zeros(node, None)[0] != zeros(node, Some(pair))[0]).collect();
             assert_eq!(moved, pair.holders());
         }
     }
