@@ -11,6 +11,7 @@ mod secret;
 mod window;
 
 use std::cell::{Cell, RefCell};
+use std::mem::discriminant;
 
 pub use quadratic::Quadratic;
 pub use secret::Secret;
@@ -30,6 +31,8 @@ struct Entry {
     /// What its values are worked out from, the open gates that its maps read included.
     reads: Vec<TensorId>,
     word_is_zero: bool,
+    /// Whether it is a relayed wire, or a sum with one in it.
+    has_relayed: bool,
 }
 
 impl Builder {
@@ -102,7 +105,12 @@ impl Builder {
                 assert!(read(*left).word_is_zero && read(*right).word_is_zero, "a monomial's factors are the tape's");
                 (true, true, Vec::new())
             }
-            Source::Input | Source::Carry => (false, false, Vec::new()),
+            Source::Input | Source::Carry => {
+                // The proof keeps the weights on each in one place, and would count them twice.
+                let is_same = |entry: &Entry| discriminant(&entry.tensor.source) == discriminant(&source);
+                assert!(!entries.iter().any(is_same), "a circuit has one input and one carry");
+                (false, false, Vec::new())
+            }
             Source::Sum(sum) => {
                 let early = sum.terms.iter().all(|(id, map)| read(*id).tensor.early && map.is_fixed());
                 let zero = early && sum.constants.is_empty() && sum.terms.iter().all(|(id, _)| read(*id).word_is_zero);
@@ -116,8 +124,15 @@ impl Builder {
                 (early, false, factors.chain(gate.linear).collect())
             }
         };
+        let reads_relayed = reads.iter().any(|id| entries[id.0].has_relayed);
+        let has_relayed = if let Source::Gate(gate) = &source {
+            assert!(!(gate.relayed && reads_relayed), "a relayed wire's words must be whole: it may not read another");
+            gate.relayed
+        } else {
+            reads_relayed
+        };
         let tensor = Tensor { len, source, early, ready: 0, stage: self.stage.get() };
-        entries.push(Entry { tensor, reads, word_is_zero });
+        entries.push(Entry { tensor, reads, word_is_zero, has_relayed });
         TensorId(entries.len() - 1)
     }
 }

@@ -165,3 +165,17 @@ fn a_relayed_wire_is_no_factor() {
     let x = Quadratic::from(builder.input(2, 2)).relay();
     x.times(&x).wire();
 }
+
+#[test]
+#[should_panic(expected = "it may not read another")]
+fn a_relayed_wire_reads_no_other() {
+    let builder = Builder::default();
+    Quadratic::from(Quadratic::from(builder.input(2, 2)).relay() * 2).relay();
+}
+
+#[test]
+#[should_panic(expected = "one input and one carry")]
+fn a_second_carry_is_refused() {
+    let builder = Builder::default();
+    (builder.carry(1) + builder.carry(1)).wire();
+}
