@@ -129,3 +129,46 @@ By reading and reasoning only.
 commonware's Simplex and rustls; the command line, but for the live auditor; the rest of the auditor, and dossiers; the maker's daemon, the store, the
 console's reader and FIX's conversation, reports and journal; the circuit's older maps and its kernels; the proof's code, sumcheck, transcript and
 vectors; the lane hashing; dealings; the allocator; and side channels. The proof's rewritten backward pass was read, and not worked through.
+
+# The mathematics, after the work on speed
+Another reader, who wrote none of it, for half an hour: the changes to `circuit`, `matching`, `mpc`, `proof` and `primitives`
+from 866a086 to 88de75a. Nothing was found in those changes that the market's circuit can reach. One older leak was.
+
+**The statement gave away the lane.** One statement word in each round of them is the high limb of the cash, as it stands.
+An order's lane carried out of the low limb with a *rough* quotient, which is one too many just if the lane's mask borrows. A trader
+knows its own balance, and every proof has every lane's opened word. So for each lane it could work out what the mask and the carry would have
+been, and compare. A lane's number is how many real orders came before it in its group, and the deal is public. That was a bit for each order,
+even an invalid one, with no node's help. By our reckoning a hundred accounts could have placed each order of a quiet slot among about a
+thousand traders. The test mounts one account: its guess that it came first fitted 100 times in 100 when it was alone, and 48 among 15 others.
+
+The privacy tests could not see this. They compare what two nodes hold, and give those nodes no trader's key.
+
+| cure | rounds | why not |
+| --- | ---: | --- |
+| an exact carry from the old balance alone | 37 | the cost of a fill is cut roughly too, so a real trade would still buy the bit |
+| noise in the statement | 37 | the other word corrects only 8 either way, so it would thin the leak and not close it |
+| an exact carry for each seat, in the next run | 37 | 2,500 comparisons in place of 570, and another limb in the state. It is the one to try if the rounds matter |
+| **an exact carry from the new balance** | **40** | chosen |
+
+Only the last was built. It adds 2,850 words to a run and 63,270 to a tape. The last gates get slack, so the words that are waited
+for fall from 1,232,322 to 1,104,912. Its cost in time was not measured here. A maker's limbs are sums, in which the lanes' borrows cancel but for
+one part in 2^13 for each fill. That was worked out and not tested, and is left.
+
+**Two traps for the next circuit**, seen by reading, which the builder now refuses. A relayed wire that read another in the same round would
+hand on unfinished words. A second carry or input would have its weights counted twice in the proof.
+
+**Nothing found**, by reading unless a check is named.
+- **The sharing of zero.** For each set of up to two corrupt nodes and each crew of five to seven, 841 cases, the lines that they cannot work out
+  have full rank on the honest shares. Slices only show less. A test now checks the real streams, for each pair and any two other nodes.
+- **Powers and packing.** Each lookup's input is in range for any packet and any mask: digits' signs, counts of flags, ranks, and tickets. The one
+  exception is the second search in a book with too few tickets, whose word is the lane's own and is multiplied away. A mask of all ones, the
+  borrow around the end of a word, and the limbs' bounds through a refused withdrawal were worked through.
+- **Deferred transfers and relayed wires.** The proof sees only finished words. What is opened early is the outcome less public words, under the same mask.
+- **Shares sent ahead** follow from vouched words alone, and never in a triple or an inquiry. Five headers must still fit each chunk.
+- **The rules.** Both backward passes were derived again, term by term. The cross terms cannot overflow. Rows of 2^12 to 2^15 all give 100.1 bits or more
+  with 148 queries, by computation. Padding that is longer than the odd length still contains it.
+- **Salvage and the reserve.** The queries are in the permitted transcript, so an inquiry opens no other column. No way was found to expose an honest member.
+- **Kept leaves and hashing in lanes** are the provers' alone. A mistake there fails a proof, and passes none.
+
+**Not read.** `chase.rs` and `vector.rs` beyond their changes, the older maps but for lookups, `cost.rs`, the examples and most
+tests; the ledger's `failures.rs` and its chain of attempts; how the node drives jobs; and side channels.

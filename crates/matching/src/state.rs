@@ -1,7 +1,7 @@
 //! The words that one run leaves for the next.
 //!
 //! An **account** is a word of lots for each asset, and two signed limbs of cash, worth `low + 2^27 * high`. The limbs
-//! are never made exact, but `-3 * 2^27 <= low < 3 * 2^27` after any number of slots.
+//! need not be exact, but `-3 * 2^27 <= low < 3 * 2^27` after any number of slots. An order with a lane makes its trader's exact.
 //!
 //! | part | shape | holds |
 //! | --- | --- | --- |

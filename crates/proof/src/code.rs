@@ -4,7 +4,7 @@
 //! bit 1 for `x`, and each further bit for the `x` of the point doubled once more. Two facts are used.
 //! - Rows lie in a Reed-Solomon code of dimension `K + 1`. Soundness is reckoned for that code.
 //! - For odd `t`, the first `t` basis functions span a Reed-Solomon code exactly. So if the first `t` coefficients are
-//!   uniform, then so are any `t` columns. For even `t` that is false, and so a row's padding has odd length.
+//!   uniform, then so are any `t` columns. For even `t` that is false, so padding is at least the next odd length.
 
 use std::array;
 use std::sync::OnceLock;

@@ -1,6 +1,7 @@
 //! Lots and cash change hands. Both sides of every trade are written into the same state.
 
 use qm_circuit::Secret;
+use qm_circuit::gadgets::Split;
 
 use super::cash::{Amount, Cash};
 use super::funds::Funds;
@@ -27,9 +28,11 @@ pub fn trades<'b>(
     let traded = picks.filled.times_each(&Secret::stack(1, &[size.clone(), signed_size])).wire();
     let bought = traded.at(1, 1).times_each(&orders.asset).wire();
     let paid = Amount::cost(&size, &picks.price);
-    // The change also carries out of the trader's low limb, which is what keeps that limb bounded.
-    let carry = funds.low.rough(HIGH_BITS);
-    let cash = Cash { low: &carry * -(1 << HIGH_BITS), high: carry }.minus(&paid.cash());
+    let cost = paid.cash();
+    // The change also carries out of the trader's low limb, which is what keeps that limb bounded. The carry must be
+    // exact: a rough one depends on the lane's masks, so the trader's statement would tell it which lane it had.
+    let carry = funds.low.rough(HIGH_BITS) + Split::new(funds.low.rest(HIGH_BITS) - &cost.low).floor(HIGH_BITS);
+    let cash = Cash { low: &carry * -(1 << HIGH_BITS), high: carry }.minus(&cost);
     lanes.back_to_seats(&bought).state();
     lanes.back_to_seats(&Secret::stack(1, &[cash.low, cash.high]).wire()).state();
 

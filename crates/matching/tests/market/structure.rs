@@ -187,5 +187,5 @@ fn the_table_has_eight_rounds_in_which_to_travel() {
 #[test]
 fn the_full_size_run_has_not_grown() {
     let cost = for_peak(40_000, 120, 32, 500).circuit().cost();
-    assert!(cost.rounds <= 37 && cost.run_words < 3_450_000 && cost.tape_words < 5_500_000, "{cost:?}");
+    assert!(cost.rounds <= 40 && cost.run_words < 3_450_000 && cost.tape_words < 5_560_000, "{cost:?}");
 }

@@ -8,6 +8,7 @@
 //! Proofs are left out here. The proof crate's privacy test does the same for them, on a smaller circuit.
 
 mod alibi;
+mod statements;
 mod venue;
 
 use qm_market::{Asset, Lots, Order, Price, Side, Status};
