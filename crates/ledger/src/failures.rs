@@ -4,10 +4,10 @@
 //! have given up. Timeouts are only the last resort.
 //!
 //! If a member says that a job was spoilt, the culprit is looked for. A spoilt making of a tape is **void**, and its
-//! seeds may be revealed. So is one that a member gave up on, or a stall could hide an accomplice's lie.
-//! It never entered the stock, so no void tape is ever assigned, nor an assigned one voided. A
-//! sheet or a join is never void, as its seeds would strip the padding from live commitments. A spoilt run or proof
-//! gets an **inquiry**, once five nodes answer. So does a guarded job that had its permit, until it is salvaged.
+//! seeds may be revealed. So is one that a member gave up on, or a stall could hide an accomplice's lie. It never
+//! entered the stock, so no void tape is ever assigned, nor an assigned one voided. A sheet or a join is never void, as
+//! its seeds would strip the padding from live commitments. A spoilt run or proof gets an **inquiry** (`inquiries.rs`),
+//! once five nodes answer. So does a guarded job that had its permit, until it is salvaged.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -263,38 +263,6 @@ impl Ledger {
         }
         if let Some(run) = failed.run {
             self.mark_spoilt(run);
-        }
-    }
-
-    /// One at a time, oldest first, so a run is looked into before the proof that it made fail.
-    pub(crate) fn open_inquiry(&mut self) {
-        if self.state.time < self.state.crews.rest_until
-            || self.jobs().any(|it| matches!(it.job.task, Task::Inquire(_)))
-        {
-            return;
-        }
-        let Some(failed) = self.failed_jobs().find(|failed| failed.inquiries_left > 0) else { return };
-        let (id, epoch) = (failed.work.job.id, failed.work.job.epoch);
-        let members = self.present(epoch) & self.inquirers(&failed.work);
-        if members.len() >= FULL_CREW {
-            self.open_job(epoch, Task::Inquire(id), Crew { members, mode: Mode::Vouched });
-        }
-    }
-
-    /// The nodes that have the keys to play a job again.
-    fn inquirers(&self, work: &OpenJob) -> NodeSet {
-        work.attempt.as_ref().map_or(self.members(work.job.epoch), |attempt| self.holders(attempt))
-    }
-
-    pub(crate) fn close_inquiry(&mut self, id: JobId) {
-        self.state.failed.entry(id).and_modify(|failed| failed.inquiries_left = 0);
-    }
-
-    /// A salvage is given up only when a member has been ejected, as only that bounds the openings that are wasted.
-    pub(crate) fn count_failed_inquiry(&mut self, id: JobId) {
-        let is_intact = |it: &FailedJob| self.members(it.work.job.epoch).covers(it.work.job.crew.members);
-        if !self.failed_job(id).is_some_and(|failed| failed.awaits_salvage() && is_intact(failed)) {
-            self.state.failed.entry(id).and_modify(|it| it.inquiries_left = it.inquiries_left.saturating_sub(1));
         }
     }
 

@@ -11,6 +11,7 @@ use qm_mpc::{Crew, JobId};
 use qm_primitives::{Digest, FULL_CREW, NodeId, NodeSet, Time};
 use qm_protocol::{Epoch, Failure, Job, Product, SlotResult, Task};
 
+use crate::permits::opens_columns;
 use crate::rejection::{Checked, early_if, obsolete_if, valid_if};
 use crate::{Attempt, Ledger, ProofRoots, Rejection};
 
@@ -47,12 +48,6 @@ impl OpenJob {
     /// Whether `node` has said that it is done, or has given up.
     pub fn has_reported(&self, node: NodeId) -> bool {
         self.done.contains_key(&node) || self.gave_up.contains_key(&node)
-    }
-
-    /// The transcript on which the whole crew has asked for a permit.
-    pub(crate) fn agreed_transcript(&self) -> Option<Digest> {
-        let (transcript, by) = commonest(&self.asked)?;
-        (by == self.job.crew.members).then_some(*transcript)
     }
 
     /// The product that enough members report, and who they are.
@@ -115,19 +110,6 @@ impl Ledger {
         obsolete_if(work.has_reported(node), "the node has reported on that job").map(|()| work)
     }
 
-    pub(crate) fn check_ask(&self, epoch: Epoch, node: NodeId, id: JobId) -> Checked {
-        let work = self.job_awaiting(epoch, node, id)?;
-        valid_if(opens_columns(&work.job.task), "that job opens no columns")?;
-        obsolete_if(work.asked.contains_key(&node), "the node has asked for that job's permit")
-    }
-
-    pub(crate) fn record_ask(&mut self, node: NodeId, id: JobId, transcript: Digest) {
-        if let Some(work) = self.state.jobs.get_mut(&id) {
-            work.asked.insert(node, transcript);
-            work.first_ask.get_or_insert(self.state.time);
-        }
-    }
-
     pub(crate) fn check_done(&self, epoch: Epoch, node: NodeId, id: JobId, product: &Product) -> Checked {
         let work = self.job_awaiting(epoch, node, id)?;
         early_if(opens_columns(&work.job.task) && work.permit.is_none(), "that job has no permit")?;
@@ -185,8 +167,4 @@ impl Ledger {
         self.state.demands.close(id);
         self.state.jobs.remove(&id)
     }
-}
-
-fn opens_columns(task: &Task) -> bool {
-    matches!(task, Task::MakeTape(_) | Task::MakeSheet(..) | Task::Join(_) | Task::Prove(_))
 }

@@ -18,13 +18,14 @@ mod epochs;
 mod failures;
 mod follower;
 mod inputs;
+mod inquiries;
 mod jobs;
 mod ledger;
 #[cfg(test)]
 mod models;
 mod notices;
-mod openings;
 mod pace;
+mod permits;
 mod planning;
 mod proofs;
 mod quotes;

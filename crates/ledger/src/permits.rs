@@ -14,15 +14,23 @@
 //! A triple's candidate cannot wait for five nodes, so it is never guarded, and needs slack.
 
 use qm_mpc::JobId;
-use qm_primitives::{Digest, FULL_CREW, NODES, NodeSet};
+use qm_primitives::{Digest, FULL_CREW, NODES, NodeId};
 use qm_protocol::{Epoch, Task};
 
+use crate::jobs::commonest;
+use crate::rejection::{Checked, obsolete_if, valid_if};
 use crate::stock::RESERVED_OPENINGS;
-use crate::{FailedJob, Ledger, OpenJob};
+use crate::{Ledger, OpenJob};
 
 const MAX_CORRUPT: usize = NODES - FULL_CREW;
 
 impl OpenJob {
+    /// The transcript on which the whole crew has asked for a permit.
+    fn agreed_transcript(&self) -> Option<Digest> {
+        let (transcript, by) = commonest(&self.asked)?;
+        (by == self.job.crew.members).then_some(*transcript)
+    }
+
     /// Its permit, if an inquiry may use that to finish the job.
     pub fn guarded_permit(&self) -> Option<Digest> {
         self.permit.filter(|_| self.guarded).map(|(transcript, _)| transcript)
@@ -35,13 +43,6 @@ impl OpenJob {
             (Task::Prove(_), Some(attempt)) => attempt.stock().collect(),
             _ => Vec::new(),
         }
-    }
-}
-
-impl FailedJob {
-    /// Whether an inquiry is to finish it.
-    pub fn awaits_salvage(&self) -> bool {
-        self.inquiries_left > 0 && self.work.guarded_permit().is_some()
     }
 }
 
@@ -74,6 +75,19 @@ impl Ledger {
         let tight = new.filter(|work| !work.commitments_opened().into_iter().all(|item| self.has_slack(item)));
         for id in Vec::from_iter(tight.map(|work| work.job.id)) {
             self.state.jobs.entry(id).and_modify(|work| work.guarded = true);
+        }
+    }
+
+    pub(crate) fn check_ask(&self, epoch: Epoch, node: NodeId, id: JobId) -> Checked {
+        let work = self.job_awaiting(epoch, node, id)?;
+        valid_if(opens_columns(&work.job.task), "that job opens no columns")?;
+        obsolete_if(work.asked.contains_key(&node), "the node has asked for that job's permit")
+    }
+
+    pub(crate) fn record_ask(&mut self, node: NodeId, id: JobId, transcript: Digest) {
+        if let Some(work) = self.state.jobs.get_mut(&id) {
+            work.asked.insert(node, transcript);
+            work.first_ask.get_or_insert(self.state.time);
         }
     }
 
@@ -112,18 +126,8 @@ impl Ledger {
             self.state.stock.entry(item).and_modify(|item| item.served += 1);
         }
     }
+}
 
-    /// The job that an inquiry is to finish, if it is one of those.
-    pub(crate) fn salvaged_by(&self, inquiry: &OpenJob) -> Option<&OpenJob> {
-        let Task::Inquire(failed) = inquiry.job.task else { return None };
-        self.failed_job(failed).filter(|failed| failed.awaits_salvage()).map(|failed| &failed.work)
-    }
-
-    /// Five nodes' word is no evidence, so it costs no bond. But three of them are honest, so it costs the seat.
-    pub(crate) fn eject_exposed(&mut self, epoch: Epoch, exposed: NodeSet) {
-        let nodes = self.epoch(epoch).map(|record| &record.nodes);
-        for key in Vec::from_iter(exposed.iter().filter_map(|node| Some(nodes?[node.index()].endpoint.key))) {
-            self.unseat(key);
-        }
-    }
+pub(crate) fn opens_columns(task: &Task) -> bool {
+    matches!(task, Task::MakeTape(_) | Task::MakeSheet(..) | Task::Join(_) | Task::Prove(_))
 }
