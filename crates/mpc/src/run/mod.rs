@@ -19,7 +19,7 @@
 
 mod evaluate;
 mod plan;
-mod relay;
+mod relayed;
 mod words;
 
 use evaluate::Evaluation;
@@ -100,7 +100,7 @@ pub async fn run_watched(
     for round in 0..circuit.rounds {
         link.offer(evaluation.shares(round)).await?;
         evaluation.work_ahead(round, link).await;
-        let (words, digest) = relay::complete(circuit, &evaluation, round, link.opening().await?);
+        let (words, digest) = relayed::complete(circuit, &evaluation, round, link.opening().await?);
         if inputs.rerun.is_some_and(|digests| digests[round] != digest) {
             return Err(link.spoilt());
         }
