@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 use prometheus_client::metrics::gauge::Gauge;
+use qm_market::Slot;
 use qm_primitives::{Digest, VerifyingKey};
 use qm_protocol::{Endpoint, Message, Peer};
 use tokio::sync::oneshot;
@@ -16,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 use tracing::{debug, error, info, warn};
 
 use crate::connect::{self, PATIENCE};
-use crate::frame::{self, LinkError};
+use crate::frame::{self, Frame, LinkError};
 use crate::hush::Hush;
 use crate::link::{Drain, Lane, Link, Pulse, Ticket, queue};
 use crate::threads::Threads;
@@ -100,10 +101,7 @@ impl Links {
             self.hush.admit(frame.len());
         }
         for link in peers.iter().filter_map(|&peer| self.link_to(peer)) {
-            match link.push(lane, &frame) {
-                Ok(()) => self.meter.sent(message.counted_under(), frame.len()),
-                Err(error) => self.end(&link, &error),
-            }
+            self.push(&link, lane, &frame, message.counted_under());
         }
     }
 
@@ -124,11 +122,15 @@ impl Links {
         for own in order.chunk_by(|a, b| a.0 == b.0) {
             let Some(link) = self.link_to(own[0].0) else { continue };
             for (lane, frame, under) in own.iter().map(|&(_, nth)| &frames[nth]) {
-                match link.push(*lane, frame) {
-                    Ok(()) => self.meter.sent(*under, frame.len()),
-                    Err(error) => self.end(&link, &error),
-                }
+                self.push(&link, *lane, frame, *under);
             }
+        }
+    }
+
+    fn push(&self, link: &Link, lane: Lane, frame: &Frame, under: Option<(Slot, usize)>) {
+        match link.push(lane, frame) {
+            Ok(()) => self.meter.sent(under, frame.len()),
+            Err(error) => self.end(link, &error),
         }
     }
 
