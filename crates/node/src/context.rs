@@ -10,8 +10,7 @@ use qm_ledger::{EpochRecord, Ledger};
 use qm_market::Slot;
 use qm_primitives::{Digest, NodeId, NodeSet, Time};
 use qm_protocol::{Action, Core, Disk, Epoch, Evidence, Message, Notice, Peer, RelayId, Says, Secrets, Transaction};
-use qm_protocol::{Body, bears};
-use qm_protocol::{Urgency, ValidatorId, Venue, WorkerId};
+use qm_protocol::{Body, Urgency, ValidatorId, Venue, WorkerId, bears, disk_trouble};
 use zeroize::Zeroizing;
 
 use crate::Config;
@@ -200,7 +199,7 @@ impl Context<'_> {
         urgency: Urgency,
         work: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> Later<T> {
-        self.vital_chore("disk", urgency, move || work().map_err(|error| disk_failure(&error)))
+        self.vital_chore("disk", urgency, move || work().map_err(|error| format!("{}: {error}", disk_trouble(&error))))
     }
 
     /// Starts work that the node cannot go on without.
@@ -219,15 +218,5 @@ impl Context<'_> {
     fn next_worker(&mut self) -> WorkerId {
         self.outbox.workers += 1;
         WorkerId(self.outbox.workers)
-    }
-}
-
-/// What the operator is told when the disk fails.
-pub(crate) fn disk_failure(error: &io::Error) -> String {
-    match error.kind() {
-        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
-            format!("the disk is full: {error}")
-        }
-        _ => format!("the disk has failed: {error}"),
     }
 }

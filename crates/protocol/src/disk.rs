@@ -22,6 +22,14 @@ pub trait Disk: Send + Sync + 'static {
     fn list(&self, prefix: &str) -> io::Result<Vec<String>>;
 }
 
+/// What an operator is told is the matter, when a process halts on this error.
+pub fn disk_trouble(error: &io::Error) -> &'static str {
+    match error.kind() {
+        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => "the disk is full",
+        _ => "the disk has failed",
+    }
+}
+
 /// A disk in memory, for tests and the simulator. Clones share their files, so it outlives the core that uses it.
 #[derive(Clone, Debug, Default)]
 pub struct MemoryDisk(Arc<Mutex<Memory>>);

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use qm_primitives::{Time, encode};
-use qm_protocol::{Action, Core, Disk, Event, FinalBlock, Peer, Snapshot};
+use qm_protocol::{Action, Core, Disk, Event, FinalBlock, Peer, Snapshot, disk_trouble};
 
 use crate::Note;
 
@@ -124,8 +124,7 @@ impl Core for Archive {
         match self.run(errand) {
             Ok(answer) => out.extend(answer.map(|answer| Action::Report(answer.into()))),
             Err(error) => {
-                let is_full = matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
-                let cause = if is_full { "the disk is full" } else { "the disk has failed" };
+                let cause = disk_trouble(&error);
                 out.push(Action::Halt(format!("cannot keep the ledger's blocks on disk: {error} ({cause})")));
             }
         }
