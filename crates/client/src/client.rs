@@ -4,20 +4,20 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use qm_market::{Account, MakerId, Order, Rule, Slot, TraderId};
+use qm_market::{Account, MakerId, Order, Slot, TraderId};
 use qm_primitives::{Signature, Time, VerifyingKey};
 use qm_protocol::{ACCOUNTS_PER_MESSAGE, Action, Core, Disk, Event, LedgerMessage, MOST_NAMED, Mandate, Message};
 use qm_protocol::{
-    Half, Peer, Position, RelayId, Rules, Schedule, Secrets, Subject, ToRelay, Transaction, Venue, ViewingKeys,
+    Half, Peer, Position, RelayId, Schedule, Secrets, Subject, ToRelay, Transaction, Venue, ViewingKeys,
 };
 use rayon::prelude::*;
 
-use crate::doubt::{Doubts, IN_DOUBT};
 use crate::inbox::{Inbox, Places};
 use crate::journal::Journal;
 use crate::keys::{EpochKeys, Epochs, GRAIN, KeyWork, Wallet};
 use crate::outbox::{Outbox, Sent};
 use crate::quotes::Quoted;
+use crate::rules::Doubts;
 use crate::{Command, Declined, Note, Out, Report, Trouble};
 
 /// The most transactions that wait for a link to come up.
@@ -90,8 +90,8 @@ pub struct Client {
     /// When to ask the relays again, until there is a clock.
     ask_at: Time,
     unsent: Vec<Transaction>,
-    doubts: BTreeMap<MakerId, Doubts>,
-    rules_sequence: u64,
+    pub(crate) doubts: BTreeMap<MakerId, Doubts>,
+    pub(crate) rules_sequence: u64,
 }
 
 #[derive(Default)]
@@ -181,7 +181,7 @@ impl Client {
             epochs: self.epochs.known().map(|committee| committee.epoch).collect(),
             next: self.clock.map(|_| self.next).or(self.resume_from()),
             unproved: self.unproved.keys().copied().take(MOST_NAMED).collect(),
-            board: self.config.boards,
+            boards: self.config.boards,
             half: Half::First.after(self.relays.range(..relay).count() as u64),
         };
         Action::Send(vec![Peer::Relay(relay)], Message::ToRelay(ToRelay::Position(position)))
@@ -212,7 +212,7 @@ impl Client {
                 self.order(trader, order, slot, out).map_err(|why| (Account::Trader(trader), why))
             }
             Command::Rules { maker, rules, from } => {
-                self.rules(now, maker, rules, from, out).map_err(|why| (Account::Maker(maker), why))
+                self.take_rules(now, maker, rules, from, out).map_err(|why| (Account::Maker(maker), why))
             }
             Command::ExportViewingKeys(account) => self.export(account, out).map_err(|why| (account, why)),
             Command::Submit(transaction) => return self.submit(*transaction, out),
@@ -231,49 +231,6 @@ impl Client {
         Ok(())
     }
 
-    fn rules(
-        &mut self,
-        now: Time,
-        maker: MakerId,
-        rules: Vec<Rule>,
-        from: Option<Slot>,
-        out: &mut Out,
-    ) -> Result<(), Declined> {
-        let index = self.wallet.index_of(Account::Maker(maker)).ok_or(Declined::NotOurs)?;
-        rules.iter().try_for_each(|rule| self.venue.genesis.limits.check(rule))?;
-        // The clock stands in for a counter that would have to outlive the disk.
-        self.rules_sequence = self.rules_sequence.max(now.0);
-        let (from, open) = (from.unwrap_or(Slot(0)), self.clock.map_or(Slot(0), |it| it.schedule.open_slot(now)));
-        self.doubts.entry(maker).or_default().add(now, open, from, &rules);
-        // With no link they go when one comes up.
-        if self.relays.values().any(|state| state.up) {
-            self.sign_rules(index, maker, from, rules, out);
-        }
-        Ok(())
-    }
-
-    fn sign_rules(&mut self, index: usize, maker: MakerId, from: Slot, rules: Vec<Rule>, out: &mut Out) {
-        self.rules_sequence += 1;
-        let rules = Rules { maker, sequence: self.rules_sequence, from, rules };
-        self.submit(Transaction::Rules(self.wallet.secrets[index].identity.sign(&self.venue.id, rules)), out);
-    }
-
-    /// The ledger's time has moved on to `time`, smoothly or after a stall.
-    pub(crate) fn review_doubts(&mut self, now: Time, time: Time, out: &mut Out) {
-        if time.since(self.ledger_time) > IN_DOUBT + self.venue.genesis.terms.span(1) {
-            self.repeat_rules(now, out);
-        } else {
-            self.doubts.values_mut().for_each(|doubts| doubts.settle(time));
-        }
-    }
-
-    fn repeat_rules(&mut self, now: Time, out: &mut Out) {
-        for (maker, updates) in Vec::from_iter(self.doubts.iter_mut().map(|(&maker, it)| (maker, it.again(now)))) {
-            let Some(index) = self.wallet.index_of(Account::Maker(maker)) else { continue };
-            updates.into_iter().for_each(|(from, rules)| self.sign_rules(index, maker, from, rules, out));
-        }
-    }
-
     fn export(&self, account: Account, out: &mut Out) -> Result<(), Declined> {
         let secrets = &self.wallet.secrets[self.wallet.index_of(account).ok_or(Declined::NotOurs)?];
         let keys = ViewingKeys::new(self.venue.id, account, secrets, self.epochs.known());
@@ -281,7 +238,7 @@ impl Client {
         Ok(())
     }
 
-    fn submit(&mut self, transaction: Transaction, out: &mut Out) {
+    pub(crate) fn submit(&mut self, transaction: Transaction, out: &mut Out) {
         if self.relays.values().any(|state| state.up) {
             out.push(report(Report::Submitted(transaction.id())));
             self.to_relays(Message::Ledger(LedgerMessage::Submit(transaction)), out);

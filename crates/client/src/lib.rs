@@ -13,11 +13,11 @@
 //! | once the slot is proved | checks every account's fingerprint | `settling` |
 //!
 //! Only the second line depends on an order, and it touches no link and no disk. What is sent, and when, follows from
-//! the clock and from what is public. `docs/client.md` has the rest.
+//! the clock and from what is public. Beside these, `quotes` checks the ticker, and `rules` sends a maker's rules.
+//! `docs/client.md` has the rest.
 
 mod api;
 mod client;
-mod doubt;
 mod feed;
 mod hearing;
 mod inbox;
@@ -26,6 +26,7 @@ mod keys;
 mod outbox;
 mod quotes;
 mod reading;
+mod rules;
 mod sending;
 mod settling;
 mod tally;

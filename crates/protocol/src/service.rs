@@ -52,7 +52,7 @@ pub struct Position {
     /// Results whose fingerprints it has not checked, in order.
     pub unproved: Vec<Slot>,
     /// Whether it wants every slot's rules in full. Only a link that carries a maker gets them.
-    pub board: bool,
+    pub boards: bool,
     /// The half of the ticker that it wants from this relay before an even slot closes. Before an odd one it wants the other.
     pub half: Half,
 }

@@ -18,7 +18,7 @@ type Body = Arc<Vec<u8>>;
 const KEPT_BYTES: usize = 128 << 20;
 /// A prover's last few proofs are held until the ledger says which count.
 const OFFERS_PER_NODE: usize = 4;
-const MOST_NAMED: usize = 8192;
+const KEPT_NAMES: usize = 8192;
 const MOST_FETCHES: usize = 16;
 const MOST_ASKERS: usize = 64;
 
@@ -55,7 +55,7 @@ impl Proofs {
     pub fn name(&mut self, proof: Digest) {
         if !self.named.iter().rev().take(64).any(|&named| named == proof) {
             self.named.push_back(proof);
-            self.named.drain(..self.named.len().saturating_sub(MOST_NAMED));
+            self.named.drain(..self.named.len().saturating_sub(KEPT_NAMES));
         }
     }
 

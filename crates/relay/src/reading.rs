@@ -23,6 +23,20 @@ const EMPTY_SLOTS_FACTOR: u64 = 64;
 /// and each link is written to once and not twice.
 const NONCES_PATIENCE: Duration = Duration::from_millis(50);
 
+/// A certificate that is to go out with whatever is published next, or else at this time.
+#[derive(Default)]
+pub(crate) struct Held(Option<(Time, Out)>);
+
+impl Held {
+    pub fn until(&self) -> Option<Time> {
+        self.0.as_ref().map(|&(until, _)| until)
+    }
+
+    pub fn release(&mut self, out: &mut Out) {
+        out.extend(self.0.take().into_iter().flat_map(|(_, sends)| sends));
+    }
+}
+
 impl Relay {
     pub(crate) fn hear_node(&mut self, now: Time, node: NodeId, message: Message, out: &mut Out) {
         let traders = self.venue.trader_capacity();
@@ -152,9 +166,9 @@ impl Relay {
         let mut sends = Vec::new();
         item.send(&self.venue, last.unwrap_or_default(), concerned, &mut sends);
         if !sends.is_empty() {
-            out.extend(self.held.take().into_iter().flat_map(|(_, earlier)| earlier));
+            self.held.release(out);
             if !is_news && matches!(ended[..], [(_, Verdict::Result { .. })]) {
-                self.held = Some((now + NONCES_PATIENCE, sends));
+                self.held = Held(Some((now + NONCES_PATIENCE, sends)));
             } else {
                 out.append(&mut sends);
             }
@@ -232,7 +246,7 @@ impl Relay {
         let in_reach = slot.0 <= self.follower.ledger().next_seal().0 + AHEAD_SLOTS;
         let Some(record) = in_reach.then(|| self.archive.entry(slot)).flatten() else { return };
         for item in step(&mut record.gathering) {
-            out.extend(self.held.take().into_iter().flat_map(|(_, certificate)| certificate));
+            self.held.release(out);
             item.send(&self.venue, slot, self.guests.clients().filter(|(_, guest)| guest.awaits(slot)), out);
             record.settlement.items.push(item);
         }

@@ -16,6 +16,7 @@ use crate::intake::Intake;
 use crate::mandates::{CHECKER, Checker};
 use crate::passing::Passing;
 use crate::proofs::Proofs;
+use crate::reading::Held;
 use crate::{Config, Note, Out, Status};
 
 /// The relay's core.
@@ -41,8 +42,7 @@ pub struct Relay {
     /// Whom the relay knows as the holder of each seat.
     pub(crate) seats: [Option<VerifyingKey>; NODES],
     pub(crate) allowance: Allowance,
-    /// A certificate that is to go out with whatever is published next, or else at this time.
-    pub(crate) held: Option<(Time, Out)>,
+    pub(crate) held: Held,
     quiet_at: Time,
 }
 
@@ -84,7 +84,7 @@ impl Relay {
             retained: VecDeque::new(),
             seats: [None; NODES],
             allowance: Allowance::new(&venue),
-            held: None,
+            held: Held::default(),
             quiet_at: Time(0),
             venue,
             config,
@@ -130,7 +130,9 @@ impl Relay {
                 self.read(now, followed, out);
             }
         }
-        out.extend(self.held.take_if(|(at, _)| *at <= now).into_iter().flat_map(|(_, certificate)| certificate));
+        if self.held.until().is_some_and(|at| at <= now) {
+            self.held.release(out);
+        }
         self.shelf.ask(now, out);
         self.feed_followers(now, out);
         if self.quiet_at <= now {
@@ -196,7 +198,6 @@ impl Core for Relay {
 
     fn wake_at(&self) -> Option<Time> {
         let wakes = [self.intake.as_ref().map(Intake::wake_at), self.follower.wake_at(), self.passing.wake_at()];
-        let held_until = self.held.as_ref().map(|&(at, _)| at);
-        wakes.into_iter().flatten().chain(self.shelf.wake_at()).chain(held_until).chain([self.quiet_at]).min()
+        wakes.into_iter().flatten().chain(self.shelf.wake_at()).chain(self.held.until()).chain([self.quiet_at]).min()
     }
 }

@@ -74,7 +74,7 @@ impl Relay {
             out.push(tell(link, ToClient::KeptFrom(self.archive.kept_from)));
         }
         position.unproved.iter().for_each(|&slot| self.proofs.want(slot));
-        if position.board {
+        if position.boards {
             self.boards.serve(link, guest, out);
         }
         let (decided, last) = (self.follower.ledger().next_verdict(), guest.position.as_ref());

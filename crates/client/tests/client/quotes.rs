@@ -56,7 +56,7 @@ fn a_thousand_guests_all_get_the_ticker_and_only_the_maker_the_rules() {
     guests.iter().for_each(|&it| rig.world.start(it, Bare(rig.venue.genesis.relays[0].clone())));
     for slot in 1..4 {
         rig.run_to(slot, -700);
-        let ask = || Some(Message::ToRelay(ToRelay::Position(Position { board: true, ..Position::default() })));
+        let ask = || Some(Message::ToRelay(ToRelay::Position(Position { boards: true, ..Position::default() })));
         guests.iter().for_each(|&it| rig.world.tell(it, ask(), Duration::ZERO));
     }
     rig.run_to(3, -100);

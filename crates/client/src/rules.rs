@@ -1,4 +1,4 @@
-//! A maker's rules that may not have reached the ledger.
+//! Signing a maker's rules, and sending again those that may not have reached the ledger.
 //!
 //! A relay keeps nothing on disk, and holds only so much while the ledger is stalled. So the client remembers each
 //! asset's latest rule until the ledger has run on past it, and sends those again on each new link and after each
@@ -7,13 +7,61 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use qm_market::{Asset, Rule, Slot};
+use qm_market::{Account, Asset, MakerId, Rule, Slot};
 use qm_primitives::Time;
+use qm_protocol::{Rules, Transaction};
+
+use crate::{Client, Declined, Out};
 
 /// A ledger that runs on for this long has taken what was sent before.
-pub(crate) const IN_DOUBT: Duration = Duration::from_secs(3);
+const IN_DOUBT: Duration = Duration::from_secs(3);
 /// Half of what a relay takes from a maker in a slot.
 const MOST_UPDATES: usize = 8;
+
+impl Client {
+    pub(crate) fn take_rules(
+        &mut self,
+        now: Time,
+        maker: MakerId,
+        rules: Vec<Rule>,
+        from: Option<Slot>,
+        out: &mut Out,
+    ) -> Result<(), Declined> {
+        let index = self.wallet.index_of(Account::Maker(maker)).ok_or(Declined::NotOurs)?;
+        rules.iter().try_for_each(|rule| self.venue.genesis.limits.check(rule))?;
+        // The clock stands in for a counter that would have to outlive the disk.
+        self.rules_sequence = self.rules_sequence.max(now.0);
+        let (from, open) = (from.unwrap_or(Slot(0)), self.clock.map_or(Slot(0), |it| it.schedule.open_slot(now)));
+        self.doubts.entry(maker).or_default().add(now, open, from, &rules);
+        // With no link they go when one comes up.
+        if self.relays.values().any(|state| state.up) {
+            self.sign_rules(index, maker, from, rules, out);
+        }
+        Ok(())
+    }
+
+    fn sign_rules(&mut self, index: usize, maker: MakerId, from: Slot, rules: Vec<Rule>, out: &mut Out) {
+        self.rules_sequence += 1;
+        let rules = Rules { maker, sequence: self.rules_sequence, from, rules };
+        self.submit(Transaction::Rules(self.wallet.secrets[index].identity.sign(&self.venue.id, rules)), out);
+    }
+
+    /// The ledger's time has moved on to `time`, smoothly or after a stall.
+    pub(crate) fn review_doubts(&mut self, now: Time, time: Time, out: &mut Out) {
+        if time.since(self.ledger_time) > IN_DOUBT + self.venue.genesis.terms.span(1) {
+            self.repeat_rules(now, out);
+        } else {
+            self.doubts.values_mut().for_each(|doubts| doubts.settle(time));
+        }
+    }
+
+    pub(crate) fn repeat_rules(&mut self, now: Time, out: &mut Out) {
+        for (maker, updates) in Vec::from_iter(self.doubts.iter_mut().map(|(&maker, it)| (maker, it.again(now)))) {
+            let Some(index) = self.wallet.index_of(Account::Maker(maker)) else { continue };
+            updates.into_iter().for_each(|(from, rules)| self.sign_rules(index, maker, from, rules, out));
+        }
+    }
+}
 
 /// By the first slot that they are for: the rules, and when each was last sent. Of two for one asset, the one for the
 /// later slot was signed later, so signing them again in this order changes nothing.
@@ -22,7 +70,7 @@ pub(crate) struct Doubts(BTreeMap<Slot, BTreeMap<Asset, (Time, Rule)>>);
 
 impl Doubts {
     /// `open` is the slot that is open now.
-    pub fn add(&mut self, now: Time, open: Slot, from: Slot, rules: &[Rule]) {
+    fn add(&mut self, now: Time, open: Slot, from: Slot, rules: &[Rule]) {
         for (_, overridden) in self.0.range_mut(from..) {
             rules.iter().for_each(|rule| _ = overridden.remove(&rule.asset));
         }
@@ -36,13 +84,13 @@ impl Doubts {
     }
 
     /// The ledger has run on, without a stall, to this time.
-    pub fn settle(&mut self, ledger_time: Time) {
+    fn settle(&mut self, ledger_time: Time) {
         self.0.values_mut().for_each(|rules| rules.retain(|_, (sent, _)| *sent + IN_DOUBT > ledger_time));
         self.0.retain(|_, rules| !rules.is_empty());
     }
 
     /// The updates to sign again, in order. They stay in doubt.
-    pub fn again(&mut self, now: Time) -> Vec<(Slot, Vec<Rule>)> {
+    fn again(&mut self, now: Time) -> Vec<(Slot, Vec<Rule>)> {
         self.0.values_mut().flat_map(BTreeMap::values_mut).for_each(|(sent, _)| *sent = now);
         self.0.iter().map(|(&from, rules)| (from, rules.values().map(|&(_, rule)| rule).collect())).collect()
     }
