@@ -13,7 +13,7 @@ use qm_primitives::{MODULUS, encode};
 use crate::{Choices, Shelf};
 
 /// How many ways of mending are tried, of each sort.
-const MOST_MENDS: usize = 96;
+const MAX_MENDS: usize = 96;
 const LONGEST_LIST: u64 = 32;
 
 /// Notes where each read falls.
@@ -124,7 +124,7 @@ fn mends<'a>(
     let ends = fields.iter().filter(move |it| it.start >= head.len()).map(move |it| it.end - head.len());
     let plain = [1, 4, 32].map(|size| size * old.abs_diff(new).min(1 << 20) as usize);
     let spans = plain.into_iter().chain(ends).chain([tail.len()]).filter(|&span| span <= tail.len());
-    let most = |applies: bool| if applies { MOST_MENDS } else { 0 };
+    let most = |applies: bool| if applies { MAX_MENDS } else { 0 };
     let (shrinks, grows) = (most(is_variant || (is_length && new < old)), most(is_length && new == old + 1));
     let dropped = spans.clone().take(shrinks).map(move |span| [head, &tail[span..]].concat());
     let doubled = spans.take(grows).map(move |span| [head, &tail[..span], tail].concat());

@@ -14,7 +14,7 @@ use crate::{Choices, Shelf, Signer, bend, parts, rehash};
 /// How long a process runs on after the last bent message.
 const AFTERMATH: Duration = Duration::from_millis(700);
 /// By how many events a bent message may come late.
-const MOST_DELAY: usize = 400;
+const MAX_DELAY: usize = 400;
 
 /// How much of a script it takes to hear every kind of message, and a little more.
 fn variety(script: &[(Time, Heard)]) -> usize {
@@ -53,7 +53,7 @@ pub fn target(roles: &'static [Role], judge: fn(&Playback, Role, Happening)) -> 
             }
             signer.corrupt = if let Peer::Node(node) = *from { node.into() } else { NodeSet::EMPTY };
             signer.message(&mut message);
-            let delay = if choices.one_in(8) { choices.below(MOST_DELAY.min(script.len() - at)) } else { 0 };
+            let delay = if choices.one_in(8) { choices.below(MAX_DELAY.min(script.len() - at)) } else { 0 };
             extra.entry(at + delay).or_default().push(Heard::Message(*from, message));
         }
         let Some(end) = extra.keys().next_back().map(|&last| script[last].0 + AFTERMATH) else { return };

@@ -25,7 +25,7 @@ const CLASSES: usize = (LARGEST_BYTES / SMALLEST_BYTES).ilog2() as usize * CLASS
 /// A page, at least.
 const ALIGN: usize = 4096;
 /// Beyond this, freed blocks go back to the kernel at once.
-const MOST_KEPT_BYTES: usize = 4 << 30;
+const MAX_KEPT_BYTES: usize = 4 << 30;
 
 /// The allocator.
 pub struct Reusing {
@@ -138,7 +138,7 @@ unsafe impl GlobalAlloc for Reusing {
     unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
         // SAFETY: it came from the system, with this layout.
         let Some(class) = class_of(layout) else { return unsafe { System.dealloc(pointer, layout) } };
-        if self.kept_bytes() > MOST_KEPT_BYTES {
+        if self.kept_bytes() > MAX_KEPT_BYTES {
             // SAFETY: it was mapped with its class's size.
             unsafe { libc::munmap(pointer.cast(), size_of_class(class)) };
             return;

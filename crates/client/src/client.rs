@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use qm_market::{Account, MakerId, Order, Slot, TraderId};
 use qm_primitives::{Signature, Time, VerifyingKey};
-use qm_protocol::{ACCOUNTS_PER_MESSAGE, Action, Core, Disk, Event, LedgerMessage, MOST_NAMED, Mandate, Message};
+use qm_protocol::{ACCOUNTS_PER_MESSAGE, Action, Core, Disk, Event, LedgerMessage, MAX_NAMED, Mandate, Message};
 use qm_protocol::{
     Half, Peer, Position, RelayId, Schedule, Secrets, Subject, ToRelay, Transaction, Venue, ViewingKeys,
 };
@@ -21,7 +21,7 @@ use crate::rules::Doubts;
 use crate::{Command, Declined, Note, Out, Report, Trouble};
 
 /// The most transactions that wait for a link to come up.
-const MOST_UNSENT: usize = 4096;
+const MAX_UNSENT: usize = 4096;
 
 /// How a client is set up.
 #[derive(Clone, Debug)]
@@ -180,7 +180,7 @@ impl Client {
             accounts: self.wallet.accounts.len() as u32,
             epochs: self.epochs.known().map(|committee| committee.epoch).collect(),
             next: self.clock.map(|_| self.next).or(self.resume_from()),
-            unproved: self.unproved.keys().copied().take(MOST_NAMED).collect(),
+            unproved: self.unproved.keys().copied().take(MAX_NAMED).collect(),
             boards: self.config.boards,
             half: Half::First.after(self.relays.range(..relay).count() as u64),
         };
@@ -242,7 +242,7 @@ impl Client {
         if self.relays.values().any(|state| state.up) {
             out.push(report(Report::Submitted(transaction.id())));
             self.to_relays(Message::Ledger(LedgerMessage::Submit(transaction)), out);
-        } else if self.unsent.len() < MOST_UNSENT {
+        } else if self.unsent.len() < MAX_UNSENT {
             self.unsent.push(transaction);
         } else {
             out.push(report(Report::Rejected(transaction.id(), "no relay can be reached".to_owned())));

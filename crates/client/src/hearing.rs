@@ -11,22 +11,22 @@ use crate::client::report;
 use crate::inbox::Inbox;
 use crate::{Client, Out, RelayFault, Report, Trouble};
 
-const MOST_FAULTS: u32 = 4;
-const MOST_REMARKS: u32 = 256;
-const MOST_REASON_CHARS: usize = 300;
+const MAX_FAULTS: u32 = 4;
+const MAX_REMARKS: u32 = 256;
+const MAX_REASON_CHARS: usize = 300;
 /// A client that is catching up still takes receipts for this many of its latest packets.
 const RECENT_SLOTS: u64 = 4;
-const MOST_SLASHINGS: usize = 1024;
+const MAX_SLASHINGS: usize = 1024;
 
 impl Client {
     pub(crate) fn hear(&mut self, now: Time, relay: RelayId, message: Message, out: &mut Out) {
-        if self.relays.get(&relay).is_none_or(|state| state.faults >= MOST_FAULTS) {
+        if self.relays.get(&relay).is_none_or(|state| state.faults >= MAX_FAULTS) {
             return;
         }
         let heard = match message {
             Message::ToClient(message) => self.take(now, relay, message, out),
             Message::Ledger(LedgerMessage::Rejected(id, why)) => {
-                let why = why.chars().filter(|it| !it.is_control()).take(MOST_REASON_CHARS).collect();
+                let why = why.chars().filter(|it| !it.is_control()).take(MAX_REASON_CHARS).collect();
                 self.remark(relay, Report::Rejected(id, why), out);
                 Ok(())
             }
@@ -44,7 +44,7 @@ impl Client {
     }
 
     fn remark(&mut self, relay: RelayId, remark: Report, out: &mut Out) {
-        if let Some(state) = self.relays.get_mut(&relay).filter(|state| state.remarks < MOST_REMARKS) {
+        if let Some(state) = self.relays.get_mut(&relay).filter(|state| state.remarks < MAX_REMARKS) {
             state.remarks += 1;
             out.push(report(remark));
         }
@@ -145,7 +145,7 @@ impl Client {
         }
         if header.bulletins.iter().any(|bulletin| matches!(bulletin, Bulletin::Slashed(_))) {
             self.slashings.insert(header.height);
-            if self.slashings.len() > MOST_SLASHINGS {
+            if self.slashings.len() > MAX_SLASHINGS {
                 self.slashings.pop_first();
             }
         }

@@ -16,7 +16,7 @@ use crate::RelayFault;
 use crate::keys::{Epochs, Wallet};
 
 /// A slot has a root for each node's packets and the seal's, for a few attempts' outcomes, and for its fingerprints.
-const MOST_ROOTS: usize = NODES + 1 + 4 + 1;
+const MAX_ROOTS: usize = NODES + 1 + 4 + 1;
 
 /// Where each of the wallet's accounts lies in the strings of one subject.
 pub(crate) struct Places {
@@ -131,7 +131,7 @@ impl Inbox {
         let key = (places.subject, openings.root);
         if !self.shown.contains_key(&key) {
             let named = self.roots_named.entry(relay).or_default();
-            if *named == MOST_ROOTS {
+            if *named == MAX_ROOTS {
                 return Err(RelayFault::Roots);
             }
             *named += 1;

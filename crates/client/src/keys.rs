@@ -9,7 +9,7 @@ use std::sync::Arc;
 use qm_market::{Account, Slot, TraderId};
 use qm_mpc::{KeyError, MacKey, MacTable, PairTables, PartyKeys};
 use qm_primitives::{NODES, Time};
-use qm_protocol::{Action, Committee, Core, Epoch, Event, MOST_NAMED, Secrets, Subject, Urgency, Venue, WorkerId};
+use qm_protocol::{Action, Committee, Core, Epoch, Event, MAX_NAMED, Secrets, Subject, Urgency, Venue, WorkerId};
 use rayon::prelude::*;
 
 use crate::{Note, Out, SetupError};
@@ -165,7 +165,7 @@ impl Epochs {
 
     pub fn learn(&mut self, committee: &Arc<Committee>) {
         self.0.entry(committee.epoch).or_insert(Known { committee: committee.clone(), asked: false, keys: None });
-        if self.0.len() > MOST_NAMED {
+        if self.0.len() > MAX_NAMED {
             self.0.pop_first();
         }
     }

@@ -19,7 +19,7 @@ use crate::keys::{EpochKeys, GRAIN, Wallet};
 use crate::words;
 
 /// The most orders that may wait for slots after the next.
-const MOST_LATER: usize = 1 << 20;
+const MAX_LATER: usize = 1 << 20;
 const BLANK: Order = Order { asset: Asset(0), side: Side::Buy, size: Lots(0), limit: Price(0) };
 
 /// What the client did about one slot, by trader.
@@ -110,7 +110,7 @@ impl Outbox {
             Some(draft) if draft.orders.0[trader].is_some() => return Err(Declined::Taken(slot)),
             Some(draft) => draft.write(&self.matching, trader, Some(order)),
             None if self.later.contains_key(&(slot, trader)) => return Err(Declined::Taken(slot)),
-            None if self.later.len() >= MOST_LATER => return Err(Declined::Full),
+            None if self.later.len() >= MAX_LATER => return Err(Declined::Full),
             None => drop(self.later.insert((slot, trader), Waiting(order.into()))),
         }
         Ok(())

@@ -16,7 +16,7 @@ use crate::{Client, Declined, Out};
 /// A ledger that runs on for this long has taken what was sent before.
 const IN_DOUBT: Duration = Duration::from_secs(3);
 /// Half of what a relay takes from a maker in a slot.
-const MOST_UPDATES: usize = 8;
+const MAX_UPDATES: usize = 8;
 
 impl Client {
     pub(crate) fn take_rules(
@@ -76,7 +76,7 @@ impl Doubts {
         }
         self.0.retain(|_, rules| !rules.is_empty());
         self.0.entry(from).or_default().extend(rules.iter().map(|&rule| (rule.asset, (now, rule))));
-        while (self.0.len() > MOST_UPDATES || self.0.range(..=open).nth(1).is_some())
+        while (self.0.len() > MAX_UPDATES || self.0.range(..=open).nth(1).is_some())
             && let Some(((_, earlier), mut next)) = self.0.pop_first().zip(self.0.first_entry())
         {
             earlier.into_iter().for_each(|(asset, rule)| _ = next.get_mut().entry(asset).or_insert(rule));

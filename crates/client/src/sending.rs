@@ -14,7 +14,7 @@ use crate::outbox::{Orders, Queue, Sent};
 use crate::{Client, Declined, Out, Report, Trouble};
 
 /// A client that hears nothing forgets what it sent this long ago. Relays do not keep slots for so long.
-const MOST_UNSETTLED_SLOTS: usize = 1024;
+const MAX_UNSETTLED_SLOTS: usize = 1024;
 
 impl Client {
     /// Starts the clock, on hearing of the first committee.
@@ -63,7 +63,7 @@ impl Client {
         self.send_positions(out);
         out.push(report(Report::Sent(slot)));
         self.relays.values_mut().for_each(|state| (state.faults, state.remarks) = (0, 0));
-        while self.sent.len() > MOST_UNSETTLED_SLOTS {
+        while self.sent.len() > MAX_UNSETTLED_SLOTS {
             self.sent.pop_first();
         }
     }

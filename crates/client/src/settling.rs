@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use qm_market::{Account, Slot};
 use qm_primitives::{SMALL_CREW, Time};
-use qm_protocol::{CATCH_UP_SLOTS, MOST_NAMED, Roster, Schedule, Subject, Verdict};
+use qm_protocol::{CATCH_UP_SLOTS, MAX_NAMED, Roster, Schedule, Subject, Verdict};
 use rayon::prelude::*;
 
 use crate::client::report;
@@ -121,7 +121,7 @@ impl Client {
             self.next_unknown = overdue;
         }
 
-        let oldest = Slot(self.next.0.saturating_sub(u64::from(terms.backlog_slots) + MOST_NAMED as u64));
+        let oldest = Slot(self.next.0.saturating_sub(u64::from(terms.backlog_slots) + MAX_NAMED as u64));
         let awaited = self.unproved.split_off(&oldest);
         out.extend(
             std::mem::replace(&mut self.unproved, awaited).into_keys().map(|slot| report(Report::Unchecked(slot))),

@@ -16,12 +16,11 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qm_primitives::{FULL_CREW, NODES, NodeId, NodeSet, SMALL_CREW, Time};
+use qm_primitives::{FULL_CREW, MAX_CORRUPT, NODES, NodeId, NodeSet, SMALL_CREW, Time};
 use qm_protocol::Epoch;
 
 use crate::Ledger;
 
-const MAX_FAULTY: usize = 2;
 const MAX_CONFLICTS: usize = 128;
 /// A conflict is heeded for at most 2 to this power slots, and remembered for twice as long.
 const MAX_DOUBLINGS: usize = 8;
@@ -139,7 +138,7 @@ impl Crews {
 
     /// The pairs that would explain the latest conflicts. Honest nodes stall too, so older ones may fit no pair.
     fn suspects(&self) -> Vec<NodeSet> {
-        self.conflicts.iter().rev().fold(NodeSet::ALL.subsets(MAX_FAULTY).collect(), |pairs: Vec<_>, conflict| {
+        self.conflicts.iter().rev().fold(NodeSet::ALL.subsets(MAX_CORRUPT).collect(), |pairs: Vec<_>, conflict| {
             let explaining: Vec<_> =
                 pairs.iter().copied().filter(|&pair| !(pair & conflict.nodes).is_empty()).collect();
             if explaining.is_empty() { pairs } else { explaining }

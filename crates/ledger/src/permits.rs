@@ -14,15 +14,13 @@
 //! A triple's candidate cannot wait for five nodes, so it is never guarded, and needs slack.
 
 use qm_mpc::JobId;
-use qm_primitives::{Digest, FULL_CREW, NODES, NodeId};
+use qm_primitives::{Digest, MAX_CORRUPT, NodeId};
 use qm_protocol::{Epoch, Task};
 
 use crate::jobs::commonest;
 use crate::rejection::{Checked, obsolete_if, valid_if};
 use crate::stock::RESERVED_OPENINGS;
 use crate::{Ledger, OpenJob};
-
-const MAX_CORRUPT: usize = NODES - FULL_CREW;
 
 impl OpenJob {
     /// The transcript on which the whole crew has asked for a permit.

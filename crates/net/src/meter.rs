@@ -10,7 +10,7 @@ use prometheus_client::registry::Registry;
 use qm_market::Slot;
 
 /// A peer may name any slot, so the table needs a bound.
-const MOST_SLOTS: usize = 4096;
+const MAX_SLOTS: usize = 4096;
 
 /// The messages that belong to one slot, by [`Message::counted_under`](qm_protocol::Message::counted_under).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -96,7 +96,7 @@ impl Meter {
     fn add(&self, slot: Slot, traffic: SlotTraffic) {
         let mut by_slot = self.by_slot.lock();
         *by_slot.entry(slot).or_default() += traffic;
-        if by_slot.len() > MOST_SLOTS {
+        if by_slot.len() > MAX_SLOTS {
             by_slot.pop_first();
         }
     }

@@ -15,7 +15,7 @@ thread_local! {
 }
 
 /// Some minutes' worth of what a client is sent.
-const MOST_SHARED: usize = 4096;
+const MAX_SHARED: usize = 4096;
 
 /// Runs `work`, in which a check that has passed on this thread is not made again.
 pub fn remembering_checks<T>(work: impl FnOnce() -> T) -> T {
@@ -29,7 +29,7 @@ pub fn remembering_checks<T>(work: impl FnOnce() -> T) -> T {
 pub fn sharing_checks<T>(work: impl FnOnce() -> T) -> T {
     let outer = PASSED.replace(Some(SHARED.take()));
     let result = work();
-    SHARED.set(PASSED.replace(outer).filter(|passed| passed.len() <= MOST_SHARED).unwrap_or_default());
+    SHARED.set(PASSED.replace(outer).filter(|passed| passed.len() <= MAX_SHARED).unwrap_or_default());
     result
 }
 
@@ -56,7 +56,7 @@ mod tests {
         let is_remembered = |subject: usize| check_once(&subject, || Err(())).is_ok();
         sharing_checks(|| check_once::<()>(&0usize, || Ok(()))).unwrap();
         assert!(sharing_checks(|| is_remembered(0) && !is_remembered(1)) && !is_remembered(0));
-        sharing_checks(|| (1..=MOST_SHARED).for_each(|subject| note_passed(&subject)));
+        sharing_checks(|| (1..=MAX_SHARED).for_each(|subject| note_passed(&subject)));
         assert!(!sharing_checks(|| is_remembered(0)));
     }
 

@@ -15,7 +15,7 @@ mod words;
 
 pub use checks::{check_once, remembering_checks, sharing_checks};
 pub use digest::{Digest, encode};
-pub use nodes::{FULL_CREW, NODES, NodeId, NodeSet, SMALL_CREW};
+pub use nodes::{FULL_CREW, MAX_CORRUPT, NODES, NodeId, NodeSet, SMALL_CREW};
 pub use pages::{Pages, Paging};
 pub use signed::{BadSignature, Signature, Signed, SigningKey, Statement, VerifyingKey};
 pub use time::Time;

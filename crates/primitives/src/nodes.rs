@@ -4,6 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 /// The number of nodes in a committee. At most two may be corrupt.
 pub const NODES: usize = 7;
+/// The most nodes of an epoch that may be corrupt.
+pub const MAX_CORRUPT: usize = 2;
 /// The fewest nodes that can vouch for a word: any five hold three honest ones.
 pub const FULL_CREW: usize = 5;
 /// The fewest nodes that can finish a job: any three hold all the keys.

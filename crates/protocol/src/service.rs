@@ -19,7 +19,7 @@ pub const ACCOUNTS_PER_MESSAGE: usize = 1024;
 /// A client takes what it is sent for this many slots, from the first whose verdict it lacks.
 pub const CATCH_UP_SLOTS: u64 = 16;
 /// The most proofs, and the most committees, that a [`Position`] may name.
-pub const MOST_NAMED: usize = 64;
+pub const MAX_NAMED: usize = 64;
 
 /// From a client to a relay.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

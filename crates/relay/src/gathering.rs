@@ -22,7 +22,7 @@ use qm_protocol::{FullReceipt, PacketTable, Receipt, Seal, Subject, ToClient, ou
 use crate::archive::Item;
 
 /// Paths are sent ahead for no more of a slot's attempts than this.
-const MOST_EARLY_OUTCOMES: usize = 3;
+const MAX_EARLY_OUTCOMES: usize = 3;
 
 #[derive(Default)]
 pub(crate) struct Gathering {
@@ -120,7 +120,7 @@ impl Gathering {
     pub fn vote(&mut self, node: NodeId, root: Digest, outcomes: &Words, total_bytes: usize) -> Option<Item> {
         self.votes.insert(node, root);
         let agreed = self.votes.values().filter(|&&vote| vote == root).count() >= SMALL_CREW;
-        let early = matches!(self.nonces, Nonces::Early(_)) && self.outcomes.len() < MOST_EARLY_OUTCOMES;
+        let early = matches!(self.nonces, Nonces::Early(_)) && self.outcomes.len() < MAX_EARLY_OUTCOMES;
         (agreed && early && size_of_val(&outcomes[..]) == total_bytes).then(|| self.outcomes(root, outcomes))?
     }
 

@@ -13,7 +13,7 @@ use crate::Out;
 
 /// A link is cut off at this many grievances in one slot. One with many accounts sends many messages, and may earn
 /// more for each.
-const MOST_GRIEVANCES: u32 = 8;
+const MAX_GRIEVANCES: u32 = 8;
 
 /// A relay that wakes from a pause finds this many slots' messages at once, through no fault of its clients.
 pub(crate) const BUNCHED_SLOTS: u32 = 16;
@@ -127,7 +127,7 @@ impl Guests {
             Grievance::Late(_) if spent.late < BUNCHED_SLOTS * (1 + more_messages) => spent.late += 1,
             _ => spent.grievances += 1,
         }
-        if spent.grievances >= MOST_GRIEVANCES + 2 * more_messages {
+        if spent.grievances >= MAX_GRIEVANCES + 2 * more_messages {
             self.hang_up(link, out);
         }
     }

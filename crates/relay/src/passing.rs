@@ -19,7 +19,7 @@ const REFERENCES_PER_SLOT: u32 = 64;
 const INSTRUCTIONS_PER_SLOT: u32 = 256;
 /// Of proofs, of evidence, and of places to follow from.
 const REQUESTS_PER_SLOT: u32 = 16;
-const MOST_FOLLOWERS: usize = 32;
+const MAX_FOLLOWERS: usize = 32;
 const KEPT_BLOCK_BYTES: usize = 192 << 20;
 const KEPT_BLOCKS: usize = 8192;
 /// Followers that are behind share this many bytes in each step.
@@ -96,7 +96,7 @@ impl Relay {
                 self.request(link)?;
                 let followers = &mut self.passing.followers;
                 followers.retain(|&other, _| other != link && self.guests.get(other).is_some());
-                if followers.len() >= MOST_FOLLOWERS {
+                if followers.len() >= MAX_FOLLOWERS {
                     return Err(Grievance::TooMuch);
                 }
                 followers.insert(link, height.max(1));

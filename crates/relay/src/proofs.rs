@@ -19,8 +19,8 @@ const KEPT_BYTES: usize = 128 << 20;
 /// A prover's last few proofs are held until the ledger says which count.
 const OFFERS_PER_NODE: usize = 4;
 const KEPT_NAMES: usize = 8192;
-const MOST_FETCHES: usize = 16;
-const MOST_ASKERS: usize = 64;
+const MAX_FETCHES: usize = 16;
+const MAX_ASKERS: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct Proofs {
@@ -124,7 +124,7 @@ impl Proofs {
         let body = self.body(proof, None);
         if body.is_none() && self.named.contains(&proof) {
             self.start_fetch(proof, out);
-            if let Some(fetch) = self.fetches.get_mut(&proof).filter(|fetch| fetch.askers.len() < MOST_ASKERS) {
+            if let Some(fetch) = self.fetches.get_mut(&proof).filter(|fetch| fetch.askers.len() < MAX_ASKERS) {
                 fetch.askers.insert(link);
                 return;
             }
@@ -133,7 +133,7 @@ impl Proofs {
     }
 
     fn start_fetch(&mut self, proof: Digest, out: &mut Out) {
-        if self.fetches.len() < MOST_FETCHES && !self.fetches.contains_key(&proof) {
+        if self.fetches.len() < MAX_FETCHES && !self.fetches.contains_key(&proof) {
             self.fetches.insert(proof, Fetch::default());
             self.ask_next(proof, out);
         }

@@ -9,7 +9,7 @@
 
 use qm_market::{Account, Slot};
 use qm_primitives::Time;
-use qm_protocol::{ACCOUNTS_PER_MESSAGE, CATCH_UP_SLOTS, Grievance, MOST_NAMED, Packet, Position, ToClient, ToRelay};
+use qm_protocol::{ACCOUNTS_PER_MESSAGE, CATCH_UP_SLOTS, Grievance, MAX_NAMED, Packet, Position, ToClient, ToRelay};
 
 use crate::archive::Chapter;
 use crate::guests::{BUNCHED_SLOTS, tell};
@@ -49,7 +49,7 @@ impl Relay {
 
     fn take_position(&mut self, now: Time, link: u64, position: Position, out: &mut Out) -> Result<(), Grievance> {
         let Some(guest) = self.guests.get_mut(link) else { return Ok(()) };
-        if position.epochs.len().max(position.unproved.len()) > MOST_NAMED {
+        if position.epochs.len().max(position.unproved.len()) > MAX_NAMED {
             return Err(Grievance::TooLong);
         }
         if !position.unproved.is_sorted_by(|a, b| a < b) {

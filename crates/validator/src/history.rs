@@ -21,7 +21,7 @@ pub(crate) const ARCHIVE: WorkerId = WorkerId(0);
 const WRITE_AFTER: Duration = Duration::from_millis(500);
 const FILE_BLOCKS: usize = 64;
 const FILE_BYTES: usize = 4 << 20;
-const MOST_WRITES_WAITING: usize = 64;
+const MAX_WRITES_WAITING: usize = 64;
 const RECENT_BYTES: usize = 32 << 20;
 /// What a block is counted as, at least, for the work of checking it.
 const LEAST_BLOCK_BYTES: usize = 16 << 10;
@@ -82,7 +82,7 @@ impl History {
 
     /// Whether the disk is too far behind for more blocks to be fetched.
     pub fn is_backed_up(&self) -> bool {
-        self.writes_waiting >= MOST_WRITES_WAITING
+        self.writes_waiting >= MAX_WRITES_WAITING
     }
 
     /// Adds the next block.

@@ -15,7 +15,7 @@ pub(crate) const QUEUE_BYTES: usize = 4 << 20;
 const LEAST_BYTES: usize = 4 << 10;
 /// So the most transactions that a block takes.
 #[cfg(test)]
-pub(crate) const MOST_IN_A_BLOCK: usize = QUEUE_BYTES / LEAST_BYTES;
+pub(crate) const MAX_IN_A_BLOCK: usize = QUEUE_BYTES / LEAST_BYTES;
 
 struct Waiting {
     id: Digest,

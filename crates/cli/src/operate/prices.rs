@@ -24,7 +24,7 @@ use crate::reader::Reader;
 
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// While the ledger is down, newer prices replace older ones here, and do not pile up behind it.
-const MOST_PENDING: usize = 4;
+const MAX_PENDING: usize = 4;
 const WAITING_LINES: usize = 1024;
 
 #[derive(clap::Args)]
@@ -110,7 +110,7 @@ impl Source {
         let Some(schedule) = self.reader.ledger.schedule() else { return Ok(()) };
         let from = schedule.open_slot(now);
         let is_due = self.last_slot < Some(from) && now >= schedule.send_time(from);
-        if self.unsigned.is_empty() || !is_due || self.pending.len() >= MOST_PENDING {
+        if self.unsigned.is_empty() || !is_due || self.pending.len() >= MAX_PENDING {
             return Ok(());
         }
         let prices = Vec::from_iter(std::mem::take(&mut self.unsigned));

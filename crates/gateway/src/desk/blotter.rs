@@ -20,7 +20,7 @@ use crate::store::Entry;
 use crate::{Code, Event, Keeper, OrderRequest, OrderState, Problem, Proof, Reason, StoreError, Ticket};
 
 /// A trader has one order in each slot, so this is also about the longest that one waits for its turn.
-pub(super) const MOST_WORKING: usize = 32;
+pub(super) const MAX_WORKING: usize = 32;
 
 /// What a [`Desk`](crate::Desk) keeps.
 pub struct Blotter {
@@ -57,8 +57,8 @@ impl Blotter {
             let in_use = || Code::IdInUse.because("that id names an order with other terms: give this one a new id");
             return same.then_some((known, false)).ok_or_else(in_use);
         }
-        if self.open.values().filter(|(_, ticket)| ticket.state.is_working()).count() >= MOST_WORKING {
-            let advice = format!("{MOST_WORKING} orders are working, and one goes in each slot: wait for one to end");
+        if self.open.values().filter(|(_, ticket)| ticket.state.is_working()).count() >= MAX_WORKING {
+            let advice = format!("{MAX_WORKING} orders are working, and one goes in each slot: wait for one to end");
             return Err(Code::TooMany.because(advice));
         }
         let slot = self.free_slot(line.next_to_send(now)?);
@@ -132,7 +132,7 @@ impl Blotter {
     fn too_late(&mut self, line: &mut Line, now: Time, slot: Slot) {
         let Some((order, mut ticket)) = self.open.remove(&slot) else { return };
         let later = self.later_slot(line, now, slot).0;
-        if later - slot.0 > MOST_WORKING as u64 {
+        if later - slot.0 > MAX_WORKING as u64 {
             (ticket.state, ticket.reason) = (OrderState::Unfilled, Some(Reason::Missed));
             return self.keep(line, order, ticket);
         }

@@ -2,7 +2,7 @@ use qm_client::{Command, Declined, Placed, Report, TraderOutcome};
 use qm_market::{Account, MakerId, Order, Outcome, Price, Side, Slot, Status, TraderId};
 use qm_protocol::{Refusal, RelayId, Verdict};
 
-use super::blotter::MOST_WORKING;
+use super::blotter::MAX_WORKING;
 use super::*;
 use crate::line::Line;
 use crate::testing::Rig;
@@ -199,7 +199,7 @@ fn a_fill_that_the_records_lack_is_added_once_though_its_slot_is_reported_twice(
 #[test]
 fn a_desk_that_is_full_or_cut_off_refuses_and_keeps_nothing() {
     let mut rig = rig();
-    (0..MOST_WORKING).for_each(|nth| assert_eq!(rig.submit(request(&nth.to_string(), 0)), Ok(true)));
+    (0..MAX_WORKING).for_each(|nth| assert_eq!(rig.submit(request(&nth.to_string(), 0)), Ok(true)));
     assert_eq!(rig.submit(request("a", 0)), Err(Code::TooMany));
     rig.ends(10, the_order(), FILLED);
     rig.hear(Report::Link(RelayId(0), false));

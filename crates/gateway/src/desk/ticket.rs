@@ -9,7 +9,7 @@ use utoipa::ToSchema;
 use crate::{Code, Listing, Problem};
 
 const LONGEST_ID: usize = 64;
-const MOST_RETRY_SLOTS: u32 = 3600;
+const MAX_RETRY_SLOTS: u32 = 3600;
 
 /// A request to trade. It fills whole, at the limit or better, or not at all.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
@@ -48,8 +48,8 @@ impl OrderRequest {
     /// The order in the venue's own units, or what to change.
     pub fn order(&self, listing: &Listing) -> Result<Order, Problem> {
         Self::check_id(&self.id)?;
-        if self.retry_slots > MOST_RETRY_SLOTS {
-            return Err(Code::Malformed.because(format!("an order may try again for at most {MOST_RETRY_SLOTS} slots")));
+        if self.retry_slots > MAX_RETRY_SLOTS {
+            return Err(Code::Malformed.because(format!("an order may try again for at most {MAX_RETRY_SLOTS} slots")));
         }
         let (asset, limit) = (listing.asset(&self.symbol)?, listing.price(&self.limit)?);
         let order = Order { asset, side: self.side, size: Lots(self.size), limit };

@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 use tracing::warn;
 
 use super::conversation::{self, PATIENCE, READ_BYTES};
-use super::journal::{Journal, MOST_SESSIONS, Mark};
+use super::journal::{Journal, MAX_SESSIONS, Mark};
 use super::session::{Logon, refusal};
 use super::tag;
 use super::wire::{Decoder, Message};
@@ -23,7 +23,7 @@ use crate::http::Token;
 use crate::{Desk, StoreError};
 
 /// More wait to be accepted. Those that do not log on make room within seconds.
-const MOST_CONNECTIONS: usize = 256;
+const MAX_CONNECTIONS: usize = 256;
 
 /// What an acceptor needs besides a desk.
 pub struct FixSettings {
@@ -64,7 +64,7 @@ impl Acceptor {
         loop {
             tokio::select! {
                 Some(_) = connections.join_next() => {}
-                accepted = listener.accept(), if connections.len() < MOST_CONNECTIONS => match accepted {
+                accepted = listener.accept(), if connections.len() < MAX_CONNECTIONS => match accepted {
                     Ok((socket, _)) => _ = connections.spawn(acceptor.clone().attend(socket)),
                     Err(error) => {
                         warn!(%error, "cannot take a FIX connection");
@@ -106,7 +106,7 @@ impl Acceptor {
             return Err("that SenderCompID (49) is logged on: close its other connection, or use another name".into());
         }
         let seat = Seat(self, logon.client.clone());
-        let full = || format!("the daemon keeps {MOST_SESSIONS} sessions: use a SenderCompID (49) that it knows");
+        let full = || format!("the daemon keeps {MAX_SESSIONS} sessions: use a SenderCompID (49) that it knows");
         let mark = self.journal.mark(&logon.client).map_err(|error| error.to_string())?.ok_or_else(full)?;
         Ok((seat, logon, mark))
     }

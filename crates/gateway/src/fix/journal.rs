@@ -16,7 +16,7 @@ const MARKS: TableDefinition<&str, &[u8]> = TableDefinition::new("marks");
 const SENT: TableDefinition<(&str, u64), &[u8]> = TableDefinition::new("sent");
 
 const CACHE_BYTES: usize = 4 << 20;
-pub const MOST_SESSIONS: u64 = 64;
+pub const MAX_SESSIONS: u64 = 64;
 /// Numbers are used only while the client is connected and reading, so it misses at most what a socket holds.
 const KEPT_NUMBERS: u64 = 200_000;
 
@@ -47,7 +47,7 @@ impl Journal {
         let marks = self.0.begin_read().map_err(disk)?.open_table(MARKS).map_err(disk)?;
         match marks.get(client).map_err(disk)? {
             Some(json) => decode(json.value()).map(Some),
-            None => Ok((marks.len().map_err(disk)? < MOST_SESSIONS).then(Mark::default)),
+            None => Ok((marks.len().map_err(disk)? < MAX_SESSIONS).then(Mark::default)),
         }
     }
 

@@ -16,7 +16,7 @@ use super::wire::{Flaw, Garbled, Message, Why, timestamp};
 const CLOCK_TOLERANCE: Duration = Duration::from_secs(120);
 const HEARTBEAT_SECONDS: RangeInclusive<u64> = 1..=600;
 const LONGEST_NAME: usize = 64;
-const MOST_GARBLED_IN_A_ROW: u32 = 3;
+const MAX_GARBLED_IN_A_ROW: u32 = 3;
 
 /// The next sequence number in each direction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -223,10 +223,10 @@ impl Session {
     /// Its number is not used up, so the next message shows a gap, and it is asked for again.
     fn ignore(&mut self, garbled: Garbled, now: Time) {
         self.garbled += 1;
-        if self.garbled < MOST_GARBLED_IN_A_ROW {
+        if self.garbled < MAX_GARBLED_IN_A_ROW {
             self.notify(&format!("a garbled message was ignored: {garbled}"), now);
         } else {
-            self.log_out(&format!("{MOST_GARBLED_IN_A_ROW} garbled messages in a row: {garbled}"), now);
+            self.log_out(&format!("{MAX_GARBLED_IN_A_ROW} garbled messages in a row: {garbled}"), now);
         }
     }
 

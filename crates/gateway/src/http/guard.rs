@@ -19,7 +19,7 @@ use zeroize::Zeroizing;
 use crate::{Code, Problem};
 
 pub(super) const CALLS_A_SECOND: u32 = 200;
-const MOST_STREAMS: usize = 64;
+const MAX_STREAMS: usize = 64;
 const SHORTEST_TOKEN: usize = 16;
 
 /// The secret that callers show.
@@ -77,7 +77,7 @@ impl Guard {
         Arc::new(Self {
             access,
             paid_until: Mutex::new(Instant::now()),
-            streams: Arc::new(Semaphore::new(MOST_STREAMS)),
+            streams: Arc::new(Semaphore::new(MAX_STREAMS)),
         })
     }
 
@@ -94,7 +94,7 @@ impl Guard {
     }
 
     pub fn admit_stream(&self) -> Result<OwnedSemaphorePermit, Problem> {
-        let full = |_| Code::TooMany.because(format!("{MOST_STREAMS} streams are open: close one"));
+        let full = |_| Code::TooMany.because(format!("{MAX_STREAMS} streams are open: close one"));
         self.streams.clone().try_acquire_owned().map_err(full)
     }
 }

@@ -18,7 +18,7 @@ use tracing::warn;
 use super::extract::read_first;
 use crate::Code;
 
-const MOST_CONNECTIONS: usize = 512;
+const MAX_CONNECTIONS: usize = 512;
 /// For a request's head, for its body, and for a stream to take a message.
 pub(super) const PATIENCE: Duration = Duration::from_secs(5);
 /// A connection is then asked to end, and has as long again. That frees those whose callers never read.
@@ -43,8 +43,8 @@ pub async fn listen_as(option: &str, address: &str) -> io::Result<TcpListener> {
 
 /// Serves until it is dropped.
 pub async fn serve(listener: TcpListener, routes: Router) -> Infallible {
-    let crowded = || async { Code::TooMany.because(format!("{MOST_CONNECTIONS} connections are open: close some")) };
-    let doors = [(MOST_CONNECTIONS, routes, true), (TURNING_AWAY, Router::new().fallback(crowded), false)];
+    let crowded = || async { Code::TooMany.because(format!("{MAX_CONNECTIONS} connections are open: close some")) };
+    let doors = [(MAX_CONNECTIONS, routes, true), (TURNING_AWAY, Router::new().fallback(crowded), false)];
     let doors =
         doors.map(|(most, routes, keep)| (Arc::new(Semaphore::new(most)), routes.layer(from_fn(read_first)), keep));
     loop {

@@ -19,7 +19,7 @@ use crate::{Event, Keeper, Listing, Problem, RuleSet, RuleSpec};
 /// Relays take 16 from a maker in a slot. Changes beyond these go together at the slot's fixed point.
 const SENDS_IN_A_SLOT: u32 = 8;
 /// A slot's quotes come within a slot of its report, or never.
-const MOST_UNPRICED: usize = 2;
+const MAX_UNPRICED: usize = 2;
 
 /// What one of a maker's quotes traded in one slot. It never says with whom.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
@@ -160,7 +160,7 @@ impl Quoter {
     /// Reads the reports whose quotes have come, or never will.
     fn read_reports(&mut self, line: &mut Line, all: bool) {
         while let Some(settled) = self.unpriced.front().cloned() {
-            let can_wait = !all && self.unpriced.len() <= MOST_UNPRICED;
+            let can_wait = !all && self.unpriced.len() <= MAX_UNPRICED;
             if can_wait && line.boards.range(settled.slot..).next().is_none() {
                 return;
             }

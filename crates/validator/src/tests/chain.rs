@@ -9,7 +9,7 @@ use qm_protocol::*;
 
 use super::bench::{Bench, MS};
 use crate::Config;
-use crate::pool::{MOST_IN_A_BLOCK, Pool};
+use crate::pool::{MAX_IN_A_BLOCK, Pool};
 
 const GUEST: Peer = Peer::Guest(1);
 const SECOND: Duration = Duration::from_secs(1);
@@ -92,14 +92,14 @@ fn an_invalid_transaction_is_rejected_with_its_reason() {
 fn a_flood_of_guests_neither_fills_the_pool_nor_crowds_out_a_node() {
     let bench = bench(None);
     let (key, mut pool) = (bench.keyring.price_source().identity, Pool::default());
-    let flood: Vec<_> = (0..2 * MOST_IN_A_BLOCK as u32).map(|price| references(&bench, &key, price)).collect();
+    let flood: Vec<_> = (0..2 * MAX_IN_A_BLOCK as u32).map(|price| references(&bench, &key, price)).collect();
     (0..).zip(&flood).for_each(|(guest, it)| pool.add(Peer::Guest(guest), it.id(), it.clone()));
-    assert_eq!(flood.iter().filter(|it| pool.contains(&it.id())).count(), MOST_IN_A_BLOCK);
+    assert_eq!(flood.iter().filter(|it| pool.contains(&it.id())).count(), MAX_IN_A_BLOCK);
 
     let wanted = references(&bench, &key, u32::MAX);
     pool.add(Peer::Node(NodeId::new(6).unwrap()), wanted.id(), wanted.clone());
     let chosen = pool.choose(&[].into());
-    assert!(chosen.len() == MOST_IN_A_BLOCK && chosen.contains(&wanted));
+    assert!(chosen.len() == MAX_IN_A_BLOCK && chosen.contains(&wanted));
     assert!(!pool.choose(&[wanted.id()].into()).contains(&wanted), "it is in a parent already");
 }
 
