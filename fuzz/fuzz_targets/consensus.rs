@@ -1,4 +1,5 @@
-//! What we add to consensus's own messages: an entry, a testimony, and remains. The last two hold its votes and certificates.
+//! What we add to consensus's own messages: an entry, a testimony, and remains. The last two hold its votes and
+//! certificates.
 #![no_main]
 #![allow(dead_code)]
 

@@ -46,7 +46,8 @@ pub fn messages(run: &Playback) -> impl Iterator<Item = &Message> {
         .filter_map(|(_, heard)| if let Heard::Message(_, it) = heard { Some(it) } else { None })
 }
 
-/// The chain, from its first block. Followers are sent some abridged, so the bodies are those that validators were given.
+/// The chain, from its first block. Followers are sent some abridged, so the bodies are those that validators were
+/// given.
 pub fn blocks(run: &Playback) -> Vec<FinalBlock> {
     let bodies = BTreeMap::from_iter(run.heard.values().flatten().filter_map(|(_, heard)| match heard {
         Heard::Request(Request::Final { height, block }) => Some((*height, block)),

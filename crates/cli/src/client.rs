@@ -10,7 +10,8 @@ use qm_net::{Meter, Settings, Shell};
 use qm_primitives::SigningKey;
 use qm_protocol::{RelayId, Secrets, Venue};
 
-/// Starts a client that reports every slot from the first. Clients with different `spread`s use different pairs of relays.
+/// Starts a client that reports every slot from the first. Clients with different `spread`s use different pairs of
+/// relays.
 pub fn start_client(
     venue: &Arc<Venue>,
     accounts: Vec<(Account, Secrets)>,

@@ -37,8 +37,8 @@ struct Latest {
 }
 
 impl Gauges {
-    /// Serves them with the meter's counters, if there is an address. The process is unhealthy once its height has stood
-    /// still for two deadlines.
+    /// Serves them with the meter's counters, if there is an address. The process is unhealthy once its height has
+    /// stood still for two deadlines.
     pub fn serve(venue: &Venue, meter: &Meter, address: Option<&str>) -> Result<Self> {
         let terms = &venue.genesis.terms;
         let gauges = Self { patience: terms.span(2 * terms.deadline_slots), latest: Arc::default() };

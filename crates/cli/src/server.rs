@@ -144,7 +144,8 @@ impl Server {
     }
 }
 
-/// The usual soft limit of 1,024 files is too few for a relay. If it cannot be raised, the log will say so when it bites.
+/// The usual soft limit of 1,024 files is too few for a relay. If it cannot be raised, the log will say so when it
+/// bites.
 pub fn allow_many_sockets() {
     use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
     let limit = getrlimit(Resource::Nofile);

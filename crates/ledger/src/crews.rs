@@ -4,8 +4,8 @@
 //! here ever costs a bond, so it may rest on one node's word. The conflict then includes that node.
 //!
 //! - A crew that makes stock is as large as it can be without holding a whole conflict. A conflict is heeded for
-//!   longer than its job took, and twice as long each time that it recurs. So an honest node is soon back, and one that keeps
-//!   spoiling or stalling jobs leaves the others time to make up the stock.
+//!   longer than its job took, and twice as long each time that it recurs. So an honest node is soon back, and one that
+//!   keeps spoiling or stalling jobs leaves the others time to make up the stock.
 //! - A triple is kept until it fails. The next is the one that is clean in the most cases, of all the ways in which
 //!   two faulty nodes could explain the conflicts. Among seven that finds a clean triple within five tries.
 //!   Proofs that overlap are shared out among triples that are equally clean. A first try goes by the conflicts that

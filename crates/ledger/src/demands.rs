@@ -10,8 +10,8 @@
 //! behind for a moment, and if another is down they can end the run in that moment.
 //!
 //! A member that never signs that it is ready leaves no round to show, and neither does a run with under five signers.
-//! So when a job fails, the ledger itself **calls to account** those who are said to have stalled it. They may have been
-//! kept waiting themselves, so any answer clears them, at no cost. No answer is silence.
+//! So when a job fails, the ledger itself **calls to account** those who are said to have stalled it. They may have
+//! been kept waiting themselves, so any answer clears them, at no cost. No answer is silence.
 
 use std::collections::BTreeMap;
 

@@ -25,7 +25,8 @@ use crate::{Ledger, OpenJob};
 const INQUIRY_TRIES: u8 = 3;
 /// The most failed jobs that may wait for an inquiry.
 const MAX_INQUIRIES: usize = 16;
-/// The most stalled makings that are void at once. Each costs every maker a replay, and is remembered for six tolerances.
+/// The most stalled makings that are void at once. Each costs every maker a replay, and is remembered for six
+/// tolerances.
 const MAX_AUDITS: usize = 8;
 /// How many tolerances a background job may take, and how long a failed job is remembered.
 const PATIENCE_TOLERANCES: u32 = 6;

@@ -9,7 +9,8 @@
 //! a crash or by malice, an inquiry **salvages** it: any five nodes finish that very proof, with no further opening.
 //!
 //! Only a member that sent a wrong share or made a wrong commitment can prevent that. The inquiry convicts the one and
-//! exposes the other, and either is ejected. So two corrupt nodes can waste two openings of a reserve, and crashes none.
+//! exposes the other, and either is ejected. So two corrupt nodes can waste two openings of a reserve, and crashes
+//! none.
 //!
 //! A triple's candidate cannot wait for five nodes, so it is never guarded, and needs slack.
 

@@ -12,8 +12,8 @@ const BYTES: usize = (PRICES * PRICE_BITS).div_ceil(8);
 
 /// An asset's reference, and the best price in each of its books.
 ///
-/// They are only indicative: a quote may not be live, or others may use it up. Every trader is sent these in every slot,
-/// so they are encoded with no bit to spare.
+/// They are only indicative: a quote may not be live, or others may use it up. Every trader is sent these in every
+/// slot, so they are encoded with no bit to spare.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Top {
     /// The reference, and then the books in the order of [`Book::index`]. Zero stands for no price.

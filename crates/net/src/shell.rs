@@ -119,7 +119,8 @@ impl<Note: Send + 'static> Shell<Note> {
     }
 
     /// Starts a client's `core` as one of many in this process, which share their threads and their checks of
-    /// signatures. It must be quick over every event, so it can have only a few accounts, and no disk. It takes no calls.
+    /// signatures. It must be quick over every event, so it can have only a few accounts, and no disk. It takes no
+    /// calls.
     pub fn start_among_many(core: impl Core<Note = Note>, settings: Settings) -> io::Result<Self> {
         let (main, inbox) = mpsc::unbounded_channel();
         let shell = Self::new(Settings { listen: None, ..settings }, Arc::new(move |letter| drop(main.send(letter))))?;

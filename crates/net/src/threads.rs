@@ -14,8 +14,8 @@ use tokio::runtime::{Builder, Runtime};
 const WORKER_THREADS: usize = 4;
 /// The most that an urgent one has.
 const URGENT_THREADS: usize = 16;
-/// On a core that both want, a normal thread gets nine times as much as one this nice. In the idle class it would be 340
-/// times, but that holds for other programs' threads too, and one busy neighbour would starve the stock.
+/// On a core that both want, a normal thread gets nine times as much as one this nice. In the idle class it would be
+/// 340 times, but that holds for other programs' threads too, and one busy neighbour would starve the stock.
 const BACKGROUND_NICENESS: i32 = 10;
 
 pub(crate) struct Threads {

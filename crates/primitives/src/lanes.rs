@@ -68,7 +68,8 @@ pub(crate) fn hash_each<T: AsRef<[u8]>>(key: &[u8; 32], input: impl Fn(usize) ->
     }
 }
 
-/// Takes in one block of `bytes` bytes. The loop over the lanes is the one that the compiler turns into vector instructions.
+/// Takes in one block of `bytes` bytes. The loop over the lanes is the one that the compiler turns into vector
+/// instructions.
 pub fn compress<const LANES: usize>(
     chaining: &Chaining<LANES>,
     block: &[[u32; LANES]; BLOCK_WORDS],

@@ -1,8 +1,8 @@
 //! Hashing many columns at once, one in each lane, as their rows are encoded.
 //!
-//! This is [`merkle::leaf`](qm_primitives::merkle::leaf), bit for bit. The library hashes one input at a time, and a column is too short to fill
-//! its lanes, which made hashing most of a commitment's cost. Only provers use this. Every check of a path uses the
-//! library, so a mistake here could spoil a proof, but could not make a false one pass.
+//! This is [`merkle::leaf`](qm_primitives::merkle::leaf), bit for bit. The library hashes one input at a time, and a
+//! column is too short to fill its lanes, which made hashing most of a commitment's cost. Only provers use this. Every
+//! check of a path uses the library, so a mistake here could spoil a proof, but could not make a false one pass.
 
 use std::array;
 

@@ -85,8 +85,8 @@ impl Params {
         1 << self.log_row
     }
 
-    /// One random coefficient for each column that may ever be opened. [`crate::code`] says why that is made odd. More do
-    /// no harm, so where a few are nothing they are added, to make a row's words fill whole vectors.
+    /// One random coefficient for each column that may ever be opened. [`crate::code`] says why that is made odd. More
+    /// do no harm, so where a few are nothing they are added, to make a row's words fill whole vectors.
     pub(crate) fn padding(&self) -> usize {
         let needed = (self.queries() * self.openings()) | 1;
         if needed < 256 { needed } else { needed.next_multiple_of(16) }

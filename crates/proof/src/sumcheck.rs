@@ -112,8 +112,8 @@ impl<'a> Planes<'a> {
 
 /// `out[i + CROSSED - 1 - j] = sum(<left[i], right[j]>)`, for lists of one length that is at most a stripe.
 ///
-/// Reading all sixteen lists side by side keeps the memory busy while the products are worked out. The compiler turns the
-/// outer loop into vector instructions.
+/// Reading all sixteen lists side by side keeps the memory busy while the products are worked out. The compiler turns
+/// the outer loop into vector instructions.
 #[inline(never)]
 fn convolve(left: [&[Word]; CROSSED], right: [&[Word]; CROSSED]) -> [Word; 2 * CROSSED - 1] {
     let len = left[0].len();

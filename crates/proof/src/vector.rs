@@ -193,7 +193,8 @@ fn update(out: ViewMut, other: View, lanes: impl Fn(Lanes, Lanes) -> Lanes + Syn
     });
 }
 
-/// `out[i] = with(out[i], other[i])`, as far as the shorter goes. The same function is given for lanes and for one word.
+/// `out[i] = with(out[i], other[i])`, as far as the shorter goes. The same function is given for lanes and for one
+/// word.
 pub fn update_plane(
     out: &mut [Word],
     other: &[Word],

@@ -75,7 +75,8 @@ pub struct Terms {
 }
 
 impl Terms {
-    /// The usual terms, for slots of this length. The floor is the least that means anything: see [`Self::usual_floor`].
+    /// The usual terms, for slots of this length. The floor is the least that means anything: see
+    /// [`Self::usual_floor`].
     pub fn new(slot_ms: u32) -> Self {
         let slots_in = |ms: u32, least: u32| ms.div_ceil(slot_ms.max(1)).max(least);
         Self {

@@ -53,7 +53,8 @@ pub struct Position {
     pub unproved: Vec<Slot>,
     /// Whether it wants every slot's rules in full. Only a link that carries a maker gets them.
     pub boards: bool,
-    /// The half of the ticker that it wants from this relay before an even slot closes. Before an odd one it wants the other.
+    /// The half of the ticker that it wants from this relay before an even slot closes. Before an odd one it wants the
+    /// other.
     pub half: Half,
 }
 

@@ -1,8 +1,9 @@
 //! The best public prices of a slot, as every client is sent them, whether or not it means to trade.
 //!
 //! The ledger works them out from the sealed rules, and names their hashes beside the slot's verdict, in a header that
-//! each client checks anyway. They come in two halves, and a client's two relays each send another. So in a slot it gets
-//! every asset, and no more than half of them from one relay. The halves change places in each slot, so one relay is enough.
+//! each client checks anyway. They come in two halves, and a client's two relays each send another. So in a slot it
+//! gets every asset, and no more than half of them from one relay. The halves change places in each slot, so one relay
+//! is enough.
 
 use std::ops::Range;
 

@@ -53,8 +53,8 @@ impl Boards {
 }
 
 impl Relay {
-    /// Sends each client the half that is its turn, of the last slot that has a verdict. Turns go by the clock, on which
-    /// a client's two relays agree.
+    /// Sends each client the half that is its turn, of the last slot that has a verdict. Turns go by the clock, on
+    /// which a client's two relays agree.
     pub(crate) fn send_ticker(&self, now: Time, out: &mut Out) {
         let ledger = self.follower.ledger();
         let decided = ledger.slots().rfind(|record| record.verdict.is_some());

@@ -227,7 +227,8 @@ impl Plan {
         plan
     }
 
-    /// The same faults, in a venue whose runs and proofs are slow enough for each slot to begin before the last is over.
+    /// The same faults, in a venue whose runs and proofs are slow enough for each slot to begin before the last is
+    /// over.
     pub fn drawn_with_costs(seed: u64) -> Self {
         let run_ms = 400 + seed % 5 * 100;
         let costs = Costs { run_ms, tape_ms: 400, sheet_ms: 50, ..Costs::FULL_SIZE };

@@ -4,9 +4,9 @@
 //! cannot: the block's time and size, and that a seal leaves out no receipt and does not come too soon.
 //! Whatever else a hostile leader leaves out, the next leader puts in.
 //!
-//! A node signs its receipt only once it has seen the seal before, and it sees only certified blocks. So no seal is made
-//! or voted for until the last one is certified. Otherwise validators that could order blocks and not certify them would
-//! count every node silent.
+//! A node signs its receipt only once it has seen the seal before, and it sees only certified blocks. So no seal is
+//! made or voted for until the last one is certified. Otherwise validators that could order blocks and not certify them
+//! would count every node silent.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -1,7 +1,7 @@
 //! Giving each gate its round.
 //!
-//! A run takes as many rounds as its longest chain of gates, and the wire is idle for much of each. A large gate that is
-//! not on that chain is put off for some rounds, so that its shares can travel in those idle moments.
+//! A run takes as many rounds as its longest chain of gates, and the wire is idle for much of each. A large gate that
+//! is not on that chain is put off for some rounds, so that its shares can travel in those idle moments.
 
 use super::Entry;
 use crate::Source;

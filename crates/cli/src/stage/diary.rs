@@ -3,9 +3,9 @@
 //! A crowd whose machine lost power goes on from its **bookmark**: the first slot whose rows may not all be on disk. It
 //! drops the rows from there on, and its clients hear those slots again, so each is written once.
 //!
-//! However many clients a crowd has, it writes one view of each slot: once all have reported it, next in their order and
-//! with the same digest. A client that reports anything else gets a row under its own name, and the crowd none, so that
-//! the record fails its check.
+//! However many clients a crowd has, it writes one view of each slot: once all have reported it, next in their order
+//! and with the same digest. A client that reports anything else gets a row under its own name, and the crowd none, so
+//! that the record fails its check.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;

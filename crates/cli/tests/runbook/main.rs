@@ -1,4 +1,5 @@
-//! `docs/operating.md`, followed with the real program on loopback. Each step waits for what it needs, and not for a time.
+//! `docs/operating.md`, followed with the real program on loopback. Each step waits for what it needs, and not for a
+//! time.
 
 #![cfg(test)]
 

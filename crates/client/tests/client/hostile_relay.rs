@@ -220,7 +220,8 @@ fn an_order_with_no_receipt_is_unknown_until_its_slot_is_heard_of_and_may_have_f
     assert_eq!(rig.backstage().nodes.balances().traders[0].lots[0].0, 4001);
 }
 
-/// A lone claim is believed after a minute. That must be a minute in which the other relay gave nothing that it could have.
+/// A lone claim is believed after a minute. That must be a minute in which the other relay gave nothing that it could
+/// have.
 #[test]
 fn one_relay_cannot_keep_such_a_word_standing_until_a_slot_is_slow_or_the_ledger_stalls() {
     let mut rig = Rig::new();

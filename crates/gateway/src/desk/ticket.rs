@@ -115,7 +115,8 @@ pub enum OrderState {
     Filled,
     /// It did not trade, and never will.
     Unfilled,
-    /// The daemon was away for longer than its relays keep slots. It may have filled: an audit with the viewing key tells.
+    /// The daemon was away for longer than its relays keep slots. It may have filled: an audit with the viewing key
+    /// tells.
     Lost,
 }
 

@@ -74,7 +74,8 @@ impl Exchange {
         Some(WrongShare { accused, witnesses, chunk: chunk as u32, shares })
     }
 
-    /// The checked headers of the rounds that were entered, from `first` on, with the announcements that came before any permit.
+    /// The checked headers of the rounds that were entered, from `first` on, with the announcements that came before
+    /// any permit.
     pub fn record(&self, first: u32) -> Vec<Part> {
         let parts = self
             .rounds

@@ -45,7 +45,8 @@ pub enum Fault {
     /// An inquiry has opened the true columns, and they are not what these members of the failed crew committed to.
     #[error("{0:?} committed to something wrong")]
     Exposed(NodeSet),
-    /// A random word was zero. It happens to about one honest making in a thousand at full size, and a liar can feign it.
+    /// A random word was zero. It happens to about one honest making in a thousand at full size, and a liar can feign
+    /// it.
     #[error("a random word was zero")]
     Unlucky,
     /// The session was stopped, or an inquiry has gone as far as it may.

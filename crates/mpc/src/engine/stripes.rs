@@ -1,11 +1,12 @@
 //! Spreading a long round over all links, and over the idle moments of the rounds before it.
 //!
 //! A node needs two peers' shares of each word, but not the same two for every word. In a vouched crew the chunks of a
-//! long round are dealt into stripes, and each pair of a node's peers sends it one. That is no more bytes than two whole
-//! lists, and a node's links carry more side by side than any two do.
+//! long round are dealt into stripes, and each pair of a node's peers sends it one. That is no more bytes than two
+//! whole lists, and a node's links carry more side by side than any two do.
 //!
 //! Shares that are known some rounds early are sent ahead, a piece behind each round's own message, when the wire would
-//! otherwise be waiting for the hop and the arithmetic. They follow from words that were vouched for, as any share does.
+//! otherwise be waiting for the hop and the arithmetic. They follow from words that were vouched for, as any share
+//! does.
 //!
 //! All this is only a short cut. The stripes give a polynomial, which five headers must fit like any other. If they do
 //! not, or if one is late, the node asks for whole shares, and its peers send it no more stripes in that job.

@@ -57,7 +57,8 @@ impl Pair {
         NodeSet::ALL - self.members()
     }
 
-    /// The pair and one more node, in each of two Fano planes that share no line. In a plane any two nodes lie on one line.
+    /// The pair and one more node, in each of two Fano planes that share no line. In a plane any two nodes lie on one
+    /// line.
     pub fn lines(self) -> [NodeSet; 2] {
         [[0, 1, 3], [0, 2, 3]].map(|first| {
             let line = |by: usize| first.into_iter().filter_map(|seat| NodeId::new((seat + by) % NODES)).collect();

@@ -75,8 +75,8 @@ impl<const BLOCKS: usize> Scratch<BLOCKS> {
         }
     }
 
-    /// Makes all the blocks, however few words are `wanted`, so that the compiler knows the loops' lengths. Each step is
-    /// taken for all sources before the next, so that none waits for what has only just been written.
+    /// Makes all the blocks, however few words are `wanted`, so that the compiler knows the loops' lengths. Each step
+    /// is taken for all sources before the next, so that none waits for what has only just been written.
     fn mix_blocks(&mut self, sources: &[Source], hook: &Hook, first_block: usize, wanted: &Range<usize>) {
         let (first, blocks) = (first_block * BLOCK_WORDS, &mut self.blocks[..sources.len()]);
         let positions: [[u64; 2]; BLOCKS] = std::array::from_fn(|block| [(first_block + block) as u64, 0]);

@@ -5,7 +5,8 @@ use qm_primitives::{Digest, Word, Words};
 
 use crate::hash_words;
 
-/// The masked words of a run: each round's gates, one after another, as [`Circuit::gates_by_round`] has them. They are public.
+/// The masked words of a run: each round's gates, one after another, as [`Circuit::gates_by_round`] has them. They are
+/// public.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RunWords {
     pub(super) rounds: Vec<Words>,

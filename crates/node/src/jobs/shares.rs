@@ -141,7 +141,8 @@ impl Prepared {
         let next_slot = ledger.waiting().next().map_or(ledger.next_seal(), |record| record.slot);
         let next_tapes = ledger.next_tapes();
         tapes.extend(next_tapes.iter().take(AHEAD_SLOTS));
-        // After a fault each new tape goes before those that some node missed, which must not be expanded over and over.
+        // After a fault each new tape goes before those that some node missed, which must not be expanded over and
+        // over.
         next_tapes.iter().take(2 * AHEAD_SLOTS).for_each(|tape| _ = self.tapes.keep(tape.id));
         sheets.extend((next_slot.0..).take(AHEAD_SLOTS).filter_map(|slot| ledger.sheet_of(Slot(slot))));
         // A proof may have to wait before it starts, and must not then find its run's tape thrown away.

@@ -1,4 +1,5 @@
-//! This node's part in making an epoch's keys: posting its epoch key, dealing in its turn, and checking what it is dealt.
+//! This node's part in making an epoch's keys: posting its epoch key, dealing in its turn, and checking what it is
+//! dealt.
 
 use qm_ledger::EpochRecord;
 use qm_mpc::{Dealing, ExchangeSecret, NodeKeys, PairSet};

@@ -179,8 +179,8 @@ impl Rules for SlotRules<'_> {
     }
 }
 
-/// Most tensors have weights on their values alone, and those should be carried back once, and not twice. So `masks` has
-/// the weights on `m - w`, and `words` the rest of those on `w`, until a tensor is settled.
+/// Most tensors have weights on their values alone, and those should be carried back once, and not twice. So `masks`
+/// has the weights on `m - w`, and `words` the rest of those on `w`, until a tensor is settled.
 struct BackwardPass<'a> {
     rules: &'a SlotRules<'a>,
     masks: Adjoint<'a>,
