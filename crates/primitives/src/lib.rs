@@ -5,12 +5,12 @@
 
 mod checks;
 mod digest;
-pub mod lanes;
 pub mod merkle;
 mod nodes;
 mod pages;
 mod signed;
 mod time;
+pub mod wide_hash;
 mod words;
 
 pub use checks::{check_once, remembering_checks, sharing_checks};

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::Digest;
-use crate::lanes::hash_each;
+use crate::wide_hash::hash_each;
 
 /// A leaf's hash is keyed BLAKE3, with this key.
 pub const LEAF_KEY: &[u8; 32] = b"quillmark merkle leaf...........";

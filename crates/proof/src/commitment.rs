@@ -15,8 +15,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use p3_field::{PackedValue, PrimeCharacteristicRing, PrimeField32};
 use qm_mpc::Shares;
-use qm_primitives::lanes::BLOCK_WORDS;
 use qm_primitives::merkle::{self, Path, Tree};
+use qm_primitives::wide_hash::BLOCK_WORDS;
 use qm_primitives::{Digest, Word, Words};
 use rayon::prelude::*;
 

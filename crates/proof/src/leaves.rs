@@ -8,12 +8,14 @@ use std::array;
 
 use p3_field::{PackedValue, PrimeField32};
 use qm_primitives::Digest;
-use qm_primitives::lanes::{self, BLOCK_WORDS, CHUNK_BLOCKS, CHUNK_END, CHUNK_START, PARENT, ROOT, compress, start};
 use qm_primitives::merkle::LEAF_KEY;
+use qm_primitives::wide_hash::{
+    self, BLOCK_WORDS, CHUNK_BLOCKS, CHUNK_END, CHUNK_START, PARENT, ROOT, compress, start,
+};
 
 use crate::vector::Lanes;
 
-type Chaining = lanes::Chaining<{ Lanes::WIDTH }>;
+type Chaining = wide_hash::Chaining<{ Lanes::WIDTH }>;
 
 /// The hashes of as many columns as there are lanes.
 #[derive(Clone)]
@@ -61,7 +63,7 @@ impl LeafHasher {
 
     /// One column's hash, once all its rows are in.
     pub fn digest(&self, lane: usize) -> Digest {
-        lanes::digest(&self.chaining, lane)
+        wide_hash::digest(&self.chaining, lane)
     }
 }
 
