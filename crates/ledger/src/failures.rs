@@ -25,9 +25,9 @@ use crate::{Ledger, OpenJob};
 const INQUIRY_TRIES: u8 = 3;
 /// The most failed jobs that may wait for an inquiry.
 const MAX_INQUIRIES: usize = 16;
-/// The most stalled makings that are void at once. Each costs every maker a replay, and is remembered for six
+/// The most abandoned makings that are void at once. Each costs every maker a replay, and is remembered for six
 /// tolerances.
-const MAX_AUDITS: usize = 8;
+const MAX_ABANDONED: usize = 8;
 /// How many tolerances a background job may take, and how long a failed job is remembered.
 const PATIENCE_TOLERANCES: u32 = 6;
 
@@ -41,7 +41,7 @@ pub struct FailedJob {
     /// Whether a member says that it was spoilt.
     pub spoilt: bool,
     /// Whether it is a making that is to be replayed, though nobody has seen a lie in it.
-    audited: bool,
+    abandoned: bool,
     /// How many more inquiries into it may be opened. Its crew keeps the messages that it saw while this is not zero.
     pub inquiries_left: u8,
     /// For a proof of a candidate: the run, which may be what was spoilt.
@@ -51,7 +51,7 @@ pub struct FailedJob {
 impl FailedJob {
     /// Whether its seeds may be revealed.
     pub fn is_void(&self) -> bool {
-        (self.spoilt || self.audited) && matches!(self.work.job.task, Task::MakeTape(_))
+        (self.spoilt || self.abandoned) && matches!(self.work.job.task, Task::MakeTape(_))
     }
 }
 
@@ -228,8 +228,8 @@ impl Ledger {
         self.remember_failure(work, run);
         if spoilt {
             self.mark_spoilt(id);
-        } else if is_abandoned_tape && self.failed_jobs().filter(|it| it.audited).count() < MAX_AUDITS {
-            self.state.failed.entry(id).and_modify(|failed| failed.audited = true);
+        } else if is_abandoned_tape && self.failed_jobs().filter(|it| it.abandoned).count() < MAX_ABANDONED {
+            self.state.failed.entry(id).and_modify(|failed| failed.abandoned = true);
         }
     }
 
@@ -248,7 +248,7 @@ impl Ledger {
 
     pub(crate) fn remember_failure(&mut self, work: OpenJob, run: Option<JobId>) {
         let inquiries_left = work.guarded_permit().is_some().into();
-        let failed = FailedJob { work, ended: self.state.time, spoilt: false, audited: false, inquiries_left, run };
+        let failed = FailedJob { work, ended: self.state.time, spoilt: false, abandoned: false, inquiries_left, run };
         self.state.failed.insert(failed.work.job.id, failed);
     }
 

@@ -27,7 +27,7 @@ pub(crate) struct Ration {
 
 impl Ledger {
     /// Whether a sealed slot is waiting for another.
-    pub(crate) fn is_behind(&self) -> bool {
+    pub fn is_behind(&self) -> bool {
         self.undecided().count() > 1
     }
 

@@ -115,8 +115,7 @@ impl Jobs {
             }
         }
         // Once a slot waits behind another, runs follow each other with no pause to wait for.
-        let is_behind = ledger.next_seal() > ledger.next_verdict().next();
-        self.prepared.look_ahead(cx, keys, store, !is_hushed || is_behind);
+        self.prepared.look_ahead(cx, keys, store, !is_hushed || ledger.is_behind());
         self.prepared.sweep(cx);
 
         let (posts, newest) = (&self.posts, self.newest);
