@@ -98,7 +98,7 @@ impl Capture {
                 if let Some(outcomes) = subject.outcomes()? {
                     break outcomes;
                 }
-                status.show(&format_args!("of {}: {}", self.slots + 2 * MARGIN_SLOTS, host.progress));
+                status.show(&format_args!("{}, in a run of {} slots", host.progress, self.slots + 2 * MARGIN_SLOTS));
                 host.step().await?;
             };
             let traces = watches.iter().flat_map(|watch| watch.traces(schedule)).collect();

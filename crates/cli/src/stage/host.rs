@@ -229,7 +229,7 @@ impl Host {
             if next == moment {
                 return Ok(seconds);
             }
-            status.show(&format_args!("of {slots}: {}", self.progress));
+            status.show(&format_args!("{}, in a run of {slots} slots", self.progress));
         }
     }
 
