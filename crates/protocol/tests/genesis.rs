@@ -2,6 +2,8 @@
 
 #![cfg(test)]
 
+use std::error::Error;
+
 use qm_market::{Balances, Limits, Lots};
 use qm_matching::Shape;
 use qm_proof::Params;
@@ -20,7 +22,8 @@ fn a_genesis_file_reads_back_as_it_was_written_but_a_real_process_refuses_toy_pr
     assert_eq!(Genesis::from_json(&text).unwrap(), genesis());
     assert!(Venue::new(genesis()).unwrap().check_accounts().is_ok());
     assert!(matches!(Venue::from_json(&text), Err(GenesisError::Insecure)));
-    assert!(Genesis::from_json(&text.replace("\"bond\"", "\"bind\"")).unwrap_err().to_string().contains("bind"));
+    let misspelt = Genesis::from_json(&text.replace("\"bond\"", "\"bind\"")).unwrap_err();
+    assert!(misspelt.source().unwrap().to_string().contains("bind"));
 }
 
 #[test]
