@@ -18,6 +18,7 @@ use crate::keys::{EpochKeys, Epochs, GRAIN, KeyWork, Wallet};
 use crate::outbox::{Outbox, Sent};
 use crate::quotes::Quoted;
 use crate::rules::Doubts;
+use crate::witness::Witness;
 use crate::{Command, Declined, Note, Out, Report, Trouble};
 
 /// The most transactions that wait for a link to come up.
@@ -85,6 +86,7 @@ pub struct Client {
     /// The latest time in any certificate.
     pub(crate) ledger_time: Time,
     pub(crate) quoted: Quoted,
+    pub(crate) witness: Witness,
     /// When the journal should next be brought up to date.
     pub(crate) flush_at: Option<Time>,
     /// When to ask the relays again, until there is a clock.
@@ -149,6 +151,7 @@ impl Client {
             slashings: BTreeSet::new(),
             ledger_time: Time(0),
             quoted: Quoted::default(),
+            witness: Witness::new(venue.trader_capacity(), wallet.accounts.len(), &entropy),
             flush_at: None,
             ask_at: Time(0),
             unsent: Vec::new(),
@@ -285,6 +288,7 @@ impl Core for Client {
             })),
             Event::Tick => self.tick(now, out),
             Event::Connected { peer: Peer::Relay(relay), .. } => self.link(now, relay, true, out),
+            Event::Connected { peer: Peer::Validator(validator), .. } => self.witness.answered(validator, out),
             Event::Disconnected(Peer::Relay(relay)) => self.link(now, relay, false, out),
             Event::Message(Peer::Relay(relay), message) => self.hear(now, relay, message, out),
             Event::Note(Note::Command(command)) => self.obey(now, command, out),

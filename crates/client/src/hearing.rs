@@ -53,9 +53,14 @@ impl Client {
     fn take(&mut self, now: Time, relay: RelayId, message: ToClient, out: &mut Out) -> Result<(), RelayFault> {
         match message {
             ToClient::Certificate(certificate) => self.take_certificate(now, &certificate, out)?,
-            ToClient::Receipts(slot, receipts) if self.wants(slot) => {
+            // The slower relay's may come after the slot has been reported, and still show that a node signed two.
+            ToClient::Receipts(slot, receipts) if self.wants(slot) || self.inboxes.contains_key(&slot) => {
                 let inbox = self.inboxes.entry(slot).or_default();
-                receipts.iter().try_for_each(|receipt| inbox.take_receipt(&self.venue, &self.epochs, slot, receipt))?;
+                for receipt in &receipts {
+                    if let Some(earlier) = inbox.take_receipt(&self.venue, &self.epochs, slot, receipt)? {
+                        self.witness.conflict([earlier, receipt.clone()]);
+                    }
+                }
                 self.report_placed(slot, out);
             }
             ToClient::Openings(openings) if self.wants_openings(&openings) => {
@@ -139,7 +144,10 @@ impl Client {
                     self.inboxes.entry(*slot).or_default().commitments = Some(*commitments);
                 }
                 Bulletin::Ticker(slot, halves) => self.quoted.name(*slot, *halves),
-                Bulletin::Slashed(slashing) => out.push(report(Report::Slashed(slashing.clone()))),
+                Bulletin::Slashed(slashing) => {
+                    self.witness.hear_of(slashing);
+                    out.push(report(Report::Slashed(slashing.clone())));
+                }
                 Bulletin::Sealed { .. } | Bulletin::Demanded(..) | Bulletin::Absent(..) | Bulletin::Accused(_) => {}
             }
         }

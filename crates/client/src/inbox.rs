@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use qm_market::Slot;
 use qm_mpc::{Purpose, Revealed, Reveals};
-use qm_primitives::{Digest, NODES, NodeId, Paging, Signed};
+use qm_primitives::{Digest, NODES, NodeId, NodeSet, Paging, Signed};
 use qm_proof::SlotCommitments;
 use qm_protocol::{Openings, PacketTable, PacketWords, Receipt, RelayId, Subject, Venue, Verdict};
 
@@ -82,8 +82,10 @@ pub(crate) struct Inbox {
     pub commitments: Option<SlotCommitments>,
     /// Whether each trader has been reported as placed.
     pub placed: Vec<bool>,
-    /// The root that each node signed.
-    receipts: BTreeMap<NodeId, Digest>,
+    /// Each node's first receipt.
+    receipts: BTreeMap<NodeId, Signed<Receipt>>,
+    /// The nodes that have been seen to sign a second.
+    two_faced: NodeSet,
     shown: BTreeMap<(Subject, Digest), Shown>,
     /// How many of the roots each relay was the first to name.
     roots_named: BTreeMap<RelayId, usize>,
@@ -99,25 +101,46 @@ impl Inbox {
     /// The table behind each receipt in hand, and how many nodes signed it.
     pub fn receipts<'a>(&'a self, places: &'a Places) -> Vec<(View<'a>, u8)> {
         let mut signers = BTreeMap::<Digest, u8>::new();
-        self.receipts.values().for_each(|&root| *signers.entry(root).or_default() += 1);
+        self.receipts.values().for_each(|receipt| *signers.entry(receipt.body.root).or_default() += 1);
         signers.into_iter().map(|(root, count)| (self.view(places, root), count)).collect()
     }
 
-    /// A receipt from a committee that the client has not heard of is passed over, and is no fault of the relay's.
+    /// The receipts in hand that list a packet of one of the traders which the slot's result is not about.
+    pub fn belied<'a>(&'a self, places: &'a Places) -> impl Iterator<Item = &'a Signed<Receipt>> {
+        self.receipts.values().filter(move |receipt| {
+            let Some(Verdict::Result { packets, .. }) = self.verdict else { return false };
+            let (listed, sealed) = (self.view(places, receipt.body.root), self.view(places, packets));
+            let is_lacking = |trader| {
+                sealed.get(trader).is_some()
+                    && listed.packet(trader).is_some_and(|it| sealed.packet(trader) != Some(it))
+            };
+            receipt.body.root != packets && (0..places.stretches.len()).any(is_lacking)
+        })
+    }
+
+    /// Gives the node's earlier receipt, if this is the first to conflict with it. A receipt from a committee that the
+    /// client has not heard of is passed over, and is no fault of the relay's.
     pub fn take_receipt(
         &mut self,
         venue: &Venue,
         epochs: &Epochs,
         slot: Slot,
         receipt: &Signed<Receipt>,
-    ) -> Result<(), RelayFault> {
-        let Receipt { epoch, node, root, .. } = receipt.body;
+    ) -> Result<Option<Signed<Receipt>>, RelayFault> {
+        let Receipt { epoch, node, .. } = receipt.body;
+        let held = self.receipts.get(&node);
+        let is_news = held.is_none_or(|held| held.body != receipt.body && held.body.epoch == epoch);
         let serving = epochs.serving(slot).filter(|committee| committee.epoch == epoch);
-        let Some(committee) = serving.filter(|_| !self.receipts.contains_key(&node)) else { return Ok(()) };
+        let Some(committee) = serving.filter(|_| is_news && !self.two_faced.contains(node)) else { return Ok(None) };
         let signed = receipt.verify(&venue.id, &committee.nodes[node.index()].endpoint.key);
         signed.ok().filter(|body| body.slot == slot).ok_or(RelayFault::Receipt)?;
-        self.receipts.insert(node, root);
-        Ok(())
+        let earlier = held.cloned();
+        if earlier.is_some() {
+            self.two_faced.insert(node);
+        } else {
+            self.receipts.insert(node, receipt.clone());
+        }
+        Ok(earlier)
     }
 
     /// Checks the path of each page that an account is on, unless the other relay has already shown the same.

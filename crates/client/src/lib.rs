@@ -11,6 +11,7 @@
 //! | as the relays answer | checks receipts, paths, the certificate and the nonces | `hearing`, `inbox` |
 //! | once it has them all | unmasks every account's outcome | `reading` |
 //! | once the slot is proved | checks every account's fingerprint | `settling` |
+//! | if a node's receipts disagree | brings them to the ledger | `witness` |
 //!
 //! Only the second line depends on an order, and it touches no link and no disk. What is sent, and when, follows from
 //! the clock and from what is public. Beside these, `quotes` checks the ticker, and `rules` sends a maker's rules.
@@ -30,6 +31,7 @@ mod rules;
 mod sending;
 mod settling;
 mod tally;
+mod witness;
 mod words;
 
 pub use api::*;

@@ -61,6 +61,9 @@ impl Client {
             None => self.skip_to(schedule.open_slot(now).max(slot.next()), out),
         }
         self.send_positions(out);
+        for evidence in self.witness.step(&self.venue, out) {
+            self.to_relays(evidence, out);
+        }
         out.push(report(Report::Sent(slot)));
         self.relays.values_mut().for_each(|state| (state.faults, state.remarks) = (0, 0));
         while self.sent.len() > MAX_UNSETTLED_SLOTS {

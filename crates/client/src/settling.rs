@@ -49,6 +49,9 @@ impl Client {
             let (keys, (settled, troubles)) = (reading.keys(), reading.read(now));
             out.push(report(Report::Settled(Arc::new(settled))));
             out.extend(troubles.into_iter().map(|trouble| report(Report::Trouble(trouble))));
+            let places = &self.places[Subject::Packets as usize];
+            let belied = self.inboxes.get(&slot).into_iter().flat_map(|inbox| inbox.belied(places));
+            belied.for_each(|receipt| self.witness.doubt(receipt));
             self.unproved.extend(keys.map(|keys| (slot, keys)));
             self.move_on(now, slot.next(), out);
             self.renew_patience(now);

@@ -85,7 +85,9 @@ impl Gathering {
             return Vec::new();
         }
         let receipts = seal.receipts.iter().map(|sealed| &sealed.receipt);
-        let untold = Vec::from_iter(receipts.clone().filter(|it| !self.told.contains(&it.body.node)).cloned());
+        // A node that was sealed with another receipt than the one published has both shown.
+        let is_told = |receipt: &&Signed<Receipt>| self.told.contains(&receipt.body.node) && self.has(receipt);
+        let untold = Vec::from_iter(receipts.clone().filter(|it| !is_told(it)).cloned());
         let mut items =
             Vec::from_iter((!untold.is_empty()).then_some(Item::Common(ToClient::Receipts(seal.slot, untold))));
         let root = seal.packets.root();

@@ -59,6 +59,8 @@ pub struct Record {
     pub multiplied: BTreeSet<(Role, Slot)>,
     /// Who sent a vote, and for which slot.
     pub voted: BTreeSet<(Role, Slot)>,
+    /// What clients submitted against nodes, once for each message.
+    pub testimony: Vec<(Role, Transaction)>,
     /// The guarded jobs that failed after their permits.
     pub salvages: BTreeSet<JobId>,
     /// How many stripes with any words in them nodes sent.
@@ -92,6 +94,7 @@ impl Record {
             stalls: BTreeMap::new(),
             multiplied: BTreeSet::new(),
             voted: BTreeSet::new(),
+            testimony: Vec::new(),
             salvages: BTreeSet::new(),
             stripes: 0,
             attempts: BTreeMap::new(),
@@ -172,6 +175,11 @@ impl Record {
     pub(crate) fn overhear(&mut self, from: Role, message: &Message) {
         match message {
             Message::Ledger(LedgerMessage::Block(block)) => self.file_evidence(block),
+            Message::Ledger(LedgerMessage::Submit(it @ (Transaction::Evidence(..) | Transaction::LateReceipt(_))))
+                if matches!(from, Role::Traders(_) | Role::Makers) =>
+            {
+                self.testimony.push((from, it.clone()));
+            }
             Message::Vote(vote) => _ = self.voted.insert((from, vote.claim.slot)),
             Message::Work(slot, qm_mpc::Message::Part(_, part)) => {
                 self.multiplied.extend((part.header.body.kind == Kind::Products).then_some((from, *slot)));

@@ -2,11 +2,14 @@
 //!
 //! The simulator and `quillmark replay` use the same ones. `docs/testing.md` says which test mounts each.
 
+mod accomplice;
 mod accuser;
+mod bystander;
 mod censor;
 mod dawdler;
 mod double_voter;
 mod equivocator;
+mod flatterer;
 mod flooder;
 mod framer;
 mod garbler;
@@ -27,7 +30,7 @@ mod two_faced;
 mod withholder;
 
 use qm_primitives::NodeId;
-use qm_protocol::{Block, Message, Offence, Peer};
+use qm_protocol::{Block, Message, Offence, Peer, RelayId};
 use scene::{Scene, Sent};
 pub use scripted::Scripted;
 pub(crate) use tampered::tampered;
@@ -47,6 +50,8 @@ pub enum Misbehaviour {
     FeignBadLuck,
     /// A node signs two receipts for a slot.
     Equivocate,
+    /// A node gives relays, all but this one, other receipts than it gives the validators.
+    Flatter(Option<RelayId>),
     /// A node signs two results for an attempt.
     VoteTwice,
     /// A node gives receipts, and does nothing else.
@@ -69,6 +74,10 @@ pub enum Misbehaviour {
     Smuggle,
     /// A validator gives its blocks false times.
     WarpTime,
+    /// A relay shows clients the receipts that this node gave it, and keeps all evidence from the ledger.
+    CoverFor(NodeId),
+    /// A client brings no evidence.
+    LookAway,
     /// A trader sends random words, with good tags.
     Scribble,
     /// A trader gives different packets to different relays and nodes.
@@ -109,7 +118,7 @@ impl Misbehaviour {
             Self::Lie | Self::LieInProof => &[Offence::WrongShare],
             Self::LieOnTape | Self::FeignBadLuck => &[Offence::WrongTape],
             Self::TwoFaced => &[Offence::WrongShare, Offence::Equivocation],
-            Self::Equivocate | Self::VoteTwice => &[Offence::Equivocation],
+            Self::Equivocate | Self::Flatter(_) | Self::VoteTwice => &[Offence::Equivocation],
             _ => &[],
         }
     }
@@ -122,6 +131,9 @@ impl Misbehaviour {
             Self::TwoFaced => Box::new(two_faced::TwoFaced(liar::Liar::new(liar::Target::Run))),
             Self::FeignBadLuck => Box::new(liar::Liar::new(liar::Target::Slice)),
             Self::Equivocate => Box::new(equivocator::Equivocator::default()),
+            Self::Flatter(spared) => Box::new(flatterer::Flatterer::sparing(spared)),
+            Self::CoverFor(node) => Box::new(accomplice::Accomplice::of(node)),
+            Self::LookAway => Box::new(bystander::Bystander),
             Self::VoteTwice => Box::new(double_voter::DoubleVoter),
             Self::Shirk => Box::new(shirker::Shirker),
             Self::Quit => Box::new(quitter::Quitter::default()),

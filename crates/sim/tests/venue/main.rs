@@ -5,6 +5,7 @@ mod faults;
 mod keeping_up;
 mod planted;
 mod privacy;
+mod witnesses;
 
 use qm_primitives::{NodeId, NodeSet};
 use qm_protocol::Offence;

@@ -18,7 +18,7 @@ const DEMANDS: [Demand; 8] = [
     Demand::Flood,
 ];
 
-fn every_demand_looks_idle(plan: &Plan) {
+pub fn every_demand_looks_idle(plan: &Plan) {
     let trace = |demand| simulate(&Plan { demand, tapped: true, ..plan.clone() }).trace;
     let idle = trace(Demand::Idle);
     assert!(idle.len() > 10_000);
