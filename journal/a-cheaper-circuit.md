@@ -17,6 +17,9 @@ has three more layers of monomials, and so 150 messages a node, against 96. The 
 
 At a peak of 250 it went from 40 rounds, 3,232,589 and 4,155,613 words to 37 rounds, 2,857,689 and 4,162,941.
 
+[Closing a leak](attack-review.md#the-mathematics-after-the-work-on-speed) has since added three rounds and 1% of the tape (1588611). The counts here are from before that, and
+[the circuit's page](../docs/circuit.md#a-slot) has today's.
+
 We had hoped for 3.0 million run words, 4 million on the tape and 32 rounds, and did not get there. Each place costs 54
 run words and 54 on the tape whatever the lanes do, which is 2.2 million of each. On the tape, most of the rest is
 comparisons, and every way that we found to make one came to about a hundred words.

@@ -9,7 +9,7 @@ measurements behind the protocol's design, so the times here are estimates. The 
 | | rounds | run words | tape words | estimated run |
 | --- | ---: | ---: | ---: | ---: |
 | the first design, by its own count | 73 | 5.8 million | 4.3 million | 490 ms |
-| as built, with transfers, statements and liveness | 39 | 4,065,187 | 5,868,508 | 313 ms |
+| as first built, with transfers, statements and liveness | 39 | 4,065,187 | 5,868,508 | 313 ms |
 
 The tape grew, since monomials moved onto it. A monomial is committed once, and a gate three times.
 

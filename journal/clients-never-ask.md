@@ -6,7 +6,7 @@ and clients and relays still restart.
 
 ## The choice
 With its packets, in every slot, a client sends its **position**: the first slot that it lacks, and the proofs that it awaits. The relay
-sends again whatever was finished more than half a slot ago. There is no other request, and no timer for one. So the test is simple:
+sends again whatever was finished more than half a slot ago ([now](own-connections.md) only if the position stands still, or is far back). There is no other request, and no timer for one. So the test is simple:
 through a dead relay, a partition, a restart and 10% loss, the trace of every link is the same with orders and without.
 
 The price is that a loss on both relays' links costs up to a slot and a half, and that catching up goes at 16 slots in a slot.

@@ -3,8 +3,8 @@
 Every door was tried against running venues: one from `quillmark up`, and one set up by the runbook on loopback. What broke:
 
 - **Makers could be denied their quotes.** All guests shared 256 sets a slot, and a maker's fills have no prices without them. Now each
-  maker has an allowance of its own, and gets each of the last four seals that its link has not had. A trader finds out for itself that it
-  got none, since a relay that withholds them would not say so. If one block seals two slots, only the later one's quotes are sent.
+  maker has an allowance of its own, and gets each of the last four seals that its link has not had. Traders now get
+  [the ticker](ticker.md) instead. If one block seals two slots, only the later one's quotes are sent.
 - **A record from `audit --follow` did not pass `audit`**, three times in three. A venue that is trading nearly always has a result whose
   proof is yet to come. Holding blocks back until nothing is owed was not built: when proofs take over a slot, that moment never comes.
   The auditor says `--unfinished` instead. It tells those findings by their words, so a test pins them; they should get a type.

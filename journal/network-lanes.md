@@ -1,6 +1,6 @@
 # Two connections between servers
 
-**Problem.** A run was then to be about 73 rounds (it is 39 as built), one after another, between nodes that are also sending each other tapes at tens of megabytes a
+**Problem.** A run was then to be about 73 rounds (it came to about 40), one after another, between nodes that are also sending each other tapes at tens of megabytes a
 second. A round that waits behind a tape costs every trader that wait, and a slot has 73 chances to meet one.
 
 **Options.** `cargo run --release -p qm-net --example hop` sends a small message from worker to worker and back 2,000 times on

@@ -6,7 +6,8 @@ and a record whose every table comes from where it claims to.
 **The ledger is the only channel.** A coordinator that told machines when to kill what would be a second network to secure and to keep up
 during partitions. Instead each machine's host runs a client with no accounts, and so learns the slot clock, the verdicts, the proofs and the
 slashings from certificates. A full follower would have done too, but each one is sent every packet and outcome, and a hundred of them would
-load the validators that are being timed.
+load the validators that are being timed. One thing has since been added beside it: after the last slot each machine asks the recorder's whether it
+may leave, as servers had stopped before the recorder had its proofs.
 
 **The clients leave, and that ends the run.** Balances must be read from a state that the recorded blocks name and that the nodes still
 have. While slots go on, that state moves every second. Once the traders have gone the ledger refuses slots for want of them, the state stands

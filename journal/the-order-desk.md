@@ -21,8 +21,8 @@ price: a slot was refused at its deadline, five slots on, and an order with `ret
 ## What could show an order
 - **Where a restart resumes.** Going back to the oldest order that awaits its proof would tell the relays its slot. The desk goes back to the oldest
   *result* that awaits its proof, and ignores the slots that it has already entered.
-- **Fetching quotes on demand** would show that a trader is about to act. They come on a fixed schedule. A relay serves 256 traders in a slot, so
-  at 40,000 traders most will have none. They are told so, and that is all.
+- **Fetching quotes on demand** would show that a trader is about to act. They come on a fixed schedule. At first a relay served only 256 traders in a slot.
+  Now every trader gets [the ticker](ticker.md).
 - **A failed disk.** An order is the likeliest write to fill it. So the daemon refuses calls, and keeps sending cover.
 - **The disk is shared.** The client syncs its journal just before it sends, and the desk syncs when an order comes. We expected the one to
   delay the other. A script that imitated both, on ext4 at a load of about 150 on 32 cores, could not show it:

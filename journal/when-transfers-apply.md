@@ -19,4 +19,4 @@ most one for each balance, and the ledger holds the others back. 32 transfers co
 The verdicts are the outcome of a party whose keys are public. So they come out with the nonces, after the result is final.
 
 The price is paid by small venues, where lanes are found quickly and everything waits for the transfers: the smallest
-market still takes 35 rounds.
+market takes nearly as many rounds as the full one ([the circuit](../docs/circuit.md#a-slot) has both).

@@ -1,0 +1,83 @@
+# The journal
+
+Why things are as they are. Each file has a problem, the options and their figures, the choice, and the wrong guesses. Its figures are those of
+the time, and most name their commit. [docs/](../docs) says how things are now, and [shortfalls.md](shortfalls.md) what still falls short.
+
+## The design
+| | |
+| --- | --- |
+| [reading](reading.md) | What we took from the literature, and what it lacked |
+| [jobs-and-crews](jobs-and-crews.md) | The ledger opens every job and names its crew, so nodes agree on nothing among themselves |
+| [node-passes](node-passes.md) | A node makes passes over the ledger's state, so recovering is the same as running |
+| [clients-never-ask](clients-never-ask.md) | A client only says where it stands, as any request could show an order |
+
+## The circuit
+| | |
+| --- | --- |
+| [circuit-rounds](circuit-rounds.md) | The first circuit: how 73 rounds became 39 |
+| [opening-the-balances-once](opening-the-balances-once.md) | A run settles the slot before it, and so opens the balances once and not twice |
+| [when-transfers-apply](when-transfers-apply.md) | Deposits and withdrawals come before the trades |
+| [flags-and-cancelling-errors](flags-and-cancelling-errors.md) | A flag's factor is made with the tape, or a liar's errors would show who ordered |
+| [a-cheaper-circuit](a-cheaper-circuit.md) | Powers of a mask and packed counts take a sixth off a run's words |
+
+## Computing on shares
+| | |
+| --- | --- |
+| [vouching](vouching.md) | A signed header is the vouch, so a round takes one hop |
+| [pseudorandom-words](pseudorandom-words.md) | How keys become shares, quickly and without bias |
+| [sending-ahead](sending-ahead.md) | Large gates' shares travel while the wire would be idle |
+| [lost-keys](lost-keys.md) | A node that has lost its disk gets its keys back from their other holders |
+
+## The proof
+| | |
+| --- | --- |
+| [pedersen-or-hashes](pedersen-or-hashes.md) | Both kinds of commitment were built, and hashes were 15 times faster at ten million words |
+| [one-response](one-response.md) | A second sumcheck takes the place of a second response |
+| [late-joins-and-soundness](late-joins-and-soundness.md) | Each node's own commitment must be a codeword, or a late join weakens the proof |
+| [last-openings](last-openings.md) | When a commitment's openings run short, any five nodes can finish a triple's proof |
+| [proof-speed](proof-speed.md) | Where a proof's time went |
+
+## The ledger and blame
+| | |
+| --- | --- |
+| [consensus](consensus.md) | What a block costs, and how a validator restarts without voting twice |
+| [seals](seals.md) | A seal carries one table, and each receipt's differences from it |
+| [choosing-crews](choosing-crews.md) | Crews are chosen from conflicts, and not from accusations |
+| [silence](silence.md) | Silence is one gap, counted in the ledger's own beats |
+| [clients-as-witnesses](clients-as-witnesses.md) | A client brings a node's conflicting receipts to the ledger, even past its relays |
+| [wrong-tapes](wrong-tapes.md) | Validators replay a wrong tape beside the blocks, and post their findings |
+| [keeping-up](keeping-up.md) | Attempts form a chain, and recovery yields to runs |
+
+## The network and the clients
+| | |
+| --- | --- |
+| [network-lanes](network-lanes.md) | Two connections between servers, so that no round waits behind a tape |
+| [sending-bodies-once](sending-bodies-once.md) | A table or a list of outcomes crosses each link once, and early |
+| [fan-out](fan-out.md) | Each trader gets its own part of a slot in under 5 KB |
+| [ticker](ticker.md) | Every trader gets the best prices, certified, half from each relay |
+| [own-connections](own-connections.md) | Hundreds of clients to a core, and what 10,000 links cost a relay |
+
+## Using and running it
+| | |
+| --- | --- |
+| [the-order-desk](the-order-desk.md) | Safe retries and a history, none of which shows on the daemon's links |
+| [fix](fix.md) | FIX has a session layer of our own |
+| [operating](operating.md) | Commands for parties who do not trust each other |
+| [first-use](first-use.md) | What broke when the documents were followed, and why background work runs at nice 10 |
+
+## Speed, in the order of the work
+| | |
+| --- | --- |
+| [baseline](baseline.md) | The first commit that did the whole job, and its figures |
+| [allocator](allocator.md) | An allocator of our own, after mimalloc did not pay |
+| [holding-full-size](holding-full-size.md) | From refusing slots at 40,000 traders to holding them |
+| [processor-time](processor-time.md) | Where a node's processor time went, and the quarter that was saved |
+
+## Testing
+| | |
+| --- | --- |
+| [simulator](simulator.md) | The bugs that seeded schedules of faults found |
+| [replay](replay.md) | How one workload is staged on a laptop, or on a hundred machines |
+| [capture](capture.md) | Looking for a leak on real sockets |
+| [fuzzing](fuzzing.md) | What was fuzzed, and which planted faults the fuzzers missed |
+| [attack-review](attack-review.md) | Three readings as an attacker: what each found, and what it did not read |
