@@ -55,7 +55,10 @@ pub fn judge(cases: &[Case; 3], out: &Path) -> Result<()> {
     let [leaks, planted @ ..] = tests.map(|tests| tests.iter().any(|test| test.p < threshold));
     let filled = cases[0].statuses(true).get(Status::Filled.name()).copied().unwrap_or(0);
     ensure!(!leaks, "a test told the honest trader's orders from its cover");
-    ensure!(planted == [true; 2], "a planted leak was missed, so this run shows nothing: the machine is too noisy");
+    ensure!(
+        planted == [true; 2],
+        "a planted leak was missed, so this run shows nothing: give it more --slots, or a quieter machine"
+    );
     ensure!(filled as f64 >= LEAST_FILLED * times[0][0].len() as f64, "too few orders filled: try longer slots");
     println!("\nNo test told an order from cover, and both planted leaks were caught.");
     Ok(())

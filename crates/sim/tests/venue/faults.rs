@@ -125,17 +125,21 @@ fn a_node_that_feigns_bad_luck_to_stop_the_making_of_tapes_loses_its_bond() {
 /// Four die at some moment of a slot, after two of the three survivors have missed tapes.
 #[test]
 fn every_triple_trades_on_alone() {
+    let trades_on = |&(n, triple): &(u64, NodeSet)| {
+        let (dead, at_ms) = ((NodeSet::ALL - triple).iter().map(Role::Node), 6000 + n * n * 4 / 5);
+        let plan = Plan { stock_slots: 8, ..Plan::calm(n, 11) }
+            .with(500..2500, triple.iter().take(2).map(Role::Node), Harm::Pause)
+            .with(at_ms..11_500, dead, KILL);
+        let record = keeps_its_promises(&plan);
+        assert!(record.refused().len() <= 1, "{triple:?} refused {:?}", record.refused());
+        assert_eq!(record.runs[&Slot(10)].0.crew.members, triple);
+    };
+    // One at a time on each core: all 35 at once take 3 GB.
+    let triples = Vec::from_iter((0..).zip(NodeSet::ALL.subsets(3)));
+    let cores = std::thread::available_parallelism().unwrap().get();
     std::thread::scope(|scope| {
-        for (n, triple) in (0..).zip(NodeSet::ALL.subsets(3)) {
-            let (dead, at_ms) = ((NodeSet::ALL - triple).iter().map(Role::Node), 6000 + n * n * 4 / 5);
-            let plan = Plan { stock_slots: 8, ..Plan::calm(n, 11) }
-                .with(500..2500, triple.iter().take(2).map(Role::Node), Harm::Pause)
-                .with(at_ms..11_500, dead, KILL);
-            scope.spawn(move || {
-                let record = keeps_its_promises(&plan);
-                assert!(record.refused().len() <= 1, "{triple:?} refused {:?}", record.refused());
-                assert_eq!(record.runs[&Slot(10)].0.crew.members, triple);
-            });
+        for share in triples.chunks(triples.len().div_ceil(cores)) {
+            scope.spawn(move || share.iter().for_each(trades_on));
         }
     });
 }
