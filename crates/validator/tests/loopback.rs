@@ -57,7 +57,7 @@ impl Cluster {
     /// Tests that run at once take different `lane`s, so that they look for free ports in different places.
     fn new(lane: u16) -> Self {
         let is_free = |port: u16| TcpListener::bind(("127.0.0.1", port)).is_ok();
-        let bases = (0..200).map(|step| 12_000 + (std::process::id() as u16 % 200 + step) % 200 * 24 + lane * 8);
+        let bases = (0..200).map(|step| 11_000 + (std::process::id() as u16 % 200 + step) % 200 * 24 + lane * 8);
         let base = bases.into_iter().find(|&base| (base..base + 8).all(is_free)).unwrap();
         let addresses = (0..4).map(|index| format!("127.0.0.1:{}", base + 2 * index)).collect();
         let Stage { venue, keyring, .. } = Stage::new(|blueprint| {

@@ -73,7 +73,7 @@ impl Site {
     pub fn founded() -> Self {
         let bind = |port| TcpListener::bind(("127.0.0.1", port)).ok();
         let free = |first: u16| bind(first).filter(|_| (first + 1..first + PORTS).all(|port| bind(port).is_some()));
-        let claim = (12_000..20_000).step_by(PORTS.into()).find_map(free).unwrap();
+        let claim = (14_000..15_000).step_by(PORTS.into()).find_map(free).unwrap();
         let mut site =
             Self { running: BTreeMap::new(), folder: TempDir::new().unwrap(), claim, ports: BTreeMap::new() };
         site.install(PROGRAM.as_ref());
