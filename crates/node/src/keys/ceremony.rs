@@ -44,7 +44,8 @@ pub(super) fn take_part(cx: &mut Context, record: &EpochRecord, on_file: Option<
     if let Some(secret) = on_file.filter(|_| takes_key(record, seat)) {
         cx.say(epoch, Says::EpochKey(secret.public()));
     }
-    let Some(secret) = secret_for(record, seat, &own.secrets, on_file) else { return };
+    // A node that has lost the key which it posted can check nothing, but it need not hold up the others in its turn.
+    let secret = secret_for(record, seat, &own.secrets, on_file);
     for pair in PairSet::held_by(seat).iter() {
         let Some(place) = ceremony.place(cx.ledger.scope(epoch), pair) else { continue };
         let turn = &ceremony.pairs[pair.index()];
@@ -52,11 +53,11 @@ pub(super) fn take_part(cx: &mut Context, record: &EpochRecord, on_file: Option<
             None if turn.dealer == seat => {
                 Dealing::new(&place, &ceremony.exchange, &own.random(&"dealing")).ok().map(|it| Says::Deal(pair, it))
             }
-            Some(dealing) if !turn.accepted.contains(seat) => match dealing.open(&place, seat, secret) {
-                Ok(Ok(_)) => Some(Says::Accept(pair, dealing.key)),
-                Ok(Err(complaint)) => Some(Says::Complain(pair, complaint)),
+            Some(dealing) if !turn.accepted.contains(seat) => match secret.map(|it| dealing.open(&place, seat, it)) {
+                Some(Ok(Ok(_))) => Some(Says::Accept(pair, dealing.key)),
+                Some(Ok(Err(complaint))) => Some(Says::Complain(pair, complaint)),
                 // The ledger takes no dealing that fails its public checks.
-                Err(_) => None,
+                Some(Err(_)) | None => None,
             },
             _ => None,
         };
