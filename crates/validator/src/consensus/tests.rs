@@ -283,7 +283,7 @@ fn nothing_final_is_lost_when_all_lose_power() {
 /// height ever gets a second block.
 #[test]
 fn two_lost_disks_lose_no_final_block_once_all_four_are_told_to_recover() {
-    for seed in 0..4 {
+    for seed in 0..12 {
         runner(seed).start(|context| async move {
             let mut venue = Venue::start(context, Arc::default(), &[0, 1, 2, 3]);
             assert!(venue.blocks_in(3 * SECOND + Duration::from_millis(13 * seed)).await >= 20);
