@@ -120,7 +120,12 @@ impl Crews {
         load: impl Fn(NodeSet) -> usize,
     ) -> Option<NodeSet> {
         let suspects = self.suspects();
-        triples.min_by_key(|&triple| (Reverse(clean_cases(&suspects, triple)), self.strikes(triple), load(triple)))
+        // No two nodes explain a split of the network, and then a triple that has just failed may still look clean.
+        let latest = || self.conflicts.iter().filter(|it| Some(it.at) == self.conflicts.back().map(|last| last.at));
+        let has_just_failed = |triple: NodeSet| latest().any(|conflict| triple.covers(conflict.nodes));
+        triples.min_by_key(|&triple| {
+            (has_just_failed(triple), Reverse(clean_cases(&suspects, triple)), self.strikes(triple), load(triple))
+        })
     }
 
     /// The same, without the conflicts that are no longer heeded.
@@ -194,5 +199,17 @@ mod tests {
     #[test]
     fn a_clean_triple_comes_within_five_tries_whatever_two_nodes_do() {
         assert_eq!(NodeSet::ALL.subsets(2).map(|faulty| worst_tries(&Crews::default(), faulty, 1)).max(), Some(5));
+    }
+
+    #[test]
+    fn after_a_split_the_first_triple_lies_on_one_side() {
+        for side in NodeSet::ALL.subsets(3) {
+            let mut crews = Crews::default();
+            for across in NodeSet::ALL.subsets(2).filter(|&pair| (pair & side).len() == 1) {
+                crews.blame(across, Time(1), Time(2), Duration::ZERO, Duration::ZERO);
+            }
+            let triple = crews.triple(NodeSet::ALL, |_| true).unwrap();
+            assert!(triple == side || (triple & side).is_empty(), "{side:?}: {triple:?}");
+        }
     }
 }

@@ -132,7 +132,13 @@ impl Ledger {
         let (gone, gave_up) = (self.gone_from(work), work.gave_up.keys().copied().collect::<NodeSet>());
         let timed_out = self.since(work.job.opened) >= self.tolerance() * PATIENCE_TOLERANCES;
         if mode == Mode::Vouched {
-            return ((members - gone - gave_up).len() < FULL_CREW || timed_out).then(Vec::new);
+            // If a run has stalled among nodes that all answer, who waited for whom shows where the network is split.
+            let is_split = self.is_urgent(work) && gone.is_empty();
+            let stalls = work.gave_up.iter().filter(|_| is_split).flat_map(|(&node, failure)| {
+                let awaited = if let Failure::Stalled(nodes) = *failure { nodes & members } else { NodeSet::EMPTY };
+                (awaited - node.into()).iter().map(move |other| NodeSet::from(node) | other.into())
+            });
+            return ((members - gone - gave_up).len() < FULL_CREW || timed_out).then(|| stalls.collect());
         }
         // A triple is replaced at once. In a larger crew the others get a moment to say whom they suspect, and so does
         // one that is said to have stalled.

@@ -161,6 +161,15 @@ fn a_liar_among_three_causes_no_wrong_answer_and_is_named_when_five_are_back() {
 
 /// Both triples reach the ledger, and neither reaches the other.
 #[test]
+fn one_side_trades_on_when_the_nodes_alone_are_split_three_and_four() {
+    for side in [[0, 1, 2], [1, 3, 5], [0, 5, 6]] {
+        let plan = Plan { stock_slots: 16, ..Plan::calm(14, 12) };
+        let record = keeps_its_promises(&plan.with(2030..9000, Role::nodes(side), Harm::SplitFromNodes(1)));
+        assert_eq!(record.refused(), [], "{side:?}");
+    }
+}
+
+#[test]
 fn two_disjoint_triples_never_yield_two_results() {
     let plan = Plan { stock_slots: 12, ..Plan::calm(13, 10) }
         .with(2030..8000, Role::nodes([0, 1, 2]), Harm::SplitFromNodes(1))
