@@ -26,6 +26,7 @@ the time, and most name their commit. [docs/](../docs) says how things are now, 
 | [vouching](vouching.md) | A signed header is the vouch, so a round takes one hop |
 | [pseudorandom-words](pseudorandom-words.md) | How keys become shares, quickly and without bias |
 | [sending-ahead](sending-ahead.md) | Large gates' shares travel while the wire would be idle |
+| [clients-as-witnesses](clients-as-witnesses.md) | How a client brings evidence past its relays, without 40,000 doing so at once |
 | [lost-keys](lost-keys.md) | A node that has lost its disk gets its keys back from their other holders |
 
 ## The proof

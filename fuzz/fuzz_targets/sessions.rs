@@ -1,46 +1,17 @@
 //! Crews at work, with two members who sign anything. The others finish right or not at all, and blame only those two.
 #![no_main]
 
-use std::collections::BTreeMap;
 use std::fmt::Debug;
 
+use qm_fuzz::Choices;
+use qm_fuzz::crews::settle;
 use qm_fuzz::toy::{nodes, second_slot};
-use qm_fuzz::{Choices, bend, parts, rehash};
-use qm_mpc::testing::{Envelope, Network};
-use qm_mpc::{Crew, Fault, Inputs, JobId, Mode, state_masks};
+use qm_mpc::testing::Network;
+use qm_mpc::{Crew, Inputs, JobId, Mode, state_masks};
 use qm_primitives::NodeSet;
 use qm_proof::testing::{Conduct, World};
 
 const JOB: JobId = JobId(1000);
-
-/// Returns the honest members' results. Each choice bends one of the `sent` messages that the corrupt send.
-fn settle<T>(world: &World, mut network: Network<T>, sent: usize, choices: &mut Choices) -> Vec<Result<T, Fault>> {
-    let (corrupt, mut count, mut plot) = (nodes([0, 4]), 0, BTreeMap::new());
-    while choices.are_left() {
-        let bytes = Vec::from_iter((0..24).map(|_| choices.below(256) as u8));
-        plot.insert(choices.below(sent), bytes);
-    }
-    network.settle_with(|envelope| {
-        count += usize::from(corrupt.contains(envelope.from));
-        let Some(bytes) = plot.remove(&count.wrapping_sub(1)) else { return vec![envelope] };
-        let choices = &mut Choices::new(&bytes);
-        let (keeps_real, rehashes) = (choices.one_in(3), choices.one_in(2));
-        let mut message = bend(&envelope.message, choices);
-        for part in parts(&mut message).iter_mut().filter(|part| corrupt.contains(part.header.body.author)) {
-            rehashes.then(|| rehash(part));
-            part.sign_again(&world.venue, &world.dealer.identities[part.header.body.author.index()]);
-        }
-        let bent = Envelope { message, ..envelope };
-        [bent].into_iter().chain(keeps_real.then_some(envelope)).collect()
-    });
-    network.sessions.retain(|node, _| !corrupt.contains(*node));
-    assert!(
-        network.evidence().iter().all(|it| corrupt.contains(it.accused().body.author)),
-        "an honest node is accused"
-    );
-    assert!(world.accused.lock().unwrap().drain(..).all(|it| corrupt.contains(it.accused())));
-    network.results().into_values().collect()
-}
 
 /// A job, as something that takes choices. If `must_finish`, no honest member may fail.
 fn job<T: PartialEq + Debug + 'static>(

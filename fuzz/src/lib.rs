@@ -6,6 +6,7 @@
 
 mod bend;
 mod choices;
+pub mod crews;
 pub mod processes;
 pub mod runs;
 mod signer;

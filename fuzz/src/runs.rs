@@ -38,6 +38,13 @@ pub fn eventful() -> Vec<Playback> {
     plans.iter().map(Playback::record).collect()
 }
 
+/// Between them, a true accusation and a false one that each need a replay.
+pub fn accusing() -> Vec<Playback> {
+    let victim = NodeId::new(5).expect("there are seven seats");
+    let plan = |how| Plan::calm(6, 8).with(0..8000, Role::nodes([1]), Harm::Misbehave(how));
+    [LieOnTape, Accuse(victim)].map(|how| Playback::record(&plan(how))).into()
+}
+
 /// Every message that anybody got.
 pub fn messages(run: &Playback) -> impl Iterator<Item = &Message> {
     run.heard

@@ -1,12 +1,12 @@
 //! The venue that is simulated: who is in it, and how each process is started.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use qm_client::Client;
 use qm_ledger::Ledger;
 use qm_market::{Account, Balances, Limits, Lots, MakerId, Slot, TraderId};
-use qm_matching::Shape;
+use qm_matching::{Matching, Shape};
 use qm_node::Node;
 use qm_primitives::{Digest, NODES, NodeId};
 use qm_proof::Params;
@@ -14,7 +14,7 @@ use qm_protocol::{Blueprint, Core, Disk, Keyring, MemoryDisk, Schedule, Secrets,
 use qm_relay::Relay;
 use qm_validator::Validator;
 
-use crate::adversary::{Scripted, tampered};
+use crate::adversary::{Loot, Misbehaviour, Scripted, tampered, tilted};
 use crate::world::{MachineId, World};
 use crate::{Harm, Leftovers, Plan};
 
@@ -86,6 +86,8 @@ pub(crate) struct Cast {
     pub keyring: Keyring,
     /// For the adversaries.
     pub schedule: Arc<OnceLock<Schedule>>,
+    /// What they have learnt.
+    pub loot: Arc<Mutex<Loot>>,
     /// The node whose program is not its own.
     pub tampered: Option<Role>,
     members: BTreeMap<Role, Member>,
@@ -107,6 +109,10 @@ impl Cast {
         // Each transfer takes about a hundred random bits.
         let shape = if plan.sliced_tapes { Shape { transfers: 64, ..shape } } else { shape };
         let mut blueprint = Blueprint::new(Limits { assets: ASSETS, ..Limits::default() }, shape, Params::toy());
+        if plan.secure_proofs {
+            let matching = Matching::new(shape, blueprint.limits).expect("the tiny market is valid");
+            blueprint.proof = Params::secure(&matching.circuit());
+        }
         blueprint.proof.openings = plan.openings;
         blueprint.terms.tolerance_slots = plan.tolerance_slots.unwrap_or(blueprint.terms.tolerance_slots);
         blueprint.terms.opening_stock_slots = plan.stock_slots;
@@ -119,8 +125,15 @@ impl Cast {
         let servers = (0..VALIDATORS).map(Role::Validator).chain((0..RELAYS).map(Role::Relay));
         let clients = (0..TRADER_CLIENTS).map(Role::Traders).chain([Role::Makers, Role::Feed]);
         let roles = Role::nodes(0..NODES).chain(servers).chain(clients).chain(newcomers).collect();
-        let mut cast =
-            Self { venue, keyring, schedule: Arc::default(), tampered: None, members: BTreeMap::new(), roles };
+        let mut cast = Self {
+            venue,
+            keyring,
+            schedule: Arc::default(),
+            loot: Arc::default(),
+            tampered: None,
+            members: BTreeMap::new(),
+            roles,
+        };
         for role in cast.roles.clone() {
             let machine = world.add_machine(cast.secrets(role).identity.public());
             let (disk, backup) = Default::default();
@@ -134,7 +147,15 @@ impl Cast {
         let (machine, (disk, backup)) = (world.add_machine(self.secrets(role).identity.public()), Default::default());
         let members = BTreeMap::from([(role, Member { machine, disk, backup, starts: 0 })]);
         let (venue, keyring) = (self.venue.clone(), self.keyring.clone());
-        Self { venue, keyring, schedule: Arc::default(), tampered: None, members, roles: vec![role] }
+        Self {
+            venue,
+            keyring,
+            schedule: Arc::default(),
+            loot: Arc::default(),
+            tampered: None,
+            members,
+            roles: vec![role],
+        }
     }
 
     /// In the order of their machines.
@@ -184,7 +205,9 @@ impl Cast {
                 let mut config = qm_node::Config::default();
                 config.keep_proofs_slots = plan.history_slots.unwrap_or(config.keep_proofs_slots);
                 config.striped_from_words = plan.striped_from_words;
-                let venue = if self.tampered == Some(role) { Arc::new(tampered(&venue)) } else { venue };
+                let tilts = plan.faults_of(role).any(|fault| fault.harm == Harm::Misbehave(Misbehaviour::Tilt));
+                let program = if tilts { tilted } else { tampered };
+                let venue = if self.tampered == Some(role) { Arc::new(program(&venue)) } else { venue };
                 let core = Node::new(venue, secrets, disk, config, entropy);
                 self.launch(world, plan, role, core.expect("a disk in memory can be read"));
             }
@@ -215,7 +238,10 @@ impl Cast {
             world.start(self.machine(role), honest);
         } else {
             let corrupt = Scripted::new(honest, self.secrets(role).identity, self.venue.id, script);
-            world.start(self.machine(role), corrupt.briefed(self.accounts(role), self.schedule.clone()));
+            world.start(
+                self.machine(role),
+                corrupt.briefed(self.accounts(role), self.loot.clone(), self.schedule.clone()),
+            );
         }
     }
 

@@ -56,6 +56,8 @@ pub struct Plan {
     pub striped_from_words: usize,
     /// How many times a commitment may be opened. With few, proofs are soon guarded.
     pub openings: u8,
+    /// Whether proofs are of full strength, so that the program will read the genesis file. That is much slower.
+    pub secure_proofs: bool,
     /// A planted bug: a process that starts again draws the same random numbers as before.
     pub stale_entropy: bool,
     /// In any order. Those of one role must not overlap.
@@ -146,6 +148,7 @@ impl Plan {
             sliced_tapes: false,
             striped_from_words: STRIPED_FROM_WORDS,
             openings: Params::toy().openings,
+            secure_proofs: false,
             stale_entropy: false,
             faults: Vec::new(),
         }

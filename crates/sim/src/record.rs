@@ -6,12 +6,15 @@ use std::time::Duration;
 
 use qm_audit::{Clerk, Dossier};
 use qm_client::{Report, Settled};
-use qm_ledger::{Applied, Attempt, Ledger, Rejection};
+use qm_ledger::{Applied, Attempt, Ledger, Rejection, SlotRecord};
 use qm_market::{Account, Balances, Order, Slot, TraderId};
 use qm_mpc::{JobId, Kind, Payload};
 use qm_primitives::{Digest, NodeSet, SMALL_CREW, Time};
-use qm_protocol::{Block, Bulletin, Failure, FinalBlock, LedgerMessage, Message, Slashing, Task, Transaction, Verdict};
+use qm_protocol::{
+    Block, Bulletin, Failure, FinalBlock, Keyring, LedgerMessage, Message, Slashing, Task, Transaction, Verdict,
+};
 
+use crate::adversary::Loot;
 use crate::plan::SLOT_MS;
 use crate::world::Transmission;
 use crate::{Broken, Plan, Role};
@@ -22,10 +25,16 @@ pub struct Record {
     pub plan: Plan,
     /// An observer's ledger, which is given each block the moment that it is final.
     pub ledger: Ledger,
+    /// Everybody's secrets.
+    pub keyring: Keyring,
+    /// What the adversaries learnt.
+    pub loot: Loot,
     /// The ledger's word on each slot, in the order given.
     pub verdicts: Vec<(Slot, Verdict)>,
     /// For each result, the attempt that made it, and what drew its lottery.
     pub runs: BTreeMap<Slot, (Arc<Attempt>, Digest)>,
+    /// Each slot as the ledger last had it, before it was pruned.
+    pub slots: BTreeMap<Slot, SlotRecord>,
     /// Every attempt, whatever became of it.
     pub attempts: BTreeMap<JobId, Arc<Attempt>>,
     /// The results that have a proof.
@@ -80,7 +89,7 @@ pub struct Record {
 }
 
 impl Record {
-    pub(crate) fn new(plan: Plan, ledger: Ledger) -> Self {
+    pub(crate) fn new(plan: Plan, ledger: Ledger, keyring: Keyring) -> Self {
         let (verdicts, runs, proved, slashings, asked, reports, halts, on_the_wire, trace) = Default::default();
         let (dossiers, balances, clerk) = (Vec::new(), None, Clerk::new(ledger.venue()));
         Self {
@@ -97,12 +106,15 @@ impl Record {
             testimony: Vec::new(),
             salvages: BTreeSet::new(),
             stripes: 0,
+            slots: BTreeMap::new(),
             attempts: BTreeMap::new(),
             levels: Vec::new(),
             demands: 0,
             replays: 0,
             invalid: 0,
             objections: 0,
+            loot: Loot::default(),
+            keyring,
             plan,
             ledger,
             verdicts,
@@ -127,14 +139,14 @@ impl Record {
             *provers = *provers | job.crew.members;
         }
         self.note_stalls();
+        self.slots.extend(self.ledger.slots().map(|record| (record.slot, record.clone())));
         self.salvages.extend(self.ledger.failed_jobs().filter(|it| it.awaits_salvage()).map(|it| it.work.job.id));
         self.attempts.extend(self.ledger.chain().map(|(_, attempt)| (attempt.job, attempt.clone())));
         for bulletin in header.bulletins {
             match bulletin {
                 Bulletin::Verdict(slot, verdict) => {
-                    let run = |record: &qm_ledger::SlotRecord| {
-                        Some((record.attempt.clone()?, record.result.as_ref()?.claim.lottery))
-                    };
+                    let run =
+                        |record: &SlotRecord| Some((record.attempt.clone()?, record.result.as_ref()?.claim.lottery));
                     if let (Verdict::Result { .. }, Some(run)) = (&verdict, self.ledger.slot(slot).and_then(run)) {
                         self.runs.insert(slot, run);
                         self.finished_in.insert(slot, self.last_closed());

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::PoisonError;
 use std::sync::atomic::{self, AtomicU64};
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use qm_market::Slot;
 use qm_primitives::{Time, remembering_checks};
 use qm_protocol::{LedgerMessage, Message, Schedule};
 
+use crate::adversary::Misbehaviour;
 use crate::cast::Cast;
 use crate::flow::Flow;
 use crate::ordering::Ordering;
@@ -92,7 +94,7 @@ impl Run {
             flow: Flow::new(plan.seed),
             wire: Wire::default(),
             cues: BTreeMap::new(),
-            record: Record::new(plan.clone(), Ledger::new(cast.venue.clone())),
+            record: Record::new(plan.clone(), Ledger::new(cast.venue.clone()), cast.keyring.clone()),
             world,
             cast,
         }
@@ -121,6 +123,7 @@ impl Run {
             self.take(cue);
         }
         self.record.balances = self.cast.hidden_balances(&self.record.ledger);
+        self.record.loot = std::mem::take(&mut self.cast.loot.lock().unwrap_or_else(PoisonError::into_inner));
         self.record.objections = self.ordering.objections;
         self.record.trace = self.world.trace().to_vec();
         self.record.on_the_wire = self.wire.broken;
@@ -191,7 +194,7 @@ impl Run {
             Harm::SplitFromNodes(side) => self.world.set_clique(machine, side),
             Harm::Skew(ms) => self.world.set_skew(machine, ms * 1000),
             Harm::FullDisk => self.cast.disk(role).set_full(true),
-            Harm::Tamper => {
+            Harm::Tamper | Harm::Misbehave(Misbehaviour::Tilt) => {
                 self.cast.tampered = Some(role);
                 self.start(role);
             }
@@ -208,7 +211,7 @@ impl Run {
             Harm::Partition(_) => self.world.set_side(machine, 0),
             Harm::SplitFromNodes(_) => self.world.set_clique(machine, 0),
             Harm::Skew(_) => self.world.set_skew(machine, 0),
-            Harm::Tamper => {
+            Harm::Tamper | Harm::Misbehave(Misbehaviour::Tilt) => {
                 self.cast.tampered = None;
                 self.start(role);
             }

@@ -9,10 +9,12 @@ use qm_mpc::{interpolate, point};
 use qm_primitives::{Words, encode};
 
 use super::*;
-use crate::claim::Reduced;
+use crate::claim::{KIT_ROWS, Reduced};
+use crate::commitment::{Block, Opening, SALT, Shape};
 use crate::evidence::Pledge;
+use crate::layout::Layout;
 use crate::prover::Argued;
-use crate::vector::flatten;
+use crate::vector::{DEGREE, flatten};
 use crate::{Evidence, Holding, Prover, Rejected, Stock, replay_tape};
 
 /// Those whom the provers have accused, with evidence that verifies.
@@ -172,4 +174,45 @@ fn a_void_tapes_seeds_convict_the_sender_of_any_wrong_message_of_degree_four_and
     let instance = honest.setting().making(Stock::Tape, tape.job, &tape.proved.roots).unwrap();
     let later = crate::sumcheck::arities(instance.rows(), crate::sumcheck::MAX_ARITY - 1).len() + 3;
     assert_eq!(verdicts, [vec![liar; messages - later], vec![NodeSet::EMPTY; later + 1]].concat());
+}
+
+/// The evidence against a prover of a slot, if all its words were zero.
+fn blank_evidence(params: &Params, circuit: &qm_circuit::Circuit, like: &Evidence) -> Evidence {
+    let Layout { masks, state, pads, words, .. } = Layout::of(circuit);
+    let secret = [masks, state, pads, state].map(|words| Shape::secret(params, words));
+    let kit = Shape { rows: KIT_ROWS as u32, secret: true };
+    let shapes = [&secret[..], &[kit], &[words, state, state].map(|words| Shape::public(params, words))].concat();
+    let zeros = |len: usize| Words::from(vec![Word::ZERO; len]);
+    let paths = Block::public(qm_mpc::Shares::zeros(1)).commit(params).open(params, &[0]).paths;
+    let opening = |shape: &Shape| {
+        let salts = zeros(if shape.secret { SALT } else { 0 });
+        Opening { columns: zeros(shape.rows()), paths: paths.clone().salted(salts) }
+    };
+    let mut pledge = like.pledge.clone();
+    pledge.body.blocks = shapes.iter().map(|&shape| (shape, Default::default())).collect();
+    let (rows, openings) =
+        (shapes.iter().map(|shape| shape.rows()).sum::<usize>(), shapes.iter().map(opening).collect());
+    Evidence { pledge, row_weights: zeros(DEGREE * rows), response: zeros(DEGREE * params.row()), column: 0, openings }
+}
+
+/// A slot proof opens the most blocks. Real evidence from a small one shows that the blank has the right length.
+#[test]
+fn evidence_from_a_proof_is_under_a_megabyte_at_full_size() {
+    let mut world = world(SMALL);
+    let ((_, play), provers) = (two_slots(&world), nodes(&[0, 1, 2]));
+    let run = honest_run(&world, &play);
+    let response = openings_in(&world, |world| world.prove_slot(provers, &play, &run, Conduct::Honest)) - 1;
+    world.wire =
+        Arc::new(move |node, count, shares| shares[0] += Word::from_bool((node.index(), count) == (0, response)));
+    world.prove_slot(provers, &play, &run, Conduct::Honest).unwrap_err();
+    let real = world.accused.lock().unwrap()[0].clone();
+    assert_eq!(encode(&blank_evidence(&SMALL, &world.circuit, &real)).len(), encode(&real).len());
+
+    let shape = qm_matching::Shape::for_peak(40_000, 120, 32, 500).unwrap();
+    let circuit =
+        qm_matching::Matching::new(shape, qm_market::Limits { assets: 32, ..Default::default() }).unwrap().circuit();
+    let bytes = encode(&blank_evidence(&Params::secure(&circuit), &circuit, &real)).len();
+    println!("{bytes} bytes");
+    // The rest of an evidence file is one certificate.
+    assert!(bytes < 990_000);
 }

@@ -4,6 +4,7 @@
 
 mod accomplice;
 mod accuser;
+mod baiter;
 mod bystander;
 mod censor;
 mod dawdler;
@@ -12,9 +13,13 @@ mod equivocator;
 mod flatterer;
 mod flooder;
 mod framer;
+mod fretter;
 mod garbler;
 mod liar;
+mod loot;
 mod mad_maker;
+mod peeker;
+mod provoker;
 mod quitter;
 mod scene;
 mod scribbler;
@@ -24,16 +29,22 @@ mod smuggler;
 mod snubber;
 mod splitter;
 mod squanderer;
+mod subtracter;
 mod tampered;
+mod tilter;
 mod time_warper;
+mod transplanter;
 mod two_faced;
 mod withholder;
 
+pub use loot::Loot;
+use qm_client::Command;
 use qm_primitives::NodeId;
 use qm_protocol::{Block, Message, Offence, Peer, RelayId};
 use scene::{Scene, Sent};
 pub use scripted::Scripted;
 pub(crate) use tampered::tampered;
+pub(crate) use tilter::tilted;
 
 /// A way to misbehave.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,6 +75,14 @@ pub enum Misbehaviour {
     Dawdle,
     /// A node has each opening of columns counted, and then falls silent.
     Squander,
+    /// A node adds errors to wires, and keeps what is then opened. It is started again for that, and at the end.
+    Tilt,
+    /// A node stalls a triple's slots at the last moment. It, or a relay, keeps every nonce that it hears.
+    Peek,
+    /// A node hands in its first proof for every later slot.
+    Transplant,
+    /// A node keeps the words of a triple's runs, and has them run again.
+    Subtract,
     /// A node says that this one has spoilt every job.
     Accuse(NodeId),
     /// A node tries to get this one slashed.
@@ -76,6 +95,12 @@ pub enum Misbehaviour {
     WarpTime,
     /// A relay shows clients the receipts that this node gave it, and keeps all evidence from the ledger.
     CoverFor(NodeId),
+    /// A relay keeps something different from its clients in each slot.
+    Provoke,
+    /// A relay passes packets on, and says that they came to nothing.
+    Bait,
+    /// A client sends again if it has an order and no receipt.
+    Fret,
     /// A client brings no evidence.
     LookAway,
     /// A trader sends random words, with good tags.
@@ -115,7 +140,7 @@ impl Misbehaviour {
     /// What a node may forfeit its whole bond for, if this is such a thing.
     pub fn offences(self) -> &'static [Offence] {
         match self {
-            Self::Lie | Self::LieInProof => &[Offence::WrongShare],
+            Self::Lie | Self::LieInProof | Self::Tilt => &[Offence::WrongShare],
             Self::LieOnTape | Self::FeignBadLuck => &[Offence::WrongTape],
             Self::TwoFaced => &[Offence::WrongShare, Offence::Equivocation],
             Self::Equivocate | Self::Flatter(_) | Self::VoteTwice => &[Offence::Equivocation],
@@ -140,6 +165,13 @@ impl Misbehaviour {
             Self::Snub => Box::new(snubber::Snubber),
             Self::Dawdle => Box::new(dawdler::Dawdler),
             Self::Squander => Box::new(squanderer::Squanderer::default()),
+            Self::Tilt => Box::new(tilter::Tilter),
+            Self::Peek => Box::new(peeker::Peeker),
+            Self::Transplant => Box::new(transplanter::Transplanter::default()),
+            Self::Subtract => Box::new(subtracter::Subtracter),
+            Self::Provoke => Box::new(provoker::Provoker),
+            Self::Bait => Box::new(baiter::Baiter),
+            Self::Fret => Box::new(fretter::Fretter::default()),
             Self::Accuse(victim) => Box::new(accuser::Accuser::new(victim)),
             Self::Frame(victim) => Box::new(framer::Framer::new(victim)),
             Self::Censor(victim) => Box::new(censor::Censor(victim)),
@@ -156,6 +188,9 @@ impl Misbehaviour {
 }
 
 trait Adversary: Send {
+    /// Sees what a client is told to do.
+    fn obey(&mut self, _command: &Command) {}
+
     /// Sees a message before the honest core does.
     fn hear(&mut self, _scene: &Scene<'_>, _from: Peer, _message: &Message) {}
 

@@ -1,12 +1,14 @@
 //! What an adversary knows and holds when it acts.
 
 use std::ops::Range;
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use qm_market::{Account, Slot, TraderId};
 use qm_primitives::{Digest, NodeId, SigningKey};
 use qm_protocol::{Committee, LedgerMessage, Message, Notice, Packet, PacketWords, Peer, Says, Secrets, Transaction};
 use qm_protocol::{Urgency, ValidatorId};
 
+use super::Loot;
 use crate::cast::VALIDATORS;
 
 /// One message, and whom it is for.
@@ -25,12 +27,17 @@ pub struct Scene<'a> {
     pub open_slot: Option<Slot>,
     /// The kind of worker that is sending, or `None` for the main core.
     pub worker: Option<Urgency>,
+    pub pool: &'a Mutex<Loot>,
 }
 
 impl Scene<'_> {
     /// Whether the clock is in the adversary's slots.
     pub fn is_on(&self) -> bool {
         self.open_slot.is_some_and(|slot| self.slots.contains(&slot))
+    }
+
+    pub fn loot(&self) -> MutexGuard<'_, Loot> {
+        self.pool.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub fn seat(&self) -> Option<NodeId> {

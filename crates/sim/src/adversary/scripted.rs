@@ -11,7 +11,7 @@ use qm_protocol::{
 };
 use qm_validator::Reply;
 
-use super::{Adversary, Misbehaviour, Scene};
+use super::{Adversary, Loot, Misbehaviour, Scene};
 
 /// An honest core that misbehaves in some slots.
 pub struct Scripted<Note> {
@@ -26,6 +26,7 @@ struct Plot {
     key: SigningKey,
     accounts: Vec<(Account, Secrets)>,
     schedule: Arc<OnceLock<Schedule>>,
+    loot: Arc<Mutex<Loot>>,
     committee: Option<Arc<Committee>>,
     script: Vec<(Range<Slot>, Box<dyn Adversary>)>,
 }
@@ -44,29 +45,35 @@ impl<Note> Scripted<Note> {
             key,
             accounts: Vec::new(),
             schedule: Arc::default(),
+            loot: Arc::default(),
             committee: None,
             script,
         }));
         Self { honest: Box::new(honest), worker: None, plot }
     }
 
-    /// Gives the adversaries the keys of a client's accounts, and the schedule once there is one. A validator is sent
-    /// no header from which to learn it.
-    pub(crate) fn briefed(self, accounts: Vec<(Account, Secrets)>, schedule: Arc<OnceLock<Schedule>>) -> Self {
+    /// Gives the adversaries the keys of a client's accounts, a pool for what they learn, and the schedule once there
+    /// is one. A validator is sent no header from which to learn it.
+    pub(crate) fn briefed(
+        self,
+        accounts: Vec<(Account, Secrets)>,
+        loot: Arc<Mutex<Loot>>,
+        schedule: Arc<OnceLock<Schedule>>,
+    ) -> Self {
         let mut plot = self.plot.lock().unwrap_or_else(PoisonError::into_inner);
-        (plot.accounts, plot.schedule) = (accounts, schedule);
+        (plot.accounts, plot.loot, plot.schedule) = (accounts, loot, schedule);
         drop(plot);
         self
     }
 
     fn each(&self, now: Time, mut act: impl FnMut(&mut dyn Adversary, &Scene<'_>)) {
-        let Plot { venue, key, accounts, schedule, committee, script } =
+        let Plot { venue, key, accounts, schedule, loot, committee, script } =
             &mut *self.plot.lock().unwrap_or_else(PoisonError::into_inner);
         let (committee, worker) = (committee.as_deref(), self.worker);
         let schedule = schedule.get().or(committee.map(|committee| &committee.schedule));
         let open_slot = schedule.map(|schedule| schedule.open_slot(now));
         for (slots, adversary) in script {
-            act(&mut **adversary, &Scene { venue, key, accounts, committee, slots, open_slot, worker });
+            act(&mut **adversary, &Scene { venue, key, accounts, committee, slots, open_slot, worker, pool: loot });
         }
     }
 
@@ -104,6 +111,11 @@ impl<Note: Send + 'static> Core for Scripted<Note> {
         if let Event::Message(from, message) = &event {
             self.learn(message);
             self.each(now, |adversary, scene| adversary.hear(scene, *from, message));
+        }
+        if let Event::Note(note) = &event
+            && let Some(qm_client::Note::Command(command)) = (note as &dyn Any).downcast_ref()
+        {
+            self.each(now, |adversary, _| adversary.obey(command));
         }
         let (mut actions, mut sent) = (Vec::new(), Vec::new());
         self.honest.handle(now, event, &mut actions);

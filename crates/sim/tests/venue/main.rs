@@ -1,10 +1,12 @@
 //! The whole venue, on virtual time.
 
 mod adversaries;
+mod evidence;
 mod faults;
 mod keeping_up;
 mod planted;
 mod privacy;
+mod traps;
 mod witnesses;
 
 use qm_primitives::{NodeId, NodeSet};

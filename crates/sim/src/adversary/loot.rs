@@ -1,0 +1,42 @@
+//! What corrupt processes have learnt between them, for a test to hold against the truth.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use p3_field::PrimeCharacteristicRing;
+use qm_circuit::Circuit;
+use qm_market::Slot;
+use qm_mpc::{JobId, Kind, Payload, Reveal, RunWords, interpolate};
+use qm_primitives::{NodeId, SMALL_CREW, Word, Words};
+use qm_protocol::Message;
+
+/// The pool of all the adversaries of one run.
+#[derive(Default)]
+pub struct Loot {
+    /// Nonces that anybody gave out, for whatever tape.
+    pub nonces: Vec<Reveal>,
+    /// Slot proofs that a corrupt node helped to make.
+    pub proofs: Vec<(Slot, Arc<Vec<u8>>)>,
+    shares: BTreeMap<JobId, BTreeMap<u32, BTreeMap<NodeId, Words>>>,
+}
+
+impl Loot {
+    /// Keeps the shares in a message, if it has all of its author's for a round.
+    pub(super) fn take_shares(&mut self, message: &Message) {
+        if let Message::Work(_, qm_mpc::Message::Part(_, part)) = message
+            && let (Kind::Shares, Payload::Words(words)) = (part.header.body.kind, &part.payload)
+        {
+            let (rounds, header) = (self.shares.entry(part.header.body.job).or_default(), &part.header.body);
+            rounds.entry(header.round).or_default().insert(header.author, words.clone());
+        }
+    }
+
+    /// All that a run opened, if three nodes' shares of every round were seen.
+    pub fn opened_in(&self, run: JobId, circuit: &Circuit) -> Option<RunWords> {
+        let open = |shares: &BTreeMap<NodeId, Words>| {
+            let three = Vec::from_iter(shares.iter().take(SMALL_CREW).map(|(&node, words)| (node, &**words)));
+            (three.len() == SMALL_CREW).then(|| interpolate(&three, Word::ZERO).into())
+        };
+        RunWords::new(circuit, self.shares.get(&run)?.values().map(open).collect::<Option<_>>()?)
+    }
+}
