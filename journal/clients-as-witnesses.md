@@ -13,6 +13,6 @@ one receipt and two friendly relays another, and keep its bond: a client kept ea
 | **call the validators, each client at its own turn, with two receipts or with one that its own sealed packet belies** | built. No message in a healthy slot, and about 80 callers a slot at worst |
 
 The cost is delay. If only one client among 40,000 was lied to, and both of its relays are in on it, its turn may be 500 slots away. Validators
-remember 1,024 receipts of each node, until they restart. None of the calling has been measured at full size.
+remember 1,024 receipts of each node, until they restart. The calling has been run in the simulator only: not on real sockets, and not at full size.
 
 A relay used to leave out a sealed receipt if it had already published any of that node's. It now sends it if it differs.

@@ -7,7 +7,7 @@ each target makes real objects when it starts, most of them by running the simul
 
 ## Getting past lengths and signatures
 Mutated bytes stop at the decoder or at a signature, and the checks behind those are the ones that matter. Deriving
-`Arbitrary` would touch every type, and still give nothing that a real ledger would take. So ten of the sixteen targets
+`Arbitrary` would touch every type, and still give nothing that a real ledger would take. So twelve of the eighteen targets
 read their input as choices: a real object, a field to change, and whose keys sign for the result. The fields are found
 by watching Borsh's reads, so there is no schema to keep up (`fuzz/src/bend.rs`). A whole process is played again through what it
 heard in a simulated run (`qm_sim::Playback`), with bent messages put in between, dozens to an input.
@@ -62,6 +62,16 @@ They too found no fault in the venue. `ledger` had stopped working when blocks b
 **Making `node` faster.** It ran two inputs a second, as each plays a whole node from its start. We guessed that the counters in the curve and hash libraries were the cost, and left them
 out (`fuzz/instrument`): 3.5 a second. The profile was then flat, but for a fifth in libFuzzer's own entropic schedule, which is now off. With that, half the stock, and seven inputs in eight stopping once
 every kind of message has been heard, it is 9. Much more would take copying a running node, which a core does not allow. It still needs hours.
+
+### Findings and salvage
+No target judged a validator's finding, and none reached a salvage. Two were added on top of 2c56a5d, and each ran for 240 s on one core of a busy machine.
+
+| target | reads | beyond "no panic" | inputs | edges | taken out, and the inputs to find that |
+| --- | --- | --- | --- | --- | --- |
+| `findings` | findings on a true accusation and a false one, signed by one validator | alone it settles nothing, and it turns no case | 167,886 | 3,008 | the check of a finding's signature: 3 |
+| `salvage` | a guarded prover's paths, and two inquirers' messages | the very proof or none; no honest node exposed or accused | 4,220 | 9,108 | the check of paths after the first block: 6 |
+
+They found no fault in the venue. `salvage` does not ask that the inquiry finishes, and is of a slot proof and not of a join.
 
 ## Can they fail?
 Ten checks were taken out, and each target was started from its seeds alone.

@@ -33,7 +33,8 @@ one run of `two-down` refused nothing, and its slowest 1% was 3,976 ms. Next, in
 - The 20,000 schedules ran once, at 5d623ba, and 11 failed. Their causes are fixed, and only 500 have run since.
 - The simulator's consensus is a model, and its striped rounds are one chunk long. Longer ones have four tests of their own, and every real replay.
 - The capture test predates the allocator, the hush and the stripes, and does not cover the trader's daemon.
-- The fuzzers ran for two or three minutes each. The `node` target manages nine inputs a second, and has seen about 3,000.
+- A client's call to the validators with evidence has been run in the simulator only. Evidence at full size is measured from its shapes.
+- The fuzzers ran for two to four minutes each. The `node` target manages nine inputs a second, and has seen about 3,000.
 - A node's memory rose from 4.4 to 6.8 GB, and from 4.8 to 7.7 GB, in two runs of ten minutes at full size. The allocator now gives idle blocks back, which keeps a node flat at 1,000 traders (`allocator.md`). No test measures a whole process's memory, and a relay's rise of 135 MB in one soak is unexplained.
 
 ## Use
