@@ -38,5 +38,6 @@ one run of `two-down` refused nothing, and its slowest 1% was 3,976 ms. Next, in
 - A node's memory rose from 4.4 to 6.8 GB, and from 4.8 to 7.7 GB, in two runs of ten minutes at full size. The allocator now gives idle blocks back, which keeps a node flat at 1,000 traders (`allocator.md`). No test measures a whole process's memory, and a relay's rise of 135 MB in one soak is unexplained.
 
 ## Use
+- A command whose reader has gone, as behind `| head`, panics with "Broken pipe" where it should end quietly.
 - The units' command lines are run in the tests, but never under systemd, so its sandbox settings are untried.
 - In a long stall a relay lets go of the oldest transactions, and says so. The client sends rules again by itself, and references and instructions are their sender's to repeat.
