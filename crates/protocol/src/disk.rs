@@ -51,6 +51,11 @@ impl MemoryDisk {
         self.memory().full = full;
     }
 
+    /// Whether writes fail.
+    pub fn is_full(&self) -> bool {
+        self.memory().full
+    }
+
     /// The size of all its files.
     pub fn used_bytes(&self) -> usize {
         self.memory().files.values().map(|bytes| bytes.len()).sum()

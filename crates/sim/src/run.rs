@@ -225,6 +225,14 @@ impl Run {
         }
     }
 
+    /// A write that failed on a full disk may take long enough to halt its process after room has been made.
+    fn on_halt(&mut self, role: Role, why: String) {
+        if why.contains("disk is full") && !self.cast.disk(role).is_full() {
+            self.restart(role, Leftovers::Everything);
+        }
+        self.record.halts.push((role, why));
+    }
+
     fn restart(&mut self, role: Role, leftovers: Leftovers) {
         self.cast.leave(role, leftovers).expect("a disk in memory that is not full never fails");
         if let Role::Validator(index) = role {
@@ -253,7 +261,7 @@ impl Run {
                     self.record.overhear(self.cast.roles()[machine.0], whole.as_ref().unwrap_or(&message));
                     self.wire.see(&self.record, self.cast.roles()[machine.0], &message);
                 }
-                Happening::Halt(machine, why) => self.record.halts.push((self.cast.roles()[machine.0], why)),
+                Happening::Halt(machine, why) => self.on_halt(self.cast.roles()[machine.0], why),
                 Happening::Report(machine, note) => match (self.cast.roles()[machine.0], note) {
                     (Role::Validator(index), note) => {
                         if let Ok(qm_validator::Note::Reply(reply)) = note.downcast().map(|note| *note)
