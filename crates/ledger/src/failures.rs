@@ -15,7 +15,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_mpc::{Crew, JobId, Mode};
 use qm_primitives::{FULL_CREW, NodeId, NodeSet, SMALL_CREW, Time};
-use qm_protocol::{Epoch, Failure, Task};
+use qm_protocol::{Epoch, Failure, Offence, Task};
 
 use crate::jobs::commonest;
 use crate::rejection::Checked;
@@ -277,8 +277,11 @@ impl Ledger {
         for id in Vec::from_iter(self.state.failed.keys().copied()) {
             let Some(failed) = self.failed_job(id) else { continue };
             let (job, memory) = (&failed.work.job, if failed.is_void() { PATIENCE_TOLERANCES } else { 1 });
-            let convicted =
-                job.crew.members.iter().any(|it| self.bond_of(job.epoch, it).is_some_and(|it| it.left == 0));
+            // A member that has lost its bond for anything else may only be covering for the one that lied.
+            let convicted = self.slashings().iter().any(|slashing| {
+                (slashing.offence, slashing.epoch) == (Offence::WrongShare, job.epoch)
+                    && job.crew.members.contains(slashing.node)
+            });
             let is_moot = if failed.awaits_salvage() { !self.is_wanted(job) } else { convicted };
             if failed.inquiries_left > 0 && (is_moot || self.inquirers(&failed.work).len() < FULL_CREW) {
                 self.close_inquiry(id);

@@ -43,15 +43,10 @@ impl VoidTapes {
 
     pub fn pass(&mut self, cx: &mut Context, keys: &Keys, jobs: &Jobs) {
         let ledger = cx.ledger;
-        // A liar usually spoils several tapes before it is caught, and one conviction takes its whole bond.
-        let is_solved = |failed: &FailedJob| {
-            let job = &failed.work.job;
-            job.crew.members.iter().any(|node| ledger.bond_of(job.epoch, node).is_none_or(|bond| bond.left == 0))
-        };
         let mut earlier = std::mem::take(&mut self.0);
-        // An accusation that validators are checking may well solve every case.
+        // One replay at a time. Every void tape gets one, as a second liar could otherwise hide behind the first.
         let mut is_busy = ledger.next_accusation().is_some() || earlier.values().any(|case| case.replay.is_some());
-        for failed in ledger.failed_jobs().filter(|failed| failed.is_void() && !is_solved(failed)) {
+        for failed in ledger.failed_jobs().filter(|failed| failed.is_void()) {
             let id = failed.work.job.id;
             if let Some(mut case) = earlier.remove(&id).or_else(|| Case::new(cx, keys, failed)) {
                 case.advance(cx, keys, jobs, failed, is_busy);
@@ -78,11 +73,12 @@ impl Case {
         if let Some(found) = self.replay.as_ref().and_then(Later::get).filter(|_| !self.is_closed) {
             found.iter().for_each(|evidence| cx.accuse(job.epoch, Evidence::Engine(Box::new(evidence.clone()))));
             self.is_closed = true;
-            // Otherwise the next case goes on waiting, as this conviction may well solve it too.
-            if found.is_empty() {
-                self.replay = None;
-            }
         }
+        // The next case waits for this one's verdict, so that one liar is not accused twice.
+        let has_bond = |evidence: &qm_mpc::Evidence| {
+            cx.ledger.bond_of(job.epoch, evidence.accused().body.author).is_some_and(|bond| bond.left > 0)
+        };
+        self.replay.take_if(|replay| replay.get().is_some_and(|found| !found.iter().any(has_bond)));
         // A replay does the work of the whole crew, so the makers take turns, and the first honest one is enough.
         let rank = job.crew.members.iter().take_while(|&node| node != cx.seat).count() as u32;
         if !self.is_closed && !is_busy && self.replay.is_none() && cx.is_due(self.opened + cx.slots(2 * rank)) {

@@ -106,6 +106,12 @@ fn a_node_that_gives_up_on_every_job_is_slashed_for_its_absences_and_costs_no_sl
 }
 
 #[test]
+fn a_liar_on_tapes_is_caught_though_its_accomplice_gives_up_its_own_bond_first() {
+    let plan = Plan::drawn_with_costs(2994);
+    assert_eq!(offences(&keeps_its_promises(&plan)), [(4, Offence::Equivocation), (0, Offence::WrongTape)]);
+}
+
+#[test]
 fn a_liar_on_tapes_is_caught_though_its_accomplice_stalls_every_making_that_it_lies_in() {
     let plan = stocked(25, 12).with(1000..4500, Role::nodes([2]), Harm::Misbehave(Misbehaviour::LieOnTape));
     let record = keeps_its_promises(&attack(plan, Role::nodes([1]), Misbehaviour::Snub));
