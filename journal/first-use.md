@@ -46,3 +46,43 @@ against 0.7 to 6.7 s. But proofs starved. At full size, nice 10 was within the n
 - **What the runbook lacked:** that the price unit's file must exist first, that the units expect folders named for the role, and a Prometheus configuration with the job name that the rules need.
 - **A slow stream could not be told why it was closed**, since the reason had to go through the very socket that was full. It now waits there for a minute. What the
   client sends meanwhile is thrown away, or one that is stuck in sending would never come to read it.
+
+## A fresh clone, on two cores
+Two quiet virtual machines, each with two AMD EPYC cores and 8 GB, and nothing built. The crates were already on disk, so no download is timed.
+Memory is the whole machine's, sampled every five seconds.
+
+| | at f672704 | at a6901cb |
+| --- | --- | --- |
+| `cargo run --release -- demo` | 9 min 44 s to build, and 44 s | 7 min 57 s, and 38 s |
+| `cargo test --release --workspace --no-fail-fast` | 29 min 44 s, of which 16 min 47 s building. **Two tests failed** | 30 min 50 s, of which 16 min 49 s building. **All 581 passed** |
+| the tests' peak memory | 3.9 GB | 2.5 GB, while building |
+| the tests' disk | 4.7 GB in `target` | the same, and 5.4 GB at the peak |
+
+At a6901cb the simulator's tests took 245 s, the runbook's 222, FIX's 79, trading's 59, the demonstration's 39 and the replays' 38. No other binary took over 30.
+At 16207f2, which adds tests, we ran only the simulator's 91 (255 s), trading's, and the nine of `verify`, and all passed.
+
+What that found:
+- **A server's port was taken as it started**, which failed `tests/trading.rs`, and could as well have failed the demonstration. Local venues took ports from 20,000,
+  "below those that the kernel hands to callers". This kernel hands out 16,384 to 32,767. They now take them from 10,000. A kernel that starts lower still could do the same to us.
+- **A test had gone stale**: it looked for a misspelt field in an error's text, after that had moved to the error's cause.
+- **One test took 3.2 GB**, as it ran all 35 triples at once. It now runs the same plans one to a core.
+- **The runbook said that the ledger stops** when two of four validators are wiped. Ours went on, as `consensus/rejoin.rs` allows. So `recover = true` was followed by hand only on a ledger
+  that was not stuck. `validator/tests/loopback.rs` has the test of recovery.
+- **`quillmark up` takes 4.8 GB of disk** after five minutes, and then no more. Nothing said so.
+- Two pages still had background work in the idle class. A replay's progress read "68s of 30". The repricing example ended in a traceback.
+- A closed pipe makes a command panic. That is not mended.
+
+**The documents' other commands.** These ran on the two cores at both commits, and did as the pages say: those of `trading.md`, `making.md` and `audit.md`, with a node that lied, and nine kinds of bad
+input. So did the runbook, from `keygen` to a replaced node and wiped disks, with slots of 2 s and a stock of 12, and replays of 100 traders, with `check.py`, `--same-traffic` and `check_faults.py`.
+
+| also run | where, and at what | |
+| --- | --- | --- |
+| the demonstration with 256 open files | two cores, f672704 | 42 and 40 s |
+| `simulate -- 0 10`, and seed 356 with its log | the same | none broken. A command with `-p` builds many crates again, which took 3 minutes |
+| `capture --slots 40` | the same | It ran, missed a planted leak in so few slots, and said that it shows nothing |
+| the demonstration, built for plain `x86-64` | two cores of a busy 32, shortly before a6901cb | 49 s |
+| `replay.md`'s first example | the busy 32, a6901cb | no slot refused, and `audit` and `check.py` pass |
+| `browser.mjs`; `fuzz/run 10`; MPyC with 5 orders; the examples `costs`, `keys`, `fan_out`, `on_shares` and `proof_costs` | the busy 32, between the two commits | all ran to their end, and none failed |
+
+**Not run here:** anything with `sudo` or systemd; an upgrade from an older build; the whole capture test; 500 schedules; `--same-traffic` at 4,000 traders; `performance.md`'s runs. FIX, WebSockets and
+the three steps of a replay on separate machines ran only in their tests. Nothing was tried on ARM or macOS.
