@@ -28,7 +28,8 @@ one run of `two-down` refused nothing, and its slowest 1% was 3,976 ms. Next, in
 - Nobody can have a slashing undone. The simulator found one way in which all seven honest nodes were slashed, in 20,000 schedules. There may be others.
 
 ## Testing
-- When the nodes alone were split 3 and 4 for 7 s, nothing traded until the split healed (`docs/promises.md`). No fault run has been made on slow machines since the work was cut.
+- When the nodes alone were split 3 and 4 for 7 s, nothing traded until the split healed, in two runs of three, one of them after the fix (`docs/promises.md`).
+  A triple that is cut off at its deadline with no round done should count as stalled. No fault run has been made on slow machines since the work was cut.
 - With two of four validators' disks lost, the ledger starts again only on all four operators' word, and with three it cannot.
 - The 20,000 schedules ran once, at 5d623ba, and 11 failed. Their causes are fixed, and only 500 have run since.
 - The simulator's consensus is a model, and its striped rounds are one chunk long. Longer ones have four tests of their own, and every real replay.
