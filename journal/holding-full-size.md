@@ -69,3 +69,22 @@ six for everything. It now allows for each round's length first. Traffic went fr
 **Not built.** Opening long rounds through one node for each slice would send 8/7 of a word in place of 2, for two more hops and a new
 kind of evidence. Drawing the deal a slot early would take the balances, two fifths of the run's words, off the trader's path, and changes the
 market's rules. These are the two large steps that are left.
+
+## The same code, on other machines
+We began the next round of work sure that a run took 700 ms, and that only a new design would help. **Then the unchanged build ran a slot in 435 ms**, on fresh machines of the same
+kind whose hosts were quiet, and met the target over 600 slots. So most of the miss above was the hosts, and we had tuned for hours inside their noise. Since then every comparison is
+between builds on the same machines, with a bare network test beside it, and the slow network is made on purpose, by a cap.
+
+With the cap the old build still missed, so the work went on. Medians and slowest slots of 20 to 40 slots, one run each, on the quiet machines:
+
+| step, each on top of the last | commit | median | slowest | a node: cores, MB/s |
+| --- | --- | ---: | ---: | --- |
+| where we began | 15aa36b | 433 | 610 | 2.6, 85 |
+| [bodies sent once](sending-bodies-once.md) | 4baf3d5 | 404 | 476 | 2.4, 81 |
+| the machines' clocks set | fbb860f | 380 | 465 | 2.5, 81 |
+| [a cheaper circuit](a-cheaper-circuit.md), [shares sent ahead](sending-ahead.md), [less processor time](processor-time.md) | de91804, and the change of caeb9b5 | 296 | 367 | 2.0, 73 |
+| the state written in mid-run, outcomes sent ahead, cheaper zeros; 600 slots | a6901cb | 245 | 798 | 2.0, 74 |
+
+The last row includes three more rounds, which [closed a leak](attack-review.md#the-mathematics-after-the-work-on-speed).
+
+**One hush.** Whether a background job may start, and whether its long frames may go, were decided by two rules with two clocks. One window now serves both (7c99553). We did not time that change alone.

@@ -84,3 +84,10 @@ Seed 1 took 5.4 s of one core, and more than half of that was curve arithmetic. 
 Now signatures and reveals are checked once. The profile is then flat: the largest entry is BLAKE3, at 8%. The first 500 schedules took
 35 minutes of processor time, and with all the adversaries 37, on a busy machine. mimalloc took 36 and 41 s for twelve schedules, against
 44 and 42 for the system's allocator, which is within the noise, so it is not used.
+
+## What costs added
+The second 20,000 found nothing. But the same plans with time charged for work failed five times in about 4,100, as events that had been one instant came apart.
+
+**A second offender could hide behind the first** (seed 2994). To save replays, a void tape counted as solved once any of its makers had lost its bond. When work took no time, the replay was always done
+before anybody else was slashed. With costs, an accomplice's equivocation landed first, and the liar on tapes went free. Every void tape is now replayed, one at a time, which after a bad tape costs each
+node about two core-seconds for each. An inquiry had the same short cut, and now ends early only on a conviction for a wrong share. `docs/testing.md` has the other four.
