@@ -56,7 +56,7 @@ def write(name, panels):
 
 
 def growth():
-    usual = {"traders": "40000", "makers": "120", "orders": "500", "round_trip_ms": "4"}
+    usual = {"traders": "40000", "makers": "120", "orders": "500", "round_trip_ms": "1"}
     runs = read("growth.csv")
 
     def against(varied, unit, across):
