@@ -17,13 +17,14 @@ An extra byte was harder to plant than a delay, as no message of a client's can 
 message that relays throw away, with a text of no letters or of one.
 
 ## Every run
-The tests were fixed in 91e8b58 before the first, and have not changed. All had slots of 250 ms.
+The tests were fixed in 91e8b58 before the first, and have not changed. All but the last had slots of 250 ms. What follows the table is about the first full run.
 
 | run | slots | priority | orders filled | fired on the venue | fast cover | extra byte | verdict |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | trial | 200 | `nice -19` | 24 of 100 | none | missed, p = 0.08 | missed, p = 0.006 | failed: shows nothing |
 | trial | 80 | `chrt -r 1` | 40 of 40 | none | missed, p = 0.03 | caught | failed: too short |
 | full | 2,000 | `chrt -r 1` | 1,000 of 1,000 | none | p = 3e-25 | p = 5e-286 | passed |
+| full, at a6901cb, with one-second slots | 2,000 | normal | 1,000 of 1,000 | none | p = 3e-27 | p = 1e-137 | passed |
 
 `nice` did nothing, as Linux shares processors between sessions first, and three slots in four were refused. At real-time
 priority none was, and the middle four fifths of the send times narrowed from over 2 ms to 0.44 ms. The full run took 13.5 cores

@@ -1,44 +1,51 @@
 # What falls short, and what we would do next
 
+## First
+1. **A split of the nodes alone, three from four, can stop trading until it heals.** It did in two runs of three, one of them after a fix that handles only a clean cut (`docs/promises.md`).
+   Refusals were explicit and in time, but "any three can finish" did not hold. A stalled node knows whom it waits for, and not whom it can reach. It should report the second, from its links' heartbeats,
+   and a triple that is cut off at its deadline with no round done should count as stalled.
+2. **Some offences cost no bond**: a wrong share late in a making by exactly five, a lie in a making that a crash ends, columns that do not parse, a wrong commitment that only a salvage exposes (which
+   ejects), and keeping back only the nonces, for which there is no demand. No answer is wrong. `docs/security.md` says what each would take, and why keeping back words can never be punished.
+3. **A liar among three was once slashed 60 slots late**, and in a second run of the same workload at once. Sixty slots is a job's time limit, so we think that an inquiry hung. We did not find out.
+4. **A maker's statement leaks** one bit about a lane in about one fill of 8,000, by our reckoning (`attack-review.md`).
+
 ## Speed
-`docs/performance.md` has the runs.
+`docs/performance.md` has the runs. All targets are met on machines whose hosts are quiet, but for the last row.
 
 | target, at 40,000 traders | what we saw |
 | --- | --- |
-| slowest 1% under 1,000 ms over 600 slots, with the stock not shrinking | **Missed.** 2,648 ms, with no slot refused, and the stock fell from 60 to 37 and came back to 56. The best of many 25-slot runs was 1,018 ms |
-| under 3,000 ms with `two-down` or `liars` | **Missed.** Slots are refused, so the slowest 1% wait for ever |
-| three nodes keep up | **Missed.** 23 of 60 slots were refused |
-| proofs within 5 slots | **Missed** over 600 slots: 6.5 s. About 3 s in the short runs that kept up |
-| a node uses 3.5 cores, 80 MB/s and 12 GB | 3.1 cores and 8.0 GB, but **83 to 89 MB/s** |
-| one 32-core machine holds 250 orders a slot under 1,000 ms | **Met on a quiet host**: 253 to 271 ms, over 30 slots. On a busy host an earlier commit took 1,670 ms, and that was not tried again |
-| 40,000 traders on their own connections, on 100 small machines | **Missed.** A core carried 77 traders, and not 308. Since then 400 take a fifth of a core on loopback (`own-connections.md`) |
+| slowest 1% under 1,000 ms over 600 slots, with the stock not shrinking | 554 ms, with no slot refused, and as many tapes made as used |
+| under 3,000 ms with `two-down` or `liars`; three nodes keep up | 881 and 551 ms; three nodes wait about 650 ms |
+| proofs within 5 slots, of 8 MB, and an auditor on 4 cores | 1.0 s, 7.3 MB, and a third of a core |
+| one 32-core machine holds 250 orders a slot under 1,000 ms | 263 to 308 ms |
+| 40,000 traders on their own connections, on 100 small machines, for 30 minutes | 702 ms, flat, with twenty relays. Eight were too few |
+| a node uses 3.5 cores, 12 GB and 80 MB/s | at most 2.8 cores and 5.2 GB. The median node sends 74 MB/s, but **the three that prove send 84 to 91** |
 
-**The cause is one thing: there is no slack.** A run sends 32 MB a node in 39 rounds, and takes 0.7 to 1.0 s on our machines. Runs cannot overlap, as each
-starts from the last one's balances. So when a run takes a whole slot, a queue forms that nothing drains, and any fault turns into refusals. With slots of 2 s,
-one run of `two-down` refused nothing, and its slowest 1% was 3,976 ms. Next, in order of what we expect from each:
+**Busy hosts are untested.** A build that takes twice as long missed every target on them, and we could not have such machines again. With the network capped at 150 MB/s the slowest of 40 slots took 599 and 909 ms.
 
-1. Take the balances off the trader's path. They are two fifths of a run's words. Deal the traders one slot early, or rewrite only part of the table in each slot.
-2. Open long rounds through one node for each slice: 8/7 of a word in place of 2.
-3. Let a making survive the loss of one member. Today one paused node ends all eight that are under way.
+Next, in order of what we expect from each:
+1. Find why about one run in a hundred takes two to four times as long. It is the whole gap between the median and the slowest 1%. A long round waits for all six peers, where four would do.
+2. Deal the traders a slot early, and open the table before the close: about 40 ms, and a change to the market's rules.
+3. Order abridged blocks in consensus: about 25 ms.
+4. Pass the proofs round all seven nodes in a fixed turn, or send each to a relay from one prover, to bring the provers under 80 MB/s.
+5. Let a making survive the loss of one member. Today one paused node ends all that are under way.
 
-## Accountability
-- A node keeps its bond if it sends a wrong share late in a making by exactly five, signs columns that do not parse, or keeps back only its nonces. No answer is
-  wrong. `docs/security.md` says what each would take, and why keeping back words can never be punished.
+## Recovery
 - Three or four nodes stop trading after two to four proofs in a row have failed after their permits, as the openings that are left are kept for five.
-- Nobody can have a slashing undone. The simulator found one way in which all seven honest nodes were slashed, in 20,000 schedules. There may be others.
+- With two of four validators' disks lost, the ledger may start again only on all four operators' word, and with three it cannot.
+- Rotating keys makes a second stock. Machines with no slack for that refuse slots meanwhile.
+- Nobody can have a slashing undone. The simulator once found a way in which all seven honest nodes were slashed. There may be others.
 
 ## Testing
-- When the nodes alone were split 3 and 4 for 7 s, nothing traded until the split healed, in two runs of three, one of them after the fix (`docs/promises.md`).
-  A triple that is cut off at its deadline with no round done should count as stalled. No fault run has been made on slow machines since the work was cut.
-- With two of four validators' disks lost, the ledger starts again only on all four operators' word, and with three it cannot.
-- The 20,000 schedules ran once, at 5d623ba, and 11 failed. Their causes are fixed, and only 500 have run since.
-- The simulator's consensus is a model, and its striped rounds are one chunk long. Longer ones have four tests of their own, and every real replay.
-- The capture test predates the allocator, the hush and the stripes, and does not cover the trader's daemon.
-- A client's call to the validators with evidence has been run in the simulator only. Evidence at full size is measured from its shapes.
+- The simulator's consensus is a model, and its striped rounds are one chunk long. Longer ones have tests of their own, and every real replay.
+- Four fault tests ask for less than they did, and none now reaches a commitment's ninth opening (`docs/promises.md`). The test of an overloaded venue replaces one that was dropped, and has had no second reader.
+- The capture test does not cover the trader's daemon.
+- A client's call to the validators with evidence, and a salvage, have been run in the simulator only. Evidence at full size is measured from its shapes.
 - The fuzzers ran for two to four minutes each. The `node` target manages nine inputs a second, and has seen about 3,000.
-- A node's memory rose from 4.4 to 6.8 GB, and from 4.8 to 7.7 GB, in two runs of ten minutes at full size. The allocator now gives idle blocks back, which keeps a node flat at 1,000 traders (`allocator.md`). No test measures a whole process's memory, and a relay's rise of 135 MB in one soak is unexplained.
+- No test measures a whole process's memory. One run of half an hour showed it flat.
 
 ## Use
-- A command whose reader has gone, as behind `| head`, panics with "Broken pipe" where it should end quietly.
+- A command whose reader has gone, as behind `| head`, may panic with "Broken pipe" where it should end quietly.
+- A validator with a full disk prints its consensus library's panic before its own clear error.
 - The units' command lines are run in the tests, but never under systemd, so its sandbox settings are untried.
 - In a long stall a relay lets go of the oldest transactions, and says so. The client sends rules again by itself, and references and instructions are their sender's to repeat.

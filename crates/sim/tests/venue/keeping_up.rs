@@ -86,3 +86,11 @@ fn one_slow_run_costs_at_most_its_own_slot() {
     keeps_up(&slow(3000), 5000);
     assert_eq!(keeps_its_promises(&slow(9000)).refused(), [Slot(4)]);
 }
+
+/// With nothing else to do it could serve three slots in four.
+#[test]
+fn a_venue_whose_runs_outlast_their_slots_still_serves_half_of_them() {
+    let plan = Plan { costs: Some(Costs { run_ms: 1300, ..Costs::FULL_SIZE }), ..full_size(38, 24) };
+    let refused = keeps_its_promises(&plan).refused();
+    assert!((1..=12).contains(&refused.len()), "{refused:?}");
+}
