@@ -14,12 +14,12 @@
 
 | target, at 40,000 traders | what we saw |
 | --- | --- |
-| slowest 1% under 1,000 ms over 600 slots, with the stock not shrinking | 554 ms, with no slot refused, and as many tapes made as used |
+| slowest 1% under 1,000 ms over 600 slots, with the stock not shrinking | 554 and 505 ms, with no slot refused. In the first we counted the tapes, and as many were made as used |
 | under 3,000 ms with `two-down` or `liars`; three nodes keep up | 881 and 551 ms; three nodes wait about 650 ms |
 | proofs within 5 slots, of 8 MB, and an auditor on 4 cores | 1.0 s, 7.3 MB, and a third of a core |
 | one 32-core machine holds 250 orders a slot under 1,000 ms | 263 to 308 ms |
 | 40,000 traders on their own connections, on 100 small machines, for 30 minutes | 702 ms, flat, with twenty relays. Eight were too few |
-| a node uses 3.5 cores, 12 GB and 80 MB/s | at most 2.8 cores and 5.2 GB. The median node sends 74 MB/s, but **the three that prove send 84 to 91** |
+| a node uses 3.5 cores, 12 GB and 80 MB/s | at most 2.9 cores and 5.5 GB. The median node sends 74 MB/s, but **the three that prove send 84 to 91** |
 
 **Busy hosts are untested.** A build that takes twice as long missed every target on them, and we could not have such machines again. With the network capped at 150 MB/s the slowest of 40 slots took 599 and 909 ms.
 
