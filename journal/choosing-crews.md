@@ -34,3 +34,13 @@ a slot for the receipt to come late. On a loaded machine it would otherwise be r
 **Model checking.** `crates/ledger/src/models/attempts.rs` drives the real rules through two slots, five sets of
 receipts, three failures and late votes for every old attempt: 104,018 states. It found nothing. It does not cover the
 making of stock, or epochs.
+
+## When the nodes are split three from four
+**The problem.** In a real partition of 7 s, with all seven still reaching the ledger, 5 slots were refused (ed785dd). A full crew's failed run left no conflict, and triples were ranked as if two nodes were at fault,
+so the ledger named two in turn that lay across the cut.
+
+**What we tried** (1adf460). A stalled run now leaves a conflict between each member and each that it waited for, and a triple that holds one of the latest conflicts comes last. The simulator's three clean cuts
+then refused nothing, and nor did the next real run (a6901cb).
+
+**It is not enough.** The run after that refused 8 (49c68b5). The cut fell in mid-round, so nodes on both sides had gone one round further, and waited for nodes on their own side too. The triple that looked clean lay across
+the cut, and was kept for three attempts, as each met its deadline before it could report a stall. We had taken "waits for" to mean "cannot reach". Reporting from the links' heartbeats is not built.

@@ -22,7 +22,7 @@ together, and a result's certificate waits up to 50 ms for the nonces, so that o
 With 10,000 links and three-second slots, a relay used 2.1 core-seconds a slot and 1.25 GB before that change, in a run that passed `check.py`. After it, it used 1.8, and made
 3.6 writes for each link and slot. But that run, at a load of 240, missed a quarter of its orders, and one more run of each build did not finish. Two runs with two-second slots, at loads of 100 to 130, fail `check.py` too:
 packets reached the relays late. So **we have no time for the fan-out**, and the gain is
-not shown. By processor time alone 10,000 links fit in four cores with one-second slots. No run shows that they do.
+not shown. By processor time alone 10,000 links fit in four cores with one-second slots. On separate machines they did not: 7% of one machine's orders were missed. With 4,000 links a relay, 14 of 900,000 were (`docs/performance.md`).
 
 **Falling behind.** In one of those runs the waits grew to 30 s. The machine was starved, but reading the relay showed that it would also have made things worse: it sent a slot again to any client
 whose position was half a slot late, so slow clients got two slots or more for each new one. It now does so only when a position stands still, or is too far back for the client to have had room. A lost

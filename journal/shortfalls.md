@@ -44,6 +44,12 @@ Next, in order of what we expect from each:
 - The fuzzers ran for two to four minutes each. The `node` target manages nine inputs a second, and has seen about 3,000.
 - No test measures a whole process's memory. One run of half an hour showed it flat.
 
+## Code
+- `sim`'s `Equivocator` and `Flatterer` forge receipts with the same loop. One forger, given the change to the table and the peers to deceive, would serve both.
+- The engine has two ways to pause until its outbox has left, `just_posted` and `is_paused`. The second could serve for both.
+- A run's `Coming::sent` and the engine's `Ahead::sent` count the same words, and `EARLY_BYTES` is charged in two places.
+- Some commands print with `println!`, and not with `output::print`, which is why they panic on a closed pipe.
+
 ## Use
 - A command whose reader has gone, as behind `| head`, may panic with "Broken pipe" where it should end quietly.
 - A validator with a full disk prints its consensus library's panic before its own clear error.
