@@ -1,35 +1,55 @@
-//! Runs the plans drawn from a range of seeds, or one plan with its log. With `COSTS` set, work takes time.
+//! Runs the schedules drawn from a range of seeds on every core, or shows what happened in one.
 //!
 //!     cargo run --release -p qm-sim --example simulate -- 0 20000
-//!     RUST_LOG=debug cargo run --release -p qm-sim --example simulate -- 17
+//!     cargo run --release -p qm-sim --example simulate -- --sieges --costs 17
 
-use std::error::Error;
 use std::process::ExitCode;
 
+use clap::Parser;
 use qm_sim::{Plan, explore, simulate};
 
-fn main() -> Result<ExitCode, Box<dyn Error>> {
-    let seeds: Vec<u64> = std::env::args().skip(1).map(|text| text.parse()).collect::<Result<_, _>>()?;
-    let draw = if std::env::var_os("COSTS").is_some() { Plan::drawn_with_costs } else { Plan::drawn };
-    let failures = match seeds[..] {
-        [first, end] => explore(first..end, draw),
-        [seed] => {
-            let plan = draw(seed);
-            println!("{plan:?}");
-            let record = simulate(&plan);
-            println!(
-                "refused {:?}; longest wait {} ms; {:?}",
-                record.refused(),
-                record.longest_wait_ms(),
-                record.slashings
-            );
-            record.broken_promises().into_iter().map(|broken| (seed, broken)).collect()
+#[derive(Parser)]
+struct Args {
+    /// A seed. Alone, its plan and timeline are shown. `RUST_LOG` adds every process's log.
+    first: u64,
+    /// Runs every seed from the first up to this one, and shows the first promise that each broke.
+    end: Option<u64>,
+    /// Draws faults that last, in place of brief and mixed ones.
+    #[arg(long)]
+    sieges: bool,
+    /// Makes work take time.
+    #[arg(long)]
+    costs: bool,
+    /// Holds brief faults, too, to the promises of liveness.
+    #[arg(long)]
+    strict: bool,
+}
+
+fn main() -> ExitCode {
+    let args = Args::parse();
+    let draw = |seed| {
+        let plan = match (args.sieges, args.costs) {
+            (false, false) => Plan::drawn(seed),
+            (false, true) => Plan::drawn_with_costs(seed),
+            (true, false) => Plan::siege(seed),
+            (true, true) => Plan::siege_with_costs(seed),
+        };
+        Plan { strict: plan.strict || args.strict, ..plan }
+    };
+    let failures = match args.end {
+        Some(end) => explore(args.first..end, draw),
+        None => {
+            let record = simulate(&draw(args.first));
+            println!("{:?}\n{}longest wait {} ms", record.plan, record.timeline(), record.longest_wait_ms());
+            record.broken_promises().into_iter().map(|broken| (args.first, broken)).collect()
         }
-        _ => return Err("give one seed, or the first seed and the end".into()),
     };
     for (seed, broken) in &failures {
         println!("seed {seed}: {broken}");
+        if args.end.is_some() {
+            println!("    {}", draw(*seed).summary());
+        }
     }
     println!("{} broken", failures.len());
-    Ok(if failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    if failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -16,6 +16,8 @@ mod playback;
 mod promises;
 mod record;
 mod run;
+mod siege;
+mod timeline;
 pub mod world;
 
 pub use cast::Role;
@@ -26,3 +28,4 @@ pub use playback::{Heard, Playback};
 pub use promises::Broken;
 pub use record::Record;
 pub use run::{explore, simulate};
+pub use timeline::JobHistory;

@@ -9,7 +9,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::adversary::Misbehaviour;
+use crate::adversary::{Misbehaviour, Tactic};
 use crate::cast::{RELAYS, TRADER_CLIENTS, VALIDATORS};
 use crate::world::Weather;
 use crate::{Costs, Demand, Role};
@@ -22,6 +22,11 @@ const STRIPED_FROM_WORDS: usize = 64;
 
 /// The making, and the reserve of a tape that five nodes have made.
 const FEWEST_SAFE_OPENINGS: u8 = 7;
+
+/// The least stock with which no slot may be refused, whatever two nodes do that keep to one way of failing.
+const LEAST_STOCK: u32 = 12;
+/// The same, against two that watch which crews are named, and choose whom to fail and when.
+const LEAST_STOCK_AGAINST_ADAPTIVE: u32 = 24;
 
 /// All that decides a run.
 #[derive(Clone, Debug)]
@@ -60,6 +65,8 @@ pub struct Plan {
     pub secure_proofs: bool,
     /// A planted bug: a process that starts again draws the same random numbers as before.
     pub stale_entropy: bool,
+    /// Whether the run is also held to the promises of liveness.
+    pub strict: bool,
     /// In any order. Those of one role must not overlap.
     pub faults: Vec<Fault>,
 }
@@ -86,6 +93,8 @@ pub enum Harm {
     Partition(usize),
     /// A node is cut off from the nodes on other sides, and from nobody else.
     SplitFromNodes(usize),
+    /// All that it sends arrives this many milliseconds late.
+    Lag(u64),
     /// Its clock is off by this many milliseconds.
     Skew(i64),
     /// Its disk is full. If it halts, it is started again at the end.
@@ -121,7 +130,7 @@ impl Harm {
     pub(crate) fn silences(self) -> bool {
         match self {
             Self::Kill(_) | Self::Pause | Self::Partition(_) | Self::FullDisk => true,
-            Self::SplitFromNodes(_) | Self::Skew(_) | Self::Tamper => false,
+            Self::SplitFromNodes(_) | Self::Lag(_) | Self::Skew(_) | Self::Tamper => false,
             Self::Misbehave(how) => {
                 matches!(how, Misbehaviour::Withhold | Misbehaviour::Garble | Misbehaviour::Shirk | Misbehaviour::Quit)
             }
@@ -150,6 +159,7 @@ impl Plan {
             openings: Params::toy().openings,
             secure_proofs: false,
             stale_entropy: false,
+            strict: false,
             faults: Vec::new(),
         }
     }
@@ -238,6 +248,20 @@ impl Plan {
         Self { costs: Some(costs), stock_slots: 12, ..Self::drawn(seed) }
     }
 
+    /// The least stock with which these faults may cost no slot, as long as five nodes are sound.
+    pub fn least_stock(&self) -> u32 {
+        use Misbehaviour::{Drag, Snub};
+        let adapts = |harm| matches!(harm, Harm::Misbehave(Snub | Drag(Tactic::InTurns | Tactic::Ambush, _)));
+        if self.faults.iter().any(|fault| adapts(fault.harm)) { LEAST_STOCK_AGAINST_ADAPTIVE } else { LEAST_STOCK }
+    }
+
+    /// What goes wrong, in one line.
+    pub fn summary(&self) -> String {
+        let faults = self.faults.iter().map(|fault| format!("{:?} {:?} {:?}", fault.role, fault.harm, fault.ms));
+        let epoch = self.new_epoch.map(|(slot, seats)| format!("new epoch in slot {slot} for {seats:?}"));
+        Vec::from_iter([format!("stock {}", self.stock_slots)].into_iter().chain(epoch).chain(faults)).join("; ")
+    }
+
     /// When the last fault ends.
     pub(crate) fn healed_ms(&self) -> u64 {
         self.faults.iter().map(|fault| fault.ms.end).max().unwrap_or(0)
@@ -261,7 +285,7 @@ fn span(rng: &mut ChaCha8Rng, length_ms: Range<u64>) -> Range<u64> {
     start..start + rng.random_range(length_ms)
 }
 
-fn brief_accident(rng: &mut ChaCha8Rng) -> Harm {
+pub(crate) fn brief_accident(rng: &mut ChaCha8Rng) -> Harm {
     [Harm::Kill(Leftovers::Everything), Harm::Pause, Harm::Partition(1)][rng.random_range(0..3)]
 }
 

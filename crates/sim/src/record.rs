@@ -16,8 +16,9 @@ use qm_protocol::{
 
 use crate::adversary::Loot;
 use crate::plan::SLOT_MS;
+use crate::timeline::news;
 use crate::world::Transmission;
-use crate::{Broken, Plan, Role};
+use crate::{Broken, JobHistory, Plan, Role};
 
 /// All that is needed to judge a run. Its fields are public so that tests can plant faults in it.
 pub struct Record {
@@ -37,6 +38,10 @@ pub struct Record {
     pub slots: BTreeMap<Slot, SlotRecord>,
     /// Every attempt, whatever became of it.
     pub attempts: BTreeMap<JobId, Arc<Attempt>>,
+    /// Every job, whatever became of it.
+    pub jobs: BTreeMap<JobId, JobHistory>,
+    /// What else a timeline tells of the ledger.
+    pub(crate) news: Vec<(Time, String)>,
     /// The results that have a proof.
     pub proved: Vec<Slot>,
     /// Every penalty.
@@ -97,6 +102,8 @@ impl Record {
             balances,
             clerk,
             filed_height: 0,
+            jobs: BTreeMap::new(),
+            news: Vec::new(),
             disk_bytes: Vec::new(),
             provers: BTreeMap::new(),
             finished_in: BTreeMap::new(),
@@ -139,10 +146,12 @@ impl Record {
             *provers = *provers | job.crew.members;
         }
         self.note_stalls();
+        self.note_jobs();
         self.slots.extend(self.ledger.slots().map(|record| (record.slot, record.clone())));
         self.salvages.extend(self.ledger.failed_jobs().filter(|it| it.awaits_salvage()).map(|it| it.work.job.id));
         self.attempts.extend(self.ledger.chain().map(|(_, attempt)| (attempt.job, attempt.clone())));
         for bulletin in header.bulletins {
+            self.news.extend(news(&bulletin).map(|news| (header.time, news)));
             match bulletin {
                 Bulletin::Verdict(slot, verdict) => {
                     let run =
@@ -167,6 +176,19 @@ impl Record {
 
     fn last_closed(&self) -> Slot {
         Slot(self.ledger.schedule().map_or(0, |schedule| schedule.open_slot(self.ledger.time()).0.saturating_sub(1)))
+    }
+
+    fn note_jobs(&mut self) {
+        for (&id, history) in self.jobs.iter_mut().filter(|(_, history)| history.ended.is_none()) {
+            history.ended = self.ledger.job(id).is_none().then(|| self.ledger.time());
+        }
+        for work in self.ledger.jobs() {
+            self.jobs.insert(work.job.id, JobHistory { work: work.clone(), ended: None, failed: false });
+        }
+        for failed in self.ledger.failed_jobs() {
+            let history = JobHistory { work: failed.work.clone(), ended: Some(failed.ended), failed: true };
+            self.jobs.insert(failed.work.job.id, history);
+        }
     }
 
     fn note_stalls(&mut self) {

@@ -50,6 +50,7 @@ pub(crate) struct Run {
 }
 
 /// Runs a plan, on one thread. `RUST_LOG` turns on every process's log, marked with its machine and the virtual time.
+/// `TIMELINE` prints [`Record::timeline`].
 pub fn simulate(plan: &Plan) -> Record {
     if std::env::var_os("RUST_LOG").is_some() {
         let log = tracing_subscriber::fmt().without_time().with_ansi(false);
@@ -57,12 +58,16 @@ pub fn simulate(plan: &Plan) -> Record {
         let _ = log.with_env_filter(tracing_subscriber::EnvFilter::from_default_env()).try_init();
     }
     let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("a thread can be started");
-    pool.install(|| remembering_checks(|| Run::new(plan).play()))
+    let record = pool.install(|| remembering_checks(|| Run::new(plan).play()));
+    if std::env::var_os("TIMELINE").is_some() {
+        println!("{}", record.timeline());
+    }
+    record
 }
 
 /// Runs the plan that `draw` gives for each seed, on every core, and returns the first broken promise of each run that
 /// has one.
-pub fn explore(seeds: Range<u64>, draw: fn(u64) -> Plan) -> Vec<(u64, Broken)> {
+pub fn explore(seeds: Range<u64>, draw: impl Fn(u64) -> Plan + Sync) -> Vec<(u64, Broken)> {
     let next = AtomicU64::new(seeds.start);
     let attempt = |seed| match catch_unwind(AssertUnwindSafe(|| simulate(&draw(seed)).broken_promises())) {
         Ok(broken) => broken.into_iter().next().map(|first| (seed, first)),
@@ -192,6 +197,7 @@ impl Run {
             Harm::Pause => self.world.pause(machine),
             Harm::Partition(side) => self.world.set_side(machine, side),
             Harm::SplitFromNodes(side) => self.world.set_clique(machine, side),
+            Harm::Lag(ms) => self.world.set_lag(machine, Duration::from_millis(ms)),
             Harm::Skew(ms) => self.world.set_skew(machine, ms * 1000),
             Harm::FullDisk => self.cast.disk(role).set_full(true),
             Harm::Tamper | Harm::Misbehave(Misbehaviour::Tilt) => {
@@ -210,6 +216,7 @@ impl Run {
             Harm::Pause => self.world.resume(machine),
             Harm::Partition(_) => self.world.set_side(machine, 0),
             Harm::SplitFromNodes(_) => self.world.set_clique(machine, 0),
+            Harm::Lag(_) => self.world.set_lag(machine, Duration::ZERO),
             Harm::Skew(_) => self.world.set_skew(machine, 0),
             Harm::Tamper | Harm::Misbehave(Misbehaviour::Tilt) => {
                 self.cast.tampered = None;
@@ -248,6 +255,11 @@ impl Run {
         }
     }
 
+    fn brief_adversaries(&self) {
+        let mut loot = self.cast.loot.lock().unwrap_or_else(PoisonError::into_inner);
+        loot.jobs.extend(self.record.ledger.jobs().map(|work| (work.job.id, work.job.clone())));
+    }
+
     /// Runs until something happens, or until `end`.
     fn step(&mut self, end: Time) {
         for happening in self.world.run_until(end.min(self.ordering.wake_at())) {
@@ -269,6 +281,7 @@ impl Run {
                         {
                             self.record.apply(&block);
                             self.price_work();
+                            self.brief_adversaries();
                         }
                     }
                     (role, note) => {

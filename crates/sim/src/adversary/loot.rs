@@ -7,8 +7,8 @@ use p3_field::PrimeCharacteristicRing;
 use qm_circuit::Circuit;
 use qm_market::Slot;
 use qm_mpc::{JobId, Kind, Payload, Reveal, RunWords, interpolate};
-use qm_primitives::{NodeId, SMALL_CREW, Word, Words};
-use qm_protocol::Message;
+use qm_primitives::{NodeId, NodeSet, SMALL_CREW, Word, Words};
+use qm_protocol::{Job, Message};
 
 /// The pool of all the adversaries of one run.
 #[derive(Default)]
@@ -17,6 +17,12 @@ pub struct Loot {
     pub nonces: Vec<Reveal>,
     /// Slot proofs that a corrupt node helped to make.
     pub proofs: Vec<(Slot, Arc<Vec<u8>>)>,
+    /// Every job that the ledger has opened. Anybody can read that, and this saves each adversary a follower.
+    pub(crate) jobs: BTreeMap<JobId, Job>,
+    /// The nodes that drag jobs out.
+    pub(super) draggers: NodeSet,
+    /// Which of them drags each job, if they take turns.
+    pub(super) strikers: BTreeMap<JobId, NodeId>,
     shares: BTreeMap<JobId, BTreeMap<u32, BTreeMap<NodeId, Words>>>,
 }
 

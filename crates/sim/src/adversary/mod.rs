@@ -9,6 +9,7 @@ mod bystander;
 mod censor;
 mod dawdler;
 mod double_voter;
+mod dragger;
 mod equivocator;
 mod flatterer;
 mod flooder;
@@ -21,6 +22,7 @@ mod mad_maker;
 mod peeker;
 mod provoker;
 mod quitter;
+mod recuser;
 mod scene;
 mod scribbler;
 mod scripted;
@@ -37,9 +39,10 @@ mod transplanter;
 mod two_faced;
 mod withholder;
 
+pub use dragger::{Tactic, likes};
 pub use loot::Loot;
 use qm_client::Command;
-use qm_primitives::NodeId;
+use qm_primitives::{NodeId, Time};
 use qm_protocol::{Block, Message, Offence, Peer, RelayId};
 use scene::{Scene, Sent};
 pub use scripted::Scripted;
@@ -73,6 +76,10 @@ pub enum Misbehaviour {
     Snub,
     /// A node does its part in each job, and then keeps the ledger waiting.
     Dawdle,
+    /// A node is prompt with receipts and the ledger, and sends messages of jobs this many milliseconds late.
+    Drag(Tactic, u64),
+    /// A node gives up on every inquiry.
+    Recuse,
     /// A node has each opening of columns counted, and then falls silent.
     Squander,
     /// A node adds errors to wires, and keeps what is then opened. It is started again for that, and at the end.
@@ -164,6 +171,8 @@ impl Misbehaviour {
             Self::Quit => Box::new(quitter::Quitter::default()),
             Self::Snub => Box::new(snubber::Snubber),
             Self::Dawdle => Box::new(dawdler::Dawdler),
+            Self::Drag(tactic, ms) => Box::new(dragger::Dragger::new(tactic, ms)),
+            Self::Recuse => Box::new(recuser::Recuser::default()),
             Self::Squander => Box::new(squanderer::Squanderer::default()),
             Self::Tilt => Box::new(tilter::Tilter),
             Self::Peek => Box::new(peeker::Peeker),
@@ -196,6 +205,11 @@ trait Adversary: Send {
 
     /// Changes all that the honest core sent in answer to one event.
     fn rewrite(&mut self, _scene: &Scene<'_>, _sent: &mut Vec<Sent>) {}
+
+    /// When it next has something to send of its own accord.
+    fn wake_at(&self) -> Option<Time> {
+        None
+    }
 
     /// Changes a block that a validator proposes in the adversary's slots.
     fn propose(&mut self, _block: &mut Block) {}

@@ -4,9 +4,9 @@ use std::ops::Range;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use qm_market::{Account, Slot, TraderId};
-use qm_primitives::{Digest, NodeId, SigningKey};
+use qm_primitives::{Digest, NodeId, SigningKey, Time};
 use qm_protocol::{Committee, LedgerMessage, Message, Notice, Packet, PacketWords, Peer, Says, Secrets, Transaction};
-use qm_protocol::{Urgency, ValidatorId};
+use qm_protocol::{Schedule, Urgency, ValidatorId};
 
 use super::Loot;
 use crate::cast::VALIDATORS;
@@ -15,6 +15,7 @@ use crate::cast::VALIDATORS;
 pub type Sent = (Vec<Peer>, Message);
 
 pub struct Scene<'a> {
+    pub now: Time,
     pub venue: &'a Digest,
     pub key: &'a SigningKey,
     /// The accounts of a client.
@@ -23,7 +24,9 @@ pub struct Scene<'a> {
     pub committee: Option<&'a Committee>,
     /// The slots in which it is to misbehave.
     pub slots: &'a Range<Slot>,
-    /// The slot that is taking packets, once the venue has opened.
+    /// Once the venue has opened.
+    pub schedule: Option<&'a Schedule>,
+    /// The slot that is taking packets by then.
     pub open_slot: Option<Slot>,
     /// The kind of worker that is sending, or `None` for the main core.
     pub worker: Option<Urgency>,

@@ -73,7 +73,8 @@ impl<Note> Scripted<Note> {
         let schedule = schedule.get().or(committee.map(|committee| &committee.schedule));
         let open_slot = schedule.map(|schedule| schedule.open_slot(now));
         for (slots, adversary) in script {
-            act(&mut **adversary, &Scene { venue, key, accounts, committee, slots, open_slot, worker, pool: loot });
+            let scene = Scene { now, venue, key, accounts, committee, slots, schedule, open_slot, worker, pool: loot };
+            act(&mut **adversary, &scene);
         }
     }
 
@@ -138,7 +139,11 @@ impl<Note: Send + 'static> Core for Scripted<Note> {
     }
 
     fn wake_at(&self) -> Option<Time> {
-        self.honest.wake_at()
+        if self.worker.is_some() {
+            return self.honest.wake_at();
+        }
+        let plot = self.plot.lock().unwrap_or_else(PoisonError::into_inner);
+        plot.script.iter().filter_map(|(_, adversary)| adversary.wake_at()).chain(self.honest.wake_at()).min()
     }
 
     fn name(&self) -> &'static str {

@@ -1,6 +1,7 @@
 //! What the venue promises, as checks on the record of a run.
 
 mod bonds;
+mod liveness;
 mod market;
 mod service;
 mod wire;
@@ -45,6 +46,10 @@ impl Record {
         bonds::only_offenders_are_slashed(self, &mut broken);
         service::answers_come_in_time(self, &mut broken);
         service::nothing_is_amiss(self, &mut broken);
+        if self.plan.strict {
+            liveness::silence_never_ends_the_venue(self, &mut broken);
+            liveness::no_slot_is_refused_needlessly(self, &mut broken);
+        }
         self.unfinished(&mut broken);
         broken
     }
@@ -53,7 +58,7 @@ impl Record {
     #[track_caller]
     pub fn assert_promises_kept(&self) {
         let broken: Vec<_> = self.broken_promises().iter().take(10).map(Broken::to_string).collect();
-        assert!(broken.is_empty(), "{}\nin {:?}", broken.join("\n"), self.plan);
+        assert!(broken.is_empty(), "{}\nverdicts: {}\nin {:?}", broken.join("\n"), self.strip(), self.plan);
     }
 
     /// Whether all that must happen sooner or later has happened.
@@ -66,5 +71,8 @@ impl Record {
     fn unfinished(&self, broken: &mut Vec<Broken>) {
         service::the_venue_recovers(self, broken);
         bonds::offenders_are_slashed(self, broken);
+        if self.plan.strict {
+            liveness::trading_resumes(self, broken);
+        }
     }
 }

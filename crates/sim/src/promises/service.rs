@@ -11,7 +11,7 @@ use crate::cast::TRADER_CLIENTS;
 use crate::plan::SLOT_MS;
 use crate::{Broken, Harm, Record, Role};
 
-fn clients() -> impl Iterator<Item = Role> {
+pub fn clients() -> impl Iterator<Item = Role> {
     (0..TRADER_CLIENTS).map(Role::Traders).chain([Role::Makers, Role::Feed])
 }
 

@@ -181,6 +181,11 @@ impl World {
         self.network.cliques.insert(id, clique);
     }
 
+    /// Makes all that a machine sends from now on arrive this much later.
+    pub fn set_lag(&mut self, id: MachineId, lag: Duration) {
+        self.network.lags.insert(id, lag);
+    }
+
     /// Sets a machine's clock ahead of the true time, or behind it.
     pub fn set_skew(&mut self, id: MachineId, skew_us: i64) {
         let machine = &mut self.machines[id.0];

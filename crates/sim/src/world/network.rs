@@ -73,6 +73,8 @@ pub struct Network {
     names: BTreeMap<(LinkId, MachineId), Peer>,
     pub sides: BTreeMap<MachineId, usize>,
     pub cliques: BTreeMap<MachineId, usize>,
+    /// How much later than others' a machine's messages arrive.
+    pub lags: BTreeMap<MachineId, Duration>,
     links_made: u64,
     /// Ends that were closed by their own side, which has yet to be told.
     closed: Vec<(MachineId, Peer)>,
@@ -80,8 +82,8 @@ pub struct Network {
 
 impl Network {
     pub fn new(weather: Weather) -> Self {
-        let (known, ends, names, sides, cliques, closed) = Default::default();
-        Self { weather, trace: None, known, ends, names, sides, cliques, links_made: 0, closed }
+        let (known, ends, names, sides, cliques, lags, closed) = Default::default();
+        Self { weather, trace: None, known, ends, names, sides, cliques, lags, links_made: 0, closed }
     }
 
     pub fn apart(&self, a: MachineId, b: MachineId) -> bool {
@@ -141,11 +143,12 @@ impl Network {
             return Vec::new();
         }
         let delay = Duration::from_micros(weather.delay_us + rng.random_range(0..=weather.jitter_us));
-        let held_back = now + delay * 10;
+        let sent = now + self.lags.get(&from).copied().unwrap_or_default();
+        let held_back = sent + delay * 10;
         if rng.random_bool(weather.reordering) {
             return vec![(held_back, to, link)];
         }
-        end.last_arrival = end.last_arrival.max(now + delay);
+        end.last_arrival = end.last_arrival.max(sent + delay);
         let again = rng.random_bool(weather.doubling).then_some((held_back, to, link));
         [(end.last_arrival, to, link)].into_iter().chain(again).collect()
     }

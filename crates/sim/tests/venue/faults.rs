@@ -222,11 +222,11 @@ fn disks_stay_flat() {
 }
 
 /// `QUILLMARK_SCHEDULES` says how many.
-fn schedules_keep_every_promise(draw: fn(u64) -> Plan, setting: &str) {
+pub fn schedules_keep_every_promise(draw: fn(u64) -> Plan, flags: &str) {
     let count = std::env::var("QUILLMARK_SCHEDULES").map_or(8, |text| text.parse().expect("a number"));
     let failures: Vec<_> =
         explore(0..count, draw).iter().map(|(seed, broken)| format!("seed {seed}: {broken}")).collect();
-    let repeat = format!("to repeat one: {setting}cargo run --release -p qm-sim --example simulate -- SEED");
+    let repeat = format!("to repeat one: cargo run --release -p qm-sim --example simulate -- {flags}SEED");
     assert!(failures.is_empty(), "{}\n{repeat}", failures.join("\n"));
 }
 
@@ -237,5 +237,5 @@ fn schedules_of_mixed_faults_keep_every_promise() {
 
 #[test]
 fn schedules_of_mixed_faults_keep_every_promise_when_slots_overlap() {
-    schedules_keep_every_promise(Plan::drawn_with_costs, "COSTS=1 ");
+    schedules_keep_every_promise(Plan::drawn_with_costs, "--costs ");
 }

@@ -1,0 +1,190 @@
+//! The venue keeps trading, and silence does not end it. A venue that refuses every slot breaks no other promise.
+//!
+//! The rules are those of `scripts/check.py`. A refusal is judged by the worst moment from thirty seconds before the
+//! slot's close until its deadline:
+//!
+//! | struck at that moment | what may be refused |
+//! | --- | --- |
+//! | at most two nodes, one validator and one relay | nothing |
+//! | three or four nodes | two slots for each takeover |
+//! | anything worse, or every client of traders | anything, but trading resumes within thirty seconds |
+//!
+//! There are two more excuses, both for plans that could not be run as the documents advise: a stock under
+//! [`Plan::least_stock`] may run out while nodes are struck, and a run that is priced at more than it has time for may
+//! miss its deadline.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use qm_market::Slot;
+use qm_primitives::{FULL_CREW, NODES, NodeId, NodeSet, SMALL_CREW};
+use qm_protocol::{Epoch, Offence, Refusal, Verdict};
+
+use super::{promise, service};
+use crate::cast::TRADER_CLIENTS;
+use crate::plan::SLOT_MS;
+use crate::{Broken, Harm, Record, Role};
+
+const RECOVERY_MS: u64 = 30_000;
+const LOST_AT_A_TAKEOVER: usize = 2;
+/// A gap costs a tenth of the bond, and at most another for each of these.
+const ANOTHER_TENTH_MS: u64 = 360_000;
+
+/// What the venue is up against at some moment, the mildest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Hardship {
+    /// Five nodes are sound.
+    Tolerated,
+    /// Three or four are. They can run slots, and cannot make stock.
+    ThreeLeft,
+    Outage,
+}
+
+/// When each process is not to be relied on, in milliseconds from the close of slot 0.
+struct Strikes(Vec<(Role, Range<u64>)>);
+
+impl Strikes {
+    fn of(record: &Record) -> Self {
+        let plan = &record.plan;
+        let mut strikes = Vec::new();
+        for fault in &plan.faults {
+            // An adversary starts with a slot, and an offender stays struck, as it is ejected.
+            let (start, end) = match fault.harm {
+                Harm::Misbehave(how) if !how.offences().is_empty() => (fault.ms.start / SLOT_MS * SLOT_MS, u64::MAX),
+                Harm::Misbehave(_) => (fault.ms.start / SLOT_MS * SLOT_MS, fault.ms.end),
+                Harm::Tamper => (fault.ms.start, u64::MAX),
+                _ => (fault.ms.start, fault.ms.end),
+            };
+            strikes.push((fault.role, start..end));
+        }
+        strikes.extend(plan.latecomers.iter().map(|seat| (Role::Node(seat), 0..SLOT_MS)));
+        // An operator that is being replaced owes nothing more, and its seat is empty until the new epoch has traded.
+        if let Some((slot, seats)) = plan.new_epoch {
+            let first = record.runs.iter().find(|(_, (attempt, _))| attempt.epoch > Epoch(0));
+            let end = first.map_or(u64::MAX, |(slot, _)| slot.0 * SLOT_MS);
+            strikes.extend(seats.iter().map(|seat| (Role::Node(seat), slot * SLOT_MS..end)));
+        }
+        Self(strikes)
+    }
+
+    fn count(&self, ms: u64, is_kind: fn(&Role) -> bool) -> usize {
+        let struck = self.0.iter().filter(|(role, when)| is_kind(role) && when.contains(&ms));
+        BTreeSet::from_iter(struck.map(|(role, _)| role)).len()
+    }
+
+    fn at(&self, ms: u64) -> Hardship {
+        let sound_nodes = NODES - self.count(ms, |role| matches!(role, Role::Node(_)));
+        if sound_nodes < SMALL_CREW
+            || self.count(ms, |role| matches!(role, Role::Validator(_))) > 1
+            || self.count(ms, |role| matches!(role, Role::Relay(_))) > 1
+            || self.count(ms, |role| matches!(role, Role::Traders(_))) == TRADER_CLIENTS
+        {
+            Hardship::Outage
+        } else if sound_nodes < FULL_CREW {
+            Hardship::ThreeLeft
+        } else {
+            Hardship::Tolerated
+        }
+    }
+
+    fn worst(&self, ms: &Range<u64>) -> Hardship {
+        let onsets = self.0.iter().map(|(_, when)| when.start).filter(|onset| ms.contains(onset));
+        onsets.map(|onset| self.at(onset)).fold(self.at(ms.start), Hardship::max)
+    }
+
+    fn touch(&self, ms: &Range<u64>, is_kind: impl Fn(Role) -> bool) -> bool {
+        self.0.iter().any(|(role, when)| is_kind(*role) && when.start < ms.end && ms.start < when.end)
+    }
+
+    /// The slot of the last fault before `ms` that left fewer than five nodes.
+    fn takeover_before(&self, ms: u64) -> Option<u64> {
+        let onsets = self.0.iter().filter(|(role, _)| role.is_node()).map(|(_, when)| when.start);
+        onsets.filter(|&onset| onset < ms && self.at(onset) > Hardship::Tolerated).max().map(|onset| onset / SLOT_MS)
+    }
+}
+
+/// Whether the plan gave a slot's run less time than it needs.
+fn is_overpriced(record: &Record, slot: Slot, deadline_ms: u64) -> bool {
+    let is_too_slow = |(slow, ms): (Slot, u64)| slow == slot && ms >= deadline_ms;
+    record.plan.costs.is_some_and(|costs| costs.run_ms >= SLOT_MS || costs.slow_run.is_some_and(is_too_slow))
+}
+
+/// Whether the slot went without a tape or sheet, in a plan whose stock was too small to promise one.
+fn is_understocked(record: &Record, strikes: &Strikes, slot: Slot, why: Refusal) -> bool {
+    let was_tried = record.attempts.values().any(|attempt| attempt.slot == slot);
+    let without_makings = (0..=slot.0).filter(|slot| strikes.at(slot * SLOT_MS) == Hardship::ThreeLeft).count();
+    let is_small = record.plan.stock_slots < record.plan.least_stock() + without_makings as u32;
+    is_small && (why == Refusal::NoStock || !was_tried)
+}
+
+pub fn no_slot_is_refused_needlessly(record: &Record, broken: &mut Vec<Broken>) {
+    const TRADES: &str = "no slot is refused needlessly";
+    let strikes = Strikes::of(record);
+    let deadline_ms = u64::from(record.ledger.venue().genesis.terms.deadline_slots) * SLOT_MS;
+    let mut lost_at_takeover = BTreeMap::<_, Vec<_>>::new();
+    for (slot, verdict) in &record.verdicts {
+        let &Verdict::Refused(why) = verdict else { continue };
+        let close = slot.0 * SLOT_MS;
+        let around = close.saturating_sub(RECOVERY_MS)..close + deadline_ms;
+        if is_overpriced(record, *slot, deadline_ms)
+            || strikes.touch(&around, Role::is_node) && is_understocked(record, &strikes, *slot, why)
+        {
+            continue;
+        }
+        match strikes.worst(&around) {
+            Hardship::Tolerated => promise!(broken, TRADES, false, "slot {slot}, though five nodes were sound: {why}"),
+            Hardship::ThreeLeft => {
+                lost_at_takeover.entry(strikes.takeover_before(around.end)).or_default().push(slot.0)
+            }
+            Hardship::Outage => {}
+        }
+    }
+    for lost in lost_at_takeover.values() {
+        promise!(broken, TRADES, lost.len() <= LOST_AT_A_TAKEOVER, "slots {lost:?}, though three nodes could finish");
+    }
+}
+
+/// Once five nodes, the ledger and a relay are back to stay, each sound client sees a new result within the limit.
+pub fn trading_resumes(record: &Record, broken: &mut Vec<Broken>) {
+    let Some(schedule) = record.ledger.schedule() else { return };
+    let (strikes, time) = (Strikes::of(record), |ms| schedule.first_close + Duration::from_millis(ms));
+    let returns = record.plan.faults.iter().map(|fault| fault.ms.end);
+    for back in BTreeSet::from_iter(returns.filter(|&end| strikes.at(end.saturating_sub(1)) > Hardship::Tolerated)) {
+        let after = back..back + RECOVERY_MS;
+        if strikes.worst(&after) > Hardship::Tolerated {
+            continue;
+        }
+        for client in service::clients().filter(|&client| !strikes.touch(&after, |role| role == client)) {
+            let mut results = record.settled(client).filter(|(_, settled)| record.runs.contains_key(&settled.slot));
+            let first = results.find(|(_, settled)| settled.slot.0 * SLOT_MS >= back).map(|(at, _)| at);
+            let took = first.map(|at| at.since(time(back)));
+            let is_in_time = first.is_some_and(|at| at <= time(after.end));
+            promise!(broken, "trading resumes", is_in_time, "{client:?} waited {took:?} after the return at {back} ms");
+        }
+    }
+}
+
+/// How many of the slots that closed in this time were sealed with three receipts. With fewer, nothing may be counted.
+fn slots_heard(record: &Record, ms: &Range<u64>) -> usize {
+    let closed = record.slots.range(Slot(ms.start / SLOT_MS)..=Slot(ms.end / SLOT_MS));
+    closed.filter(|(_, slot)| slot.receipts.len() >= SMALL_CREW).count()
+}
+
+pub fn silence_never_ends_the_venue(record: &Record, broken: &mut Vec<Broken>) {
+    const LIMITED: &str = "silence costs only so much";
+    let (plan, terms) = (&record.plan, &record.ledger.venue().genesis.terms);
+    let replaced = plan.new_epoch.map_or(NodeSet::EMPTY, |(_, seats)| seats);
+    for seat in NodeId::all().filter(|&seat| !replaced.contains(seat)) {
+        let own = record.slashings.iter().filter(|slashing| slashing.node == seat);
+        let (silent, other): (Vec<_>, Vec<_>) = own.partition(|slashing| slashing.offence == Offence::Silence);
+        let lost: u64 = silent.iter().map(|slashing| slashing.amount).sum();
+        let gaps = plan.faults_of(Role::Node(seat)).filter(|fault| fault.harm.silences());
+        let counted = gaps.filter(|gap| slots_heard(record, &gap.ms) + 1 >= terms.tolerance_slots as usize);
+        let tenths: u64 = counted.map(|gap| 1 + (gap.ms.end - gap.ms.start) / ANOTHER_TENTH_MS).sum();
+        promise!(broken, LIMITED, lost <= tenths.min(5) * terms.bond / 10, "{seat} lost {lost} of {}", terms.bond);
+
+        let has_seat = record.ledger.latest_epoch().members().contains(seat);
+        promise!(broken, "only a lie or an equivocation ejects", has_seat || !other.is_empty(), "{seat} was ejected");
+    }
+}
