@@ -9,4 +9,4 @@ pub use network::{Envelope, Network};
 pub use crate::random::Tweak;
 
 /// Takes the shares that a node is about to open, and gives those that it sends instead.
-pub type Lie = Box<dyn FnMut(Vec<qm_primitives::Word>) -> Vec<qm_primitives::Word> + Send + Sync>;
+pub type Lie<T = qm_primitives::Word> = Box<dyn FnMut(Vec<T>) -> Vec<T> + Send + Sync>;

@@ -14,10 +14,10 @@ use crate::verifier::Proof;
 /// Changes the values of a gate. All later gates are worked out from the changed values.
 pub type Tamper<'a> = &'a mut dyn FnMut(TensorId, &mut [Word]);
 
-/// Finishes a proof, true or not. The response is bent until it meets the claim, and no member checks another.
-pub(super) async fn persist(prover: &mut Prover<'_>, mut argued: Argued) -> Result<Proof, Fault> {
+/// Finishes a proof, true or not, and checks no other member. If it `bends`, the response is made to meet the claim.
+pub(super) async fn persist(prover: &mut Prover<'_>, mut argued: Argued, bends: bool) -> Result<Proof, Fault> {
     let (params, mut shares) = (prover.setting.params, prover.respond(&argued).await?);
-    if let Some((weights, sum)) = &argued.reduced.claim {
+    if bends && let Some((weights, sum)) = &argued.reduced.claim {
         let first: Vec<_> = argued.instance.crew.iter().take(SMALL_CREW).collect();
         let value: Ext = elements(&argued.values(&shares)).zip(lagrange(&first, Word::ZERO)).map(|(a, b)| a * b).sum();
         let bend = (*sum - value) * weights.view().get(0).inverse();

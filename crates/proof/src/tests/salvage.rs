@@ -46,10 +46,10 @@ where
 }
 
 impl Abandoned {
-    /// What five nodes make of it. Only node 0 has the record.
-    fn inquire<T, F>(&self, world: &World, permit: Option<Digest>, program: impl Fn(Link) -> F) -> Result<T, Fault>
+    /// Five nodes play it again. Only node 0 has the record.
+    fn settled_inquiry<T, F>(&self, world: &World, permit: Option<Digest>, program: impl Fn(Link) -> F) -> Network<T>
     where
-        T: Debug + PartialEq + Send + 'static,
+        T: Send + 'static,
         F: Future<Output = Result<T, Fault>> + Send + 'static,
     {
         let (inquiry, inquirers) = (world.next_job(), Crew { members: nodes(&[0, 3, 4, 5, 6]), mode: Mode::Vouched });
@@ -60,6 +60,16 @@ impl Abandoned {
             (me, Session::new(setup, &program))
         }));
         network.settle();
+        network
+    }
+
+    /// What they all make of it.
+    fn inquire<T, F>(&self, world: &World, permit: Option<Digest>, program: impl Fn(Link) -> F) -> Result<T, Fault>
+    where
+        T: Debug + PartialEq + Send + 'static,
+        F: Future<Output = Result<T, Fault>> + Send + 'static,
+    {
+        let mut network = self.settled_inquiry(world, permit, program);
         let mut results = Vec::from_iter(network.results().into_values());
         assert_eq!(NodeSet::from_iter(network.evidence().iter().map(|it| it.accused().body.author)), self.liars);
         assert!(results.len() == 5 && results.windows(2).all(|pair| pair[0] == pair[1] || !self.liars.is_empty()));
@@ -129,4 +139,28 @@ fn two_liars_that_move_the_queries_are_convicted_and_no_other_column_is_opened()
     let abandoned = Abandoned { liars: nodes(&[1, 2]), ..abandon(&honest, provers, |link| program(&lying, link)) };
     let result = abandoned.inquire(&honest, Some(abandoned.transcript), |link| program(&honest, link));
     assert!(matches!(result, Err(Fault::Spoilt(_))), "{result:?}");
+}
+
+/// Those who finish a proof sign it, so they too must never be led to a false one.
+#[test]
+fn two_lying_inquirers_cannot_get_an_honest_one_to_finish_a_false_proof() {
+    let honest = world(SMALL);
+    let ((_, play), provers, liars) = (two_slots(&honest), nodes(&[0, 1, 2]), nodes(&[3, 6]));
+    let run = honest_run(&honest, &play);
+    let program =
+        |world: &World, link| world.clone().slot_program(world.wired(link), play.clone(), run.clone(), Conduct::Honest);
+    let abandoned = abandon(&honest, provers, |link| program(&honest, link));
+    // The proof's own messages, then the columns, and then a lie that is never told.
+    let columns = openings_in(&honest, |world| world.prove_slot(provers, &play, &run, Conduct::Honest));
+    for message in 0..=columns + 1 {
+        let lying = with_lie(&honest, liars, message);
+        let mut network = abandoned.settled_inquiry(&honest, Some(abandoned.transcript), |link| program(&lying, link));
+        let results = network.results().into_iter().filter(|&(node, _)| !liars.contains(node));
+        let signed = Vec::from_iter(results.filter_map(|(_, result)| result.ok()));
+        assert!(message <= columns || signed.len() == 3);
+        for proved in signed {
+            let proving = Proving { job: abandoned.job, provers, proved };
+            assert_eq!(honest.verify_slot(&play, &run.outcomes(), &proving), Ok(()), "message {message}");
+        }
+    }
 }
