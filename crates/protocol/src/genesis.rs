@@ -64,6 +64,8 @@ pub struct Terms {
     pub reference_life_slots: u32,
     /// Slots are refused while more results than this have no proof.
     pub backlog_slots: u32,
+    /// An archive keeps a result's proofs for at least this long after it is proved. Until then, an audit demands them.
+    pub keep_proofs_slots: u32,
     /// Slot 0 starts once this many tapes and sheets are in stock.
     pub opening_stock_slots: u32,
     /// The stock that nodes keep.
@@ -85,6 +87,7 @@ impl Terms {
             tolerance_slots: slots_in(10_000, 10),
             reference_life_slots: slots_in(30_000, 30),
             backlog_slots: slots_in(30_000, 30),
+            keep_proofs_slots: slots_in(7 * 24 * 3_600_000, 1),
             opening_stock_slots: 120,
             stock_slots: 120,
             floor_traders: 2,

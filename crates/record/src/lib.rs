@@ -1,0 +1,27 @@
+//! A **record** is a venue's history in an object store: a folder, or a prefix in an S3 bucket. An archive keeps one, a
+//! replay leaves one, and an auditor reads either.
+//!
+//! | object | holds |
+//! | --- | --- |
+//! | `manifest.json` | the [`Manifest`]: which venue, and which results should have their proofs |
+//! | `genesis.json` | a copy of the genesis file, for a reader who has none of its own |
+//! | `blocks/<shard>/<first>-<last>-<slot>` | a [`Segment`] of consecutive final blocks, with their certificates |
+//! | `snapshots/<shard>/<height>-<height>-<slot>` | a certified checkpoint |
+//! | `committees/<epoch>` | a certificate that announces that epoch's committee |
+//! | `proofs/<hash>` | a proof, named by the hash that the ledger has for it |
+//! | `evidence/<node>-<offence>-<height>` | the evidence file of one slashing |
+//!
+//! Every object is written whole or not at all, and only the manifest ever changes. So a writer may be killed at any
+//! moment, and a reader needs no lock.
+//!
+//! **Nothing that is read here has been checked.** Names only say where to look. A reader that holds the genesis file
+//! verifies certificates and hashes itself, so whoever keeps a record can withhold history and cannot alter it.
+
+mod index;
+mod record;
+mod store;
+mod writer;
+
+pub use index::Entry;
+pub use record::{Manifest, Record, Segment};
+pub use writer::{Writer, proofs_of};

@@ -1,0 +1,81 @@
+//! Blocking calls on an [`ObjectStore`]. Its callers are workers and auditors, which have threads of their own.
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::{Arc, LazyLock};
+
+use object_store::aws::AmazonS3Builder;
+use object_store::local::LocalFileSystem;
+use object_store::memory::InMemory;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{ListResult, ObjectStore, ObjectStoreExt};
+use tokio::runtime::Runtime;
+
+/// Requests run here, so that a caller may be inside any other runtime, or none.
+static RUNTIME: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
+    tokio::runtime::Builder::new_multi_thread().worker_threads(2).thread_name("store").enable_all().build()
+});
+
+#[derive(Clone, Debug)]
+pub(crate) struct Store(Arc<dyn ObjectStore>);
+
+impl Store {
+    /// Credentials, the region and the endpoint come from the usual `AWS_` variables.
+    pub fn s3(bucket: &str, prefix: &str) -> io::Result<Self> {
+        let bucket = AmazonS3Builder::from_env().with_bucket_name(bucket).build()?;
+        Ok(Self(Arc::new(PrefixStore::new(bucket, prefix))))
+    }
+
+    pub fn folder(folder: PathBuf) -> io::Result<Self> {
+        Ok(Self(Arc::new(LocalFileSystem::new_with_prefix(folder)?.with_fsync(true))))
+    }
+
+    pub fn in_memory() -> Self {
+        Self(Arc::new(InMemory::new()))
+    }
+
+    pub fn get(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        if_found(self.run(name, |store, path| async move { Ok(store.get(&path).await?.bytes().await?.into()) }))
+    }
+
+    pub fn has(&self, name: &str) -> io::Result<bool> {
+        Ok(if_found(self.run(name, |store, path| async move { store.head(&path).await }))?.is_some())
+    }
+
+    /// Once this returns the object survives a power cut.
+    pub fn put(&self, name: &str, bytes: Vec<u8>) -> io::Result<()> {
+        self.run(name, |store, path| async move { store.put(&path, bytes.into()).await }).map(drop)
+    }
+
+    pub fn remove(&self, name: &str) -> io::Result<()> {
+        if_found(self.run(name, |store, path| async move { store.delete(&path).await })).map(drop)
+    }
+
+    /// The names of the objects and folders directly in `folder`, in order.
+    pub fn list(&self, folder: &str) -> io::Result<Vec<String>> {
+        let ListResult { common_prefixes, objects, .. } =
+            self.run(folder, |store, path| async move { store.list_with_delimiter(Some(&path)).await })?;
+        let paths = common_prefixes.iter().chain(objects.iter().map(|object| &object.location));
+        let mut names = Vec::from_iter(paths.filter_map(Path::filename).map(str::to_owned));
+        names.sort();
+        Ok(names)
+    }
+
+    fn run<T, F>(&self, name: &str, request: impl FnOnce(Arc<dyn ObjectStore>, Path) -> F) -> io::Result<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = object_store::Result<T>> + Send + 'static,
+    {
+        let runtime = RUNTIME.as_ref().map_err(|error| io::Error::other(error.to_string()))?;
+        let answer = runtime.spawn(request(self.0.clone(), Path::from(name)));
+        Ok(futures_executor::block_on(tokio::task::unconstrained(answer))??)
+    }
+}
+
+fn if_found<T>(answer: io::Result<T>) -> io::Result<Option<T>> {
+    match answer {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        answer => answer.map(Some),
+    }
+}

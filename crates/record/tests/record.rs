@@ -1,0 +1,53 @@
+//! A staged venue's blocks, written and read back.
+
+#![allow(clippy::unwrap_used, reason = "these are tests")]
+
+use qm_ledger::Ledger;
+use qm_ledger::testing::Stage;
+use qm_market::Slot;
+use qm_protocol::{Bulletin, Epoch};
+use qm_record::{Record, Writer};
+
+/// Writes the blocks whose heights pass `keep`, ten to a segment.
+fn write(stage: &Stage, record: &Record, keep: impl Fn(u64) -> bool) {
+    let mut ledger = Ledger::new(stage.venue.clone());
+    for blocks in stage.blocks.chunks(10) {
+        let mut writer = Writer::new(record.clone(), &ledger);
+        for block in blocks {
+            ledger.apply(&block.block);
+            if keep(ledger.height()) {
+                writer.push(block.clone(), &ledger).unwrap();
+            }
+        }
+        writer.flush().unwrap();
+    }
+}
+
+#[test]
+fn blocks_come_back_once_each_and_holes_show() {
+    let (mut stage, folder) = (Stage::opened(), tempfile::tempdir().unwrap());
+    stage.slots(12);
+    let record = Record::create(folder.path().to_str().unwrap(), &stage.venue).unwrap();
+    write(&stage, &record, |height| !(15..=30).contains(&height));
+    assert_eq!(record.holes_after(0).unwrap().first(), Some(&(15..31)));
+
+    // These overlap the segments that are there.
+    write(&stage, &record, |_| true);
+    assert_eq!(record.holes_after(0).unwrap(), []);
+    assert_eq!(Vec::from_iter(record.blocks_from(13).unwrap().map(Result::unwrap)), stage.blocks[12..]);
+    assert_eq!(record.tip().unwrap().as_ref(), stage.blocks.last());
+    assert!(record.committee(Epoch(0)).unwrap().is_some());
+    for slot in (0..10).map(Slot) {
+        let segment = record.segment(record.segment_of(slot).unwrap().unwrap()).unwrap();
+        let mut bulletins = segment.blocks.iter().flat_map(|block| &block.certificate.header.bulletins);
+        assert!(bulletins.any(|it| matches!(it, Bulletin::Sealed { slot: sealed, .. } if *sealed == slot)));
+    }
+}
+
+#[test]
+fn a_record_is_of_one_venue() {
+    let folder = tempfile::tempdir().unwrap();
+    let create = |stage: Stage| Record::create(folder.path().to_str().unwrap(), &stage.venue);
+    create(Stage::new(|_| {})).unwrap();
+    assert!(create(Stage::new(|it| it.terms.bond += 1)).unwrap_err().to_string().contains("another venue"));
+}
