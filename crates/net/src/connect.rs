@@ -6,6 +6,8 @@
 //! A silent peer may be paused or cut off, and from here the two look the same. So the caller keeps a doubtful link
 //! and dials beside it. A paused peer wakes and speaks on the old link, which has lost nothing. After a partition a new
 //! call gets through at once, while TCP is still backing off on the old one.
+//!
+//! A call that gets no answer may likewise be slow or lost. So it is never given up for another: see [`hedged`].
 
 use std::io;
 use std::net::ToSocketAddrs;
@@ -27,10 +29,12 @@ use crate::link::Lane;
 use crate::links::{Admitted, Links};
 use crate::tls::Stream;
 
-/// How long a handshake may take.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(4);
-/// Under the second that the kernel waits before it sends a lost SYN again.
-const SYN_PATIENCE: Duration = Duration::from_millis(700);
+/// How long a handshake may take. It is two round trips, so this allows for delays of seven seconds each way.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(30);
+/// How long before a second handshake is tried beside the first.
+const HANDSHAKE_HEDGE: Duration = Duration::from_secs(4);
+/// The same for a SYN. It is under the second that the kernel waits before it sends a lost one again.
+const SYN_HEDGE: Duration = Duration::from_millis(700);
 const REDIAL: Duration = Duration::from_millis(100);
 /// A client that has called in vain for a while calls less often, or thousands would swamp a relay as it starts.
 const SLOWEST_REDIAL: Duration = Duration::from_secs(1);
@@ -140,7 +144,10 @@ fn needs_link(links: &Links, peer: Peer) -> bool {
 }
 
 async fn dial(links: &Arc<Links>, peer: Peer, endpoint: &Endpoint) -> io::Result<()> {
+    let began = Instant::now();
     let mut stream = call(links, endpoint).await?;
+    // One more round trip is to come, and the call has shown how long those take.
+    let patience = HANDSHAKE_HEDGE + began.elapsed();
     if links.link_to(peer).is_some() {
         // The peer is awake. If it was only paused, its heartbeat is on its way.
         sleep(REDIAL).await;
@@ -151,7 +158,7 @@ async fn dial(links: &Arc<Links>, peer: Peer, endpoint: &Endpoint) -> io::Result
     let hello = Hello { venue: links.venue, two_lanes: links.is_server, joins: 0 };
     send(&mut stream, &hello).await?;
     let refused = |_| io::Error::other("the call was refused: the peer is full, or has another genesis file");
-    let joins = within(PATIENCE, stream.read_u64_le()).await.map_err(refused)?;
+    let joins = within(patience, stream.read_u64_le()).await.map_err(refused)?;
     let Admitted { link, drain } = links.admit(endpoint.key, true, hello.two_lanes)?;
     tokio::spawn(link.clone().serve(links.clone(), Lane::Urgent, stream, drain));
     if !hello.two_lanes {
@@ -162,17 +169,40 @@ async fn dial(links: &Arc<Links>, peer: Peer, endpoint: &Endpoint) -> io::Result
         send(&mut stream, &Hello { joins, ..hello }).await?;
         links.attach_bulk(link.id, endpoint.key, stream)
     };
-    second.await.inspect_err(|_| links.end(&link, &LinkError::NoBulk))
+    let second = link.ended.run_until_cancelled(second).await.unwrap_or(Ok(()));
+    second.inspect_err(|_| links.end(&link, &LinkError::NoBulk))
 }
 
 /// A connection to the holder of the endpoint's key, and to nobody else.
 async fn call(links: &Links, endpoint: &Endpoint) -> io::Result<Stream> {
     let address = links.via.get(&endpoint.address).unwrap_or(&endpoint.address);
     let addresses: Vec<_> = within(PATIENCE, tokio::net::lookup_host(address)).await?.collect();
-    let socket = within(SYN_PATIENCE, TcpStream::connect(&*addresses)).await?;
-    match within(PATIENCE, links.tls.connect(socket)).await? {
+    let handshake = || async {
+        let socket = hedged(SYN_HEDGE, || TcpStream::connect(&*addresses)).await?;
+        links.tls.connect(socket).await
+    };
+    match within(PATIENCE, hedged(HANDSHAKE_HEDGE, handshake)).await? {
         (stream, key) if key == endpoint.key => Ok(stream),
         (_, key) => Err(io::Error::other(format!("it proved the key {key:?}, and not {:?}", endpoint.key))),
+    }
+}
+
+/// The first answer to one patient attempt, or to the hasty ones that are made beside it, one in each `hedge`. On a slow
+/// path only the patient one can succeed. On a path that has just healed, a fresh one does not wait for TCP's back-off.
+async fn hedged<T, F: Future<Output = T>>(hedge: Duration, attempt: impl Fn() -> F) -> T {
+    let hasty = async {
+        sleep(hedge).await;
+        loop {
+            // Few calls come to this, and the others should not carry room for it.
+            if let Ok(answer) = timeout(hedge, Box::pin(attempt())).await {
+                return answer;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        answer = attempt() => answer,
+        answer = hasty => answer,
     }
 }
 
@@ -183,4 +213,21 @@ async fn send(stream: &mut Stream, value: &impl BorshSerialize) -> io::Result<()
 
 async fn within<T>(limit: Duration, step: impl Future<Output = io::Result<T>>) -> io::Result<T> {
     timeout(limit, step).await?
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_hedged_call_outlasts_a_slow_path_and_is_quick_on_one_that_has_healed() {
+        let began = Instant::now();
+        hedged(SYN_HEDGE, || sleep(Duration::from_secs(5))).await;
+        assert_eq!(began.elapsed(), Duration::from_secs(5));
+
+        let healed = Instant::now() + Duration::from_secs(10);
+        let lost_until_healed = || sleep(if Instant::now() < healed { PATIENCE } else { Duration::ZERO });
+        hedged(SYN_HEDGE, lost_until_healed).await;
+        assert!(healed.elapsed() <= SYN_HEDGE);
+    }
 }

@@ -26,8 +26,9 @@ const CLIENT_BEAT: Duration = Duration::from_secs(1);
 const CLIENT_LULL: Duration = Duration::from_millis(1250);
 /// After this many missed beats the caller looks for a new way through, and keeps the old link meanwhile.
 const DOUBTFUL_BEATS: u32 = 3;
-/// Longer than any pause that the venue is meant to ride out.
-const DEAD_AFTER: Duration = Duration::from_secs(6);
+/// A delay that sets in looks like silence for as long as it is. This is over the ledger's usual tolerance, so no delay
+/// that the rules allow costs a link, which on such a path would take four times as long to make again.
+const DEAD_AFTER: Duration = Duration::from_secs(12);
 
 /// A connection has at most this many messages waiting for the core, so a flood delays other peers by no more.
 const WAITING_MESSAGES: usize = 256;
@@ -82,11 +83,14 @@ pub(crate) struct Pulse {
     missed: AtomicU32,
     /// We have stopped reading, so the silence is of our own making.
     held_up: AtomicBool,
+    /// A caller's first frame comes a round trip after its call was taken. Were the link doubtful until then, two peers
+    /// that call each other over a slow path could each drop the link that the other keeps.
+    has_begun: AtomicBool,
 }
 
 impl Link {
     pub fn is_doubtful(&self) -> bool {
-        self.pulse.missed.load(Relaxed) >= DOUBTFUL_BEATS
+        self.pulse.has_begun.load(Relaxed) && self.pulse.missed.load(Relaxed) >= DOUBTFUL_BEATS
     }
 
     /// Never waits: a peer that lets its queue fill up loses its link.
@@ -122,6 +126,7 @@ impl Link {
             let length = frame::read_length(&mut stream, self.frame_limit).await?;
             links.cable.plugged().await;
             heard();
+            pulse.has_begun.store(true, Relaxed);
             if length == 0 {
                 continue;
             }

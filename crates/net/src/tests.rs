@@ -9,6 +9,7 @@ use qm_primitives::{Digest, SigningKey, Time, encode};
 use qm_protocol::{Action, Core, Endpoint, Event, Message, Peer, RelayId, Urgency, WorkerId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 
 use crate::tls::{Stream, Tls};
 use crate::{Bounds, Settings, Shell};
@@ -235,6 +236,59 @@ async fn a_long_partition_ends_the_link_and_it_comes_back() {
     assert_eq!((connected(&mut sender).await, connected(&mut receiver).await), (b.peer, a.peer));
     act(&sender, Action::Send(vec![b.peer], small(2))).await;
     assert_eq!(message(&mut receiver).await, small(2));
+}
+
+/// Passes calls on to `address`, and all their bytes `delay` late, each way. Gives its own address.
+async fn slow_path(address: String, delay: Duration) -> String {
+    async fn pass_late(mut from: OwnedReadHalf, mut to: OwnedWriteHalf, delay: Duration) {
+        let (queue, mut queued) = tokio::sync::mpsc::unbounded_channel();
+        tokio::spawn(async move {
+            let mut bytes = Vec::new();
+            while from.read_buf(&mut bytes).await.is_ok_and(|read| read > 0) {
+                _ = queue.send((tokio::time::Instant::now() + delay, std::mem::take(&mut bytes)));
+            }
+        });
+        while let Some((due, bytes)) = queued.recv().await {
+            tokio::time::sleep_until(due).await;
+            _ = to.write_all(&bytes).await;
+        }
+    }
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let own = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        while let Ok((caller, _)) = listener.accept().await {
+            let Ok(callee) = TcpStream::connect(&address).await else { continue };
+            let (caller, callee) = (caller.into_split(), callee.into_split());
+            tokio::spawn(pass_late(caller.0, callee.1, delay));
+            tokio::spawn(pass_late(callee.0, caller.1, delay));
+        }
+    });
+    own
+}
+
+#[tokio::test]
+async fn peers_that_call_each_other_over_a_path_of_seconds_get_a_link_with_both_lanes() {
+    let mut parties = [Party::new(1), Party::new(2)];
+    for (caller, callee) in [(0, 1), (1, 0)] {
+        let address = parties[callee].endpoint.address.clone();
+        parties[caller].settings.via.insert(address.clone(), slow_path(address, Duration::from_millis(2200)).await);
+    }
+    let [a, b] = &parties;
+    let (mut sender, mut receiver) = (a.start(&[(b, true)]), b.start(&[(a, true)]));
+    let talk = async {
+        loop {
+            if let Event::Connected { .. } = next(&mut sender).await {
+                act(&sender, Action::Send(vec![b.peer], bulky(1 << 20))).await;
+            }
+        }
+    };
+    let listen = async { while !matches!(next(&mut receiver).await, Event::Message(..)) {} };
+    tokio::select! {
+        () = talk => {}
+        heard = tokio::time::timeout(Duration::from_secs(60), listen) => heard.expect("the bulk lane never came up"),
+    }
+    // Each side may have dropped the call that lost, and nothing else.
+    assert!(parties.iter().all(|party| party.settings.meter.links_lost.get() <= 1));
 }
 
 #[tokio::test]
