@@ -1,15 +1,19 @@
 //! The certified chain: what is in memory, what is on its way to disk, and who is reading it.
 //!
-//! A follower at the tip gets each block the moment that it is certified, abridged if it is a node or a relay. One that
-//! is behind is fed whole blocks at a fixed rate, which all guests share, so no number of requests can crowd out the
-//! live blocks. One that cannot keep up with even that loses its link to the shell's bound on its queue.
+//! A follower at the tip gets each block the moment that it is certified: abridged if it is a relay, or a node that is
+//! in the last seal. One that is behind is fed whole blocks at a fixed rate, which all guests share, so no number of
+//! requests can crowd out the live blocks. One that cannot keep up with even that loses its link to the shell's bound
+//! on its queue.
+//!
+//! A node that misses a seal may lack a body, and may be on a slow link. Were it left to ask for the whole block, its
+//! next receipt would be late by twice the link's delay. So it is sent whole blocks unasked, from its last seal on.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use qm_primitives::Time;
-use qm_protocol::{Abridged, Action, FinalBlock, LedgerMessage, Message, Peer, Snapshot, WorkerId};
+use qm_primitives::{NodeSet, Time};
+use qm_protocol::{Abridged, Action, Bulletin, FinalBlock, LedgerMessage, Message, Peer, Snapshot, WorkerId};
 
 use crate::archive::Errand;
 use crate::pool::account;
@@ -43,6 +47,8 @@ pub(crate) struct History {
     write_at: Option<Time>,
     writes_waiting: usize,
     followers: BTreeMap<Peer, Follower>,
+    /// The height of the last seal, and the nodes in it.
+    last_seal: (u64, NodeSet),
     /// When each may next be fed. Guests share an entry.
     paced_until: BTreeMap<Peer, Time>,
 }
@@ -72,6 +78,7 @@ impl History {
             write_at: None,
             writes_waiting: 0,
             followers: BTreeMap::new(),
+            last_seal: (height + 1, NodeSet::ALL),
             paced_until: BTreeMap::new(),
         }
     }
@@ -88,6 +95,11 @@ impl History {
     /// Adds the next block.
     pub fn push(&mut self, now: Time, block: FinalBlock, out: &mut Out) {
         self.height += 1;
+        for bulletin in &block.certificate.header.bulletins {
+            if let Bulletin::Sealed { receipts, .. } = *bulletin {
+                self.note_seal(receipts);
+            }
+        }
         let at_tip = self.followers.iter_mut().filter(|(_, follower)| follower.next == self.height);
         let mut at_tip: Vec<Peer> = at_tip
             .map(|(&peer, follower)| {
@@ -96,7 +108,11 @@ impl History {
             })
             .collect();
         if let Some(abridged) = Abridged::of(&block) {
-            let holders = Vec::from_iter(at_tip.extract_if(.., |peer| matches!(peer, Peer::Node(_) | Peer::Relay(_))));
+            let holds_bodies = |peer: &mut Peer| match *peer {
+                Peer::Node(node) => self.last_seal.1.contains(node),
+                peer => matches!(peer, Peer::Relay(_)),
+            };
+            let holders = Vec::from_iter(at_tip.extract_if(.., holds_bodies));
             out.push(Action::Send(holders, Message::Ledger(LedgerMessage::Abridged(abridged))));
         }
         if !at_tip.is_empty() {
@@ -119,12 +135,20 @@ impl History {
         }
     }
 
+    fn note_seal(&mut self, receipts: NodeSet) {
+        let (height, earlier) = std::mem::replace(&mut self.last_seal, (self.height, receipts));
+        for node in (earlier - receipts).iter() {
+            self.followers.entry(Peer::Node(node)).and_modify(|follower| follower.next = follower.next.min(height));
+        }
+    }
+
     /// Keeps a snapshot of the last block, or jumps to that of a later one.
     pub fn push_snapshot(&mut self, snapshot: Arc<Snapshot>, out: &mut Out) {
         self.write_blocks(out);
         let height = snapshot.certificate.header.height;
         if height > self.height {
             (self.height, self.recent, self.recent_bytes) = (height, VecDeque::new(), 0);
+            self.last_seal.0 = height + 1;
         }
         self.write(Errand::WriteSnapshot(snapshot.clone()), out);
         self.snapshot = Some(snapshot);

@@ -128,6 +128,24 @@ fn a_node_that_is_always_late_delays_nobody_and_its_receipts_are_recorded() {
 }
 
 #[test]
+fn a_node_that_misses_a_seal_is_sent_whole_blocks_from_its_last_one_without_asking() {
+    let mut slots = Slots::new();
+    let next = slots.bench.core(0).ledger().height() + 1;
+    for peer in [5, 6].map(|seat| Peer::Node(node(seat))) {
+        slots.bench.send(peer, [0], Message::Ledger(LedgerMessage::Follow(next)));
+    }
+    slots.play(1, 0..7);
+    (2..4).for_each(|slot| _ = slots.play(slot, 0..6));
+    slots.bench.run(100 * MS);
+    let whole_seals = |seat| {
+        let sent = slots.bench.received[&Peer::Node(node(seat))].iter();
+        let blocks = sent.filter_map(|(_, it)| if let LedgerMessage::Block(it) = it { Some(&it.block) } else { None });
+        blocks.flat_map(|block| &block.transactions).filter(|it| matches!(it, Transaction::Seal(_))).count()
+    };
+    assert_eq!([5, 6].map(whole_seals), [0, 3]);
+}
+
+#[test]
 fn every_slot_is_sealed_in_time_with_no_node_up() {
     let mut slots = Slots::new();
     for slot in 1..8 {
