@@ -125,6 +125,7 @@ impl Audit<'_> {
                     self.results.insert(*slot, None);
                 }
                 Bulletin::Verdict(_, Verdict::Refused(_)) => self.summary.refusals += 1,
+                Bulletin::Skipped(slots) => self.summary.refusals += (slots.start.0..slots.end.0).count(),
                 Bulletin::Slashed(slashing) => {
                     let name = Record::evidence_name(header.height, slashing);
                     match self.check_dossier(&name, slashing) {

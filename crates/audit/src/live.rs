@@ -8,7 +8,7 @@ use qm_ledger::{Followed, Follower, Ledger};
 use qm_market::Slot;
 use qm_mpc::JobId;
 use qm_primitives::{Digest, Time};
-use qm_protocol::{Action, Bulletin, Core, Event, FinalBlock, Message, Peer, RelayId, Snapshot, Urgency, Venue};
+use qm_protocol::{Action, Core, Event, FinalBlock, Message, Peer, RelayId, Snapshot, Urgency, Venue};
 use qm_protocol::{Refusal, Verdict, WorkerId, proof_digest};
 
 use crate::proofs::Docket;
@@ -109,9 +109,9 @@ impl Auditor {
     fn read_block(&mut self, block: &FinalBlock, out: &mut Vec<Action<Note>>) {
         let header = &block.certificate.header;
         out.push(Action::Report(Note::Reached(header.height)));
-        for bulletin in &header.bulletins {
-            if let Bulletin::Verdict(slot, Verdict::Refused(refusal)) = bulletin {
-                out.push(Action::Report(Note::Refused(*slot, *refusal)));
+        for (slot, verdict) in header.verdicts() {
+            if let Verdict::Refused(refusal) = verdict {
+                out.push(Action::Report(Note::Refused(slot, *refusal)));
             }
         }
         let dossiers = self.clerk.observe(block).into_iter();

@@ -69,6 +69,9 @@ pub enum Report {
     Placed(Slot, Vec<Placed>),
     /// A slot has ended. Slots are reported once each, in order.
     Settled(Arc<Settled>),
+    /// All these slots were refused, as the ledger was down. It stands for their [`Report::Settled`], and comes only
+    /// after an outage of over 1,024 slots, for the older slots of which the client holds no record.
+    Refused(Range<Slot>),
     /// Nothing was heard of this slot by its deadline. Its orders may have filled, so **do not send them again**.
     /// [`Report::Settled`] follows when the client is back in touch.
     Unknown(Slot),

@@ -75,6 +75,8 @@ pub struct Client {
     /// For the slots that have not been reported yet.
     pub(crate) sent: BTreeMap<Slot, Sent>,
     pub(crate) inboxes: BTreeMap<Slot, Inbox>,
+    /// Where each certified outage ends, by its first slot, until all its slots have been reported.
+    pub(crate) outages: BTreeMap<Slot, Slot>,
     /// The first slot that has not been reported. It means nothing until there is a clock.
     pub(crate) next: Slot,
     /// The first slot that has been reported neither as settled nor as unknown.
@@ -145,6 +147,7 @@ impl Client {
             journal,
             sent: sent.unwrap_or_default(),
             inboxes: BTreeMap::new(),
+            outages: BTreeMap::new(),
             next: Slot(0),
             next_unknown: Slot(0),
             unproved: BTreeMap::new(),

@@ -113,6 +113,9 @@ impl Client {
             Bulletin::Proved { slot, .. } => {
                 (self.wants(*slot) || self.unproved.contains_key(slot)) && lacks(slot, |it| it.commitments.is_some())
             }
+            Bulletin::Skipped(slots) => {
+                self.clock.is_some() && slots.end > self.next && !self.outages.contains_key(&slots.start)
+            }
             Bulletin::Ticker(slot, _) => self.quoted.is_news(*slot),
             Bulletin::Slashed(_) => !self.slashings.contains(&height),
             Bulletin::Sealed { .. } | Bulletin::Demanded(..) | Bulletin::Absent(..) | Bulletin::Accused(_) => false,
@@ -143,6 +146,7 @@ impl Client {
                 Bulletin::Proved { slot, commitments, .. } => {
                     self.inboxes.entry(*slot).or_default().commitments = Some(*commitments);
                 }
+                Bulletin::Skipped(slots) => _ = self.outages.insert(slots.start, slots.end),
                 Bulletin::Ticker(slot, halves) => self.quoted.name(*slot, *halves),
                 Bulletin::Slashed(slashing) => {
                     self.witness.hear_of(slashing);

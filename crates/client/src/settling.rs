@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use qm_market::{Account, Slot};
 use qm_primitives::{SMALL_CREW, Time};
-use qm_protocol::{CATCH_UP_SLOTS, MAX_NAMED, Roster, Schedule, Subject, Verdict};
+use qm_protocol::{CATCH_UP_SLOTS, MAX_NAMED, Refusal, Roster, Schedule, Subject, Verdict};
 use rayon::prelude::*;
 
 use crate::client::report;
@@ -17,6 +17,8 @@ use crate::{Client, Out, Placed, RelayFault, Report, words};
 
 /// How long the client waits for a silent relay before it takes the others' word that a slot is no longer kept.
 const PATIENCE_SLOTS: u32 = 60;
+/// The last slots of an outage are each reported as any other slot is.
+const OUTAGE_SLOTS_ONE_BY_ONE: u64 = 1024;
 
 impl Client {
     pub(crate) fn report_placed(&mut self, slot: Slot, out: &mut Out) {
@@ -36,7 +38,9 @@ impl Client {
 
     /// Reports every slot that is complete, in order.
     pub(crate) fn deliver(&mut self, now: Time, out: &mut Out) {
-        while let Some(inbox) = self.inboxes.get_mut(&self.next) {
+        loop {
+            self.enter_outage(now, out);
+            let Some(inbox) = self.inboxes.get_mut(&self.next) else { return };
             let is_decided = inbox.verdict.is_some();
             for relay in inbox.check_nonces(&self.epochs) {
                 self.blame(relay, RelayFault::Nonces, out);
@@ -52,10 +56,34 @@ impl Client {
             let places = &self.places[Subject::Packets as usize];
             let belied = self.inboxes.get(&slot).into_iter().flat_map(|inbox| inbox.belied(places));
             belied.for_each(|receipt| self.witness.doubt(receipt));
-            self.unproved.extend(keys.map(|keys| (slot, keys)));
+            match keys {
+                Some(keys) => _ = self.unproved.insert(slot, keys),
+                None if self.outage_end().is_some() => _ = self.inboxes.remove(&slot),
+                None => {}
+            }
             self.move_on(now, slot.next(), out);
             self.renew_patience(now);
         }
+    }
+
+    /// The end of the outage in which the next slot lies, if it does.
+    fn outage_end(&self) -> Option<Slot> {
+        self.outages.range(..=self.next).next_back().map(|(_, &end)| end).filter(|&end| end > self.next)
+    }
+
+    /// Gives the next slot its verdict if it lies in an outage. The work must not grow with the outage, so old slots of
+    /// which the client has no record are first reported together.
+    fn enter_outage(&mut self, now: Time, out: &mut Out) {
+        self.outages.retain(|_, &mut end| end > self.next);
+        let Some(end) = self.outage_end() else { return };
+        self.overtake(Slot(end.0 - 1), out);
+        let recent = Slot(end.0.saturating_sub(OUTAGE_SLOTS_ONE_BY_ONE));
+        let until = self.sent.range(self.next..).next().map_or(recent, |(&recorded, _)| recorded.min(recent));
+        if until > self.next {
+            out.push(report(Report::Refused(self.next..until)));
+            self.move_on(now, until, out);
+        }
+        self.inboxes.entry(self.next).or_default().verdict = Some(Verdict::Refused(Refusal::Outage));
     }
 
     /// A lone relay's claim to have lost slots must stand for a whole wait in which the others had no excuse.

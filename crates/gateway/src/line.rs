@@ -11,7 +11,7 @@ use std::time::Duration;
 use qm_client::{Command, Report, Tally};
 use qm_market::{Account, Board, Holding, Slot};
 use qm_primitives::Time;
-use qm_protocol::{RelayId, Schedule, Ticker, Venue, Verdict};
+use qm_protocol::{Refusal, RelayId, Schedule, Ticker, Venue, Verdict};
 use tracing::{error, info, warn};
 
 use crate::store::{Entry, Mark, Store};
@@ -40,6 +40,8 @@ pub struct Line {
     /// The latest of each half.
     tickers: [Option<Ticker>; 2],
     stored: Mark,
+    /// An outage's slots come a thousand at once, and hearing one again changes nothing. They get no write each.
+    is_in_outage: bool,
     told: Option<Holdings>,
 }
 
@@ -72,6 +74,7 @@ impl Line {
             trouble_at: Time(0),
             tickers: [None, None],
             stored: mark.clone(),
+            is_in_outage: false,
             told: None,
             listing,
             store,
@@ -88,6 +91,7 @@ impl Line {
 
     /// Takes in one of the client's reports.
     pub(crate) fn take_in(&mut self, keeper: &mut impl Keeper, now: Time, report: &Report) {
+        self.is_in_outage = matches!(report, Report::Settled(it) if it.verdict == Verdict::Refused(Refusal::Outage));
         self.hear(now, report);
         keeper.hear(self, now, report);
         // The keeper may still have been holding earlier slots, so this comes after it.
@@ -172,7 +176,7 @@ impl Line {
     /// Writes what has changed, and then gives what may go to the client and to subscribers.
     pub(crate) fn commit(&mut self) -> Result<(Vec<Command>, Vec<Event>), StoreError> {
         (self.mark.unproved, self.mark.balances) = (self.unproved.first().copied(), self.tally.balances());
-        if self.mark != self.stored || !self.entries.is_empty() {
+        if (self.mark != self.stored && !self.is_in_outage) || !self.entries.is_empty() {
             self.store.commit(&self.mark, &std::mem::take(&mut self.entries))?;
             self.stored = self.mark.clone();
             let holdings = self.holdings();

@@ -3,6 +3,7 @@
 //! Consensus only orders blocks. Each validator then executes the final block, and signs a small [`Header`] that says
 //! what came of it. A quorum of those signatures is the one certificate that everybody checks.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -11,7 +12,7 @@ use qm_mpc::{Owed, PairKeys};
 use qm_primitives::{Digest, NODES, NodeId, NodeSet, Signature, Statement, Time};
 use qm_proof::SlotCommitments;
 
-use crate::{Epoch, Offence, Operator, Schedule, Transaction, ValidatorId, Venue, Verdict};
+use crate::{Epoch, Offence, Operator, Refusal, Schedule, Transaction, ValidatorId, Venue, Verdict};
 
 /// What consensus orders.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -50,6 +51,18 @@ impl Header {
     /// The hash that the next header names.
     pub fn digest(&self) -> Digest {
         Digest::of("quillmark parent header", self)
+    }
+
+    /// Every slot that it ends, in order. After a long outage there may be millions.
+    pub fn verdicts(&self) -> impl Iterator<Item = (Slot, &Verdict)> {
+        let stretches = self.bulletins.iter().filter_map(Bulletin::verdicts);
+        stretches.flat_map(|(slots, verdict)| (slots.start.0..slots.end.0).map(move |slot| (Slot(slot), verdict)))
+    }
+
+    /// The verdict that it gives on `slot`, if any.
+    pub fn verdict(&self, slot: Slot) -> Option<&Verdict> {
+        let mut stretches = self.bulletins.iter().filter_map(Bulletin::verdicts);
+        stretches.find(|(slots, _)| slots.contains(&slot)).map(|(_, verdict)| verdict)
     }
 }
 
@@ -95,6 +108,19 @@ pub enum Bulletin {
     Slashed(Slashing),
     /// The hashes of the two halves of a slot's [`Ticker`](crate::Ticker). It follows the slot's verdict.
     Ticker(Slot, [Digest; 2]),
+    /// These slots closed while the ledger was down. None is sealed, and the verdict on each is [`Refusal::Outage`].
+    Skipped(Range<Slot>),
+}
+
+impl Bulletin {
+    /// The slots that it ends, if any, and the verdict on each of them.
+    pub fn verdicts(&self) -> Option<(Range<Slot>, &Verdict)> {
+        match self {
+            Self::Verdict(slot, verdict) => Some((*slot..slot.next(), verdict)),
+            Self::Skipped(slots) => Some((slots.clone(), &Verdict::Refused(Refusal::Outage))),
+            _ => None,
+        }
+    }
 }
 
 /// One epoch's nodes and keys.

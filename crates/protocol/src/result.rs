@@ -108,4 +108,7 @@ pub enum Refusal {
     /// No attempt finished in time.
     #[error("there was no result by the deadline")]
     Deadline,
+    /// It was never sealed: see [`Bulletin::Skipped`](crate::Bulletin::Skipped).
+    #[error("the ledger was down")]
+    Outage,
 }

@@ -4,6 +4,7 @@
 //! send it a record again. So there is one way to a trader, whether it is on time or has been away.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use qm_market::{Account, Slot};
@@ -45,6 +46,8 @@ pub(crate) struct Record {
 #[derive(Default)]
 pub(crate) struct Archive {
     records: BTreeMap<Slot, Record>,
+    /// By first slot: where each outage ends, and the one certificate that refuses all its slots.
+    outages: BTreeMap<Slot, (Slot, Chapter)>,
     /// The first slot of which the relay has seen everything, and has forgotten nothing.
     pub kept_from: Slot,
 }
@@ -52,6 +55,16 @@ pub(crate) struct Archive {
 impl Archive {
     pub fn get(&self, slot: Slot) -> Option<&Record> {
         self.records.get(&slot)
+    }
+
+    pub fn add_outage(&mut self, slots: Range<Slot>, certificate: Item, now: Time) {
+        self.outages.insert(slots.start, (slots.end, Chapter { items: vec![certificate], finished: Some(now) }));
+    }
+
+    /// The outages that have a slot among `slots`, with the first slot of each.
+    pub fn outages(&self, slots: Range<Slot>) -> impl Iterator<Item = (Slot, &Chapter)> {
+        let overlapping = self.outages.range(..slots.end).filter(move |(_, (end, _))| *end > slots.start);
+        overlapping.map(|(&start, (_, chapter))| (start, chapter))
     }
 
     /// The record of a slot, unless it is too old. The caller bounds how far ahead it is.
@@ -72,6 +85,7 @@ impl Archive {
     pub fn forget_before(&mut self, slot: Slot) {
         self.kept_from = self.kept_from.max(slot);
         self.records = self.records.split_off(&self.kept_from);
+        self.outages.retain(|_, (end, _)| *end > self.kept_from);
     }
 }
 

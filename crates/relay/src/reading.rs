@@ -149,6 +149,10 @@ impl Relay {
                     }
                 }
                 Bulletin::Verdict(slot, verdict) => ended.push((*slot, verdict)),
+                Bulletin::Skipped(slots) => {
+                    is_news = true;
+                    self.archive.add_outage(slots.clone(), item.clone(), now);
+                }
                 Bulletin::Proved { slot, proof, commitments } => {
                     self.proofs.proved(*slot, *proof, *commitments, certificate.clone());
                 }
@@ -218,7 +222,10 @@ impl Relay {
         let retention = u64::from(self.config.retention_slots.max(1));
         self.retained.extend((!is_empty).then_some(ended));
         let pushed_out = (self.retained.len() as u64 > retention).then(|| self.retained.pop_front()).flatten();
-        let too_old = Slot(ended.0.saturating_sub(EMPTY_SLOTS_FACTOR * retention));
+        let long_before = |slot: Slot| Slot(slot.0.saturating_sub(EMPTY_SLOTS_FACTOR * retention));
+        // No client could catch up during an outage, so its length ages nothing.
+        let outage = self.archive.outages(long_before(ended)..ended).next();
+        let too_old = long_before(outage.map_or(ended, |(start, _)| start));
         self.archive.forget_before(pushed_out.map_or(too_old, |slot| slot.next().max(too_old)));
         while self.committees.values().nth(1).is_some_and(|&(first_slot, _)| first_slot <= self.archive.kept_from) {
             self.committees.pop_first();

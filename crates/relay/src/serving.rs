@@ -125,6 +125,8 @@ impl Relay {
         let Some(Position { next: Some(next), unproved, .. }) = &guest.position else { return };
         let slots = (0..CATCH_UP_SLOTS).map(|ahead| Slot(next.0.saturating_add(ahead)));
         let settlements = slots.filter_map(|slot| Some((slot, &self.archive.get(slot)?.settlement)));
+        let outages = self.archive.outages(*next..Slot(next.0.saturating_add(CATCH_UP_SLOTS)));
+        let settlements = outages.chain(settlements);
         let proofs = unproved.iter().filter_map(|&slot| Some((slot, &self.archive.get(slot)?.proof)));
         let settlements = settlements.filter(|&(slot, it)| !it.items.is_empty() && settlement_is_due(slot, it));
         let proofs = proofs.filter(|&(slot, it)| !it.items.is_empty() && proof_is_due(slot, it));

@@ -150,6 +150,7 @@ impl Record {
         self.slots.extend(self.ledger.slots().map(|record| (record.slot, record.clone())));
         self.salvages.extend(self.ledger.failed_jobs().filter(|it| it.awaits_salvage()).map(|it| it.work.job.id));
         self.attempts.extend(self.ledger.chain().map(|(_, attempt)| (attempt.job, attempt.clone())));
+        self.verdicts.extend(header.verdicts().map(|(slot, verdict)| (slot, verdict.clone())));
         for bulletin in header.bulletins {
             self.news.extend(news(&bulletin).map(|news| (header.time, news)));
             match bulletin {
@@ -160,7 +161,6 @@ impl Record {
                         self.runs.insert(slot, run);
                         self.finished_in.insert(slot, self.last_closed());
                     }
-                    self.verdicts.push((slot, verdict));
                 }
                 Bulletin::Sealed { slot, .. } => {
                     let tapes = self.ledger.tapes(self.ledger.epoch_of(slot).epoch).count();

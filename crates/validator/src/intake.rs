@@ -10,6 +10,7 @@ use qm_protocol::{
 
 use crate::conflicts::Heard;
 use crate::pool::{QUEUE_BYTES, weight};
+use crate::sealing::Sealing;
 use crate::{Out, Validator};
 
 /// More than the claim, the lottery and the signatures of any result that the ledger would take.
@@ -54,6 +55,8 @@ impl Validator {
                 for missed in self.sealing.sealed(now, &schedule, *slot, *receipts) {
                     self.submit_own(Transaction::LateReceipt(missed.receipt));
                 }
+            } else if let Bulletin::Skipped(slots) = bulletin {
+                self.sealing = Sealing::new(now, slots.end);
             }
         }
         // An ejection or a new committee can spoil a receipt that was good when it came.

@@ -49,12 +49,13 @@ impl History {
                 let (it, file) = (&dossier.slashing, Record(record.into()).put_evidence(&dossier)?);
                 slashings.serialize((it.slot, it.node.to_string(), it.offence.name(), it.amount, file))?;
             }
+            let in_workload = header.verdicts().take_while(|(slot, _)| slot.0 < slots);
+            verdicts.extend(in_workload.map(|(slot, verdict)| (slot, verdict.clone())));
             for bulletin in header.bulletins {
                 match bulletin {
                     Bulletin::Sealed { slot, .. } if slot.0 < slots => {
                         quotes.write(venue, slot, &ledger.slot(slot).context("a sealed slot is not kept")?.quotes)?;
                     }
-                    Bulletin::Verdict(slot, verdict) if slot.0 < slots => verdicts.push((slot, verdict)),
                     Bulletin::Proved { slot, .. } => _ = proved.entry(slot).or_insert(header.time),
                     _ => {}
                 }

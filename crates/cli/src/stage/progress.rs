@@ -43,8 +43,10 @@ impl Progress {
 
     /// Takes in the ledger's next bulletin.
     pub fn read(&mut self, bulletin: &Bulletin) {
+        if let Some((slots, verdict)) = bulletin.verdicts() {
+            (slots.start.0..slots.end.0).for_each(|slot| self.decide(Slot(slot), verdict));
+        }
         match bulletin {
-            Bulletin::Verdict(slot, verdict) => self.decide(*slot, verdict),
             Bulletin::Proved { slot, .. } => _ = self.unproved.remove(slot),
             Bulletin::Slashed(slashing) => self.slash(slashing),
             _ => {}

@@ -97,7 +97,7 @@ impl Needs {
         let mut is_changed = false;
         for bulletin in &header.bulletins {
             self.progress.read(bulletin);
-            is_changed |= matches!(bulletin, Bulletin::Proved { .. } | Bulletin::Verdict(..));
+            is_changed |= matches!(bulletin, Bulletin::Proved { .. }) || bulletin.verdicts().is_some();
             if let Bulletin::Proved { slot, proof, .. } = *bulletin {
                 self.latest.push_back(stock_proofs(ledger, slot).chain([proof]).collect());
                 self.latest.drain(..self.latest.len().saturating_sub(KEPT_RESULTS));

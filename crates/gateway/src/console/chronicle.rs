@@ -8,7 +8,7 @@ use qm_audit::Dossier;
 use qm_ledger::Ledger;
 use qm_market::Slot;
 use qm_primitives::{NodeId, NodeSet, Time, Word};
-use qm_protocol::{Bulletin, Header, PacketWords, Slashing, Venue, Verdict};
+use qm_protocol::{Bulletin, Header, PacketWords, Refusal, Slashing, Venue, Verdict};
 use serde::Serialize;
 
 const KEPT_SLOTS: usize = 120;
@@ -162,6 +162,14 @@ impl Chronicle {
                     let record = ledger.slot(slot)?;
                     row.crew = numbers(record.attempt.as_ref()?.crew.members);
                     row.outcome_bytes = Some(record.result.as_ref()?.outcomes.len() * size_of::<Word>());
+                }
+            }
+            Bulletin::Skipped(ref slots) => {
+                let verdict = Verdict::Refused(Refusal::Outage);
+                for slot in (slots.start.0..slots.end.0).rev().take(KEPT_SLOTS).map(Slot) {
+                    let (digest, refused) = (Some(verdict.digest(slot).to_string()), Some(Refusal::Outage.to_string()));
+                    let row = SlotRow { slot: slot.0, final_ms: wait_ms(slot), digest, refused, ..SlotRow::default() };
+                    self.slots.insert(slot, row);
                 }
             }
             Bulletin::Proved { slot, .. } => self.slots.get_mut(&slot)?.proved_ms = wait_ms(slot),

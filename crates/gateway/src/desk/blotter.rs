@@ -186,6 +186,13 @@ impl Keeper for Blotter {
             Report::Proved(slot) => self.conclude(line, slot, Proof::Proved),
             Report::Mismatch(slot, _) => self.conclude(line, slot, Proof::Mismatch),
             Report::Unchecked(slot) => self.conclude(line, slot, Proof::Unchecked),
+            Report::Refused(ref slots) => {
+                for slot in Vec::from_iter(self.open.range(slots.clone()).map(|(&slot, _)| slot)) {
+                    self.change(line, slot, |ticket| {
+                        (ticket.state, ticket.reason) = (OrderState::Unfilled, Some(Reason::Refused));
+                    });
+                }
+            }
             Report::Lost(ref slots) => {
                 for slot in
                     Vec::from_iter(self.open.range(..slots.end).map(|(&slot, _)| slot).filter(|it| slots.contains(it)))

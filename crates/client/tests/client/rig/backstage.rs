@@ -47,10 +47,7 @@ impl Backstage {
     }
 
     pub fn verdict(&self, slot: Slot) -> Option<&Verdict> {
-        let mut bulletins = self.blocks.iter().flat_map(|block| &block.certificate.header.bulletins);
-        bulletins.find_map(|it| {
-            if let Bulletin::Verdict(of, verdict) = it { (*of == slot).then_some(verdict) } else { None }
-        })
+        self.blocks.iter().find_map(|block| block.certificate.header.verdict(slot))
     }
 
     fn advance(&mut self, now: Time) {
