@@ -1,25 +1,19 @@
-//! Applying blocks, and taking snapshots.
+//! Applying blocks: handing each transaction to the part whose rule it is, and passing effects between the parts.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;
-use qm_mpc::JobId;
-use qm_primitives::{Digest, Time, encode};
-use qm_protocol::{
-    Block, Bulletin, CertificateError, Epoch, Header, Schedule, Snapshot, Task, Terms, Transaction, Venue,
-};
+use qm_primitives::{Digest, Signed, Time, encode};
+use qm_protocol::{Block, Bulletin, CertificateError, Header, Receipt, Schedule, Seal, Snapshot, Transaction, Venue};
 
-use crate::accounts::Accounts;
-use crate::bonds::Bonds;
-use crate::crews::Crews;
-use crate::demands::Demands;
-use crate::pace::Pace;
-use crate::quotes::QuoteBook;
-use crate::rejection::Checked;
-use crate::{EpochRecord, FailedJob, HiddenState, OpenAccusation, OpenJob, Rejection, SlotRecord, StockItem};
+use crate::Rejection;
+use crate::accountability::Accountability;
+use crate::context::{Context, Effect};
+use crate::registry::Registry;
+use crate::rejection::{Checked, early_if};
+use crate::safety::{Proposal, Safety};
+use crate::scheduling::Scheduler;
 
 /// A checkpoint is due after this many slots, or this many blocks. It waits for a quiet moment, but not twice as long.
 const CHECKPOINT_SLOTS: u64 = 30;
@@ -32,6 +26,8 @@ pub struct Ledger {
     pub(crate) state: State,
     /// The hash of the last header.
     head: Digest,
+    /// Those that have yet to be handed to the parts.
+    pub(crate) effects: Vec<Effect>,
     /// Those of the block that is being applied.
     pub(crate) bulletins: Vec<Bulletin>,
 }
@@ -43,27 +39,10 @@ pub(crate) struct State {
     pub time: Time,
     /// The height of the last checkpoint, and the next slot to be sealed at the time.
     checkpoint: (u64, Slot),
-    pub schedule: Option<Schedule>,
-    /// By number.
-    pub epochs: Vec<EpochRecord>,
-    pub bonds: Bonds,
-    pub demands: Demands,
-    /// Oldest first, and at most one by each seat against each other.
-    pub accusations: Vec<OpenAccusation>,
-    pub accounts: Accounts,
-    pub quotes: QuoteBook,
-    pub next_seal: Slot,
-    pub next_verdict: Slot,
-    pub slots: BTreeMap<Slot, SlotRecord>,
-    pub hidden: HiddenState,
-    pub stock: BTreeMap<JobId, StockItem>,
-    /// The makings that were opened since the last seal.
-    pub opened_since_seal: Vec<(Epoch, Task)>,
-    pub jobs_opened: u64,
-    pub jobs: BTreeMap<JobId, OpenJob>,
-    pub failed: BTreeMap<JobId, FailedJob>,
-    pub crews: Crews,
-    pub pace: Pace,
+    pub registry: Registry,
+    pub safety: Safety,
+    pub accountability: Accountability,
+    pub scheduler: Scheduler,
 }
 
 /// What came of a block.
@@ -95,47 +74,42 @@ impl Ledger {
             height: 0,
             time: Time::default(),
             checkpoint: (0, Slot(0)),
-            schedule: None,
-            epochs: vec![EpochRecord::first(genesis)],
-            bonds: Bonds::new(genesis),
-            demands: Demands::default(),
-            accusations: Vec::new(),
-            accounts: Accounts::new(genesis),
-            quotes: QuoteBook::default(),
-            next_seal: Slot(0),
-            next_verdict: Slot(0),
-            slots: BTreeMap::new(),
-            hidden: HiddenState::opening(&venue),
-            stock: BTreeMap::new(),
-            opened_since_seal: Vec::new(),
-            jobs_opened: 0,
-            jobs: BTreeMap::new(),
-            failed: BTreeMap::new(),
-            crews: Crews::default(),
-            pace: Pace::default(),
+            registry: Registry::new(genesis),
+            safety: Safety::new(&venue),
+            accountability: Accountability::new(genesis),
+            scheduler: Scheduler::default(),
         };
-        Self { head: venue.id, venue, state, bulletins: Vec::new() }
+        Self { head: venue.id, venue, state, effects: Vec::new(), bulletins: Vec::new() }
     }
 
     /// The ledger at a certified checkpoint.
     pub fn restore(venue: Arc<Venue>, snapshot: &Snapshot) -> Result<Self, RestoreError> {
         let head = snapshot.verify(&venue)?.digest();
-        Ok(Self { venue, state: borsh::from_slice(&snapshot.state)?, head, bulletins: Vec::new() })
+        Ok(Self { venue, state: borsh::from_slice(&snapshot.state)?, head, effects: Vec::new(), bulletins: Vec::new() })
     }
 
     /// Whether a transaction would take effect at the start of the next block.
     pub fn check(&self, transaction: &Transaction) -> Result<(), Rejection> {
+        let (cx, State { registry, safety, accountability, .. }) = (self.cx(), &self.state);
         match transaction {
-            Transaction::Seal(seal) => self.check_seal(seal),
-            Transaction::Result(result) => self.check_result(result),
+            Transaction::Seal(seal) => safety.check_seal(cx, seal),
+            Transaction::Result(result) => safety.check_result(cx, result),
             Transaction::LateReceipt(receipt) => self.check_late_receipt(receipt),
             Transaction::Notice(notice) => self.check_notice(notice),
-            Transaction::Rules(rules) => self.check_rules(rules),
-            Transaction::References(references) => self.check_references(references),
-            Transaction::Instruction { instruction, consents } => self.check_instruction(instruction, consents),
-            Transaction::Evidence(epoch, evidence) => self.check_evidence(*epoch, evidence),
-            Transaction::Finding(finding) => self.check_finding(finding),
+            Transaction::Rules(rules) => registry.check_rules(cx.venue, safety.next_seal(), rules),
+            Transaction::References(references) => registry.check_references(cx.venue, safety.next_seal(), references),
+            Transaction::Instruction { instruction, consents } => {
+                registry.check_instruction(cx.venue, instruction, consents, safety.is_handed_over(cx))
+            }
+            Transaction::Evidence(epoch, evidence) => accountability.check_evidence(cx, *epoch, evidence),
+            Transaction::Finding(finding) => accountability.check_finding(cx, finding),
         }
+    }
+
+    fn check_late_receipt(&self, signed: &Signed<Receipt>) -> Checked {
+        self.state.accountability.check_late_receipt(self.cx(), &signed.body)?;
+        self.check_receipt(signed)?;
+        early_if(signed.body.slot >= self.next_seal(), "that slot is not sealed")
     }
 
     /// Applies the next block. Any block can be applied: a transaction that does not pass [`Ledger::check`] is skipped.
@@ -160,56 +134,131 @@ impl Ledger {
 
     fn execute(&mut self, transaction: &Transaction) -> Checked {
         self.check(transaction)?;
+        let (cx, safety, accountability, out) = self.parts();
         match transaction {
             Transaction::Seal(seal) => self.record_seal(seal),
-            Transaction::Result(result) => self.record_result(result),
+            Transaction::Result(result) => safety.record_result(cx, result, out),
             Transaction::LateReceipt(receipt) => self.record_late_receipt(&receipt.body),
             Transaction::Notice(notice) => self.record_notice(&notice.body),
-            Transaction::Rules(rules) => self.state.quotes.queue_rules(&rules.body),
-            Transaction::References(references) => self.state.quotes.queue_references(&references.body),
-            Transaction::Instruction { instruction, .. } => self.record_instruction(&instruction.body),
-            Transaction::Evidence(epoch, evidence) => self.record_evidence(*epoch, evidence),
-            Transaction::Finding(finding) => self.record_finding(&finding.body),
+            Transaction::Rules(rules) => self.state.registry.quotes.queue_rules(&rules.body),
+            Transaction::References(references) => self.state.registry.quotes.queue_references(&references.body),
+            Transaction::Instruction { instruction, .. } => {
+                self.state.registry.record_instruction(&instruction.body, &mut self.effects);
+            }
+            Transaction::Evidence(epoch, evidence) => accountability.record_evidence(cx, safety, *epoch, evidence, out),
+            Transaction::Finding(finding) => accountability.record_finding(cx, safety, &finding.body, out),
         }
+        self.dispatch();
         Ok(())
+    }
+
+    pub(crate) fn record_seal(&mut self, seal: &Seal) {
+        let quotes = self.state.registry.quotes.seal(seal.slot, self.venue.genesis.terms.reference_life_slots);
+        let (cx, safety, accountability, out) = self.parts();
+        safety.record_seal(cx, seal, quotes, out);
+        accountability.take_attendance(cx, safety, cx.registry.epoch_of(seal.slot).epoch, seal.slot, seal.nodes(), out);
+        self.with_scheduler(|scheduler, ledger| scheduler.on_seal(ledger, seal));
+    }
+
+    fn record_late_receipt(&mut self, receipt: &Receipt) {
+        let (cx, _, accountability, _) = self.parts();
+        accountability.hear(cx, receipt.epoch, receipt.node, receipt.slot);
+        self.with_scheduler(|scheduler, ledger| scheduler.on_late_receipt(ledger, receipt));
     }
 
     /// Draws the consequences of a block's transactions, and of its time.
     pub(crate) fn react(&mut self) {
         self.advance_epochs();
+        let (cx, safety, _, out) = self.parts();
+        safety.cancel_unwanted(cx, out);
+        self.dispatch();
         self.end_hopeless_jobs();
+        let (cx, safety, _, out) = self.parts();
+        safety.grant_permits(cx, out);
+        self.dispatch();
         self.advance_slots();
         self.open_proofs();
         self.open_stock_jobs();
-        self.guard_new_jobs();
         self.open_inquiry();
+    }
+
+    fn advance_epochs(&mut self) {
+        self.state.registry.advance_ceremony(&self.venue, self.state.time);
+        let latest = self.latest_epoch();
+        if latest.committee.is_none() && self.state.safety.has_opening_stock(self.cx(), latest.epoch) {
+            let State { time, registry, safety, .. } = &mut self.state;
+            registry.announce_committee(&self.venue, *time, safety.next_seal(), &mut self.effects);
+        }
+    }
+
+    /// The only way from a scheduler to `safety`.
+    pub(crate) fn propose(&mut self, proposal: Proposal) -> Checked {
+        let (cx, safety, _, out) = self.parts();
+        let admitted = safety.admit(cx, proposal, out);
+        self.dispatch();
+        admitted
+    }
+
+    /// Hands each effect to every part, oldest first, and then the effects of that.
+    pub(crate) fn dispatch(&mut self) {
+        while !self.effects.is_empty() {
+            for effect in std::mem::take(&mut self.effects) {
+                if let Effect::Announce(bulletin) = effect {
+                    self.bulletins.push(bulletin);
+                    continue;
+                }
+                self.state.registry.observe(&effect, &mut self.effects);
+                let (cx, safety, accountability, out) = self.parts();
+                accountability.observe(cx, safety, &effect, out);
+                self.with_scheduler(|scheduler, ledger| scheduler.observe(ledger, &effect));
+            }
+        }
     }
 
     /// Pruning comes at the start of a block, so whatever a header mentions can still be looked up after its block.
     pub(crate) fn begin(&mut self, time: Time) {
         self.state.height += 1;
         self.state.time = self.state.time.max(time);
-        self.prune_slots();
-        self.prune_failures();
-        self.prune_demands();
-        self.prune_stock();
-        self.release_bonds();
-        self.prune_accusations();
+        let (cx, safety, accountability, _) = self.parts();
+        safety.prune(cx, |epoch| accountability.convicted(epoch));
+        accountability.prune(cx, safety);
+    }
+
+    pub(crate) fn cx(&self) -> Context<'_> {
+        Context { venue: &self.venue, height: self.state.height, time: self.state.time, registry: &self.state.registry }
+    }
+
+    /// The parts that read the registry, and where they leave their effects.
+    pub(crate) fn parts(&mut self) -> (Context<'_>, &mut Safety, &mut Accountability, &mut Vec<Effect>) {
+        let State { height, time, registry, safety, accountability, .. } = &mut self.state;
+        (
+            Context { venue: &self.venue, height: *height, time: *time, registry },
+            safety,
+            accountability,
+            &mut self.effects,
+        )
+    }
+
+    /// The scheduler may read all the rest, and can change only itself.
+    pub(crate) fn with_scheduler(&mut self, update: impl FnOnce(&mut Scheduler, &Self)) {
+        let mut scheduler = std::mem::take(&mut self.state.scheduler);
+        update(&mut scheduler, self);
+        self.state.scheduler = scheduler;
     }
 
     fn checkpoint_is_due(&self) -> bool {
         let (height, slot) = self.state.checkpoint;
-        let due = ((self.state.height - height) / CHECKPOINT_BLOCKS)
-            .max((self.state.next_seal.0 - slot.0) / CHECKPOINT_SLOTS);
-        let closing = |it: Schedule| it.close(self.state.next_seal) < self.state.time + self.span(1) / 4;
-        let trader_waits = self.state.next_verdict < self.state.next_seal || self.state.schedule.is_some_and(closing);
+        let due =
+            ((self.state.height - height) / CHECKPOINT_BLOCKS).max((self.next_seal().0 - slot.0) / CHECKPOINT_SLOTS);
+        let closing = |it: Schedule| it.close(self.next_seal()) < self.state.time + self.cx().span(1) / 4;
+        let trader_waits = self.next_verdict() < self.next_seal() || self.schedule().is_some_and(closing);
         due > u64::from(trader_waits || !self.bulletins.is_empty())
     }
 
     fn take_checkpoint(&mut self) -> Vec<u8> {
-        self.state.checkpoint = (self.state.height, self.state.next_seal);
+        self.state.checkpoint = (self.state.height, self.next_seal());
         let oldest = self.epochs_in_use().next().map(|record| record.epoch);
-        let committees = self.state.epochs.iter().filter(|record| Some(record.epoch) >= oldest);
+        let committees = self.state.registry.epochs().iter().filter(|record| Some(record.epoch) >= oldest);
         self.bulletins.extend(committees.filter_map(|record| record.committee.clone()).map(Bulletin::Committee));
         encode(&self.state)
     }
@@ -232,27 +281,5 @@ impl Ledger {
     /// The hash of the last header, or of the genesis file.
     pub fn head(&self) -> Digest {
         self.head
-    }
-
-    /// When slots close, once the venue has opened.
-    pub fn schedule(&self) -> Option<Schedule> {
-        self.state.schedule
-    }
-
-    pub(crate) fn terms(&self) -> &Terms {
-        &self.venue.genesis.terms
-    }
-
-    pub(crate) fn span(&self, slots: u32) -> Duration {
-        self.terms().span(slots)
-    }
-
-    /// How long a node may be silent at no cost.
-    pub(crate) fn tolerance(&self) -> Duration {
-        self.span(self.terms().tolerance_slots)
-    }
-
-    pub(crate) fn since(&self, earlier: Time) -> Duration {
-        self.state.time.since(earlier)
     }
 }

@@ -4,54 +4,38 @@
 //! jobs that cannot finish, refuses the slots that cannot be served, and opens the jobs that are wanted. Nodes do
 //! nothing but what its state asks of them, so a node that has forgotten everything only has to read it.
 //!
+//! It has four parts, each a type that owns its state and reads only those above it:
+//!
+//! | part | holds |
+//! | --- | --- |
+//! | `registry` | accounts, committees and their keys, reference prices |
+//! | `safety` | one verdict a slot; preprocessing is used once; openings are counted; when keys may be released |
+//! | `accountability` | bonds, evidence, silence |
+//! | `scheduling` | who is healthy, and which job is next. It only makes [`Proposal`]s, which `safety` admits or rejects |
+//!
 //! `docs/protocol.md` states the rules in words. To read them in code, start at [`Ledger::apply`].
 
-mod accounts;
-mod accusations;
-mod attempts;
-mod attendance;
-mod bonds;
-mod ceremony;
-mod crews;
-mod demands;
-mod epochs;
-mod failures;
+mod accountability;
+mod context;
 mod follower;
-mod inputs;
-mod inquiries;
-mod jobs;
 mod ledger;
 #[cfg(test)]
 mod models;
 mod notices;
-mod pace;
-mod permits;
-mod planning;
-mod proofs;
-mod quotes;
-mod ration;
+mod queries;
+mod registry;
 mod rejection;
-mod results;
-mod slots;
-mod stock;
+mod safety;
+mod scheduling;
 #[cfg(feature = "testing")]
 pub mod testing;
 
-pub use accounts::{Instructed, SettledTransfer};
-pub use accusations::OpenAccusation;
-pub use attempts::{Attempt, HiddenState};
-pub use attendance::{AwayMark, WINDOW_TOLERANCES};
-pub use bonds::Bond;
-pub use ceremony::{Ceremony, PairKey};
-pub use demands::{FinishedRun, OpenDemand};
-pub use epochs::EpochRecord;
-pub use failures::FailedJob;
+pub use accountability::{AwayMark, Bond, FinishedRun, OpenAccusation, OpenDemand, WINDOW_TOLERANCES};
 pub use follower::{Followed, Follower};
-pub use inputs::{ProofInputs, RunInputs};
-pub use jobs::OpenJob;
 pub use ledger::{Applied, Ledger, RestoreError};
-pub use proofs::{ProofRecord, ProofRoots};
-pub use quotes::Quotes;
+pub use registry::{Ceremony, EpochRecord, Instructed, PairKey, Quotes, SettledTransfer};
 pub use rejection::Rejection;
-pub use slots::SlotRecord;
-pub use stock::{Making, StockItem};
+pub use safety::{
+    Attempt, FailedJob, HiddenState, Making, OpenJob, ProofInputs, ProofRecord, ProofRoots, Proposal, RunInputs,
+    SlotRecord, StockItem,
+};

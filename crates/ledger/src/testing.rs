@@ -239,7 +239,7 @@ impl Stage {
 
     /// What a crew reports when it finishes any job but a run. Its proof is just the job's encoded id.
     pub fn product(&self, work: &OpenJob) -> Product {
-        if let Some(salvaged) = self.ledger.salvaged_by(work) {
+        if let Some(salvaged) = self.ledger.state.safety.salvaged_by(work) {
             let exposed = salvaged.job.crew.members & self.miscommitters;
             return if exposed.is_empty() { self.product(salvaged) } else { Product::Exposed(exposed) };
         }
@@ -272,7 +272,7 @@ impl Stage {
         }
         for record in self.ledger.slots().filter(|it| it.is_settled() && !it.missing_nonces().is_empty()) {
             let (epoch, purpose) = (record.epoch, Purpose::Nonce(record.attempt.as_ref().unwrap().tape));
-            let team: NodeSet = (self.up & self.ledger.members(epoch)).iter().take(3).collect();
+            let team: NodeSet = (self.up & self.ledger.cx().members(epoch)).iter().take(3).collect();
             let release =
                 |it| Says::Release(record.slot, self.keys[&(epoch, it)].reveal(purpose, PairSet::led_by(it, team)));
             said.extend(team.iter().map(|node| (epoch, node, release(node))));

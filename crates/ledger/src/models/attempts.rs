@@ -69,28 +69,36 @@ impl Attempts {
     }
 
     fn record(&self, world: &mut World, event: Event) -> Option<()> {
-        let ledger = &mut world.ledger;
-        let crew = |work: &OpenJob| work.job.crew.members.iter();
+        let open = |id| world.ledger.job(id).cloned();
         match event {
             Event::Close => {}
-            Event::Seal(at) => ledger.record_seal(&self.seals[at]),
+            Event::Seal(at) => world.ledger.record_seal(&self.seals[at]),
             Event::Votes(id) => {
-                ledger.attempt_to_vote_on(id).is_ok().then(|| ledger.record_result(&result_of(&world.attempts[&id])))?
+                let (cx, safety, _, out) = world.ledger.parts();
+                safety.attempt_to_vote_on(id).ok()?;
+                safety.record_result(cx, &result_of(&world.attempts[&id]), out);
             }
-            Event::Permit(id) => crew(ledger.job(id)?).for_each(|node| ledger.record_ask(node, id, Digest::default())),
+            Event::Permit(id) => {
+                let crew = open(id)?.job.crew.members;
+                let (cx, safety, ..) = world.ledger.parts();
+                crew.iter().for_each(|node| safety.record_ask(cx, node, id, Digest::default()));
+            }
             Event::Proved(id) => {
-                let (work, product) = ledger.job(id).map(|work| (work.clone(), self.stage.product(work)))?;
-                for node in crew(&work) {
-                    ledger.check_done(work.job.epoch, node, id, &product).ok()?;
-                    ledger.record_done(node, id, &product);
+                let work = open(id)?;
+                let (product, (cx, safety, _, out)) = (self.stage.product(&work), world.ledger.parts());
+                for node in work.job.crew.members.iter() {
+                    safety.check_done(work.job.epoch, node, id, &product).ok()?;
+                    safety.record_done(cx, node, id, &product, out);
                 }
             }
             Event::GiveUp(id, count) => {
+                let crew = open(id)?.job.crew.members;
+                let (cx, safety, ..) = world.ledger.parts();
+                crew.iter().take(count).for_each(|node| safety.record_failure(cx, node, id, Failure::Spoilt(crew)));
                 world.faults += 1;
-                let failure = Failure::Spoilt(ledger.job(id)?.job.crew.members);
-                crew(ledger.job(id)?).take(count).for_each(|node| ledger.record_failure(node, id, failure));
             }
         }
+        world.ledger.dispatch();
         Some(())
     }
 }
@@ -127,16 +135,7 @@ impl World {
 
     fn identity(&self) -> Vec<u8> {
         let state = &self.ledger.state;
-        let moving = (
-            state.height,
-            state.time,
-            &state.slots,
-            &state.stock,
-            &state.jobs,
-            &state.failed,
-            &state.crews,
-            &state.pace,
-        );
+        let moving = (state.height, state.time, &state.safety, &state.scheduler);
         encode(&(moving, self.faults, &self.attempts, &self.verdicts, self.told_too_soon))
     }
 }

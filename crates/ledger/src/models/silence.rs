@@ -3,7 +3,7 @@
 use qm_market::Slot;
 use stateright::{Checker, Model, Property};
 
-use crate::attendance::{Attendance, Metronome};
+use crate::accountability::attendance::{Attendance, Metronome};
 
 const TOLERANCE: u64 = 2;
 /// Time moves in thirds of a slot. Slot `s` closes at `3 * s`.

@@ -11,9 +11,11 @@ use qm_mpc::{Crew, JobId};
 use qm_primitives::{Digest, FULL_CREW, NodeId, NodeSet, Time};
 use qm_protocol::{Epoch, Failure, Job, Product, SlotResult, Task};
 
-use crate::permits::opens_columns;
+use super::Safety;
+use super::permits::opens_columns;
+use crate::context::{Context, Effect};
 use crate::rejection::{Checked, early_if, obsolete_if, valid_if};
-use crate::{Attempt, Ledger, ProofRoots, Rejection};
+use crate::{Attempt, ProofRoots, Rejection};
 
 /// A job, all that it starts from, and what its crew has said so far.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -61,32 +63,32 @@ pub(crate) fn commonest<T: PartialEq>(said: &BTreeMap<NodeId, T>) -> Option<(&T,
     said.values().map(|what| (what, who_said(what))).max_by_key(|(_, by)| by.len())
 }
 
-impl Ledger {
+impl Safety {
     /// The open jobs, oldest first.
     pub fn jobs(&self) -> impl Iterator<Item = &OpenJob> + Clone {
-        self.state.jobs.values()
+        self.jobs.values()
     }
 
     /// One job, if it is open.
     pub fn job(&self, id: JobId) -> Option<&OpenJob> {
-        self.state.jobs.get(&id)
+        self.jobs.get(&id)
     }
 
-    pub(crate) fn known_job(&self, id: JobId) -> Checked<&OpenJob> {
-        early_if(Task::serial(id) >= self.state.jobs_opened, "that job has not been opened")?;
+    pub fn known_job(&self, id: JobId) -> Checked<&OpenJob> {
+        early_if(Task::serial(id) >= self.jobs_opened, "that job has not been opened")?;
         self.job(id).ok_or(Rejection::Obsolete("that job is over"))
     }
 
-    pub(crate) fn open_job(&mut self, epoch: Epoch, task: Task, crew: Crew) -> &mut OpenJob {
-        let id = task.job_id(self.state.jobs_opened);
-        self.state.jobs_opened += 1;
+    pub fn open_job(&mut self, cx: Context, epoch: Epoch, task: Task, crew: Crew) -> &mut OpenJob {
+        let id = task.job_id(self.jobs_opened);
+        self.jobs_opened += 1;
         let slot = match task {
             Task::Run(slot) | Task::Rerun(slot) | Task::Prove(slot) => slot,
             _ => self.last_sealed(),
         };
-        self.state.jobs.entry(id).or_insert(OpenJob {
-            job: Job { id, epoch, task, crew, slot, opened: self.state.time },
-            height: self.state.height,
+        self.jobs.entry(id).or_insert(OpenJob {
+            job: Job { id, epoch, task, crew, slot, opened: cx.time },
+            height: cx.height,
             attempt: None,
             result: None,
             roots: None,
@@ -101,7 +103,7 @@ impl Ledger {
     }
 
     /// The job, if `node` is in its crew and has not yet reported.
-    pub(crate) fn job_awaiting(&self, epoch: Epoch, node: NodeId, id: JobId) -> Checked<&OpenJob> {
+    pub fn job_awaiting(&self, epoch: Epoch, node: NodeId, id: JobId) -> Checked<&OpenJob> {
         let work = self.known_job(id)?;
         valid_if(
             work.job.epoch == epoch && work.job.crew.members.contains(node),
@@ -110,7 +112,7 @@ impl Ledger {
         obsolete_if(work.has_reported(node), "the node has reported on that job").map(|()| work)
     }
 
-    pub(crate) fn check_done(&self, epoch: Epoch, node: NodeId, id: JobId, product: &Product) -> Checked {
+    pub fn check_done(&self, epoch: Epoch, node: NodeId, id: JobId, product: &Product) -> Checked {
         let work = self.job_awaiting(epoch, node, id)?;
         early_if(opens_columns(&work.job.task) && work.permit.is_none(), "that job has no permit")?;
         let salvaged = self.salvaged_by(work).filter(|_| *product != Product::Nothing);
@@ -128,43 +130,51 @@ impl Ledger {
         }
     }
 
-    pub(crate) fn record_done(&mut self, node: NodeId, id: JobId, product: &Product) {
-        let Some(work) = self.state.jobs.get_mut(&id) else { return };
+    pub fn record_done(&mut self, cx: Context, node: NodeId, id: JobId, product: &Product, out: &mut Vec<Effect>) {
+        let Some(work) = self.jobs.get_mut(&id) else { return };
         work.done.insert(node, product.clone());
-        work.first_report.get_or_insert(self.state.time);
+        work.first_report.get_or_insert(cx.time);
         if work.product().is_some_and(|(_, by)| by == work.job.crew.members) {
-            self.finish(id);
+            self.finish(cx, id, out);
         }
     }
 
     /// Takes the product of a job that has one.
-    pub(crate) fn finish(&mut self, id: JobId) {
-        let Some(work) = self.close_job(id) else { return };
-        let Some((product, _)) = work.product() else { return };
+    pub fn finish(&mut self, cx: Context, id: JobId, out: &mut Vec<Effect>) {
+        let Some(work) = self.jobs.remove(&id) else { return };
+        let (product, _) = work.product().expect("only a job that has a product is finished");
+        out.push(Effect::Succeeded(Box::new(work.clone())));
         let salvaged = self.salvaged_by(&work).cloned();
         let played = salvaged.as_ref().unwrap_or(&work);
         match product {
             Product::Stock { words, roots, proof } => self.record_stock(&played.job, *words, roots, *proof),
             Product::Proof { commitments, proof, .. } => {
                 self.count_served(played);
-                self.record_proof(played, *commitments, *proof);
+                self.record_proof(cx, played, *commitments, *proof, out);
             }
-            Product::Exposed(nodes) => self.eject_exposed(played.job.epoch, *nodes),
+            Product::Exposed(nodes) => out.push(Effect::Exposed(played.job.epoch, *nodes)),
             Product::Nothing => {}
         }
         match work.job.task {
             Task::Rerun(slot) => self.record_rerun(slot),
             Task::Inquire(failed) if salvaged.is_some() && *product == Product::Nothing => {
-                self.count_failed_inquiry(failed);
+                self.count_failed_inquiry(cx, failed);
             }
             Task::Inquire(failed) => self.close_inquiry(failed),
             _ => {}
         }
     }
 
-    /// Ends a job with no blame on anyone.
-    pub(crate) fn close_job(&mut self, id: JobId) -> Option<OpenJob> {
-        self.state.demands.close(id);
-        self.state.jobs.remove(&id)
+    /// Ends, with no blame on anyone, the jobs whose products are no longer of use.
+    pub fn cancel_unwanted(&mut self, cx: Context, out: &mut Vec<Effect>) {
+        for id in Vec::from_iter(self.jobs().filter(|work| !self.is_wanted(cx, &work.job)).map(|work| work.job.id)) {
+            self.jobs.remove(&id);
+            out.push(Effect::Cancelled(id));
+        }
+    }
+
+    /// Whether traders are waiting for a job: a run, or the proof of a triple's result.
+    pub fn is_urgent(&self, work: &OpenJob) -> bool {
+        matches!(work.job.task, Task::Run(slot) | Task::Prove(slot) if slot >= self.next_verdict)
     }
 }

@@ -28,22 +28,23 @@ pub(crate) struct Ration {
 impl Ledger {
     /// Whether a sealed slot is waiting for another.
     pub fn is_behind(&self) -> bool {
-        self.undecided().count() > 1
+        self.state.safety.undecided().count() > 1
     }
 
     pub(crate) fn ration(&self, epoch: Epoch) -> Ration {
-        let is_serving = self.epoch_of(self.state.next_verdict).epoch == epoch;
+        let is_serving = self.epoch_of(self.next_verdict()).epoch == epoch;
         // A full crew that is stuck is tried again only once it has made a tape.
-        let yields = self.is_behind() && is_serving && self.state.crews.stuck.is_none();
-        let was_behind = self.is_behind() || self.since(self.state.pace.behind_at) < self.span(CALM_SLOTS);
+        let yields = self.is_behind() && is_serving && self.state.scheduler.crews.stuck.is_none();
+        let was_behind =
+            self.is_behind() || self.cx().since(self.state.scheduler.pace.behind_at) < self.cx().span(CALM_SLOTS);
         let (makings, joins) = if was_behind || self.backlog() > STRAINED_BACKLOG {
             (1, 0)
-        } else if self.state.pace.usual(Mode::Vouched) > self.span(1) / 4 {
+        } else if self.state.scheduler.pace.usual(Mode::Vouched) > self.cx().span(1) / 4 {
             (2, 1)
         } else {
             (3, 2)
         };
-        Ration { stock: self.terms().stock_slots as usize / if yields { 2 } else { 1 }, makings, joins }
+        Ration { stock: self.cx().terms().stock_slots as usize / if yields { 2 } else { 1 }, makings, joins }
     }
 
     /// How many final results may be in proof at once.
@@ -51,7 +52,7 @@ impl Ledger {
         if self.chain().any(|(_, attempt)| attempt.crew.mode == Mode::Whole) && self.is_behind() {
             // The same three are proving candidates, and while they are the backlog cannot grow.
             1
-        } else if self.is_behind() && self.backlog() <= self.terms().backlog_slots as usize / 3 {
+        } else if self.is_behind() && self.backlog() <= self.cx().terms().backlog_slots as usize / 3 {
             MAX_PROVING / 2
         } else {
             MAX_PROVING

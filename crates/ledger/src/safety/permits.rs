@@ -18,10 +18,12 @@ use qm_mpc::JobId;
 use qm_primitives::{Digest, MAX_CORRUPT, NodeId};
 use qm_protocol::{Epoch, Task};
 
-use crate::jobs::commonest;
+use super::Safety;
+use super::jobs::commonest;
+use super::stock::RESERVED_OPENINGS;
+use crate::OpenJob;
+use crate::context::{Context, Effect};
 use crate::rejection::{Checked, obsolete_if, valid_if};
-use crate::stock::RESERVED_OPENINGS;
-use crate::{Ledger, OpenJob};
 
 impl OpenJob {
     /// The transcript on which the whole crew has asked for a permit.
@@ -36,7 +38,7 @@ impl OpenJob {
     }
 
     /// A making opens only what it makes, and that is counted when it enters the stock.
-    fn commitments_opened(&self) -> Vec<JobId> {
+    pub(crate) fn commitments_opened(&self) -> Vec<JobId> {
         match (&self.job.task, &self.attempt) {
             (Task::Join(item), _) => vec![*item],
             (Task::Prove(_), Some(attempt)) => attempt.stock().collect(),
@@ -45,53 +47,44 @@ impl OpenJob {
     }
 }
 
-impl Ledger {
-    pub(crate) fn openings_left(&self, item: JobId) -> usize {
-        self.stock_item(item).map_or(0, |it| self.venue.genesis.proof.openings().saturating_sub(it.openings.into()))
+impl Safety {
+    pub fn openings_left(&self, cx: Context, item: JobId) -> usize {
+        self.stock_item(item).map_or(0, |it| cx.venue.genesis.proof.openings().saturating_sub(it.openings.into()))
     }
 
     /// A sheet serves its slot's proof, and a tape the next slot's as well.
-    pub(crate) fn proofs_to_serve(&self, item: JobId) -> usize {
+    pub fn proofs_to_serve(&self, item: JobId) -> usize {
         let left = self.stock_item(item).map(|it| (2 - u8::from(it.sheet_of.is_some())).saturating_sub(it.served));
         left.map_or(0, usize::from)
     }
 
     /// Whether a commitment can afford to have an opening wasted.
-    pub(crate) fn has_slack(&self, item: JobId) -> bool {
-        let may_join = self.stock_item(item).map_or(0, |it| (self.members(it.epoch) - it.makers()).len());
-        self.openings_left(item) > self.proofs_to_serve(item) + may_join + MAX_CORRUPT
+    pub fn has_slack(&self, cx: Context, item: JobId) -> bool {
+        let may_join = self.stock_item(item).map_or(0, |it| (cx.members(it.epoch) - it.makers()).len());
+        self.openings_left(cx, item) > self.proofs_to_serve(item) + may_join + MAX_CORRUPT
     }
 
     /// Whether it is of any use to start a job that would open a commitment.
-    pub(crate) fn can_be_opened(&self, item: JobId) -> bool {
+    pub fn can_be_opened(&self, cx: Context, item: JobId) -> bool {
         let mut salvaged = self.failed_jobs().filter(|failed| failed.awaits_salvage());
-        self.openings_left(item) > 0 && !salvaged.any(|failed| failed.work.commitments_opened().contains(&item))
+        self.openings_left(cx, item) > 0 && !salvaged.any(|failed| failed.work.commitments_opened().contains(&item))
     }
 
-    /// Guards the jobs that this block has opened, if they may need a reserve.
-    pub(crate) fn guard_new_jobs(&mut self) {
-        let new = self.jobs().filter(|work| work.height == self.state.height && !self.is_urgent(work));
-        let tight = new.filter(|work| !work.commitments_opened().into_iter().all(|item| self.has_slack(item)));
-        for id in Vec::from_iter(tight.map(|work| work.job.id)) {
-            self.state.jobs.entry(id).and_modify(|work| work.guarded = true);
-        }
-    }
-
-    pub(crate) fn check_ask(&self, epoch: Epoch, node: NodeId, id: JobId) -> Checked {
+    pub fn check_ask(&self, epoch: Epoch, node: NodeId, id: JobId) -> Checked {
         let work = self.job_awaiting(epoch, node, id)?;
         valid_if(opens_columns(&work.job.task), "that job opens no columns")?;
         obsolete_if(work.asked.contains_key(&node), "the node has asked for that job's permit")
     }
 
-    pub(crate) fn record_ask(&mut self, node: NodeId, id: JobId, transcript: Digest) {
-        if let Some(work) = self.state.jobs.get_mut(&id) {
+    pub fn record_ask(&mut self, cx: Context, node: NodeId, id: JobId, transcript: Digest) {
+        if let Some(work) = self.jobs.get_mut(&id) {
             work.asked.insert(node, transcript);
-            work.first_ask.get_or_insert(self.state.time);
+            work.first_ask.get_or_insert(cx.time);
         }
     }
 
     /// Gives each permit that a whole crew has asked for, or ends the job if it can have none.
-    pub(crate) fn grant_permits(&mut self) {
+    pub fn grant_permits(&mut self, cx: Context, out: &mut Vec<Effect>) {
         let waiting = self.jobs().filter(|work| work.permit.is_none());
         for (id, transcript) in
             Vec::from_iter(waiting.filter_map(|work| Some((work.job.id, work.agreed_transcript()?))))
@@ -99,34 +92,34 @@ impl Ledger {
             let Some((opened, guarded)) = self.job(id).map(|it| (it.commitments_opened(), it.guarded)) else {
                 continue;
             };
-            if opened.iter().any(|&item| self.must_take_turns(item)) {
+            if opened.iter().any(|&item| self.must_take_turns(cx, item)) {
                 continue;
             }
-            if opened.iter().all(|&item| self.can_be_opened(item) && (guarded || self.has_slack(item))) {
+            if opened.iter().all(|&item| self.can_be_opened(cx, item) && (guarded || self.has_slack(cx, item))) {
                 for item in opened {
-                    self.state.stock.entry(item).and_modify(|item| item.openings += 1);
+                    self.stock.entry(item).and_modify(|item| item.openings += 1);
                 }
-                self.state.jobs.entry(id).and_modify(|work| work.permit = Some((transcript, self.state.time)));
+                self.jobs.entry(id).and_modify(|work| work.permit = Some((transcript, cx.time)));
             } else {
-                self.fail(id);
+                self.fail(cx, id, out);
             }
         }
     }
 
     /// A commitment's last openings go one at a time, so that one bad node costs it only one of them.
-    fn must_take_turns(&self, item: JobId) -> bool {
-        (self.openings_left(item) < RESERVED_OPENINGS || !self.has_slack(item))
+    fn must_take_turns(&self, cx: Context, item: JobId) -> bool {
+        (self.openings_left(cx, item) < RESERVED_OPENINGS || !self.has_slack(cx, item))
             && self.jobs().any(|work| work.permit.is_some() && work.commitments_opened().contains(&item))
     }
 
     /// A slot proof has been recorded.
-    pub(crate) fn count_served(&mut self, proof: &OpenJob) {
+    pub fn count_served(&mut self, proof: &OpenJob) {
         for item in proof.commitments_opened() {
-            self.state.stock.entry(item).and_modify(|item| item.served += 1);
+            self.stock.entry(item).and_modify(|item| item.served += 1);
         }
     }
 }
 
-pub(crate) fn opens_columns(task: &Task) -> bool {
+pub fn opens_columns(task: &Task) -> bool {
     matches!(task, Task::MakeTape(_) | Task::MakeSheet(..) | Task::Join(_) | Task::Prove(_))
 }

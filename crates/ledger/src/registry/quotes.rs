@@ -9,10 +9,11 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::{Account, Asset, Board, Limits, MakerId, PRICE_BOUND, Price, Rule, Slot, Top};
 use qm_primitives::{Digest, Signed};
-use qm_protocol::{Half, References, Rules, Ticker};
+use qm_protocol::{Half, References, Rules, Ticker, Venue};
 
+use super::Registry;
+use crate::Rejection;
 use crate::rejection::{Checked, early_if, obsolete_if, valid_if};
-use crate::{Ledger, Rejection};
 
 /// How many slots ahead rules and references may be posted, and how many of one maker's updates may wait.
 const HORIZON: u64 = 64;
@@ -119,46 +120,46 @@ impl QuoteBook {
     }
 }
 
-impl Ledger {
+impl Registry {
     /// The highest sequence number that a maker has used.
     pub fn rules_sequence(&self, maker: MakerId) -> Option<u64> {
-        let standing = self.state.quotes.rules.get(&maker).into_iter().flat_map(|rules| rules.iter());
-        standing.map(|&(sequence, _)| sequence).chain(self.state.quotes.waiting_of(maker)).max()
+        let standing = self.quotes.rules.get(&maker).into_iter().flat_map(|rules| rules.iter());
+        standing.map(|&(sequence, _)| sequence).chain(self.quotes.waiting_of(maker)).max()
     }
 
-    pub(crate) fn check_rules(&self, signed: &Signed<Rules>) -> Checked {
-        let (Rules { maker, sequence, from, rules }, book) = (&signed.body, &self.state.quotes);
+    pub fn check_rules(&self, venue: &Venue, next_seal: Slot, signed: &Signed<Rules>) -> Checked {
+        let (Rules { maker, sequence, from, rules }, book) = (&signed.body, &self.quotes);
         let account = Account::Maker(*maker);
-        let keys = self.account(account).ok_or_else(|| Rejection::Invalid(format!("there is no {account}")))?;
+        let keys = self.account(venue, account).ok_or_else(|| Rejection::Invalid(format!("there is no {account}")))?;
         valid_if(
             each_once(rules.iter().map(|rule| rule.asset)),
             "give at least one rule, and at most one for an asset",
         )?;
-        rules.iter().try_for_each(|rule| self.venue.genesis.limits.check(rule)).map_err(Rejection::invalid)?;
+        rules.iter().try_for_each(|rule| venue.genesis.limits.check(rule)).map_err(Rejection::invalid)?;
         let superseded = rules.iter().all(|rule| book.sequence_of(*maker, rule.asset) >= Some(*sequence));
         let waiting = book.waiting_rules.contains_key(&(*maker, *sequence));
         obsolete_if(superseded || waiting, "the ledger has rules with that sequence number, or a higher one")?;
-        valid_if(signed.verify(&self.venue.id, &keys.identity).is_ok(), "the rules are not signed by their maker")?;
+        valid_if(signed.verify(&venue.id, &keys.identity).is_ok(), "the rules are not signed by their maker")?;
         early_if(book.waiting_of(*maker).count() as u64 >= HORIZON, "too many of the maker's updates are waiting")?;
-        self.check_horizon(*from)
+        check_horizon(next_seal, *from)
     }
 
-    pub(crate) fn check_references(&self, signed: &Signed<References>) -> Checked {
-        let (References { from, prices }, genesis) = (&signed.body, &self.venue.genesis);
+    pub fn check_references(&self, venue: &Venue, next_seal: Slot, signed: &Signed<References>) -> Checked {
+        let (References { from, prices }, genesis) = (&signed.body, &venue.genesis);
         valid_if(each_once(prices.iter().map(|it| it.0)), "give at least one price, and at most one for an asset")?;
         valid_if(prices.iter().all(|(asset, _)| asset.0 < genesis.limits.assets), "an asset is not listed")?;
         let in_range = prices.iter().all(|(_, price)| (1..PRICE_BOUND).contains(&price.0));
         valid_if(in_range, &format!("a reference must be at least 1 and below {PRICE_BOUND}"))?;
-        let wanted = prices.iter().any(|&(asset, _)| self.state.quotes.wants_reference(*from, asset));
+        let wanted = prices.iter().any(|&(asset, _)| self.quotes.wants_reference(*from, asset));
         obsolete_if(!wanted, "the ledger has references for that slot, or a later one")?;
-        let by_source = signed.verify(&self.venue.id, &genesis.price_source).is_ok();
+        let by_source = signed.verify(&venue.id, &genesis.price_source).is_ok();
         valid_if(by_source, "the references are not signed by the price source")?;
-        self.check_horizon(*from)
+        check_horizon(next_seal, *from)
     }
+}
 
-    fn check_horizon(&self, from: Slot) -> Checked {
-        early_if(from.0 > self.state.next_seal.0 + HORIZON, "that slot is too far ahead")
-    }
+fn check_horizon(next_seal: Slot, from: Slot) -> Checked {
+    early_if(from.0 > next_seal.0 + HORIZON, "that slot is too far ahead")
 }
 
 fn each_once(assets: impl Iterator<Item = Asset>) -> bool {

@@ -8,8 +8,10 @@ use qm_mpc::{Crew, PairSet, Reveal};
 use qm_primitives::{NodeSet, SMALL_CREW, Signed, Time};
 use qm_protocol::{Bulletin, Epoch, PacketTable, Receipt, Refusal, Seal, SlotResult, Verdict};
 
+use super::Safety;
+use crate::context::{Context, Effect};
 use crate::rejection::{Checked, early_if, obsolete_if, valid_if};
-use crate::{Attempt, Ledger, OpenJob, ProofRecord, Quotes, Rejection};
+use crate::{Attempt, OpenJob, ProofRecord, Quotes, Rejection};
 
 /// The latest slots are kept even when nothing more is to be done for them.
 const KEPT_SLOTS: u64 = 4;
@@ -66,83 +68,85 @@ impl SlotRecord {
     }
 }
 
-impl Ledger {
+impl Safety {
     /// The next slot to be sealed.
     pub fn next_seal(&self) -> Slot {
-        self.state.next_seal
+        self.next_seal
     }
 
     /// The first slot that has no verdict.
     pub fn next_verdict(&self) -> Slot {
-        self.state.next_verdict
+        self.next_verdict
     }
 
     /// A sealed slot, if it is still kept.
     pub fn slot(&self, slot: Slot) -> Option<&SlotRecord> {
-        self.state.slots.get(&slot)
+        self.slots.get(&slot)
     }
 
     /// The slots that are kept, in order. Whatever they and [`Ledger::failed_jobs`] do not refer to, a node may prune.
     pub fn slots(&self) -> impl DoubleEndedIterator<Item = &SlotRecord> + Clone {
-        self.state.slots.values()
+        self.slots.values()
     }
 
     /// The sealed slots that have no verdict, in order.
-    pub(crate) fn undecided(&self) -> impl DoubleEndedIterator<Item = &SlotRecord> + Clone {
-        self.state.slots.range(self.state.next_verdict..).map(|(_, record)| record)
+    pub fn undecided(&self) -> impl DoubleEndedIterator<Item = &SlotRecord> + Clone {
+        self.slots.range(self.next_verdict..).map(|(_, record)| record)
     }
 
     /// Slot 0, before any is sealed.
-    pub(crate) fn last_sealed(&self) -> Slot {
-        Slot(self.state.next_seal.0.saturating_sub(1))
+    pub fn last_sealed(&self) -> Slot {
+        Slot(self.next_seal.0.saturating_sub(1))
+    }
+
+    /// The nodes whose receipts are in the last seal.
+    pub fn last_receipts(&self) -> NodeSet {
+        self.slots().next_back().map_or(NodeSet::EMPTY, |record| record.receipts)
+    }
+
+    /// The sealed slots that are waiting for an attempt, in order.
+    pub fn waiting(&self) -> impl Iterator<Item = &SlotRecord> + Clone {
+        self.undecided().filter(|record| record.attempt.is_none() && record.refusal.is_none())
     }
 
     /// Checks that a receipt is signed by a member of the committee that serves its slot.
-    pub fn check_receipt(&self, signed: &Signed<Receipt>) -> Result<(), Rejection> {
+    pub fn check_receipt(&self, cx: Context, signed: &Signed<Receipt>) -> Result<(), Rejection> {
         let Receipt { epoch, slot, node, .. } = signed.body;
-        early_if(self.state.schedule.is_none(), "the venue has not opened")?;
-        let record = self.epoch_of(slot);
+        early_if(cx.registry.schedule().is_none(), "the venue has not opened")?;
+        let record = cx.registry.epoch_of(slot);
         early_if(epoch > record.epoch, "that committee has not been announced")?;
         valid_if(epoch == record.epoch, "the receipt is not by the committee that serves its slot")?;
         let key = &record.nodes[node.index()].endpoint.key;
-        valid_if(signed.verify(&self.venue.id, key).is_ok(), "the receipt is not signed by the holder of that seat")?;
+        valid_if(signed.verify(&cx.venue.id, key).is_ok(), "the receipt is not signed by the holder of that seat")?;
         obsolete_if(record.out.contains(node), "the node has been ejected or replaced")
     }
 
-    pub(crate) fn check_seal(&self, seal: &Seal) -> Checked {
-        let schedule = self.state.schedule.ok_or(Rejection::Early("the venue has not opened"))?;
-        obsolete_if(seal.slot < self.state.next_seal, "that slot is sealed")?;
-        early_if(seal.slot > self.state.next_seal, "an earlier slot is not sealed")?;
-        seal.check(self.venue.trader_capacity())
+    pub fn check_seal(&self, cx: Context, seal: &Seal) -> Checked {
+        let schedule = cx.registry.schedule().ok_or(Rejection::Early("the venue has not opened"))?;
+        obsolete_if(seal.slot < self.next_seal, "that slot is sealed")?;
+        early_if(seal.slot > self.next_seal, "an earlier slot is not sealed")?;
+        seal.check(cx.venue.trader_capacity())
             .map_err(|error| Rejection::Invalid(format!("the seal is bad: {error}")))?;
         // Three receipts include an honest node's word that the slot has closed.
-        early_if(seal.receipts.len() < SMALL_CREW && self.state.time < schedule.close(seal.slot), "the slot is open")?;
-        seal.receipts.iter().try_for_each(|sealed| match self.check_receipt(&sealed.receipt) {
+        early_if(seal.receipts.len() < SMALL_CREW && cx.time < schedule.close(seal.slot), "the slot is open")?;
+        seal.receipts.iter().try_for_each(|sealed| match self.check_receipt(cx, &sealed.receipt) {
             // A node may be ejected while the seal is on its way. It is still one of at most two that are corrupt.
             Err(Rejection::Obsolete(_)) => Ok(()),
             checked => checked,
         })
     }
 
-    pub(crate) fn record_seal(&mut self, seal: &Seal) {
-        let (slot, receipts, epoch) = (seal.slot, seal.nodes(), self.epoch_of(seal.slot).epoch);
-        let quotes = Arc::new(self.state.quotes.seal(slot, self.venue.genesis.terms.reference_life_slots));
-        self.bulletins.push(Bulletin::Sealed { slot, receipts, packets: seal.packets.root(), quotes: quotes.digest() });
-        self.state.next_seal = slot.next();
-        self.state.opened_since_seal.clear();
-
-        // A receipt that an earlier life of a node signed does not show that this one is ready.
-        let ready = |&node: &_| self.bond_of(epoch, node).and_then(|it| it.away).is_none_or(|it| it.first_slot <= slot);
-        let (present, length) = ((receipts & self.members(epoch)).iter().filter(ready).collect(), self.span(1));
-        self.state.crews.seal(present, self.state.time, length);
-        self.take_attendance(epoch, slot, receipts);
+    pub fn record_seal(&mut self, cx: Context, seal: &Seal, quotes: Quotes, out: &mut Vec<Effect>) {
+        let (slot, receipts, epoch) = (seal.slot, seal.nodes(), cx.registry.epoch_of(seal.slot).epoch);
+        out.push(Bulletin::Sealed { slot, receipts, packets: seal.packets.root(), quotes: quotes.digest() }.into());
+        self.next_seal = slot.next();
         let record = SlotRecord {
             slot,
             epoch,
-            sealed: self.state.time,
+            sealed: cx.time,
             receipts,
             packets: Arc::clone(&seal.packets),
-            quotes,
+            quotes: Arc::new(quotes),
             attempt: None,
             result: None,
             verdict: None,
@@ -154,26 +158,11 @@ impl Ledger {
             words_lost: false,
             was_rerun: false,
         };
-        self.state.slots.insert(slot, record);
+        self.slots.insert(slot, record);
     }
 
-    pub(crate) fn check_late_receipt(&self, signed: &Signed<Receipt>) -> Checked {
-        let Receipt { epoch, slot, node, .. } = signed.body;
-        let heard = self.bond_of(epoch, node).is_some_and(|bond| slot < bond.owes_from());
-        obsolete_if(heard, "the ledger has that receipt, a later one, or an excuse")?;
-        self.check_receipt(signed)?;
-        early_if(slot >= self.state.next_seal, "that slot is not sealed")
-    }
-
-    pub(crate) fn record_late_receipt(&mut self, receipt: &Receipt) {
-        self.hear(receipt.epoch, receipt.node, receipt.slot);
-        if receipt.slot == self.last_sealed() {
-            self.state.crews.present.insert(receipt.node);
-        }
-    }
-
-    pub(crate) fn prune_slots(&mut self) {
-        let next = self.state.next_verdict;
-        self.state.slots.retain(|slot, record| slot.0 + KEPT_SLOTS >= next.0 || record.is_in_backlog());
+    pub fn prune_slots(&mut self) {
+        let next = self.next_verdict;
+        self.slots.retain(|slot, record| slot.0 + KEPT_SLOTS >= next.0 || record.is_in_backlog());
     }
 }

@@ -158,23 +158,26 @@ fn clean_cases(suspects: &[NodeSet], crew: NodeSet) -> usize {
 impl Ledger {
     /// The members of an epoch whose receipts for the last sealed slot have come.
     pub fn present(&self, epoch: Epoch) -> NodeSet {
-        self.among(epoch, self.state.crews.present)
+        self.among(epoch, self.state.scheduler.crews.present)
     }
 
     /// Those that are present, and those that were a moment ago.
     pub(crate) fn answering(&self, epoch: Epoch) -> NodeSet {
-        self.among(epoch, self.state.crews.answering(self.state.time))
+        self.among(epoch, self.state.scheduler.crews.answering(self.state.time))
     }
 
     fn among(&self, epoch: Epoch, heard: NodeSet) -> NodeSet {
         let Some(record) = self.epoch(epoch) else { return NodeSet::EMPTY };
         // A newcomer gives no receipts until its committee takes over, so it is taken to answer once it has spoken.
-        let sealing = self.epoch_of(self.last_sealed());
-        let has_spoken =
-            |&node: &NodeId| self.away_height(epoch, node).is_some() || record.ceremony.posted.contains(node);
+        let sealing = self.epoch_of(self.state.safety.last_sealed());
+        let has_spoken = |&node: &NodeId| {
+            self.state.accountability.away_height(self.cx(), epoch, node).is_some()
+                || record.ceremony.posted.contains(node)
+        };
         let newcomers = sealing.out.iter().filter(|_| sealing.epoch < epoch).filter(has_spoken).collect();
-        let just_back =
-            NodeId::all().filter(|&node| self.away_height(epoch, node) == Some(self.state.height)).collect();
+        let just_back = NodeId::all()
+            .filter(|&node| self.state.accountability.away_height(self.cx(), epoch, node) == Some(self.state.height))
+            .collect();
         (record.members() & (heard | newcomers)) - just_back
     }
 }

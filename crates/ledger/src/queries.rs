@@ -1,0 +1,249 @@
+//! What nodes, relays, validators and auditors read of the ledger. There is no rule here.
+
+use std::sync::Arc;
+
+use qm_market::{Account, Holding, MakerId, Slot};
+use qm_mpc::{JobId, Revealed, Scope};
+use qm_primitives::{NodeId, Signed, VerifyingKey};
+use qm_protocol::{AccountKeys, Epoch, Job, Receipt, Roster, Schedule, Slashing, SlotResult};
+
+use crate::registry::scope;
+use crate::{
+    Attempt, Bond, EpochRecord, FailedJob, FinishedRun, HiddenState, Instructed, Ledger, OpenAccusation, OpenDemand,
+    OpenJob, Rejection, SettledTransfer, SlotRecord, StockItem,
+};
+
+/// From `registry`.
+impl Ledger {
+    /// When slots close, once the venue has opened.
+    pub fn schedule(&self) -> Option<Schedule> {
+        self.state.registry.schedule()
+    }
+
+    /// Every epoch so far, by number.
+    pub fn epochs(&self) -> &[EpochRecord] {
+        self.state.registry.epochs()
+    }
+
+    /// One epoch.
+    pub fn epoch(&self, epoch: Epoch) -> Option<&EpochRecord> {
+        self.state.registry.epoch(epoch)
+    }
+
+    /// The epoch that was appointed last. Its operators are the ones to keep links with.
+    pub fn latest_epoch(&self) -> &EpochRecord {
+        self.state.registry.latest_epoch()
+    }
+
+    /// The epoch that serves `slot`, as far as is known. For a slot that has not closed, that can still change.
+    pub fn epoch_of(&self, slot: Slot) -> &EpochRecord {
+        self.state.registry.epoch_of(slot)
+    }
+
+    /// What it takes to check the signatures of an epoch's nodes.
+    pub fn signers(&self, epoch: Epoch) -> Option<qm_mpc::Committee> {
+        self.state.registry.signers(&self.venue, epoch)
+    }
+
+    /// How many accounts have been admitted.
+    pub fn roster(&self) -> Roster {
+        self.state.registry.roster(&self.venue)
+    }
+
+    /// An account's public keys.
+    pub fn account(&self, account: Account) -> Option<&AccountKeys> {
+        self.state.registry.account(&self.venue, account)
+    }
+
+    /// Every account, traders first.
+    pub fn accounts(&self) -> impl Iterator<Item = (Account, &AccountKeys)> {
+        self.state.registry.accounts(&self.venue)
+    }
+
+    /// The number that the custodian's next instruction must have.
+    pub fn next_instruction(&self) -> u64 {
+        self.state.registry.next_instruction()
+    }
+
+    /// The venue's total of a holding, queued deposits included.
+    pub fn total(&self, holding: Holding) -> u64 {
+        self.state.registry.total(holding)
+    }
+
+    /// The transfers that no final result has applied, oldest first.
+    pub fn queued_transfers(&self) -> &[Instructed] {
+        self.state.registry.queued_transfers()
+    }
+
+    /// What became of the latest transfers, oldest first.
+    pub fn settled_transfers(&self) -> impl DoubleEndedIterator<Item = &SettledTransfer> {
+        self.state.registry.settled_transfers()
+    }
+
+    /// The highest sequence number that a maker has used.
+    pub fn rules_sequence(&self, maker: MakerId) -> Option<u64> {
+        self.state.registry.rules_sequence(maker)
+    }
+
+    /// What an epoch's keys are bound to.
+    pub fn scope(&self, epoch: Epoch) -> Scope {
+        scope(&self.venue, epoch)
+    }
+}
+
+/// From `safety`.
+impl Ledger {
+    /// The epochs whose keys are still needed, oldest first.
+    pub fn epochs_in_use(&self) -> impl Iterator<Item = &EpochRecord> {
+        self.state.safety.epochs_in_use(self.cx())
+    }
+
+    /// The next slot to be sealed.
+    pub fn next_seal(&self) -> Slot {
+        self.state.safety.next_seal()
+    }
+
+    /// The first slot that has no verdict.
+    pub fn next_verdict(&self) -> Slot {
+        self.state.safety.next_verdict()
+    }
+
+    /// A sealed slot, if it is still kept.
+    pub fn slot(&self, slot: Slot) -> Option<&SlotRecord> {
+        self.state.safety.slot(slot)
+    }
+
+    /// The slots that are kept, in order. Whatever they and [`Ledger::failed_jobs`] do not refer to, a node may prune.
+    pub fn slots(&self) -> impl DoubleEndedIterator<Item = &SlotRecord> + Clone {
+        self.state.safety.slots()
+    }
+
+    /// The sealed slots that are waiting for an attempt, in order.
+    pub fn waiting(&self) -> impl Iterator<Item = &SlotRecord> + Clone {
+        self.state.safety.waiting()
+    }
+
+    /// Checks that a receipt is signed by a member of the committee that serves its slot.
+    pub fn check_receipt(&self, signed: &Signed<Receipt>) -> Result<(), Rejection> {
+        self.state.safety.check_receipt(self.cx(), signed)
+    }
+
+    /// The balances that the last final result left.
+    pub fn hidden_state(&self) -> &HiddenState {
+        self.state.safety.hidden_state()
+    }
+
+    /// The attempts that have no verdict, in slot order, each with its slot's record.
+    pub fn chain(&self) -> impl DoubleEndedIterator<Item = (&SlotRecord, &Arc<Attempt>)> + Clone {
+        self.state.safety.chain()
+    }
+
+    /// Checks a result that need not have enough votes yet, and says how many it needs.
+    pub fn check_vote(&self, result: &SlotResult) -> Result<usize, Rejection> {
+        self.state.safety.check_vote(self.cx(), result)
+    }
+
+    /// The cheap part of [`Ledger::check_vote`], for a vote whose claim has passed that already. It does not look at
+    /// the outcomes or the lottery.
+    pub fn check_signatures(&self, result: &SlotResult) -> Result<usize, Rejection> {
+        self.state.safety.check_signatures(self.cx(), result)
+    }
+
+    /// Whether a vote on an attempt must wait for a later block.
+    pub fn is_early_for(&self, attempt: JobId) -> bool {
+        self.state.safety.is_early_for(attempt)
+    }
+
+    /// All the nonces of a settled slot, once they have been released.
+    pub fn nonces(&self, slot: Slot) -> Option<Revealed> {
+        self.state.safety.nonces(self.cx(), slot)
+    }
+
+    /// How many final results still lack their proofs or their nonces.
+    pub fn backlog(&self) -> usize {
+        self.state.safety.backlog()
+    }
+
+    /// Every tape and sheet that may still be needed, used ones included, oldest first. A node may prune the rest.
+    pub fn stock(&self) -> impl Iterator<Item = &StockItem> + Clone {
+        self.state.safety.stock()
+    }
+
+    /// One of [`Ledger::stock`].
+    pub fn stock_item(&self, id: JobId) -> Option<&StockItem> {
+        self.state.safety.stock_item(id)
+    }
+
+    /// An epoch's unused tapes, oldest first.
+    pub fn tapes(&self, epoch: Epoch) -> impl Iterator<Item = &StockItem> + Clone {
+        self.state.safety.tapes(epoch)
+    }
+
+    /// The sheet for a slot.
+    pub fn sheet_of(&self, slot: Slot) -> Option<&StockItem> {
+        self.state.safety.sheet_of(self.cx(), slot)
+    }
+
+    /// The open jobs, oldest first.
+    pub fn jobs(&self) -> impl Iterator<Item = &OpenJob> + Clone {
+        self.state.safety.jobs()
+    }
+
+    /// One job, if it is open.
+    pub fn job(&self, id: JobId) -> Option<&OpenJob> {
+        self.state.safety.job(id)
+    }
+
+    /// Whether traders are waiting for a job: a run, or the proof of a triple's result.
+    pub fn is_urgent(&self, work: &OpenJob) -> bool {
+        self.state.safety.is_urgent(work)
+    }
+
+    /// The jobs that failed lately, or that await an inquiry, oldest first.
+    pub fn failed_jobs(&self) -> impl Iterator<Item = &FailedJob> {
+        self.state.safety.failed_jobs()
+    }
+
+    /// One of [`Ledger::failed_jobs`].
+    pub fn failed_job(&self, id: JobId) -> Option<&FailedJob> {
+        self.state.safety.failed_job(id)
+    }
+}
+
+/// From `accountability`.
+impl Ledger {
+    /// The bond of the operator with this identity key.
+    pub fn bond(&self, key: &VerifyingKey) -> Option<&Bond> {
+        self.state.accountability.bond(key)
+    }
+
+    /// The bond of whoever holds a seat in an epoch.
+    pub fn bond_of(&self, epoch: Epoch, node: NodeId) -> Option<&Bond> {
+        self.state.accountability.bond_of(self.cx(), epoch, node)
+    }
+
+    /// Every penalty so far, oldest first.
+    pub fn slashings(&self) -> &[Slashing] {
+        self.state.accountability.slashings()
+    }
+
+    /// The demands that somebody has still to answer.
+    pub fn demands(&self) -> impl Iterator<Item = &OpenDemand> {
+        self.state.accountability.demands()
+    }
+
+    /// The runs that have succeeded, and can still be demanded.
+    pub fn finished_runs(&self) -> impl Iterator<Item = &FinishedRun> {
+        self.state.accountability.finished_runs()
+    }
+
+    /// A job whose messages can be demanded now.
+    pub fn demandable(&self, id: JobId) -> Option<&Job> {
+        self.state.accountability.demandable(self.cx(), &self.state.safety, id)
+    }
+
+    /// The accusation that validators are to check now. They go one at a time, as one finding often settles the rest.
+    pub fn next_accusation(&self) -> Option<&OpenAccusation> {
+        self.state.accountability.next_accusation()
+    }
+}

@@ -1,0 +1,61 @@
+//! Who takes part, and under which keys: accounts, committees and their key ceremonies, and reference prices.
+//!
+//! It reads no other part of the ledger.
+
+mod accounts;
+mod ceremony;
+mod epochs;
+mod quotes;
+
+use std::collections::BTreeSet;
+
+use accounts::Accounts;
+pub use accounts::{Instructed, SettledTransfer};
+use borsh::{BorshDeserialize, BorshSerialize};
+pub use ceremony::{Ceremony, PairKey};
+pub use epochs::EpochRecord;
+pub(crate) use epochs::scope;
+use qm_primitives::VerifyingKey;
+use qm_protocol::{Genesis, Schedule};
+use quotes::QuoteBook;
+pub use quotes::Quotes;
+
+use crate::context::Effect;
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Registry {
+    schedule: Option<Schedule>,
+    /// By number.
+    epochs: Vec<EpochRecord>,
+    /// The identity key of every operator that has ever been given a seat.
+    operators: BTreeSet<VerifyingKey>,
+    accounts: Accounts,
+    pub quotes: QuoteBook,
+}
+
+impl Registry {
+    pub fn new(genesis: &Genesis) -> Self {
+        Self {
+            schedule: None,
+            epochs: vec![EpochRecord::first(genesis)],
+            operators: genesis.nodes.iter().map(|node| node.endpoint.key).collect(),
+            accounts: Accounts::new(genesis),
+            quotes: QuoteBook::default(),
+        }
+    }
+
+    /// Takes note of what has happened in the other parts.
+    pub fn observe(&mut self, effect: &Effect, out: &mut Vec<Effect>) {
+        match effect {
+            Effect::Ejected(key) => self.unseat(*key, out),
+            Effect::Settled(attempt) => self.dequeue(&attempt.transfers),
+            Effect::Transferred(transfer) => self.settle(*transfer),
+            _ => {}
+        }
+    }
+
+    /// When slots close, once the venue has opened.
+    pub fn schedule(&self) -> Option<Schedule> {
+        self.schedule
+    }
+}

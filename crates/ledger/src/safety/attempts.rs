@@ -1,0 +1,258 @@
+//! Attempts: starting them, and giving them up.
+//!
+//! An attempt takes a tape out of the stock for good. Two transcripts on one tape would reveal secrets, so whatever
+//! becomes of the attempt, no other gets that tape.
+//!
+//! The attempts without a verdict form a chain. The first starts from the last final state, and each other from the
+//! one before it. If one fails, so do all after it. None of them is ever settled, so their nonces never come out.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qm_market::Slot;
+use qm_matching::Seating;
+use qm_mpc::{Crew, JobId, Mode};
+use qm_primitives::{Digest, FULL_CREW, NodeSet, SMALL_CREW, Time};
+use qm_protocol::{Claim, Epoch, PacketTable, Roster, Task, Venue};
+
+use super::Safety;
+use crate::context::{Context, Effect};
+use crate::rejection::{Checked, valid_if};
+use crate::{Instructed, OpenJob, Quotes, Rejection, SlotRecord, StockItem};
+
+/// The most candidates that a triple runs ahead of. So one failure burns at most this many tapes besides its own.
+const MAX_CANDIDATES: usize = 3;
+
+/// Names the masked balances that some result left.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HiddenState {
+    /// The slot that left them, or `None` for the opening balances.
+    pub slot: Option<Slot>,
+    /// The hash of the masked words. For the opening balances it is the hash of the genesis file.
+    pub digest: Digest,
+    /// The tape whose masks they are under, and its epoch. The opening balances have no masks.
+    pub tape: Option<(Epoch, JobId)>,
+    /// The order that the traders' accounts are in.
+    pub seating: Seating,
+}
+
+impl HiddenState {
+    pub(super) fn opening(venue: &Venue) -> Self {
+        Self { slot: None, digest: venue.id, tape: None, seating: Seating::opening(&venue.genesis.shape) }
+    }
+}
+
+/// One run of one slot on one tape, and all that it starts from.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Attempt {
+    /// The job that runs it.
+    pub job: JobId,
+    /// The committee whose keys it uses.
+    pub epoch: Epoch,
+    /// The slot.
+    pub slot: Slot,
+    /// Who runs it.
+    pub crew: Crew,
+    /// When it was opened, or if that was later, when the result that it follows was recorded.
+    pub opened: Time,
+    /// The tape that serves it alone.
+    pub tape: JobId,
+    /// The slot's sheet.
+    pub sheet: JobId,
+    /// The accounts that both cover. Any other trader's packet counts as cover.
+    pub roster: Roster,
+    /// The balances that it starts from. While it `follows` a run, only their slot and tape are known.
+    pub parent: HiddenState,
+    /// The run that will leave those balances, until its result is recorded. See [`Attempt::after`].
+    pub follows: Option<JobId>,
+    /// The sealed packets.
+    pub packets: Arc<PacketTable>,
+    /// The sealed rules and references.
+    pub quotes: Arc<Quotes>,
+    /// The transfers that it applies.
+    pub transfers: Vec<Instructed>,
+}
+
+impl Attempt {
+    /// The commitments that its proof opens: its tape, its sheet, and its parent's tape.
+    pub fn stock(&self) -> impl Iterator<Item = JobId> + use<> {
+        [self.tape, self.sheet].into_iter().chain(self.parent.tape.map(|(_, tape)| tape))
+    }
+
+    /// The balances that it leaves, if this is its claim.
+    pub fn state(&self, venue: &Venue, claim: &Claim) -> HiddenState {
+        let transfers = Vec::from_iter(self.transfers.iter().map(|it| it.transfer));
+        let seating = self.parent.seating.next(&venue.genesis.shape, &claim.lottery, &transfers);
+        HiddenState { digest: claim.state, seating, ..self.state_to_come() }
+    }
+
+    /// Only the slot and the tape are true.
+    fn state_to_come(&self) -> HiddenState {
+        let (slot, tape, seating) = (Some(self.slot), Some((self.epoch, self.tape)), self.parent.seating.clone());
+        HiddenState { slot, digest: Digest::default(), tape, seating }
+    }
+
+    /// This attempt, given the state that the run before it has left. A full crew's words are right, so a member that
+    /// has finished that run knows the only result that the ledger can take, and need not wait for it to.
+    #[must_use]
+    pub fn after(&self, parent: HiddenState) -> Self {
+        Self { parent, follows: None, ..self.clone() }
+    }
+}
+
+impl Safety {
+    /// The balances that the last final result left.
+    pub fn hidden_state(&self) -> &HiddenState {
+        &self.hidden
+    }
+
+    /// The attempts that have no verdict, in slot order, each with its slot's record.
+    pub fn chain(&self) -> impl DoubleEndedIterator<Item = (&SlotRecord, &Arc<Attempt>)> + Clone {
+        self.undecided().filter_map(|record| Some((record, record.attempt.as_ref()?)))
+    }
+
+    /// The nodes that have the keys for an attempt and for its parent.
+    pub fn holders(&self, cx: Context, attempt: &Attempt) -> NodeSet {
+        cx.members(attempt.epoch) & attempt.parent.tape.map_or(NodeSet::ALL, |(epoch, _)| cx.members(epoch))
+    }
+
+    /// The record of `slot`, which must be the next to need an attempt or a refusal.
+    pub(super) fn first_waiting(&self, slot: Slot) -> Checked<&SlotRecord> {
+        let first = self.waiting().next().filter(|record| record.slot == slot);
+        first.ok_or_else(|| Rejection::invalid("slots are tried in order"))
+    }
+
+    /// The tape whose masks the next attempt's balances will be under, unless they are the opening ones.
+    pub fn next_parent(&self) -> Option<(Epoch, JobId)> {
+        self.chain().next_back().map_or(self.hidden.tape, |(_, last)| Some((last.epoch, last.tape)))
+    }
+
+    /// Whether `crew` may start from whatever the chain's last attempt leaves.
+    ///
+    /// A robust crew may follow one robust run that is still open. A candidate's state may be spoilt, so only the three
+    /// that made it may work on it: a failure anywhere in their chain is then the fault of the same three.
+    pub fn may_follow(&self, crew: Crew) -> bool {
+        self.chain().next_back().is_none_or(|(record, last)| match last.crew.mode {
+            Mode::Vouched => crew.mode == Mode::Vouched && last.follows.is_none(),
+            Mode::Whole => crew == last.crew && record.result.is_some() && self.chain().count() <= MAX_CANDIDATES,
+        })
+    }
+
+    /// Whether one more result would leave too many without their proofs or nonces.
+    pub fn is_backlogged(&self, cx: Context) -> bool {
+        let robust_runs = self.chain().filter(|(_, attempt)| attempt.crew.mode == Mode::Vouched).count();
+        self.backlog() + robust_runs > cx.terms().backlog_slots as usize
+    }
+
+    /// The nodes that could prove a candidate that needs this commitment. It cannot wait for a salvage, so it never
+    /// touches a reserve.
+    pub fn candidate_provers(&self, cx: Context, item: JobId) -> NodeSet {
+        if self.has_slack(cx, item) { self.makers_of(item) } else { NodeSet::EMPTY }
+    }
+
+    /// The accounts that would take part in a slot on this tape, unless too few of them sent packets to hide each other.
+    pub fn roster_above_floor(&self, cx: Context, record: &SlotRecord, tape: &StockItem) -> Option<Roster> {
+        let (roster, floor) =
+            (tape.roster.common(self.sheet_of(cx, record.slot)?.roster), cx.terms().floor_traders as usize);
+        let taking_part = record.packets.packets().take_while(|(trader, _)| trader.0 < roster.traders);
+        (taking_part.take(floor).count() == floor).then_some(roster)
+    }
+
+    /// Opens an attempt at a slot, and takes its tape out of the stock for good.
+    pub(super) fn start_attempt(&mut self, cx: Context, slot: Slot, crew: Crew, tape: JobId) -> Checked {
+        let record = self.first_waiting(slot)?;
+        let (epoch, packets, quotes) = (record.epoch, record.packets.clone(), record.quotes.clone());
+        let unused = self.tapes(epoch).find(|item| item.id == tape);
+        let unused = unused.ok_or_else(|| Rejection::invalid("a tape serves one attempt, in its own epoch"))?;
+        let sheet = self.sheet_of(cx, slot).ok_or_else(|| Rejection::invalid("the slot has no sheet"))?.id;
+        let roster =
+            self.roster_above_floor(cx, record, unused).ok_or_else(|| Rejection::invalid("too few traders"))?;
+        valid_if(record.receipts.len() >= SMALL_CREW, "too few nodes signed for the slot")?;
+        valid_if(!self.is_backlogged(cx), "too many results lack their proofs")?;
+        valid_if(self.may_follow(crew), "that crew may not follow the last attempt")?;
+        let parent = self.next_parent();
+        let holders = cx.members(epoch) & parent.map_or(NodeSet::ALL, |(epoch, _)| cx.members(epoch));
+        valid_if(holders.covers(crew.members), "the crew must hold the keys of the slot and of its balances")?;
+        match crew.mode {
+            Mode::Vouched => valid_if(crew.members.len() >= FULL_CREW, "a robust crew has five members or more")?,
+            Mode::Whole => {
+                let mut opened = [tape, sheet].into_iter().chain(parent.map(|(_, tape)| tape));
+                let can_prove = opened.all(|item| self.candidate_provers(cx, item).covers(crew.members));
+                valid_if(crew.members.len() == SMALL_CREW && can_prove, "three nodes must be able to prove their run")?;
+            }
+        }
+
+        let taken = Vec::from_iter(self.chain().flat_map(|(_, attempt)| &attempt.transfers).map(|it| it.sequence));
+        let transfers = cx.registry.next_transfers(roster, cx.venue.genesis.shape.transfers as usize, &taken);
+        let (parent, follows) = match self.chain().next_back() {
+            Some((SlotRecord { result: Some(result), .. }, last)) => (last.state(cx.venue, &result.claim), None),
+            Some((_, last)) => (last.state_to_come(), Some(last.job)),
+            None => (self.hidden.clone(), None),
+        };
+
+        let work = self.open_job(cx, epoch, Task::Run(slot), crew);
+        let (job, opened) = (work.job.id, work.job.opened);
+        let attempt = Attempt {
+            job,
+            epoch,
+            slot,
+            crew,
+            opened,
+            tape,
+            sheet,
+            roster,
+            parent,
+            follows,
+            packets,
+            quotes,
+            transfers,
+        };
+        self.set_attempt(attempt);
+        self.slots.entry(slot).and_modify(|record| record.tried.push(crew));
+        self.stock.entry(tape).and_modify(|tape| tape.assigned = Some(job));
+        Ok(())
+    }
+
+    /// Tells the attempt that follows a `run`, if there is one, what that has just left.
+    pub fn hand_on(&mut self, cx: Context, run: JobId) {
+        let next = self.chain().find(|(_, attempt)| attempt.follows == Some(run));
+        if let Some(attempt) = next.map(|(_, attempt)| attempt.after(self.hidden.clone())) {
+            self.set_attempt(Attempt { opened: cx.time, ..attempt });
+        }
+    }
+
+    fn set_attempt(&mut self, attempt: Attempt) {
+        let attempt = Arc::new(attempt);
+        self.jobs.entry(attempt.job).and_modify(|work| work.attempt = Some(Arc::clone(&attempt)));
+        self.slots.entry(attempt.slot).and_modify(|record| record.attempt = Some(attempt));
+    }
+
+    /// A run, or the proof of a candidate, has failed. Gives the candidate's run.
+    pub fn abandon_attempt(&mut self, cx: Context, work: &OpenJob, out: &mut Vec<Effect>) -> Option<JobId> {
+        let later = self.chain().filter(|(record, _)| record.slot > work.job.slot).map(|(_, it)| Arc::clone(it));
+        for attempt in Vec::from_iter(later.rev()) {
+            self.end_attempt(cx, &attempt, out);
+        }
+        self.forget_attempt(cx, work.job.slot)
+    }
+
+    /// Ends an attempt as if it had failed, so that a member may still say that it was spoilt.
+    fn end_attempt(&mut self, cx: Context, attempt: &Attempt, out: &mut Vec<Effect>) {
+        let running = self.jobs().find(|work| work.attempt.as_ref().is_some_and(|it| it.job == attempt.job));
+        running.map(|work| work.job.id).into_iter().for_each(|id| self.fail(cx, id, out));
+        self.forget_attempt(cx, attempt.slot);
+    }
+
+    fn forget_attempt(&mut self, cx: Context, slot: Slot) -> Option<JobId> {
+        let record = self.slots.get_mut(&slot)?;
+        let (attempt, _, proof) = (record.attempt.take(), record.result.take(), record.proof.take());
+        // Its sheet has that proof to serve all over again.
+        for item in attempt.filter(|_| proof.is_some()).into_iter().flat_map(|attempt| attempt.stock()) {
+            self.stock.entry(item).and_modify(|item| item.served = item.served.saturating_sub(1));
+        }
+        let run = record.candidate_run.take()?;
+        let id = run.job.id;
+        self.remember_failure(cx, run, None);
+        Some(id)
+    }
+}

@@ -1,0 +1,142 @@
+//! The rules that privacy and right answers rest on. They hold whatever the scheduler proposes.
+//!
+//! 1. A slot gets one verdict, in slot order (`results.rs`).
+//! 2. A result is final only if it is known to be right: five nodes of a robust crew signed it, or three nodes signed
+//!    and proved it. It starts from the last final state (`attempts.rs`, `results.rs`).
+//! 3. Preprocessing is used once. Two runs on one tape would reveal the difference of their inputs (`attempts.rs`).
+//! 4. No column of a commitment is opened before the ledger has counted it against the padding (`permits.rs`).
+//! 5. The keys that unmask outcomes are released only for a final result (`results.rs`), and a tape's seeds only if it
+//!    never entered the stock (`failures.rs`).
+//! 6. No order is served among fewer traders than the floor (`attempts.rs`).
+//!
+//! Two things change this state: nodes' signed transactions, and [`Proposal`]s. It reads only the registry.
+
+mod attempts;
+mod failures;
+mod inputs;
+mod inquiries;
+mod jobs;
+mod permits;
+mod proofs;
+mod results;
+mod slots;
+mod stock;
+
+use std::collections::BTreeMap;
+
+pub use attempts::{Attempt, HiddenState};
+use borsh::{BorshDeserialize, BorshSerialize};
+pub use failures::FailedJob;
+pub use inputs::{ProofInputs, RunInputs};
+pub use jobs::OpenJob;
+pub(crate) use jobs::commonest;
+pub use proofs::{ProofRecord, ProofRoots};
+use qm_market::Slot;
+use qm_mpc::{Crew, JobId};
+use qm_primitives::NodeSet;
+use qm_protocol::{Epoch, Refusal, Venue};
+pub use slots::SlotRecord;
+pub(crate) use stock::RESERVED_OPENINGS;
+pub use stock::{Making, StockItem};
+
+use crate::EpochRecord;
+use crate::context::{Context, Effect};
+use crate::rejection::{Checked, valid_if};
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Safety {
+    next_seal: Slot,
+    next_verdict: Slot,
+    slots: BTreeMap<Slot, SlotRecord>,
+    hidden: HiddenState,
+    stock: BTreeMap<JobId, StockItem>,
+    jobs_opened: u64,
+    jobs: BTreeMap<JobId, OpenJob>,
+    failed: BTreeMap<JobId, FailedJob>,
+}
+
+/// All that a scheduler can ask for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Proposal {
+    /// This crew runs the slot on this tape.
+    Attempt(Slot, Crew, JobId),
+    /// The slot is refused.
+    Refuse(Slot, Refusal),
+    /// These nodes make a tape.
+    MakeTape(Epoch, NodeSet),
+    /// These nodes make the slot's sheet.
+    MakeSheet(Slot, NodeSet),
+    /// These nodes all commit to a tape or sheet that some of them made.
+    Join(JobId, NodeSet),
+    /// These three prove the slot's final result.
+    Prove(Slot, NodeSet),
+    /// These nodes play a failed job again.
+    Inquire(JobId, NodeSet),
+    /// What five members report of a job is taken, without waiting for the rest.
+    Accept(JobId),
+    /// The job has failed.
+    End(JobId),
+}
+
+impl Safety {
+    pub fn new(venue: &Venue) -> Self {
+        Self {
+            next_seal: Slot(0),
+            next_verdict: Slot(0),
+            slots: BTreeMap::new(),
+            hidden: HiddenState::opening(venue),
+            stock: BTreeMap::new(),
+            jobs_opened: 0,
+            jobs: BTreeMap::new(),
+            failed: BTreeMap::new(),
+        }
+    }
+
+    /// Carries out a proposal, or else changes nothing.
+    pub fn admit(&mut self, cx: Context, proposal: Proposal, out: &mut Vec<Effect>) -> Checked {
+        match proposal {
+            Proposal::Attempt(slot, crew, tape) => self.start_attempt(cx, slot, crew, tape),
+            Proposal::Refuse(slot, refusal) => self.refuse(cx, slot, refusal, out),
+            Proposal::MakeTape(epoch, crew) => self.start_making(cx, epoch, None, crew),
+            Proposal::MakeSheet(slot, crew) => {
+                self.start_making(cx, cx.registry.epoch_of(slot).epoch, Some(slot), crew)
+            }
+            Proposal::Join(item, crew) => self.start_join(cx, item, crew),
+            Proposal::Prove(slot, triple) => self.start_proof(cx, slot, triple),
+            Proposal::Inquire(failed, crew) => self.start_inquiry(cx, failed, crew),
+            Proposal::Accept(job) => {
+                valid_if(self.known_job(job)?.product().is_some(), "too few members report the same")?;
+                self.finish(cx, job, out);
+                Ok(())
+            }
+            Proposal::End(job) => {
+                self.known_job(job)?;
+                self.fail(cx, job, out);
+                Ok(())
+            }
+        }
+    }
+
+    /// The epochs whose keys are still needed, oldest first.
+    pub fn epochs_in_use<'a>(&self, cx: Context<'a>) -> impl Iterator<Item = &'a EpochRecord> + use<'a> {
+        let of_stock = self.stock.values().map(|item| item.epoch);
+        let of_jobs = self.jobs.values().chain(self.failed.values().map(|failed| &failed.work));
+        let serving = cx.registry.epoch_of(self.next_verdict).epoch;
+        let oldest = of_stock.chain(of_jobs.map(|work| work.job.epoch)).fold(serving, Epoch::min);
+        cx.registry.epochs().iter().filter(move |record| record.epoch >= oldest)
+    }
+
+    /// Whether the last committee to be announced has taken over, and holds the balances.
+    pub fn is_handed_over(&self, cx: Context) -> bool {
+        let serving = cx.registry.epoch_of(Slot(u64::MAX));
+        serving.first_slot().is_none_or(|first| first <= self.next_verdict)
+            && self.hidden.tape.is_none_or(|(epoch, _)| epoch == serving.epoch)
+    }
+
+    /// Forgets what is finished with. An inquiry is not needed once a member of the failed crew is `convicted`.
+    pub fn prune(&mut self, cx: Context, convicted: impl Fn(Epoch) -> NodeSet) {
+        self.prune_slots();
+        self.prune_failures(cx, convicted);
+        self.prune_stock(cx);
+    }
+}

@@ -1,0 +1,207 @@
+//! The stock of tapes and sheets.
+//!
+//! A node can prove only on commitments of its own. One that missed a making **joins** it later, which costs the
+//! commitment one of its openings.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qm_market::Slot;
+use qm_mpc::{Crew, JobId};
+use qm_primitives::{Digest, FULL_CREW, NodeSet, SMALL_CREW};
+use qm_proof::Roots;
+use qm_protocol::{Epoch, Job, Roster, Task};
+
+use super::Safety;
+use crate::Rejection;
+use crate::context::Context;
+use crate::rejection::{Checked, valid_if};
+
+/// A join in the background leaves this many openings, which is the largest reserve that a commitment can have.
+pub(crate) const RESERVED_OPENINGS: usize = 6;
+
+/// A tape or a sheet that has been made and proved.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StockItem {
+    /// The job that made it.
+    pub id: JobId,
+    /// The committee whose keys it is under.
+    pub epoch: Epoch,
+    /// For a sheet, its slot.
+    pub sheet_of: Option<Slot>,
+    /// The accounts that it covers.
+    pub roster: Roster,
+    /// The hash of a tape's public words.
+    pub words: Digest,
+    /// Every maker's commitment.
+    pub roots: Roots,
+    /// Its making, and then each join.
+    pub makings: Vec<Making>,
+    /// How many times its columns have been opened, or permitted to be.
+    pub openings: u8,
+    /// How many recorded slot proofs have opened it.
+    pub(crate) served: u8,
+    /// For a tape, the one attempt that it serves.
+    pub assigned: Option<JobId>,
+    /// For a tape, the commitment to the state under its masks, once a proof has named it.
+    pub(crate) state_root: Option<Digest>,
+}
+
+/// One job that committed to a tape or sheet.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Making {
+    /// The job.
+    pub job: JobId,
+    /// Its crew, who keep its proof.
+    pub crew: NodeSet,
+    /// The commitments after it.
+    pub roots: Roots,
+    /// The hash of its proof.
+    pub proof: Digest,
+}
+
+impl StockItem {
+    /// The nodes that can prove with it.
+    pub fn makers(&self) -> NodeSet {
+        self.roots.makers()
+    }
+}
+
+impl Safety {
+    /// Every tape and sheet that may still be needed, used ones included, oldest first. A node may prune the rest.
+    pub fn stock(&self) -> impl Iterator<Item = &StockItem> + Clone {
+        self.stock.values()
+    }
+
+    /// One of [`Ledger::stock`].
+    pub fn stock_item(&self, id: JobId) -> Option<&StockItem> {
+        self.stock.get(&id)
+    }
+
+    /// An epoch's unused tapes, oldest first.
+    pub fn tapes(&self, epoch: Epoch) -> impl Iterator<Item = &StockItem> + Clone {
+        self.stock().filter(move |item| item.epoch == epoch && item.sheet_of.is_none() && item.assigned.is_none())
+    }
+
+    /// The sheet for a slot.
+    pub fn sheet_of(&self, cx: Context, slot: Slot) -> Option<&StockItem> {
+        let epoch = cx.registry.epoch_of(slot).epoch;
+        self.stock().find(|item| item.sheet_of == Some(slot) && item.epoch == epoch)
+    }
+
+    pub fn makers_of(&self, item: JobId) -> NodeSet {
+        self.stock_item(item).map_or(NodeSet::EMPTY, StockItem::makers)
+    }
+
+    /// A later epoch's sheets wait until its first slot is fixed.
+    pub fn has_opening_stock(&self, cx: Context, epoch: Epoch) -> bool {
+        let level = cx.terms().opening_stock_slots;
+        let has_sheets = || (0..level.into()).all(|slot| self.sheet_of(cx, Slot(slot)).is_some());
+        self.tapes(epoch).count() >= level as usize && (cx.registry.schedule().is_some() || has_sheets())
+    }
+
+    /// Whether what a job would make is still of any use.
+    pub fn is_wanted(&self, cx: Context, job: &Job) -> bool {
+        match job.task {
+            Task::MakeTape(_) => self.tapes_wanted(cx, job.epoch) > 0,
+            Task::MakeSheet(slot, _) => slot >= self.next_verdict && cx.registry.epoch_of(slot).epoch == job.epoch,
+            Task::Join(item) => self.stock_item(item).is_some(),
+            Task::Inquire(failed) => self.failed_job(failed).is_some_and(|failed| failed.inquiries_left > 0),
+            Task::Run(_) | Task::Rerun(_) | Task::Prove(_) => true,
+        }
+    }
+
+    /// How many unused tapes an epoch should have.
+    pub fn tapes_wanted(&self, cx: Context, epoch: Epoch) -> usize {
+        let successor = cx.registry.epochs().iter().skip(epoch.0 as usize + 1).find_map(|record| record.first_slot());
+        let slots_left = successor.map_or(u64::MAX, |first| first.0.saturating_sub(self.next_verdict.0));
+        if cx.registry.is_viable(epoch) { slots_left.min(cx.terms().stock_slots.into()) as usize } else { 0 }
+    }
+
+    /// Opens the making of a tape, or of the sheet for a slot, for every account admitted so far.
+    pub(super) fn start_making(&mut self, cx: Context, epoch: Epoch, sheet_of: Option<Slot>, crew: NodeSet) -> Checked {
+        valid_if(cx.registry.known_epoch(epoch)?.keys.is_some(), "that epoch has no keys")?;
+        check_preprocessing_crew(cx, epoch, crew)?;
+        let roster = cx.registry.roster(cx.venue);
+        let task = sheet_of.map_or(Task::MakeTape(roster), |slot| Task::MakeSheet(slot, roster));
+        self.open_job(cx, epoch, task, Crew::whole(crew));
+        Ok(())
+    }
+
+    /// Whether `crew` can add its members' commitments to a tape or sheet. Three must have committed already, so that
+    /// an honest one ties the new commitments to the old.
+    pub fn may_join(&self, cx: Context, item: &StockItem, crew: NodeSet) -> bool {
+        !item.makers().covers(crew)
+            && (item.makers() & crew).len() >= SMALL_CREW
+            && self.can_be_opened(cx, item.id)
+            && self.openings_left(cx, item.id) > self.proofs_to_serve(item.id)
+            && self.jobs().all(|work| work.job.task != Task::Join(item.id))
+    }
+
+    pub(super) fn start_join(&mut self, cx: Context, id: JobId, crew: NodeSet) -> Checked {
+        let item = self.stock_item(id).filter(|item| self.may_join(cx, item, crew));
+        let epoch = item.ok_or_else(|| Rejection::invalid("that crew cannot join that commitment"))?.epoch;
+        check_preprocessing_crew(cx, epoch, crew)?;
+        let guarded = !self.has_slack(cx, id);
+        self.open_job(cx, epoch, Task::Join(id), Crew::whole(crew)).guarded = guarded;
+        Ok(())
+    }
+
+    pub fn check_stock(&self, job: &Job, words: &Digest, roots: &Roots) -> Checked {
+        let joined = if let Task::Join(item) = job.task { self.stock_item(item) } else { None };
+        let makers = job.crew.members | joined.map_or(NodeSet::EMPTY, StockItem::makers);
+        valid_if(roots.makers() == makers, "the commitments are not those of the crew")?;
+        let extends = joined.is_none_or(|item| item.words == *words && roots.extends(&item.roots));
+        valid_if(extends, "a join must keep the words and the earlier commitments")
+    }
+
+    pub fn record_stock(&mut self, job: &Job, words: Digest, roots: &Roots, proof: Digest) {
+        let making = Making { job: job.id, crew: job.crew.members, roots: roots.clone(), proof };
+        match job.task {
+            Task::Join(id) => {
+                self.stock.entry(id).and_modify(|item| {
+                    item.roots = roots.clone();
+                    item.makings.push(making);
+                });
+            }
+            Task::MakeTape(roster) | Task::MakeSheet(_, roster) => {
+                let item = StockItem {
+                    id: job.id,
+                    epoch: job.epoch,
+                    sheet_of: job.task.sheet_slot(),
+                    roster,
+                    words,
+                    roots: roots.clone(),
+                    makings: vec![making],
+                    openings: 1,
+                    served: 0,
+                    assigned: None,
+                    state_root: None,
+                };
+                self.stock.insert(job.id, item);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn prune_stock(&mut self, cx: Context) {
+        let of_slots = self.slots().filter_map(|record| record.attempt.as_ref());
+        let of_failures = self.failed_jobs().filter_map(|failed| failed.work.attempt.as_ref());
+        let mut in_use: BTreeSet<_> = of_slots.chain(of_failures).flat_map(|attempt| attempt.stock()).collect();
+        in_use.extend(self.hidden.tape.map(|(_, tape)| tape));
+        let has_future = |item: &StockItem| match item.sheet_of {
+            Some(slot) => slot >= self.next_verdict && cx.registry.epoch_of(slot).epoch == item.epoch,
+            None => item.assigned.is_none() && self.tapes_wanted(cx, item.epoch) > 0,
+        };
+        let spent: Vec<_> =
+            self.stock().filter(|it| !in_use.contains(&it.id) && !has_future(it)).map(|it| it.id).collect();
+        for id in spent {
+            self.stock.remove(&id);
+        }
+    }
+}
+
+/// A product of two sharings has degree four, so it takes five nodes to open.
+fn check_preprocessing_crew(cx: Context, epoch: Epoch, crew: NodeSet) -> Checked {
+    valid_if(crew.len() >= FULL_CREW && cx.members(epoch).covers(crew), "preprocessing takes five of the committee")
+}
