@@ -97,7 +97,7 @@ async fn answer(links: &Arc<Links>, socket: TcpStream) -> io::Result<()> {
     if !links.cable.is_plugged() {
         return Err(io::ErrorKind::NetworkUnreachable.into());
     }
-    let (mut stream, key) = links.tls.accept(socket).await?;
+    let (mut stream, key) = links.tls.accept(links.cable.attach(socket).await?).await?;
     let mut hello = [0; Hello::BYTES];
     stream.read_exact(&mut hello).await?;
     let hello: Hello = borsh::from_slice(&hello)?;
@@ -121,7 +121,7 @@ async fn answer(links: &Arc<Links>, socket: TcpStream) -> io::Result<()> {
 pub(crate) async fn keep_dialling(links: Arc<Links>, peer: Peer, endpoint: Endpoint) {
     let (mut last_complaint, mut linked_at) = (String::new(), Instant::now());
     loop {
-        if links.cable.is_plugged() && needs_link(&links, peer) {
+        if links.cable.reaches(peer) && needs_link(&links, peer) {
             let complaint =
                 dial(&links, peer, &endpoint).await.err().map(|error| error.to_string()).unwrap_or_default();
             if !complaint.is_empty() && complaint != last_complaint {
@@ -178,7 +178,7 @@ async fn call(links: &Links, endpoint: &Endpoint) -> io::Result<Stream> {
     let address = links.via.get(&endpoint.address).unwrap_or(&endpoint.address);
     let addresses: Vec<_> = within(PATIENCE, tokio::net::lookup_host(address)).await?.collect();
     let handshake = || async {
-        let socket = hedged(SYN_HEDGE, || TcpStream::connect(&*addresses)).await?;
+        let socket = hedged(SYN_HEDGE, || links.cable.connect(&*addresses)).await?;
         links.tls.connect(socket).await
     };
     match within(PATIENCE, hedged(HANDSHAKE_HEDGE, handshake)).await? {

@@ -124,7 +124,7 @@ impl Link {
         let heard = || pulse.missed.store(0, Relaxed);
         loop {
             let length = frame::read_length(&mut stream, self.frame_limit).await?;
-            links.cable.plugged().await;
+            links.cable.reaching(self.peer).await;
             heard();
             pulse.has_begun.store(true, Relaxed);
             if length == 0 {
@@ -157,7 +157,7 @@ impl Link {
             if self.bulk.is_none() {
                 beat.reset_after(CLIENT_LULL);
             }
-            links.cable.plugged().await;
+            links.cable.reaching(self.peer).await;
             stream.write_all(frame.as_ref().map_or(&HEARTBEAT, |frame| frame.as_slice())).await?;
             drain.bytes.fetch_sub(frame.map_or(0, |frame| frame.len() + FRAME_OVERHEAD_BYTES), Relaxed);
             if drain.frames.is_empty() {

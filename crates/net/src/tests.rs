@@ -292,6 +292,36 @@ async fn peers_that_call_each_other_over_a_path_of_seconds_get_a_link_with_both_
 }
 
 #[tokio::test]
+async fn a_cable_that_is_cut_from_one_peer_still_reaches_the_others() {
+    let [a, b, c] = [1, 2, 3].map(Party::new);
+    a.settings.cable.set_cut_from([b.peer]);
+    let _others = [b.start(&[(&a, false)]), c.start(&[(&a, false)])];
+    let mut caller = a.start(&[(&b, true), (&c, true)]);
+    assert_eq!(connected(&mut caller).await, c.peer);
+    assert!(tokio::time::timeout(Duration::from_millis(500), next(&mut caller)).await.is_err());
+    a.settings.cable.set_cut_from([]);
+    assert_eq!(connected(&mut caller).await, b.peer);
+}
+
+#[tokio::test]
+async fn a_cable_with_a_lag_delays_handshakes_and_messages_and_keeps_their_order() {
+    let lag = Duration::from_millis(150);
+    let (mut a, b, start) = (Party::new(1), Party::new(2), std::time::Instant::now());
+    a.settings.cable = crate::Cable::with_delay_line();
+    a.settings.cable.set_lag(lag);
+    let (mut sender, mut receiver) = (a.start(&[(&b, true)]), b.start(&[(&a, false)]));
+    assert_eq!((connected(&mut sender).await, connected(&mut receiver).await), (b.peer, a.peer));
+    // TCP's first segment, and the caller's two flights of TLS.
+    assert!(start.elapsed() >= 3 * lag);
+
+    let start = std::time::Instant::now();
+    act(&sender, Action::Send(vec![b.peer], small(1))).await;
+    act(&sender, Action::Send(vec![b.peer], small(2))).await;
+    assert_eq!((message(&mut receiver).await, message(&mut receiver).await), (small(1), small(2)));
+    assert!(start.elapsed() >= lag);
+}
+
+#[tokio::test]
 async fn a_worker_sends_by_itself_and_its_panic_halts_the_process() {
     let ([_, b], [mut sender, mut receiver]) = pair().await;
     let worker = Puppet(vec![Action::Send(vec![b.peer], small(5))]);

@@ -28,7 +28,8 @@ pub fn collect(parts: &[Part], record: &Path) -> Result<()> {
     let venue = read_venue(&recorder.0.join("genesis.json"))?;
 
     fs::copy(recorder.0.join("genesis.json"), record.join("genesis.json"))?;
-    let terms = &venue.genesis.terms;
+    let history = History::write(&venue, &recorder.ledger(), slots, record)?;
+    let (terms, schedule) = (&venue.genesis.terms, history.schedule);
     let run = json!({
         "slot_ms": terms.slot_ms,
         "peak": peak,
@@ -36,15 +37,16 @@ pub fn collect(parts: &[Part], record: &Path) -> Result<()> {
         "deadline_slots": terms.deadline_slots,
         "tolerance_slots": terms.tolerance_slots,
         "bond": terms.bond,
+        "sealed_rules": false,
+        "send_lead_ms": schedule.close(Slot(0)).since(schedule.send_time(Slot(0))).as_millis() as u64,
     });
     fs::write(record.join("run.json"), format!("{run:#}\n"))?;
 
-    let history = History::write(&venue, &recorder.ledger(), slots, record)?;
     concatenate(&authors, record, "outcomes", "slot,trader,receipts,status,maker,price,wait_ms")?;
     concatenate(&authors, record, "reports", "slot,maker,asset,side,band,fills,lots")?;
     concatenate(&authors, record, "views", "client,slot,digest")?;
     write_traffic(&authors, slots, record)?;
-    write_usage(&authors, history.schedule, slots, record)?;
+    write_usage(&authors, schedule, slots, record)?;
 
     // A machine may have been lost for good. Any three nodes will do.
     let vaults =

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use anyhow::{Context, Result, bail, ensure};
 use qm_market::Slot;
 use qm_primitives::{FULL_CREW, NODES};
 use serde::{Deserialize, Serialize};
@@ -28,6 +29,12 @@ pub enum Harm {
     Equivocate,
     /// It runs, but sends nothing.
     Withhold,
+    /// All that a node sends arrives this many milliseconds late.
+    Lag(u64),
+    /// A node sends each message of a job this many milliseconds late.
+    Drag(u64),
+    /// A node is cut off from the nodes that are not on the side with this number.
+    Split(usize),
 }
 
 impl Harm {
@@ -35,9 +42,14 @@ impl Harm {
     pub fn is_crime(self) -> bool {
         matches!(self, Self::Lie | Self::LieTape | Self::Equivocate)
     }
+
+    /// Whether the ledger hears nothing from the process meanwhile.
+    pub fn silences(self) -> bool {
+        matches!(self, Self::Kill | Self::Wipe | Self::Pause | Self::Partition | Self::Withhold)
+    }
 }
 
-/// One row of `faults.csv`.
+/// What one row of `faults.csv` does to one process.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Fault {
     /// When it starts.
@@ -51,6 +63,33 @@ pub struct Fault {
 }
 
 impl Fault {
+    /// The faults of one row of `faults.csv`. If it is a split, its side gets the number `side`.
+    pub fn of_row((slot, action, targets, slots): (Slot, String, String, u32), side: usize) -> Result<Vec<Self>> {
+        let milliseconds = |text: &str| text.parse().with_context(|| format!("{action} must end in milliseconds"));
+        let action = match action.split_once(':').unwrap_or((&action, "")) {
+            ("kill", "") => Harm::Kill,
+            ("wipe", "") => Harm::Wipe,
+            ("pause", "") => Harm::Pause,
+            ("partition", "") => Harm::Partition,
+            ("lie", "") => Harm::Lie,
+            ("lie_tape", "") => Harm::LieTape,
+            ("equivocate", "") => Harm::Equivocate,
+            ("withhold", "") => Harm::Withhold,
+            ("lag", ms) => Harm::Lag(milliseconds(ms)?),
+            ("drag", ms) => Harm::Drag(milliseconds(ms)?),
+            ("split", "") => Harm::Split(side),
+            _ => bail!("{action:?} is not an action"),
+        };
+        ensure!(action == Harm::Split(side) || !targets.contains('+'), "only a split has several targets");
+        let strike = |target: &str| {
+            let target: Member = target.parse()?;
+            ensure!(target.role.is_server(), "only a node, relay or validator can be a target");
+            ensure!(target.role == Role::Node || action.silences(), "only a node can lie, be late or be split off");
+            Ok(Self { slot, action, target, slots })
+        };
+        targets.split('+').map(strike).collect()
+    }
+
     /// The slots that it covers.
     pub fn span(&self) -> Range<Slot> {
         self.slot..Slot(self.slot.0.saturating_add(self.slots.into()))
@@ -60,6 +99,13 @@ impl Fault {
 /// The faults that are in force on `member` in `slot`.
 pub fn harms(faults: &[Fault], member: Member, slot: Slot) -> impl Iterator<Item = Harm> {
     faults.iter().filter(move |fault| fault.target == member && fault.span().contains(&slot)).map(|fault| fault.action)
+}
+
+/// The seats of the nodes that are on another side than `member` of some split in `slot`.
+pub fn split_from(faults: &[Fault], member: Member, slot: Slot) -> Vec<usize> {
+    let sides = |node| Vec::from_iter(harms(faults, node, slot).filter(|harm| matches!(harm, Harm::Split(_))));
+    let nodes = Role::Node.members(if member.role == Role::Node { NODES } else { 0 });
+    nodes.filter(|&other| sides(other) != sides(member)).map(|other| other.index).collect()
 }
 
 /// How many tapes and sheets must be in stock at slot 0, for `slots` slots with these faults.
@@ -83,6 +129,14 @@ pub fn stock_needed(faults: &[Fault], slots: u64) -> u32 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_split_cuts_both_sides_off_from_each_other_while_it_lasts() {
+        let faults = Fault::of_row((Slot(3), "split".into(), "node0+node2+node5".into(), 2), 0).unwrap();
+        let cut = |name: &str, slot| split_from(&faults, name.parse().unwrap(), Slot(slot));
+        assert_eq!((cut("node2", 3), cut("node1", 4)), (vec![1, 3, 4, 6], vec![0, 2, 5]));
+        assert!(cut("node2", 5).is_empty() && cut("relay0", 3).is_empty());
+    }
 
     #[test]
     fn the_stock_covers_every_slot_in_which_no_tape_can_be_made() {

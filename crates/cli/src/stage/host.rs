@@ -17,7 +17,7 @@ use qm_protocol::{Schedule, Venue};
 use tokio::time::{Interval, MissedTickBehavior};
 
 use super::curtain::{Company, Curtain};
-use super::faults::harms;
+use super::faults::{harms, split_from};
 use super::part::sync_tree;
 use super::process::Process;
 use super::recorder::Standing;
@@ -245,7 +245,7 @@ impl Host {
             let planned = slot.into_iter().flat_map(|slot| harms(faults, process.member, slot));
             let inflicted = self.inflicted.iter().filter(|it| it.0 == process.member).map(|it| it.1);
             let harms: Vec<_> = planned.chain(inflicted).collect();
-            process.suffer(&harms)
+            process.suffer(&harms, slot.map(|slot| split_from(faults, process.member, slot)).unwrap_or_default())
         })
     }
 }

@@ -6,25 +6,41 @@ use std::time::Duration;
 
 use anyhow::Result;
 use qm_net::{Cable, Meter};
-use qm_primitives::Time;
-use qm_sim::adversary::{Misbehaviour, Scripted};
+use qm_primitives::{NodeId, Time};
+use qm_protocol::Peer;
+use qm_sim::adversary::{Misbehaviour, Scripted, Tactic};
+use serde::{Deserialize, Serialize};
 
 use super::{Harm, Member, Part, Plan, Role, crowd, recorder};
 use crate::folder::Folder;
 use crate::server::{Server, allow_many_sockets, set_threads};
 
-/// What a host writes to a process's standard input.
-pub const UNPLUG: &str = "unplug";
-pub const PLUG: &str = "plug";
+/// What a host writes to a process's standard input, as a line of JSON.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Wiring {
+    pub is_unplugged: bool,
+    /// The seats of the nodes that it cannot reach.
+    pub split_from: Vec<usize>,
+    pub lag_ms: u64,
+}
+
+impl Wiring {
+    fn apply(self, cable: &Cable) {
+        cable.set_plugged(!self.is_unplugged);
+        cable.set_cut_from(self.split_from.into_iter().filter_map(NodeId::new).map(Peer::Node));
+        cable.set_lag(Duration::from_millis(self.lag_ms));
+    }
+}
 
 /// A process that is killed loses no more of its counts than this.
 const SAVE_COUNTS_EVERY: Duration = Duration::from_millis(100);
 
 /// Runs one process of the machine whose folder is given.
 pub async fn perform(machine: &Path, member: Member) -> Result<()> {
-    let (cable, meter) = (Cable::default(), Meter::default());
-    obey_host(cable.clone())?;
     let (plan, part, folder) = (Plan::read(machine)?, Part::of(machine), Folder(machine.join(member.to_string())));
+    let lags = plan.faults.iter().any(|fault| fault.target == member && matches!(fault.action, Harm::Lag(_)));
+    let (cable, meter) = (if lags { Cable::with_delay_line() } else { Cable::default() }, Meter::default());
+    obey_host(cable.clone())?;
     let server = || {
         let mut server = Server::open(folder.clone())?;
         (server.settings.cable, server.settings.meter) = (cable.clone(), meter.clone());
@@ -62,7 +78,8 @@ pub fn obey_host(cable: Cable) -> Result<()> {
     #[cfg(target_os = "linux")]
     rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
     std::thread::Builder::new().name("host".into()).spawn(move || {
-        stdin().lines().map_while(Result::ok).for_each(|line| cable.set_plugged(line != UNPLUG));
+        let wirings = stdin().lines().map_while(|line| serde_json::from_str::<Wiring>(&line.ok()?).ok());
+        wirings.for_each(|wiring| wiring.apply(&cable));
         std::process::exit(1)
     })?;
     Ok(())
@@ -74,7 +91,8 @@ async fn run_node(server: Server, plan: &Plan, member: Member) -> Result<()> {
         Harm::LieTape => Some(Misbehaviour::LieOnTape),
         Harm::Equivocate => Some(Misbehaviour::Equivocate),
         Harm::Withhold => Some(Misbehaviour::Withhold),
-        Harm::Kill | Harm::Wipe | Harm::Pause | Harm::Partition => None,
+        Harm::Drag(ms) => Some(Misbehaviour::Drag(Tactic::Always, ms)),
+        Harm::Kill | Harm::Wipe | Harm::Pause | Harm::Partition | Harm::Lag(_) | Harm::Split(_) => None,
     };
     let own = plan.faults.iter().filter(|fault| fault.target == member);
     let script: Vec<_> = own.filter_map(|fault| Some((fault.span(), misbehaviour(fault.action)?))).collect();

@@ -9,7 +9,7 @@ use std::process::{Child, Command, Stdio};
 use anyhow::{Context, Result, bail};
 use rustix::process::{Pid, Signal, kill_process};
 
-use super::perform::{PLUG, UNPLUG};
+use super::perform::Wiring;
 use super::{Harm, Member, Role, usage};
 use crate::folder::Folder;
 
@@ -29,7 +29,7 @@ pub struct Process {
 struct Life {
     child: Child,
     paused: bool,
-    unplugged: bool,
+    wiring: Wiring,
     cpu_seconds: f64,
 }
 
@@ -57,7 +57,7 @@ impl Process {
     }
 
     /// Puts the process in the state that these harms call for. It is an error if it has died of anything else.
-    pub fn suffer(&mut self, harms: &[Harm]) -> Result<()> {
+    pub fn suffer(&mut self, harms: &[Harm], split_from: Vec<usize>) -> Result<()> {
         self.check_alive()?;
         let has = |harm| harms.contains(&harm);
         if self.finished || has(Harm::Kill) || has(Harm::Wipe) {
@@ -70,9 +70,12 @@ impl Process {
         self.wiped = false;
         let mut life = self.life.take().map_or_else(|| self.spawn(), Ok)?;
         // A node withholds by itself, and its heartbeats go on. Any other server sends nothing at all.
-        let unplugged = has(Harm::Partition) || (has(Harm::Withhold) && self.member.role != Role::Node);
-        if std::mem::replace(&mut life.unplugged, unplugged) != unplugged {
-            writeln!(life.child.stdin.as_ref().context("no pipe")?, "{}", if unplugged { UNPLUG } else { PLUG })?;
+        let is_unplugged = has(Harm::Partition) || (has(Harm::Withhold) && self.member.role != Role::Node);
+        let lag_ms = harms.iter().map(|harm| if let Harm::Lag(ms) = harm { *ms } else { 0 }).sum();
+        let wiring = Wiring { is_unplugged, split_from, lag_ms };
+        if life.wiring != wiring {
+            writeln!(life.child.stdin.as_ref().context("no pipe")?, "{}", serde_json::to_string(&wiring)?)?;
+            life.wiring = wiring;
         }
         if std::mem::replace(&mut life.paused, has(Harm::Pause)) != life.paused {
             kill_process(Pid::from_child(&life.child), if life.paused { Signal::STOP } else { Signal::CONT })?;
@@ -107,7 +110,7 @@ impl Process {
             .process_group(0)
             .spawn()
             .with_context(|| format!("cannot start {}", self.member))?;
-        Ok(Life { child, paused: false, unplugged: false, cpu_seconds: 0.0 })
+        Ok(Life { child, paused: false, wiring: Wiring::default(), cpu_seconds: 0.0 })
     }
 
     fn check_alive(&mut self) -> Result<()> {

@@ -5,11 +5,11 @@ use std::fmt;
 
 use qm_client::Report;
 use qm_market::Slot;
-use qm_primitives::NODES;
+use qm_primitives::{NODES, SMALL_CREW};
 use qm_protocol::{Bulletin, Schedule, Slashing, Terms, Verdict};
 
 use super::faults::harms;
-use super::{Fault, Member, Role};
+use super::{Fault, Harm, Member, Role};
 
 /// A gap this much longer than the tolerance is sure to be slashed.
 const SURELY_SILENT_SLOTS: u64 = 5;
@@ -72,7 +72,10 @@ impl Progress {
         let unpunished = |&node: &Member| {
             let taken = self.slashed.get(&node.index).copied().unwrap_or(0);
             let own = || faults.iter().filter(move |fault| fault.target == node);
-            let gap = |from: Slot| (from.0..).take_while(|&slot| harms(faults, node, Slot(slot)).count() > 0).count();
+            // With under three nodes heard, the ledger counts nothing.
+            let is_away = |node, slot| harms(faults, node, Slot(slot)).any(Harm::silences);
+            let counts = |&slot: &u64| Role::Node.members(NODES).filter(|&it| !is_away(it, slot)).count() >= SMALL_CREW;
+            let gap = |from: Slot| (from.0..).take_while(|&slot| is_away(node, slot)).filter(counts).count();
             let silent =
                 |fault: &Fault| gap(fault.slot) as u64 >= u64::from(terms.tolerance_slots) + SURELY_SILENT_SLOTS;
             if own().any(|fault| fault.action.is_crime()) {

@@ -11,7 +11,7 @@ use qm_market::{
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
-use super::{Fault, Role};
+use super::Fault;
 use crate::folder::read_text;
 
 /// What happens in one slot.
@@ -143,13 +143,8 @@ impl Workload {
         Ok(())
     }
 
-    fn fault(&mut self, fault: Fault) -> Result<()> {
-        ensure!(fault.target.role.is_server(), "only a node, relay or validator can be a target");
-        ensure!(
-            fault.target.role == Role::Node || !fault.action.is_crime(),
-            "only a node has shares, receipts and results to lie about"
-        );
-        self.faults.push(fault);
+    fn fault(&mut self, row: (Slot, String, String, u32)) -> Result<()> {
+        self.faults.append(&mut Fault::of_row(row, self.faults.len())?);
         Ok(())
     }
 }
