@@ -79,6 +79,7 @@ the time, and most name their commit. [docs/](../docs) says how things are now, 
 | --- | --- |
 | [simulator](simulator.md) | The bugs that seeded schedules of faults found |
 | [replay](replay.md) | How one workload is staged on a laptop, or on a hundred machines |
+| [sending-by-the-clock](sending-by-the-clock.md) | Nothing that a daemon sends waits on its disk or on an order, and it knows its own packets |
 | [capture](capture.md) | Looking for a leak on real sockets |
 | [fuzzing](fuzzing.md) | What was fuzzed, and which planted faults the fuzzers missed |
 | [attack-review](attack-review.md) | Three readings as an attacker: what each found, and what it did not read |

@@ -46,6 +46,10 @@ pub struct Premises {
     /// The relays to use, by their places in the genesis file [default: two, chosen by the account's number]
     #[arg(long, value_delimiter = ',')]
     relays: Vec<u16>,
+    /// How long before each close to send. Less takes orders until later, and needs a true clock and near relays
+    /// [default: `send_lead_ms` in config.toml, or half a slot]
+    #[arg(long)]
+    send_lead_ms: Option<u64>,
     /// Where to serve /metrics and /health [default: `monitor` in config.toml]
     #[arg(long)]
     monitor: Option<String>,
@@ -115,6 +119,7 @@ impl Premises {
             allow_remote: false,
             host_names: Vec::new(),
             relays: Vec::new(),
+            send_lead_ms: None,
             monitor: None,
         }
     }
@@ -138,7 +143,8 @@ impl Premises {
         let account = find_account(&venue, &secrets).await?;
         let relays = if self.relays.is_empty() { usual_relays(&venue, account) } else { self.relays.clone() };
         let relays = relays.into_iter().map(RelayId).collect();
-        let setup = Setup { venue, secrets, folder: folder.data(), relays, meter: Meter::default() };
+        let (via, send_lead) = (config.via, self.send_lead_ms.or(config.send_lead_ms).map(Duration::from_millis));
+        let setup = Setup { venue, secrets, folder: folder.data(), relays, via, send_lead, meter: Meter::default() };
         Ok(Opened { account, setup, access: Access { token, names: self.host_names.clone() }, listener })
     }
 
@@ -167,7 +173,8 @@ impl Premises {
                             ("relays", "Links up to relays", status.relays as u64),
                             ("proved", "The last slot whose proof was checked", status.proved.unwrap_or(0)),
                         ];
-                        let trouble = (!status.ready).then_some("not in touch with the venue");
+                        let alarm = status.alarm.map(|_| "the account has been wronged: see `alarm` in /v1/status");
+                        let trouble = alarm.or((!status.ready).then_some("not in touch with the venue"));
                         gauges.set(status.settled.map_or(0, |slot| slot + 1), trouble, &readings);
                     }
                     Err(_) => gauges.set(0, Some("the records cannot be kept"), &[]),

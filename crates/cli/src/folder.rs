@@ -26,6 +26,8 @@ pub struct Config {
     pub threads: Option<usize>,
     /// How many callers may be connected, besides the venue's own servers.
     pub guests: Option<usize>,
+    /// For a trader or a maker: how many milliseconds before each close it sends. By default, half a slot.
+    pub send_lead_ms: Option<u64>,
     /// For a validator, when a third or more have lost their disks: start again together with all the others.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub recover: bool,

@@ -11,7 +11,7 @@ use qm_market::{Account, Board, MakerId, Order, OrderError, Outcome, Rule, RuleE
 use qm_primitives::{Digest, Time, Word};
 use qm_protocol::{Committee, Grievance, RelayId, Slashing, Ticker, Transaction, Verdict, ViewingKeys};
 
-use crate::keys::KeyWork;
+use crate::{JournalWork, KeyWork};
 
 /// What passes between a client and whatever embeds it.
 #[derive(Debug)]
@@ -22,12 +22,16 @@ pub enum Note {
     Report(Report),
     /// Between the client and its own workers.
     Internal(KeyWork),
+    /// Between the client and the worker that has its disk.
+    Journal(JournalWork),
 }
 
 /// What a client can be told to do.
 #[derive(Clone, Debug)]
 pub enum Command {
     /// Puts an order in a trader's packet. It is answered by [`Report::Queued`] or [`Report::Declined`].
+    ///
+    /// Store the order durably first: it may leave at once, and the client never waits for a disk.
     Order {
         /// One of the client's traders.
         trader: TraderId,
@@ -36,6 +40,8 @@ pub enum Command {
         /// The slot that it is for, or `None` for the next that the client sends for.
         slot: Option<Slot>,
     },
+    /// Takes an order back, until its slot is frozen. It is answered by [`Report::Cancelled`] or [`Report::Declined`].
+    Cancel(TraderId, Slot),
     /// Signs and submits a maker's rules. It is answered by [`Report::Declined`], or by [`Report::Submitted`] once a
     /// relay can be reached. Each asset's latest rule is submitted again if a link or the ledger fails soon after.
     Rules {
@@ -43,10 +49,11 @@ pub enum Command {
         maker: MakerId,
         /// Each replaces the maker's rule for its asset.
         rules: Vec<Rule>,
-        /// The first slot that they are for, or `None` for the next to be sealed.
+        /// The first slot that they are for, or `None` for the next to be sealed. They then go at the send point.
         from: Option<Slot>,
     },
-    /// Submits any transaction, such as reference prices or an instruction of the custodian's.
+    /// Submits any transaction, such as reference prices or an instruction of the custodian's. It goes at once, so a
+    /// trader or a maker must not use it.
     Submit(Box<Transaction>),
     /// Asks for an account's [`Report::ViewingKeys`].
     ExportViewingKeys(Account),
@@ -61,6 +68,8 @@ pub enum Report {
     Ready(Arc<Committee>),
     /// An order will be in the trader's packet for this slot.
     Queued(TraderId, Slot),
+    /// The trader's packet for this slot will be cover.
+    Cancelled(TraderId, Slot),
     /// A command for this account was not carried out.
     Declined(Account, Declined),
     /// The packets for this slot have gone. Orders that come from now on are for a later one.
@@ -80,7 +89,8 @@ pub enum Report {
     Lost(Range<Slot>),
     /// The ledger has recorded this slot's proof, and every account's fingerprint in it is its own.
     Proved(Slot),
-    /// This slot's proof is not about the true order and outcome of these accounts. Three or more nodes are corrupt.
+    /// This slot's proof is not about the true order and outcome of these accounts. Three or more nodes are corrupt,
+    /// or another holds the account's keys.
     Mismatch(Slot, Vec<Account>),
     /// No relay supplied this slot's fingerprints in time, so the client has stopped waiting for them.
     Unchecked(Slot),
@@ -173,6 +183,8 @@ pub enum Declined {
     Rule(#[from] RuleError),
     #[error("it is too late for slot {0}: name a later slot, or none")]
     TooLate(Slot),
+    #[error("slot {0} carried cover, because the disk had not reserved it in time: check the disk")]
+    Unreserved(Slot),
     #[error("the trader already has an order for slot {0}")]
     Taken(Slot),
     #[error("too many orders are waiting for later slots")]
@@ -189,12 +201,28 @@ pub enum Trouble {
     Complaint { relay: RelayId, complaint: Grievance },
     #[error("this machine's clock is behind the ledger's, so its packets would be late and are not sent")]
     Clock,
-    #[error("the disk failed, so a restart may forget orders that were not in their slots: {0}")]
+    #[error("the disk failed, so only cover is sent until it works again: {0}")]
     Disk(String),
-    #[error("slot {0} holds a packet of {1} that this client did not send: another has its keys")]
+    #[error(
+        "slot {0} holds a packet of {1} that this client did not send: another has its keys, or three or more nodes are corrupt"
+    )]
     ForeignPacket(Slot, Account),
     #[error("in slot {0} the outcome of {1} is not one that the market can give: three or more nodes are corrupt")]
     Garbled(Slot, Account),
+    #[error("in slot {0} {1} has a fill that its order does not allow: three or more nodes are corrupt")]
+    BeyondLimit(Slot, Account),
+}
+
+impl Trouble {
+    /// The slot and the account, if this shows that the account has been wronged. It then needs a person.
+    pub fn alarm(&self) -> Option<(Slot, Account)> {
+        match *self {
+            Self::ForeignPacket(slot, account) | Self::Garbled(slot, account) | Self::BeyondLimit(slot, account) => {
+                Some((slot, account))
+            }
+            _ => None,
+        }
+    }
 }
 
 /// What no honest relay sends.

@@ -1,4 +1,4 @@
-//! The client's core: its links, its commands, and the two fixed points of each slot at which it acts.
+//! The client's core: its state, its links and its commands.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,9 +17,11 @@ use crate::journal::Journal;
 use crate::keys::{EpochKeys, Epochs, GRAIN, KeyWork, Wallet};
 use crate::outbox::{Outbox, Sent};
 use crate::quotes::Quoted;
-use crate::rules::Doubts;
+use crate::rules::{Doubts, Unsigned};
+use crate::sending::Pending;
 use crate::witness::Witness;
-use crate::{Command, Declined, Note, Out, Report, Trouble};
+use crate::words::SaltKey;
+use crate::{Command, Declined, Note, Out, Report, Timetable, Trouble};
 
 /// The most transactions that wait for a link to come up.
 const MAX_UNSENT: usize = 4096;
@@ -37,11 +39,20 @@ pub struct Config {
     pub boards: bool,
     /// Sends orders that are out of the venue's bounds, for it to answer `invalid`, rather than declining them.
     pub send_invalid_orders: bool,
+    /// How long before each close it sends: half a slot unless this says otherwise. A shorter lead takes orders until
+    /// later, and leaves less room for a slow clock or a far relay. See [`Timetable::leads`].
+    pub send_lead: Option<Duration>,
 }
 
 impl Default for Config {
     fn default() -> Self {
-        Self { relays: vec![RelayId(0), RelayId(1)], resume: None, boards: false, send_invalid_orders: false }
+        Self {
+            relays: vec![RelayId(0), RelayId(1)],
+            resume: None,
+            boards: false,
+            send_invalid_orders: false,
+            send_lead: None,
+        }
     }
 }
 
@@ -55,6 +66,8 @@ pub enum SetupError {
     Account(Account),
     #[error("these are not the keys that the genesis file has for {0}")]
     Keys(Account),
+    #[error("the send lead must be from {} to {} ms", .0.start().as_micros().div_ceil(1000), .0.end().as_millis())]
+    Lead(std::ops::RangeInclusive<Duration>),
     #[error("the disk cannot be read: {0}")]
     Disk(#[from] std::io::Error),
 }
@@ -71,7 +84,10 @@ pub struct Client {
     pub(crate) epochs: Epochs,
     pub(crate) clock: Option<Clock>,
     pub(crate) outbox: Outbox,
+    pub(crate) pending: Pending,
     pub(crate) journal: Option<Journal>,
+    /// Every packet that the client has sent since this slot, in any run, has a salt from the outbox's key.
+    pub(crate) salted_from: Option<Slot>,
     /// For the slots that have not been reported yet.
     pub(crate) sent: BTreeMap<Slot, Sent>,
     pub(crate) inboxes: BTreeMap<Slot, Inbox>,
@@ -89,18 +105,19 @@ pub struct Client {
     pub(crate) ledger_time: Time,
     pub(crate) quoted: Quoted,
     pub(crate) witness: Witness,
-    /// When the journal should next be brought up to date.
-    pub(crate) flush_at: Option<Time>,
     /// When to ask the relays again, until there is a clock.
-    ask_at: Time,
+    pub(crate) ask_at: Time,
     unsent: Vec<Transaction>,
     pub(crate) doubts: BTreeMap<MakerId, Doubts>,
+    pub(crate) unsigned: Unsigned,
     pub(crate) rules_sequence: u64,
 }
 
 #[derive(Default)]
 pub(crate) struct RelayState {
     pub up: bool,
+    /// It has asked for the mandates again, and gets them at the next send point.
+    pub wants_mandates: bool,
     /// How many wrong things it has sent in this slot.
     pub faults: u32,
     /// How many of its remarks, which cannot be checked, have been passed on in this slot.
@@ -113,6 +130,7 @@ pub(crate) struct RelayState {
 #[derive(Clone, Copy)]
 pub(crate) struct Clock {
     pub schedule: Schedule,
+    pub timetable: Timetable,
     /// Until then it listens for the ledger's time, and sends nothing.
     pub listening_until: Time,
     pub has_sent: bool,
@@ -133,17 +151,25 @@ impl Client {
         if config.relays.is_empty() || config.relays.iter().any(|relay| usize::from(relay.0) >= listed) {
             return Err(SetupError::Relays(listed));
         }
+        let leads = Timetable::leads(venue.genesis.terms.span(1));
+        if config.send_lead.is_some_and(|lead| !leads.contains(&lead)) {
+            return Err(SetupError::Lead(leads));
+        }
         wallet.check(&venue)?;
         let held = wallet.accounts.par_iter().zip(&wallet.secrets).with_min_len(GRAIN);
         let mandates = held.map(|(&account, secrets)| (account, secrets.identity.signature(&venue.id, &Mandate(link))));
-        let (journal, sent) = disk.map(|disk| Journal::open(disk, venue.id, &wallet.traders)).transpose()?.unzip();
+        let mut salt_key = SaltKey::new(&entropy);
+        let opened = disk.map(|disk| Journal::open(disk, venue.id, &wallet.traders, &mut salt_key));
+        let (journal, sent) = opened.transpose()?.unzip();
         Ok(Self {
             places: Subject::ALL.map(|subject| Places::new(&venue, &wallet, subject)),
             mandates: mandates.collect(),
             relays: config.relays.iter().map(|&relay| (relay, RelayState::default())).collect(),
             epochs: Epochs::default(),
             clock: None,
-            outbox: Outbox::new(venue.matching, wallet.traders.len(), entropy),
+            outbox: Outbox::new(venue.matching, wallet.traders.clone(), salt_key),
+            pending: Pending::default(),
+            salted_from: journal.as_ref().and_then(|journal| journal.durable().salted_from),
             journal,
             sent: sent.unwrap_or_default(),
             inboxes: BTreeMap::new(),
@@ -155,10 +181,10 @@ impl Client {
             ledger_time: Time(0),
             quoted: Quoted::default(),
             witness: Witness::new(venue.trader_capacity(), wallet.accounts.len(), &entropy),
-            flush_at: None,
             ask_at: Time(0),
             unsent: Vec::new(),
             doubts: BTreeMap::new(),
+            unsigned: Unsigned::default(),
             rules_sequence: 0,
             wallet: Arc::new(wallet),
             venue,
@@ -203,13 +229,20 @@ impl Client {
         state.up = up;
         out.push(report(Report::Link(relay, up)));
         if up {
-            self.introduce(relay, out);
-            out.push(self.position(relay));
-            self.repeat_rules(now, out);
+            let mut greeting = Vec::new();
+            self.introduce(relay, &mut greeting);
+            greeting.push(self.position(relay));
             for transaction in std::mem::take(&mut self.unsent) {
-                self.submit(transaction, out);
+                self.submit(transaction, &mut greeting);
             }
+            self.on_next_beat(now).extend(greeting);
+            self.unsigned.repeats = true;
         }
+    }
+
+    /// Where to put what is to be sent soon, but not in answer to an event.
+    pub(crate) fn on_next_beat(&mut self, now: Time) -> &mut Out {
+        self.pending.on_next_beat(now, self.venue.genesis.terms.span(1))
     }
 
     fn obey(&mut self, now: Time, command: Command, out: &mut Out) {
@@ -217,8 +250,11 @@ impl Client {
             Command::Order { trader, order, slot } => {
                 self.order(trader, order, slot, out).map_err(|why| (Account::Trader(trader), why))
             }
+            Command::Cancel(trader, slot) => {
+                self.cancel(trader, slot, out).map_err(|why| (Account::Trader(trader), why))
+            }
             Command::Rules { maker, rules, from } => {
-                self.take_rules(now, maker, rules, from, out).map_err(|why| (Account::Maker(maker), why))
+                self.take_rules(now, maker, rules, from).map_err(|why| (Account::Maker(maker), why))
             }
             Command::ExportViewingKeys(account) => self.export(account, out).map_err(|why| (account, why)),
             Command::Submit(transaction) => return self.submit(*transaction, out),
@@ -234,6 +270,15 @@ impl Client {
         let slot = slot.or(self.clock.map(|_| self.outbox.slot())).ok_or(Declined::NotReady)?;
         self.outbox.order(index, slot, order)?;
         out.push(report(Report::Queued(trader, slot)));
+        Ok(())
+    }
+
+    fn cancel(&mut self, trader: TraderId, slot: Slot, out: &mut Out) -> Result<(), Declined> {
+        let index = self.wallet.index_of(Account::Trader(trader)).ok_or(Declined::NotOurs)?;
+        // Until the client has sent, an earlier run may yet turn out to have sent for the slot.
+        self.clock.filter(|clock| clock.has_sent).ok_or(Declined::NotReady)?;
+        self.outbox.cancel(index, slot)?;
+        out.push(report(Report::Cancelled(trader, slot)));
         Ok(())
     }
 
@@ -255,43 +300,21 @@ impl Client {
         }
     }
 
-    fn tick(&mut self, now: Time, out: &mut Out) {
-        let Some(Clock { schedule, .. }) = self.clock else {
-            self.ask_at = now + Duration::from_millis(self.venue.genesis.terms.slot_ms.into());
-            self.relays.values_mut().for_each(|state| (state.faults, state.remarks) = (0, 0));
-            return self.send_positions(out);
-        };
-        if now >= schedule.send_time(self.outbox.slot()) {
-            self.send(now, schedule, out);
-        } else if self.flush_at.take_if(|at| *at <= now).is_some() {
-            if let Some(Err(error)) = self.journal.as_mut().map(|journal| journal.advance(self.next)) {
-                out.push(report(Report::Trouble(Trouble::Disk(error.to_string()))));
-            }
-        } else if self.prepare_time(schedule).is_some_and(|at| at <= now) {
-            self.outbox.prepare(self.epochs.keys_for(self.outbox.slot()).map(|keys| &**keys));
-            self.check_fingerprints(out);
-            self.give_up(now, schedule, out);
-        }
-    }
-
-    /// The quiet time of the slot before the next to be sent.
-    fn prepare_time(&self, schedule: Schedule) -> Option<Time> {
-        (!self.outbox.is_drafted()).then(|| schedule.quiet_time(self.outbox.slot()) - schedule.slot_length())
-    }
-}
-
-impl Core for Client {
-    type Note = Note;
-
-    fn handle(&mut self, now: Time, event: Event<Note>, out: &mut Out) {
+    pub(crate) fn react(&mut self, now: Time, event: Event<Note>, out: &mut Out) {
         match event {
-            Event::Start => out.extend(self.relays.keys().map(|&relay| {
-                let endpoint = self.venue.genesis.relays[usize::from(relay.0)].clone();
-                Action::Know { peer: Peer::Relay(relay), endpoint, dial: true }
-            })),
+            Event::Start => {
+                self.journal.iter_mut().for_each(|journal| journal.start(out));
+                out.extend(self.relays.keys().map(|&relay| {
+                    let endpoint = self.venue.genesis.relays[usize::from(relay.0)].clone();
+                    Action::Know { peer: Peer::Relay(relay), endpoint, dial: true }
+                }));
+            }
             Event::Tick => self.tick(now, out),
             Event::Connected { peer: Peer::Relay(relay), .. } => self.link(now, relay, true, out),
-            Event::Connected { peer: Peer::Validator(validator), .. } => self.witness.answered(validator, out),
+            Event::Connected { peer: Peer::Validator(validator), .. } => {
+                let beat = self.pending.on_next_beat(now, self.venue.genesis.terms.span(1));
+                self.witness.answered(validator, beat);
+            }
             Event::Disconnected(Peer::Relay(relay)) => self.link(now, relay, false, out),
             Event::Message(Peer::Relay(relay), message) => self.hear(now, relay, message, out),
             Event::Note(Note::Command(command)) => self.obey(now, command, out),
@@ -300,16 +323,29 @@ impl Core for Client {
                 self.epochs.install(keys, out);
                 self.deliver(now, out);
             }
+            Event::Note(Note::Journal(work)) => {
+                if let Some(Err(error)) = self.journal.as_mut().map(|journal| journal.written(work)) {
+                    out.push(report(Report::Trouble(Trouble::Disk(error))));
+                }
+            }
             Event::Connected { .. } | Event::Disconnected(_) | Event::Message(..) | Event::Note(Note::Report(_)) => {}
         }
     }
+}
+
+impl Core for Client {
+    type Note = Note;
+
+    fn handle(&mut self, now: Time, event: Event<Note>, out: &mut Out) {
+        if self.pending.is_still() && !matches!(event, Event::Tick) {
+            return self.pending.defer(event);
+        }
+        self.react(now, event, out);
+        self.write_journal(now, out);
+    }
 
     fn wake_at(&self) -> Option<Time> {
-        let Some(Clock { schedule, .. }) = self.clock else { return Some(self.ask_at) };
-        [Some(schedule.send_time(self.outbox.slot())), self.prepare_time(schedule), self.flush_at]
-            .into_iter()
-            .flatten()
-            .min()
+        Some(self.next_moment())
     }
 }
 

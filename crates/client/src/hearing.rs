@@ -82,11 +82,7 @@ impl Client {
                 let state = self.relays.entry(relay).or_default();
                 state.kept_from = Some((slot, state.kept_from.map_or(now, |(_, since)| since)));
             }
-            ToClient::CarryAgain => {
-                // It counts as a fault would, so that a relay cannot have the mandates sent over and over.
-                self.relays.entry(relay).and_modify(|state| state.faults += 1);
-                self.introduce(relay, out);
-            }
+            ToClient::CarryAgain => self.relays.entry(relay).or_default().wants_mandates = true,
             ToClient::Grievance(complaint) => {
                 self.remark(relay, Report::Trouble(Trouble::Complaint { relay, complaint }), out)
             }

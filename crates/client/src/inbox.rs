@@ -3,10 +3,10 @@
 //! Openings come before the signatures on their root, so that they can be checked while nobody is waiting. They are
 //! kept under the root that they lead to, and count only once a receipt or a certificate names it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use qm_market::Slot;
+use qm_market::{Account, Slot};
 use qm_mpc::{Purpose, Revealed, Reveals};
 use qm_primitives::{Digest, NODES, NodeId, NodeSet, Paging, Signed};
 use qm_proof::SlotCommitments;
@@ -82,6 +82,8 @@ pub(crate) struct Inbox {
     pub commitments: Option<SlotCommitments>,
     /// Whether each trader has been reported as placed.
     pub placed: Vec<bool>,
+    /// The accounts for which the slot raised an alarm. No proof makes it right for them.
+    pub wronged: BTreeSet<Account>,
     /// Each node's first receipt.
     receipts: BTreeMap<NodeId, Signed<Receipt>>,
     /// The nodes that have been seen to sign a second.

@@ -1,76 +1,168 @@
-//! What a client keeps on disk: the packets that it sent, and how far it has reported.
+//! What a client keeps on disk, and the worker that writes it. The client's own thread never touches the disk.
 //!
-//! A slot's file holds each trader's masked words, and is written before they are sent. So it is as long with an order
-//! as without, holds nothing that a relay does not see, and still gives the orders back to whoever has the keys.
+//! The journal is one file. It is rewritten after each slot's packets have gone and after each slot is reported, and
+//! is as long with an order as without.
+//!
+//! | it holds | so that a later run |
+//! | --- | --- |
+//! | a reservation of the next slots | uses none of their pads again |
+//! | the [`SaltKey`], and the first slot in which that was used | tells its own packets from forged ones |
+//! | the masked words of recent slots, which the relays have seen anyway | finds an order that never reached its slot |
+//! | the first slot that has not been reported | goes on from there |
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::{Slot, TraderId};
-use qm_primitives::{Digest, encode};
-use qm_protocol::{Disk, Epoch, PacketWords};
+use qm_primitives::{Digest, Time, encode};
+use qm_protocol::{Action, Core, Disk, Epoch, Event, PacketWords, Urgency, WorkerId};
 
-use crate::outbox::Sent;
+use crate::outbox::{MAX_UNSETTLED_SLOTS, Sent};
+use crate::words::SaltKey;
+use crate::{Note, Out};
 
-const CURSOR: &str = "cursor";
-const SENT: &str = "sent-";
+const FILE: &str = "journal";
+/// Key makers are numbered by their epochs.
+const WRITER: WorkerId = WorkerId(u64::MAX);
 
-/// Files are kept for this many slots after theirs is reported, for an embedder whose own record lags and that so
+/// Words are kept for this many slots after theirs is reported, for an embedder whose own record lags and that so
 /// [resumes](crate::Config::resume) from an earlier slot.
 const KEPT_SLOTS: u64 = 64;
 
-/// Files name their venue, so those of another are passed over.
-type SentFile = (Digest, Slot, Epoch, Vec<(TraderId, PacketWords)>);
+type Packets = BTreeMap<Slot, (Epoch, Vec<(TraderId, PacketWords)>)>;
 
-pub(crate) struct Journal {
-    disk: Arc<dyn Disk>,
+/// How far a client has got.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Marks {
+    /// The first slot that is not reserved.
+    pub unreserved: Slot,
+    /// The first slot that was sent under the salt key.
+    pub salted_from: Option<Slot>,
+    /// The first slot that may not have been reported.
+    pub cursor: Option<Slot>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct File {
+    /// Another venue's journal is passed over.
     venue: Digest,
-    /// The cursor on disk: the first slot that may not have been reported.
-    cursor: Option<Slot>,
-    files: Vec<Slot>,
+    salt_key: SaltKey,
+    marks: Marks,
+    packets: Packets,
+}
+
+/// A write, on its way to the worker or back.
+#[derive(Debug)]
+pub struct JournalWork {
+    marks: Marks,
+    packets: Packets,
+    failure: Option<String>,
+}
+
+/// The client's side. One write is under way at a time, so a slow disk makes fewer writes and not a queue.
+pub(crate) struct Journal {
+    /// Until it is started.
+    writer: Option<Writer>,
+    /// What is known to be on disk.
+    durable: Marks,
+    /// What the worker was last given. A write that fails is not tried again until there is something new.
+    given: Marks,
+    unwritten: Packets,
+    is_writing: bool,
 }
 
 impl Journal {
-    /// Reads what an earlier life left, for these traders.
-    pub fn open(disk: Arc<dyn Disk>, venue: Digest, traders: &[TraderId]) -> io::Result<(Self, BTreeMap<Slot, Sent>)> {
-        let cursor = disk.read(CURSOR)?.and_then(|bytes| borsh::from_slice::<(Digest, Slot)>(&bytes).ok());
-        let cursor = cursor.filter(|&(of, _)| of == venue).map(|(_, slot)| slot);
-        let mut sent = BTreeMap::new();
-        for name in disk.list(SENT)? {
-            let file = disk.read(&name)?.and_then(|bytes| borsh::from_slice::<SentFile>(&bytes).ok());
-            let Some((_, slot, epoch, packets)) = file.filter(|file| file.0 == venue) else { continue };
-            let packets = BTreeMap::from_iter(packets);
+    /// Reads what an earlier run left for these traders. Its salt key, if there is one, replaces `salt_key`.
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        venue: Digest,
+        traders: &[TraderId],
+        salt_key: &mut SaltKey,
+    ) -> io::Result<(Self, BTreeMap<Slot, Sent>)> {
+        let found = disk.read(FILE)?.and_then(|bytes| borsh::from_slice::<File>(&bytes).ok());
+        let empty = || File { venue, salt_key: *salt_key, marks: Marks::default(), packets: Packets::new() };
+        let file = found.filter(|file| file.venue == venue).unwrap_or_else(empty);
+        *salt_key = file.salt_key;
+        let sent = file.packets.iter().map(|(&slot, (epoch, packets))| {
+            let packets = BTreeMap::from_iter(packets.iter().copied());
             let words = traders.iter().map(|trader| packets.get(trader).copied()).collect();
-            sent.insert(slot, Sent { epoch, words, orders: None });
-        }
-        Ok((Self { disk, venue, cursor, files: sent.keys().copied().collect() }, sent))
+            (slot, Sent { epoch: *epoch, words, orders: None })
+        });
+        let (sent, marks, writer) = (sent.collect(), file.marks, Some(Writer { disk, file }));
+        Ok((Self { writer, durable: marks, given: marks, unwritten: Packets::new(), is_writing: false }, sent))
     }
 
-    /// The first slot that an earlier life may not have reported.
+    pub fn start(&mut self, out: &mut Out) {
+        out.extend(self.writer.take().map(|writer| Action::Spawn(WRITER, Urgency::Now, Box::new(writer))));
+    }
+
+    pub fn durable(&self) -> Marks {
+        self.durable
+    }
+
+    /// The first slot that an earlier run may not have reported.
     pub fn cursor(&self) -> Option<Slot> {
-        self.cursor
+        self.durable.cursor
     }
 
-    pub fn record(&mut self, slot: Slot, traders: &[TraderId], sent: &Sent) -> io::Result<()> {
+    /// Adds a slot's packets to the next write.
+    pub fn record(&mut self, slot: Slot, traders: &[TraderId], sent: &Sent) {
         let packets = traders.iter().zip(&sent.words).filter_map(|(&trader, &words)| Some((trader, words?)));
-        let file: SentFile = (self.venue, slot, sent.epoch, packets.collect());
-        self.disk.write(&name(slot), &encode(&file))?;
-        self.files.push(slot);
-        Ok(())
+        self.unwritten.insert(slot, (sent.epoch, packets.collect()));
+        keep_latest(&mut self.unwritten);
     }
 
-    /// Notes that every slot before `next` has been reported.
-    pub fn advance(&mut self, next: Slot) -> io::Result<()> {
-        if self.cursor.replace(next) == Some(next) {
-            return Ok(());
+    /// Starts a write, if there is something new and none is under way. A reservation is never taken back.
+    pub fn write(&mut self, marks: Marks, out: &mut Out) {
+        let marks = Marks { unreserved: marks.unreserved.max(self.given.unreserved), ..marks };
+        if !self.is_writing && (marks != self.given || !self.unwritten.is_empty()) {
+            (self.given, self.is_writing) = (marks, true);
+            let work = JournalWork { marks, packets: std::mem::take(&mut self.unwritten), failure: None };
+            out.push(Action::Tell(WRITER, Note::Journal(work)));
         }
-        let old = self.files.partition_point(|slot| slot.0.saturating_add(KEPT_SLOTS) < next.0);
-        self.files.drain(..old).try_for_each(|slot| self.disk.remove(&name(slot)))?;
-        self.disk.write(CURSOR, &encode(&(self.venue, next)))
+    }
+
+    /// Takes the worker's answer.
+    pub fn written(&mut self, JournalWork { marks, failure, .. }: JournalWork) -> Result<(), String> {
+        self.is_writing = false;
+        failure.map_or(Ok(()), Err)?;
+        self.durable = marks;
+        Ok(())
     }
 }
 
-fn name(slot: Slot) -> String {
-    format!("{SENT}{:020}", slot.0)
+fn keep_latest(packets: &mut Packets) {
+    while packets.len() > MAX_UNSETTLED_SLOTS {
+        packets.pop_first();
+    }
+}
+
+struct Writer {
+    disk: Arc<dyn Disk>,
+    file: File,
+}
+
+impl Core for Writer {
+    type Note = Note;
+
+    fn handle(&mut self, _: Time, event: Event<Note>, out: &mut Out) {
+        let Event::Note(Note::Journal(mut work)) = event else { return };
+        let oldest = Slot(work.marks.cursor.map_or(0, |cursor| cursor.0.saturating_sub(KEPT_SLOTS)));
+        self.file.marks = work.marks;
+        self.file.packets.append(&mut work.packets);
+        self.file.packets = self.file.packets.split_off(&oldest);
+        keep_latest(&mut self.file.packets);
+        work.failure = self.disk.write(FILE, &encode(&self.file)).err().map(|error| error.to_string());
+        out.push(Action::Report(Note::Journal(work)));
+    }
+
+    fn wake_at(&self) -> Option<Time> {
+        None
+    }
+
+    fn name(&self) -> &'static str {
+        "journal"
+    }
 }

@@ -5,9 +5,10 @@
 //!
 //! | when | what | where |
 //! | --- | --- | --- |
-//! | a quarter slot before the slot opens | drafts cover for every trader, and makes the pads | `outbox` |
+//! | three quarters of a slot before it sends | drafts cover for every trader, and makes the pads | `outbox` |
 //! | whenever an order comes | overwrites that trader's cover | `outbox` |
-//! | half a slot before the close | adds pads and tags, writes its journal, sends | `sending` |
+//! | a fiftieth of a slot before it sends | freezes the packets, with their pads and tags | `sending` |
+//! | half a slot before the close, or as it is set | sends, and then has a worker reserve the next slots | `sending`, `journal` |
 //! | as the relays answer | checks receipts, paths, the certificate and the nonces | `hearing`, `inbox` |
 //! | once it has them all | unmasks every account's outcome | `reading` |
 //! | once the slot is proved | checks every account's fingerprint | `settling` |
@@ -31,13 +32,16 @@ mod rules;
 mod sending;
 mod settling;
 mod tally;
+mod timetable;
 mod witness;
 mod words;
 
 pub use api::*;
 pub use client::{Client, Config, SetupError};
 pub use feed::Feed;
+pub use journal::JournalWork;
 pub use keys::KeyWork;
 pub use tally::Tally;
+pub use timetable::Timetable;
 
 type Out = Vec<qm_protocol::Action<Note>>;

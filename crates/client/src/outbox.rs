@@ -1,23 +1,24 @@
 //! The packets that are still to be sent.
 //!
 //! Each slot starts as a **draft** in which every trader's words are cover, with the pads made ahead. An order
-//! overwrites its trader's words when it comes. Sending adds the pads and makes the tags for all traders alike, so it
+//! overwrites its trader's words when it comes. Freezing adds the pads and makes the tags for all traders alike, so it
 //! never looks at who has an order.
 
 use std::collections::BTreeMap;
 
-use qm_market::{Asset, Lots, Order, Price, Side, Slot};
+use qm_market::{Asset, Lots, Order, Price, Side, Slot, TraderId};
 use qm_matching::{Matching, PACKET_WORDS};
 use qm_mpc::Shares;
+use qm_primitives::Word;
 use qm_protocol::{Epoch, Packet, PacketWords};
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha20Rng;
 use rayon::prelude::*;
 
 use crate::Declined;
-use crate::keys::{EpochKeys, GRAIN, Wallet};
-use crate::words;
+use crate::keys::{EpochKeys, GRAIN};
+use crate::words::{self, SaltKey};
 
+/// A client that hears nothing forgets what it sent this long ago. It can still read that from the sealed slots.
+pub(crate) const MAX_UNSETTLED_SLOTS: usize = 1024;
 /// The most orders that may wait for slots after the next.
 const MAX_LATER: usize = 1 << 20;
 const BLANK: Order = Order { asset: Asset(0), side: Side::Buy, size: Lots(0), limit: Price(0) };
@@ -64,33 +65,24 @@ pub(crate) type Queue = BTreeMap<(Slot, usize), Waiting>;
 
 pub(crate) struct Outbox {
     matching: Matching,
-    traders: usize,
+    traders: Vec<TraderId>,
     /// The next slot to send for. It only rises, so no pad is used twice.
     slot: Slot,
     draft: Option<Draft>,
     /// Orders for slots that have no draft yet.
     later: Queue,
-    random: ChaCha20Rng,
+    salt_key: SaltKey,
 }
 
 struct Draft {
-    /// One for each trader, whether it goes into cover or an order.
-    salts: Vec<u64>,
     orders: Orders,
     words: Shares,
     pads: Option<(Epoch, Vec<Shares>)>,
 }
 
 impl Outbox {
-    pub fn new(matching: Matching, traders: usize, entropy: [u8; 32]) -> Self {
-        Self {
-            matching,
-            traders,
-            slot: Slot(0),
-            draft: None,
-            later: BTreeMap::new(),
-            random: ChaCha20Rng::from_seed(entropy),
-        }
+    pub fn new(matching: Matching, traders: Vec<TraderId>, salt_key: SaltKey) -> Self {
+        Self { matching, traders, slot: Slot(0), draft: None, later: BTreeMap::new(), salt_key }
     }
 
     pub fn slot(&self) -> Slot {
@@ -108,12 +100,43 @@ impl Outbox {
         }
         match self.draft.as_mut().filter(|_| slot == self.slot) {
             Some(draft) if draft.orders.0[trader].is_some() => return Err(Declined::Taken(slot)),
-            Some(draft) => draft.write(&self.matching, trader, Some(order)),
+            Some(_) => self.redraft(trader, Some(order)),
             None if self.later.contains_key(&(slot, trader)) => return Err(Declined::Taken(slot)),
             None if self.later.len() >= MAX_LATER => return Err(Declined::Full),
             None => drop(self.later.insert((slot, trader), Waiting(order.into()))),
         }
         Ok(())
+    }
+
+    /// Leaves the trader with cover in this slot.
+    pub fn cancel(&mut self, trader: usize, slot: Slot) -> Result<(), Declined> {
+        if slot < self.slot {
+            return Err(Declined::TooLate(slot));
+        }
+        if self.later.remove(&(slot, trader)).is_none() && slot == self.slot {
+            self.redraft(trader, None);
+        }
+        Ok(())
+    }
+
+    fn redraft(&mut self, trader: usize, order: Option<Order>) {
+        let words = self.encode(trader, order);
+        if let Some(draft) = &mut self.draft {
+            draft.words[trader * PACKET_WORDS..][..PACKET_WORDS].copy_from_slice(&words);
+            draft.orders.0[trader] = order;
+        }
+    }
+
+    fn encode(&self, trader: usize, order: Option<Order>) -> [Word; PACKET_WORDS] {
+        let unsalted = self.matching.encode(order, 0);
+        self.matching.encode(order, self.salt_key.salt(self.traders[trader], self.slot, order.is_some(), unsalted))
+    }
+
+    /// Whether a packet's plain words were made under this outbox's salt key.
+    pub fn has_own_salt(&self, trader: usize, slot: Slot, plain: [Word; PACKET_WORDS]) -> bool {
+        let order = self.matching.decode(plain);
+        self.matching.encode(order, self.salt_key.salt(self.traders[trader], slot, order.is_some(), plain))[0]
+            == plain[0]
     }
 
     /// Drafts the next slot, and makes its pads if the keys are there.
@@ -126,27 +149,24 @@ impl Outbox {
     }
 
     fn new_draft(&mut self) -> Draft {
-        let mut draft = Draft {
-            salts: (0..self.traders).map(|_| self.random.next_u64()).collect(),
-            orders: Orders::none(self.traders),
-            words: Shares::zeros(self.traders * PACKET_WORDS),
-            pads: None,
-        };
+        let mut orders = Orders::none(self.traders.len());
         for ((_, trader), order) in self.take_before(self.slot.next()) {
-            draft.orders.0[trader] = Some(*order.0);
+            orders.0[trader] = Some(*order.0);
         }
-        (0..self.traders).for_each(|trader| draft.write(&self.matching, trader, draft.orders.0[trader]));
-        draft
+        let mut words = Shares::zeros(self.traders.len() * PACKET_WORDS);
+        let packets = words.par_chunks_mut(PACKET_WORDS).with_min_len(GRAIN).enumerate();
+        packets.for_each(|(trader, packet)| packet.copy_from_slice(&self.encode(trader, orders.0[trader])));
+        Draft { orders, words, pads: None }
     }
 
     /// Makes the slot's packets, and moves on to the next slot.
-    pub fn seal(&mut self, wallet: &Wallet, keys: &EpochKeys) -> (Vec<Packet>, Sent) {
+    pub fn seal(&mut self, keys: &EpochKeys) -> (Vec<Packet>, Sent) {
         let mut draft = self.draft.take().unwrap_or_else(|| self.new_draft());
         let (slot, epoch) = (self.slot, keys.committee.epoch);
         self.slot = slot.next();
         let plain = std::mem::take(&mut draft.words);
         let pads = draft.pad(slot, keys);
-        let packets = (plain.par_chunks(PACKET_WORDS), pads, &keys.macs, &wallet.traders).into_par_iter();
+        let packets = (plain.par_chunks(PACKET_WORDS), pads, &keys.macs, &self.traders).into_par_iter();
         let packets: Vec<_> = packets
             .with_min_len(GRAIN)
             .map(|(plain, pad, macs, &trader)| Packet::new(macs, epoch, slot, trader, words::padded(plain, pad)))
@@ -181,17 +201,11 @@ impl Outbox {
 }
 
 impl Draft {
-    fn write(&mut self, matching: &Matching, trader: usize, order: Option<Order>) {
-        let words = matching.encode(order, self.salts[trader]);
-        self.words[trader * PACKET_WORDS..][..PACKET_WORDS].copy_from_slice(&words);
-        self.orders.0[trader] = order;
-    }
-
     /// The pads under these keys. Those made ahead are thrown away if a new committee has been heard of since.
     fn pad(&mut self, slot: Slot, keys: &EpochKeys) -> &Vec<Shares> {
         let epoch = keys.committee.epoch;
         self.pads.take_if(|(made_for, _)| *made_for != epoch);
-        let traders = keys.parties[..self.salts.len()].par_iter().with_min_len(GRAIN);
+        let traders = keys.parties[..self.orders.0.len()].par_iter().with_min_len(GRAIN);
         &self.pads.get_or_insert_with(|| (epoch, traders.map(|keys| keys.pad(slot.0, PACKET_WORDS)).collect())).1
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use qm_market::{Account, Order, Outcome, Slot, Status};
+use qm_market::{Account, Order, Outcome, Side, Slot, Status};
 use qm_mpc::{Revealed, Shares};
 use qm_primitives::Time;
 use qm_protocol::{PacketWords, Roster, Subject, Verdict};
@@ -80,9 +80,12 @@ impl Reading<'_> {
 
         let garbled = of_traders.iter().filter_map(|it| it.as_ref().err());
         let garbled = garbled.chain(of_makers.iter().filter_map(|it| it.as_ref().err()));
-        let foreign = traders.filter(|&index| self.own(index).zip(self.sealed(index)).is_some_and(|(a, b)| a != b));
+        let foreign = traders.filter(|&index| self.is_foreign(index));
         let foreign = foreign.map(|index| Trouble::ForeignPacket(slot, wallet.accounts[index]));
-        let troubles = garbled.map(|&account| Trouble::Garbled(slot, account)).chain(foreign).collect();
+        let beyond_limit = of_traders.iter().flatten().filter(|told| !is_within_limit(told));
+        let beyond_limit = beyond_limit.map(|told| Trouble::BeyondLimit(slot, Account::Trader(told.trader)));
+        let garbled = garbled.map(|&account| Trouble::Garbled(slot, account));
+        let troubles = garbled.chain(foreign).chain(beyond_limit).collect();
         let settled = Settled {
             slot,
             verdict: self.verdict.clone(),
@@ -97,6 +100,18 @@ impl Reading<'_> {
     /// What this client sent for a trader, as far as it remembers.
     fn own(&self, index: usize) -> Option<PacketWords> {
         self.sent?.words[index]
+    }
+
+    /// Whether the slot holds a packet that this client did not make. One that it has no record of is known by its salt,
+    /// unless that is from before the journal began.
+    fn is_foreign(&self, index: usize) -> bool {
+        let (Some(sealed), Some(result)) = (self.sealed(index), &self.result) else { return false };
+        if let Some(own) = self.own(index) {
+            return own != sealed;
+        }
+        let is_salted = self.client.salted_from.is_some_and(|first| first <= self.slot);
+        let plain = words::unpadded(sealed, &result.keys.parties[index], self.slot);
+        is_salted && !self.client.outbox.has_own_salt(index, self.slot, plain)
     }
 
     /// What the slot holds for a trader.
@@ -116,7 +131,7 @@ impl Reading<'_> {
             Some(sent) => (own?, self.client.epochs.keys(sent.epoch)?),
             None => (sealed?, self.result.as_ref()?.keys),
         };
-        words::order(&self.client.venue.matching, words, &keys.parties[index], self.slot)
+        self.client.venue.matching.decode(words::unpadded(words, &keys.parties[index], self.slot))
     }
 
     fn trader(&self, index: usize) -> Result<TraderOutcome, Account> {
@@ -143,4 +158,14 @@ impl Reading<'_> {
         let Opened { keys, nonces, outcomes, .. } = self.taking_part(index)?;
         Some(words::unmask(outcomes.get(index)?, &keys.parties[index], nonces))
     }
+}
+
+/// Whether there was no fill, or one that the order allows.
+fn is_within_limit(told: &TraderOutcome) -> bool {
+    told.outcome.fill.is_none_or(|fill| {
+        told.order.is_some_and(|order| match order.side {
+            Side::Buy => fill.price <= order.limit,
+            Side::Sell => fill.price >= order.limit,
+        })
+    })
 }

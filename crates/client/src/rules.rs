@@ -18,6 +18,14 @@ const IN_DOUBT: Duration = Duration::from_secs(3);
 /// Half of what a relay takes from a maker in a slot.
 const MAX_UPDATES: usize = 8;
 
+/// What waits for the send point. Rules are signed there too, as their sequence numbers show when that was.
+#[derive(Default)]
+pub(crate) struct Unsigned {
+    rules: BTreeMap<MakerId, BTreeMap<Asset, Rule>>,
+    /// Every rule that is in doubt is to go again.
+    pub repeats: bool,
+}
+
 impl Client {
     pub(crate) fn take_rules(
         &mut self,
@@ -25,40 +33,56 @@ impl Client {
         maker: MakerId,
         rules: Vec<Rule>,
         from: Option<Slot>,
-        out: &mut Out,
     ) -> Result<(), Declined> {
-        let index = self.wallet.index_of(Account::Maker(maker)).ok_or(Declined::NotOurs)?;
+        self.wallet.index_of(Account::Maker(maker)).ok_or(Declined::NotOurs)?;
         rules.iter().try_for_each(|rule| self.venue.genesis.limits.check(rule))?;
-        // The clock stands in for a counter that would have to outlive the disk.
-        self.rules_sequence = self.rules_sequence.max(now.0);
-        let (from, open) = (from.unwrap_or(Slot(0)), self.clock.map_or(Slot(0), |it| it.schedule.open_slot(now)));
-        self.doubts.entry(maker).or_default().add(now, open, from, &rules);
-        // With no link they go when one comes up.
-        if self.relays.values().any(|state| state.up) {
-            self.sign_rules(index, maker, from, rules, out);
+        let open = self.clock.map_or(Slot(0), |it| it.schedule.open_slot(now));
+        self.doubts.entry(maker).or_default().add(now, open, from.unwrap_or(Slot(0)), &rules);
+        let unsigned = self.unsigned.rules.entry(maker).or_default();
+        match from {
+            None => unsigned.extend(rules.into_iter().map(|rule| (rule.asset, rule))),
+            // A script's rules for a named slot answer to nothing that is secret.
+            Some(from) if unsigned.is_empty() => {
+                let mut signed = Vec::new();
+                self.sign_rules(now, maker, from, rules, &mut signed);
+                self.on_next_beat(now).extend(signed);
+            }
+            Some(_) => self.unsigned.repeats = true,
         }
         Ok(())
     }
 
-    fn sign_rules(&mut self, index: usize, maker: MakerId, from: Slot, rules: Vec<Rule>, out: &mut Out) {
-        self.rules_sequence += 1;
-        let rules = Rules { maker, sequence: self.rules_sequence, from, rules };
-        self.submit(Transaction::Rules(self.wallet.secrets[index].identity.sign(&self.venue.id, rules)), out);
-    }
-
-    /// The ledger's time has moved on to `time`, smoothly or after a stall.
-    pub(crate) fn review_doubts(&mut self, now: Time, time: Time, out: &mut Out) {
-        if time.since(self.ledger_time) > IN_DOUBT + self.venue.genesis.terms.span(1) {
-            self.repeat_rules(now, out);
+    /// Acts at the send point.
+    pub(crate) fn send_rules(&mut self, now: Time, out: &mut Out) {
+        let Unsigned { rules, repeats } = std::mem::take(&mut self.unsigned);
+        if repeats {
+            for (maker, updates) in Vec::from_iter(self.doubts.iter_mut().map(|(&maker, it)| (maker, it.again(now)))) {
+                updates.into_iter().for_each(|(from, rules)| self.sign_rules(now, maker, from, rules, out));
+            }
         } else {
-            self.doubts.values_mut().for_each(|doubts| doubts.settle(time));
+            for (maker, rules) in rules.into_iter().filter(|(_, rules)| !rules.is_empty()) {
+                self.sign_rules(now, maker, Slot(0), rules.into_values().collect(), out);
+            }
         }
     }
 
-    pub(crate) fn repeat_rules(&mut self, now: Time, out: &mut Out) {
-        for (maker, updates) in Vec::from_iter(self.doubts.iter_mut().map(|(&maker, it)| (maker, it.again(now)))) {
-            let Some(index) = self.wallet.index_of(Account::Maker(maker)) else { continue };
-            updates.into_iter().for_each(|(from, rules)| self.sign_rules(index, maker, from, rules, out));
+    /// With no link they stay in doubt, and go when one comes up.
+    fn sign_rules(&mut self, now: Time, maker: MakerId, from: Slot, rules: Vec<Rule>, out: &mut Out) {
+        let Some(index) = self.wallet.index_of(Account::Maker(maker)) else { return };
+        if self.relays.values().any(|state| state.up) {
+            // The clock stands in for a counter that would have to outlive the disk.
+            self.rules_sequence = self.rules_sequence.max(now.0) + 1;
+            let rules = Rules { maker, sequence: self.rules_sequence, from, rules };
+            self.submit(Transaction::Rules(self.wallet.secrets[index].identity.sign(&self.venue.id, rules)), out);
+        }
+    }
+
+    /// The ledger's time has moved on to `time`, smoothly or after a stall.
+    pub(crate) fn review_doubts(&mut self, time: Time) {
+        if time.since(self.ledger_time) > IN_DOUBT + self.venue.genesis.terms.span(1) {
+            self.unsigned.repeats = true;
+        } else if !self.unsigned.repeats {
+            self.doubts.values_mut().for_each(|doubts| doubts.settle(time));
         }
     }
 }

@@ -1,73 +1,205 @@
-//! When packets go, and which slots are left out so that no pad is used twice.
+//! When a client speaks, and why neither the moment nor the bytes can show an order.
 //!
-//! An earlier life of this client may have sent for any slot whose send time has passed, and its disk may not say so.
-//! So a client that starts listens for one slot's length, and then sends only for slots whose send time is later than
-//! all of these: the end of that wait, half a slot after the ledger's latest time during it, and the last on its disk.
-//! A pad could be used twice only if the disk, the clock and every relay failed it together.
+//! ```text
+//!   draft                          freeze   send                    close
+//!     |  orders overwrite the draft  | still  |                       |
+//! ```
+//!
+//! **Timing.** All that leaves in a slot is built at the freeze, a fixed moment of the client's own clock, and is
+//! released at the send point. In between the client is still: commands and messages are put aside unread. So the work
+//! that an order or its outcome causes has ended well before the send point, or begins after it, whenever a relay
+//! chooses to deliver. Nothing is sent in answer to a message, and a new link is greeted on the next *beat*, of which a
+//! slot has eight. The disk is another thread's, and is never waited for.
+//!
+//! **Pads.** Two packets under one pad show their difference, so a slot's packets are made once, and every relay gets
+//! the same message. An earlier run may have sent for any slot whose send point has passed. So a client that starts
+//! listens for one slot, and then sends only for slots that
+//! 1. are frozen after that wait;
+//! 2. close more than a slot after the latest ledger time that it heard during it; and
+//! 3. come after those that its journal has reserved.
+//!
+//! A pad could be used twice only if the clock, every relay and the disk failed together. A slot whose reservation has
+//! not reached the disk carries cover: silence would let a relay watch the disk.
+
+use std::time::Duration;
 
 use qm_market::{Account, Slot};
 use qm_primitives::Time;
-use qm_protocol::{ACCOUNTS_PER_MESSAGE, Epoch, Message, Schedule, ToRelay};
+use qm_protocol::{ACCOUNTS_PER_MESSAGE, Epoch, Event, Message, Schedule, ToRelay};
+use sync_wrapper::SyncWrapper;
 
 use crate::client::{Clock, report};
-use crate::outbox::{Orders, Queue, Sent};
-use crate::{Client, Declined, Out, Report, Trouble};
+use crate::journal::Marks;
+use crate::outbox::{MAX_UNSETTLED_SLOTS, Orders, Queue, Sent};
+use crate::{Client, Declined, Note, Out, Report, Timetable, Trouble};
 
-/// A client that hears nothing forgets what it sent this long ago. Relays do not keep slots for so long.
-const MAX_UNSETTLED_SLOTS: usize = 1024;
+/// The disk may take this many slots over a write before an order is held back. A restart skips as many.
+const RESERVED_SLOTS: u64 = 2;
+const BEATS_PER_SLOT: u32 = 8;
+/// A relay that sends more while the client is still has the rest dropped, as a lossy link would.
+const MAX_DEFERRED_MESSAGES: usize = 1024;
+
+/// What waits for a fixed moment.
+#[derive(Default)]
+pub(crate) struct Pending {
+    /// The frozen slot's messages, and their send point.
+    frozen: Option<(Time, SyncWrapper<Out>)>,
+    /// What has come since the freeze.
+    deferred: Vec<Event<Note>>,
+    /// What goes on the next beat, and when that is.
+    beat: Option<(Time, SyncWrapper<Out>)>,
+}
+
+impl Pending {
+    /// Whether events are being put aside.
+    pub fn is_still(&self) -> bool {
+        self.frozen.is_some() || !self.deferred.is_empty()
+    }
+
+    pub fn defer(&mut self, event: Event<Note>) {
+        if let Event::Message(peer, _) = &event
+            && self.deferred.len() >= MAX_DEFERRED_MESSAGES
+        {
+            let is_from_peer = |earlier: &&Event<Note>| matches!(earlier, Event::Message(from, _) if from == peer);
+            if self.deferred.iter().filter(is_from_peer).count() >= MAX_DEFERRED_MESSAGES {
+                return;
+            }
+        }
+        self.deferred.push(event);
+    }
+
+    /// The actions that go on the next beat.
+    pub fn on_next_beat(&mut self, now: Time, slot: Duration) -> &mut Out {
+        let beat = (slot / BEATS_PER_SLOT).as_micros() as u64;
+        self.beat.get_or_insert((Time((now.0 / beat + 1) * beat), SyncWrapper::default())).1.get_mut()
+    }
+}
 
 impl Client {
     /// Starts the clock, on hearing of the first committee.
     pub(crate) fn start_clock(&mut self, now: Time, schedule: Schedule, out: &mut Out) {
         self.next = self.resume_from().unwrap_or(schedule.open_slot(now));
         self.next_unknown = self.next;
+        let timetable = Timetable::new(schedule, self.config.send_lead);
         let listening_until = now + schedule.slot_length();
-        self.clock = Some(Clock { schedule, listening_until, has_sent: false });
-        let after_disk = self.sent.keys().next_back().map_or(Slot(0), |slot| slot.next());
+        self.clock = Some(Clock { schedule, timetable, listening_until, has_sent: false });
+        let unreserved = self.journal.as_ref().map_or(Slot(0), |journal| journal.durable().unreserved);
         self.sent = self.sent.split_off(&self.next);
-        self.skip_to(first_sent_after(schedule, listening_until).max(after_disk).max(self.next), out);
-        self.flush_at = Some(now);
+        self.skip_to(timetable.first_unfrozen(listening_until).max(unreserved).max(self.next), out);
     }
 
     /// Takes note of the time in a certificate.
     pub(crate) fn hear_time(&mut self, now: Time, time: Time, out: &mut Out) {
-        self.review_doubts(now, time, out);
+        self.review_doubts(time);
         self.ledger_time = self.ledger_time.max(time);
         if let Some(Clock { schedule, .. }) = self.clock.filter(|clock| now < clock.listening_until) {
-            self.skip_to(first_sent_after(schedule, self.ledger_time + schedule.slot_length() / 2), out);
+            self.skip_to(schedule.open_slot(self.ledger_time + schedule.slot_length()), out);
         }
     }
 
-    /// Sends every trader's packet, and the client's position.
-    pub(crate) fn send(&mut self, now: Time, schedule: Schedule, out: &mut Out) {
+    pub(crate) fn next_moment(&self) -> Time {
+        if let Some((send_time, _)) = self.pending.frozen {
+            return send_time;
+        }
+        if self.pending.is_still() {
+            return Time(0);
+        }
         let slot = self.outbox.slot();
+        let own = self.clock.map_or(self.ask_at, |Clock { timetable, .. }| {
+            if self.outbox.is_drafted() { timetable.freeze_time(slot) } else { timetable.draft_time(slot) }
+        });
+        self.pending.beat.as_ref().map_or(own, |&(beat, _)| beat.min(own))
+    }
+
+    /// Takes the one step that is due. Each has a tick to itself, so that none holds up what another sends.
+    pub(crate) fn tick(&mut self, now: Time, out: &mut Out) {
+        if now < self.next_moment() {
+            return;
+        }
+        if let Some((_, frozen)) = self.pending.frozen.take() {
+            out.extend(frozen.into_inner());
+        } else if self.pending.is_still() {
+            std::mem::take(&mut self.pending.deferred).into_iter().for_each(|event| self.react(now, event, out));
+        } else if let Some((_, actions)) = self.pending.beat.take_if(|(beat, _)| *beat <= now) {
+            out.extend(actions.into_inner());
+        } else if let Some(Clock { schedule, timetable, .. }) = self.clock {
+            let slot = self.outbox.slot();
+            if now < timetable.freeze_time(slot) {
+                self.outbox.prepare(self.epochs.keys_for(slot).map(|keys| &**keys));
+                self.check_fingerprints(out);
+                self.give_up(now, schedule, out);
+            } else {
+                self.pending.frozen = Some((timetable.send_time(slot), self.freeze(now, schedule).into()));
+            }
+        } else {
+            self.ask_at = now + self.venue.genesis.terms.span(1);
+            self.answer_relays(out);
+            self.end_turn(now, out);
+        }
+    }
+
+    /// Builds all that leaves at the send point.
+    fn freeze(&mut self, now: Time, schedule: Schedule) -> Out {
+        // A link's greeting must not be overtaken by its packets.
+        let mut frozen = self.pending.beat.take().map(|(_, actions)| actions.into_inner()).unwrap_or_default();
+        self.answer_relays(&mut frozen);
+        let (slot, mut reports) = (self.outbox.slot(), Vec::new());
         let close = schedule.close(slot);
         if now < close && close <= self.ledger_time {
-            out.push(report(Report::Trouble(Trouble::Clock)));
+            reports.push(report(Report::Trouble(Trouble::Clock)));
         }
-        match self.epochs.keys_for(slot).filter(|_| now.max(self.ledger_time) < close) {
+        match self.epochs.keys_for(slot).filter(|_| now.max(self.ledger_time) < close).cloned() {
             Some(keys) => {
-                let (packets, sent) = self.outbox.seal(&self.wallet, keys);
-                let written = self.journal.as_mut().map(|journal| journal.record(slot, &self.wallet.traders, &sent));
+                if self.journal.as_ref().is_some_and(|journal| journal.durable().unreserved <= slot) {
+                    let held_back = self.outbox.withdraw_before(slot.next()).into_keys();
+                    let accounts = held_back.map(|(_, trader)| self.wallet.accounts[trader]);
+                    reports
+                        .extend(accounts.map(|account| report(Report::Declined(account, Declined::Unreserved(slot)))));
+                }
+                let (packets, sent) = self.outbox.seal(&keys);
                 for chunk in packets.chunks(ACCOUNTS_PER_MESSAGE) {
-                    self.to_relays(Message::ToRelay(ToRelay::Packets(chunk.to_vec())), out);
+                    self.to_relays(Message::ToRelay(ToRelay::Packets(chunk.to_vec())), &mut frozen);
                 }
-                if let Some(Err(error)) = written {
-                    out.push(report(Report::Trouble(Trouble::Disk(error.to_string()))));
-                }
+                self.journal.iter_mut().for_each(|journal| journal.record(slot, &self.wallet.traders, &sent));
                 self.sent.insert(slot, sent);
+                self.salted_from.get_or_insert(slot);
                 self.clock.iter_mut().for_each(|clock| clock.has_sent = true);
             }
-            None => self.skip_to(schedule.open_slot(now).max(slot.next()), out),
+            None => self.skip_to(schedule.open_slot(now).max(slot.next()), &mut reports),
         }
-        self.send_positions(out);
-        for evidence in self.witness.step(&self.venue, out) {
-            self.to_relays(evidence, out);
+        self.end_turn(now, &mut frozen);
+        for evidence in self.witness.step(&self.venue, &mut frozen) {
+            self.to_relays(evidence, &mut frozen);
         }
-        out.push(report(Report::Sent(slot)));
-        self.relays.values_mut().for_each(|state| (state.faults, state.remarks) = (0, 0));
         while self.sent.len() > MAX_UNSETTLED_SLOTS {
             self.sent.pop_first();
+        }
+        frozen.extend(reports);
+        frozen.push(report(Report::Sent(slot)));
+        frozen
+    }
+
+    /// Names the accounts again to each relay that has asked for that.
+    fn answer_relays(&mut self, out: &mut Out) {
+        for relay in self.config.relays.clone() {
+            if self.relays.get_mut(&relay).is_some_and(|state| std::mem::take(&mut state.wants_mandates)) {
+                self.introduce(relay, out);
+            }
+        }
+    }
+
+    /// What a client says in every slot, even before it knows when slots close.
+    fn end_turn(&mut self, now: Time, out: &mut Out) {
+        self.send_positions(out);
+        self.send_rules(now, out);
+        self.relays.values_mut().for_each(|state| (state.faults, state.remarks) = (0, 0));
+    }
+
+    /// Brings the journal up to date. Slots are reserved by the clock, so restarts do not push them ever further out.
+    pub(crate) fn write_journal(&mut self, now: Time, out: &mut Out) {
+        if let (Some(journal), Some(clock), None) = (&mut self.journal, self.clock, &self.pending.frozen) {
+            let unreserved = Slot(clock.timetable.first_unfrozen(now).0 + RESERVED_SLOTS);
+            journal.write(Marks { unreserved, salted_from: self.salted_from, cursor: Some(self.next) }, out);
         }
     }
 
@@ -100,9 +232,4 @@ impl Client {
             }
         }
     }
-}
-
-fn first_sent_after(schedule: Schedule, time: Time) -> Slot {
-    let open = schedule.open_slot(time);
-    if schedule.send_time(open) > time { open } else { open.next() }
 }

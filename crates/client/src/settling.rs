@@ -13,7 +13,7 @@ use rayon::prelude::*;
 use crate::client::report;
 use crate::inbox::count_receipts;
 use crate::keys::{EpochKeys, GRAIN};
-use crate::{Client, Out, Placed, RelayFault, Report, words};
+use crate::{Client, Out, Placed, RelayFault, Report, Trouble, words};
 
 /// How long the client waits for a silent relay before it takes the others' word that a slot is no longer kept.
 const PATIENCE_SLOTS: u32 = 60;
@@ -52,6 +52,8 @@ impl Client {
             let Some(reading) = self.reading(slot) else { return };
             let (keys, (settled, troubles)) = (reading.keys(), reading.read(now));
             out.push(report(Report::Settled(Arc::new(settled))));
+            let wronged = troubles.iter().filter_map(Trouble::alarm).map(|(_, account)| account);
+            self.inboxes.entry(slot).or_default().wronged.extend(wronged);
             out.extend(troubles.into_iter().map(|trouble| report(Report::Trouble(trouble))));
             let places = &self.places[Subject::Packets as usize];
             let belied = self.inboxes.get(&slot).into_iter().flat_map(|inbox| inbox.belied(places));
@@ -61,7 +63,7 @@ impl Client {
                 None if self.outage_end().is_some() => _ = self.inboxes.remove(&slot),
                 None => {}
             }
-            self.move_on(now, slot.next(), out);
+            self.move_on(slot.next(), out);
             self.renew_patience(now);
         }
     }
@@ -91,13 +93,12 @@ impl Client {
         self.relays.values_mut().flat_map(|state| &mut state.kept_from).for_each(|(_, since)| *since = now);
     }
 
-    fn move_on(&mut self, now: Time, next: Slot, out: &mut Out) {
+    fn move_on(&mut self, next: Slot, out: &mut Out) {
         self.inboxes.range_mut(self.next..next).for_each(|(_, inbox)| inbox.trim());
         self.next = next;
         self.sent = self.sent.split_off(&next);
         self.relays.values_mut().for_each(|state| state.kept_from = state.kept_from.filter(|&(from, _)| from > next));
         self.epochs.provide(next, &self.venue, &self.wallet, out);
-        self.flush_at = self.journal.as_ref().map(|_| now);
     }
 
     pub(crate) fn taking_part(&self, roster: Roster) -> impl Iterator<Item = usize> {
@@ -121,7 +122,7 @@ impl Client {
         }
     }
 
-    /// The accounts whose fingerprints are not their own, once all have been shown.
+    /// The accounts whose fingerprints, orders or outcomes are not their own, once all have been shown.
     fn mismatches(&self, slot: Slot, keys: &EpochKeys) -> Option<Vec<Account>> {
         let inbox = self.inboxes.get(&slot)?;
         let (commitments, nonces) = (inbox.commitments.as_ref()?, inbox.nonces.as_ref()?);
@@ -132,7 +133,8 @@ impl Client {
         let check = words::FingerprintCheck::new(&self.venue.matching, slot, commitments, nonces);
         let wrong = shown.into_par_iter().with_min_len(GRAIN).filter_map(|(index, fingerprint)| {
             let account = self.wallet.accounts[index];
-            (!check.holds(account, &keys.parties[index], fingerprint)).then_some(account)
+            let is_own = check.holds(account, &keys.parties[index], fingerprint) && !inbox.wronged.contains(&account);
+            (!is_own).then_some(account)
         });
         Some(wrong.collect())
     }
@@ -165,7 +167,7 @@ impl Client {
         let kept_from = claims.map(|(slot, _)| slot.min(schedule.open_slot(now))).min().filter(|_| believed);
         if let Some(kept_from) = kept_from.filter(|&slot| slot > self.next) {
             out.push(report(Report::Lost(self.next..kept_from)));
-            self.move_on(now, kept_from, out);
+            self.move_on(kept_from, out);
             self.deliver(now, out);
         }
 

@@ -1,10 +1,11 @@
 //! Between one account's secrets and the masked words that the venue sees.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use p3_field::PrimeField32;
-use qm_market::{Account, Order, Slot};
+use qm_market::{Account, Slot, TraderId};
 use qm_matching::{Matching, PACKET_WORDS, TRADER_OUTCOME_WORDS};
 use qm_mpc::{PartyKeys, Revealed, Shares};
-use qm_primitives::Word;
+use qm_primitives::{Digest, Word};
 use qm_proof::{FingerprintWeights, SlotCommitments};
 use qm_protocol::PacketWords;
 
@@ -13,10 +14,31 @@ pub(crate) fn padded(plain: &[Word], pad: &[Word]) -> PacketWords {
     std::array::from_fn(|i| (plain[i] + pad[i]).as_canonical_u32())
 }
 
-/// The order in one of a trader's own packets.
-pub(crate) fn order(matching: &Matching, words: PacketWords, keys: &PartyKeys, slot: Slot) -> Option<Order> {
+/// The order or cover in one of a trader's own packets.
+pub(crate) fn unpadded(words: PacketWords, keys: &PartyKeys, slot: Slot) -> [Word; PACKET_WORDS] {
     let pad = keys.pad(slot.0, PACKET_WORDS);
-    matching.decode(std::array::from_fn(|i| Word::new(words[i]) - pad[i]))
+    std::array::from_fn(|i| Word::new(words[i]) - pad[i])
+}
+
+/// Makes each packet its own message authentication code.
+///
+/// A packet's flag word is a random square or non-square. Its randomness, the salt, is a keyed hash of the trader, the
+/// slot and the rest of the packet. The key is in the client's journal and nowhere else, so neither nodes that pool
+/// their shares of a pad nor a thief of the account's keys can make a packet that passes, except once in 2^30 tries.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct SaltKey(Digest);
+
+impl SaltKey {
+    pub fn new(entropy: &[u8; 32]) -> Self {
+        Self(Digest::of("quillmark client salt key", entropy))
+    }
+
+    /// The salt for these words, whose flag is ignored.
+    pub fn salt(&self, trader: TraderId, slot: Slot, is_order: bool, [_, head, bound]: [Word; PACKET_WORDS]) -> u64 {
+        let fields = (is_order, head.as_canonical_u32(), bound.as_canonical_u32());
+        let [a, b, c, d, e, f, g, h, ..] = Digest::of("quillmark client salt", &(self.0, trader, slot, fields)).0;
+        u64::from_le_bytes([a, b, c, d, e, f, g, h])
+    }
 }
 
 /// The words behind a party's stretch of the masked outcomes.

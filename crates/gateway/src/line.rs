@@ -8,10 +8,10 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use qm_client::{Command, Report, Tally};
+use qm_client::{Command, Report, Tally, Timetable};
 use qm_market::{Account, Board, Holding, Slot};
 use qm_primitives::Time;
-use qm_protocol::{Refusal, RelayId, Schedule, Ticker, Venue, Verdict};
+use qm_protocol::{Refusal, RelayId, Ticker, Venue, Verdict};
 use tracing::{error, info, warn};
 
 use crate::store::{Entry, Mark, Store};
@@ -28,7 +28,8 @@ pub struct Line {
     pub(crate) store: Store,
     pub(crate) mark: Mark,
     pub(crate) tally: Tally,
-    pub(crate) schedule: Option<Schedule>,
+    pub(crate) send_lead: Option<Duration>,
+    pub(crate) timetable: Option<Timetable>,
     pub(crate) boards: BTreeMap<Slot, Arc<Board>>,
     pub(crate) entries: Vec<Entry>,
     pub(crate) commands: Vec<Command>,
@@ -61,10 +62,12 @@ impl Line {
             symbols: listing.symbols.clone(),
             decimals: listing.decimals,
             trouble: None,
+            alarm: None,
         };
         Ok(Self {
             tally: Tally::new(&listing.limits, mark.balances.as_ref()),
-            schedule: None,
+            send_lead: None,
+            timetable: None,
             boards: BTreeMap::new(),
             entries: Vec::new(),
             commands: Vec::new(),
@@ -110,7 +113,7 @@ impl Line {
                 info!(relay = relay.0, up, "link");
                 _ = if *up { self.links.insert(*relay) } else { self.links.remove(relay) };
             }
-            Report::Ready(committee) => self.schedule = Some(committee.schedule),
+            Report::Ready(committee) => self.timetable = Some(Timetable::new(committee.schedule, self.send_lead)),
             Report::Sent(slot) => {
                 self.status.sent = Some(slot.0);
                 self.mark.next.get_or_insert(*slot);
@@ -131,8 +134,7 @@ impl Line {
             }
             Report::Mismatch(slot, _) => {
                 self.unproved.remove(slot);
-                error!(%slot, "the proof is not about this account's own outcome");
-                self.trouble(now, format!("slot {slot}'s proof is not about this account's outcome: stop trading"));
+                self.alarm(format!("slot {slot}'s proof is not about this account's own order and outcome"));
             }
             Report::Lost(slots) => {
                 self.unproved.retain(|slot| !slots.contains(slot));
@@ -150,6 +152,7 @@ impl Line {
                 self.events
                     .extend(self.quotes().ok().filter(|quotes| before < Some(Slot(quotes.slot))).map(Event::Quotes));
             }
+            Report::Trouble(trouble) if trouble.alarm().is_some() => self.alarm(trouble.to_string()),
             Report::Trouble(trouble) => self.trouble(now, trouble.to_string()),
             _ => {}
         }
@@ -158,6 +161,18 @@ impl Line {
     pub(crate) fn trouble(&mut self, now: Time, trouble: String) {
         warn!(trouble);
         (self.status.trouble, self.trouble_at) = (Some(trouble), now);
+    }
+
+    /// Unlike a trouble, the first alarm stays, across restarts too, until a person clears it.
+    fn alarm(&mut self, alarm: String) {
+        error!(alarm, "stop trading, and have the slot audited");
+        self.mark.alarm.get_or_insert(alarm);
+        self.events.push(Event::Status(self.status()));
+    }
+
+    pub(crate) fn clear_alarm(&mut self) -> Status {
+        self.mark.alarm = None;
+        self.status()
     }
 
     /// Whether a settled slot is new to the records, which from now on count it as theirs.
@@ -187,22 +202,22 @@ impl Line {
         Ok((std::mem::take(&mut self.commands), std::mem::take(&mut self.events)))
     }
 
-    /// The first slot whose packets have yet to go.
+    /// The first slot whose packets have yet to be frozen.
     pub(crate) fn next_to_send(&self, now: Time) -> Result<Slot, Problem> {
         let not_ready = |why: &str| Code::NotReady.because(format!("{why}. Nothing was sent: try again in a moment"));
         if self.links.is_empty() {
             return Err(not_ready("the daemon can reach none of its relays"));
         }
-        let (schedule, sent) = self
-            .schedule
+        let (timetable, sent) = self
+            .timetable
             .zip(self.status.sent)
             .ok_or_else(|| not_ready("the venue has not opened yet, or the daemon has only just started"))?;
-        Ok(Slot(sent).next().max(schedule.open_slot(now)))
+        Ok(Slot(sent).next().max(timetable.first_unfrozen(now)))
     }
 
     pub(crate) fn status(&self) -> Status {
         let ready = !self.links.is_empty() && self.status.sent.is_some();
-        Status { ready, relays: self.links.len(), ..self.status.clone() }
+        Status { ready, relays: self.links.len(), alarm: self.mark.alarm.clone(), ..self.status.clone() }
     }
 
     pub(crate) fn holdings(&self) -> Holdings {

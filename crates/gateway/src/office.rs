@@ -3,8 +3,9 @@
 //! It takes one thing at a time, a report or a call. Then it writes to disk, commands the client, tells the
 //! subscribers, and answers the caller, in that order.
 //!
-//! The client never waits for it, and is given no command that changes what it sends, or when. They do share a disk,
-//! and the client writes its journal just before it sends. So the office keeps still around that moment, in every slot.
+//! So an order is on disk before the client hears of it, and one that gets there after its slot is frozen takes a later
+//! slot. The client never waits for the office or for the disk. They do share processors, so the office starts nothing
+//! around the send point, in any slot.
 //! If its own disk fails it tells its subscribers and refuses all calls, and the client goes on sending cover.
 
 use std::collections::BTreeMap;
@@ -14,11 +15,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use qm_client::{Client, Config, Note, Report};
+use qm_client::{Client, Config, Note, Report, Timetable};
 use qm_market::{Account, Slot};
 use qm_net::{FolderDisk, Meter, Settings, Shell};
 use qm_primitives::{SigningKey, Time};
-use qm_protocol::{Committee, RelayId, Schedule, Secrets, Venue, ViewingKeys};
+use qm_protocol::{Committee, RelayId, Secrets, Venue, ViewingKeys};
 use tokio::sync::{broadcast, mpsc, oneshot};
 use tracing::error;
 
@@ -42,6 +43,10 @@ pub struct Setup {
     pub folder: PathBuf,
     /// The relays that it uses, all at once.
     pub relays: Vec<RelayId>,
+    /// For some of the addresses in the genesis file, what to dial instead, such as a proxy.
+    pub via: BTreeMap<String, String>,
+    /// How long before each close it sends, if not half a slot.
+    pub send_lead: Option<Duration>,
     /// Counts what passes on its links.
     pub meter: Meter,
 }
@@ -99,19 +104,21 @@ impl<K: Keeper> Office<K> {
     ) -> Result<Self, SetupError> {
         DirBuilder::new().recursive(true).mode(0o700).create(&setup.folder)?;
         let mut line = Line::open(&setup.venue, account, &setup.folder.join("records"))?;
+        line.send_lead = setup.send_lead;
         let keeper = keeper(&mut line)?;
         let config = Config {
             relays: setup.relays.clone(),
             resume: line.resume(),
             boards: matches!(account, Account::Maker(_)),
+            send_lead: setup.send_lead,
             ..Config::default()
         };
         let (link, journal) =
             (SigningKey::from_seed(&rand::random()), Arc::new(FolderDisk::open(setup.folder.join("journal"))?));
         let accounts = vec![(account, setup.secrets.clone())];
         let client = Client::new(setup.venue.clone(), link.public(), accounts, config, Some(journal), rand::random())?;
-        let shell =
-            Shell::start(client, Settings { meter: setup.meter.clone(), ..Settings::new(link, setup.venue.id) })?;
+        let (meter, via) = (setup.meter.clone(), setup.via.clone());
+        let shell = Shell::start(client, Settings { meter, via, ..Settings::new(link, setup.venue.id) })?;
 
         let (calls, waiting) = mpsc::channel(WAITING_CALLS);
         let office = Self { calls, events: broadcast::channel(WAITING_EVENTS).0, listing: line.listing.clone().into() };
@@ -163,6 +170,11 @@ impl<K: Keeper> Office<K> {
         self.call(|_, line| Ok(line.status())).await
     }
 
+    /// Clears the alarm, once a person has seen to it.
+    pub async fn clear_alarm(&self) -> Result<Status, Problem> {
+        self.call(|_, line| Ok(line.clear_alarm())).await
+    }
+
     /// What the account holds.
     pub async fn balances(&self) -> Result<Holdings, Problem> {
         self.call(|_, line| Ok(line.holdings())).await
@@ -205,7 +217,7 @@ impl<K: Keeper> Clerk<K> {
                 },
                 call = calls.recv() => if call.is_some() { (None, call) } else { return },
             };
-            std::thread::sleep(self.line.schedule.map_or(Duration::ZERO, |schedule| hush(schedule, Time::now())));
+            std::thread::sleep(self.line.timetable.map_or(Duration::ZERO, |timetable| hush(timetable, Time::now())));
             if let Some(Note::Report(report)) = report {
                 self.hear(&report);
             }
@@ -252,8 +264,9 @@ pub(crate) fn stopped() -> Problem {
 }
 
 /// How long to keep still, from `now`.
-fn hush(schedule: Schedule, now: Time) -> Duration {
-    let (sending, margin) = (schedule.send_time(schedule.open_slot(now)), schedule.slot_length() / HUSH_PART);
+fn hush(timetable: Timetable, now: Time) -> Duration {
+    let schedule = timetable.schedule;
+    let (sending, margin) = (timetable.send_time(schedule.open_slot(now)), schedule.slot_length() / HUSH_PART);
     if now + margin >= sending { (sending + margin).since(now) } else { Duration::ZERO }
 }
 
@@ -263,8 +276,8 @@ mod tests {
 
     #[test]
     fn the_office_keeps_still_only_around_the_moment_of_sending() {
-        let schedule = Schedule { first_close: Time(10_000_000), slot_ms: 1000 };
-        let at = |ms: u64| hush(schedule, Time(1000 * ms)).as_millis();
+        let schedule = qm_protocol::Schedule { first_close: Time(10_000_000), slot_ms: 1000 };
+        let at = |ms: u64| hush(Timetable::new(schedule, None), Time(1000 * ms)).as_millis();
         assert_eq!([10_000, 10_459, 10_460, 10_500, 10_539, 10_540, 10_999].map(at), [0, 0, 80, 40, 1, 0, 0]);
     }
 }

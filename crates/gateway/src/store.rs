@@ -61,6 +61,8 @@ pub struct Mark {
     pub entries: u64,
     /// The entries that may still change.
     pub open: Vec<u64>,
+    /// The first alarm that nobody has cleared.
+    pub alarm: Option<String>,
 }
 
 /// An entry to be written.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use qm_client::{Command, Report, Settled};
+use qm_client::{Command, Report, Settled, Timetable};
 use qm_ledger::testing::Stage;
 use qm_market::{Account, Slot};
 use qm_mpc::JobId;
@@ -42,7 +42,7 @@ impl<K: Keeper> Rig<K> {
 
     fn open(folder: TempDir, venue: Arc<Venue>, account: Account, make: fn(&mut Line) -> K, sent: u64) -> Self {
         let mut line = Line::open(&venue, account, &folder.path().join("records")).unwrap();
-        line.schedule = Some(SCHEDULE);
+        line.timetable = Some(Timetable::new(SCHEDULE, None));
         let (keeper, commands, events) = (make(&mut line), Vec::new(), Vec::new());
         let mut rig = Self { keeper, line, now: Time(0), commands, events, folder, venue, account, make };
         rig.hear(Report::Link(RelayId(0), true));

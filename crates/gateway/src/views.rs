@@ -35,6 +35,9 @@ pub struct Status {
     pub decimals: u8,
     /// What has lately gone wrong outside the daemon.
     pub trouble: Option<String>,
+    /// Why this account has been wronged, as by a packet that it did not send or a fill outside its limit. It stays
+    /// until it is cleared.
+    pub alarm: Option<String>,
 }
 
 /// What the account holds. The venue states one balance in each slot, so a new daemon takes a few to learn them all.

@@ -1,10 +1,12 @@
 //! Clients and relays together.
 #![allow(clippy::unwrap_used, reason = "these are tests")]
 
+mod alarms;
 mod bad_input;
 mod hostile_relay;
 mod privacy;
 mod quotes;
 mod recovery;
 mod rig;
+mod sending;
 mod trading;

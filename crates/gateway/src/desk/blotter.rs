@@ -85,7 +85,7 @@ impl Blotter {
 
     /// The first slot after `after` that an order could have, even while the links are down.
     fn later_slot(&self, line: &Line, now: Time, after: Slot) -> Slot {
-        let by_the_clock = line.schedule.map(|schedule| schedule.open_slot(now));
+        let by_the_clock = line.timetable.map(|timetable| timetable.first_unfrozen(now));
         self.free_slot(line.next_to_send(now).ok().or(by_the_clock).unwrap_or_default().max(after.next()))
     }
 
@@ -185,6 +185,9 @@ impl Keeper for Blotter {
             Report::Settled(ref settled) if line.enter(settled.slot) => self.settle(line, now, settled),
             Report::Proved(slot) => self.conclude(line, slot, Proof::Proved),
             Report::Mismatch(slot, _) => self.conclude(line, slot, Proof::Mismatch),
+            Report::Trouble(ref trouble) => {
+                trouble.alarm().into_iter().for_each(|(slot, _)| self.conclude(line, slot, Proof::Mismatch));
+            }
             Report::Unchecked(slot) => self.conclude(line, slot, Proof::Unchecked),
             Report::Refused(ref slots) => {
                 for slot in Vec::from_iter(self.open.range(slots.clone()).map(|(&slot, _)| slot)) {

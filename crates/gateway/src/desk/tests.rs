@@ -231,3 +231,23 @@ fn quotes_are_shown_once_both_halves_have_come_and_until_they_are_old() {
     rig.sent(18);
     assert!(rig.line.quotes().unwrap_err().message.contains("too old"));
 }
+
+#[test]
+fn an_alarm_marks_the_order_and_stays_across_a_restart_until_it_is_cleared() {
+    let mut rig = rig();
+    rig.submit(request("a", 0)).unwrap();
+    rig.ends(10, the_order(), FILLED);
+    rig.hear(Report::Trouble(qm_client::Trouble::BeyondLimit(Slot(10), Account::Trader(ME))));
+    assert_eq!(rig.ticket("a").proof, Some(Proof::Mismatch));
+    let mut rig = rig.crash(900);
+    assert!(rig.line.status().alarm.unwrap().contains("slot 10"));
+    assert_eq!(rig.line.clear_alarm().alarm, None);
+}
+
+#[test]
+fn an_order_that_comes_after_the_freeze_takes_the_next_slot() {
+    let mut rig = rig();
+    rig.now = rig.line.timetable.unwrap().freeze_time(Slot(10));
+    rig.submit(request("a", 0)).unwrap();
+    assert_eq!(rig.slots_ordered(), [11]);
+}

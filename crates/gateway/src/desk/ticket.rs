@@ -166,7 +166,7 @@ pub enum Proof {
     Pending,
     /// The ledger has recorded the proof, and it is about this very order and outcome.
     Proved,
-    /// The proof is about something else. Three or more nodes are corrupt.
+    /// The order was forged, its fill is outside its limit, or the proof is about something else. See the daemon's alarm.
     Mismatch,
     /// No relay supplied what it takes to check.
     Unchecked,

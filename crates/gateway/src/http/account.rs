@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::extract::ws::{WebSocketUpgrade, rejection::WebSocketUpgradeRejection};
 use axum::extract::{Extension, State};
-use axum::{Json, Router, response::Response, routing::get};
+use axum::{Json, Router, response::Response, routing::delete, routing::get};
 use utoipa::OpenApi;
 
 use super::extract::LARGEST_BODY;
@@ -13,12 +13,13 @@ use super::stream::{self, Streamed};
 use crate::{Code, Event, Holdings, Keeper, Office, Problem, Quotes, Status, Traffic};
 
 #[derive(OpenApi)]
-#[openapi(paths(status, balances, quotes, traffic, viewing_key, stream))]
+#[openapi(paths(status, clear_alarm, balances, quotes, traffic, viewing_key, stream))]
 pub struct Api;
 
 pub fn routes<K: Streamed>() -> Router<Office<K>> {
     Router::new()
         .route("/v1/status", get(status))
+        .route("/v1/alarm", delete(clear_alarm))
         .route("/v1/balances", get(balances))
         .route("/v1/quotes", get(quotes))
         .route("/v1/traffic", get(traffic))
@@ -33,6 +34,15 @@ pub fn routes<K: Streamed>() -> Router<Office<K>> {
 ))]
 async fn status<K: Keeper>(State(office): State<Office<K>>) -> Result<Json<Status>, Problem> {
     office.status().await.map(Json)
+}
+
+/// Clears the alarm in the status, once a person has seen to it.
+#[utoipa::path(delete, path = "/v1/alarm", responses(
+    (status = 200, body = Status, description = "OK"),
+    (status = "default", body = Problem, description = "What to change"),
+))]
+async fn clear_alarm<K: Keeper>(State(office): State<Office<K>>) -> Result<Json<Status>, Problem> {
+    office.clear_alarm().await.map(Json)
 }
 
 /// What the account holds.

@@ -31,6 +31,8 @@ impl Daemon {
             secrets: stage.keyring.trader(0),
             folder: folder.path().join("data"),
             relays: vec![RelayId(0)],
+            via: Default::default(),
+            send_lead: None,
             meter: Default::default(),
         };
         let token = Token::read_or_make(&folder.path().join("token")).unwrap();
@@ -100,7 +102,7 @@ fn a_bad_order_is_told_what_to_change() {
 fn every_described_path_exists_and_needs_the_token() {
     let daemon = Daemon::start();
     let description = daemon.description();
-    assert_eq!(description["paths"].as_object().unwrap().len(), 9);
+    assert_eq!(description["paths"].as_object().unwrap().len(), 10);
     for (path, methods) in description["paths"].as_object().unwrap() {
         for method in methods.as_object().unwrap().keys() {
             let request = daemon.request(&format!("{} {}", method.to_uppercase(), path.replace("{id}", "a")), "");
@@ -205,4 +207,26 @@ fn a_port_in_use_is_told_what_to_change() {
     let daemon = Daemon::start();
     let error = daemon.runtime.block_on(listen(&daemon.address.to_string())).unwrap_err();
     assert!(error.to_string().contains("choose another with --listen"));
+}
+
+#[test]
+fn a_daemon_dials_its_proxy_and_never_the_relay_itself() {
+    let [relay, proxy] = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let [listed, instead] = [&relay, &proxy].map(|listener| listener.local_addr().unwrap().to_string());
+    let (stage, folder) = (Stage::new(|it| it.relays = vec![listed.clone(); 2]), tempfile::tempdir().unwrap());
+    let setup = Setup {
+        venue: stage.venue,
+        secrets: stage.keyring.trader(0),
+        folder: folder.path().join("data"),
+        relays: vec![RelayId(0)],
+        via: [(listed, instead)].into(),
+        send_lead: None,
+        meter: Default::default(),
+    };
+    let _desk = Desk::start(setup, TraderId(0)).unwrap();
+    [&relay, &proxy].into_iter().for_each(|listener| listener.set_nonblocking(true).unwrap());
+    while proxy.accept().is_err() {
+        assert!(relay.accept().is_err(), "it connected directly");
+        std::thread::sleep(Duration::from_millis(5));
+    }
 }

@@ -5,9 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use qm_client::{Report, TraderOutcome};
+use qm_client::{Declined, Report, TraderOutcome};
 use qm_market::plain::Accounts;
-use qm_market::{Balances, Outcome, Slot, Status, TraderId};
+use qm_market::{Account, Balances, Outcome, Slot, Status, TraderId};
 use qm_matching::Sealed;
 
 use super::promise;
@@ -86,5 +86,14 @@ fn order_is_the_traders_own(record: &Record, slot: Slot, told: &TraderOutcome, b
     // A client that crashed may have lost an order that it had not sent, or that was not in the slot.
     let is_forgotten = queued && told.order.is_none();
     let is_excused = crashed && matches!(told.outcome.status, Status::Missed | Status::Refused);
-    promise!(broken, ONCE, !is_forgotten || is_excused, "trader {trader}'s order for slot {slot} was forgotten");
+    // One whose disk or clock failed it may have held the order back, but must then have said so.
+    let unreserved = |report: &Report| matches!(*report, Report::Declined(who, Declined::Unreserved(at)) if (who, at) == (Account::Trader(trader), slot));
+    let is_held_back = record.plan.faults_of(client).next().is_some()
+        && record.reports.get(&client).into_iter().flatten().any(|(_, report)| unreserved(report));
+    promise!(
+        broken,
+        ONCE,
+        !is_forgotten || is_excused || is_held_back,
+        "trader {trader}'s order for slot {slot} was forgotten"
+    );
 }

@@ -235,6 +235,7 @@ impl Rig {
         self.start(self.crowd, self.traders(2..TRADERS), Config::default(), None);
         let (machine, accounts) = (self.machine(), vec![(Account::Maker(MakerId(0)), self.keyring.maker(0))]);
         self.start(machine, accounts, Config { boards: true, ..Config::default() }, None);
+        self.tell(machine, Command::Rules { maker: MakerId(0), rules: vec![rule(10_000)], from: None });
         machine
     }
 
