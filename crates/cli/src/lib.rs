@@ -61,7 +61,7 @@ enum Command {
     Audit(audit::Audit),
     /// Check one piece of evidence offline, and explain it
     Verify(audit::Verify),
-    /// Record the traffic of a trader, a maker, a relay and a node, and try to tell orders from cover
+    /// Tap and probe real traders' and makers' daemons, and try to tell orders from cover
     Capture(capture::Capture),
     /// Make one party's keys and folder, and print the public part
     Keygen(operate::Keygen),
@@ -163,7 +163,7 @@ impl Command {
             Self::Consent(consent) => consent.run().await,
             Self::Prices(prices) => prices.run().await,
             Self::Node(home) => Server::open(Folder(home.folder))?.run_node(|node| node).await,
-            Self::Relay(home) => Server::open(Folder(home.folder))?.run_relay().await,
+            Self::Relay(home) => Server::open(Folder(home.folder))?.run_relay(|relay| relay).await,
             Self::Validator(home) => Server::open(Folder(home.folder))?.run_validator().await,
             Self::Perform { machine, member } => stage::perform(&machine, member).await,
         }

@@ -85,13 +85,14 @@ impl Server {
         }
     }
 
-    pub async fn run_relay(mut self) -> Result<()> {
+    /// Runs the core that `wrap` makes of the relay.
+    pub async fn run_relay<C: Core<Note = qm_relay::Note>>(mut self, wrap: impl FnOnce(Relay) -> C) -> Result<()> {
         let venue = self.venue.clone();
         let gauges = self.take_place("relay", venue.genesis.relays.iter())?;
         self.settings.bounds.guests = self.config.guests.unwrap_or(RELAY_GUESTS);
         // One link may carry thousands of traders.
         self.settings.bounds.guest_queue_bytes = self.settings.bounds.queue_bytes;
-        let mut shell = Shell::start(Relay::new(venue, qm_relay::Config::default()), self.settings)?;
+        let mut shell = Shell::start(wrap(Relay::new(venue, qm_relay::Config::default())), self.settings)?;
         loop {
             if let qm_relay::Note::Status(status) = shell.report().await? {
                 let readings = [

@@ -1,12 +1,14 @@
 //! The tests that are put to every stream, and the level that they are held to.
 //!
 //! A slot's **window** runs from its moment of sending to the next slot's. Each of the [`MEASURES`] is taken of each
-//! window. For each of the [`LAGS`], the windows that far from an order are compared with those that far from cover, by
+//! window, and gives a [`Series`], as does each of the relays' probes. For each of the [`LAGS`], the values that far from an order are compared with those that far from cover, by
 //! each of the [`METHODS`]. A test **fires** if its p-value is below [`LEVEL`] divided by the number of tests on the
 //! honest venue (Bonferroni's correction).
 
+use std::collections::BTreeMap;
+
+use qm_client::Timetable;
 use qm_market::Slot;
-use qm_protocol::Schedule;
 use serde::Serialize;
 
 use super::statistics::{rank_sum, widest_gap};
@@ -16,7 +18,8 @@ use super::tap::Read;
 pub const LEVEL: f64 = 0.01;
 
 /// Of a window's reads. Times are microseconds from its start, and an empty window's are its length.
-pub const MEASURES: [&str; 7] = ["first", "median", "last", "longest gap", "reads", "bytes", "largest read"];
+pub const MEASURES: [&str; 7] = [FIRST_READ, "median", "last", "longest gap", "reads", "bytes", "largest read"];
+pub const FIRST_READ: &str = "first";
 
 /// The order is handed in during the window before its own. Its outcome and its proof come in the three after.
 pub const LAGS: [i64; 5] = [-1, 0, 1, 2, 3];
@@ -31,7 +34,15 @@ pub type Coins = [(Slot, bool)];
 pub struct Trace {
     pub name: String,
     pub reads: Vec<Read>,
-    pub schedule: Schedule,
+    pub timetable: Timetable,
+}
+
+/// One measure, of some or all slots.
+#[derive(Clone)]
+pub struct Series {
+    pub stream: String,
+    pub measure: &'static str,
+    pub values: BTreeMap<Slot, u64>,
 }
 
 /// One test's result, as a row of `tests.csv`.
@@ -46,7 +57,7 @@ pub struct Test {
 
 impl Trace {
     fn measure(&self, slot: Slot) -> [u64; MEASURES.len()] {
-        let (start, end) = (self.schedule.send_time(slot), self.schedule.send_time(slot.next()));
+        let (start, end) = (self.timetable.send_time(slot), self.timetable.send_time(slot.next()));
         let [from, to] = [start, end].map(|time| self.reads.partition_point(|read| read.at < time));
         let reads = &self.reads[from..to];
         let offset = |read: Option<&Read>| read.map_or(end, |read| read.at).0 - start.0;
@@ -62,25 +73,33 @@ impl Trace {
         ]
     }
 
-    /// One measure of the windows `lag` slots after an order, and of those as far after cover.
-    fn samples(&self, coins: &Coins, measure: usize, lag: i64) -> [Vec<u64>; 2] {
-        let value = |&(slot, _): &(Slot, bool)| self.measure(Slot(slot.0.saturating_add_signed(lag)))[measure];
-        [true, false].map(|is_order| coins.iter().filter(|coin| coin.1 == is_order).map(value).collect())
+    /// Each measure of the slots before `last`. A stream that carried nothing has none.
+    pub fn series(&self, last: Slot) -> Vec<Series> {
+        let windows = Vec::from_iter((0..last.0).map(Slot).map(|slot| (slot, self.measure(slot))));
+        let series = MEASURES.into_iter().enumerate().map(|(index, measure)| {
+            let values = windows.iter().map(|(slot, measures)| (*slot, measures[index])).collect();
+            Series { stream: self.name.clone(), measure, values }
+        });
+        if self.reads.is_empty() { Vec::new() } else { series.collect() }
     }
+}
 
-    /// How long after the moment of sending the first read came, with an order and without.
-    pub fn first_reads(&self, coins: &Coins) -> [Vec<u64>; 2] {
-        self.samples(coins, 0, 0)
+impl Series {
+    /// The values `lag` slots after an order, and those as far after cover.
+    pub fn samples(&self, coins: &Coins, lag: i64) -> [Vec<u64>; 2] {
+        let value = |&(slot, _): &(Slot, bool)| self.values.get(&Slot(slot.0.saturating_add_signed(lag))).copied();
+        [true, false].map(|is_order| coins.iter().filter(|coin| coin.1 == is_order).filter_map(value).collect())
     }
 
     /// Every test.
     pub fn test(&self, coins: &Coins) -> Vec<Test> {
         let mut tests = Vec::new();
-        for (index, measure) in MEASURES.into_iter().enumerate() {
-            for lag in LAGS {
-                let [orders, cover] = self.samples(coins, index, lag);
+        for lag in LAGS {
+            let [orders, cover] = self.samples(coins, lag);
+            if !orders.is_empty() && !cover.is_empty() {
+                let (stream, measure) = (&self.stream, self.measure);
                 let test = |(method, p): (_, Method)| Test {
-                    stream: self.name.clone(),
+                    stream: stream.clone(),
                     measure,
                     lag,
                     method,
@@ -95,6 +114,9 @@ impl Trace {
 
 /// The least delay, in microseconds, that would have made a test fire if it had been added to every order's time.
 pub fn resolution([orders, cover]: &[Vec<u64>; 2], threshold: f64) -> Option<u64> {
+    if orders.is_empty() {
+        return None;
+    }
     (0..10_000).find(|delay| {
         let delayed = Vec::from_iter(orders.iter().map(|time| time + delay));
         METHODS.iter().any(|(_, p)| p([&delayed, cover]) < threshold)
@@ -104,6 +126,7 @@ pub fn resolution([orders, cover]: &[Vec<u64>; 2], threshold: f64) -> Option<u64
 #[cfg(test)]
 mod tests {
     use qm_primitives::Time;
+    use qm_protocol::Schedule;
     use rand::{RngExt, SeedableRng};
     use rand_chacha::ChaCha8Rng;
 
@@ -121,7 +144,8 @@ mod tests {
             reads.extend(at.map(|at| Read { at: Time(at), bytes: 200 + 8 * rng.random_range(0..2) }));
         }
         coins.iter().filter(|coin| coin.1).for_each(|(slot, _)| leak(&mut reads[2 * (slot.0 + lag) as usize]));
-        let tests = Trace { name: String::new(), reads, schedule }.test(&coins);
+        let series = Trace { name: String::new(), reads, timetable: Timetable::new(schedule, None) }.series(Slot(2010));
+        let tests = Vec::from_iter(series.iter().flat_map(|series| series.test(&coins)));
         let strongest = tests.iter().min_by(|a, b| a.p.total_cmp(&b.p))?;
         (strongest.p < LEVEL / tests.len() as f64).then_some((strongest.measure, strongest.lag))
     }

@@ -1,93 +1,111 @@
 //! Puts the tests to what was captured, and writes down what they found.
 
-use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::fs;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use qm_market::{Slot, Status};
+use qm_market::Slot;
 use rayon::prelude::*;
 
-use super::battery::{LEVEL, Test, Trace, resolution};
+use super::battery::{FIRST_READ, LEVEL, Series, Test, resolution};
 use super::plot::histograms;
 
-/// A capture says nothing unless the venue traded: this share of the honest trader's orders must have filled.
+/// A capture says nothing unless the venue traded: each daemon must have this many fills for each order.
 const LEAST_FILLED: f64 = 0.9;
 
-/// One trader's orders, and the streams in which they are looked for.
+/// Some orders, and the measurements in which they are looked for.
 pub struct Case {
-    pub title: &'static str,
+    pub title: String,
     pub coins: Vec<(Slot, bool)>,
-    pub outcomes: BTreeMap<Slot, Status>,
-    /// The first is what the trader sent.
-    pub traces: Vec<Trace>,
+    /// For a daemon, the slot of each of its fills.
+    pub traded: Option<Vec<u64>>,
+    /// The first is of what the subject sent.
+    pub series: Vec<Series>,
 }
 
 impl Case {
     fn tests(&self) -> Vec<Test> {
-        self.traces.par_iter().flat_map_iter(|trace| trace.test(&self.coins)).collect()
+        self.series.par_iter().flat_map_iter(|series| series.test(&self.coins)).collect()
     }
 
-    fn statuses(&self, of_orders: bool) -> BTreeMap<&'static str, usize> {
-        let mut counts = BTreeMap::new();
-        for (slot, _) in self.coins.iter().filter(|coin| coin.1 == of_orders) {
-            *counts.entry(self.outcomes.get(slot).map_or("unreported", |status| status.name())).or_default() += 1;
-        }
-        counts
+    fn orders(&self) -> usize {
+        self.coins.iter().filter(|coin| coin.1).count()
+    }
+
+    /// How long after its send point the subject's first byte left, with an order and without.
+    fn first_reads(&self) -> [Vec<u64>; 2] {
+        let first = self.series.iter().find(|series| series.measure == FIRST_READ);
+        first.map(|series| series.samples(&self.coins, 0)).unwrap_or_default()
     }
 }
 
-/// Writes `report.md`, `tests.csv` and `timing.svg`. The cases are the honest trader, fast cover and the extra byte. It
-/// is an error if a test fires on the first, or if none does on either of the others.
-pub fn judge(cases: &[Case; 3], out: &Path) -> Result<()> {
-    let tests = cases.each_ref().map(Case::tests);
-    let threshold = LEVEL / tests[0].len() as f64;
-    let times = cases.each_ref().map(|case| case.traces[0].first_reads(&case.coins));
-    let report = report(cases, &tests, &times[0], threshold)?;
+/// Writes `report.md`, `tests.csv` and `timing.svg`. It is an error if a test fires on any honest case, or if none does
+/// on some planted one.
+pub fn judge(honest: &[Case], planted: &[Case], slot_ms: u32, out: &Path) -> Result<()> {
+    let cases = Vec::from_iter(honest.iter().chain(planted));
+    let tests = Vec::from_iter(cases.iter().map(|case| case.tests()));
+    let (of_honest, of_planted) = tests.split_at(honest.len());
+    let count = of_honest.iter().flatten().count();
+    let threshold = LEVEL / count as f64;
+    let mut report = format!("{} slots of {slot_ms} ms. ", honest[0].coins.len());
+    writeln!(report, "A test fires at p < {threshold:.1e}, which is {LEVEL} / {count}.\n")?;
+    describe_daemons(&mut report, honest, threshold)?;
+    describe_streams(&mut report, &Vec::from_iter(tests.iter().flatten()), threshold)?;
     print!("{report}");
     fs::write(out.join("report.md"), report)?;
-    fs::write(out.join("timing.svg"), histograms(&[0, 1].map(|case| (cases[case].title, &times[case])))?)?;
+    // The trader on the slowest disk, beside the planted delay.
+    let plotted = honest.iter().rfind(|case| case.title.contains("FIX")).into_iter().chain(planted.first());
+    let plotted = Vec::from_iter(plotted.map(|case| (&*case.title, case.first_reads())));
+    fs::write(
+        out.join("timing.svg"),
+        histograms(&Vec::from_iter(plotted.iter().map(|(title, times)| (*title, times))))?,
+    )?;
     let mut table = csv::Writer::from_path(out.join("tests.csv"))?;
     tests.iter().flatten().try_for_each(|test| table.serialize(test))?;
     table.flush()?;
 
-    let [leaks, planted @ ..] = tests.map(|tests| tests.iter().any(|test| test.p < threshold));
-    let filled = cases[0].statuses(true).get(Status::Filled.name()).copied().unwrap_or(0);
-    ensure!(!leaks, "a test told the honest trader's orders from its cover");
+    let fires = |tests: &Vec<Test>| tests.iter().any(|test| test.p < threshold);
+    ensure!(!of_honest.iter().any(fires), "a test told orders from cover");
     ensure!(
-        planted == [true; 2],
+        of_planted.iter().all(fires),
         "a planted leak was missed, so this run shows nothing: give it more --slots, or a quieter machine"
     );
-    ensure!(filled as f64 >= LEAST_FILLED * times[0][0].len() as f64, "too few orders filled: try longer slots");
+    for case in honest.iter().filter(|case| case.traded.is_some()) {
+        let (title, fills) = (&case.title, case.traded.iter().flatten().count());
+        ensure!(
+            fills as f64 >= LEAST_FILLED * case.orders() as f64,
+            "too few orders filled ({title}): try longer slots"
+        );
+        ensure!(!case.first_reads()[0].is_empty(), "the {title} went round its tap: it ignores `via`");
+    }
     println!("\nNo test told an order from cover, and both planted leaks were caught.");
     Ok(())
 }
 
-fn report(cases: &[Case; 3], tests: &[Vec<Test>; 3], times: &[Vec<u64>; 2], threshold: f64) -> Result<String> {
-    let (mut text, honest) = (String::new(), &cases[0]);
-    let (slots, slot_ms, count) = (honest.coins.len(), honest.traces[0].schedule.slot_ms, tests[0].len());
-    writeln!(text, "{slots} slots of {slot_ms} ms. A test fires at p < {threshold:.1e}, which is {LEVEL} / {count}.")?;
-    for (name, is_order, times) in [("orders", true, &times[0]), ("cover", false, &times[1])] {
-        let mut times = times.clone();
-        times.sort_unstable();
-        let [low, median, high] = [10, 50, 90].map(|percent| times[times.len() * percent / 100]);
-        let statuses = honest.statuses(is_order);
-        writeln!(text, "- Honest {name}: {statuses:?}. Sent after {low}, {median} and {high} µs (10%, 50%, 90%).")?;
+fn describe_daemons(text: &mut String, cases: &[Case], threshold: f64) -> Result<()> {
+    writeln!(text, "| daemon | fills | first byte after an order (10%, 50%, 90%) | after cover | would have seen |")?;
+    writeln!(text, "| --- | --- | --- | --- | --- |")?;
+    for (case, traded) in cases.iter().filter_map(|case| Some((case, case.traded.as_ref()?))) {
+        let times = case.first_reads();
+        let delay = resolution(&times, threshold).map_or("nothing".into(), |delay| format!("{delay} µs"));
+        let [orders, cover] = times.map(|mut times| {
+            times.sort_unstable();
+            let quantile = |percent| times.get(times.len() * percent / 100).map_or("-".into(), u64::to_string);
+            [10, 50, 90].map(quantile).join(", ")
+        });
+        writeln!(text, "| {} | {} | {orders} µs | {cover} µs | {delay} |", case.title, traded.len())?;
     }
-    if let Some(delay) = resolution(times, threshold) {
-        writeln!(text, "- A test would have fired had the orders been sent {delay} µs later.")?;
-    }
-    writeln!(text, "\n| stream | reads | tests | fired | least p | from |\n| --- | --- | --- | --- | --- | --- |")?;
-    for (case, tests) in cases.iter().zip(tests) {
-        for Trace { name, reads, .. } in &case.traces {
-            let own = Vec::from_iter(tests.iter().filter(|test| test.stream == *name));
-            let (reads, count, fired) = (reads.len(), own.len(), own.iter().filter(|it| it.p < threshold).count());
-            let Some(Test { measure, lag, method, p, .. }) = own.iter().min_by(|a, b| a.p.total_cmp(&b.p)) else {
-                continue;
-            };
-            writeln!(text, "| {name} | {reads} | {count} | {fired} | {p:.1e} | {measure}, lag {lag}, {method} |")?;
+    Ok(())
+}
+
+fn describe_streams(text: &mut String, tests: &[&Test], threshold: f64) -> Result<()> {
+    writeln!(text, "\n| stream | tests | fired | least p | from |\n| --- | --- | --- | --- | --- |")?;
+    for own in tests.chunk_by(|a, b| a.stream == b.stream) {
+        let fired = own.iter().filter(|test| test.p < threshold).count();
+        if let Some(Test { stream, measure, lag, method, p, .. }) = own.iter().min_by(|a, b| a.p.total_cmp(&b.p)) {
+            writeln!(text, "| {stream} | {} | {fired} | {p:.1e} | {measure}, lag {lag}, {method} |", own.len())?;
         }
     }
-    Ok(text)
+    Ok(())
 }

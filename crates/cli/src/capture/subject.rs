@@ -1,17 +1,15 @@
-//! A trader under observation: a process with one account, its own links and a disk.
+//! A trader with a planted leak: a process with one account and its own links.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::fs;
 use std::process::{Child, Stdio};
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use qm_client::{Client, Command, Config, Note, Report};
-use qm_market::{Account, Order, Slot, Status, TraderId};
-use qm_net::{Cable, FolderDisk, Settings, Shell};
+use qm_client::{Client, Command, Config, Note, Report, Timetable};
+use qm_market::{Account, Order, Slot, TraderId};
+use qm_net::{Cable, Settings, Shell};
 use qm_primitives::Time;
-use qm_protocol::Schedule;
 use serde::{Deserialize, Serialize};
 
 use super::leak::{Leak, Leaky};
@@ -21,17 +19,14 @@ use crate::server::set_threads;
 use crate::stage::obey_host;
 
 const SCRIPT: &str = "script.json";
-const OUTCOMES: &str = "outcomes.json";
 
 /// What a subject is to do.
 #[derive(Serialize, Deserialize)]
 pub struct Script {
     pub trader: TraderId,
-    pub leak: Option<Leak>,
+    pub leak: Leak,
     /// Each order with its slot, and how long before the moment of sending the client is given it.
     pub orders: VecDeque<(Slot, Order, Duration)>,
-    /// It stops when this slot has settled.
-    pub last: Slot,
 }
 
 /// A running subject. Dropping it kills the process.
@@ -49,11 +44,10 @@ impl Subject {
         Ok(Self { folder, child })
     }
 
-    /// What became of each slot's packet, once the subject has finished.
-    pub fn outcomes(&mut self) -> Result<Option<BTreeMap<Slot, Status>>> {
-        let Some(status) = self.child.try_wait()? else { return Ok(None) };
-        ensure!(status.success(), "a trader stopped ({status}): {}", read_text(&self.folder.0.join("log"))?);
-        Ok(Some(serde_json::from_str(&read_text(&self.folder.0.join(OUTCOMES))?)?))
+    /// Fails if it has stopped.
+    pub fn check(&mut self) -> Result<()> {
+        ensure!(self.child.try_wait()?.is_none(), "a trader stopped: {}", read_text(&self.folder.0.join("log"))?);
+        Ok(())
     }
 }
 
@@ -72,22 +66,18 @@ pub async fn trade(folder: Folder) -> Result<()> {
     let mut script: Script = serde_json::from_str(&read_text(&folder.0.join(SCRIPT))?).context(SCRIPT)?;
     let (venue, secrets, trader) = (folder.venue()?, folder.secrets()?, script.trader);
     let settings = Settings { via: folder.config()?.via, ..Settings::new(secrets.identity.clone(), venue.id) };
-    let (link, disk) = (secrets.identity.public(), Arc::new(FolderDisk::open(folder.data())?));
+    let link = secrets.identity.public();
     let accounts = vec![(Account::Trader(trader), secrets)];
-    let client = Client::new(venue, link, accounts, Config::default(), Some(disk), rand::random())?;
-    let mut shell = match script.leak {
-        None => Shell::start(client, settings)?,
-        Some(leak) => Shell::start(Leaky::new(client, leak), settings)?,
-    };
+    let send_lead = folder.config()?.send_lead_ms.map(Duration::from_millis);
+    let client = Client::new(venue, link, accounts, Config { send_lead, ..Config::default() }, None, rand::random())?;
+    let mut shell = Shell::start(Leaky::new(client, script.leak), settings)?;
 
-    let (notes, mut schedule, mut outcomes) = (shell.notes(), None::<Schedule>, BTreeMap::new());
-    while !outcomes.contains_key(&script.last) {
-        let due = schedule.zip(script.orders.front()).map(|(it, &(slot, _, lead))| it.send_time(slot) - lead);
+    let (notes, mut timetable) = (shell.notes(), None::<Timetable>);
+    loop {
+        let due = timetable.zip(script.orders.front()).map(|(it, &(slot, _, ahead))| it.send_time(slot) - ahead);
         tokio::select! {
-            report = next_report(&mut shell) => match report? {
-                Report::Ready(committee) => schedule = Some(committee.schedule),
-                Report::Settled(it) => outcomes.extend(it.traders.iter().map(|own| (it.slot, own.outcome.status))),
-                _ => {}
+            report = next_report(&mut shell) => if let Report::Ready(committee) = report? {
+                timetable = Some(Timetable::new(committee.schedule, send_lead));
             },
             () = tokio::time::sleep(due.map_or(Duration::MAX, |due| due.since(Time::now()))) => {
                 let (slot, order, _) = script.orders.pop_front().context("no order is due")?;
@@ -95,5 +85,4 @@ pub async fn trade(folder: Folder) -> Result<()> {
             }
         }
     }
-    Ok(fs::write(folder.0.join(OUTCOMES), serde_json::to_string(&outcomes)?)?)
 }

@@ -51,7 +51,7 @@ pub async fn perform(machine: &Path, member: Member) -> Result<()> {
         set_threads(folder.config()?.threads.unwrap_or_else(|| share_of_cores(&plan)));
         match member.role {
             Role::Validator => server()?.run_validator().await,
-            Role::Relay => server()?.run_relay().await,
+            Role::Relay => server()?.run_relay(|relay| relay).await,
             Role::Node => run_node(server()?, &plan, member).await,
             Role::Traders | Role::Makers | Role::Prices => crowd::play(&folder, member, &plan, &part, &meter).await,
             Role::Recorder => recorder::record(folder.venue()?, &plan, &part, &meter).await,

@@ -1,7 +1,7 @@
 //! The commands that talk to a trader's or a maker's own daemon.
 
 mod order;
-mod remote;
+pub mod remote;
 mod rule;
 pub mod show;
 

@@ -25,4 +25,4 @@ pub use acceptor::{Acceptor, FixSettings};
 pub use reports::Refusal;
 pub use request::Request;
 pub use session::{Logon, Numbers, Output, Sent, Session};
-pub use wire::{Decoder, Flaw, Garbled, Message};
+pub use wire::{Decoder, Flaw, Garbled, Message, timestamp};

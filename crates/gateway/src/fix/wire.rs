@@ -112,7 +112,8 @@ impl Message {
     }
 }
 
-pub(super) fn timestamp(time: Time) -> impl Display {
+/// A time as FIX writes it.
+pub fn timestamp(time: Time) -> impl Display {
     DateTime::from_timestamp_micros(time.0 as i64).unwrap_or_default().format("%Y%m%d-%H:%M:%S%.3f")
 }
 

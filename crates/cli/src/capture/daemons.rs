@@ -1,0 +1,194 @@
+//! The daemons under observation: the real `quillmark trader` and `quillmark maker`, each on a disk of its own, and the
+//! programs that drive them.
+
+use std::fs;
+use std::io::{self, Write};
+use std::net::TcpStream;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use qm_client::Timetable;
+use qm_gateway::fix::{Message, timestamp};
+use qm_gateway::{Fill, OrderRequest, OrderState, Ticket};
+use qm_market::{Side, Slot};
+use qm_primitives::Time;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+
+use super::battery::Coins;
+use crate::daemon::FIX_NAME;
+use crate::folder::{Folder, read_text};
+use crate::trading::remote::{Remote, Target};
+
+/// What a daemon is, and how it is driven.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    HttpTrader,
+    FixTrader,
+    Maker,
+}
+
+impl Kind {
+    pub const ALL: [Self; 3] = [Self::HttpTrader, Self::FixTrader, Self::Maker];
+
+    pub fn name(self) -> &'static str {
+        ["trader over HTTP", "trader over FIX", "maker over HTTP"][self as usize]
+    }
+}
+
+/// Compiles the library that makes a process's disk slow.
+pub fn build_slow_disk(folder: &Path) -> Result<PathBuf> {
+    let (source, library) = (folder.join("slow_disk.c"), std::path::absolute(folder.join("slow_disk.so"))?);
+    fs::write(&source, include_str!("slow_disk.c"))?;
+    let built = Command::new("cc").args(["-shared", "-fPIC", "-O2", "-o"]).args([&library, &source]).status();
+    ensure!(built.is_ok_and(|status| status.success()), "cannot compile {}: install a C compiler", source.display());
+    Ok(library)
+}
+
+/// A running daemon. Dropping it kills the process.
+pub struct Daemon {
+    kind: Kind,
+    folder: Folder,
+    child: Child,
+    driver: Option<JoinHandle<Result<()>>>,
+}
+
+impl Daemon {
+    pub fn start(kind: Kind, program: &Path, folder: Folder, slow_disk: &Path, sync: Duration) -> Result<Self> {
+        let mut command = Command::new(program);
+        command
+            .arg(if kind == Kind::Maker { "maker" } else { "trader" })
+            .arg(&folder.0)
+            .args(["--listen", "127.0.0.1:0"]);
+        if kind == Kind::FixTrader {
+            command.args(["--fix", "127.0.0.1:0"]);
+        }
+        command.env("LD_PRELOAD", slow_disk).env("QUILLMARK_SYNC_US", sync.as_micros().to_string());
+        let child = command.stdout(Stdio::null()).stderr(fs::File::create(folder.0.join("log"))?).spawn();
+        Ok(Self {
+            kind,
+            folder,
+            child: child.with_context(|| format!("cannot run {}", program.display()))?,
+            driver: None,
+        })
+    }
+
+    fn remote(&self) -> Result<Remote> {
+        Target { daemon: self.folder.0.clone(), json: false }.connect()
+    }
+
+    /// Starts its program. A trader's has an order for each of the coins' slots that is heads, and hands it in at any
+    /// moment of the slot before it is due to be sent, however late. A maker's acts at such a moment in every slot.
+    pub fn drive(&mut self, timetable: Timetable, coins: &Coins, symbol: String, limits: [String; 2]) -> Result<()> {
+        let (kind, remote, coins, folder) = (self.kind, self.remote()?, coins.to_vec(), self.folder.clone());
+        let wait_for = move |slot: Slot| {
+            let moment = timetable.send_time(slot) - timetable.schedule.slot_length().mul_f64(rand::random());
+            thread::sleep(moment.since(Time::now()));
+        };
+        let drive = move || {
+            if kind == Kind::Maker {
+                return (0..=coins[coins.len() - 1].0.0).map(Slot).try_for_each(|slot| {
+                    wait_for(slot);
+                    quote(&remote, &symbol)
+                });
+            }
+            let mut session = (kind == Kind::FixTrader).then(|| FixSession::log_on(&folder)).transpose()?;
+            for (slot, _) in coins.into_iter().filter(|coin| coin.1) {
+                let (side, size) = (Side::BOTH[rand::random_range(0..2)], rand::random_range(1..=1000));
+                let (id, limit) = (slot.0.to_string(), limits[side.index()].clone());
+                let order = OrderRequest { id, side, size, symbol: symbol.clone(), limit, retry_slots: 0 };
+                wait_for(slot);
+                match &mut session {
+                    Some(session) => session.order(&order)?,
+                    // One that is refused shows in the count of fills.
+                    None => _ = remote.post::<Ticket>("/v1/orders", &order),
+                }
+            }
+            Ok(())
+        };
+        self.driver = Some(thread::Builder::new().name("driver".into()).spawn(drive)?);
+        Ok(())
+    }
+
+    /// Fails if the daemon or its program has.
+    pub fn check(&mut self) -> Result<()> {
+        let log = self.folder.0.join("log");
+        ensure!(self.child.try_wait()?.is_none(), "a daemon stopped: {}", read_text(&log)?);
+        match self.driver.take_if(|driver| driver.is_finished()) {
+            Some(driver) => driver.join().ok().context("a daemon's program panicked")?,
+            None => Ok(()),
+        }
+    }
+
+    /// The slots in which it traded, once for each order or quote.
+    pub fn traded(&self) -> Result<Vec<u64>> {
+        if self.kind == Kind::Maker {
+            return Ok(self.all("fills", |fill: &Fill| fill.number)?.iter().map(|fill| fill.slot).collect());
+        }
+        let orders = self.all("orders", |ticket: &Ticket| ticket.number)?;
+        Ok(orders.iter().filter(|ticket| ticket.state == OrderState::Filled).map(|ticket| ticket.slot).collect())
+    }
+
+    fn all<T: DeserializeOwned>(&self, path: &str, number: fn(&T) -> u64) -> Result<Vec<T>> {
+        let (remote, mut all) = (self.remote()?, Vec::new());
+        loop {
+            let before = all.last().map_or(u64::MAX, number);
+            let page: Vec<T> = remote.get(&format!("/v1/{path}?count=1000&before={before}"))?;
+            if page.is_empty() {
+                return Ok(all);
+            }
+            all.extend(page);
+        }
+    }
+}
+
+impl Drop for Daemon {
+    fn drop(&mut self) {
+        // Both fail only if it has already gone.
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}
+
+/// Reads the latest fill, and streams a rule that is tighter than the simulated maker's.
+fn quote(remote: &Remote, symbol: &str) -> Result<()> {
+    remote.get::<Value>("/v1/fills?count=1")?;
+    // It is refused until the daemon is ready.
+    _ = remote
+        .post::<Value>("/v1/rules", &json!({"rule": [{"symbol": symbol, "spread_bps": 0.5, "fills": [4, 4, 0, 0]}]}));
+    Ok(())
+}
+
+/// As much of a FIX initiator as sends orders. It reads its reports, and throws them away.
+struct FixSession {
+    socket: TcpStream,
+    next_number: u64,
+}
+
+impl FixSession {
+    fn log_on(folder: &Folder) -> Result<Self> {
+        let socket = TcpStream::connect(read_text(&folder.0.join("fix-address"))?.trim())?;
+        socket.set_nodelay(true)?;
+        let mut reports = socket.try_clone()?;
+        thread::Builder::new().name("reports".into()).spawn(move || io::copy(&mut reports, &mut io::sink()))?;
+        let (mut session, token) = (Self { socket, next_number: 1 }, read_text(&folder.0.join("token"))?);
+        session.send("A", &[(98, "0"), (108, "600"), (554, token.trim())])?;
+        Ok(session)
+    }
+
+    fn order(&mut self, OrderRequest { id, side, size, symbol, limit, .. }: &OrderRequest) -> Result<()> {
+        let (side, size) = (if *side == Side::Buy { "1" } else { "2" }, size.to_string());
+        self.send("D", &[(11, id), (55, symbol), (54, side), (38, &size), (40, "2"), (44, limit), (59, "4")])
+    }
+
+    fn send(&mut self, kind: &str, fields: &[(u32, &str)]) -> Result<()> {
+        let header = Message::new(kind).with(49, "CAPTURE").with(56, FIX_NAME).with(34, self.next_number);
+        let header = header.with(52, timestamp(Time::now()));
+        let message = fields.iter().fold(header, |message, &(tag, value)| message.with(tag, value));
+        self.next_number += 1;
+        Ok(self.socket.write_all(&message.encode())?)
+    }
+}
