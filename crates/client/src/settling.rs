@@ -39,7 +39,7 @@ impl Client {
     /// Reports every slot that is complete, in order.
     pub(crate) fn deliver(&mut self, now: Time, out: &mut Out) {
         loop {
-            self.enter_outage(now, out);
+            self.enter_outage(out);
             let Some(inbox) = self.inboxes.get_mut(&self.next) else { return };
             let is_decided = inbox.verdict.is_some();
             for relay in inbox.check_nonces(&self.epochs) {
@@ -75,7 +75,7 @@ impl Client {
 
     /// Gives the next slot its verdict if it lies in an outage. The work must not grow with the outage, so old slots of
     /// which the client has no record are first reported together.
-    fn enter_outage(&mut self, now: Time, out: &mut Out) {
+    fn enter_outage(&mut self, out: &mut Out) {
         self.outages.retain(|_, &mut end| end > self.next);
         let Some(end) = self.outage_end() else { return };
         self.overtake(Slot(end.0 - 1), out);
@@ -83,7 +83,7 @@ impl Client {
         let until = self.sent.range(self.next..).next().map_or(recent, |(&recorded, _)| recorded.min(recent));
         if until > self.next {
             out.push(report(Report::Refused(self.next..until)));
-            self.move_on(now, until, out);
+            self.move_on(until, out);
         }
         self.inboxes.entry(self.next).or_default().verdict = Some(Verdict::Refused(Refusal::Outage));
     }

@@ -28,7 +28,7 @@ use qm_protocol::{Endpoint, Keyring, Venue};
 use rand::seq::SliceRandom;
 use tokio::task::JoinSet;
 
-use self::battery::{Series, Trace};
+use self::battery::{Coins, Series, Trace};
 use self::daemons::{Daemon, Kind, build_slow_disk};
 use self::findings::Case;
 use self::leak::Leak;
@@ -152,7 +152,7 @@ impl Capture {
         let planted = planted.into_iter().map(|(coins, Watched { lead, watch, .. })| {
             // A planted leak counts as caught only in what its trader sent.
             let [sent, _] = watch.series(Timetable::new(schedule, lead), last);
-            Case { title: watch.name, coins, traded: None, series: sent }
+            Case { title: watch.name, coins: coins.into(), traded: None, series: sent }
         });
         findings::judge(&honest, &Vec::from_iter(planted), slot_ms, &self.out)
     }
@@ -186,7 +186,7 @@ impl Capture {
         Ok(daemons)
     }
 
-    fn start_planted(&self, site: &mut Site) -> Result<Vec<(Vec<(Slot, bool)>, Watched<Subject>)>> {
+    fn start_planted(&self, site: &mut Site) -> Result<Vec<(Box<Coins>, Watched<Subject>)>> {
         let traders = (MARKET.traders + 2 * SYNC_MS.len() as u32..).map(TraderId);
         let slot_length = site.venue.genesis.terms.span(1);
         let start = |(trader, (title, leak))| {
@@ -194,7 +194,7 @@ impl Capture {
             let ahead = || slot_length.mul_f64(rand::random_range(0.05..1.0));
             let orders = coins.iter().filter(|coin| coin.1).map(|&(slot, _)| (slot, hopeless_order(), ahead()));
             let script = Script { trader, leak, orders: orders.collect() };
-            Ok((coins, site.start(Account::Trader(trader), title, |folder| Subject::start(folder, &script))?))
+            Ok((coins.into(), site.start(Account::Trader(trader), title, |folder| Subject::start(folder, &script))?))
         };
         traders.zip(PLANTED).map(start).collect()
     }
