@@ -1,5 +1,12 @@
-//! A maker's daemon: it keeps rules on the ledger, and reads the maker's private reports.
+//! A maker's daemon: it turns rules into each slot's sealed quotes, and reads the maker's private reports.
+//!
+//! | module | does |
+//! | --- | --- |
+//! | `rule` | reads a rule, checks its bounds, and prices it on the ladder |
+//! | `protection` | the guard on reference prices, and the caps over a window |
+//! | `quoter` | gives the client the next packet's quotes, and keeps the fills |
 
+mod protection;
 mod quoter;
 mod rule;
 #[cfg(test)]
@@ -8,28 +15,40 @@ mod tests;
 use qm_market::{Account, MakerId};
 use qm_primitives::Time;
 
+pub(crate) use protection::Stops;
 pub use quoter::{Fill, Quoter, Quoting, Shortfall, Standing};
-pub use rule::{RuleCheck, RuleSet, RuleSpec, Sides};
+pub use rule::{BandOffer, Cap, Inventory, Offer, RuleCheck, RuleSet, RuleSpec, Sides};
 
 use crate::{Office, Problem, Setup, SetupError};
 
-/// A running maker. A report has no prices, so it must fetch the quotes of every slot.
+/// A running maker. It sends one packet of the same size in every slot, whatever it quotes.
 pub type Maker = Office<Quoter>;
 
 impl Maker {
-    /// Starts the maker's client. `rules` are renewed for as long as it runs.
+    /// Starts the maker's client. `rules` stand for as long as it runs.
     pub fn start(setup: Setup, maker: MakerId, rules: &RuleSet) -> Result<Self, SetupError> {
-        let quoter = Quoter::new(maker, rules, &crate::Listing::of(&setup.venue.genesis))?;
-        Self::open(setup, Account::Maker(maker), |_| Ok(quoter))
+        let rules = rules.checked(&crate::Listing::of(&setup.venue.genesis))?;
+        Self::open(setup, Account::Maker(maker), |line| Quoter::load(maker, rules, line))
     }
 
-    /// Replaces the rules for some assets. They are not renewed, so they lapse if whatever sends them dies, and the
+    /// Replaces the rules for some assets, from the next packet. They lapse if whatever sends them dies, and the
     /// daemon's own rules then come back.
     pub async fn stream(&self, rules: RuleSet) -> Result<Quoting, Problem> {
         self.call(move |quoter, line| quoter.stream(line, Time::now(), &rules)).await
     }
 
-    /// The rules, and whether they are in force and live.
+    /// Quotes nothing from the next packet on, across restarts too, until it is [reset](Self::reset).
+    pub async fn pull(&self) -> Result<Quoting, Problem> {
+        self.call(|quoter, line| Ok(quoter.pull(line, Time::now()))).await
+    }
+
+    /// Quotes again after a pull or a cap, and starts the caps' windows afresh. With a symbol, it instead accepts that
+    /// asset's present reference after a jump.
+    pub async fn reset(&self, symbol: Option<String>) -> Result<Quoting, Problem> {
+        self.call(move |quoter, line| quoter.reset(line, Time::now(), symbol.as_deref())).await
+    }
+
+    /// The rules, what they quote, and why any does not.
     pub async fn quoting(&self) -> Result<Quoting, Problem> {
         self.call(|quoter, line| Ok(quoter.view(line))).await
     }

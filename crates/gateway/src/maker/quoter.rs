@@ -1,25 +1,25 @@
-//! Which rule stands for each asset, when it is sent, and what the maker's reports say of it.
+//! Which rule stands for each asset, what goes in the next packet, and what the maker's reports say.
 //!
-//! The daemon's own rules are renewed when half their life is left, by the slot clock alone. So a fill shows on the
-//! ledger only if the maker's own program reprices on it.
+//! The client is given quotes for one slot only, the next to be frozen, and again whenever they change. It sends its
+//! packet by its own clock, with no quotes if it has been given none. So a daemon that stops, hangs or loses its disk
+//! quotes nothing from then on, and nothing that happens here shows on the wire.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::collections::BTreeMap;
 
 use qm_client::{Command, Report, Settled};
-use qm_market::{Asset, Holding, MakerId, Rule, Side, Slot};
+use qm_market::{Asset, Holding, MakerId, Price, Quote, ReferencePrices, Side, Slot};
 use qm_primitives::Time;
+use qm_protocol::Announced;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::protection::{Exposure, ReferenceWindow, Room};
+use super::rule::{Cap, Rule, WINDOW_SLOTS};
 use crate::line::Line;
 use crate::store::Entry;
-use crate::{Event, Keeper, Listing, Problem, RuleSet, RuleSpec};
+use crate::{Event, Keeper, Offer, Problem, RuleSet, RuleSpec, StoreError};
 
-/// Relays take 16 from a maker in a slot. Changes beyond these go together at the slot's fixed point.
-const SENDS_IN_A_SLOT: u32 = 8;
-/// A slot's quotes come within a slot of its report, or never.
-const MAX_UNPRICED: usize = 2;
+const FILLS_IN_A_READ: usize = 1000;
 
 /// What one of a maker's quotes traded in one slot. It never says with whom.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
@@ -37,27 +37,35 @@ pub struct Fill {
     pub orders: u8,
     /// Their total size.
     pub lots: u32,
-    /// Null if the daemon did not get that slot's quotes, as when it was not running.
-    pub price: Option<String>,
+    /// For each lot.
+    pub price: String,
 }
 
-/// A maker's rules, and how they fare.
+/// A maker's rules, and how they fare. Nobody else is told any of it.
 #[derive(Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Quoting {
+    /// The slot of the next packet. Earlier packets have gone, and may still fill. Null until the daemon is ready.
+    pub slot: Option<u64>,
+    /// Why nothing is quoted until the maker is reset.
+    pub halted: Option<String>,
     /// One for each asset that has a rule.
     pub rules: Vec<Standing>,
-    /// Why quotes were not live in the last slot. Nobody else is told.
+    /// Why quotes were not live in the last result.
     pub not_live: Vec<Shortfall>,
 }
 
 /// The rule for one asset.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Standing {
     /// As it was written.
     pub rule: RuleSpec,
-    /// For a streamed rule, the first slot without it. The daemon's own rules are renewed.
+    /// For a streamed rule, the first slot without it.
     pub lapses: Option<u64>,
-    /// Whether the last sealed slot had just these quotes.
+    /// What the next packet holds, so far.
+    pub offer: Offer,
+    /// Why that is nothing.
+    pub withheld: Option<String>,
+    /// Whether the last result held quotes of this rule's.
     pub in_force: bool,
 }
 
@@ -66,162 +74,272 @@ pub struct Standing {
 pub struct Shortfall {
     /// `cash`, which all bids need, or the symbol whose asks were not live.
     pub holding: String,
-    /// What would have been enough, if the daemon has that slot's quotes.
-    pub needs: Option<String>,
+    /// What would have been enough.
+    pub needs: String,
 }
 
-/// Each rule, whether it is streamed and whether it is in force; and the holdings that fell short.
-type Gist = (Vec<(RuleSpec, bool, bool)>, Vec<String>);
+/// What is worth an event: the halt; each rule, whether it is streamed, why it is withheld and whether it is in force;
+/// and the holdings that fell short. That prices have moved with a reference is not.
+type Gist = (Option<String>, Vec<(RuleSpec, bool, Option<String>, bool)>, Vec<String>);
+
+/// All that is kept for one asset.
+#[derive(Default)]
+struct Position {
+    own: Option<Rule>,
+    /// With the first slot that it is not for.
+    streamed: Option<(Rule, Slot)>,
+    /// The first slot for which the standing rule was the same as now.
+    since: Slot,
+    in_force: bool,
+    withheld: Option<String>,
+    references: ReferenceWindow,
+    exposure: Exposure,
+}
+
+impl Position {
+    fn rule(&self) -> Option<&Rule> {
+        self.streamed.as_ref().map(|(rule, _)| rule).or(self.own.as_ref())
+    }
+
+    /// A program that streams rules cannot lift the file's cap.
+    fn caps(&self) -> impl Iterator<Item = (Cap, &Rule)> {
+        let rules = self.own.iter().chain(self.streamed.as_ref().map(|(rule, _)| rule));
+        rules.filter_map(|rule| Some((rule.spec.cap?, rule)))
+    }
+
+    fn set_streamed(&mut self, streamed: Option<(Rule, Slot)>, from: Slot) {
+        let before = self.rule().map(|rule| rule.spec.clone());
+        self.streamed = streamed;
+        if self.rule().map(|rule| &rule.spec) != before.as_ref() {
+            (self.since, self.in_force) = (from, false);
+        }
+    }
+}
 
 /// What a [`Maker`](crate::Maker) keeps.
 pub struct Quoter {
     maker: MakerId,
-    life_slots: u64,
-    own: BTreeMap<Asset, (RuleSpec, Rule)>,
-    streamed: BTreeMap<Asset, (RuleSpec, Rule)>,
-    /// What the ledger was last sent.
-    sent: BTreeMap<Asset, Rule>,
-    sends: u32,
-    /// Reports that wait for their slot's quotes.
-    unpriced: VecDeque<Arc<Settled>>,
+    /// By asset.
+    positions: Vec<Position>,
+    announced: BTreeMap<Slot, Announced>,
+    /// An earlier run may have quoted in any slot before this one.
+    first_sent: Option<Slot>,
+    /// The next packet: its slot, and the quotes that the client has for it.
+    packet: Option<(Slot, Vec<Quote>)>,
     not_live: Vec<Shortfall>,
     told: Gist,
 }
 
 impl Quoter {
-    pub(crate) fn new(maker: MakerId, rules: &RuleSet, listing: &Listing) -> Result<Self, Problem> {
-        Ok(Self {
-            maker,
-            life_slots: rules.life_slots.into(),
-            own: by_asset(rules, listing, Slot(0))?,
-            streamed: BTreeMap::new(),
-            sent: BTreeMap::new(),
-            sends: 0,
-            unpriced: VecDeque::new(),
-            not_live: Vec::new(),
-            told: Default::default(),
-        })
+    pub(crate) fn load(maker: MakerId, mut own: BTreeMap<Asset, Rule>, line: &mut Line) -> Result<Self, StoreError> {
+        let position = |asset| Position { own: own.remove(&asset), ..Position::default() };
+        let mut positions = Vec::from_iter(line.listing.assets().map(position));
+        let next = line.mark.next.unwrap_or_default();
+        for (&asset, &price) in &line.mark.stops.references {
+            positions[usize::from(asset)].references.push(next, Price(price));
+        }
+        let mut before = u64::MAX;
+        'fills: while let fills @ [.., oldest] = &line.store.latest::<Fill>(before, FILLS_IN_A_READ)?[..] {
+            for fill in fills {
+                if fill.number <= line.mark.stops.forgiven || fill.slot + u64::from(*WINDOW_SLOTS.end()) < next.0 {
+                    break 'fills;
+                }
+                let asset = line.listing.asset(&fill.symbol).map_err(|_| StoreError::Damaged)?;
+                positions[asset.index()].exposure.fill(Slot(fill.slot), opposite(fill.side), fill.lots);
+            }
+            before = oldest.number;
+        }
+        let (announced, not_live, told) = Default::default();
+        Ok(Self { maker, positions, announced, first_sent: None, packet: None, not_live, told })
     }
 
     pub(crate) fn stream(&mut self, line: &mut Line, now: Time, rules: &RuleSet) -> Result<Quoting, Problem> {
-        rules.rules(&line.listing)?;
-        let slot = line.next_to_send(now)?;
-        self.streamed.extend(by_asset(rules, &line.listing, Slot(slot.0 + u64::from(rules.life_slots)))?);
-        if self.sends < SENDS_IN_A_SLOT {
-            self.send(line);
+        let (checked, slot) = (rules.checked(&line.listing)?, line.next_to_send(now)?);
+        for (asset, rule) in checked {
+            self.positions[asset.index()].set_streamed(Some((rule, Slot(slot.0 + u64::from(rules.life_slots)))), slot);
         }
-        Ok(self.view(line))
+        Ok(self.requote(line, now))
     }
 
-    fn standing(&self) -> impl Iterator<Item = &(RuleSpec, Rule)> {
-        let own = self.own.iter().filter(|(asset, _)| !self.streamed.contains_key(asset));
-        self.streamed.values().chain(own.map(|(_, standing)| standing))
+    pub(crate) fn pull(&mut self, line: &mut Line, now: Time) -> Quoting {
+        line.mark.stops.halted.get_or_insert("the quotes were pulled".into());
+        self.requote(line, now)
     }
 
-    fn renew(&mut self, line: &mut Line, slot: Slot) {
-        self.streamed.retain(|_, (_, rule)| slot < rule.expiry);
-        for (_, rule) in self.own.values_mut().filter(|(_, rule)| rule.expiry.0 <= slot.0 + self.life_slots / 2) {
-            rule.expiry = Slot(slot.0 + self.life_slots);
+    pub(crate) fn reset(&mut self, line: &mut Line, now: Time, symbol: Option<&str>) -> Result<Quoting, Problem> {
+        let stops = &mut line.mark.stops;
+        if let Some(symbol) = symbol {
+            let asset = line.listing.asset(symbol)?;
+            stops.jumps.remove(&asset.0);
+            self.positions[asset.index()].references.accept();
+        } else {
+            (stops.halted, stops.forgiven) = (None, line.mark.entries);
+            self.positions.iter_mut().for_each(|position| position.exposure.forgive());
         }
-        self.sends = 0;
-        self.send(line);
+        Ok(self.requote(line, now))
     }
 
-    fn send(&mut self, line: &mut Line) {
-        let rules = self.standing().map(|&(_, rule)| rule).filter(|rule| self.sent.get(&rule.asset) != Some(rule));
-        let rules = Vec::from_iter(rules);
-        if !rules.is_empty() {
-            self.sent.extend(rules.iter().map(|&rule| (rule.asset, rule)));
-            self.sends += 1;
-            line.commands.push(Command::Rules { maker: self.maker, rules, from: None });
+    /// Brings the next packet up to date, and tells the subscribers of any news.
+    fn requote(&mut self, line: &mut Line, now: Time) -> Quoting {
+        for (asset, position) in line.listing.assets().zip(&self.positions) {
+            if let Some(jump) = position.rule().and_then(|rule| position.references.jump(rule.max_jump?)) {
+                line.mark.stops.jumps.entry(asset.0).or_insert(jump);
+            }
         }
+        if let Some(slot) = line.first_unfrozen(now) {
+            self.fill_packet(line, slot);
+        }
+        let view = self.view(line);
+        let rules = view.rules.iter().map(|it| (it.rule.clone(), it.lapses.is_some(), it.withheld.clone(), it.in_force));
+        let gist = (view.halted.clone(), rules.collect(), view.not_live.iter().map(|it| it.holding.clone()).collect());
+        if self.told != gist {
+            self.told = gist;
+            line.events.push(Event::Rules(view.clone()));
+        }
+        view
+    }
+
+    fn fill_packet(&mut self, line: &mut Line, slot: Slot) {
+        self.announced = self.announced.split_off(&slot);
+        let none = vec![Quote::default(); line.listing.limits.book_count()];
+        let mut quotes = none.clone();
+        for asset in line.listing.assets() {
+            let position = &mut self.positions[asset.index()];
+            if position.streamed.as_ref().is_some_and(|&(_, lapses)| lapses <= slot) {
+                position.set_streamed(None, slot);
+            }
+            let withheld = self.quote(line, asset, slot, &mut quotes).err();
+            let position = &mut self.positions[asset.index()];
+            position.withheld = withheld;
+            position.exposure.offer(&line.listing.limits, asset, slot, &quotes);
+        }
+        let given = self.packet.take().filter(|(of, _)| *of == slot).map_or(none, |(_, given)| given);
+        if quotes != given {
+            line.prompt_commands.push(Command::Quotes { maker: self.maker, slot, quotes: quotes.clone() });
+        }
+        self.packet = Some((slot, quotes));
+    }
+
+    /// Writes one asset's quotes, or says why it has none.
+    fn quote(&self, line: &Line, asset: Asset, slot: Slot, quotes: &mut [Quote]) -> Result<(), String> {
+        let (position, listing) = (&self.positions[asset.index()], &line.listing);
+        let Some(rule) = position.rule().filter(|rule| rule.has_fills()) else { return Ok(()) };
+        let require = |holds: bool, otherwise: &str| if holds { Ok(()) } else { Err(otherwise.to_owned()) };
+        if let Some(jump) = line.mark.stops.jumps.get(&asset.0) {
+            let ([from, to], symbol) = (jump.map(|price| listing.cash(price)), listing.symbol(asset));
+            return Err(format!("its reference jumped from {from} to {to}. If it is right now, run `quillmark rule reset {symbol}`"));
+        }
+        require(line.mark.stops.halted.is_none(), "the maker is halted")?;
+        require(line.mark.alarm.is_none(), "the daemon has an alarm: see its status")?;
+        require(self.first_sent <= line.mark.next, "the slots from before the daemon started have not all been reported")?;
+        let announced = self.announced.get(&slot).ok_or("the slot's references have not come")?;
+        require(announced.prices.get(asset).is_some(), "the venue has no reference for it")?;
+        let is_fresh = announced.ages[asset.index()] <= rule.spec.max_reference_age_slots;
+        require(is_fresh || rule.fair.is_some(), "its reference is older than max_reference_age_slots")?;
+        let held = line.tally.get(Holding::Lots(asset));
+        require(held.is_some() || rule.spec.inventory.is_none(), "the venue has not yet stated its inventory")?;
+
+        rule.quote(listing, &announced.prices, held, quotes);
+        require(is_quoted(line, asset, quotes), "all its prices are wider than the ladder")?;
+        let rooms = position.caps().map(|(cap, _)| position.exposure.room(cap, slot));
+        rooms.fold(Room::default(), Room::least).trim(&listing.limits, asset, quotes);
+        require(is_quoted(line, asset, quotes), "its cap is taken up by quotes whose reports have not come")
     }
 
     pub(crate) fn view(&self, line: &Line) -> Quoting {
-        let in_force = |rule: &Rule| {
-            let Some(board) = line.boards.values().next_back() else { return false };
-            let Some(reference) = board.reference(rule.asset) else { return false };
-            rule.books().all(|(book, terms)| {
-                let meant =
-                    terms.price(book.side, reference).filter(|_| terms.fills > 0).map(|price| (price, terms.fills));
-                board.quote(book, self.maker).map(|quote| (quote.price, quote.fills)) == meant
+        let (slot, quotes) = self.packet.as_ref().map(|(slot, quotes)| (*slot, &quotes[..])).unzip();
+        let unannounced = ReferencePrices::default();
+        let references = slot.and_then(|slot| self.announced.get(&slot)).map_or(&unannounced, |it| &it.prices);
+        let standing = |position: &Position| {
+            let rule = position.rule()?;
+            Some(Standing {
+                rule: rule.spec.clone(),
+                lapses: position.streamed.as_ref().map(|(_, lapses)| lapses.0),
+                offer: Offer::new(&line.listing, rule.asset, references, quotes.unwrap_or_default()),
+                withheld: position.withheld.clone(),
+                in_force: position.in_force,
             })
         };
-        let standing = |(spec, rule): &(RuleSpec, Rule)| Standing {
-            rule: spec.clone(),
-            lapses: self.streamed.contains_key(&rule.asset).then_some(rule.expiry.0),
-            in_force: in_force(rule),
-        };
-        let mut rules = Vec::from_iter(self.standing().map(standing));
+        let mut rules = Vec::from_iter(self.positions.iter().filter_map(standing));
         rules.sort_by(|one, other| one.rule.symbol.cmp(&other.rule.symbol));
-        Quoting { rules, not_live: self.not_live.clone() }
+        let (halted, not_live) = (line.mark.stops.halted.clone(), self.not_live.clone());
+        Quoting { slot: slot.map(|slot| slot.0), halted, rules, not_live }
     }
 
-    /// Reads the reports whose quotes have come, or never will.
-    fn read_reports(&mut self, line: &mut Line, all: bool) {
-        while let Some(settled) = self.unpriced.front().cloned() {
-            let can_wait = !all && self.unpriced.len() <= MAX_UNPRICED;
-            if can_wait && line.boards.range(settled.slot..).next().is_none() {
-                return;
-            }
-            self.unpriced.pop_front();
-            if line.enter(settled.slot) {
-                self.read(line, &settled);
+    fn announce(&mut self, line: &mut Line, announced: &Announced) {
+        for (asset, position) in line.listing.assets().zip(&mut self.positions) {
+            if let Some(price) = announced.prices.get(asset) {
+                position.references.push(announced.slot, price);
+                line.mark.stops.references.insert(asset.0, price.0);
             }
         }
+        self.announced.insert(announced.slot, announced.clone());
     }
 
     fn read(&mut self, line: &mut Line, settled: &Settled) {
-        let Some(own) = settled.makers.first() else { return };
-        let board = line.boards.get(&settled.slot).cloned();
-        line.tally.add_maker(settled.slot, own, board.as_deref());
+        let Some((own, references)) = settled.makers.first().zip(settled.verdict.references()) else { return };
+        line.tally.add_maker(settled.slot, own);
         for traded in &own.report.lines {
-            let quote = board.as_ref().and_then(|board| board.quote(traded.book, self.maker));
             let fill = Fill {
                 number: line.number(),
                 slot: settled.slot.0,
                 symbol: line.listing.symbol(traded.book.asset).to_owned(),
-                side: if traded.book.side == Side::Buy { Side::Sell } else { Side::Buy },
+                side: opposite(traded.book.side),
                 orders: traded.fills,
                 lots: traded.lots.0,
-                price: quote.map(|quote| line.listing.cash(quote.price.0)),
+                price: line.listing.cash(own.prices[traded.book.index()].0),
             };
             line.entries.push(Entry::new(fill.number, None, &fill));
             line.events.push(Event::Fill(fill));
+            self.positions[traded.book.asset.index()].exposure.fill(settled.slot, traded.book.side, traded.lots.0);
         }
-        let needs = board.map(|board| board.needs(self.maker));
+
+        let quotes = own.quotes.as_deref().unwrap_or_default();
+        for (asset, position) in line.listing.assets().zip(&mut self.positions) {
+            position.in_force = position.since <= settled.slot && is_quoted(line, asset, quotes);
+            let reached = position.caps().find_map(|(cap, rule)| {
+                let room = position.exposure.room_after_fills(cap, settled.slot);
+                room.exhausted(position.rule().unwrap_or(rule).smallest_fill(&line.listing).min(rule.smallest_fill(&line.listing)))
+            });
+            if let Some(bound) = reached {
+                let (symbol, slot) = (line.listing.symbol(asset), settled.slot);
+                line.mark.stops.halted.get_or_insert(format!("{symbol} reached its {bound} in slot {slot}"));
+            }
+        }
+        let needs = line.listing.ladder.needs(&line.listing.limits, references, quotes);
         let shortfall = |&holding: &Holding| Shortfall {
             holding: line.listing.holding(holding).to_owned(),
-            needs: needs.as_ref().map(|needs| line.listing.amount(holding, needs.get(holding))),
+            needs: line.listing.amount(holding, needs.get(holding)),
         };
-        self.not_live = own.report.short.iter().map(shortfall).collect();
+        self.not_live = own.report.short.iter().filter(|&&holding| needs.get(holding) > 0).map(shortfall).collect();
     }
 }
 
 impl Keeper for Quoter {
     fn hear(&mut self, line: &mut Line, now: Time, report: &Report) {
         match report {
-            Report::Sent(slot) => self.renew(line, *slot),
-            Report::Settled(settled) => self.unpriced.push_back(settled.clone()),
-            // What was in flight may have gone with the link.
-            Report::Link(_, true) => self.sent.clear(),
-            Report::Lost(_) => self.read_reports(line, true),
-            Report::Rejected(_, why) => line.trouble(now, format!("a relay rejected some rules: {why}")),
-            _ => {}
+            Report::Sent(slot) => _ = self.first_sent.get_or_insert(*slot),
+            Report::References(announced) => self.announce(line, announced),
+            Report::Settled(settled) if line.enter(settled.slot) => {
+                self.read(line, settled);
+                self.positions.iter_mut().for_each(|position| position.exposure.reported(settled.slot.next()));
+            }
+            Report::Lost(slots) if self.positions.iter().any(|position| position.caps().next().is_some()) => {
+                let why = format!("the fills of slots {} to {} are unknown, so no cap can be kept", slots.start, slots.end.0 - 1);
+                line.mark.stops.halted.get_or_insert(why);
+            }
+            Report::Trouble(_) | Report::Mismatch(..) => {}
+            _ => return,
         }
-        self.read_reports(line, false);
-        // It is no news that the cash needed has moved with a reference price, or that a rule was streamed again.
-        let view = self.view(line);
-        let rules = view.rules.iter().map(|it| (it.rule.clone(), it.lapses.is_some(), it.in_force));
-        let gist = (rules.collect(), Vec::from_iter(view.not_live.iter().map(|it| it.holding.clone())));
-        if self.told != gist {
-            self.told = gist;
-            line.events.push(Event::Rules(view));
-        }
+        self.requote(line, now);
     }
 }
 
-fn by_asset(set: &RuleSet, listing: &Listing, expiry: Slot) -> Result<BTreeMap<Asset, (RuleSpec, Rule)>, Problem> {
-    let rules = set.rules(listing)?.into_iter().zip(&set.rule);
-    Ok(rules.map(|(rule, spec)| (rule.asset, (spec.clone(), Rule { expiry, ..rule }))).collect())
+fn is_quoted(line: &Line, asset: Asset, quotes: &[Quote]) -> bool {
+    line.listing.limits.books().zip(quotes).any(|(book, quote)| book.asset == asset && quote.fills > 0)
+}
+
+/// A book is named by the trader's side, and a fill by the maker's.
+fn opposite(side: Side) -> Side {
+    if side == Side::Buy { Side::Sell } else { Side::Buy }
 }

@@ -1,21 +1,31 @@
-//! A rule as a maker writes it, in TOML or JSON, and what it comes to.
+//! A rule as a maker writes it, in TOML or JSON, and the quotes that it comes to.
+//!
+//! A rule gives the worst price that the maker accepts in each book. Its quote is on the tightest rung that is at least
+//! that good for the maker. If even the widest is not, there is no quote.
 
-use qm_market::{Asset, BANDS, Board, Holding, MAX_FILLS, MakerId, Price, Rule, Side, Slot, Terms, Top};
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use qm_market::{Asset, BANDS, Book, Holding, Price, Quote, ReferencePrices, Side};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{AssetQuotes, Code, Listing, Problem};
+use crate::{Code, Listing, Problem};
 
+const MILLION: i64 = 1_000_000;
 const MILLIONTHS_IN_A_BASIS_POINT: f64 = 100.0;
-const LIFE_SLOTS: std::ops::RangeInclusive<u32> = 4..=3600;
+const LIFE_SLOTS: RangeInclusive<u32> = 1..=3600;
+pub(super) const WINDOW_SLOTS: RangeInclusive<u32> = 1..=3600;
+/// References are announced two slots ahead, so none is younger than that.
+const REFERENCE_AGES: RangeInclusive<u32> = 2..=3600;
 
 /// Rules for some assets.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct RuleSet {
-    /// How long they stand unless they are renewed.
+    /// For how many packets they stand, if they are streamed. A daemon's own file stands for as long as it runs.
     #[serde(default = "usual_life")]
-    #[schema(default = 20, minimum = 4, maximum = 3600)]
+    #[schema(default = 20, minimum = 1, maximum = 3600)]
     pub life_slots: u32,
     /// At most one for an asset.
     #[serde(default)]
@@ -26,32 +36,85 @@ fn usual_life() -> u32 {
     20
 }
 
+fn usual_jump() -> f64 {
+    500.0
+}
+
+fn usual_age() -> u32 {
+    5
+}
+
 impl Default for RuleSet {
     fn default() -> Self {
         Self { life_slots: usual_life(), rule: Vec::new() }
     }
 }
 
-/// How one asset is quoted. Distances are from its reference price, in basis points with up to two decimals.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+/// How one asset is quoted. Distances are in basis points, with up to two decimals. Prices are decimals in strings.
+#[derive(Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct RuleSpec {
     /// The asset.
     pub symbol: String,
-    /// How far the bid is below the reference, and the ask above it, for the smallest sizes.
+    /// How far the bid is below the reference, or `fair`, and the ask above it, for the smallest sizes.
     pub spread_bps: f64,
     /// How much further for each larger band of sizes.
     #[serde(default)]
     pub widen_bps: f64,
-    /// Raises both prices. A maker who holds too much makes it negative.
+    /// Raises both prices.
     #[serde(default)]
     pub skew_bps: f64,
-    /// The caps: for each of the four bands, how many orders each side takes in a slot. Zero quotes nothing.
+    /// For each of the four bands, how many orders each side takes in a slot. Zero quotes nothing.
     #[schema(value_type = Vec<u32>, min_items = 4, max_items = 4)]
     pub fills: [u32; BANDS],
     /// Which sides are quoted.
     #[serde(default)]
     pub sides: Sides,
+    /// The maker's own price to quote around. The reference then only says where the ladder stands.
+    pub fair: Option<String>,
+    /// The maker never sells below this.
+    pub floor: Option<String>,
+    /// The maker never buys above this.
+    pub ceiling: Option<String>,
+    /// If the reference moves by more than this within 60 slots, the asset is not quoted until it is reset. Zero turns
+    /// that guard off.
+    #[serde(default = "usual_jump")]
+    #[schema(default = 500)]
+    pub max_jump_bps: f64,
+    /// Without `fair`, the asset is not quoted on a reference that is older than this. A fresh one is two slots old.
+    #[serde(default = "usual_age")]
+    #[schema(default = 5, minimum = 2, maximum = 3600)]
+    pub max_reference_age_slots: u32,
+    /// A further skew, by what the maker holds.
+    pub inventory: Option<Inventory>,
+    /// The most that may trade over a window.
+    pub cap: Option<Cap>,
+}
+
+/// Lowers both prices when the maker holds more than its target, and raises them when it holds less.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Inventory {
+    /// The holding at which there is no skew.
+    pub target_lots: u32,
+    /// How far from the target the skew reaches its full size. Up to there it is in proportion.
+    pub range_lots: u32,
+    /// Its full size.
+    pub skew_bps: f64,
+}
+
+/// Bounds what trades in one asset in any `window_slots` consecutive slots. Once a bound leaves no room for another
+/// fill, the maker quotes nothing, in any asset, until it is reset.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Cap {
+    /// The window's length.
+    #[schema(minimum = 1, maximum = 3600)]
+    pub window_slots: u32,
+    /// The most lots bought plus lots sold.
+    pub lots: Option<u32>,
+    /// The most by which the position may move, either way.
+    pub net_lots: Option<u32>,
 }
 
 /// The sides that a rule quotes.
@@ -67,12 +130,52 @@ pub enum Sides {
     Ask,
 }
 
-/// What some rules come to at given reference prices.
+/// What a maker quotes for one asset in one slot.
+#[derive(Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Offer {
+    /// The asset.
+    pub symbol: String,
+    /// Where the ladder stands. Null if the venue has no reference, and then nothing is quoted.
+    pub reference: Option<String>,
+    /// From the smallest sizes to the largest.
+    pub bands: Vec<BandOffer>,
+}
+
+/// A maker's prices for a range of sizes.
+#[derive(Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct BandOffer {
+    /// The largest size that the prices are for.
+    pub up_to: u32,
+    /// What the maker buys at.
+    pub bid: Option<String>,
+    /// How many orders the bid takes.
+    pub bid_fills: u8,
+    /// What the maker sells at.
+    pub ask: Option<String>,
+    /// How many orders the ask takes.
+    pub ask_fills: u8,
+}
+
+/// What some rules come to at given reference prices, with each inventory on its target and nothing traded.
 pub struct RuleCheck {
     /// For each rule.
-    pub prices: Vec<AssetQuotes>,
+    pub prices: Vec<Offer>,
     /// What the maker must hold for all the quotes to be live. Assets with no reference add nothing to the cash.
     pub needs: Vec<(Holding, u64)>,
+}
+
+/// A rule that is in bounds, in the venue's units. Distances are in millionths.
+#[derive(Clone)]
+pub(crate) struct Rule {
+    pub spec: RuleSpec,
+    pub asset: Asset,
+    pub max_jump: Option<i64>,
+    pub fair: Option<Price>,
+    /// The books in which it quotes: each with its distance against the trader, and its fills.
+    books: Vec<(Book, i64, u8)>,
+    floor: Option<Price>,
+    ceiling: Option<Price>,
+    inventory_skew: i64,
 }
 
 impl RuleSet {
@@ -81,84 +184,173 @@ impl RuleSet {
         toml::from_str(text).map_err(|error| Code::Malformed.because(error.to_string().trim_end()))
     }
 
-    /// The rules as the ledger takes them, still without an expiry, or what to change.
-    pub fn rules(&self, listing: &Listing) -> Result<Vec<Rule>, Problem> {
-        if !LIFE_SLOTS.contains(&self.life_slots) {
-            let (least, most) = LIFE_SLOTS.into_inner();
-            return Err(Code::BadRule.because(format!("life_slots must be from {least} to {most}")));
-        }
-        let mut rules = Vec::<Rule>::new();
+    pub(crate) fn checked(&self, listing: &Listing) -> Result<BTreeMap<Asset, Rule>, Problem> {
+        within("life_slots", self.life_slots, LIFE_SLOTS).map_err(|advice| Code::BadRule.because(advice))?;
+        let mut rules = BTreeMap::new();
         for spec in &self.rule {
             let asset = listing.asset(&spec.symbol)?;
-            if rules.iter().any(|other| other.asset == asset) {
+            let rule = Rule::new(spec, asset, listing);
+            let rule = rule.map_err(|advice| Code::BadRule.because(format!("{}: {advice}", spec.symbol)))?;
+            if rules.insert(asset, rule).is_some() {
                 return Err(Code::BadRule.because(format!("{} has two rules: remove one", spec.symbol)));
             }
-            let terms =
-                spec.terms(listing).map_err(|advice| Code::BadRule.because(format!("{}: {advice}", spec.symbol)))?;
-            rules.push(Rule { asset, terms, expiry: Slot(u64::MAX) });
         }
         Ok(rules)
     }
 
-    /// Checks the rules' bounds, and prices them as the venue would.
-    pub fn check(&self, listing: &Listing, reference: impl Fn(Asset) -> Option<Price>) -> Result<RuleCheck, Problem> {
-        let (rules, me) = (self.rules(listing)?, MakerId(0));
-        let board = Board::new(&listing.limits, Slot(0), reference, rules.iter().map(|rule| (me, rule)));
-        let prices = |rule: &Rule| {
-            let mut top = Top::new(board.reference(rule.asset));
-            top.offer(rule);
-            AssetQuotes::best(listing, rule.asset, &top)
-        };
-        let mut needs = board.needs(me);
-        for rule in rules.iter().filter(|rule| board.reference(rule.asset).is_none()) {
-            let asks = rule.terms[Side::Buy.index()].iter().zip(listing.limits.bands);
-            needs.set(Holding::Lots(rule.asset), asks.map(|(ask, top)| u64::from(ask.fills) * u64::from(top.0)).sum());
+    /// Checks the rules' bounds, and prices them as a daemon would.
+    pub fn check(&self, listing: &Listing, references: &ReferencePrices) -> Result<RuleCheck, Problem> {
+        let (rules, limits) = (self.checked(listing)?, &listing.limits);
+        let mut quotes = vec![Quote::default(); limits.book_count()];
+        for rule in rules.values() {
+            rule.quote(listing, references, None, &mut quotes);
+            let mut room = rule.spec.cap.map(super::protection::Room::whole).unwrap_or_default();
+            room.trim(limits, rule.asset, &mut quotes);
         }
-        let needs = Holding::all(listing.limits.assets).map(|holding| (holding, needs.get(holding)));
-        Ok(RuleCheck {
-            prices: rules.iter().map(prices).collect(),
-            needs: needs.filter(|&(_, amount)| amount > 0).collect(),
-        })
+        let prices = rules.keys().map(|&asset| Offer::new(listing, asset, references, &quotes)).collect();
+        // Asks need their lots whatever the price turns out to be.
+        for rule in rules.values().filter(|rule| references.get(rule.asset).is_none()) {
+            rule.books.iter().for_each(|&(book, _, fills)| quotes[book.index()].fills = fills);
+        }
+        let needs = listing.ladder.needs(limits, references, &quotes);
+        let needs = Holding::all(limits.assets).map(|holding| (holding, needs.get(holding)));
+        Ok(RuleCheck { prices, needs: needs.filter(|&(_, amount)| amount > 0).collect() })
     }
 }
 
-impl RuleSpec {
-    fn terms(&self, listing: &Listing) -> Result<[[Terms; BANDS]; 2], String> {
-        let spread = millionths("spread_bps", self.spread_bps)?;
-        let (widen, skew) = (millionths("widen_bps", self.widen_bps)?, millionths("skew_bps", self.skew_bps)?);
-        if spread < 0 || widen < 0 {
-            return Err(
-                "spread_bps and widen_bps must not be negative, or the bid could pass the ask: use skew_bps".into()
-            );
+impl Rule {
+    /// The error says which number to change.
+    fn new(spec: &RuleSpec, asset: Asset, listing: &Listing) -> Result<Self, String> {
+        let price = |name: &str, text: &Option<String>| {
+            let read = text.as_deref().map(|text| listing.price(text)).transpose();
+            read.map_err(|problem| format!("{name}: {problem}"))
+        };
+        within("max_reference_age_slots", spec.max_reference_age_slots, REFERENCE_AGES)?;
+        let mut rule = Self {
+            spec: spec.clone(),
+            asset,
+            max_jump: Some(distance("max_jump_bps", spec.max_jump_bps)?).filter(|&jump| jump > 0),
+            fair: price("fair", &spec.fair)?,
+            books: books(spec, asset, listing)?,
+            floor: price("floor", &spec.floor)?,
+            ceiling: price("ceiling", &spec.ceiling)?,
+            inventory_skew: 0,
+        };
+        if let Some(inventory) = spec.inventory {
+            within("inventory.range_lots", inventory.range_lots, 1..=u32::MAX)?;
+            rule.inventory_skew = distance("inventory.skew_bps", inventory.skew_bps)?;
         }
-        let mut terms = [[Terms::default(); BANDS]; 2];
-        for (side, name, lean, left_out) in
-            [(Side::Buy, "ask", skew, Sides::Bid), (Side::Sell, "bid", -skew, Sides::Ask)]
-        {
-            for (band, &fills) in
-                self.fills.iter().enumerate().filter(|&(_, &fills)| fills > 0 && self.sides != left_out)
-            {
-                let fills = u8::try_from(fills).ok().filter(|&fills| fills <= MAX_FILLS);
-                let fills = fills.ok_or_else(|| format!("each number in fills must be at most {MAX_FILLS}"))?;
-                let spread = spread + widen * band as i32 + lean;
-                if spread.unsigned_abs() > listing.limits.max_spread {
-                    let [far, most] = [spread.unsigned_abs(), listing.limits.max_spread]
-                        .map(|it| f64::from(it) / MILLIONTHS_IN_A_BASIS_POINT);
-                    return Err(format!(
-                        "the {name} for up to {} lots is {far} bps from the reference, and the venue allows {most}: \
-                         lower spread_bps, widen_bps or skew_bps",
-                        listing.limits.bands[band]
-                    ));
+        if let Some(cap) = spec.cap {
+            within("cap.window_slots", cap.window_slots, WINDOW_SLOTS)?;
+            if cap.lots.or(cap.net_lots).is_none() {
+                return Err("a cap needs cap.lots, cap.net_lots or both".into());
+            }
+            let least = rule.smallest_fill(listing);
+            for (name, lots) in [("cap.lots", cap.lots), ("cap.net_lots", cap.net_lots)] {
+                if lots.is_some_and(|lots| u64::from(lots) < least) {
+                    return Err(format!("{name} must be at least {least}, which one fill of the smallest quoted band can take"));
                 }
-                terms[side.index()][band] = Terms { spread, fills };
             }
         }
-        Ok(terms)
+        Ok(rule)
+    }
+
+    /// The top of the smallest band that it quotes: the least room in which it can quote at all.
+    pub fn smallest_fill(&self, listing: &Listing) -> u64 {
+        self.books.iter().map(|&(book, ..)| listing.limits.sizes(book).1.0.into()).min().unwrap_or(0)
+    }
+
+    /// Whether it would quote anything.
+    pub fn has_fills(&self) -> bool {
+        !self.books.is_empty()
+    }
+
+    /// Writes its books' quotes, for a maker that holds this many lots, or is on its target.
+    pub fn quote(&self, listing: &Listing, references: &ReferencePrices, held: Option<u64>, quotes: &mut [Quote]) {
+        let Some(centre) = self.fair.or(references.get(self.asset)).map(|price| i64::from(price.0)) else { return };
+        let raise = self.spec.inventory.zip(held).map_or(0, |(inventory, held)| {
+            let range = i64::from(inventory.range_lots);
+            self.inventory_skew * (i64::from(inventory.target_lots) - held as i64).clamp(-range, range) / range
+        });
+        for &(book, distance, fills) in &self.books {
+            // Each is rounded in the maker's favour.
+            let worst = match book.side {
+                Side::Buy => {
+                    let ask = -(-centre * (MILLION + distance + raise)).div_euclid(MILLION);
+                    ask.max(self.floor.map_or(0, |floor| floor.0.into()))
+                }
+                Side::Sell => {
+                    let bid = (centre * (MILLION - distance + raise)).div_euclid(MILLION);
+                    bid.min(self.ceiling.map_or(i64::MAX, |ceiling| ceiling.0.into()))
+                }
+            };
+            let rungs = listing.ladder.prices(book, references);
+            let rung = rungs.zip(u32::try_from(worst).ok()).and_then(|(rungs, worst)| rungs.rung_for(Price(worst)));
+            quotes[book.index()] = rung.map(|rung| Quote { rung, fills }).unwrap_or_default();
+        }
     }
 }
 
-fn millionths(name: &str, basis_points: f64) -> Result<i32, String> {
+/// The books that a rule quotes in. One that would be wider than the ladder even at rest is a mistake.
+fn books(spec: &RuleSpec, asset: Asset, listing: &Listing) -> Result<Vec<(Book, i64, u8)>, String> {
+    let (spread, widen) = (distance("spread_bps", spec.spread_bps)?, distance("widen_bps", spec.widen_bps)?);
+    let (skew, ladder) = (millionths("skew_bps", spec.skew_bps)?, &listing.ladder);
+    let mut books = Vec::new();
+    for (band, &fills) in (0..).zip(&spec.fills).filter(|&(_, &fills)| fills > 0) {
+        within(&format!("fills[{band}]"), fills, 0..=ladder.most_fills.into())?;
+        for (side, name, lean, left_out) in [(Side::Buy, "ask", skew, Sides::Bid), (Side::Sell, "bid", -skew, Sides::Ask)] {
+            if spec.sides == left_out {
+                continue;
+            }
+            let book = Book { asset, side, band };
+            let (widened, widest) = (spread + widen * i64::from(band), ladder.spread(book, (ladder.rungs.len() - 1) as u8).into());
+            if widened + lean > widest {
+                let advice = match () {
+                    () if spread > widest => "lower spread_bps",
+                    () if widened > widest => "lower widen_bps",
+                    () => "bring skew_bps nearer to zero",
+                };
+                let [far, most] = [widened + lean, widest].map(|it| it as f64 / MILLIONTHS_IN_A_BASIS_POINT);
+                let lots = listing.limits.sizes(book).1;
+                return Err(format!("the {name} for up to {lots} lots is {far} bps out, and the ladder ends at {most}: {advice}"));
+            }
+            books.push((book, widened + lean, fills as u8));
+        }
+    }
+    Ok(books)
+}
+
+impl Offer {
+    /// One asset's part of a maker's quotes.
+    pub(crate) fn new(listing: &Listing, asset: Asset, references: &ReferencePrices, quotes: &[Quote]) -> Self {
+        let quoted = |side, band| {
+            let book = Book { asset, side, band };
+            let quote = quotes.get(book.index()).filter(|quote| quote.fills > 0)?;
+            Some((listing.cash(listing.ladder.prices(book, references)?.prices[usize::from(quote.rung)].0), quote.fills))
+        };
+        let band = |(band, largest): (u8, qm_market::Lots)| {
+            let [(bid, bid_fills), (ask, ask_fills)] = [Side::Sell, Side::Buy].map(|side| quoted(side, band).unzip());
+            BandOffer { up_to: largest.0, bid, bid_fills: bid_fills.unwrap_or(0), ask, ask_fills: ask_fills.unwrap_or(0) }
+        };
+        Self {
+            symbol: listing.symbol(asset).to_owned(),
+            reference: references.get(asset).map(|price| listing.cash(price.0)),
+            bands: (0..).zip(listing.limits.bands).map(band).collect(),
+        }
+    }
+}
+
+fn within(name: &str, value: u32, bounds: RangeInclusive<u32>) -> Result<(), String> {
+    bounds.contains(&value).then_some(()).ok_or_else(|| format!("{name} must be from {} to {}", bounds.start(), bounds.end()))
+}
+
+fn distance(name: &str, basis_points: f64) -> Result<i64, String> {
+    let distance = millionths(name, basis_points)?;
+    (distance >= 0).then_some(distance).ok_or_else(|| format!("{name} must not be negative"))
+}
+
+fn millionths(name: &str, basis_points: f64) -> Result<i64, String> {
     let exact = basis_points * MILLIONTHS_IN_A_BASIS_POINT;
     let fits = exact.abs() < 1e6 && (exact - exact.round()).abs() < 1e-6;
-    fits.then_some(exact.round() as i32).ok_or_else(|| format!("{name} must be below 10000, with at most two decimals"))
+    fits.then_some(exact.round() as i64).ok_or_else(|| format!("{name} must be below 10000, with at most two decimals"))
 }

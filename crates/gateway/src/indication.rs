@@ -1,0 +1,93 @@
+//! What a trader can know of prices without asking: the public reference, and the spreads that its own fills paid.
+//!
+//! Makers' quotes are sealed, and nothing public follows them. All of this is worked out on the trader's own machine.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use qm_market::{Asset, Book, Price, ReferencePrices, Side, Slot};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::Listing;
+
+/// A book's spread is the mean of up to this many fills, none older than [`RECENT_SLOTS`].
+const RECENT_FILLS: usize = 5;
+const RECENT_SLOTS: u64 = 3600;
+
+/// An indication of prices. It binds nobody: the makers' quotes are sealed.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+pub struct Quotes {
+    /// The slot whose references these are.
+    pub slot: u64,
+    /// One for each asset.
+    pub assets: Vec<AssetQuotes>,
+}
+
+/// One asset's indication.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+pub struct AssetQuotes {
+    /// The asset.
+    pub symbol: String,
+    /// Null if it is stale, and then nothing trades.
+    pub reference: Option<String>,
+    /// From the smallest sizes to the largest.
+    pub bands: Vec<BandQuote>,
+}
+
+/// What the trader's own last five fills on each side, within 3,600 slots, suggest for a range of sizes. A side with no
+/// such fill is null.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+pub struct BandQuote {
+    /// The largest size that it is for.
+    pub up_to: u32,
+    /// The reference, less `bid_spread_bps`.
+    pub bid: Option<String>,
+    /// How far its sales were below their slots' references, on average.
+    pub bid_spread_bps: Option<f64>,
+    /// The reference, plus `ask_spread_bps`.
+    pub ask: Option<String>,
+    /// How far its purchases were above their slots' references, on average.
+    pub ask_spread_bps: Option<f64>,
+}
+
+/// By the book's index: the slots of the latest fills, and their spreads against the trader in millionths.
+#[derive(Default)]
+pub(crate) struct Spreads(BTreeMap<usize, VecDeque<(Slot, i64)>>);
+
+impl Spreads {
+    /// Takes fills in the order of their slots.
+    pub fn add(&mut self, slot: Slot, book: Book, price: Price, reference: Price) {
+        let recent = self.0.entry(book.index()).or_default();
+        let against = book.side.cost(price) - book.side.cost(reference);
+        recent.push_back((slot, 1_000_000 * against / i64::from(reference.0)));
+        recent.drain(..recent.len().saturating_sub(RECENT_FILLS));
+    }
+
+    fn mean(&self, book: Book, now: Slot) -> Option<i64> {
+        let recent = self.0.get(&book.index())?.iter().filter(|(slot, _)| now.0 < slot.0 + RECENT_SLOTS);
+        recent.clone().map(|(_, spread)| spread).sum::<i64>().checked_div(recent.count() as i64)
+    }
+
+    pub fn indication(&self, listing: &Listing, slot: Slot, references: &ReferencePrices) -> Quotes {
+        let side = |asset: Asset, side, band| {
+            let spread = self.mean(Book { asset, side, band }, slot);
+            let price = spread.zip(references.get(asset)).map(|(spread, Price(reference))| {
+                let moved = 1_000_000 + if side == Side::Buy { spread } else { -spread };
+                listing.cash(((i64::from(reference) * moved + 500_000) / 1_000_000).max(1) as u64)
+            });
+            (price, spread.map(|spread| spread as f64 / 100.0))
+        };
+        let asset = |asset| {
+            let band = |(band, largest): (u8, qm_market::Lots)| {
+                let [(bid, bid_spread_bps), (ask, ask_spread_bps)] = [Side::Sell, Side::Buy].map(|of| side(asset, of, band));
+                BandQuote { up_to: largest.0, bid, bid_spread_bps, ask, ask_spread_bps }
+            };
+            AssetQuotes {
+                symbol: listing.symbol(asset).to_owned(),
+                reference: references.get(asset).map(|price| listing.cash(price.0)),
+                bands: (0..).zip(listing.limits.bands).map(band).collect(),
+            }
+        };
+        Quotes { slot: slot.0, assets: listing.assets().map(asset).collect() }
+    }
+}

@@ -1,0 +1,179 @@
+//! What stops a maker from trading more than it meant to, or on a wrong reference.
+//!
+//! **Why a cap holds while reports are late.** A quote that has gone may fill in full, at the top of its band, and the
+//! maker learns of that only from the slot's report. So until the report comes, the quote counts as filled in full. The
+//! next packet gets only the [`Room`] that is left after the window's known fills and all such quotes. Net position is
+//! bounded over every run of slots that ends now, and not just over the whole window, as old fills drop out of that. A
+//! restarted daemon does not know what it had quoted, so it quotes nothing until those slots are reported.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use qm_market::{Asset, BANDS, Book, Limits, Price, Quote, Side, Slot};
+use serde::{Deserialize, Serialize};
+
+use super::rule::{Cap, WINDOW_SLOTS};
+
+/// A reference is compared with all those of this many slots, so that it cannot creep past the guard in small steps.
+const JUMP_WINDOW_SLOTS: u64 = 60;
+
+/// Lots, by the trader's [`Side::index`]: what the maker sells, and what it buys.
+pub(super) type Volume = [u64; 2];
+
+/// What must outlast a restart. It is written together with the fills.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Stops {
+    /// Why nothing is quoted.
+    pub(super) halted: Option<String>,
+    /// By asset, the two references of a jump that has not been accepted.
+    pub(super) jumps: BTreeMap<u8, [u32; 2]>,
+    /// By asset, the latest reference.
+    pub(super) references: BTreeMap<u8, u32>,
+    /// The fills up to this number were before the last reset, and count towards no cap.
+    pub(super) forgiven: u64,
+}
+
+/// One asset's recent references.
+#[derive(Default)]
+pub(super) struct ReferenceWindow(VecDeque<(Slot, Price)>);
+
+impl ReferenceWindow {
+    /// The latest reference before this one is kept however old it is, so a gap hides no jump.
+    pub fn push(&mut self, slot: Slot, price: Price) {
+        while self.0.len() > 1 && self.0[0].0.0 + JUMP_WINDOW_SLOTS < slot.0 {
+            self.0.pop_front();
+        }
+        self.0.push_back((slot, price));
+    }
+
+    /// Forgets all but the latest.
+    pub fn accept(&mut self) {
+        self.0.drain(..self.0.len().saturating_sub(1));
+    }
+
+    /// An earlier reference from which the latest has moved by more than this many millionths, and the latest.
+    pub fn jump(&self, most: i64) -> Option<[u32; 2]> {
+        let &(_, Price(latest)) = self.0.back()?;
+        let is_far = |&earlier: &u32| 1_000_000 * i64::from(earlier.abs_diff(latest)) > most * i64::from(earlier);
+        self.0.iter().rev().map(|(_, price)| price.0).find(is_far).map(|earlier| [earlier, latest])
+    }
+}
+
+/// What a maker has traded in one asset, and what it may have.
+#[derive(Default)]
+pub(super) struct Exposure {
+    filled: BTreeMap<Slot, Volume>,
+    /// The most that each slot's quotes can trade, until it is reported.
+    unreported: BTreeMap<Slot, Volume>,
+}
+
+impl Exposure {
+    pub fn fill(&mut self, slot: Slot, side: Side, lots: u32) {
+        self.filled.entry(slot).or_default()[side.index()] += u64::from(lots);
+    }
+
+    /// Either these quotes or earlier ones for the slot may be the ones that are frozen, so the larger count.
+    pub fn offer(&mut self, limits: &Limits, asset: Asset, slot: Slot, quotes: &[Quote]) {
+        for side in Side::BOTH {
+            let most = books(asset, side).map(|book| u64::from(quotes[book.index()].fills) * top(limits, book)).sum();
+            if most > 0 {
+                let known = &mut self.unreported.entry(slot).or_default()[side.index()];
+                *known = most.max(*known);
+            }
+        }
+    }
+
+    /// Every slot before `next` has been reported.
+    pub fn reported(&mut self, next: Slot) {
+        self.unreported = self.unreported.split_off(&next);
+        self.filled = self.filled.split_off(&Slot(next.0.saturating_sub((*WINDOW_SLOTS.end()).into())));
+    }
+
+    pub fn forgive(&mut self) {
+        self.filled.clear();
+    }
+
+    /// What the cap leaves after the known fills of the window that ends with `last`.
+    pub fn room_after_fills(&self, cap: Cap, last: Slot) -> Room {
+        let (mut room, mut run, mut worst_net) = (Room::whole(cap), [0; 2], [0; 2]);
+        for (_, volume) in self.filled.range(Slot((last.0 + 1).saturating_sub(cap.window_slots.into()))..).rev() {
+            run = [run[0] + volume[0], run[1] + volume[1]];
+            worst_net = [0, 1].map(|side| run[side].saturating_sub(run[1 - side]).max(worst_net[side]));
+        }
+        room.lots = room.lots.saturating_sub(run[0] + run[1]);
+        room.net = [0, 1].map(|side| room.net[side].saturating_sub(worst_net[side]));
+        room
+    }
+
+    /// What the cap leaves for `slot`. The window stays where it was at the first unreported quotes, which may have
+    /// reached the cap there.
+    pub fn room(&self, cap: Cap, slot: Slot) -> Room {
+        let earlier = self.unreported.range(..slot);
+        let mut room = self.room_after_fills(cap, earlier.clone().next().map_or(slot, |(&first, _)| first));
+        for (_, volume) in earlier {
+            Side::BOTH.into_iter().for_each(|side| room.spend(side, volume[side.index()]));
+        }
+        room
+    }
+}
+
+/// How many more lots may trade.
+#[derive(Clone, Copy)]
+pub(super) struct Room {
+    lots: u64,
+    net: Volume,
+}
+
+/// No bound.
+impl Default for Room {
+    fn default() -> Self {
+        Self { lots: u64::MAX, net: [u64::MAX; 2] }
+    }
+}
+
+impl Room {
+    pub fn whole(cap: Cap) -> Self {
+        let bound = |lots: Option<u32>| lots.map_or(u64::MAX, u64::from);
+        Self { lots: bound(cap.lots), net: [bound(cap.net_lots); 2] }
+    }
+
+    /// What both leave.
+    pub fn least(self, other: Self) -> Self {
+        Self { lots: self.lots.min(other.lots), net: [0, 1].map(|side| self.net[side].min(other.net[side])) }
+    }
+
+    /// The name of a bound that has no room for a fill of this size.
+    pub fn exhausted(self, lots: u64) -> Option<&'static str> {
+        let bounds = [("cap.lots", self.lots), ("cap.net_lots", self.net[0].min(self.net[1]))];
+        bounds.into_iter().find(|&(_, left)| left < lots).map(|(name, _)| name)
+    }
+
+    fn spend(&mut self, side: Side, lots: u64) {
+        self.lots = self.lots.saturating_sub(lots);
+        self.net[side.index()] = self.net[side.index()].saturating_sub(lots);
+    }
+
+    /// Cuts an asset's fills down to what fits. They are dealt one at a time round the books, smallest band first, so
+    /// that a tight cap thins every quote before it drops one.
+    pub fn trim(&mut self, limits: &Limits, asset: Asset, quotes: &mut [Quote]) {
+        let books = (0..BANDS as u8).flat_map(|band| Side::BOTH.map(|side| Book { asset, side, band }));
+        let wanted = Vec::from_iter(books.map(|book| (book, std::mem::take(&mut quotes[book.index()].fills))));
+        for round in 0..wanted.iter().map(|&(_, fills)| fills).max().unwrap_or(0) {
+            for &(book, _) in wanted.iter().filter(|&&(_, fills)| round < fills) {
+                let lots = top(limits, book);
+                if lots <= self.lots.min(self.net[book.side.index()]) {
+                    self.spend(book.side, lots);
+                    quotes[book.index()].fills += 1;
+                }
+            }
+        }
+    }
+}
+
+fn books(asset: Asset, side: Side) -> impl Iterator<Item = Book> {
+    (0..BANDS as u8).map(move |band| Book { asset, side, band })
+}
+
+/// The largest order in a book.
+fn top(limits: &Limits, book: Book) -> u64 {
+    limits.sizes(book).1.0.into()
+}
