@@ -25,12 +25,19 @@ pub struct Circuit {
     pub tensors: Vec<Tensor>,
     /// The number of parties that may have inputs and outcomes.
     pub parties: usize,
-    /// The first `senders` parties each give [`Circuit::input_words`] words.
-    pub senders: usize,
-    /// The words in one packet.
-    pub input_words: usize,
+    /// Who gives the input. The first class is the first parties, the next follows on, and the rest send nothing.
+    pub senders: Vec<Senders>,
     /// The number of rounds of openings in one run.
     pub rounds: usize,
+}
+
+/// Parties with consecutive numbers, whose packets are of one length.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Senders {
+    /// How many parties.
+    pub count: usize,
+    /// The words in each one's packet.
+    pub words: usize,
 }
 
 /// A list of secret words.

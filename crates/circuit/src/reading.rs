@@ -34,6 +34,16 @@ impl Circuit {
         rounds
     }
 
+    /// The length of each sender's packet, in the order of the parties.
+    pub fn packet_lens(&self) -> impl Iterator<Item = usize> + Clone {
+        self.senders.iter().flat_map(|class| std::iter::repeat_n(class.words, class.count))
+    }
+
+    /// The number of words in all the packets.
+    pub fn input_len(&self) -> usize {
+        self.senders.iter().map(|class| class.count * class.words).sum()
+    }
+
     /// The number of words that one run leaves for the next.
     pub fn state_len(&self) -> usize {
         self.gates().filter(|(_, gate)| gate.role == Role::State).map(|(id, _)| self[id].len).sum()

@@ -29,7 +29,7 @@ pub fn circuit(senders: usize) -> Circuit {
     let (units, inverses) = builder.units(&[2, 3]);
     let squared = units.matmul(&inverses.transpose()).wire();
     Quadratic::from(paid + (squared.slice(0, 0..1).slice(1, 0..1) - 3)).outcome(senders);
-    builder.finish(senders + 1, senders)
+    builder.finish(senders + 1)
 }
 
 /// The state and the outcomes that the toy circuit must give.

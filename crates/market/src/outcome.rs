@@ -5,7 +5,7 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Book, Holding, Lots, MakerId, Price};
+use crate::{Book, Holding, Lots, Price};
 
 /// What became of an order. All but `Filled` are a no-quote with its reason, and then nothing has happened.
 #[derive(
@@ -58,11 +58,9 @@ impl fmt::Display for Status {
 
 opaque_debug!(Fill, Outcome, ReportLine, Report);
 
-/// With whom, and at what price, an order traded.
+/// How an order traded. A trader is not told the maker.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Fill {
-    /// The other party.
-    pub maker: MakerId,
     /// For each lot.
     pub price: Price,
 }
@@ -78,8 +76,8 @@ pub struct Outcome {
 
 impl Outcome {
     /// An order that traded.
-    pub fn filled(maker: MakerId, price: Price) -> Self {
-        Self { status: Status::Filled, fill: Some(Fill { maker, price }) }
+    pub fn filled(price: Price) -> Self {
+        Self { status: Status::Filled, fill: Some(Fill { price }) }
     }
 
     /// Any other outcome.

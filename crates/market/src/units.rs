@@ -8,7 +8,7 @@ pub const BANDS: usize = 4;
 pub const BOOKS_PER_ASSET: usize = 2 * BANDS;
 /// The largest size of an order, whatever the bands are.
 pub const MAX_SIZE: u32 = 65_535;
-/// The most orders that one quote takes in one slot.
+/// The most orders that any ladder lets one quote take in one slot.
 pub const MAX_FILLS: u8 = 31;
 /// Prices are below this.
 pub const PRICE_BOUND: u32 = 1 << 26;

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use qm_circuit::clear::{Loaded, evaluate};
 use qm_circuit::{Circuit, Source};
-use qm_market::{Asset, Board, Limits, MakerId, Price, Rule, Slot, Terms};
+use qm_market::{Ladder, Limits, Price, Quote, ReferencePrices, Slot};
 use qm_matching::{Matching, Sealed, Seating, Shape};
 use qm_primitives::{Digest, Word};
 use rand::SeedableRng;
@@ -24,24 +24,25 @@ fn time(mut work: impl FnMut()) -> Duration {
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let (shape, limits) = (Shape::for_peak(40_000, 120, 32, 500)?, Limits::default());
-    let matching = Matching::new(shape, limits)?;
-    let rule = |maker: u16, asset: u8| {
-        let terms = [[Terms { spread: i32::from(maker) * 37 % 101, fills: 2 }; 4]; 2];
-        (MakerId(maker), Rule { asset: Asset(asset), terms, expiry: Slot(1) })
+    let matching = Matching::new(shape, limits, Ladder::usual(limits.assets))?;
+    let references = ReferencePrices::from_iter((0..limits.assets).map(|_| Some(Price(1_000_000))));
+    let (parent, present, lottery) = (Seating::opening(&shape), vec![true; shape.traders as usize], Digest::default());
+    let sealed = Sealed {
+        slot: Slot(0),
+        references: &references,
+        present: &present,
+        quoting: &[true; 120],
+        check_seed: Digest::default(),
+        transfers: &[],
+        lottery,
+        parent: &parent,
     };
-    let rules: Vec<_> =
-        (0..shape.makers).flat_map(|maker| (0..limits.assets).map(move |asset| rule(maker, asset))).collect();
-    let price =
-        || Board::new(&limits, Slot(0), |_| Some(Price(1_000_000)), rules.iter().map(|(maker, rule)| (*maker, rule)));
-    let (board, parent, present) = (price(), Seating::opening(&shape), vec![true; shape.traders as usize]);
-    let lottery = Digest::default();
-    let sealed = Sealed { slot: Slot(0), board: &board, present: &present, transfers: &[], lottery, parent: &parent };
-    println!("board {:.2?}", time(|| drop(price())));
     println!("seating {:.2?}", time(|| drop(parent.next(&shape, &lottery, &[]))));
     println!("public inputs {:.2?}\n", time(|| drop(matching.public_inputs(&sealed))));
 
-    let packets: Vec<_> =
-        (0..shape.traders).flat_map(|trader| matching.encode(None, u64::from(trader) << 40)).collect();
+    let orders = (0..shape.traders).flat_map(|trader| matching.encode(None, u64::from(trader) << 40));
+    let quotes = (0..shape.makers).flat_map(|maker| matching.encode_quotes(&[Quote { rung: maker as u8 % 32, fills: 2 }; 256]));
+    let packets = Vec::from_iter(orders.chain(quotes));
     let (circuit, mut dice) = (matching.circuit(), Loaded { rng: ChaCha8Rng::seed_from_u64(0), ones: 0.5 });
     let run = evaluate(&circuit, matching.public_inputs(&sealed)?, &packets, &matching.opening_state([]), &mut dice);
     // Nodes run inside their pool, where a join costs far less than it does from outside.

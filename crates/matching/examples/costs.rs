@@ -6,7 +6,7 @@
 
 use std::time::Instant;
 
-use qm_market::Limits;
+use qm_market::{Ladder, Limits};
 use qm_matching::{Matching, Shape};
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -22,7 +22,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         Err(_) => Shape::for_peak(traders, makers.try_into()?, assets.try_into()?, peak)?,
     };
     let chosen = start.elapsed();
-    let circuit = Matching::new(shape, Limits { assets: assets.try_into()?, ..Limits::default() })?.circuit();
+    let limits = Limits { assets: assets.try_into()?, ..Limits::default() };
+    let circuit = Matching::new(shape, limits, Ladder::usual(limits.assets))?.circuit();
     println!("{}", serde_json::to_string(&shape)?);
     println!("{} lanes, at most {:.2}% busy at the peak", shape.lanes(), 100.0 * shape.busy_share(peak));
     println!(

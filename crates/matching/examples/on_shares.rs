@@ -8,7 +8,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use qm_market::{Board, Limits, Slot};
+use qm_market::{Ladder, Limits, ReferencePrices, Slot};
 use qm_matching::{Matching, Sealed, Seating, Shape};
 use qm_mpc::testing::{Dealer, Network};
 use qm_mpc::{Accounts, Crew, Fault, Inputs, JobId, Mode, Session, Tape, run, state_masks};
@@ -51,14 +51,16 @@ fn measure() -> Outcome<()> {
     let given: Vec<u32> = std::env::args().skip(1).map(|arg| arg.parse()).collect::<Result<_, _>>()?;
     let [traders, peak, repeats] = std::array::from_fn(|i| given.get(i).copied().unwrap_or([40_000, 500, 3][i]));
     let (shape, limits) = (Shape::for_peak(traders, 120, 32, peak)?, Limits::default());
-    let matching = Matching::new(shape, limits)?;
+    let matching = Matching::new(shape, limits, Ladder::usual(limits.assets))?;
     let (circuit, dealer, tape) = (Arc::new(matching.circuit()), Dealer::new(0, 1), JobId(0));
-    let (board, parent) = (Board::new(&limits, Slot(0), |_| None, []), Seating::opening(&shape));
+    let (references, parent) = (ReferencePrices::default(), Seating::opening(&shape));
     let present = vec![true; traders as usize];
     let sealed = Sealed {
         slot: Slot(0),
-        board: &board,
+        references: &references,
         present: &present,
+quoting: &[true; 120],
+check_seed: Digest([2; 32]),
         transfers: &[],
         lottery: Digest([1; 32]),
         parent: &parent,

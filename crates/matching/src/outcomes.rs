@@ -2,7 +2,7 @@
 //!
 //! | party | words |
 //! | --- | --- |
-//! | a trader | `status + 8 * maker`; the price, negated for a seller; a statement word |
+//! | a trader | `status + 8 * price`; a statement word |
 //! | a maker | `fills + 32 * lots` for each book; a bit for each holding that was short; a statement word |
 //! | the public party | for each transfer, one if it took effect |
 //!
@@ -12,14 +12,13 @@ use std::hint::black_box;
 use std::ops::Range;
 
 use p3_field::{PrimeCharacteristicRing, PrimeField32};
-use qm_market::{Holding, Lots, MAX_FILLS, MakerId, Outcome, PRICE_BOUND, Price, Report, ReportLine, Status};
+use qm_market::{Holding, Lots, MAX_FILLS, Outcome, PRICE_BOUND, Price, Report, ReportLine, Status};
 use qm_primitives::Word;
 
 use crate::Matching;
-use crate::state::signed;
 
 /// The words in a trader's outcome.
-pub const TRADER_OUTCOME_WORDS: usize = 3;
+pub const TRADER_OUTCOME_WORDS: usize = 2;
 
 pub(crate) const STATUSES: u32 = Status::ALL.len() as u32;
 pub(crate) const FILL_COUNTS: u32 = MAX_FILLS as u32 + 1;
@@ -57,13 +56,12 @@ impl Matching {
 
     /// A trader's outcome, and its word for a [`crate::StatementReader`]. An absent trader's status is cover.
     pub fn read_outcome(&self, words: &[Word]) -> Result<(Outcome, Word), Garbled> {
-        let &[first, price, statement] = words else { return Err(Garbled) };
-        let (status, maker) = (first.as_canonical_u32() % STATUSES, first.as_canonical_u32() / STATUSES);
-        let (status, price) = (Status::ALL[status as usize], signed(price).unsigned_abs() as u32);
-        let is_fill = (maker < self.shape.makers.into()) & (1..PRICE_BOUND).contains(&price);
-        let is_blank = (status <= Status::Busy) & (maker == 0) & (price == 0);
+        let &[first, statement] = words else { return Err(Garbled) };
+        let (status, price) = (first.as_canonical_u32() % STATUSES, first.as_canonical_u32() / STATUSES);
+        let status = Status::ALL[status as usize];
+        let (is_fill, is_blank) = ((1..PRICE_BOUND).contains(&price), (status <= Status::Busy) & (price == 0));
         let is_filled = status == Status::Filled;
-        let fill = Outcome::filled(MakerId(maker as u16), Price(price)).fill.filter(|_| is_filled);
+        let fill = Outcome::filled(Price(price)).fill.filter(|_| is_filled);
         ((is_filled & is_fill) | (!is_filled & is_blank))
             .then_some((Outcome { status, fill }, statement))
             .ok_or(Garbled)

@@ -1,4 +1,4 @@
-//! The three words that a trader sends in every slot.
+//! The words that each party sends in every slot. A trader sends three:
 //!
 //! | word | holds |
 //! | --- | --- |
@@ -7,19 +7,24 @@
 //! | bound | the limit as a [`key`] |
 //!
 //! Guards are zero. They let the circuit read the fields above them in one round.
+//!
+//! A maker sends three for each book: the stretch of its quote's rung, the rung's place in that stretch, and the fills.
+//! Zeros are no quote.
 
 use std::hint::black_box;
 
 use p3_field::{PrimeCharacteristicRing, PrimeField32};
 use qm_circuit::kernel::quadratic_characters;
-use qm_market::{Asset, BANDS, Book, Lots, MAX_ASSETS, Order, PRICE_BOUND, Price, Side};
+use qm_market::{Account, Asset, BANDS, Book, Lots, MAX_ASSETS, Order, PRICE_BOUND, Price, Quote, Side};
 use qm_primitives::{MODULUS, Word};
 use subtle::{Choice, ConditionallySelectable, ConstantTimeGreater, ConstantTimeLess};
 
 use crate::Matching;
 
-/// The words in a packet.
+/// The words in a trader's packet.
 pub const PACKET_WORDS: usize = 3;
+/// The words for one book in a maker's packet.
+pub const QUOTE_WORDS: usize = 3;
 
 /// Where the head's fields start. The **kind** is a book's place among those of its asset.
 pub(crate) const KIND_AT: usize = 1;
@@ -37,6 +42,46 @@ pub(crate) fn key(side: Side, price: u32) -> u32 {
 }
 
 impl Matching {
+    /// The words in a maker's packet.
+    pub fn quote_packet_words(&self) -> usize {
+        QUOTE_WORDS * self.limits.book_count()
+    }
+
+    /// The words in an account's packet.
+    pub fn packet_words(&self, account: Account) -> usize {
+        match account {
+            Account::Trader(_) => PACKET_WORDS,
+            Account::Maker(_) => self.quote_packet_words(),
+        }
+    }
+
+    /// The words of one quote. No branch depends on it, and it is not divided, as division takes no fixed time.
+    pub fn encode_quote(&self, Quote { rung, fills }: Quote) -> [Word; QUOTE_WORDS] {
+        let (rung, stretch) = (u32::from(rung), u32::from(self.shape.stretch));
+        // This is exact, since both numbers are below 2^8.
+        let high = (rung * (1u32 << 16).div_ceil(stretch)) >> 16;
+        [high, rung - high * stretch, fills.into()].map(Word::new)
+    }
+
+    /// A maker's packet, from a quote for each book.
+    pub fn encode_quotes(&self, quotes: &[Quote]) -> Vec<Word> {
+        quotes.iter().flat_map(|&quote| self.encode_quote(quote)).collect()
+    }
+
+    /// What the circuit makes of any words in a maker's packet. `None` if one of them is out of bounds.
+    ///
+    /// No branch depends on the quotes. A relay chooses when a client reads its own, and so could time it.
+    pub fn decode_quotes(&self, words: &[Word]) -> Option<Vec<Quote>> {
+        let (stretches, stretch) = (self.stretches() as u32, u32::from(self.shape.stretch));
+        let mut is_sound = words.len() == self.quote_packet_words();
+        let quotes = Vec::from_iter(words.as_chunks::<QUOTE_WORDS>().0.iter().map(|words| {
+            let [high, low, fills] = words.map(|word| word.as_canonical_u32());
+            is_sound &= black_box((high < stretches) & (low < stretch) & (fills <= self.ladder.most_fills.into()));
+            Quote { rung: high.wrapping_mul(stretch).wrapping_add(low) as u8, fills: fills as u8 }
+        }));
+        is_sound.then_some(quotes)
+    }
+
     /// The words of an order, or of cover. The work is the same for both, and no branch depends on the order.
     ///
     /// `random` must be fresh, secret and uniform. An order outside the venue's limits comes back `invalid`.

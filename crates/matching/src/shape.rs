@@ -1,10 +1,10 @@
 //! The sizes that fix the circuit.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qm_market::LimitsError;
+use qm_market::{LadderError, LimitsError};
 use serde::{Deserialize, Serialize};
 
-/// A maker's number and a count of its fills must fit in one word together.
+/// The circuit is tested up to this many. A count of all their tickets must fit well inside a word.
 const MAX_MAKERS: u16 = 1000;
 pub(crate) const MAX_PLACES: u64 = 1 << 22;
 /// A maker's cash is summed over all lanes before any carry is taken.
@@ -41,8 +41,13 @@ pub struct Shape {
     pub group_lanes: u32,
     /// Lanes are ranked in this many chunks. It changes the cost, and never the result.
     pub chunks: u32,
-    /// A book is searched in one step for each of these that is above one. Their product exceeds the number of makers.
-    pub radices: [u16; 3],
+    /// The bits in each block's secret key, which orders the blocks of a group. With none they go by the public deal,
+    /// and ties show where a rival sits in it.
+    pub key_bits: u8,
+    /// The rungs in a **stretch**. The search for a quote finds its stretch first. It changes only the cost.
+    pub stretch: u8,
+    /// The makers, in the lottery's order, sit on this many **benches**. It changes only the cost.
+    pub benches: u16,
 }
 
 /// Why no circuit can be built.
@@ -54,6 +59,15 @@ pub enum ShapeError {
     /// The market's parameters are.
     #[error(transparent)]
     Limits(#[from] LimitsError),
+    /// The ladder is.
+    #[error(transparent)]
+    Ladder(#[from] LadderError),
+    /// The ladder does not fit the shape.
+    #[error("ladder.rungs: their number must be a multiple of {stretch}, and from 2 to 32 times that")]
+    Stretches {
+        /// The rungs in a stretch.
+        stretch: u8,
+    },
 }
 
 impl Shape {
@@ -78,9 +92,9 @@ impl Shape {
             (1..=self.lanes()).contains(&(self.chunks as usize)),
             "there must be from one chunk to one for each lane",
         )?;
-        let width = self.radices.iter().map(|&radix| u64::from(radix)).product();
-        let widths = u64::from(self.makers) + 1..=2 * u64::from(self.makers) + 8;
-        need(widths.contains(&width), "the product of the radices must be a little above the number of makers")
+        need(self.key_bits <= 10, "a block's key has at most 10 bits")?;
+        need(self.stretch >= 2, "a stretch has two rungs or more")?;
+        need((1..=self.makers).contains(&self.benches), "there must be from one bench to one for each maker")
     }
 
     pub(crate) fn all_blocks(&self) -> usize {
@@ -90,24 +104,5 @@ impl Shape {
     /// Places beyond the traders belong to nobody, and never hold an order.
     pub(crate) fn places(&self) -> usize {
         self.all_blocks() * self.block as usize
-    }
-
-    /// The radices of the search's steps.
-    pub(crate) fn steps(&self) -> Vec<usize> {
-        self.radices.iter().map(|&radix| usize::from(radix)).filter(|&radix| radix > 1).collect()
-    }
-
-    /// The positions that the last step tells apart.
-    pub(crate) fn stretch(&self) -> usize {
-        self.steps().last().copied().unwrap_or(1)
-    }
-
-    pub(crate) fn stretches(&self) -> usize {
-        self.width() / self.stretch()
-    }
-
-    /// The positions in a sorted book. The last ones never hold a quote.
-    pub(crate) fn width(&self) -> usize {
-        self.steps().iter().product()
     }
 }

@@ -23,7 +23,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     println!("words, a node's ms, a verifier's ms, proof bytes");
     for len in (4..).map(|power| 10usize.pow(power)).take_while(|&len| len <= most) {
         let tensors = vec![Tensor { len, source: Source::Bits, early: true, ready: 0, stage: "claim" }];
-        let circuit = Arc::new(Circuit { tensors, parties: 0, senders: 0, input_words: 0, rounds: 0 });
+        let circuit = Arc::new(Circuit { tensors, parties: 0, senders: Vec::new(), rounds: 0 });
         let world = World::new(Dealer::new(1, 0), circuit.clone(), Params::secure(&circuit));
 
         let start = Instant::now();

@@ -78,7 +78,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let replay_time = time_replay(&world)?;
 
     let parent = State { words: vec![Word::default(); circuit.state_len()].into(), tape: Some(parent_tape) };
-    let packets = vec![Word::default(); circuit.senders * circuit.input_words];
+    let packets = vec![Word::default(); circuit.input_len()];
     let play = Arc::new(qm_proof::testing::Play { tape, sheet, parent, packets, public });
     let run = Arc::new(world.run(three, &play)?);
     let held: Vec<_> =

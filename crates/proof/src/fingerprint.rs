@@ -1,6 +1,6 @@
 //! A party's own check on a slot proof.
 //!
-//! If all seven nodes collude they can commit to a wrong pad or mask, and so prove a different order or outcome. Only
+//! If all seven nodes collude they can commit to a wrong pad or mask, and so prove a different order, quote or outcome. Only
 //! the party can tell. So the proof shows, for each party, a random combination of its committed pads and outcome
 //! masks, plus a blinder, and the party works out the same from its keys.
 //!
@@ -20,7 +20,7 @@ use crate::{Rejected, Setting, SlotCommitments, need};
 
 const PAGE_BYTES: usize = 8 * Fingerprint::BYTES;
 
-/// What ties a slot proof to one party's true order and outcome.
+/// What ties a slot proof to one party's true packet and outcome.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Fingerprint(pub [u8; 16]);
 
@@ -122,13 +122,15 @@ pub(crate) fn for_each_term(
             _ => None,
         })
     };
-    let most_words = outcomes().map(|(_, words_each, _)| words_each).sum::<usize>().max(circuit.input_words);
+    let longest_packet = circuit.senders.iter().map(|class| class.words).max().unwrap_or(0);
+    let most_words = outcomes().map(|(_, words_each, _)| words_each).sum::<usize>().max(longest_packet);
     let weights = FingerprintWeights::from_seed(seed, most_words);
     for (i, at) in layout.fingerprint_masks.clone().enumerate() {
         visit(i / DEGREE, basis(i % DEGREE), Secret::Mask(at));
     }
-    for at in 0..layout.pads {
-        visit(at / circuit.input_words, weights.pads[at % circuit.input_words], Secret::Pad(at));
+    let pads = circuit.packet_lens().enumerate().flat_map(|(party, len)| (0..len).map(move |word| (party, word)));
+    for (at, (party, word)) in pads.enumerate() {
+        visit(party, weights.pads[word], Secret::Pad(at));
     }
     let mut words_so_far = vec![0; circuit.parties];
     for (first_party, words_each, masks) in outcomes() {

@@ -50,7 +50,7 @@ pub struct Layout {
 
 impl Layout {
     pub fn of(circuit: &Circuit) -> Self {
-        let mut all = Self { pads: circuit.senders * circuit.input_words, ..Self::default() };
+        let mut all = Self { pads: circuit.input_len(), ..Self::default() };
         for tensor in &circuit.tensors {
             let take = |list: &mut usize| {
                 *list += tensor.len;

@@ -235,6 +235,7 @@ fn outline(circuit: &Circuit) -> Vec<Vec<u64>> {
         };
         [vec![tensor.len], source].concat()
     });
-    let lists = [vec![circuit.parties, circuit.senders, circuit.input_words]].into_iter().chain(tensors);
+    let senders = circuit.senders.iter().flat_map(|class| [class.count, class.words]);
+    let lists = [[circuit.parties].into_iter().chain(senders).collect()].into_iter().chain(tensors);
     lists.map(|list| list.into_iter().map(|number| number as u64).collect()).collect()
 }

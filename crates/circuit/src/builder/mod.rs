@@ -16,13 +16,14 @@ use std::mem::discriminant;
 pub use quadratic::Quadratic;
 pub use secret::Secret;
 
-use crate::{Circuit, Role, Source, Tensor, TensorId};
+use crate::{Circuit, Role, Senders, Source, Tensor, TensorId};
 
 /// A circuit that is being written.
 #[derive(Debug, Default)]
 pub struct Builder {
     entries: RefCell<Vec<Entry>>,
     stage: Cell<&'static str>,
+    senders: RefCell<Vec<Senders>>,
 }
 
 #[derive(Debug)]
@@ -58,9 +59,21 @@ impl Builder {
         (units, inverses)
     }
 
-    /// The packets, as `[senders, words]`. Call it once.
+    /// The packets of one class of senders, as `[senders, words]`. Call this or [`Builder::inputs`] once.
     pub fn input(&self, senders: usize, words: usize) -> Secret<'_> {
+        self.senders.replace(vec![Senders { count: senders, words }]);
         self.source(&[senders, words], Source::Input)
+    }
+
+    /// The packets of several classes, each as `[senders, words]`.
+    pub fn inputs<const N: usize>(&self, classes: [Senders; N]) -> [Secret<'_>; N] {
+        self.senders.replace(classes.to_vec());
+        let all = self.source(&[classes.iter().map(|class| class.count * class.words).sum()], Source::Input);
+        let mut end = 0;
+        classes.map(|Senders { count, words }| {
+            end += count * words;
+            all.slice(0, end - count * words..end).reshape(&[count, words]).shared()
+        })
     }
 
     /// The previous run's state. Call it once, with the length of all the state gates that will follow.
@@ -68,13 +81,13 @@ impl Builder {
         self.source(&[len], Source::Carry)
     }
 
-    /// The finished description. The first `senders` of the `parties` send the input.
-    pub fn finish(self, parties: usize, senders: usize) -> Circuit {
+    /// The finished description. The senders are the first of the `parties`.
+    pub fn finish(self, parties: usize) -> Circuit {
         let mut entries = self.entries.into_inner();
         let rounds = schedule::schedule(&mut entries);
         let tensors: Vec<_> = entries.into_iter().map(|entry| entry.tensor).collect();
-        let input_len = tensors.iter().find(|tensor| matches!(tensor.source, Source::Input)).map_or(0, |t| t.len);
-        let circuit = Circuit { tensors, parties, senders, input_words: input_len / senders.max(1), rounds };
+        let circuit = Circuit { tensors, parties, senders: self.senders.into_inner(), rounds };
+        assert!(circuit.packet_lens().count() <= parties, "every sender must be a party");
         for carry in circuit.tensors.iter().filter(|tensor| matches!(tensor.source, Source::Carry)) {
             assert_eq!(carry.len, circuit.state_len(), "the carry must be as long as the state");
         }

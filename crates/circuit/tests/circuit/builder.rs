@@ -87,7 +87,7 @@ fn check_rearrangements(shape: [usize; 2], steps: usize, seed: u64) {
     }
     let (secret, plain) = both;
     Quadratic::from(secret).state();
-    let circuit = builder.finish(shape[0], shape[0]);
+    let circuit = builder.finish(shape[0]);
     let run = evaluate(&circuit, Vec::new(), &input, &[], &mut Loaded { rng: ChaCha8Rng::seed_from_u64(0), ones: 0.5 });
     assert!(run.state == plain.words, "seed {seed}");
 
@@ -119,7 +119,7 @@ fn gates_that_do_not_need_each_other_share_a_round() {
     let x = builder.input(2, 2).wire();
     let (square, sums) = (x.times(&x).wire(), x.dot(&x).wire());
     square.dot(&sums.repeat(1, 2)).state();
-    assert_eq!(builder.finish(2, 2).gates().map(|(_, gate)| gate.round).collect::<Vec<_>>(), [0, 1, 1, 2]);
+    assert_eq!(builder.finish(2).gates().map(|(_, gate)| gate.round).collect::<Vec<_>>(), [0, 1, 1, 2]);
 }
 
 #[test]
@@ -143,7 +143,7 @@ fn a_large_gate_beside_the_longest_chain_is_put_off_until_it_is_needed() {
     let (small, large) = (builder.input(1, 1).wire(), builder.carry(1_000).wire());
     let chain = (0..4).fold(small, |x, _| x.times(&x).wire());
     chain.reshape(&[1]).times_each(&large.reshape(&[1, 1_000])).state();
-    let circuit = builder.finish(1, 1);
+    let circuit = builder.finish(1);
     let rounds = Vec::from_iter(circuit.gates().map(|(id, gate)| (circuit[id].ready, gate.round)));
     assert_eq!(rounds, [(0, 0), (0, 4), (1, 1), (2, 2), (3, 3), (4, 4), (5, 5)]);
 }
@@ -153,7 +153,7 @@ fn the_reader_of_a_relayed_wire_is_ready_without_it_and_shares_its_round() {
     let builder = Builder::default();
     let x = builder.input(2, 1).wire();
     Quadratic::from(x.times(&x).relay() * 2).outcome(0);
-    let circuit = builder.finish(2, 2);
+    let circuit = builder.finish(2);
     let rounds = Vec::from_iter(circuit.gates().map(|(id, gate)| (circuit[id].ready, gate.round)));
     assert_eq!((rounds, circuit.rounds), (vec![(0, 0), (1, 1), (0, 1)], 2));
 }

@@ -1,14 +1,14 @@
-//! A buyer needs cash for size times limit, and a seller needs the lots.
+//! A buyer needs cash for size times limit, and a seller needs the lots. Both tests are made for every lane.
 
 use qm_circuit::Secret;
-use qm_circuit::gadgets::Split;
-use qm_market::{BANDS, Side};
+use qm_circuit::gadgets::{Split, not_negative};
+use qm_market::LOTS_BOUND;
 
-use super::cash::{Amount, is_covered};
-use super::lanes::Lanes;
 use super::orders::Orders;
-use super::transfers::Transfers;
 use crate::Matching;
+use super::cash::{Amount, is_positive, margin};
+use super::lanes::Lanes;
+use super::transfers::Transfers;
 use crate::state::HIGH_BITS;
 
 pub struct Funds<'b> {
@@ -30,20 +30,17 @@ pub fn check<'b>(
     let [lots, cash] = [0, 1].map(|half| {
         let columns = [shape.block as usize, shape.blocks as usize, shape.groups as usize, table[half].shape()[1]];
         let by_place = table[half].reshape(&columns).permute(&[2, 1, 0, 3]);
-        lanes.to_lanes(&(lanes.to_seats(&by_place) + &transfers.to_seats[half]).wire()).wire()
+        (lanes.to_seats(&by_place) + &transfers.to_seats[half]).wire()
     });
+    let lots = lanes.to_lanes(&lots).wire();
+    let [low, high] = [0, 1].map(|limb| lanes.to_lanes(&cash.slice(1, limb..limb + 1)).reshape(&[shape.lanes()]));
 
     builder.stage("funds");
-    let (low, high) = (Split::new(cash.at(1, 0)), cash.at(1, 1));
     // A buyer's key is its limit.
-    let buys = -&orders.sells + 1;
-    let size_bought = buys.times(&orders.size).wire();
-    let cost = Amount::cost(&size_bought, &orders.bound).cash();
+    let (low, cost) = (Split::new(low), Amount::cost(&orders.size, &orders.bound).cash());
     let spare_low = Split::new(low.rest(HIGH_BITS) - cost.low);
-    let cash = buys.times(&(high + low.rough(HIGH_BITS)).wire()) - cost.high;
-    // One test serves both sides. A seller's low limb may borrow one, so its lots are doubled and given one to spare.
-    let asset_sold =
-        orders.book.reshape(&[shape.lanes(), matching.assets(), 2, BANDS]).at(2, Side::Sell as usize).sum(2);
-    let lots = (asset_sold.dot(&lots) - (&orders.size - size_bought)) * 2 + &orders.sells;
-    Funds { covered: is_covered(&spare_low, cash + lots).wire(), low }
+    let cash = margin(&spare_low, high.wire() + low.rough(HIGH_BITS) - cost.high);
+    let has_lots = not_negative(orders.asset.dot(&lots) - &orders.size, LOTS_BOUND.ilog2() as usize).wire();
+    // A seller's test outweighs that of the cash.
+    Funds { covered: is_positive(orders.sells.times(&(has_lots * 6 - 3)) + cash, -4..=5).wire(), low }
 }

@@ -1,132 +1,171 @@
 //! Each order takes the best live quote that has a fill left, if that is within its limit.
 //!
 //! The order of rank n is offered ticket n of its book. If that is beyond its reach then so is every later ticket, for
-//! it and for all who come after it, as they reach no further. So nobody is offered a ticket while a better one that
-//! they could take is left.
+//! it and for all who come after it, so nobody is offered a ticket while a better one that they could take is left.
+//!
+//! The search finds that ticket's stretch, then its rung and
+//! bench, and then its place on the bench. The traders' side needs only the rung, and so goes on beside the last step.
 
 use p3_field::PrimeCharacteristicRing;
 use qm_circuit::gadgets::{Packed, Split};
-use qm_circuit::maps::Matrix;
+use qm_circuit::maps::{Fixed, Matrix};
 use qm_circuit::{Quadratic, Secret};
-use qm_market::{MakerId, PRICE_BOUND};
+use qm_market::ReferencePrices;
 use qm_primitives::Word;
 
-use super::bits_of;
-use super::orders::Orders;
-use super::quotes::Tickets;
-use super::reach::{Reach, count_of, narrow};
 use crate::Matching;
-use crate::sealed::Input;
+use super::orders::Orders;
+use super::quotes::{Codes, Tickets};
+use super::rank::Ranks;
+use crate::sealed::{Input, Inputs};
+use super::bits_of;
+use super::cash::Amount;
+use crate::state::MIDDLE_BITS;
 
-/// What each lane got. A lane that is not filled has price zero and maker zero.
+/// What each lane got. All but `place` are zero for a lane that is not filled.
 pub struct Picks<'b> {
-    pub funded: Secret<'b>,
     pub filled: Secret<'b>,
-    /// What the trader pays for a lot, which is negative if it sells.
-    pub price: Split<'b>,
-    /// The one-hots of the maker's two digits.
-    pub maker_high: Secret<'b>,
-    pub maker_low: Secret<'b>,
+    pub price: Secret<'b>,
+    /// The lots that it traded.
+    pub traded: Secret<'b>,
+    /// The same, negated for a seller.
+    pub bought: Secret<'b>,
+    /// `bought` times the price.
+    pub paid: Amount<'b>,
+    /// The one-hot of the maker's bench.
+    pub bench: Secret<'b>,
+    /// The one-hot of its place on the bench. Any words, unless the lane is filled.
+    pub place: Secret<'b>,
 }
 
-impl<'b> Picks<'b> {
-    /// The maker's number.
-    pub fn maker(&self) -> Secret<'b> {
-        let lows = self.maker_low.shape()[1];
-        self.maker_high.weigh(1, |digit| (digit * lows) as i64) + self.maker_low.weigh(1, |digit| digit as i64)
-    }
-}
-
-/// How a book lists its makers. From the lowest bit, a code is a guard, a low digit, a guard and a high digit.
-///
-/// A word holds a few neighbours' codes, since rotating it costs nothing.
-#[derive(Clone, Copy)]
-pub struct Codes {
-    low_bits: usize,
-    high_bits: usize,
-    stretch: usize,
-}
-
-impl Codes {
-    pub fn of(matching: &Matching) -> Self {
-        let bits = bits_of(matching.makers() - 1);
-        Self { low_bits: bits / 2, high_bits: bits - bits / 2, stretch: matching.shape.stretch() }
-    }
-
-    fn bits(self) -> usize {
-        self.low_bits + self.high_bits + 2
-    }
-
-    fn per_word(self) -> usize {
-        31 / self.bits()
-    }
-
-    /// The words for one book's makers. Each stretch starts a new one.
-    pub fn pack(self, makers: &[MakerId]) -> impl Iterator<Item = usize> {
-        let code = move |&MakerId(maker): &MakerId| {
-            let (high, low) = (usize::from(maker) >> self.low_bits, usize::from(maker) % (1 << self.low_bits));
-            low << 1 | high << (self.low_bits + 2)
-        };
-        let words = makers.chunks(self.stretch).flat_map(move |stretch| stretch.chunks(self.per_word()));
-        words.map(move |makers| makers.iter().rev().fold(0, |word, maker| word << self.bits() | code(maker)))
-    }
-
-    /// From `[lane, word]` for one stretch to `[lane, digit]`, with that position's code at the bottom.
-    fn rotated<'b>(self, words: &Secret<'b>) -> Secret<'b> {
-        let rotated = |at: usize| {
-            words.at(1, at / self.per_word()).scale(Word::ONE.div_2exp_u64((at % self.per_word() * self.bits()) as u64))
-        };
-        Secret::stack(1, &Vec::from_iter((0..self.stretch).map(rotated)))
-    }
+/// Where a lane's ticket is. If the book has too few, the stretch is all zero and the others are any words.
+struct Ticket<'b> {
+    stretch: Secret<'b>,
+    low: Secret<'b>,
+    bench: Secret<'b>,
+    /// `[lane]`: its number among that bench's tickets on that rung. Not early.
+    number: Secret<'b>,
+    /// `[lane, word]`: the bench's codes for that low digit.
+    codes: Quadratic<'b>,
 }
 
 pub fn quotes<'b>(
     matching: &Matching,
     orders: &Orders<'b>,
     tickets: &Tickets<'b>,
-    reach: &Reach<'b>,
-    rank: &Secret<'b>,
+    reached: &Secret<'b>,
+    ranks: &Ranks<'b>,
 ) -> Picks<'b> {
-    rank.builder().stage("ticket search");
-    let (shape, codes) = (&matching.shape, Codes::of(matching));
-    let (stretch, within) = find_ticket(matching, &orders.book, tickets, rank);
+    let (builder, lanes, stretch) = (reached.builder(), reached.shape()[0], matching.stretch());
+    builder.stage("ticket search");
+    let ticket = find_ticket(matching, &orders.book, tickets, ranks);
 
-    // While the last digit is being found, clear the choices that are out of reach. Then nothing waits for `filled`.
-    let [is_last, is_passed] = [&reach.stretch, &reach.stretch.sums_after(1)].map(|row| stretch.dot(row).wire());
-    let reached = (is_last.times_each(&reach.within.sums_after(1)) + is_passed.repeat(1, shape.stretch())).wire();
-    let prices =
-        narrow(&stretch, &reach.keys) - (&orders.sells * i64::from(PRICE_BOUND - 1)).repeat(1, shape.stretch());
-    let (inner, cols) = (matching.limits.book_count(), shape.stretches() * shape.stretch().div_ceil(codes.per_word()));
-    let makers = orders.book.map(&[shape.lanes(), cols], Matrix { matrix: Input::MakerCodes as usize, inner, cols });
-    let makers = codes.rotated(&narrow(&stretch, &makers.wire()));
-    let [price, maker] = [prices, makers].map(|choices| Split::new(within.dot(&reached.times(&choices).wire())));
-    let highs = matching.makers().div_ceil(1 << codes.low_bits);
-    Picks {
-        funded: reach.funded.clone(),
-        filled: within.dot(&reached).wire(),
-        price,
-        maker_high: maker.digit(codes.low_bits + 1, codes.high_bits, highs).wire(),
-        maker_low: maker.digit(0, codes.low_bits, 1 << codes.low_bits).wire(),
-    }
+    // While the low digit is being found, work out the trade at each rung of the stretch. Out of reach, it is zero.
+    builder.stage("price");
+    let table = Matrix { matrix: Input::Prices as usize, inner: orders.book.shape()[1], cols: 2 * matching.rungs() };
+    let digits = narrow(&ticket.stretch, &orders.book.map(&[lanes, table.cols], table).wire());
+    let digits = [0, 1].map(|digit| digits.reshape(&[lanes, stretch, 2]).at(2, digit));
+    let size = orders.valid.times(&orders.size).wire();
+    let signed_size = (orders.sells.times(&size) * -2 + &size).wire();
+    let offers = Secret::stack(1, &[orders.valid.clone(), size, signed_size]).outer(&narrow(&ticket.stretch, reached));
+    let offers = offers.wire().reshape(&[lanes, 3, stretch]);
+    let [filled, traded, bought] = [0, 1, 2].map(|row| ticket.low.dot(&offers.at(1, row)).wire());
+    let at_rung = |row: usize, factor: &Secret<'b>| ticket.low.dot(&offers.at(1, row).times(factor).wire());
+    let price = at_rung(0, &(&digits[1] * (1 << MIDDLE_BITS) + &digits[0])).wire();
+    let [units, middle] = digits.each_ref().map(|digit| Split::new(at_rung(2, digit)));
+
+    builder.stage("maker search");
+    let (bench, place) = (filled.times_each(&ticket.bench).wire(), find_place(matching, ticket));
+    Picks { filled, price, traded, bought, paid: Amount { units, middle }, bench, place }
 }
 
-/// The one-hots of the stretch, and of the position in it, that has the ticket with each lane's rank.
-///
-/// If the book has too few tickets, the first is all zero and the second is any words.
-fn find_ticket<'b>(
-    matching: &Matching,
-    book: &Secret<'b>,
-    tickets: &Tickets<'b>,
-    rank: &Secret<'b>,
-) -> (Secret<'b>, Secret<'b>) {
-    let shape = &matching.shape;
-    let (stretches, (coarse, fine)) = (shape.stretches(), shape.ticket_packings());
-    let passed = |packed: Packed, pivots: Quadratic<'b>, count: usize| {
-        count_of(&packed.not_negative(pivots * -1 + packed.pack(&rank.repeat(1, count)), count).wire())
+/// For `[lane, pivot]`, ones and then zeros: the one-hot of the number of ones.
+fn count_of<'b>(passed: &Secret<'b>) -> Secret<'b> {
+    let reached = Secret::concat(1, &[passed.builder().constant(&[passed.shape()[0], 1], 1), passed.clone()]);
+    (reached - passed.pad(1, 0, 1)).shared()
+}
+
+/// The piece of each lane's row that a one-hot chooses.
+fn narrow<'b>(digit: &Secret<'b>, rows: &Secret<'b>) -> Secret<'b> {
+    let &[lanes, radix] = digit.shape() else { panic!("expected [lane, digit]") };
+    digit.select(&rows.reshape(&[lanes, radix, rows.size() / digit.size()])).wire()
+}
+
+/// The one-hot of how many of `count` packed pivots are at most the rank. `differences` is the rank less each.
+fn passed<'b>(packed: Packed, differences: Quadratic<'b>, count: usize) -> Secret<'b> {
+    count_of(&packed.not_negative(differences, count).wire())
+}
+
+fn find_ticket<'b>(matching: &Matching, book: &Secret<'b>, tickets: &Tickets<'b>, ranks: &Ranks<'b>) -> Ticket<'b> {
+    let (lanes, packed, benches) = (book.shape()[0], matching.ticket_packing(), matching.benches());
+    let (stretches, lows) = (matching.stretches(), matching.stretch());
+    // Each lane's row of a table `[book, .., pivot]`, in which `count` pivots at a time are packed.
+    let fetch = |table: &Secret<'b>, count: usize| {
+        let words = packed.pack(&table.reshape(&[table.size() / count, count]));
+        book.matmul(&words.reshape(&[book.shape()[1], words.size() / book.shape()[1]])).wire()
     };
-    let stretch = passed(coarse, book.matmul(&tickets.ends), stretches).slice(1, 0..stretches).shared();
-    let others = book.matmul(&tickets.others).wire();
-    let others = others.reshape(&[shape.lanes(), stretches, others.shape()[1] / stretches]);
-    let within = passed(fine, stretch.select(&others), shape.stretch() - 1);
-    (stretch, within)
+    let choose = |digit: &Secret<'b>, rows: &Secret<'b>| {
+        digit.select(&rows.reshape(&[lanes, digit.shape()[1], rows.size() / digit.size()]))
+    };
+
+    // The rank is selected in the very gate that opens its first comparisons.
+    let ahead = packed.pack(&ranks.ahead.reshape(&[ranks.ahead.size()]).repeat(1, stretches));
+    let differences = choose(&ranks.own, &ahead) - fetch(&tickets.ends, stretches);
+    let stretch = passed(packed, differences, stretches).slice(1, 0..stretches).shared();
+    let rank = ranks.own.dot(&ranks.ahead).wire();
+
+    let codes = tickets.codes.reshape(&[book.shape()[1], tickets.codes.size() / book.shape()[1]]);
+    book.builder().stage("maker search");
+    let codes = book.matmul(&codes).wire();
+    book.builder().stage("ticket search");
+    let count = lows * benches;
+    let starts = choose(&stretch, &fetch(&tickets.starts, count));
+    let found = passed(packed, starts.clone() * -1 + packed.pack(&rank.repeat(1, count)), count);
+    let found = found.slice(1, 1..count + 1).shared();
+
+    // Rotating a word brings the start that was passed last to the bottom.
+    let (starts, fields, bits) = (starts.wire(), packed.per_word(), packed.bits + 2);
+    let rotated = |at: usize| starts.at(1, at / fields).scale(Word::ONE.div_2exp_u64((at % fields * bits + 1) as u64));
+    let start = Split::new(found.dot(&Secret::stack(1, &Vec::from_iter((0..count).map(rotated))))).low_bits(bits);
+    let by_bench = found.reshape(&[lanes, lows, benches]);
+    let low = by_bench.sum(2).shared();
+    Ticket { stretch, low, bench: by_bench.sum(1), number: &rank - start, codes: choose(&found, &codes) }
+}
+
+/// The one-hot of the place, on its bench, of the maker whose ticket it is.
+fn find_place<'b>(matching: &Matching, ticket: Ticket<'b>) -> Secret<'b> {
+    let (lanes, places, codes) = (ticket.number.size(), matching.bench(), Codes::of(matching));
+    // Take the lane's stretch from each quote's. If they are equal, that leaves a one and zeros below the fills.
+    let each: i64 = (0..codes.per_word).map(|at| 2 << (at * codes.bits)).sum();
+    let less = ticket.stretch.weigh(1, |stretch| each * ((1 << codes.stretch_bits) - stretch as i64));
+    let words = Split::new(ticket.codes + less.repeat(1, codes.words));
+    let read = |field: &dyn Fn(usize) -> Secret<'b>| {
+        let fields = Secret::stack(2, &Vec::from_iter((0..codes.per_word).map(|at| field(at * codes.bits))));
+        fields.reshape(&[lanes, codes.words * codes.per_word]).slice(1, 0..places - 1).wire()
+    };
+    let is_on_rung = read(&|at| words.digit(at, codes.stretch_bits, 1).at(2, 0));
+    let fills = read(&|at| words.field(at + codes.stretch_bits + 2..at + codes.bits + 1));
+
+    // The product, the running sums and the packing are all in the gate that opens the comparisons.
+    let (packed, pivots) = (Packed { bits: bits_of(places * usize::from(matching.ladder.most_fills)) }, places - 1);
+    let (fields, words) = (packed.per_word(), pivots.div_ceil(packed.per_word()));
+    let weight = |place: usize, word: usize| -> i64 {
+        (place..pivots)
+            .filter(|pivot| pivot / fields == word)
+            .map(|pivot| 2 << (pivot % fields * (packed.bits + 2)))
+            .sum()
+    };
+    let running = Fixed::new(pivots, pivots * words, |place, col| {
+        Word::from_i64(if place == col / words { weight(place, col % words) } else { 0 })
+    });
+    let running = is_on_rung.select(&fills.map(&[lanes, pivots, words], running));
+    passed(packed, running * -1 + packed.pack(&ticket.number.repeat(1, pivots)), pivots)
+}
+
+pub fn publish(matching: &Matching, references: &ReferencePrices, inputs: &mut Inputs) {
+    for book in matching.limits.books() {
+        let rungs = matching.ladder.prices(book, references);
+        let prices = (0..matching.rungs()).map(|rung| rungs.as_ref().map_or(0, |rungs| rungs.prices[rung].0));
+        inputs.extend(Input::Prices, prices.flat_map(|it| [it % (1 << MIDDLE_BITS), it >> MIDDLE_BITS]).map(Word::new));
+    }
 }

@@ -1,97 +1,194 @@
-//! Which quotes are live, and who owns each of a book's fills.
+//! Checking the sealed quotes, finding which are live, and counting each book's tickets.
 //!
-//! Prices are public, so each book is sorted in the clear, best first, with ties in the order of the makers' lottery.
-//! Think of a book's live fills as numbered **tickets** in that order. A position's entry is the number of tickets up
-//! to and including its own, so ticket n belongs to the first position whose entry is above n.
+//! Think of a book's live fills as numbered **tickets**: by rung, and on one rung by the makers' lottery. Nothing is
+//! sorted. With a rung as two digits `(high, low)`, a bench's tickets on each rung are a fixed map of the power sums
+//! `sum(fills * high^i * low^j)`, and those are one matrix product over the bench's makers.
+//!
+//! Makers are in the lottery's order throughout. A maker's place in that order is its **turn**.
 
 use p3_field::PrimeCharacteristicRing;
 use qm_circuit::Secret;
-use qm_circuit::gadgets::{Packed, Split, not_negative};
-use qm_market::{Holding, LOTS_BOUND, MAX_FILLS, MakerId, PRICE_BOUND};
-use qm_primitives::Word;
+use qm_circuit::gadgets::{Functions, Split, look_up_and_keep, not_negative};
+use qm_circuit::maps::{Matrix, Pick};
+use qm_market::{BANDS, LOTS_BOUND, Side};
+use qm_primitives::{Digest, Word};
 
-use super::bits_of;
-use super::cash::is_covered;
-use super::pick::Codes;
+use super::polynomial::{by_value, off_range, powers};
 use crate::lottery::maker_draw;
-use crate::packet::key;
 use crate::sealed::{Input, Inputs};
-use crate::state::limbs;
-use crate::{Matching, Sealed, Shape};
+use super::bits_of;
+use super::cash::{is_positive, margin};
+use super::transfers::Transfers;
+use crate::state::{HIGH_BITS, MIDDLE_BITS};
+use crate::{Matching, QUOTE_WORDS, Sealed};
+
+/// Independent checks of a maker's packet. One that is out of bounds passes each with chance 2^-31.
+const CHECKS: usize = 4;
 
 pub struct Quotes<'b> {
-    /// `[maker, holding]`, cash first: whether it covers the worst case of the quotes that it pays for.
+    /// `[maker, holding]`, cash first: whether the packet is in bounds and the holding covers its needs. Not early.
     pub live: Secret<'b>,
     pub tickets: Tickets<'b>,
 }
 
-/// Each book's entries, `[book, word]`, packed for comparing as [`Shape::ticket_packings`] says.
+/// All are early.
 pub struct Tickets<'b> {
-    /// The last entry of each stretch.
+    /// `[book, stretch]`: the tickets up to its end.
     pub ends: Secret<'b>,
-    /// The rest. Each stretch starts a new word.
-    pub others: Secret<'b>,
+    /// `[book, stretch, low, bench]`: the tickets before that bench's on that rung.
+    pub starts: Secret<'b>,
+    /// `[book, low, bench, word]`: the bench's [`Codes`].
+    pub codes: Secret<'b>,
 }
 
-impl Shape {
-    /// For the difference between a rank and any entry, and between a rank and an entry of its own stretch.
-    pub(crate) fn ticket_packings(&self) -> (Packed, Packed) {
-        let tickets = |positions: usize| positions * usize::from(MAX_FILLS);
-        let coarse = Packed { bits: bits_of(self.lanes().max(tickets(self.makers.into()))) };
-        (coarse, Packed { bits: bits_of(tickets(self.stretch() - 1)) })
+/// How a bench's quotes are packed. From the lowest bit, a code is a guard, the stretch, a carry and the live fills.
+///
+/// There is a copy for each low digit, in which the quotes with another have no fills.
+#[derive(Clone, Copy)]
+pub struct Codes {
+    pub stretch_bits: usize,
+    pub bits: usize,
+    pub per_word: usize,
+    /// The words for a bench.
+    pub words: usize,
+}
+
+impl Codes {
+    pub fn of(matching: &Matching) -> Self {
+        let stretch_bits = bits_of(matching.stretches() - 1);
+        let bits = stretch_bits + 2 + bits_of(matching.ladder.most_fills.into());
+        // One more guard follows the last code.
+        let per_word = (30 / bits).min(matching.bench());
+        Self { stretch_bits, bits, per_word, words: matching.bench().div_ceil(per_word) }
     }
 }
 
-pub fn find_live<'b>(matching: &Matching, makers: &Secret<'b>) -> Quotes<'b> {
-    let (builder, shape, layout) = (makers.builder(), &matching.shape, matching.layout());
+/// The makers' accounts after the slot's transfers. It does not wait for the state's moves.
+pub fn after_transfers<'b>(matching: &Matching, makers: &Secret<'b>, transfers: &Transfers<'b>) -> Secret<'b> {
+    let moves = transfers.effects.map(&[matching.shape.transfers as usize, 2], Input::TransferMoves.entries());
+    (makers + moves.map(makers.shape(), Input::TransferMakerWrites.entries())).shared()
+}
+
+pub fn find_live<'b>(matching: &Matching, packets: &Secret<'b>, makers: &Secret<'b>) -> Quotes<'b> {
+    let builder = makers.builder();
+    let (books, assets, turns) =
+        (matching.limits.book_count(), matching.assets(), matching.benches() * matching.bench());
+    let (stretches, stretch) = (matching.stretches(), matching.stretch());
+
+    builder.stage("quote powers");
+    let words = matching.quote_packet_words();
+    let by_turn = packets.map(&[turns * books, QUOTE_WORDS], Input::QuotesByTurn.rows(0, words)).shared();
+    let [high, low, fills] = [0, 1, 2].map(|word| by_turn.at(1, word));
+    let (highs, lows) = (powers(&high.wire(), stretches), powers(&low.wire(), stretch.div_ceil(2) + 1));
+
+    builder.stage("quote checks");
+    // This polynomial is zero on just the values before its last.
+    let past = i64::from(matching.ladder.most_fills) + 1;
+    let too_many = Functions::new(0..=past, 1, |_, fills| (fills == past).into());
+    let (too_many, fills) = look_up_and_keep(fills.reshape(&[1, turns * books]), &[too_many]);
+    let faults = [off_range(&highs, stretches), off_range(&lows, stretch), too_many];
+    let sound = all_zero(&Secret::concat(1, &faults.map(|faults| faults.reshape(&[turns, books]))));
+
     builder.stage("live quotes");
-    let spare = makers - builder.public(makers.shape(), Input::Needs.constant());
-    let has_cash = is_covered(&Split::new(spare.at(1, layout.low)), spare.at(1, layout.high)).wire();
-    let has_lots = not_negative(spare.slice(1, 0..layout.low), LOTS_BOUND.ilog2() as usize).wire();
-    let live = Secret::concat(1, &[has_cash.repeat(1, 1), has_lots]).shared();
+    let fills = fills.reshape(&[turns, assets, 2, BANDS]).shared();
+    let live = sound.times_each(&covered(matching, makers, &fills)).wire();
+    let by_side = Secret::stack(2, &[live.slice(1, 1..assets + 1), live.at(1, 0).repeat(1, assets)]);
+    let by_quote = by_side.repeat(3, BANDS).shared();
 
-    let (books, stretches, last) = (matching.limits.book_count(), shape.stretches(), shape.stretch() - 1);
-    let own = live.map(&[books, shape.width()], Input::Tickets.entries()).shared();
-    let entries = (own.sums_before(1) + own).shared().reshape(&[books * stretches, last + 1]);
-    let (coarse, fine) = shape.ticket_packings();
-    let ends = coarse.pack(&entries.at(1, last).reshape(&[books, stretches]));
-    let others = fine.pack(&entries.slice(1, 0..last));
-    let all = Secret::concat(1, &[ends.clone(), others.reshape(&[books, others.size() / books])]).wire();
-    let [ends, others] = [0..ends.shape()[1], ends.shape()[1]..all.shape()[1]].map(|words| all.slice(1, words));
-    Quotes { live, tickets: Tickets { ends, others } }
+    builder.stage("histogram");
+    // Whatever an unsound packet made of the powers has weight zero.
+    let mut weighted = by_quote.times(&fills).wire().reshape(&[turns * books, 1]);
+    while let done = weighted.shape()[1]
+        && done < stretch
+    {
+        let more = (lows.shape()[1] - 1).min(stretch - done);
+        let next = weighted.at(1, done - 1).times_each(&lows.slice(1, 1..more + 1)).wire();
+        weighted = Secret::concat(1, &[weighted, next]);
+    }
+    let tickets = count_tickets(matching, &highs, &weighted, &by_quote);
+    Quotes { live: live.map(&[matching.makers(), assets + 1], Input::TurnsByMaker.rows(0, assets + 1)), tickets }
 }
 
-pub fn publish(matching: &Matching, Sealed { board, lottery, .. }: &Sealed, inputs: &mut Inputs) {
-    let (width, codes, assets) = (matching.shape.width(), Codes::of(matching), matching.assets());
-    let mut turn = vec![0; matching.makers()];
-    maker_draw(&matching.shape, lottery)
-        .iter()
-        .enumerate()
-        .for_each(|(at, maker)| turn[usize::from(maker.0)] = at as u64);
-
-    let mut needs = vec![0; matching.makers() * (assets + 1)];
-    for book in matching.limits.books() {
-        let mut quotes = board.quotes(book).to_vec();
-        quotes.sort_by_cached_key(|quote| {
-            u64::from(key(book.side, quote.price.0)) << 16 | turn[usize::from(quote.maker.0)]
-        });
-        let holding = match book.maker_pays() {
-            Holding::Cash => 0,
-            Holding::Lots(asset) => 1 + asset.index(),
-        };
-        for (position, &quote) in quotes.iter().enumerate() {
-            let live = usize::from(quote.maker.0) * (assets + 1) + holding;
-            inputs.entry(Input::Tickets, book.index() * width + position, live, quote.fills.into());
-            needs[live] += board.worst_case(book, quote);
-        }
-        // An empty position has a key that no limit accepts.
-        let keys = quotes.iter().map(|quote| key(book.side, quote.price.0)).chain(std::iter::repeat(PRICE_BOUND));
-        inputs.extend(Input::Keys, keys.take(width).map(Word::new));
-        let makers = quotes.iter().map(|quote| quote.maker).chain(std::iter::repeat(MakerId(0)));
-        inputs.numbers(Input::MakerCodes, codes.pack(&Vec::from_iter(makers.take(width))));
+/// From `[turn, word]` to `[turn]`: whether all are zero, by random public weights.
+fn all_zero<'b>(faults: &Secret<'b>) -> Secret<'b> {
+    let &[turns, inner] = faults.shape() else { panic!("expected [turn, word]") };
+    let mut sums =
+        faults.map(&[turns, CHECKS], Matrix { matrix: Input::CheckWeights as usize, inner, cols: CHECKS }).wire();
+    // Minus one is no square, so a sum of two squares is zero only if both are.
+    while sums.shape()[1] > 2 {
+        let two = sums.reshape(&[turns, sums.shape()[1] / 2, 2]);
+        sums = two.dot(&two).wire();
     }
-    for needs in needs.chunks_exact(assets + 1) {
-        let lots = needs[1..].iter().map(|&lots| Word::from_u64(lots));
-        inputs.extend(Input::Needs, lots.chain(limbs(needs[0]).map(Word::from_i64)));
+    Split::new(sums.dot(&sums)).at_most(0).wire()
+}
+
+/// `[turn, holding]`: whether it covers the worst case of `fills[turn, asset, side, band]`, if those are in bounds.
+fn covered<'b>(matching: &Matching, makers: &Secret<'b>, fills: &Secret<'b>) -> Secret<'b> {
+    let (layout, turns, assets) = (matching.layout(), fills.shape()[0], matching.assets());
+    let held = makers.map(&[turns, layout.account], Input::MakersByTurn.rows(0, layout.account)).shared();
+    let lots = fills.at(2, Side::Buy as usize).weigh(2, |band| matching.limits.bands[band].0.into());
+    let has_lots = not_negative(held.slice(1, 0..assets) - lots, LOTS_BOUND.ilog2() as usize).wire();
+
+    let worst = Matrix { matrix: Input::Needs as usize, inner: assets * BANDS, cols: 3 };
+    let cash = fills.at(2, Side::Sell as usize).map(&[turns, 3], worst).shared();
+    let (middle, upper) = (Split::new(cash.at(1, 1)), HIGH_BITS - MIDDLE_BITS);
+    let low = Split::new(held.at(1, layout.low) - cash.at(1, 0) - middle.rest(upper) * (1 << MIDDLE_BITS));
+    let high = held.at(1, layout.high) - middle.rough(upper) - cash.at(1, 2);
+    Secret::concat(1, &[is_positive(margin(&low, high), -1..=2).wire().repeat(1, 1), has_lots])
+}
+
+/// `highs` is `[quote, i]`, `weighted` is `[quote, j]` with the live fills times `low^j`, and `live` is by quote.
+fn count_tickets<'b>(
+    matching: &Matching,
+    highs: &Secret<'b>,
+    weighted: &Secret<'b>,
+    live: &Secret<'b>,
+) -> Tickets<'b> {
+    let (books, benches, bench) = (matching.limits.book_count(), matching.benches(), matching.bench());
+    let (stretches, stretch, codes) = (matching.stretches(), matching.stretch(), Codes::of(matching));
+    let by_book = |words: &Secret<'b>| {
+        words.reshape(&[benches, bench, books, words.size() / (benches * bench * books)]).permute(&[2, 0, 1, 3])
+    };
+
+    // The ends are needed first, so they have a small gate of their own.
+    let (right, fills) = (by_book(highs).shared(), by_book(&weighted.at(1, 0)).reshape(&[books, benches * bench]));
+    let in_stretch = by_value(&fills.select(&right).wire());
+    let ends = (in_stretch.sums_before(1) + in_stretch).shared();
+
+    let by_low = by_book(&by_value(weighted));
+    let counts = by_value(&by_low.transpose().matmul(&right).wire()).permute(&[0, 3, 2, 1]);
+    let starts = counts.reshape(&[books, matching.rungs() * benches]).sums_before(1);
+
+    let in_words = |words: &Secret<'b>| {
+        let padded = words.pad(2, 0, codes.words * codes.per_word - bench);
+        padded.reshape(&[books, benches, codes.words, codes.per_word, words.shape()[3]])
+    };
+    let shifted = |words: Secret<'b>| {
+        Secret::stack(3, &Vec::from_iter((0..codes.per_word).map(|at| words.at(3, at) * (2 << (at * codes.bits)))))
+    };
+    let [live, high] = [live, &highs.at(1, 1)].map(|words| in_words(&by_book(words)).at(4, 0));
+    let fills = in_words(&by_low).weigh(3, |at| 4 << (at * codes.bits + codes.stretch_bits)).permute(&[0, 3, 1, 2]);
+    let codes = (shifted(live).dot(&high).wire().repeat(1, stretch) + fills).shared();
+    Tickets { ends, starts: starts.reshape(&[books, stretches, stretch, benches]).shared(), codes }
+}
+
+pub fn publish(matching: &Matching, sealed: &Sealed, inputs: &mut Inputs) {
+    let draw = Vec::from_iter(maker_draw(&matching.shape, &sealed.lottery).iter().map(|maker| usize::from(maker.0)));
+    let mut turns = vec![0; matching.makers()];
+    draw.iter().enumerate().for_each(|(turn, &maker)| turns[maker] = turn);
+    let sender =
+        |&maker: &usize| if sealed.quoting.get(maker) == Some(&true) { Word::from_usize(maker) } else { Pick::NONE };
+    inputs.extend(Input::QuotesByTurn, draw.iter().map(sender));
+    inputs.numbers(Input::MakersByTurn, draw);
+    inputs.numbers(Input::TurnsByMaker, turns);
+
+    let mut bytes = vec![0; 8 * QUOTE_WORDS * matching.limits.book_count() * CHECKS];
+    blake3::Hasher::new_keyed(&Digest::of("quillmark quote check weights", &sealed.check_seed).0).finalize_xof().fill(&mut bytes);
+    inputs.extend(Input::CheckWeights, bytes.as_chunks().0.iter().map(|&it| Word::from_u64(u64::from_le_bytes(it))));
+
+    for book in matching.limits.books().filter(|book| book.side == Side::Sell) {
+        let worst = matching.ladder.worst_fill(&matching.limits, book, sealed.references);
+        let limbs = [worst % (1 << MIDDLE_BITS), (worst % (1 << HIGH_BITS)) >> MIDDLE_BITS, worst >> HIGH_BITS];
+        inputs.extend(Input::Needs, limbs.map(Word::from_u64));
     }
 }

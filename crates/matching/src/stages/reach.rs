@@ -1,70 +1,81 @@
-//! Searching each lane's book for its limit.
+//! Which rungs each lane's limit accepts, without a search.
 //!
-//! A limit's **reach** is how many of its book's quotes it accepts, live or not. Each step compares the limit with a
-//! few pivots, and so finds one digit of the reach. A **stretch** is the positions that differ only in the last digit.
+//! Every book has the same ladder once prices are measured in its steps. So one product turns the limit into steps
+//! above the first rung, and the rungs are then fixed thresholds. The product overflows for a limit that is off the
+//! ladder, which two comparisons beside it find out.
 
-use qm_circuit::gadgets::not_negative;
+use p3_field::PrimeCharacteristicRing;
+use qm_circuit::Secret;
+use qm_circuit::gadgets::{Functions, Split, look_up, not_negative};
 use qm_circuit::maps::Matrix;
-use qm_circuit::{Quadratic, Secret};
-use qm_market::PRICE_BOUND;
+use qm_market::{BOOKS_PER_ASSET, ReferencePrices, Ladder, PRICE_BOUND, Rungs};
+use qm_primitives::Word;
 
-use super::orders::Orders;
 use crate::Matching;
-use crate::sealed::Input;
+use super::orders::Orders;
+use crate::packet::key;
+use crate::sealed::{Input, Inputs};
+use crate::state::signed;
 
-pub struct Reach<'b> {
-    /// `[lane]`: whether its order is valid and covered.
-    pub funded: Secret<'b>,
-    /// `[lane, stretch]`: the one-hot of the reach's stretch. All zero unless the order is funded.
-    pub stretch: Secret<'b>,
-    /// `[lane, digit]`: the one-hot of its last digit. Any words, unless the order is valid.
-    pub within: Secret<'b>,
-    /// `[lane, position]`: the keys of the lane's book.
-    pub keys: Secret<'b>,
-}
+/// For each book: the keys of its first and last rungs, its scale, and what to add after scaling.
+const SCALE_WORDS: usize = 4;
+/// The steps are read as two digits, of which the low one has this many bits.
+const LOW_BITS: usize = 4;
 
-pub fn search<'b>(matching: &Matching, orders: &Orders<'b>, covered: &Secret<'b>) -> Reach<'b> {
-    covered.builder().stage("limit search");
-    let (lanes, radices) = (covered.size(), matching.shape.steps());
+/// `[lane, rung]`: whether the order is covered and accepts that rung. Any words, unless the order is valid.
+pub fn find<'b>(matching: &Matching, orders: &Orders<'b>, covered: &Secret<'b>) -> Secret<'b> {
+    covered.builder().stage("reach");
+    let (lanes, spreads, limit) = (covered.size(), &matching.ladder.rungs, orders.bound.value());
     let table =
-        Matrix { matrix: Input::Keys as usize, inner: matching.limits.book_count(), cols: matching.shape.width() };
-    let keys = orders.book.map(&[lanes, table.cols], table).shared();
-    let wires = keys.wire();
+        Matrix { matrix: Input::Scales as usize, inner: matching.assets(), cols: BOOKS_PER_ASSET * SCALE_WORDS };
+    let by_kind = orders.late_asset.map(&[lanes, BOOKS_PER_ASSET, SCALE_WORDS], table).wire();
+    let ends = orders.kind.select(&by_kind.slice(2, 0..2));
+    let passed = not_negative(ends * -1 + limit.repeat(1, 2), PRICE_BOUND.ilog2() as usize).shared();
+    let scale = orders.kind.dot(&by_kind.at(2, 2)).wire();
+    let scaled = Split::new(
+        Secret::concat(1, &[limit.repeat(1, 1), orders.kind.clone()])
+            .dot(&Secret::concat(1, &[scale.repeat(1, 1), by_kind.at(2, 3)])),
+    );
 
-    let (mut digits, mut rows) = (Vec::<Secret>::new(), wires.clone());
-    for (step, &radix) in radices.iter().enumerate() {
-        let apart: usize = radices[step + 1..].iter().product();
-        let pivots_of = |rows: &Secret<'b>, choices: usize| {
-            rows.reshape(&[lanes, choices, radix, apart]).slice(2, 0..radix - 1).at(3, apart - 1)
-        };
-        // A step's pivots are selected in the very gate that opens their comparisons.
-        let pivots = match digits.last() {
-            None => Quadratic::from(pivots_of(&keys, 1).at(1, 0)),
-            Some(digit) => digit.select(&pivots_of(&rows, radices[step - 1])),
-        };
-        if step > 0 && apart > 1 {
-            rows = narrow(&digits[step - 1], &rows);
+    // Whatever the product is, the low digit is a digit. Off the ladder it is moved to where all its tests fail.
+    let radix = 1 << LOW_BITS;
+    let high = scaled.floor(Ladder::FRACTION_BITS + LOW_BITS).shared();
+    let low = scaled.floor(Ladder::FRACTION_BITS) - &high * radix + (passed.at(1, 1) - passed.at(1, 0) + 1) * radix;
+    let thresholds = Vec::from_iter(spreads.iter().map(|spread| i64::from(spread - spreads[0])));
+    let (last, inner) = (thresholds[thresholds.len() - 1], &thresholds[..thresholds.len() - 1]);
+    let mut highs = Vec::from_iter(inner.iter().flat_map(|steps| [steps / radix, steps / radix + 1]));
+    highs.sort_unstable();
+    highs.dedup();
+    let low_tests =
+        Functions::new(0..=2 * radix - 1, radix as usize, |least, x| (least as i64..radix).contains(&x).into());
+    let high_tests = Functions::new(0..=(last - 1) / radix, highs.len(), |at, x| (x >= highs[at]).into());
+    let tests = look_up(Secret::stack(0, &[low, high]), &[low_tests, high_tests]).wire();
+
+    let high_at_least = |least: i64| tests.at(0, radix as usize + highs.partition_point(|&it| it < least));
+    let factors = inner.iter().map(|&steps| {
+        let (as_high, higher) = (high_at_least(steps / radix), high_at_least(steps / radix + 1));
+        let lows = [steps % radix, 0].map(|least| tests.at(0, least as usize));
+        (Secret::stack(1, &[as_high - &higher, higher]), Secret::stack(1, &lows))
+    });
+    let (left, right): (Vec<_>, Vec<_>) = factors.unzip();
+    let on_ladder = Secret::stack(1, &left).dot(&Secret::stack(1, &right)).wire();
+    let accepts = on_ladder.pad(1, 0, 1) + passed.at(1, 1).wire().repeat(1, matching.rungs());
+    covered.times_each(&accepts).wire()
+}
+
+pub fn publish(matching: &Matching, references: &ReferencePrices, inputs: &mut Inputs) {
+    for book in matching.limits.books() {
+        // No limit reaches a closed book.
+        let mut words = [PRICE_BOUND.into(), PRICE_BOUND.into(), 0, 0];
+        if let Some((Rungs { scale, prices, .. }, reference)) =
+            matching.ladder.prices(book, references).zip(references.get(book.asset))
+        {
+            let [first, last, centre] =
+                [prices[0], prices[prices.len() - 1], reference].map(|it| i64::from(key(book.side, it.0)));
+            let added = Word::from_i64(-centre) * Word::from_i64(scale)
+                - Word::from_i64(i64::from(matching.ladder.rungs[0]) << Ladder::FRACTION_BITS);
+            words = [first, last, scale, signed(added)];
         }
-        let differences = Quadratic::from(orders.bound.value().repeat(1, radix - 1)) - pivots;
-        digits.push(count_of(&not_negative(differences, PRICE_BOUND.ilog2() as usize).wire()));
+        inputs.extend(Input::Scales, words.map(Word::from_i64));
     }
-    let within = digits.pop().expect("a search has a step");
-    let stretch = digits.iter().fold(orders.valid.repeat(1, 1), |leading, digit| leading.outer(digit).wire());
-
-    // The funds come last, so that the table of accounts is not needed for as long as possible.
-    covered.builder().stage("funds");
-    let stretch = covered.times_each(&stretch).wire();
-    Reach { funded: stretch.sum(1).shared(), stretch, within, keys: wires }
-}
-
-/// For `[lane, pivot]`, ones and then zeros: the one-hot of the number of ones.
-pub fn count_of<'b>(passed: &Secret<'b>) -> Secret<'b> {
-    let reached = Secret::concat(1, &[passed.builder().constant(&[passed.shape()[0], 1], 1), passed.clone()]);
-    (reached - passed.pad(1, 0, 1)).shared()
-}
-
-/// The piece of each lane's row that a one-hot chooses.
-pub fn narrow<'b>(digit: &Secret<'b>, rows: &Secret<'b>) -> Secret<'b> {
-    let &[lanes, radix] = digit.shape() else { panic!("expected [lane, digit]") };
-    digit.select(&rows.reshape(&[lanes, radix, rows.size() / digit.size()])).wire()
 }

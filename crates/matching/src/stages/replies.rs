@@ -3,11 +3,13 @@
 use qm_circuit::{Quadratic, Secret};
 use qm_market::Status;
 
-use super::lanes::Lanes;
 use super::orders::Orders;
 use super::pick::Picks;
+use super::settle::by_turn;
 use crate::outcomes::{FILL_COUNTS, SHORT_BITS_PER_WORD, STATUSES};
 use crate::sealed::{Input, Inputs};
+use super::funds::Funds;
+use super::lanes::Lanes;
 use crate::state::HIGH_BITS;
 use crate::statement::Turn;
 use crate::{Matching, Sealed};
@@ -16,6 +18,7 @@ pub fn to_traders<'b>(
     matching: &Matching,
     lanes: &Lanes<'b>,
     orders: &Orders<'b>,
+    funds: &Funds<'b>,
     picks: &Picks<'b>,
     [lots, cash]: &[Secret<'b>; 2],
     moves: &Secret<'b>,
@@ -24,39 +27,36 @@ pub fn to_traders<'b>(
     // An order starts as busy, and each test that it passes moves it on.
     let step = |from: Status, to: Status| to as i64 - from as i64;
     let status = &orders.valid * step(Status::Invalid, Status::Unfunded)
-        + &picks.funded * step(Status::Unfunded, Status::NoQuote)
+        + orders.valid.times(&funds.covered).wire() * step(Status::Unfunded, Status::NoQuote)
         + &picks.filled * step(Status::NoQuote, Status::Filled)
         + step(Status::Busy, Status::Invalid);
-    let by_lane = Secret::stack(1, &[status + picks.maker() * STATUSES.into(), picks.price.value().clone()]);
-    let busy = (&lanes.real * step(Status::Cover, Status::Busy)).repeat(1, 1).pad(1, 0, 1);
+    let by_lane = (status + &picks.price * STATUSES.into()).repeat(1, 1);
+    let busy = (&lanes.real * step(Status::Cover, Status::Busy)).repeat(1, 1);
     let by_place = (lanes.back_to_places(&lanes.back_to_seats(&by_lane).wire()) + busy).relay();
 
-    let by_trader = by_place.map(&[matching.traders(), 2], Input::NewPlaces.rows(0, 2));
+    let column = [matching.traders(), 1];
     let [lots, cash, high] = [(lots, Input::LotsStatement), (cash, Input::CashStatement), (cash, Input::HighStatement)]
-        .map(|(half, picks)| half.map(&[matching.traders(), 1], picks.rows(0, 1)));
-    let statement =
-        lots + cash + high * (1 << HIGH_BITS) + moves.map(&[matching.traders(), 1], Input::MovedStatement.entries());
-    Quadratic::from(Secret::concat(1, &[by_trader, statement])).outcome(0);
+        .map(|(half, picks)| half.map(&column, picks.rows(0, 1)));
+    let statement = lots + cash + high * (1 << HIGH_BITS) + moves.map(&column, Input::MovedStatement.entries());
+    Quadratic::from(Secret::concat(1, &[by_place.map(&column, Input::NewPlaces.rows(0, 1)), statement])).outcome(0);
 }
 
 pub fn to_makers<'b>(
     matching: &Matching,
     orders: &Orders<'b>,
     picks: &Picks<'b>,
-    traded: &Secret<'b>,
     live: &Secret<'b>,
     makers: &Secret<'b>,
 ) {
     makers.builder().stage("reports");
     let (count, holdings, books) = (matching.makers(), live.shape()[1], matching.limits.book_count());
-    let line = (traded * FILL_COUNTS.into() + &picks.filled).times_each(&picks.maker_low).wire();
-    let by_maker = picks.maker_high.outer(&line).wire().slice(1, 0..count).transpose();
-    let lines = by_maker.matmul(&orders.book.pad(1, 0, matching.report_words() - books));
+    let lines = by_turn(picks, &(&picks.traded * FILL_COUNTS.into() + &picks.filled)).matmul(&orders.book).relay();
+    let lines = lines.map(&[count, books], Input::TurnsByMaker.rows(0, books));
 
     let short = (-live + 1).pad(1, 0, matching.short_words() * SHORT_BITS_PER_WORD - holdings);
     let short = short.reshape(&[count, matching.short_words(), SHORT_BITS_PER_WORD]).weigh(2, |bit| 1 << bit);
     let statement = makers.map(&[count, 1], Input::MakerStatement.entries());
-    (lines + Secret::concat(1, &[short, statement]).pad(1, books, 0)).outcome(matching.traders());
+    Quadratic::from(Secret::concat(1, &[lines, short, statement])).outcome(matching.traders());
 }
 
 pub fn to_everybody(matching: &Matching, verdicts: &Secret) {

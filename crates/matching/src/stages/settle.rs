@@ -1,17 +1,20 @@
 //! Lots and cash change hands. Both sides of every trade are written into the same state.
+//!
+//! Every carry is exact. A rough one depends on its lane's masks, so a statement would tell of the lane.
 
-use qm_circuit::Secret;
 use qm_circuit::gadgets::Split;
+use qm_circuit::{Quadratic, Secret};
 
-use super::cash::{Amount, Cash};
-use super::funds::Funds;
-use super::lanes::Lanes;
 use super::orders::Orders;
 use super::pick::Picks;
 use crate::Matching;
-use crate::state::HIGH_BITS;
+use crate::sealed::Input;
+use super::cash::Cash;
+use super::funds::Funds;
+use super::lanes::Lanes;
+use crate::state::{HIGH_BITS, MIDDLE_BITS};
 
-/// Writes the state's changes and makers. Returns `[lane]`: the lots that it traded.
+/// Writes the state's changes and makers.
 pub fn trades<'b>(
     matching: &Matching,
     lanes: &Lanes<'b>,
@@ -19,27 +22,34 @@ pub fn trades<'b>(
     funds: &Funds<'b>,
     picks: &Picks<'b>,
     makers: &Secret<'b>,
-) -> Secret<'b> {
-    let (builder, layout) = (makers.builder(), matching.layout());
+) {
+    let (builder, layout, paid) = (makers.builder(), matching.layout(), &picks.paid);
     builder.stage("settle traders");
-    // A price of zero is not enough to clear an invalid size: its two pieces may be 1 and -2^13.
-    let size = picks.funded.times(&orders.size).wire();
-    let signed_size = (orders.sells.times(&size) * -2 + &size).wire();
-    let traded = picks.filled.times_each(&Secret::stack(1, &[size.clone(), signed_size])).wire();
-    let bought = traded.at(1, 1).times_each(&orders.asset).wire();
-    let paid = Amount::cost(&size, &picks.price);
+    // The change also carries out of the trader's low limb, which is what keeps that limb bounded.
     let cost = paid.cash();
-    // The change also carries out of the trader's low limb, which is what keeps that limb bounded. The carry must be
-    // exact: a rough one depends on the lane's masks, so the trader's statement would tell it which lane it had.
     let carry = funds.low.rough(HIGH_BITS) + Split::new(funds.low.rest(HIGH_BITS) - &cost.low).floor(HIGH_BITS);
     let cash = Cash { low: &carry * -(1 << HIGH_BITS), high: carry }.minus(&cost);
-    lanes.back_to_seats(&bought).state();
+    lanes.back_to_seats(&picks.bought.times_each(&orders.asset).wire()).state();
     lanes.back_to_seats(&Secret::stack(1, &[cash.low, cash.high]).wire()).state();
 
     builder.stage("settle makers");
-    let whose = picks.maker_high.outer(&picks.maker_low).wire().slice(1, 0..matching.makers());
-    let gain = Secret::concat(1, &[-bought, paid.short_limbs().wire()]);
+    // Each limb is short enough to be summed over all lanes.
+    let upper = HIGH_BITS - MIDDLE_BITS;
+    let (carried, high) = (paid.units.floor(MIDDLE_BITS).wire(), paid.middle.floor(upper).wire());
+    let units = paid.units.value() - &carried * (1 << MIDDLE_BITS);
+    let limbs = Secret::stack(1, &[units, paid.middle.value() + carried - &high * (1 << upper), high]);
+    let (benches, places) = (picks.bench.shape()[1], picks.place.shape()[1]);
+    let cash = picks.bench.outer(&limbs).wire().transpose().matmul(&picks.place).relay();
+    let cash = cash.reshape(&[benches, 3, places]).transpose().reshape(&[benches * places, 3]);
+    let lots = by_turn(picks, &-&picks.bought).matmul(&orders.asset).relay();
+
+    let width = layout.account + 1;
+    let gains = Secret::concat(1, &[lots, cash]).map(&[matching.makers(), width], Input::TurnsByMaker.rows(0, width));
     let no_middle = [makers.slice(1, 0..layout.high), makers.slice(1, layout.high..layout.account).pad(1, 1, 0)];
-    (whose.transpose().matmul(&gain) + Secret::concat(1, &no_middle)).state();
-    traded.at(1, 0)
+    Quadratic::from(gains + Secret::concat(1, &no_middle)).state();
+}
+
+/// From `[lane]` to `[turn, lane]`: each lane's word, in the row of the maker that filled it.
+pub fn by_turn<'b>(picks: &Picks<'b>, words: &Secret<'b>) -> Secret<'b> {
+    words.times_each(&picks.bench).wire().outer(&picks.place).wire().transpose()
 }

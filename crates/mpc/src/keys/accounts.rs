@@ -72,8 +72,8 @@ impl Accounts {
 
     /// This node's shares of a slot's pads, laid out like the circuit's input.
     pub fn pad_shares(&self, circuit: &Circuit, slot: u64, covered: &[Range<usize>]) -> Result<Shares, KeyError> {
-        let mut shares = Shares::zeros(circuit.senders * circuit.input_words);
-        let each = shares.chunks_mut(circuit.input_words.max(1)).collect();
+        let mut shares = Shares::zeros(circuit.input_len());
+        let each = split(&mut shares, circuit.packet_lens());
         self.fill(covered, &PartyPurpose::Pad(slot), each)?;
         Ok(shares)
     }

@@ -44,7 +44,7 @@ fn circuit() -> (Circuit, TensorId, TensorId) {
     let new = (trade.times(&y) + &old).state();
     Quadratic::from(Secret::stack(0, &[trade, new])).outcome(0);
     let (shown, blind) = (shown.tensor(), blind.tensor());
-    let mut circuit = builder.finish(3, 2);
+    let mut circuit = builder.finish(3);
     let Source::Gate(gate) = &mut circuit.tensors[shown.0].source else { panic!("a wire is a gate") };
     gate.role = Role::Open;
     (circuit, shown, blind)
