@@ -2,21 +2,30 @@
 
 #![cfg(test)]
 
-use qm_market::plain::Accounts;
+use qm_market::plain::{Accounts, Matched, Offers};
 use qm_market::*;
 
 const REFERENCE: Price = Price(1_000_000);
 const BUY: Book = Book { asset: Asset(0), side: Side::Buy, band: 0 };
 
-/// Quotes the first band of asset 0, on both sides.
-fn rule(spread: i32, fills: u8) -> Rule {
-    let mut rule = Rule { expiry: Slot(10), ..Rule::default() };
-    rule.terms.iter_mut().for_each(|side| side[0] = Terms { spread, fills });
-    rule
+fn references(reference: Option<Price>) -> ReferencePrices {
+    (0..MAX_ASSETS).map(|_| reference).collect()
 }
 
-fn board(slot: u64, rules: &[Rule]) -> Board {
-    Board::new(&Limits::default(), Slot(slot), |_| Some(REFERENCE), (0..).map(MakerId).zip(rules))
+/// At the usual reference, a step is one cash unit.
+fn ladder() -> Ladder {
+    Ladder { rungs: vec![-10, 0, 10, 20, 30], steps: vec![[1; BANDS]; MAX_ASSETS], most_fills: 8 }
+}
+
+/// Quotes the first band of asset 0, on both sides.
+fn quotes(spread: i32, fills: u8) -> Option<Vec<Quote>> {
+    let quote = |book: Book| ladder().quote_at_spread(book, spread, if book.index() < 8 && book.band == 0 { fills } else { 0 });
+    Some(Limits::default().books().map(quote).collect())
+}
+
+fn trade(accounts: &mut Accounts, quotes: &[Option<Vec<Quote>>], draw: &[u16], orders: &[(TraderId, Order)]) -> Matched {
+    let (references, draw) = (&references(Some(REFERENCE)), &Vec::from_iter(draw.iter().copied().map(MakerId)));
+    accounts.trade(&Offers { limits: &Limits::default(), ladder: &ladder(), references, quotes, draw }, orders)
 }
 
 fn holding(cash: u64, lots: u64) -> Balances {
@@ -34,59 +43,87 @@ fn buys(limits: &[u32]) -> Vec<(TraderId, Order)> {
     (0..).map(TraderId).zip(limits.iter().map(order)).collect()
 }
 
-fn filled(maker: u16, price: u32) -> Outcome {
-    Outcome::filled(MakerId(maker), Price(price))
+fn filled(price: u32) -> Outcome {
+    Outcome::filled(Price(price))
 }
 
 #[test]
-fn prices_round_against_the_trader_and_impossible_ones_are_dropped() {
-    let price = |spread, side, reference| Terms { spread, fills: 1 }.price(side, Price(reference));
-    assert_eq!([price(1, Side::Buy, 999), price(1, Side::Sell, 999)], [Some(Price(1_000)), Some(Price(998))]);
-    assert_eq!([price(-1, Side::Buy, 999), price(-1, Side::Sell, 999)], [Some(Price(999)); 2]);
-    assert_eq!(
-        [price(1, Side::Buy, PRICE_BOUND - 1), price(1, Side::Sell, 1), price(i32::MAX, Side::Buy, u32::MAX)],
-        [None; 3]
-    );
+fn prices_round_against_the_trader_and_a_book_with_an_impossible_one_is_closed() {
+    let prices = |side, reference: Option<u32>| {
+        let rungs = ladder().prices(Book { side, ..BUY }, &references(reference.map(Price)))?;
+        Some(Vec::from_iter(rungs.prices.iter().map(|price| price.0)))
+    };
+    assert_eq!(prices(Side::Buy, Some(999)), Some(vec![999, 999, 1_000, 1_000, 1_000]));
+    assert_eq!(prices(Side::Sell, Some(999)), Some(vec![999, 999, 998, 998, 998]));
+    assert_eq!(prices(Side::Sell, Some(1)), None);
+    assert_eq!(prices(Side::Buy, Some(PRICE_BOUND - 1)), None);
+    assert_eq!(prices(Side::Buy, None), None);
 }
 
 #[test]
-fn a_rule_lapses_at_its_expiry_and_a_stale_asset_is_not_quoted() {
-    let rules = [rule(30, 1), rule(20, 1)];
-    assert_eq!(board(9, &rules).best(BUY).map(|quote| quote.maker), Some(MakerId(1)));
-    assert_eq!(board(10, &rules).best(BUY), None);
-    assert_eq!(Board::new(&Limits::default(), Slot(0), |_| None, [(MakerId(0), &rules[0])]).best(BUY), None);
+fn each_asset_has_its_own_steps() {
+    let mut ladder = Ladder::usual(2);
+    ladder.steps[1] = [500; BANDS];
+    let widest = |asset| ladder.prices(Book { asset, ..BUY }, &references(Some(REFERENCE))).unwrap().prices[31];
+    assert_eq!([Asset(0), Asset(1)].map(widest), [Price(1_011_750), Price(1_234_906)]);
 }
 
 #[test]
-fn a_rule_beyond_the_venues_bounds_is_refused_with_the_reason() {
-    let limits = Limits { assets: 2, ..Limits::default() };
-    assert_eq!(limits.check(&rule(-50_000, 31)), Ok(()));
-    assert_eq!(limits.check(&rule(-50_001, 1)), Err(RuleError::Spread { book: BUY, spread: -50_001, most: 50_000 }));
-    assert_eq!(limits.check(&rule(0, 32)), Err(RuleError::Fills { book: BUY, fills: 32 }));
-    assert!(matches!(limits.check(&Rule { asset: Asset(2), ..rule(0, 1) }), Err(RuleError::Asset { .. })));
+fn a_price_between_rungs_goes_the_makers_way_and_one_that_is_wider_than_the_ladder_is_no_quote() {
+    let rung_for = |side, price| ladder().prices(Book { side, ..BUY }, &references(Some(REFERENCE)))?.rung_for(Price(price));
+    let asks = [1, 1_000_000, 1_000_001, 1_000_030, 1_000_031].map(|price| rung_for(Side::Buy, price));
+    let bids = [2_000_000, 1_000_000, 999_999, 999_970, 999_969].map(|price| rung_for(Side::Sell, price));
+    assert_eq!([asks, bids], [[Some(0), Some(1), Some(2), Some(4), None]; 2]);
+    let at_spread = [-99, 1, 30, 31].map(|spread| ladder().quote_at_spread(BUY, spread, 2));
+    assert_eq!(at_spread.map(|quote| (quote.rung, quote.fills)), [(0, 2), (2, 2), (4, 2), (0, 0)]);
+}
+
+#[test]
+fn quotes_and_ladders_beyond_their_bounds_are_refused_with_the_reason() {
+    let limits = Limits::default();
+    let check = |quote| ladder().check(&limits, &vec![quote; limits.book_count()]);
+    assert_eq!(check(Quote { rung: 4, fills: 8 }), Ok(()));
+    assert_eq!(check(Quote { rung: 5, fills: 0 }), Err(QuoteError::Rung { book: BUY, rungs: 5 }));
+    assert_eq!(check(Quote { rung: 0, fills: 9 }), Err(QuoteError::Fills { book: BUY, most: 8 }));
+    assert_eq!(ladder().check(&limits, &[]), Err(QuoteError::Count { books: 256 }));
+
+    assert_eq!(Ladder::usual(32).validate(&limits), Ok(()));
+    for (wrong, error) in [
+        (Ladder { rungs: vec![3], ..ladder() }, LadderError::Rungs),
+        (Ladder { rungs: vec![3, 3], ..ladder() }, LadderError::Rungs),
+        (Ladder { rungs: vec![-1, 1_024], ..ladder() }, LadderError::Span),
+        (Ladder { rungs: vec![i32::MIN, i32::MAX], ..ladder() }, LadderError::Span),
+        (Ladder::usual(31), LadderError::Assets),
+        (Ladder { steps: vec![[1, 1, 1, 0]; 32], ..ladder() }, LadderError::Step),
+        (Ladder { most_fills: 32, ..ladder() }, LadderError::Fills),
+    ] {
+        assert_eq!(wrong.validate(&limits), Err(error));
+    }
 }
 
 #[test]
 fn the_most_generous_limit_gets_the_best_price() {
     let orders = buys(&[1_000_010, 1_000_020, 1_000_030]);
-    let matched =
-        rich(3, 3).trade(&board(0, &[rule(30, 1), rule(20, 1), rule(10, 1)]), &[0, 1, 2].map(MakerId), &orders);
-    assert_eq!(matched.outcomes, [Outcome::unfilled(Status::NoQuote), filled(1, 1_000_020), filled(2, 1_000_010)]);
+    let matched = trade(&mut rich(3, 3), &[quotes(30, 1), quotes(20, 1), quotes(10, 1)], &[0, 1, 2], &orders);
+    assert_eq!(matched.outcomes, [Outcome::unfilled(Status::NoQuote), filled(1_000_020), filled(1_000_010)]);
 }
 
 #[test]
-fn limits_that_accept_the_same_quotes_and_equal_prices_go_by_lottery() {
-    let matched = rich(2, 2).trade(&board(0, &[rule(10, 1); 2]), &[1, 0].map(MakerId), &buys(&[1_000_010, 2_000_000]));
-    assert_eq!(matched.outcomes, [filled(1, 1_000_010), filled(0, 1_000_010)]);
+fn limits_that_accept_the_same_rungs_and_makers_on_one_rung_go_by_lottery() {
+    let orders = buys(&[1_000_010, 1_000_019]);
+    let matched = trade(&mut rich(2, 1), &[quotes(10, 1)], &[0], &orders);
+    assert_eq!(matched.outcomes, [filled(1_000_010), Outcome::unfilled(Status::NoQuote)]);
+    let matched = trade(&mut rich(2, 2), &[quotes(10, 1), quotes(10, 1)], &[1, 0], &orders[..1]);
+    assert_eq!([0, 1].map(|maker| matched.reports[maker].lines.len()), [0, 1]);
 }
 
 #[test]
-fn a_quote_is_live_only_if_its_maker_covers_the_worst_case() {
-    let board = board(0, &[rule(10, 3), rule(20, 3)]);
-    assert_eq!(board.needs(MakerId(0)), holding(300 * 999_990, 300));
-    let mut accounts = Accounts { makers: vec![holding(300 * 999_990, 299), holding(0, 300)], ..rich(1, 0) };
-    let matched = accounts.trade(&board, &[0, 1].map(MakerId), &buys(&[2_000_000]));
-    assert_eq!(matched.outcomes, [filled(1, 1_000_020)]);
+fn a_quote_is_live_only_if_its_maker_covers_the_worst_case_at_the_highest_bid() {
+    let needs = ladder().needs(&Limits::default(), &references(Some(REFERENCE)), &quotes(10, 3).unwrap());
+    assert_eq!(needs, holding(300 * 1_000_010, 300));
+    let mut accounts = Accounts { makers: vec![holding(300 * 1_000_010, 299), holding(0, 300)], ..rich(1, 0) };
+    let matched = trade(&mut accounts, &[quotes(10, 3), quotes(20, 3)], &[0, 1], &buys(&[2_000_000]));
+    assert_eq!(matched.outcomes, [filled(1_000_020)]);
     assert_eq!(matched.reports[0], Report { lines: Vec::new(), short: vec![Holding::Lots(Asset(0))] });
     let line = ReportLine { book: BUY, fills: 1, lots: Lots(10) };
     assert_eq!(matched.reports[1], Report { lines: vec![line], short: vec![Holding::Cash] });
@@ -94,10 +131,16 @@ fn a_quote_is_live_only_if_its_maker_covers_the_worst_case() {
 }
 
 #[test]
+fn a_packet_that_is_out_of_bounds_has_no_quotes_and_is_short_of_everything() {
+    let matched = trade(&mut rich(1, 2), &[None, quotes(20, 1)], &[0, 1], &buys(&[2_000_000]));
+    assert_eq!((matched.outcomes[0], matched.reports[0].short.len()), (filled(1_000_020), 33));
+}
+
+#[test]
 fn a_buyer_needs_cash_for_its_limit_but_pays_the_price() {
     let mut accounts = Accounts { traders: vec![holding(20_000_000, 0), holding(19_999_999, 0)], ..rich(0, 1) };
-    let matched = accounts.trade(&board(0, &[rule(0, 2)]), &[MakerId(0)], &buys(&[2_000_000; 2]));
-    assert_eq!(matched.outcomes, [filled(0, 1_000_000), Outcome::unfilled(Status::Unfunded)]);
+    let matched = trade(&mut accounts, &[quotes(0, 2)], &[0], &buys(&[2_000_000; 2]));
+    assert_eq!(matched.outcomes, [filled(1_000_000), Outcome::unfilled(Status::Unfunded)]);
     assert_eq!(accounts.traders, [holding(10_000_000, 10), holding(19_999_999, 0)]);
 }
 
@@ -112,32 +155,12 @@ fn a_withdrawal_takes_effect_only_if_it_is_covered() {
 #[test]
 fn debug_shows_nothing_of_an_order_or_of_what_came_of_it() {
     let order = Order { asset: Asset(3), side: Side::Sell, size: Lots(77), limit: Price(1234) };
-    let shown = format!("{order:?} {:?} {:?}", Outcome::filled(MakerId(5), Price(1240)), Report::default());
+    let shown = format!("{order:?} {:?} {:?}", Outcome::filled(Price(1240)), Report::default());
     assert_eq!(shown, "Order(..) Outcome(..) Report(..)");
 }
 
 #[test]
-fn an_assets_top_is_the_best_of_the_board_and_survives_its_encoding() {
-    let wide = |spread, fills| Rule {
-        terms: [[0, 7, 90, 500].map(|more| Terms { spread: spread + more, fills }); 2],
-        ..rule(0, 0)
-    };
-    let rules = [wide(30, 1), rule(-49_000, 2), wide(-40, 0), wide(20, 31), wide(49_000, 1)];
-    for reference in [None, Some(1), Some(999), Some(REFERENCE.0), Some(PRICE_BOUND - 1)].map(|it| it.map(Price)) {
-        let board = Board::new(&Limits::default(), Slot(0), |_| reference, (0..).map(MakerId).zip(&rules));
-        let mut top = Top::new(reference);
-        rules.iter().for_each(|rule| top.offer(rule));
-        let mut bytes = borsh::to_vec(&top).unwrap();
-        let top: Top = borsh::from_slice(&bytes).unwrap();
-        assert_eq!((bytes.len(), top.reference()), (30, reference));
-        assert!(rules[0].books().all(|(book, _)| top.best(book) == board.best(book).map(|quote| quote.price)));
-        bytes[29] |= 0x80;
-        assert!(borsh::from_slice::<Top>(&bytes).is_err());
-    }
-}
-
-#[test]
-fn debugging_shows_no_order_outcome_or_balance() {
-    let shown = format!("{:?}", (buys(&[7])[0].1, filled(7, 7), rich(1, 1)));
+fn debugging_shows_no_order_quote_outcome_or_balance() {
+    let shown = format!("{:?}", (buys(&[7])[0].1, filled(7), quotes(0, 7), rich(1, 1)));
     assert!(!shown.contains(|it: char| it.is_ascii_digit()), "{shown}");
 }

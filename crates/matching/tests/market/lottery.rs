@@ -1,15 +1,16 @@
 //! The deal is fair, and the shapes that are chosen keep their promise.
 
 use qm_market::plain::Accounts;
-use qm_market::{Asset, Balances, Board, Lots, Order, Price, Side, Slot, Status, TraderId};
+use qm_market::{Asset, Balances, Lots, Order, Price, ReferencePrices, Side, Slot, Status, TraderId};
 use qm_matching::{Matching, Sealed, Seating, Shape};
 use qm_primitives::{Digest, encode};
 
+use crate::scene::empty_slot;
 use crate::{CROWDED, for_peak, with_assets};
 
 /// By trader, how often it is busy when the same traders ask in every slot.
 fn busy_counts(matching: &Matching, slots: u64, asks: impl Fn(u32) -> bool) -> Vec<u64> {
-    let (shape, board) = (matching.shape(), Board::new(matching.limits(), Slot(0), |_| None, []));
+    let (shape, references) = (matching.shape(), ReferencePrices::default());
     let (mut parent, present) = (Seating::opening(shape), vec![true; shape.traders as usize]);
     let mut accounts = Accounts { traders: vec![Balances::default(); present.len()], makers: Vec::new() };
     let (order, mut counts) =
@@ -17,8 +18,10 @@ fn busy_counts(matching: &Matching, slots: u64, asks: impl Fn(u32) -> bool) -> V
     for slot in 0..slots {
         let lottery = Digest::of("test", &slot);
         let sealed =
-            Sealed { slot: Slot(slot), board: &board, present: &present, transfers: &[], lottery, parent: &parent };
-        let answers = matching.run_plain(&sealed, &mut accounts, |TraderId(id)| asks(id).then_some(order)).unwrap();
+            Sealed { slot: Slot(slot), present: &present, lottery, ..empty_slot(&references, &parent) };
+        let key = |block| usize::from(Digest::of("key", &(slot, block)).0[0]) % (1 << shape.key_bits);
+        let keys = Vec::from_iter((0..shape.groups * shape.blocks).map(key));
+        let answers = matching.run_plain(&sealed, &[], &keys, &mut accounts, |TraderId(id)| asks(id).then_some(order)).unwrap();
         counts
             .iter_mut()
             .zip(answers.outcomes)
@@ -60,6 +63,14 @@ fn there_is_a_shape_for_every_size_of_venue() {
     assert!(Shape::for_peak(0, 1, 1, 1).is_err() && Shape::for_peak(9, 0, 1, 1).is_err());
     assert!(Shape::for_peak(40_000, 1, 1, 20_000).is_err() && Shape::for_peak(u32::MAX, 1, 1, 1).is_err());
     assert!(Shape::for_peak(9, u16::MAX, 1, 1).is_err());
+}
+
+/// A trader's group is public, and ties tell of it.
+#[test]
+fn one_group_is_chosen_whenever_it_can_hold_the_lanes() {
+    for (traders, peak) in [(400, 200), (4_000, 50), (40_000, 500), (160_000, 500)] {
+        assert_eq!(Shape::for_peak(traders, 120, 32, peak).unwrap().groups, 1);
+    }
 }
 
 #[test]

@@ -12,7 +12,7 @@ use qm_proof::testing::{Conduct, State, World};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use crate::scene::{Scene, every_account, opening_accounts};
+use crate::scene::{Scene, block_keys, key_bits, opening_accounts, opening_state};
 use crate::{CROWDED, with_assets};
 
 #[test]
@@ -22,15 +22,20 @@ fn three_nodes_give_and_prove_the_plain_matchers_answers() {
     let triple = [1, 4, 6].map(|index| NodeId::new(index).unwrap());
     let crew: NodeSet = triple.into_iter().collect();
     let (mut accounts, mut seating) = (opening_accounts(&matching, &mut rng), Seating::opening(matching.shape()));
-    let opening = matching.opening_state(every_account(&matching).zip(accounts.traders.iter().chain(&accounts.makers)));
+    let opening = opening_state(&matching, &accounts);
     let (mut state, mut fills) = (State { words: opening.into(), tape: None }, 0);
 
     for slot in 0..4 {
-        let scene = Scene::draw(&matching, Slot(slot), 60, &accounts, &mut rng);
+        let draw = if slot % 2 == 0 { Scene::draw } else { Scene::deep };
+        let scene = draw(&matching, Slot(slot), 60, &accounts, &mut rng);
         let (sealed, order_of) = (scene.sealed(&seating), |id: TraderId| matching.decode(scene.packets[id.0 as usize]));
-        let expected = matching.run_plain(&sealed, &mut accounts, order_of).unwrap();
         let public = matching.public_inputs(&sealed).unwrap();
-        let play = world.play(NodeSet::ALL, slot, state, scene.packets.as_flattened(), public).unwrap();
+        let play = world.play(NodeSet::ALL, slot, state, &scene.input(), public).unwrap();
+        // A random bit's word is zero, so it is minus its mask.
+        let bits = key_bits(&world.circuit).unwrap();
+        let bits = world.dealer.reconstruct(|node| world.expand(node, &play.tape).shares().mask(bits).iter().map(|&mask| -mask).collect());
+        let (keys, quotes) = (block_keys(&matching, &bits), scene.quotes(&matching));
+        let expected = matching.run_plain(&sealed, &quotes, &keys, &mut accounts, order_of).unwrap();
         let run = world.run(crew, &play).unwrap();
         let (outcomes, proving) = (run.outcomes(), world.prove_slot(crew, &play, &run, Conduct::Honest).unwrap());
         world.verify_slot(&play, &outcomes, &proving).unwrap();

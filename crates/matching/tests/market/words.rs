@@ -2,9 +2,10 @@
 
 use p3_field::PrimeCharacteristicRing;
 use qm_market::*;
-use qm_matching::{Garbled, Sealed, SealedError, Seating, Shape};
-use qm_primitives::{Digest, Word};
+use qm_matching::{Garbled, Matching, Sealed, SealedError, Seating, Shape, ShapeError};
+use qm_primitives::{MODULUS, Word};
 
+use crate::scene::empty_slot;
 use crate::{CROWDED, with_assets};
 
 #[test]
@@ -41,7 +42,7 @@ fn no_random_number_turns_an_order_into_cover_or_cover_into_zero() {
 #[test]
 fn words_unmasked_with_the_wrong_keys_are_garbled() {
     let matching = with_assets(CROWDED, 1);
-    for words in [[6, 0, 0], [1, 0, 0], [1 + 8 * 7, 5, 0], [2, 5, 0], [2 + 8, 0, 0], [1, 1 << 26, 0]] {
+    for words in [[6, 0], [1, 0], [2 + 8 * 5, 0], [8, 0], [1 + (8 << 26), 0]] {
         assert_eq!(matching.read_outcome(&words.map(Word::new)), Err(Garbled));
     }
     assert_eq!(matching.read_outcome(&[]), Err(Garbled));
@@ -56,15 +57,8 @@ fn words_unmasked_with_the_wrong_keys_are_garbled() {
 #[test]
 fn a_slot_that_does_not_fit_is_an_error() {
     let (matching, parent) = (with_assets(CROWDED, 2), Seating::opening(&CROWDED));
-    let board = Board::new(matching.limits(), Slot(0), |_| None, []);
-    let sealed = Sealed {
-        slot: Slot(0),
-        board: &board,
-        present: &[],
-        transfers: &[],
-        lottery: Digest::default(),
-        parent: &parent,
-    };
+    let references = ReferencePrices::default();
+    let sealed = empty_slot(&references, &parent);
     let error = |sealed: Sealed| matching.public_inputs(&sealed).err();
     let good = Transfer {
         account: Account::Maker(MakerId(6)),
@@ -85,7 +79,30 @@ fn a_slot_that_does_not_fit_is_an_error() {
     }
     let other = Seating::opening(&Shape { groups: 4, ..CROWDED });
     assert_eq!(error(Sealed { parent: &other, ..sealed }), Some(SealedError::Seating));
-    let rule = Rule { asset: Asset(0), terms: [[Terms { spread: 0, fills: 1 }; BANDS]; 2], expiry: Slot(1) };
-    let stranger = Board::new(matching.limits(), Slot(0), |_| Some(Price(5)), [(MakerId(7), &rule)]);
-    assert_eq!(error(Sealed { board: &stranger, ..sealed }), Some(SealedError::Board));
+}
+
+#[test]
+fn every_quote_decodes_to_itself_and_one_word_out_of_bounds_spoils_the_packet() {
+    for stretch in 2..=128 {
+        let rungs = (256 / i32::from(stretch)).min(32) * i32::from(stretch);
+        let (limits, ladder) = (Limits { assets: 1, ..Limits::default() }, Ladder { rungs: (0..rungs).collect(), ..Ladder::usual(1) });
+        let matching = Matching::new(Shape { stretch, ..CROWDED }, limits, ladder).unwrap();
+        for rung in 0..rungs {
+            let quotes = vec![Quote { rung: rung as u8, fills: rung as u8 % 9 }; BOOKS_PER_ASSET];
+            assert_eq!(matching.decode_quotes(&matching.encode_quotes(&quotes)), Some(quotes));
+        }
+        for (at, bound) in [rungs as u32 / u32::from(stretch), stretch.into(), 9].into_iter().enumerate() {
+            for junk in [bound, 256, MODULUS - 1] {
+                let mut words = Word::zero_vec(matching.quote_packet_words());
+                words[3 + at] = Word::new(junk);
+                assert_eq!(matching.decode_quotes(&words), None);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_ladder_must_be_whole_stretches() {
+    let ladder = Ladder { rungs: (0..30).collect(), ..Ladder::usual(32) };
+    assert_eq!(Matching::new(CROWDED, Limits::default(), ladder), Err(ShapeError::Stretches { stretch: 4 }));
 }

@@ -13,10 +13,10 @@ fn a_buy_cannot_be_proved_as_a_sell() {
 #[test]
 fn two_lots_at_three_cannot_cost_eight() {
     let two_at_three = Facts::usual().but(|facts| {
-        (facts.reference, facts.terms[0].spread, facts.packets[0]) = (Price(3), 0, order(Side::Buy, 2, 9));
+        (facts.reference, facts.quotes[BEST], facts.packets[0]) = (Price(3), quotes(RUNG_AT_100, 1), order(Side::Buy, 2, 9));
     });
-    let (truth, forged) = attempt(two_at_three, |wish| wish.reference = Price(4), Gates::All("settle traders"));
-    assert_eq!((truth.outcomes[0], forged.outcomes[0]), (filled(BEST, 3), filled(BEST, 3)));
+    let (truth, forged) = attempt(two_at_three, |wish| wish.reference = Price(4), Gates::All("settle"));
+    assert_eq!((truth.outcomes[0], forged.outcomes[0]), (filled(3), filled(3)));
     assert_eq!((truth.cash(0), forged.cash(0), forged.total_cash()), (CASH - 6, CASH - 8, truth.total_cash()));
 }
 
@@ -28,7 +28,7 @@ fn sizes_up_to_200_do_not_take_in_256() {
         facts.packets[0] = [largest[0], largest[1] + one_lot * Word::from_u32(256 - LARGEST), largest[2]];
     });
     let venue = Venue::seal(&too_large);
-    let run = venue.forged_run(&too_large.but(|wish| wish.packets[0] = largest), Gates::Last("decode"));
+    let run = venue.forged_run(&too_large.but(|wish| wish.packets[0] = largest), Gates::LastTwo("decode"));
     assert_eq!(venue.prove(&run).1, Err(Rejected::Response));
     assert_eq!(venue.prove(&venue.true_run()).1, Ok(()));
     assert_eq!(venue.read(&venue.true_run()).outcomes[0].status, Status::Invalid);
@@ -50,14 +50,14 @@ fn no_input_can_be_chosen_after_the_challenges() {
 /// The lottery is a function of the keys and the slot, so the last to speak has only one thing to say.
 #[test]
 fn the_nodes_cannot_choose_the_lottery() {
-    let tied = Facts::usual().but(|facts| facts.terms[1] = facts.terms[0]);
+    let tied = Facts::usual().but(|facts| facts.quotes[SECOND] = facts.quotes[BEST].clone());
     let venue = Venue::seal(&tied);
     let drawn = |seed| tied.clone().but(|wish| wish.lottery = Digest([seed; 32]));
     let runs = (2..40).map(|seed| venue.world.forge(&venue.wished(&drawn(seed)), &mut |_, _| ()));
-    let winner = |run: &RunWords| venue.read(run).outcomes[0].fill.unwrap().maker;
+    let winner = |run: &RunWords| venue.read(run).filled_by();
     let true_winner = winner(&venue.true_run());
     let (truth, forged) = venue.refuses(&{ runs }.find(|run| winner(run) != true_winner).unwrap());
-    assert_ne!(truth.outcomes[0], forged.outcomes[0]);
+    assert_ne!(truth.filled_by(), forged.filled_by());
 }
 
 /// Whether a packet was in time is the seal's to say.
@@ -66,5 +66,5 @@ fn the_nodes_cannot_count_a_late_packet_as_in_time() {
     let late = Facts::usual().but(|facts| facts.present[0] = false);
     let venue = Venue::seal(&late);
     let (truth, forged) = venue.refuses(&venue.world.forge(&venue.wished(&Facts::usual()), &mut |_, _| ()));
-    assert_eq!((truth.outcomes[0].status, forged.outcomes[0]), (Status::Cover, filled(BEST, 101)));
+    assert_eq!((truth.outcomes[0].status, forged.outcomes[0]), (Status::Cover, filled(101)));
 }

@@ -7,39 +7,39 @@ use super::*;
 #[test]
 fn the_second_best_maker_cannot_be_given_the_fill() {
     let is_broke = |wish: &mut Facts| wish.accounts.makers[0] = Balances::default();
-    let (truth, forged) = attempt(Facts::usual(), is_broke, Gates::Last("live quotes"));
-    assert_eq!((truth.outcomes[0], forged.outcomes[0]), (filled(BEST, 101), filled(SECOND, 102)));
+    let (truth, forged) = attempt(Facts::usual(), is_broke, Gates::All("histogram"));
+    assert_eq!((truth.outcomes[0], forged.outcomes[0]), (filled(101), filled(102)));
     assert!(forged.reports[0].short.is_empty() && forged.cash(0) == CASH - 5 * 102);
 }
 
 #[test]
-fn a_price_cannot_be_off_the_rule() {
-    let is_dearer = |wish: &mut Facts| wish.terms.iter_mut().for_each(|terms| terms.spread += 10_000);
-    let (truth, forged) = attempt(Facts::usual(), is_dearer, Gates::First("limit search"));
-    assert_eq!((truth.outcomes[0], forged.outcomes[0]), (filled(BEST, 101), filled(BEST, 102)));
+fn a_price_cannot_be_off_the_quoted_rung() {
+    let is_dearer = |wish: &mut Facts| wish.reference = Price(101);
+    let (truth, forged) = attempt(Facts::usual(), is_dearer, Gates::First("price"));
+    assert_eq!((truth.outcomes[0], forged.outcomes[0]), (filled(101), filled(102)));
     assert_eq!(forged.cash(0), CASH - 5 * 102);
 }
 
 #[test]
 fn a_quote_cannot_be_filled_past_its_cap() {
     let two_buyers = Facts::usual().but(|facts| facts.packets[1] = facts.packets[0]);
-    let (truth, forged) = attempt(two_buyers, |wish| wish.terms[0].fills = 2, Gates::Last("live quotes"));
+    let (truth, forged) = attempt(two_buyers, |wish| wish.quotes[BEST] = quotes(RUNG_AT_100 + 1, 2), Gates::First("histogram"));
     assert_eq!((truth.reports[0].lines[0].fills, forged.reports[0].lines[0].fills), (1, 2));
-    assert_eq!(forged.outcomes[..2], [filled(BEST, 101); 2]);
+    assert_eq!(forged.outcomes[..2], [filled(101); 2]);
 }
 
 #[test]
 fn an_order_cannot_be_filled_past_its_limit() {
     let too_low = Facts::usual().but(|facts| facts.packets[0] = order(Side::Buy, 5, 100));
-    let (truth, forged) = attempt(too_low, |wish| *wish = Facts::usual(), Gates::Last("limit search"));
-    assert_eq!((truth.outcomes[0].status, forged.outcomes[0]), (Status::NoQuote, filled(BEST, 101)));
+    let (truth, forged) = attempt(too_low, |wish| *wish = Facts::usual(), Gates::Last("reach"));
+    assert_eq!((truth.outcomes[0].status, forged.outcomes[0]), (Status::NoQuote, filled(101)));
 }
 
 #[test]
 fn a_buyer_cannot_overdraw() {
     let one_short = Facts::usual().but(|facts| facts.accounts.traders[0].cash = 5 * 101 - 1);
     let (truth, forged) = attempt(one_short, |wish| *wish = Facts::usual(), Gates::Last("funds"));
-    assert_eq!((truth.outcomes[0].status, forged.outcomes[0]), (Status::Unfunded, filled(BEST, 101)));
+    assert_eq!((truth.outcomes[0].status, forged.outcomes[0]), (Status::Unfunded, filled(101)));
     assert!(truth.accounts.is_ok() && forged.accounts.is_err());
 }
 
@@ -91,7 +91,7 @@ fn cash_cannot_come_from_nowhere() {
 #[test]
 fn an_order_cannot_be_dropped() {
     let (truth, forged) = attempt(Facts::usual(), |wish| wish.present[0] = false, Gates::First("flags"));
-    assert_eq!((truth.outcomes[0], forged.outcomes[0].status), (filled(BEST, 101), Status::Cover));
+    assert_eq!((truth.outcomes[0], forged.outcomes[0].status), (filled(101), Status::Cover));
     assert_eq!(forged.cash(0), CASH);
 }
 

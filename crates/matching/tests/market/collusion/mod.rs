@@ -6,6 +6,7 @@
 
 mod known_mistakes;
 mod market_rules;
+mod quotes;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,7 +17,7 @@ use qm_market::plain::Accounts;
 use qm_market::*;
 use qm_matching::{Garbled, Matching, Sealed, Seating, Shape};
 use qm_mpc::testing::Dealer;
-use qm_mpc::{Purpose, RunWords, unmask_state};
+use qm_mpc::{Purpose, RunWords, Shares, unmask_state};
 use qm_primitives::{Digest, NodeId, NodeSet, Word};
 use qm_proof::testing::{Conduct, Play, Proving, State, World};
 use qm_proof::{Params, Rejected, Stock};
@@ -27,12 +28,20 @@ const CASH: u64 = 10_000;
 const LOTS: u32 = 1_000;
 const LARGEST: u32 = 200;
 /// The best maker asks 101 for a lot, and the other 102.
-const BEST: MakerId = MakerId(0);
-const SECOND: MakerId = MakerId(1);
+const BEST: usize = 0;
+const SECOND: usize = 1;
+/// At the usual reference of 100, each rung after this one is one cash unit further out.
+const RUNG_AT_100: u8 = 4;
 
 fn market() -> Matching {
-    let limits = Limits { assets: 1, bands: [10, 50, 100, LARGEST].map(Lots), ..Limits::default() };
-    Matching::new(Shape::for_peak(4, 2, 1, 4).unwrap(), limits).unwrap()
+    let limits = Limits { assets: 1, bands: [10, 50, 100, LARGEST].map(Lots) };
+    let ladder = Ladder { rungs: vec![-39, -29, -19, -9, 0, 9, 19, 29], steps: vec![[1_000; BANDS]], most_fills: 2 };
+    Matching::new(Shape::for_peak(4, 2, 1, 4).unwrap(), limits, ladder).unwrap()
+}
+
+/// A packet with the same quote in every book.
+fn quotes(rung: u8, fills: u8) -> Vec<Word> {
+    market().encode_quotes(&[Quote { rung, fills }; BOOKS_PER_ASSET])
 }
 
 fn order(side: Side, size: u32, limit: u32) -> [Word; 3] {
@@ -44,8 +53,10 @@ fn order(side: Side, size: u32, limit: u32) -> [Word; 3] {
 struct Facts {
     accounts: Accounts,
     reference: Price,
-    /// By maker, for every book.
-    terms: [Terms; 2],
+    /// By maker, its packet.
+    quotes: [Vec<Word>; 2],
+    quoting: [bool; 2],
+    check_seed: Digest,
     packets: [[Word; 3]; 4],
     present: [bool; 4],
     transfers: Vec<Transfer>,
@@ -63,7 +74,9 @@ impl Facts {
         Self {
             accounts: Accounts { traders: vec![held; 4], makers: vec![rich; 2] },
             reference: Price(100),
-            terms: [10_000, 20_000].map(|spread| Terms { spread, fills: 1 }),
+            quotes: [1, 2].map(|wider| quotes(RUNG_AT_100 + wider, 1)),
+            quoting: [true; 2],
+            check_seed: Digest([2; 32]),
             packets: [order(Side::Buy, 5, 105), cover, cover, cover],
             present: [true; 4],
             transfers: Vec::new(),
@@ -82,11 +95,15 @@ impl Facts {
     }
 
     fn public(&self, slot: Slot, parent: &Seating) -> Vec<qm_primitives::Words> {
-        let rules = self.terms.map(|terms| Rule { asset: Asset(0), terms: [[terms; BANDS]; 2], expiry: Slot(9) });
-        let board =
-            Board::new(market().limits(), slot, |_| Some(self.reference), [BEST, SECOND].into_iter().zip(&rules));
-        let (present, transfers, lottery) = (&self.present, &self.transfers, self.lottery);
-        market().public_inputs(&Sealed { slot, board: &board, present, transfers, lottery, parent }).unwrap()
+        let references = &ReferencePrices::from_iter([Some(self.reference)]);
+        let Self { present, quoting, transfers, .. } = self;
+        let (check_seed, lottery) = (self.check_seed, self.lottery);
+        let sealed = Sealed { slot, references, present, quoting, check_seed, transfers, lottery, parent };
+        market().public_inputs(&sealed).unwrap()
+    }
+
+    fn input(&self) -> Vec<Word> {
+        [self.packets.concat(), self.quotes.concat()].concat()
     }
 }
 
@@ -100,6 +117,11 @@ struct Seen {
 }
 
 impl Seen {
+    /// The makers that were told of a fill.
+    fn filled_by(&self) -> Vec<usize> {
+        (0..self.reports.len()).filter(|&maker| !self.reports[maker].lines.is_empty()).collect()
+    }
+
     fn cash(&self, trader: usize) -> u64 {
         self.accounts.as_ref().unwrap().traders[trader].cash
     }
@@ -110,11 +132,12 @@ impl Seen {
     }
 }
 
-/// Which gates of a stage the colluders overwrite.
+/// Which gates the colluders overwrite, of the stages whose names start so.
 #[derive(Clone, Copy)]
 enum Gates {
     First(&'static str),
     Last(&'static str),
+    LastTwo(&'static str),
     All(&'static str),
 }
 
@@ -140,7 +163,7 @@ impl Venue {
 
     fn seal_on(world: World, facts: &Facts, slot: Slot, parent: State, parent_seating: Seating) -> Self {
         let public = facts.public(slot, &parent_seating);
-        let play = world.play(NodeSet::ALL, slot.0, parent, facts.packets.as_flattened(), public).unwrap();
+        let play = world.play(NodeSet::ALL, slot.0, parent, &facts.input(), public).unwrap();
         let (Play { tape, sheet, .. }, setting) = (&play, world.setting());
         setting.verify_making(Stock::Tape, tape.job, &tape.proved.roots, &tape.proved.proof).unwrap();
         setting.verify_making(Stock::Sheet(slot.0), sheet.job, &sheet.proved.roots, &sheet.proved.proof).unwrap();
@@ -150,7 +173,7 @@ impl Venue {
 
     /// The same tape and sheet, on other facts.
     fn wished(&self, wish: &Facts) -> Play {
-        let packets = self.world.dealer.packets(&self.world.circuit, 0, wish.packets.as_flattened());
+        let packets = self.world.dealer.packets(&self.world.circuit, 0, &wish.input());
         Play {
             parent: wish.opening(),
             packets,
@@ -164,14 +187,15 @@ impl Venue {
     }
 
     fn forged_run(&self, wish: &Facts, gates: Gates) -> RunWords {
-        let (Gates::First(stage) | Gates::Last(stage) | Gates::All(stage)) = gates;
+        let (Gates::First(stage) | Gates::Last(stage) | Gates::LastTwo(stage) | Gates::All(stage)) = gates;
         let mut wished = BTreeMap::<TensorId, Vec<Word>>::new();
         self.world.forge(&self.wished(wish), &mut |gate, values| {
-            wished.extend((self.world.circuit[gate].stage == stage).then(|| (gate, values.to_vec())));
+            wished.extend(self.world.circuit[gate].stage.starts_with(stage).then(|| (gate, values.to_vec())));
         });
         let wished = match gates {
             Gates::First(_) => wished.pop_first().into_iter().collect(),
             Gates::Last(_) => wished.pop_last().into_iter().collect(),
+            Gates::LastTwo(_) => wished.into_iter().rev().take(2).collect(),
             Gates::All(_) => wished,
         };
         self.world.forge(&self.play, &mut |gate, values| {
@@ -179,16 +203,21 @@ impl Venue {
         })
     }
 
+    fn words_of(&self, run: &RunWords, party: usize) -> Shares {
+        let (dealer, masked) = (&self.world.dealer, &run.outcomes()[market().outcome_range(party)]);
+        let nonces = dealer.revealed(Purpose::Nonce(self.play.tape.job));
+        dealer.parties[party].outcome_masks(&nonces, masked.len()).unmask(masked)
+    }
+
+    fn report(&self, run: &RunWords, maker: usize) -> Result<Report, Garbled> {
+        Ok(market().read_report(&self.words_of(run, 4 + maker))?.0)
+    }
+
     fn read(&self, run: &RunWords) -> Seen {
-        let (market, dealer, tape) = (market(), &self.world.dealer, self.play.tape.job);
-        let (outcomes, nonces) = (run.outcomes(), dealer.revealed(Purpose::Nonce(tape)));
-        let words_of = |party: usize| {
-            let masked = &outcomes[market.outcome_range(party)];
-            dealer.parties[party].outcome_masks(&nonces, masked.len()).unmask(masked)
-        };
+        let (market, words_of) = (market(), |party| self.words_of(run, party));
         Seen {
             outcomes: (0..4).map(|party| market.read_outcome(&words_of(party)).unwrap().0).collect(),
-            reports: (4..6).map(|party| market.read_report(&words_of(party)).unwrap().0).collect(),
+            reports: (0..2).map(|maker| self.report(run, maker).unwrap()).collect(),
             verdicts: market.read_verdicts(&words_of(market.public_party())).unwrap(),
             accounts: self.balances(run),
         }
@@ -228,6 +257,6 @@ fn attempt(facts: Facts, wish: impl FnOnce(&mut Facts), gates: Gates) -> (Seen, 
     venue.refuses(&venue.forged_run(&facts.but(wish), gates))
 }
 
-fn filled(maker: MakerId, price: u32) -> Outcome {
-    Outcome::filled(maker, Price(price))
+fn filled(price: u32) -> Outcome {
+    Outcome::filled(Price(price))
 }

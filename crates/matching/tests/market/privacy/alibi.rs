@@ -1,7 +1,7 @@
-//! Chooses the words of the key that a pair lacks, so that other orders look exactly like the true ones.
+//! Chooses the words of the key that a pair lacks, so that other orders and quotes look exactly like the true ones.
 //!
 //! Each step moves one kind of word by an amount that does not depend on that word, or flips or scales it. So it is
-//! one to one, and the other orders are exactly as likely as the true ones.
+//! one to one, and the other secrets are exactly as likely as the true ones.
 //!
 //! | what must stay the same | what is moved |
 //! | --- | --- |
@@ -17,21 +17,21 @@ use std::collections::BTreeMap;
 use p3_field::{Field, PrimeCharacteristicRing, PrimeField32};
 use qm_circuit::clear::{Dice, Evaluation, evaluate};
 use qm_circuit::{Circuit, Role, Source, TensorId};
-use qm_market::Order;
-use qm_matching::PACKET_WORDS;
 use qm_mpc::{BLINDER_WORDS, Label, Stream, point};
 use qm_primitives::Word;
 
-use super::venue::{Played, SUBJECT, Venue, tape_job};
+use super::venue::{MAKERS, Played, SUBJECT, Secrets, Venue, tape_job};
 
-pub fn arrange(venue: &Venue, truth: &[Played; 2], orders: [Option<Order>; 2]) {
+pub fn arrange(venue: &Venue, truth: &[Played; 2], secrets: [Secrets; 2]) {
     let mut states = [venue.opening_state(), venue.opening_state()];
-    for (played, order) in truth.iter().zip(orders) {
-        let inputs = venue.inputs(played.slot, order);
+    for (played, secrets) in truth.iter().zip(secrets) {
+        let inputs = venue.inputs(played.slot, secrets);
         let real = in_the_clear(&venue.circuit, played, &played.inputs, &states[0], &played.dice);
         let told = with_same_openings(venue, played, &inputs, &states[1], &real);
-        let pad = gaps(&played.inputs, &inputs).skip(SUBJECT * PACKET_WORDS).take(PACKET_WORDS);
-        venue.shift(Stream::Pad { party: SUBJECT, slot: played.slot }, 0, pad);
+        let mut pads = gaps(&played.inputs, &inputs);
+        for (party, len) in venue.circuit.packet_lens().enumerate() {
+            venue.shift(Stream::Pad { party, slot: played.slot }, 0, pads.by_ref().take(len));
+        }
         move_masks(venue, played, &real, &told);
         move_product_masks(venue, played);
         move_zeros(venue, played);
@@ -132,8 +132,8 @@ fn move_masks(venue: &Venue, played: &Played, real: &Evaluation, told: &Evaluati
                     for (party, (real, told)) in
                         (first_party..).zip(real.chunks(words_each).zip(told.chunks(words_each)))
                     {
-                        // The pair may so hold the keys of everybody but the trader and the maker who quotes.
-                        assert!(real == told || [SUBJECT, 5].contains(&party), "party {party} would notice");
+                        // The pair may so hold the keys of everybody but the trader and the makers.
+                        assert!(real == told || party == SUBJECT || MAKERS.contains(&party), "party {party} would notice");
                         let before = outcomes_before.entry(party).or_default();
                         venue.shift(Stream::Outcome { party, tape }, BLINDER_WORDS + *before, gaps(real, told));
                         *before += words_each;

@@ -13,7 +13,7 @@ use qm_primitives::Word;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use crate::scene::{Scene, every_account, opening_accounts};
+use crate::scene::{Scene, opening_accounts, opening_state};
 use crate::{CROWDED, with_assets};
 
 /// With one asset, the second of these has the high limb of the cash that the first leaves.
@@ -32,13 +32,12 @@ fn play(
     scenes: &[Scene; 2],
     seed: u64,
 ) -> [Evaluation; 2] {
-    let mut state =
-        matching.opening_state(every_account(matching).zip(accounts.traders.iter().chain(&accounts.makers)));
+    let mut state = opening_state(matching, accounts);
     let (mut seating, mut dice) =
         (Seating::opening(matching.shape()), Loaded { rng: ChaCha8Rng::seed_from_u64(seed), ones: 0.5 });
     scenes.each_ref().map(|scene| {
         let public = matching.public_inputs(&scene.sealed(&seating)).unwrap();
-        let run = evaluate(circuit, public, scene.packets.as_flattened(), &state, &mut dice);
+        let run = evaluate(circuit, public, &scene.input(), &state, &mut dice);
         (state, seating) = (run.state.clone(), seating.next(matching.shape(), &scene.lottery, &[]));
         run
     })
@@ -70,14 +69,20 @@ fn a_trader_cannot_tell_from_its_statement_whether_others_had_orders() {
 }
 
 #[test]
-fn no_word_that_a_trader_is_told_depends_on_a_lanes_masks() {
-    let matching = with_assets(CROWDED, 1);
-    let (circuit, traders) = (matching.circuit(), ..matching.outcome_range(CROWDED.traders as usize).start);
+fn no_word_that_a_party_is_told_depends_on_a_lanes_masks() {
+    // The blocks have no keys here, since those would change with the masks.
+    let matching = with_assets(Shape { key_bits: 0, ..CROWDED }, 1);
+    let circuit = matching.circuit();
+    // A maker's statement has a rough carry, whose mask is at its own public place.
+    let is_makers_statement = |at: usize| {
+        (0..CROWDED.makers.into()).any(|maker: usize| matching.outcome_range(CROWDED.traders as usize + maker).end == at + 1)
+    };
+    let kept = Vec::from_iter((0..matching.outcomes_len()).filter(|&at| !is_makers_statement(at)));
     for seed in 0..40 {
         let accounts = opening_accounts(&matching, &mut ChaCha8Rng::seed_from_u64(seed));
         let scenes = scenes(&matching, &accounts, seed);
         let told =
-            |masks| play(&matching, &circuit, &accounts, &scenes, masks).map(|run| run.outcomes[traders].to_vec());
+            |masks| play(&matching, &circuit, &accounts, &scenes, masks).map(|run| Vec::from_iter(kept.iter().map(|&at| run.outcomes[at])));
         assert!(told(2 * seed) == told(2 * seed + 1), "seed {seed}");
     }
 }

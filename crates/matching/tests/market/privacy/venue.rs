@@ -5,16 +5,25 @@ use std::sync::{Arc, Mutex, RwLock};
 
 use qm_circuit::Circuit;
 use qm_market::*;
-use qm_matching::{Matching, Sealed, Seating};
+use qm_matching::{Matching, Sealed, Seating, Shape};
 use qm_mpc::testing::{Dealer, Envelope};
 use qm_mpc::{Crew, Fault, Inputs, JobId, Link, Message, Mode, OutcomeShares, Pair, Purpose, RunWords, Shares, Stream};
 use qm_mpc::{TapeWords, make_tape, run, state_masks};
 use qm_primitives::{Digest, NodeId, NodeSet, Word, Words};
 
-use crate::scene::every_account;
+use crate::scene::{empty_slot, every_account};
 
 /// The trader whose orders are in question.
 pub const SUBJECT: usize = 1;
+/// The makers, as parties. Their quotes are in question too.
+pub const MAKERS: [usize; 2] = [4, 5];
+
+/// What the subject and the makers put in their packets for one slot. A maker quotes its smaller bands alike.
+#[derive(Clone, Copy)]
+pub struct Secrets {
+    pub order: Option<Order>,
+    pub quotes: [Quote; 2],
+}
 
 /// Another trader's, in every slot.
 const NEIGHBOURS_ORDER: Order = Order { asset: Asset(1), side: Side::Buy, size: Lots(5), limit: Price(1100) };
@@ -59,14 +68,18 @@ pub fn tape_job(slot: u64) -> JobId {
 
 impl Venue {
     pub fn lacking(pair: Pair) -> Self {
-        let (matching, shifts) = (crate::for_peak(4, 2, 2, 2), Arc::<RwLock<BTreeMap<_, Word>>>::default());
+        // Two blocks, so that they have keys.
+        let shape = Shape { block: 2, seats: 2, blocks: 2, ..Shape::for_peak(4, 2, 2, 2).unwrap() };
+        let ladder = Ladder { rungs: vec![-9, 0, 9, 19, 29, 59, 89, 119], steps: vec![[100; BANDS]; 2], most_fills: 4 };
+        let matching = Matching::new(shape, Limits { assets: 2, ..Limits::default() }, ladder).unwrap();
+        let shifts = Arc::<RwLock<BTreeMap<_, Word>>>::default();
         let read = shifts.clone();
         let tweak = move |key, stream, index, word: Word| {
             let shift = if key == pair { read.read().unwrap().get(&(stream, index)).copied() } else { None };
             word + shift.unwrap_or_default()
         };
         let dealer = Dealer::with_tweak(pair.index() as u64, matching.parties(), Arc::new(tweak)).into();
-        Self { matching, circuit: matching.circuit().into(), dealer, pair, shifts }
+        Self { circuit: matching.circuit().into(), matching, dealer, pair, shifts }
     }
 
     /// Adds to the missing key's words in a stream, from `start` on. Each adds as much to the secret that is shared.
@@ -85,11 +98,11 @@ impl Venue {
     }
 
     /// What the subject reads.
-    pub fn status(&self, played: &Played) -> Status {
+    pub fn outcome(&self, played: &Played) -> Outcome {
         let masked = &played.view.run.outcomes()[self.matching.outcome_range(SUBJECT)];
         let nonces = self.dealer.revealed(Purpose::Nonce(tape_job(played.slot)));
         let words = self.dealer.parties[SUBJECT].outcome_masks(&nonces, masked.len()).unmask(masked);
-        self.matching.read_outcome(&words).unwrap().0.status
+        self.matching.read_outcome(&words).unwrap().0
     }
 
     pub fn opening_state(&self) -> Vec<Word> {
@@ -98,26 +111,25 @@ impl Venue {
         self.matching.opening_state(every_account(&self.matching).map(|account| (account, &balances)))
     }
 
-    /// Every trader's words.
-    pub fn inputs(&self, slot: u64, order: Option<Order>) -> Vec<Word> {
+    /// Every sender's words.
+    pub fn inputs(&self, slot: u64, Secrets { order, quotes }: Secrets) -> Vec<Word> {
         let mut orders = [Some(NEIGHBOURS_ORDER), None, None, None];
         orders[SUBJECT] = order;
         let salt = |trader: u64| u64::from_le_bytes(Digest::of("salt", &(slot, trader)).0.as_chunks().0[0]);
-        (0..).zip(orders).flat_map(|(trader, order)| self.matching.encode(order, salt(trader))).collect()
+        let orders = (0..).zip(orders).flat_map(|(trader, order)| self.matching.encode(order, salt(trader)));
+        let in_books = |quote| self.matching.limits().books().map(move |book| if book.band < 2 { quote } else { Quote::default() });
+        orders.chain(quotes.into_iter().flat_map(in_books).flat_map(|quote| self.matching.encode_quote(quote))).collect()
     }
 
-    /// Plays slots 0 and 1, with these orders from the subject.
-    pub fn play(&self, orders: [Option<Order>; 2]) -> [Played; 2] {
-        let (shape, limits) = (self.matching.shape(), self.matching.limits());
-        let terms = [[2, 2, 0, 0].map(|fills| Terms { spread: 10_000, fills }); 2];
-        let rules = [0, 1].map(|asset| Rule { asset: Asset(asset), terms, expiry: Slot(9) });
+    /// Plays slots 0 and 1.
+    pub fn play(&self, secrets: [Secrets; 2]) -> [Played; 2] {
+        let (shape, references) = (self.matching.shape(), ReferencePrices::from_iter([Some(Price(1000)); 2]));
         let (mut state, mut seating) = (Words::from(self.opening_state()), Seating::opening(shape));
         [0, 1].map(|slot: u64| {
-            let board = Board::new(limits, Slot(slot), |_| Some(Price(1000)), rules.iter().map(|it| (MakerId(1), it)));
-            let (lottery, present) = (Digest::of("lottery", &slot), &[true; 4]);
-            let sealed = Sealed { slot: Slot(slot), board: &board, present, transfers: &[], lottery, parent: &seating };
+            let (lottery, present, quoting) = (Digest::of("lottery", &slot), &[true; 4], &[true; 2]);
+            let sealed = Sealed { slot: Slot(slot), present, quoting, lottery, ..empty_slot(&references, &seating) };
             let public = self.matching.public_inputs(&sealed).unwrap();
-            let played = self.play_slot(slot, &state, public, self.inputs(slot, orders[slot as usize]));
+            let played = self.play_slot(slot, &state, public, self.inputs(slot, secrets[slot as usize]));
             (state, seating) = (played.view.run.state(), seating.next(shape, &lottery, &[]));
             played
         })
