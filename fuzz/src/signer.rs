@@ -10,7 +10,7 @@ use qm_sim::Playback;
 /// Holds the keys of some nodes of the first committee, and of everybody who is not a node.
 pub struct Signer {
     venue: Digest,
-    traders: usize,
+    layout: qm_protocol::TableLayout,
     keyring: Keyring,
     nodes: Vec<SigningKey>,
     pub corrupt: NodeSet,
@@ -21,7 +21,7 @@ impl Signer {
         let nodes = NodeId::all().map(|node| run.keyring().node(node.index()).identity).collect();
         Self {
             venue: run.venue().id,
-            traders: run.venue().trader_capacity(),
+            layout: run.venue().table_layout(),
             keyring: run.keyring().clone(),
             nodes,
             corrupt,
@@ -47,7 +47,7 @@ impl Signer {
     fn seal(&self, seal: &mut Seal) {
         for at in 0..seal.receipts.len() {
             let mut named = seal.receipts.iter().flat_map(|sealed| &sealed.differences);
-            let fits = seal.packets.is_for(self.traders) && named.all(|(trader, _)| (trader.0 as usize) < self.traders);
+            let fits = seal.packets.is_for(self.layout) && named.all(|(row, _)| (row.0 as usize) < self.layout.rows());
             let table = fits.then(|| seal.table_of(seal.receipts[at].receipt.body.node)).flatten();
             let receipt = &mut seal.receipts[at].receipt;
             receipt.body.root = table.map_or(receipt.body.root, |table| table.root());
@@ -106,9 +106,6 @@ impl Signer {
                     _ => {}
                 }
                 self.sign(self.key(notice.body.node), notice);
-            }
-            Transaction::Rules(rules) => {
-                self.sign(Some(&self.keyring.maker(rules.body.maker.0.into()).identity), rules)
             }
             Transaction::References(references) => self.sign(Some(&self.keyring.price_source().identity), references),
             Transaction::Instruction { instruction, .. } => {

@@ -3,7 +3,7 @@
 //! Whoever has the seed has every key. At a real venue each party makes its own [`Secrets`], and only their public
 //! parts go into the genesis file.
 
-use qm_market::{Balances, Limits};
+use qm_market::{Balances, Ladder, Limits};
 use qm_matching::Shape;
 use qm_primitives::NODES;
 use qm_proof::Params;
@@ -15,8 +15,10 @@ use crate::{AccountKeys, Endpoint, Genesis, Secrets, Terms};
 /// A genesis file without its keys.
 #[derive(Clone, Debug)]
 pub struct Blueprint {
-    /// The bounds on orders and rules.
+    /// The bounds on orders.
     pub limits: Limits,
+    /// The spreads at which makers may quote.
+    pub ladder: Ladder,
     /// The capacity for traders and makers, and the lanes.
     pub shape: Shape,
     /// The strength of the proofs.
@@ -45,6 +47,7 @@ impl Blueprint {
         let names = |role, count| (0..count).map(|i| format!("{role}{i}:1")).collect();
         Self {
             limits,
+            ladder: Ladder::usual(limits.assets),
             shape,
             proof,
             terms: Terms::new(1000),
@@ -69,6 +72,7 @@ impl Blueprint {
             symbols: (0..self.limits.assets.into()).map(symbol).collect(),
             cash_decimals: 2,
             limits: self.limits,
+            ladder: self.ladder,
             shape: self.shape,
             proof: self.proof,
             terms: self.terms,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qm_market::{Balances, Limits, Slot};
+use qm_market::{Balances, Ladder, Limits, Slot};
 use qm_matching::Shape;
 use qm_mpc::{KeyError, Point, Possession};
 use qm_primitives::{NODES, Time, VerifyingKey};
@@ -22,8 +22,10 @@ pub struct Genesis {
     pub symbols: Vec<String>,
     /// How many of a price's digits are shown after the point.
     pub cash_decimals: u8,
-    /// The bounds on orders and rules.
+    /// The bounds on orders.
     pub limits: Limits,
+    /// The spreads at which makers may quote.
+    pub ladder: Ladder,
     /// The capacity for traders and makers, and the lanes.
     pub shape: Shape,
     /// The strength of the proofs.
@@ -64,6 +66,8 @@ pub struct Terms {
     pub reference_life_slots: u32,
     /// Slots are refused while more results than this have no proof.
     pub backlog_slots: u32,
+    /// An archive keeps a result's proofs for at least this long after it is proved. Until then, an audit demands them.
+    pub keep_proofs_slots: u32,
     /// Slot 0 starts once this many tapes and sheets are in stock.
     pub opening_stock_slots: u32,
     /// The stock that nodes keep.
@@ -85,6 +89,7 @@ impl Terms {
             tolerance_slots: slots_in(10_000, 10),
             reference_life_slots: slots_in(30_000, 30),
             backlog_slots: slots_in(30_000, 30),
+            keep_proofs_slots: slots_in(7 * 24 * 3_600_000, 1),
             opening_stock_slots: 120,
             stock_slots: 120,
             floor_traders: 2,
@@ -123,7 +128,7 @@ pub struct Endpoint {
 pub struct Operator {
     /// The node's identity key and address.
     pub endpoint: Endpoint,
-    /// Traders agree their packet MAC keys with this.
+    /// Accounts agree their packet MAC keys with this.
     #[serde(with = "json::hex")]
     pub exchange: Point,
 }
@@ -132,7 +137,7 @@ pub struct Operator {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct AccountKeys {
-    /// Signs rules and withdrawals, and authenticates links.
+    /// Signs withdrawals, and authenticates links.
     #[serde(with = "json::hex")]
     pub identity: VerifyingKey,
     /// Pads, outcome masks and MAC keys are agreed with this.

@@ -1,6 +1,6 @@
 //! What is signed and sent, and what a process must look like for a shell or the simulator to drive it.
 //!
-//! One slot, in these types: a trader's [`Packet`] reaches each node in a [`PacketBatch`]. Each node signs a
+//! One slot, in these types: a trader's [`Packet`] or a maker's [`QuotePacket`] reaches each node in a [`PacketBatch`]. Each node signs a
 //! [`Receipt`] for its [`PacketTable`]. The ledger records a [`Seal`] and opens a [`Job`] to run it. The crew signs a
 //! [`Claim`], which becomes the [`SlotResult`]. A [`Certificate`] carries the [`Verdict`] to the trader.
 
@@ -21,7 +21,7 @@ mod seal;
 mod secrets;
 mod service;
 mod table;
-mod ticker;
+mod references;
 mod transaction;
 mod venue;
 mod viewing;
@@ -42,7 +42,7 @@ pub use seal::*;
 pub use secrets::*;
 pub use service::*;
 pub use table::*;
-pub use ticker::*;
+pub use references::*;
 pub use transaction::*;
 pub use venue::*;
 pub use viewing::*;

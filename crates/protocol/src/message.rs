@@ -91,7 +91,7 @@ impl Message {
         match self {
             Self::ToRelay(message) => message.counted_under(),
             Self::ToClient(message) => message.counted_under(),
-            Self::Packets(batch) => Some((batch.slot, batch.packets.len())),
+            Self::Packets(batch) => Some((batch.slot, batch.packets.len() + batch.quotes.len())),
             Self::Receipt(full) => Some((full.receipt.body.slot, 1)),
             Self::BareReceipt(receipt) => Some((receipt.body.slot, 1)),
             Self::Body(slot, _) => Some((*slot, 1)),

@@ -1,16 +1,16 @@
-//! From a trader's packet to a node's receipt.
+//! From a party's packet to a node's receipt.
 
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qm_market::{Slot, TraderId};
+use qm_market::{MakerId, Slot, TraderId};
 use qm_mpc::MacKey;
 pub use qm_mpc::Tag;
 use qm_primitives::{Digest, NODES, NodeId, Signed, SigningKey, Statement};
 
-use crate::{Epoch, PacketTable};
+use crate::{Epoch, PacketTable, TableLayout};
 
-/// An order or cover, plus the slot's pad. Each word is below the modulus.
+/// An order or cover, or one book's quote, plus the slot's pad. Each word is below the modulus.
 pub type PacketWords = [u32; 3];
 
 /// What a trader hands to a relay in every slot: its packet for each of the seven nodes.
@@ -43,13 +43,44 @@ impl Packet {
     }
 }
 
+/// A maker's quotes plus the slot's pad, by book. A clone shares them.
+pub type QuoteWords = Arc<[PacketWords]>;
+
+/// What a maker hands to a relay in every slot, whether or not it quotes anything.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct QuotePacket {
+    /// The slot that it is for.
+    pub slot: Slot,
+    /// Who sends it.
+    pub maker: MakerId,
+    /// The same for all nodes.
+    pub words: QuoteWords,
+    /// Each shows one node that the packet is its maker's, for this slot and epoch.
+    pub tags: [Tag; NODES],
+}
+
+impl QuotePacket {
+    /// The packet with these words, tagged under the maker's key with each node.
+    pub fn new(keys: &[MacKey; NODES], epoch: Epoch, slot: Slot, maker: MakerId, words: QuoteWords) -> Self {
+        let tagged = Self::tagged(epoch, slot, maker, &words);
+        Self { slot, maker, words, tags: keys.each_ref().map(|key| key.tag(&tagged)) }
+    }
+
+    /// The bytes that a tag covers. A node checks one with [`MacKey::verifies`].
+    pub fn tagged(epoch: Epoch, slot: Slot, maker: MakerId, words: &[PacketWords]) -> [u8; 32] {
+        Digest::of("quillmark quote packet", &(epoch, slot, maker, words)).0
+    }
+}
+
 /// Packets on their way from a relay to one node.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PacketBatch {
     /// The slot that they are for.
     pub slot: Slot,
-    /// Each with its tag for that node.
+    /// Traders' packets, each with its tag for that node.
     pub packets: Vec<(TraderId, PacketWords, Tag)>,
+    /// Makers' packets, likewise.
+    pub quotes: Vec<(MakerId, QuoteWords, Tag)>,
 }
 
 /// A node's word for what it had been sent when a slot closed.
@@ -91,9 +122,8 @@ impl FullReceipt {
         Self { receipt: key.sign(venue, Receipt { epoch, slot, node, root: table.root() }), table }
     }
 
-    /// Whether the table is the one under the root, and is for a venue with room for this many traders. The signature
-    /// is not looked at.
-    pub fn is_consistent(&self, traders: usize) -> bool {
-        self.table.is_for(traders) && self.table.root() == self.receipt.body.root
+    /// Whether the table is the one under the root, and has this layout. The signature is not looked at.
+    pub fn is_consistent(&self, layout: TableLayout) -> bool {
+        self.table.is_for(layout) && self.table.root() == self.receipt.body.root
     }
 }

@@ -1,7 +1,8 @@
 //! The seal, which fixes a slot's packets.
 //!
 //! A packet is in the slot if three of the sealed receipts list it, so at least one honest node has checked its tag.
-//! If a trader got two packets listed by three each, the one with the lower hash is in.
+//! If a trader got two packets listed by three each, the one with the lower hash is in. A maker's packet is several
+//! rows, and each is judged alone: an honest maker's are all from its one packet, and another's mixture is its own affair.
 //!
 //! A seal carries the slot's table once, and each receipt's table as its difference from that. So seven receipts that
 //! differ by a few late packets cost little more to send, or to check, than one.
@@ -10,12 +11,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qm_market::{Slot, TraderId};
+use qm_market::Slot;
 use qm_primitives::{Digest, MODULUS, NodeId, NodeSet, SMALL_CREW, Signed};
 
-use crate::{FullReceipt, PacketTable, PacketWords, Receipt};
+use crate::{FullReceipt, PacketTable, PacketWords, Receipt, Row, TableLayout};
 
-/// Fixes a slot's packets, and with them the rules and references.
+/// Fixes a slot's packets.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Seal {
     /// The slot.
@@ -31,8 +32,8 @@ pub struct Seal {
 pub struct SealedReceipt {
     /// What the node signed.
     pub receipt: Signed<Receipt>,
-    /// Where its table differs from the slot's, in order of trader.
-    pub differences: Vec<(TraderId, Option<PacketWords>)>,
+    /// Where its table differs from the slot's, in order of row.
+    pub differences: Vec<(Row, Option<PacketWords>)>,
 }
 
 /// What is wrong with a seal, signatures aside.
@@ -50,11 +51,11 @@ pub enum SealError {
 }
 
 impl Seal {
-    /// Seals `slot` with these receipts, at a venue with room for this many traders. Each must have passed
+    /// Seals `slot` with these receipts, for tables of this layout. Each must have passed
     /// [`FullReceipt::is_consistent`]. Of two by one node, the last is used.
-    pub fn new<'a>(slot: Slot, traders: usize, receipts: impl IntoIterator<Item = &'a FullReceipt>) -> Self {
+    pub fn new<'a>(slot: Slot, layout: TableLayout, receipts: impl IntoIterator<Item = &'a FullReceipt>) -> Self {
         let by_node: BTreeMap<_, _> = receipts.into_iter().map(|full| (full.receipt.body.node, full)).collect();
-        let packets = merge(traders, &by_node.values().copied().collect::<Vec<_>>());
+        let packets = merge(layout, &by_node.values().copied().collect::<Vec<_>>());
         let sealed = |full: &FullReceipt| SealedReceipt {
             receipt: full.receipt.clone(),
             differences: if full.table == packets { Vec::new() } else { packets.changes_to(&full.table) },
@@ -71,15 +72,15 @@ impl Seal {
     pub fn table_of(&self, node: NodeId) -> Option<Arc<PacketTable>> {
         let sealed = self.receipts.iter().find(|sealed| sealed.receipt.body.node == node)?;
         let mut table = Arc::clone(&self.packets);
-        for &(trader, packet) in &sealed.differences {
-            Arc::make_mut(&mut table).set(trader, packet);
+        for &(row, packet) in &sealed.differences {
+            Arc::make_mut(&mut table).set(row, packet);
         }
         Some(table)
     }
 
-    /// Checks all but the receipts' epochs and signatures, for a venue with room for this many traders.
-    pub fn check(&self, traders: usize) -> Result<(), SealError> {
-        if !self.packets.is_for(traders) {
+    /// Checks all but the receipts' epochs and signatures, for tables of this layout.
+    pub fn check(&self, layout: TableLayout) -> Result<(), SealError> {
+        if !self.packets.is_for(layout) {
             return Err(SealError::Size);
         }
         let bodies = self.receipts.iter().map(|sealed| &sealed.receipt.body);
@@ -87,8 +88,8 @@ impl Seal {
             return Err(SealError::Receipts);
         }
         for SealedReceipt { receipt, differences } in &self.receipts {
-            let in_range = |(trader, packet): &(TraderId, Option<PacketWords>)| {
-                (trader.0 as usize) < traders && packet.iter().flatten().all(|&word| word < MODULUS)
+            let in_range = |(row, packet): &(Row, Option<PacketWords>)| {
+                (row.0 as usize) < layout.rows() && packet.iter().flatten().all(|&word| word < MODULUS)
             };
             let well_formed = differences.is_sorted_by(|a, b| a.0 < b.0) && differences.iter().all(in_range);
             if !well_formed || self.packets.root_after(differences) != Some(receipt.body.root) {
@@ -101,14 +102,14 @@ impl Seal {
     /// Where no receipt differs, all list what the slot holds. So only the differences need be looked at.
     fn is_merged(&self) -> bool {
         if self.receipts.len() < SMALL_CREW {
-            return self.packets.count() == 0;
+            return *self.packets == PacketTable::new(self.packets.layout());
         }
         let mut rests: Vec<_> = self.receipts.iter().map(|sealed| sealed.differences.iter().peekable()).collect();
         let mut listed = Vec::with_capacity(rests.len());
-        while let Some(trader) = rests.iter_mut().filter_map(|rest| Some(rest.peek()?.0)).min() {
-            let held = self.packets.get(trader);
+        while let Some(row) = rests.iter_mut().filter_map(|rest| Some(rest.peek()?.0)).min() {
+            let held = self.packets.row(row);
             listed.clear();
-            listed.extend(rests.iter_mut().map(|rest| rest.next_if(|next| next.0 == trader).map_or(held, |it| it.1)));
+            listed.extend(rests.iter_mut().map(|rest| rest.next_if(|next| next.0 == row).map_or(held, |it| it.1)));
             if winner(&listed) != held {
                 return false;
             }
@@ -118,25 +119,25 @@ impl Seal {
 }
 
 /// Starts from the commonest table, which in a healthy slot is the answer, tree and all.
-fn merge(traders: usize, receipts: &[&FullReceipt]) -> Arc<PacketTable> {
+fn merge(layout: TableLayout, receipts: &[&FullReceipt]) -> Arc<PacketTable> {
     let copies =
         |full: &FullReceipt| receipts.iter().filter(|it| it.receipt.body.root == full.receipt.body.root).count();
     let Some(base) = receipts.iter().max_by_key(|full| copies(full)).filter(|_| receipts.len() >= SMALL_CREW) else {
-        return Arc::new(PacketTable::new(traders));
+        return Arc::new(PacketTable::new(layout));
     };
     let others = receipts.iter().filter(|full| full.receipt.body.root != base.receipt.body.root);
     let disputed: BTreeSet<_> = others.flat_map(|full| base.table.changes_to(&full.table)).map(|it| it.0).collect();
     let mut merged = Arc::clone(&base.table);
-    for trader in disputed {
-        let packet = winner(&receipts.iter().map(|full| full.table.get(trader)).collect::<Vec<_>>());
-        if packet != merged.get(trader) {
-            Arc::make_mut(&mut merged).set(trader, packet);
+    for row in disputed {
+        let packet = winner(&receipts.iter().map(|full| full.table.row(row)).collect::<Vec<_>>());
+        if packet != merged.row(row) {
+            Arc::make_mut(&mut merged).set(row, packet);
         }
     }
     merged
 }
 
-/// Which packet of one trader's is in the slot, given what each receipt lists.
+/// What the slot holds in one row, given what each receipt lists.
 fn winner(listed: &[Option<PacketWords>]) -> Option<PacketWords> {
     let packets = listed.iter().flatten();
     let enough = packets.clone().filter(|&packet| packets.clone().filter(|&it| it == packet).count() >= SMALL_CREW);
@@ -147,6 +148,7 @@ fn winner(listed: &[Option<PacketWords>]) -> Option<PacketWords> {
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
+    use qm_market::TraderId;
     use qm_primitives::{SigningKey, encode};
 
     use super::*;
@@ -154,10 +156,14 @@ mod tests {
 
     const TRADERS: usize = 40;
 
+    fn layout(traders: usize) -> TableLayout {
+        TableLayout { traders: traders as u32, ..TableLayout::default() }
+    }
+
     fn receipts(tables: &[Vec<Option<u32>>]) -> Vec<FullReceipt> {
         let key = SigningKey::from_seed(&[0; 32]);
         let sign = |(node, packets): (NodeId, &Vec<Option<u32>>)| {
-            let mut table = PacketTable::new(packets.len());
+            let mut table = PacketTable::new(layout(packets.len()));
             for (trader, packet) in (0..).zip(packets) {
                 table.set(TraderId(trader), packet.map(|word| [word; 3]));
             }
@@ -174,8 +180,8 @@ mod tests {
             swapped in prop::option::of(0..3u32),
         ) {
             let receipts = receipts(&tables);
-            let seal = Seal::new(Slot(4), TRADERS, &receipts);
-            prop_assert_eq!(seal.check(TRADERS), Ok(()));
+            let seal = Seal::new(Slot(4), layout(TRADERS), &receipts);
+            prop_assert_eq!(seal.check(layout(TRADERS)), Ok(()));
             for trader in 0..TRADERS {
                 let listed = |word: &u32| tables.iter().filter(|table| table[trader] == Some(*word)).count() >= 3;
                 let expected = (0..2).filter(listed).map(|word| [word; 3]).min_by_key(|it| Digest::of("quillmark packet", it));
@@ -186,26 +192,35 @@ mod tests {
             packets.set(TraderId(victim), swapped.map(|word| [word; 3]));
             prop_assume!(packets != *seal.packets);
             let mut forged = Seal { packets: Arc::new(packets), ..seal.clone() };
-            prop_assert!(forged.check(TRADERS).is_err());
+            prop_assert!(forged.check(layout(TRADERS)).is_err());
             for (sealed, full) in forged.receipts.iter_mut().zip(&receipts) {
                 prop_assert_eq!(seal.table_of(full.receipt.body.node), Some(full.table.clone()));
                 sealed.differences = forged.packets.changes_to(&full.table);
             }
-            prop_assert_eq!(forged.check(TRADERS), Err(SealError::Merge));
+            prop_assert_eq!(forged.check(layout(TRADERS)), Err(SealError::Merge));
         }
     }
 
     #[test]
+    fn a_seal_with_too_few_receipts_holds_no_makers_packet() {
+        let layout = TableLayout { traders: 1, makers: 1, books: 8 };
+        let mut seal = Seal::new(Slot(4), layout, []);
+        assert_eq!(seal.check(layout), Ok(()));
+        Arc::make_mut(&mut seal.packets).insert_quotes(qm_market::MakerId(0), &[[1; 3]; 8]);
+        assert_eq!(seal.check(layout), Err(SealError::Merge));
+    }
+
+    #[test]
     fn a_receipt_cannot_be_counted_twice() {
-        let mut seal = Seal::new(Slot(4), 1, &receipts(&vec![vec![Some(1)]; 3]));
+        let mut seal = Seal::new(Slot(4), layout(1), &receipts(&vec![vec![Some(1)]; 3]));
         seal.receipts[1] = seal.receipts[0].clone();
-        assert_eq!(seal.check(1), Err(SealError::Receipts));
+        assert_eq!(seal.check(layout(1)), Err(SealError::Receipts));
     }
 
     #[test]
     fn tables_that_differ_slightly_cost_little_more_than_one() {
         let tables: Vec<_> = (0..7).map(|node| (0..4000).map(|i| (i != node).then_some(i)).collect()).collect();
-        let seal = Seal::new(Slot(4), 4000, &receipts(&tables));
+        let seal = Seal::new(Slot(4), layout(4000), &receipts(&tables));
         assert!(encode(&seal).len() < encode(&seal.packets).len() + 1000);
     }
 }

@@ -1,73 +1,164 @@
 //! One slot's packets, and the Merkle tree over them.
+//!
+//! A table is rows of three masked words: one for each trader, and then one for each maker and book. That is the order
+//! of the circuit's input. Receipts and seals know only of rows, so a maker's packet is placed just as a trader's is.
 
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qm_market::TraderId;
+use qm_market::{Account, MakerId, TraderId};
 use qm_primitives::{Digest, MODULUS, Pages, Paging, merkle};
 
 use crate::PacketWords;
 
-/// Traders who share a leaf. Packets are masked, so it costs nothing to show a trader its neighbours'.
-pub const TRADERS_PER_LEAF: usize = 16;
+/// Rows that share a leaf. Packets are masked, so it costs nothing to show a party its neighbours'.
+const ROWS_PER_LEAF: usize = 16;
 
-/// A packet's words in little-endian order, or [`ABSENT`].
+/// A row's words in little-endian order, or [`ABSENT`].
 type Entry = [u8; size_of::<PacketWords>()];
 
-const LEAF_BYTES: usize = TRADERS_PER_LEAF * size_of::<Entry>();
+const LEAF_BYTES: usize = ROWS_PER_LEAF * size_of::<Entry>();
 
 /// No packet looks like this, as its words are below the modulus.
 const ABSENT: Entry = [0xff; _];
 
-/// At most one packet for each trader. Its size depends only on the venue's capacity.
+/// Whose each row of a table is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TableLayout {
+    /// The traders that there is room for. Each has one row.
+    pub traders: u32,
+    /// The makers that there is room for.
+    pub makers: u16,
+    /// The rows that each of those has.
+    pub books: u16,
+}
+
+/// A place in a table. A trader's is its own number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Row(pub u32);
+
+impl From<TraderId> for Row {
+    fn from(trader: TraderId) -> Self {
+        Self(trader.0)
+    }
+}
+
+impl TableLayout {
+    /// How many rows are somebody's.
+    pub fn rows(self) -> usize {
+        self.traders as usize + usize::from(self.makers) * usize::from(self.books)
+    }
+
+    /// Where an account's packet is in a table's pages, if there is room for that account.
+    pub fn stretch(self, account: Account) -> Option<Range<usize>> {
+        self.rows_of(account).map(|rows| rows.start * size_of::<Entry>()..rows.end * size_of::<Entry>())
+    }
+
+    /// How a table's [pages](PacketTable::pages) are cut.
+    pub fn paging(self) -> Paging {
+        Paging { page_bytes: LEAF_BYTES, total_bytes: self.entries() * size_of::<Entry>() }
+    }
+
+    fn rows_of(self, account: Account) -> Option<Range<usize>> {
+        match account {
+            Account::Trader(TraderId(id)) => (id < self.traders).then_some(id as usize..id as usize + 1),
+            Account::Maker(MakerId(id)) => {
+                let first = self.traders as usize + usize::from(id) * usize::from(self.books);
+                (id < self.makers).then_some(first..first + usize::from(self.books))
+            }
+        }
+    }
+
+    /// A whole number of leaves.
+    fn entries(self) -> usize {
+        self.rows().max(1).next_multiple_of(ROWS_PER_LEAF)
+    }
+}
+
+/// At most one packet for each account. Its size depends only on the venue's capacity.
 #[derive(Clone)]
 pub struct PacketTable {
-    /// A whole number of leaves.
+    layout: TableLayout,
+    /// Those past the layout's rows are absent.
     entries: Vec<Entry>,
     pages: OnceLock<Arc<Pages>>,
 }
 
 impl PacketTable {
-    /// An empty table for a venue with room for this many traders.
-    pub fn new(traders: usize) -> Self {
-        Self { entries: vec![ABSENT; traders.max(1).next_multiple_of(TRADERS_PER_LEAF)], pages: OnceLock::new() }
+    /// An empty table.
+    pub fn new(layout: TableLayout) -> Self {
+        Self { layout, entries: vec![ABSENT; layout.entries()], pages: OnceLock::new() }
     }
 
-    /// Whether this is a table for a venue with room for this many traders.
-    pub fn is_for(&self, traders: usize) -> bool {
-        self.entries.len() == traders.max(1).next_multiple_of(TRADERS_PER_LEAF)
-            && self.entries[traders..].iter().all(|entry| *entry == ABSENT)
+    /// Whether this is a table of this layout.
+    pub fn is_for(&self, layout: TableLayout) -> bool {
+        self.layout == layout
+    }
+
+    /// Whose each of its rows is.
+    pub fn layout(&self) -> TableLayout {
+        self.layout
     }
 
     /// A trader's packet.
     pub fn get(&self, trader: TraderId) -> Option<PacketWords> {
-        self.entries.get(trader.0 as usize).and_then(read)
+        self.row(trader.into()).filter(|_| trader.0 < self.layout.traders)
+    }
+
+    /// A maker's packet. Corrupt nodes can leave a slot with only some rows of one, and that is no packet.
+    pub fn quotes(&self, maker: MakerId) -> Option<Vec<PacketWords>> {
+        self.entries[self.layout.rows_of(Account::Maker(maker))?].iter().map(read).collect()
     }
 
     /// Keeps a trader's first packet, and says whether this was it. A word that is too large makes no packet.
     pub fn insert(&mut self, trader: TraderId, words: PacketWords) -> bool {
-        self.get(trader).is_none() && self.set(trader, Some(words))
+        self.insert_rows(Account::Trader(trader), &[words])
     }
 
-    /// Replaces or removes a trader's packet. False, and no change, if the trader or a word is out of range.
-    pub fn set(&mut self, trader: TraderId, packet: Option<PacketWords>) -> bool {
-        let in_field = packet.iter().flatten().all(|&word| word < MODULUS);
-        let Some(entry) = self.entries.get_mut(trader.0 as usize).filter(|_| in_field) else { return false };
-        *entry = write(packet);
-        self.pages.take();
-        true
+    /// The same for a maker, whose packet must have a row for each book.
+    pub fn insert_quotes(&mut self, maker: MakerId, words: &[PacketWords]) -> bool {
+        self.insert_rows(Account::Maker(maker), words)
     }
 
-    /// The packets that are present, in order of trader.
+    fn insert_rows(&mut self, account: Account, words: &[PacketWords]) -> bool {
+        let Some(rows) = self.layout.rows_of(account) else { return false };
+        let entries = &mut self.entries[rows];
+        let is_kept = entries.len() == words.len()
+            && entries.iter().all(|entry| *entry == ABSENT)
+            && words.as_flattened().iter().all(|&word| word < MODULUS);
+        if is_kept {
+            entries.iter_mut().zip(words).for_each(|(entry, &words)| *entry = write(Some(words)));
+            self.pages.take();
+        }
+        is_kept
+    }
+
+    /// One row, whoever's it is.
+    pub fn row(&self, row: Row) -> Option<PacketWords> {
+        self.entries.get(row.0 as usize).and_then(read)
+    }
+
+    /// Replaces or removes a row. False, and no change, if the row or a word is out of range.
+    pub fn set(&mut self, row: impl Into<Row>, words: Option<PacketWords>) -> bool {
+        let row = row.into().0 as usize;
+        let is_sound = row < self.layout.rows() && words.iter().flatten().all(|&word| word < MODULUS);
+        if is_sound {
+            self.entries[row] = write(words);
+            self.pages.take();
+        }
+        is_sound
+    }
+
+    /// The traders' packets that are present, in order of trader.
     pub fn packets(&self) -> impl Iterator<Item = (TraderId, PacketWords)> {
-        (0..).zip(&self.entries).filter_map(|(trader, entry)| Some((TraderId(trader), read(entry)?)))
+        (0..self.layout.traders).zip(&self.entries).filter_map(|(trader, entry)| Some((TraderId(trader), read(entry)?)))
     }
 
-    /// How many packets are present.
+    /// How many traders' packets are present.
     pub fn count(&self) -> usize {
-        self.entries.iter().filter(|&entry| *entry != ABSENT).count()
+        self.entries[..self.layout.traders as usize].iter().filter(|&entry| *entry != ABSENT).count()
     }
 
     /// The Merkle root. The tree is built once, and kept until the table changes.
@@ -75,21 +166,10 @@ impl PacketTable {
         self.pages().root()
     }
 
-    /// The table under its tree, out of which each trader is shown its packet or its absence.
+    /// The table under its tree, out of which each account is shown its packet or its absence.
     pub fn pages(&self) -> Arc<Pages> {
         let build = || Pages::new(self.entries.as_flattened().to_vec(), LEAF_BYTES).into();
         self.pages.get_or_init(build).clone()
-    }
-
-    /// How [`PacketTable::pages`] is cut, at a venue with room for this many traders.
-    pub fn paging(traders: usize) -> Paging {
-        Paging { page_bytes: LEAF_BYTES, total_bytes: traders.max(1).div_ceil(TRADERS_PER_LEAF) * LEAF_BYTES }
-    }
-
-    /// Where a trader's entry is in the pages.
-    pub fn stretch(trader: TraderId) -> Range<usize> {
-        let start = trader.0 as usize * size_of::<Entry>();
-        start..start + size_of::<Entry>()
     }
 
     /// The packet in a trader's stretch of the pages, if there is one.
@@ -97,28 +177,33 @@ impl PacketTable {
         read(stretch.try_into().ok()?)
     }
 
-    /// What must be changed in this table to get `other`, in order of trader.
-    pub(crate) fn changes_to(&self, other: &Self) -> Vec<(TraderId, Option<PacketWords>)> {
-        let pairs = (0..).zip(self.entries.iter().zip(&other.entries));
-        pairs.filter(|(_, (old, new))| old != new).map(|(trader, (_, new))| (TraderId(trader), read(new))).collect()
+    /// The packet in a maker's stretch of the pages, if it is all there.
+    pub fn read_quotes(stretch: &[u8]) -> Option<Vec<PacketWords>> {
+        stretch.as_chunks().0.iter().map(read).collect()
     }
 
-    /// The root that this table would have after `changes`, which are in order of trader. Only the leaves that they
+    /// What must be changed in this table to get `other`, in order of row.
+    pub(crate) fn changes_to(&self, other: &Self) -> Vec<(Row, Option<PacketWords>)> {
+        let pairs = (0..).zip(self.entries.iter().zip(&other.entries));
+        pairs.filter(|(_, (old, new))| old != new).map(|(row, (_, new))| (Row(row), read(new))).collect()
+    }
+
+    /// The root that this table would have after `changes`, which are in order of row. Only the leaves that they
     /// touch are hashed.
-    pub(crate) fn root_after(&self, changes: &[(TraderId, Option<PacketWords>)]) -> Option<Digest> {
-        let leaf_of = |trader: TraderId| trader.0 as usize / TRADERS_PER_LEAF;
+    pub(crate) fn root_after(&self, changes: &[(Row, Option<PacketWords>)]) -> Option<Digest> {
+        let leaf_of = |row: Row| row.0 as usize / ROWS_PER_LEAF;
         let changed = changes.chunk_by(|a, b| leaf_of(a.0) == leaf_of(b.0)).map(|run| {
             let index = leaf_of(run[0].0);
             let mut leaf = *self.leaves().get(index)?;
-            for &(trader, packet) in run {
-                leaf[trader.0 as usize % TRADERS_PER_LEAF] = write(packet);
+            for &(row, packet) in run {
+                leaf[row.0 as usize % ROWS_PER_LEAF] = write(packet);
             }
             Some((index, merkle::leaf(leaf.as_flattened())))
         });
         Some(self.pages().tree().root_after(changed.collect::<Option<_>>()?))
     }
 
-    fn leaves(&self) -> &[[Entry; TRADERS_PER_LEAF]] {
+    fn leaves(&self) -> &[[Entry; ROWS_PER_LEAF]] {
         self.entries.as_chunks().0
     }
 }
@@ -137,7 +222,7 @@ fn write(packet: Option<PacketWords>) -> Entry {
 
 impl PartialEq for PacketTable {
     fn eq(&self, other: &Self) -> bool {
-        self.entries == other.entries
+        self.layout == other.layout && self.entries == other.entries
     }
 }
 
@@ -151,21 +236,21 @@ impl fmt::Debug for PacketTable {
 
 impl BorshSerialize for PacketTable {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        self.entries.as_flattened().serialize(writer)
+        (self.layout, self.entries.as_flattened()).serialize(writer)
     }
 }
 
 impl BorshDeserialize for PacketTable {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let bytes = Vec::<u8>::deserialize_reader(reader)?;
-        if bytes.is_empty() || bytes.len() % LEAF_BYTES != 0 {
-            return Err(io::Error::other("a packet table is not a whole number of leaves"));
+        let (layout, bytes) = <(TableLayout, Vec<u8>)>::deserialize_reader(reader)?;
+        let entries: &[Entry] = bytes.as_chunks().0;
+        if bytes.len() != layout.paging().total_bytes || entries[layout.rows()..].iter().any(|entry| *entry != ABSENT) {
+            return Err(io::Error::other("a packet table does not have the rows of its layout"));
         }
-        let entries = bytes.as_chunks().0;
         if entries.iter().filter_map(read).flatten().any(|word| word >= MODULUS) {
             return Err(io::Error::other("a packet's word is not below the modulus"));
         }
-        Ok(Self { entries: entries.to_vec(), pages: OnceLock::new() })
+        Ok(Self { layout, entries: entries.to_vec(), pages: OnceLock::new() })
     }
 }
 
@@ -175,16 +260,19 @@ mod tests {
 
     use super::*;
 
+    const LAYOUT: TableLayout = TableLayout { traders: 40, makers: 2, books: 8 };
+
     #[test]
     fn an_opening_shows_a_packet_or_its_absence_under_its_own_root_only() {
-        let mut table = PacketTable::new(40);
+        let mut table = PacketTable::new(LAYOUT);
         let empty = table.root();
         assert!(table.insert(TraderId(17), [1, 2, 3]));
         let mut opening = Vec::new();
-        table.pages().open(&PacketTable::stretch(TraderId(17)), &mut opening);
+        let stretch_of = |trader| LAYOUT.stretch(Account::Trader(TraderId(trader))).unwrap();
+        table.pages().open(&stretch_of(17), &mut opening);
         let shown = |root: Digest, trader| {
-            let (stretch, mut entry) = (PacketTable::stretch(TraderId(trader)), ABSENT);
-            PacketTable::paging(40).check(&root, &stretch, &opening, &mut entry).then(|| PacketTable::read(&entry))
+            let (stretch, mut entry) = (stretch_of(trader), ABSENT);
+            LAYOUT.paging().check(&root, &stretch, &opening, &mut entry).then(|| PacketTable::read(&entry))
         };
         assert_eq!(shown(table.root(), 17), Some(Some([1, 2, 3])));
         assert_eq!(shown(table.root(), 18), Some(None));
@@ -194,8 +282,8 @@ mod tests {
 
     #[test]
     fn only_a_traders_first_well_formed_packet_is_kept() {
-        let mut table = PacketTable::new(16);
-        assert!(!table.insert(TraderId(16), [0; 3]));
+        let mut table = PacketTable::new(LAYOUT);
+        assert!(!table.insert(TraderId(40), [0; 3]));
         assert!(!table.insert(TraderId(0), [0, MODULUS, 0]));
         assert!(table.insert(TraderId(0), [4; 3]));
         assert!(!table.insert(TraderId(0), [5; 3]));
@@ -203,11 +291,25 @@ mod tests {
     }
 
     #[test]
+    fn only_a_makers_first_whole_packet_is_kept_and_it_counts_as_no_traders() {
+        let mut table = PacketTable::new(LAYOUT);
+        assert!(!table.insert_quotes(MakerId(2), &[[1; 3]; 8]));
+        assert!(!table.insert_quotes(MakerId(0), &[[1; 3]; 7]) && !table.insert_quotes(MakerId(0), &[[1; 3]; 9]));
+        assert!(!table.insert_quotes(MakerId(0), &[[MODULUS; 3]; 8]));
+        assert!(table.insert_quotes(MakerId(0), &[[2; 3]; 8]) && !table.insert_quotes(MakerId(0), &[[3; 3]; 8]));
+        assert_eq!([0, 1].map(|maker| table.quotes(MakerId(maker))), [Some(vec![[2; 3]; 8]), None]);
+        assert_eq!((table.count(), table.packets().count(), table.get(TraderId(40))), (0, 0, None));
+        assert!(table.set(Row(47), None));
+        assert_eq!(table.quotes(MakerId(0)), None);
+    }
+
+    #[test]
     fn a_malformed_table_does_not_decode() {
-        let mut bytes = encode(&PacketTable::new(16));
+        let mut bytes = encode(&PacketTable::new(LAYOUT));
         assert!(borsh::from_slice::<PacketTable>(&bytes).is_ok());
-        bytes[4] = 0;
+        bytes[12] = 0;
         assert!(borsh::from_slice::<PacketTable>(&bytes).is_err());
-        assert!(borsh::from_slice::<PacketTable>(&encode(&vec![0u8; 12])).is_err());
+        assert!(borsh::from_slice::<PacketTable>(&encode(&(LAYOUT, vec![0u8; 12]))).is_err());
+        assert!(borsh::from_slice::<PacketTable>(&encode(&(LAYOUT, vec![0u8; 64 * 12]))).is_err());
     }
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use qm_market::{Account, Slot};
 use qm_primitives::VerifyingKey;
-use qm_protocol::{ACCOUNTS_PER_MESSAGE, Action, Grievance, Message, Peer, Position, ToClient};
+use qm_protocol::{ACCOUNTS_PER_MESSAGE, Action, Grievance, MAKERS_PER_MESSAGE, Message, Peer, Position, ToClient};
 
 use crate::Out;
 
@@ -36,8 +36,6 @@ pub(crate) struct Guest {
     pub synced: bool,
     /// What it lacks of this slot and later ones is taken to be on its way.
     pub live_from: Slot,
-    /// The latest slot whose quotes it has been sent.
-    pub last_board: Option<Slot>,
     pub spent: Spent,
 }
 
@@ -51,6 +49,11 @@ pub(crate) struct Spent {
 }
 
 impl Guest {
+    /// How many makers it carries.
+    pub fn makers(&self) -> usize {
+        self.accounts.len() - self.accounts.partition_point(|account| matches!(account, Account::Trader(_)))
+    }
+
     /// Whether it may still lack this slot's verdict.
     pub fn awaits(&self, slot: Slot) -> bool {
         self.position.as_ref().is_some_and(|position| position.next.is_none_or(|next| next <= slot))
@@ -66,7 +69,6 @@ impl Guests {
             position: None,
             synced: false,
             live_from: Slot(0),
-            last_board: None,
             spent: Spent::default(),
         };
         self.links.entry(link).or_insert(guest);
@@ -122,7 +124,8 @@ impl Guests {
     pub fn complain(&mut self, link: u64, grievance: Grievance, out: &mut Out) {
         let Some(guest) = self.links.get_mut(&link) else { return };
         out.push(tell(link, ToClient::Grievance(grievance)));
-        let (spent, more_messages) = (&mut guest.spent, (guest.accounts.len() / ACCOUNTS_PER_MESSAGE) as u32);
+        let more_messages = (guest.accounts.len() / ACCOUNTS_PER_MESSAGE + guest.makers() / MAKERS_PER_MESSAGE) as u32;
+        let spent = &mut guest.spent;
         match grievance {
             Grievance::Late(_) if spent.late < BUNCHED_SLOTS * (1 + more_messages) => spent.late += 1,
             _ => spent.grievances += 1,

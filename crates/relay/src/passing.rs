@@ -1,20 +1,18 @@
 //! Passing on transactions, blocks and proofs, for guests who do not call a validator or a node themselves.
 //!
 //! A transaction is checked before it is passed on, and each signer has an allowance of its own. So a flood through one
-//! relay cannot crowd out a maker's rules.
+//! relay cannot crowd out the reference prices.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use qm_ledger::Rejection;
-use qm_market::MakerId;
 use qm_primitives::{Digest, Time};
 use qm_protocol::{Action, FinalBlock, Grievance, LedgerMessage, Message, Peer, Transaction, ValidatorId};
 
 use crate::relay::spend;
 use crate::{Out, Relay};
 
-const RULES_PER_SLOT: u32 = 16;
 const REFERENCES_PER_SLOT: u32 = 64;
 const INSTRUCTIONS_PER_SLOT: u32 = 256;
 /// Of proofs, of evidence, and of places to follow from.
@@ -28,7 +26,6 @@ const FEED_STEP: Duration = Duration::from_millis(40);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Signer {
-    Maker(MakerId),
     PriceSource,
     Custodian,
 }
@@ -71,7 +68,6 @@ impl Passing {
 /// Whose a guest's transaction is, and how many that signer may send in a slot.
 fn signer_of(transaction: &Transaction) -> Option<(Signer, u32)> {
     match transaction {
-        Transaction::Rules(rules) => Some((Signer::Maker(rules.body.maker), RULES_PER_SLOT)),
         Transaction::References(_) => Some((Signer::PriceSource, REFERENCES_PER_SLOT)),
         Transaction::Instruction { .. } => Some((Signer::Custodian, INSTRUCTIONS_PER_SLOT)),
         _ => None,
@@ -149,7 +145,7 @@ impl Relay {
             // Most often the other relay was quicker.
             Err(Rejection::Obsolete(_)) => Ok(()),
             Err(Rejection::Invalid(why)) => {
-                // A relay that is still reading the ledger may not know the maker yet.
+                // A relay that is still reading the ledger may not know the account yet.
                 if self.follower.is_caught_up(now) {
                     out.push(answer(link, LedgerMessage::Rejected(id, why)));
                 }

@@ -10,9 +10,11 @@
 use qm_market::{Account, Slot};
 use qm_primitives::Time;
 use qm_protocol::{ACCOUNTS_PER_MESSAGE, CATCH_UP_SLOTS, Grievance, MAX_NAMED, Packet, Position, ToClient, ToRelay};
+use qm_protocol::{MAKERS_PER_MESSAGE, QuotePacket};
 
 use crate::archive::Chapter;
 use crate::guests::{BUNCHED_SLOTS, tell};
+use crate::intake::Intake;
 use crate::{Out, Relay};
 
 /// A client sends one position in each slot, and one when its link comes up.
@@ -23,26 +25,35 @@ impl Relay {
     pub(crate) fn serve(&mut self, now: Time, link: u64, message: ToRelay, out: &mut Out) -> Result<(), Grievance> {
         match message {
             ToRelay::Carry(named) => self.carry(link, &named, out),
-            ToRelay::Packets(packets) => {
-                // After a pause, messages may come before the tick that is due.
-                self.intake.iter_mut().for_each(|intake| intake.tick(now, out));
-                self.take_packets(link, packets)
+            ToRelay::Packets(packets) if packets.len() <= ACCOUNTS_PER_MESSAGE => {
+                let sender = |packet: &Packet| (packet.slot, Account::Trader(packet.trader));
+                self.take_packets(now, link, packets, sender, Intake::take, out)
             }
+            ToRelay::Quotes(packets) if packets.len() <= MAKERS_PER_MESSAGE => {
+                let sender = |packet: &QuotePacket| (packet.slot, Account::Maker(packet.maker));
+                self.take_packets(now, link, packets, sender, Intake::take_quotes, out)
+            }
+            ToRelay::Packets(_) | ToRelay::Quotes(_) => Err(Grievance::TooLong),
             ToRelay::Position(position) => self.take_position(now, link, position, out),
         }
     }
 
     /// One bad packet does not spoil the others.
-    fn take_packets(&mut self, link: u64, packets: Vec<Packet>) -> Result<(), Grievance> {
-        if packets.len() > ACCOUNTS_PER_MESSAGE {
-            return Err(Grievance::TooLong);
-        }
-        let take = |packet: Packet| match &mut self.intake {
-            _ if !self.guests.carries(link, Account::Trader(packet.trader)) => {
-                Err(Grievance::NotCarried(Account::Trader(packet.trader)))
-            }
-            Some(intake) => intake.take(packet),
-            None => Err(Grievance::Early(packet.slot)),
+    fn take_packets<P>(
+        &mut self,
+        now: Time,
+        link: u64,
+        packets: Vec<P>,
+        sender: impl Fn(&P) -> (Slot, Account),
+        keep: impl Fn(&mut Intake, P) -> Result<(), Grievance>,
+        out: &mut Out,
+    ) -> Result<(), Grievance> {
+        // After a pause, messages may come before the tick that is due.
+        self.intake.iter_mut().for_each(|intake| intake.tick(now, out));
+        let take = |packet: P| match (sender(&packet), &mut self.intake) {
+            ((_, account), _) if !self.guests.carries(link, account) => Err(Grievance::NotCarried(account)),
+            (_, Some(intake)) => keep(intake, packet),
+            ((slot, _), None) => Err(Grievance::Early(slot)),
         };
         packets.into_iter().map(take).reduce(Result::and).unwrap_or(Err(Grievance::Unexpected))
     }
@@ -74,9 +85,6 @@ impl Relay {
             out.push(tell(link, ToClient::KeptFrom(self.archive.kept_from)));
         }
         position.unproved.iter().for_each(|&slot| self.proofs.want(slot));
-        if position.boards {
-            self.boards.serve(link, guest, out);
-        }
         let (decided, last) = (self.follower.ledger().next_verdict(), guest.position.as_ref());
         let is_far_back = position.next.is_some_and(|next| decided.0.saturating_sub(next.0) >= CATCH_UP_SLOTS);
         if is_far_back || last.is_none_or(|last| last.next == position.next) {
@@ -125,6 +133,8 @@ impl Relay {
         let Some(Position { next: Some(next), unproved, .. }) = &guest.position else { return };
         let slots = (0..CATCH_UP_SLOTS).map(|ahead| Slot(next.0.saturating_add(ahead)));
         let settlements = slots.filter_map(|slot| Some((slot, &self.archive.get(slot)?.settlement)));
+        let outages = self.archive.outages(*next..Slot(next.0.saturating_add(CATCH_UP_SLOTS)));
+        let settlements = outages.chain(settlements);
         let proofs = unproved.iter().filter_map(|&slot| Some((slot, &self.archive.get(slot)?.proof)));
         let settlements = settlements.filter(|&(slot, it)| !it.items.is_empty() && settlement_is_due(slot, it));
         let proofs = proofs.filter(|&(slot, it)| !it.items.is_empty() && proof_is_due(slot, it));

@@ -10,6 +10,7 @@ use qm_protocol::{
 
 use crate::conflicts::Heard;
 use crate::pool::{QUEUE_BYTES, weight};
+use crate::sealing::Sealing;
 use crate::{Out, Validator};
 
 /// More than the claim, the lottery and the signatures of any result that the ledger would take.
@@ -54,6 +55,8 @@ impl Validator {
                 for missed in self.sealing.sealed(now, &schedule, *slot, *receipts) {
                     self.submit_own(Transaction::LateReceipt(missed.receipt));
                 }
+            } else if let Bulletin::Skipped(slots) = bulletin {
+                self.sealing = Sealing::new(now, slots.end);
             }
         }
         // An ejection or a new committee can spoil a receipt that was good when it came.
@@ -113,7 +116,7 @@ impl Validator {
         }
         if !self.is_current(&full.receipt) {
             let early = matches!(self.ledger.check_receipt(&full.receipt), Ok(()) | Err(Rejection::Early(_)));
-            return (early && full.table.is_for(self.venue.trader_capacity())).then_some(full);
+            return (early && full.table.is_for(self.venue.table_layout())).then_some(full);
         }
         let is_news = self.hear_receipt(&full.receipt);
         if slot < self.sealing.slot() {
@@ -126,7 +129,7 @@ impl Validator {
             if let Some(twin) = self.sealing.twin(&full) {
                 full.table = twin.table.clone();
             }
-            if full.is_consistent(self.venue.trader_capacity()) {
+            if full.is_consistent(self.venue.table_layout()) {
                 self.sealing.hold(now, full);
             }
         }

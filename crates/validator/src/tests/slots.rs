@@ -72,7 +72,7 @@ impl Slots {
 
     fn other_receipt(&self, slot: u64, seat: usize) -> FullReceipt {
         let (venue, key) = (&self.stage.venue, self.stage.keyring.node(seat).identity);
-        let mut table = PacketTable::new(venue.trader_capacity());
+        let mut table = PacketTable::new(venue.table_layout());
         table.insert(TraderId(0), [1, 2, 3]);
         FullReceipt::sign(&venue.id, &key, Epoch(0), Slot(slot), node(seat), Arc::new(table))
     }
@@ -105,7 +105,7 @@ fn nobody_is_slashed_while_blocks_are_ordered_and_not_certified() {
     slots.bench.run_to(slots.close(20));
     assert_eq!(slots.slashed(), []);
 
-    let seal = Transaction::Seal(Seal::new(Slot(2), slots.stage.venue.trader_capacity(), []));
+    let seal = Transaction::Seal(Seal::new(Slot(2), slots.stage.venue.table_layout(), []));
     assert!(!slots.bench.forge(Duration::ZERO, vec![seal], |_| {}), "nor can a hostile leader seal");
 
     slots.bench.lose_attests = false;
@@ -125,6 +125,24 @@ fn a_node_that_is_always_late_delays_nobody_and_its_receipts_are_recorded() {
     slots.bench.run(100 * MS);
     assert_eq!(slots.count(|it| matches!(it, Transaction::LateReceipt(_))), 19);
     assert_eq!(slots.slashed(), []);
+}
+
+#[test]
+fn a_node_that_misses_a_seal_is_sent_whole_blocks_from_its_last_one_without_asking() {
+    let mut slots = Slots::new();
+    let next = slots.bench.core(0).ledger().height() + 1;
+    for peer in [5, 6].map(|seat| Peer::Node(node(seat))) {
+        slots.bench.send(peer, [0], Message::Ledger(LedgerMessage::Follow(next)));
+    }
+    slots.play(1, 0..7);
+    (2..4).for_each(|slot| _ = slots.play(slot, 0..6));
+    slots.bench.run(100 * MS);
+    let whole_seals = |seat| {
+        let sent = slots.bench.received[&Peer::Node(node(seat))].iter();
+        let blocks = sent.filter_map(|(_, it)| if let LedgerMessage::Block(it) = it { Some(&it.block) } else { None });
+        blocks.flat_map(|block| &block.transactions).filter(|it| matches!(it, Transaction::Seal(_))).count()
+    };
+    assert_eq!([5, 6].map(whole_seals), [0, 3]);
 }
 
 #[test]
@@ -281,7 +299,7 @@ fn a_leader_cannot_stuff_its_block_with_more_than_an_honest_one_could_hold() {
         Transaction::References(key.sign(&slots.stage.venue.id, References { from: Slot(0), prices }))
     };
     let long_result = SlotResult { outcomes: vec![Word::new(0); 1 << 20].into(), ..vote };
-    let old_seal = Seal { slot: Slot(0), packets: PacketTable::new(1 << 18).into(), receipts: Vec::new() };
+    let old_seal = Seal { slot: Slot(0), packets: PacketTable::new(qm_protocol::TableLayout { traders: 1 << 18, ..Default::default() }).into(), receipts: Vec::new() };
     for (stuffing, passes) in [
         (vec![junk(1 << 20); 3], true),
         (vec![junk(1 << 20); 5], false),

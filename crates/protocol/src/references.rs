@@ -1,0 +1,23 @@
+//! A slot's reference prices, which the ledger fixes before makers choose their quotes.
+//!
+//! A sealed quote is a rung of a ladder that stands on the reference. If the reference could still move once the packet
+//! had gone, a wrong one would move the maker's prices with it. So it cannot: the ledger announces a slot's references
+//! [`ANNOUNCED_AHEAD`] seals before its own, and a client puts quotes in a packet only once it has that certificate.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qm_market::{ReferencePrices, Slot};
+
+/// A slot's references are fixed when the slot this many before it is sealed. Makers send half a slot before the close,
+/// so a seal can be a slot and a half late before they go without.
+pub const ANNOUNCED_AHEAD: u64 = 2;
+
+/// The references that a slot will be matched on.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Announced {
+    /// The slot.
+    pub slot: Slot,
+    /// Where each asset's ladder will stand.
+    pub prices: ReferencePrices,
+    /// By asset, how many slots before this one is the slot that the price source signed that price for.
+    pub ages: Vec<u32>,
+}
