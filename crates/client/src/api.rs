@@ -7,9 +7,9 @@ use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
 
-use qm_market::{Account, Board, MakerId, Order, OrderError, Outcome, Rule, RuleError, Slot, TraderId};
+use qm_market::{Account, MakerId, Order, OrderError, Outcome, Price, Quote, QuoteError, Slot, TraderId};
 use qm_primitives::{Digest, Time, Word};
-use qm_protocol::{Committee, Grievance, RelayId, Slashing, Ticker, Transaction, Verdict, ViewingKeys};
+use qm_protocol::{Announced, Committee, Grievance, RelayId, Slashing, Transaction, Verdict, ViewingKeys};
 
 use crate::keys::KeyWork;
 
@@ -36,15 +36,15 @@ pub enum Command {
         /// The slot that it is for, or `None` for the next that the client sends for.
         slot: Option<Slot>,
     },
-    /// Signs and submits a maker's rules. It is answered by [`Report::Declined`], or by [`Report::Submitted`] once a
-    /// relay can be reached. Each asset's latest rule is submitted again if a link or the ledger fails soon after.
-    Rules {
+    /// Puts quotes in a maker's packet for one slot, in place of any that it was given before. Without this the packet
+    /// goes all the same, with no quotes. It is answered only if it is [declined](Report::Declined).
+    Quotes {
         /// One of the client's makers.
         maker: MakerId,
-        /// Each replaces the maker's rule for its asset.
-        rules: Vec<Rule>,
-        /// The first slot that they are for, or `None` for the next to be sealed.
-        from: Option<Slot>,
+        /// One whose [references](Report::References) have been reported, and that has not been [sent](Report::Sent).
+        slot: Slot,
+        /// One for each book, in the order of [`Book::index`](qm_market::Book::index).
+        quotes: Vec<Quote>,
     },
     /// Submits any transaction, such as reference prices or an instruction of the custodian's.
     Submit(Box<Transaction>),
@@ -80,7 +80,7 @@ pub enum Report {
     Lost(Range<Slot>),
     /// The ledger has recorded this slot's proof, and every account's fingerprint in it is its own.
     Proved(Slot),
-    /// This slot's proof is not about the true order and outcome of these accounts. Three or more nodes are corrupt.
+    /// This slot's proof is not about the true packet and outcome of these accounts. Three or more nodes are corrupt.
     Mismatch(Slot, Vec<Account>),
     /// No relay supplied this slot's fingerprints in time, so the client has stopped waiting for them.
     Unchecked(Slot),
@@ -91,10 +91,9 @@ pub enum Report {
     /// A relay says that the transaction with this hash will never be applied, or that it has let go of it. That is
     /// only its word.
     Rejected(Digest, String),
-    /// The best prices of half the assets. With two relays both halves come in each slot, and with one they take turns.
-    Ticker(Ticker),
-    /// All the quotes that were in force in a slot, if [`Config::boards`](crate::Config) asks for them.
-    Board(Slot, Arc<Board>),
+    /// The references that a coming slot will be matched on, whatever the price source says from now on. Its makers may
+    /// now give their [quotes](Command::Quotes) for that slot. Only a client that has makers is told.
+    References(Announced),
     /// An account's viewing keys, for every committee that the client has heard of.
     ViewingKeys(ViewingKeys),
     /// Something that an operator should look into. The client carries on.
@@ -147,6 +146,10 @@ pub struct TraderOutcome {
 pub struct MakerOutcome {
     /// The maker.
     pub maker: MakerId,
+    /// By book, its quotes as the slot held them. `None` if its packet was not in the slot, or was out of bounds.
+    pub quotes: Option<Vec<Quote>>,
+    /// By book, the price of the rung that it quoted. Zero in a closed book, or if it had no quotes.
+    pub prices: Vec<Price>,
     /// What its quotes traded.
     pub report: qm_market::Report,
     /// One word of its balances, for a [`Tally`](crate::Tally).
@@ -170,7 +173,9 @@ pub enum Declined {
     #[error(transparent)]
     Order(#[from] OrderError),
     #[error(transparent)]
-    Rule(#[from] RuleError),
+    Quote(#[from] QuoteError),
+    #[error("the references of slot {0} have not been announced, so nobody knows its prices")]
+    Unannounced(Slot),
     #[error("it is too late for slot {0}: name a later slot, or none")]
     TooLate(Slot),
     #[error("the trader already has an order for slot {0}")]
@@ -211,8 +216,6 @@ pub enum RelayFault {
     Roots,
     #[error("nonces that are not the tape's")]
     Nonces,
-    #[error("quotes that the ledger did not seal")]
-    Board,
     #[error("a message that is not for clients")]
     Unexpected,
 }

@@ -76,8 +76,6 @@ impl Client {
                 self.inboxes.entry(slot).or_default().offer_nonces(relay, nonces);
             }
             ToClient::Receipts(..) | ToClient::Openings(_) | ToClient::Nonces(..) => {}
-            ToClient::Quotes(certificate, encoded) => self.take_board(&certificate, &encoded, out)?,
-            ToClient::Ticker(ticker) => self.quoted.take_ticker(ticker, out)?,
             ToClient::KeptFrom(slot) => {
                 let state = self.relays.entry(relay).or_default();
                 state.kept_from = Some((slot, state.kept_from.map_or(now, |(_, since)| since)));
@@ -116,7 +114,7 @@ impl Client {
             Bulletin::Skipped(slots) => {
                 self.clock.is_some() && slots.end > self.next && !self.outages.contains_key(&slots.start)
             }
-            Bulletin::Ticker(slot, _) => self.quoted.is_news(*slot),
+            Bulletin::References(announced) => announced.slot >= self.outbox.slot() && self.outbox.quotes.wants(announced.slot),
             Bulletin::Slashed(_) => !self.slashings.contains(&height),
             Bulletin::Sealed { .. } | Bulletin::Demanded(..) | Bulletin::Absent(..) | Bulletin::Accused(_) => false,
         }
@@ -147,7 +145,10 @@ impl Client {
                     self.inboxes.entry(*slot).or_default().commitments = Some(*commitments);
                 }
                 Bulletin::Skipped(slots) => _ = self.outages.insert(slots.start, slots.end),
-                Bulletin::Ticker(slot, halves) => self.quoted.name(*slot, *halves),
+                Bulletin::References(announced) => {
+                    self.outbox.quotes.open(announced.slot);
+                    out.push(report(Report::References(announced.clone())));
+                }
                 Bulletin::Slashed(slashing) => {
                     self.witness.hear_of(slashing);
                     out.push(report(Report::Slashed(slashing.clone())));

@@ -22,7 +22,7 @@ const MAX_ROOTS: usize = NODES + 1 + 4 + 1;
 pub(crate) struct Places {
     subject: Subject,
     paging: Paging,
-    /// By account, as far as accounts have any: makers have no packets.
+    /// By account.
     stretches: Vec<Range<usize>>,
     /// Where each stretch starts when they are put end to end, and at last where they end.
     starts: Vec<usize>,
@@ -66,6 +66,11 @@ impl<'a> View<'a> {
     /// The packet that a table holds for a trader. `None` also if nothing has been shown.
     pub fn packet(self, trader: usize) -> Option<PacketWords> {
         PacketTable::read(self.get(trader)?)
+    }
+
+    /// The same for a maker.
+    pub fn quotes(self, maker: usize) -> Option<Vec<PacketWords>> {
+        PacketTable::read_quotes(self.get(maker)?)
     }
 }
 

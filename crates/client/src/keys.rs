@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
-use qm_market::{Account, Slot, TraderId};
+use qm_market::{Account, MakerId, Slot, TraderId};
 use qm_mpc::{KeyError, MacKey, MacTable, PairTables, PartyKeys};
 use qm_primitives::{NODES, Time};
 use qm_protocol::{Action, Committee, Core, Epoch, Event, MAX_NAMED, Secrets, Subject, Urgency, Venue, WorkerId};
@@ -24,6 +24,7 @@ const TABLES_FROM_ACCOUNTS: usize = 64;
 pub(crate) struct Wallet {
     pub accounts: Vec<Account>,
     pub traders: Vec<TraderId>,
+    pub makers: Vec<MakerId>,
     pub secrets: Vec<Secrets>,
 }
 
@@ -32,7 +33,9 @@ impl Wallet {
         held.sort_by_key(|&(account, _)| account);
         let (accounts, secrets): (Vec<_>, _) = held.into_iter().unzip();
         let trader = |account: &Account| if let Account::Trader(trader) = *account { Some(trader) } else { None };
-        Self { traders: accounts.iter().filter_map(trader).collect(), accounts, secrets }
+        let maker = |account: &Account| if let Account::Maker(maker) = *account { Some(maker) } else { None };
+        let makers = accounts.iter().filter_map(maker).collect();
+        Self { traders: accounts.iter().filter_map(trader).collect(), makers, accounts, secrets }
     }
 
     /// Checks the accounts against the genesis file. Those admitted later are checked by the relays.
@@ -64,7 +67,7 @@ pub(crate) struct EpochKeys {
     pub committee: Arc<Committee>,
     /// By account.
     pub parties: Vec<PartyKeys>,
-    /// By trader.
+    /// By account.
     pub macs: Vec<[MacKey; NODES]>,
 }
 
@@ -81,8 +84,7 @@ impl EpochKeys {
 
         let nodes = committee.nodes.each_ref().map(|node| node.exchange);
         let tables = many.then(|| nodes.iter().map(MacTable::new).collect::<Result<Vec<_>, _>>()).transpose()?;
-        let traders = wallet.secrets[..wallet.traders.len()].par_iter().with_min_len(GRAIN);
-        let macs = traders.map(|secrets| {
+        let macs = wallet.secrets.par_iter().with_min_len(GRAIN).map(|secrets| {
             let keys = (0..NODES).map(|node| match &tables {
                 Some(tables) => Ok(tables[node].mac_key(&venue.id, &secrets.exchange)),
                 None => secrets.exchange.mac_key(&venue.id, &nodes[node]),

@@ -14,7 +14,7 @@
 //! | if a node's receipts disagree | brings them to the ledger | `witness` |
 //!
 //! Only the second line depends on an order, and it touches no link and no disk. What is sent, and when, follows from
-//! the clock and from what is public. Beside these, `quotes` checks the ticker, and `rules` sends a maker's rules.
+//! the clock and from what is public. A maker's packet is made in `quoting`, and goes at the same moment.
 //! `docs/client.md` has the rest.
 
 mod api;
@@ -25,9 +25,8 @@ mod inbox;
 mod journal;
 mod keys;
 mod outbox;
-mod quotes;
+mod quoting;
 mod reading;
-mod rules;
 mod sending;
 mod settling;
 mod tally;

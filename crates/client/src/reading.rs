@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use qm_market::{Account, Order, Outcome, Slot, Status};
+use qm_market::{Account, Order, Outcome, Price, Quote, ReferencePrices, Rungs, Slot, Status};
 use qm_mpc::{Revealed, Shares};
 use qm_primitives::Time;
 use qm_protocol::{PacketWords, Roster, Subject, Verdict};
@@ -30,6 +30,7 @@ struct Opened<'a> {
     nonces: &'a Revealed,
     packets: View<'a>,
     outcomes: View<'a>,
+    references: &'a ReferencePrices,
 }
 
 impl Client {
@@ -40,17 +41,17 @@ impl Client {
         let verdict = inbox.verdict.as_ref()?;
         let result = match *verdict {
             Verdict::Refused(_) => None,
-            Verdict::Result { epoch, roster, packets, outcomes, .. } => Some(Opened {
+            Verdict::Result { epoch, roster, packets, outcomes, ref references, .. } => Some(Opened {
                 roster,
                 keys: self.epochs.keys(epoch)?,
                 nonces: inbox.nonces.as_ref()?,
                 packets: inbox.view(packet_places, packets),
                 outcomes: inbox.view(outcome_places, outcomes),
+                references,
             }),
         };
         let all_shown = |Opened { roster, packets, outcomes, .. }: &Opened| {
-            let has_packet = |index| index >= self.wallet.traders.len() || packets.get(index).is_some();
-            self.taking_part(*roster).all(|index| outcomes.get(index).is_some() && has_packet(index))
+            self.taking_part(*roster).all(|index| outcomes.get(index).is_some() && packets.get(index).is_some())
         };
         let awaits_keys = sent.is_some_and(|sent| sent.orders.is_none() && self.epochs.is_making(sent.epoch));
         (result.as_ref().is_none_or(all_shown) && !awaits_keys).then(|| Reading {
@@ -75,7 +76,8 @@ impl Reading<'_> {
         let (traders, makers) = (0..wallet.traders.len(), wallet.traders.len()..wallet.accounts.len());
         let read_traders =
             || Vec::from_par_iter(traders.clone().into_par_iter().with_min_len(GRAIN).map(|i| self.trader(i)));
-        let read_makers = || Vec::from_par_iter(makers.into_par_iter().with_min_len(2).filter_map(|i| self.maker(i)));
+        let ladders = if makers.is_empty() { Vec::new() } else { self.ladders() };
+        let read_makers = || Vec::from_par_iter(makers.into_par_iter().with_min_len(2).filter_map(|i| self.maker(i, &ladders)));
         let (of_traders, of_makers) = (read_traders(), read_makers());
 
         let garbled = of_traders.iter().filter_map(|it| it.as_ref().err());
@@ -133,10 +135,25 @@ impl Reading<'_> {
         })
     }
 
-    fn maker(&self, index: usize) -> Option<Result<MakerOutcome, Account>> {
+    /// By book. There are none in a refused slot.
+    fn ladders(&self) -> Vec<Option<Rungs>> {
+        let Some(Opened { references, .. }) = self.result else { return Vec::new() };
+        let matching = &self.client.venue.matching;
+        matching.limits().books().map(|book| matching.ladder().prices(book, references)).collect()
+    }
+
+    /// The quotes are read out of the slot, and not remembered. So they are the ones that the proof will be about.
+    fn maker(&self, index: usize, ladders: &[Option<Rungs>]) -> Option<Result<MakerOutcome, Account>> {
         let account @ Account::Maker(maker) = self.client.wallet.accounts[index] else { return None };
-        let read = self.client.venue.matching.read_report(&self.unmasked(index)?);
-        Some(read.map(|(report, statement)| MakerOutcome { maker, report, statement }).map_err(|_| account))
+        let (matching, Opened { keys, packets, .. }) = (&self.client.venue.matching, self.taking_part(index)?);
+        let quotes = packets.quotes(index).and_then(|words| words::quotes(matching, &words, &keys.parties[index], self.slot));
+        let price = |(book, rungs): (usize, &Option<Rungs>)| {
+            let Quote { rung, .. } = quotes.as_ref()?[book];
+            Some(rungs.as_ref()?.prices[usize::from(rung)])
+        };
+        let prices = ladders.iter().enumerate().map(|book| price(book).unwrap_or(Price(0))).collect();
+        let read = matching.read_report(&self.unmasked(index)?).map_err(|_| account);
+        Some(read.map(|(report, statement)| MakerOutcome { maker, quotes, prices, report, statement }))
     }
 
     fn unmasked(&self, index: usize) -> Option<Shares> {

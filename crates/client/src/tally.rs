@@ -1,6 +1,6 @@
 //! An account's balances, from the word of them that each outcome carries.
 
-use qm_market::{Balances, Board, Holding, Limits, Price, Slot};
+use qm_market::{Balances, Holding, Limits, Slot};
 use qm_matching::{StatementReader, Trade};
 use qm_primitives::Word;
 
@@ -32,16 +32,10 @@ impl Tally {
         outcome.statement.into_iter().for_each(|word| self.add(slot, word, trade.as_slice()));
     }
 
-    /// Takes in a maker's slot. A report has no prices, so without that slot's `board` a fill leaves the cash unknown
-    /// until it is next stated.
-    pub fn add_maker(&mut self, slot: Slot, outcome: &MakerOutcome, board: Option<&Board>) {
-        let lines = &outcome.report.lines;
-        let prices = Vec::from_iter(lines.iter().map(|line| Some(board?.quote(line.book, outcome.maker)?.price)));
-        let trades = lines.iter().zip(&prices).map(|(line, price)| Trade::of_maker(line, price.unwrap_or(Price(0))));
+    /// Takes in a maker's slot.
+    pub fn add_maker(&mut self, slot: Slot, outcome: &MakerOutcome) {
+        let trades = outcome.report.lines.iter().map(|line| Trade::of_maker(line, outcome.prices[line.book.index()]));
         self.add(slot, outcome.statement, &Vec::from_iter(trades));
-        if prices.contains(&None) {
-            self.cash_doubts = 2;
-        }
     }
 
     fn add(&mut self, slot: Slot, word: Word, trades: &[Trade]) {

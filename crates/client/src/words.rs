@@ -1,14 +1,14 @@
 //! Between one account's secrets and the masked words that the venue sees.
 
 use p3_field::PrimeField32;
-use qm_market::{Account, Order, Slot};
-use qm_matching::{Matching, PACKET_WORDS, TRADER_OUTCOME_WORDS};
+use qm_market::{Account, Order, Quote, Slot};
+use qm_matching::{Matching, PACKET_WORDS};
 use qm_mpc::{PartyKeys, Revealed, Shares};
 use qm_primitives::Word;
 use qm_proof::{FingerprintWeights, SlotCommitments};
 use qm_protocol::PacketWords;
 
-/// A packet's words: the order or cover, plus the pad.
+/// A row of a packet: an order, cover or a quote, plus the pad.
 pub(crate) fn padded(plain: &[Word], pad: &[Word]) -> PacketWords {
     std::array::from_fn(|i| (plain[i] + pad[i]).as_canonical_u32())
 }
@@ -17,6 +17,13 @@ pub(crate) fn padded(plain: &[Word], pad: &[Word]) -> PacketWords {
 pub(crate) fn order(matching: &Matching, words: PacketWords, keys: &PartyKeys, slot: Slot) -> Option<Order> {
     let pad = keys.pad(slot.0, PACKET_WORDS);
     matching.decode(std::array::from_fn(|i| Word::new(words[i]) - pad[i]))
+}
+
+/// The quotes in one of a maker's own packets, unless a word is out of bounds.
+pub(crate) fn quotes(matching: &Matching, words: &[PacketWords], keys: &PartyKeys, slot: Slot) -> Option<Vec<Quote>> {
+    let pad = keys.pad(slot.0, matching.quote_packet_words());
+    let plain: Shares = words.as_flattened().iter().zip(pad.iter()).map(|(&word, &pad)| Word::new(word) - pad).collect();
+    matching.decode_quotes(&plain)
 }
 
 /// The words behind a party's stretch of the masked outcomes.
@@ -29,24 +36,22 @@ pub(crate) fn unmask(masked: &[u8], keys: &PartyKeys, nonces: &Revealed) -> Shar
 /// What every account's fingerprint in one slot's proof is held against.
 pub(crate) struct FingerprintCheck<'a> {
     slot: Slot,
-    report_words: usize,
+    matching: &'a Matching,
     weights: FingerprintWeights,
     nonces: &'a Revealed,
 }
 
 impl<'a> FingerprintCheck<'a> {
-    pub fn new(matching: &Matching, slot: Slot, commitments: &SlotCommitments, nonces: &'a Revealed) -> Self {
-        let report_words = matching.report_words();
-        let weights = FingerprintWeights::new(commitments, report_words.max(PACKET_WORDS).max(TRADER_OUTCOME_WORDS));
-        Self { slot, report_words, weights, nonces }
+    pub fn new(matching: &'a Matching, slot: Slot, commitments: &SlotCommitments, nonces: &'a Revealed) -> Self {
+        // A maker's packet is the longest list that any party has.
+        let weights = FingerprintWeights::new(commitments, matching.quote_packet_words());
+        Self { slot, matching, weights, nonces }
     }
 
     /// Whether the proof used the account's true pad and masks.
     pub fn holds(&self, account: Account, keys: &PartyKeys, fingerprint: &[u8]) -> bool {
-        let (pad_words, outcome_words) = match account {
-            Account::Trader(_) => (PACKET_WORDS, TRADER_OUTCOME_WORDS),
-            Account::Maker(_) => (0, self.report_words),
-        };
+        let pad_words = self.matching.packet_words(account);
+        let outcome_words = self.matching.outcome_range(self.matching.party(account)).len();
         let (pad, masks) = (keys.pad(self.slot.0, pad_words), keys.outcome_masks(self.nonces, outcome_words));
         self.weights.expected(&pad, &masks).0 == fingerprint
     }

@@ -7,10 +7,10 @@ use std::time::Instant;
 
 use qm_ledger::Ledger;
 use qm_ledger::testing::Stage;
-use qm_market::{Asset, Balances, Limits, MakerId, Price, Rule, Slot, Terms, TraderId};
+use qm_market::{Balances, Ladder, Limits, Slot, TraderId};
 use qm_matching::Shape;
 use qm_primitives::{NodeId, NodeSet, encode};
-use qm_protocol::{Block, FullReceipt, PacketTable, References, Rules, Seal, Transaction};
+use qm_protocol::{Block, FullReceipt, PacketTable, Seal, Transaction};
 
 const TRADERS: usize = 40_000;
 const MAKERS: u16 = 120;
@@ -38,32 +38,19 @@ fn seal(stage: &Stage, missing: u32) -> Transaction {
         (0..missing).for_each(|i| _ = table.set(TraderId((i * 7 + node.index() as u32) * 7919 % TRADERS as u32), None));
         FullReceipt::sign(&stage.venue.id, &stage.operator(epoch, node).identity, epoch, slot, node, Arc::new(table))
     };
-    Transaction::Seal(Seal::new(slot, TRADERS, &Vec::from_iter(NodeId::all().map(receipt))))
-}
-
-fn quotes(stage: &Stage, from: Slot) -> Vec<Transaction> {
-    let rule = |asset| Rule { asset: Asset(asset), terms: [[Terms { spread: 500, fills: 2 }; 4]; 2], expiry: Slot(99) };
-    let rules = |maker| {
-        let rules = Rules { maker: MakerId(maker), sequence: from.0, from, rules: (0..32).map(rule).collect() };
-        Transaction::Rules(stage.keyring.maker(maker.into()).identity.sign(&stage.venue.id, rules))
-    };
-    let references = References { from, prices: (0..32).map(|asset| (Asset(asset), Price(10_000))).collect() };
-    let references = stage.keyring.price_source().identity.sign(&stage.venue.id, references);
-    (0..MAKERS).map(rules).chain([Transaction::References(references)]).collect()
+    Transaction::Seal(Seal::new(slot, stage.venue.table_layout(), &Vec::from_iter(NodeId::all().map(receipt))))
 }
 
 fn main() {
     let stage = Stage::new(|it| {
         (it.limits, it.shape) = (Limits::default(), Shape::for_peak(TRADERS as u32, MAKERS, 32, 500).unwrap());
+        it.ladder = Ladder::usual(32);
         (it.traders, it.makers) = (vec![Balances::default(); TRADERS], vec![Balances::default(); MAKERS.into()]);
         (it.terms.opening_stock_slots, it.terms.stock_slots) = (120, 120);
     });
     let mut stage = stage.open();
-    stage.block(quotes(&stage, Slot(0)));
     stage.slots(5);
     time("nothing", &stage, Vec::new());
-    time("every maker's rules", &stage, quotes(&stage, Slot(5)));
-    stage.block(quotes(&stage, Slot(5)));
     for missing in [0, 10, 1000] {
         time(&format!("a seal, each node lacking {missing} packets"), &stage, vec![seal(&stage, missing)]);
     }

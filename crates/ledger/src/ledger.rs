@@ -96,8 +96,7 @@ impl Ledger {
             Transaction::Result(result) => safety.check_result(cx, result),
             Transaction::LateReceipt(receipt) => self.check_late_receipt(receipt),
             Transaction::Notice(notice) => self.check_notice(notice),
-            Transaction::Rules(rules) => registry.check_rules(cx.venue, safety.next_seal(), rules),
-            Transaction::References(references) => registry.check_references(cx.venue, safety.next_seal(), references),
+            Transaction::References(references) => registry.references.check(cx.venue, safety.next_seal(), references),
             Transaction::Instruction { instruction, consents } => {
                 registry.check_instruction(cx.venue, instruction, consents, safety.is_handed_over(cx))
             }
@@ -140,8 +139,7 @@ impl Ledger {
             Transaction::Result(result) => safety.record_result(cx, result, out),
             Transaction::LateReceipt(receipt) => self.record_late_receipt(&receipt.body),
             Transaction::Notice(notice) => self.record_notice(&notice.body),
-            Transaction::Rules(rules) => self.state.registry.quotes.queue_rules(&rules.body),
-            Transaction::References(references) => self.state.registry.quotes.queue_references(&references.body),
+            Transaction::References(references) => self.state.registry.references.queue(&references.body),
             Transaction::Instruction { instruction, .. } => {
                 self.state.registry.record_instruction(&instruction.body, &mut self.effects);
             }
@@ -153,9 +151,8 @@ impl Ledger {
     }
 
     pub(crate) fn record_seal(&mut self, seal: &Seal) {
-        let quotes = self.state.registry.quotes.seal(seal.slot, self.venue.genesis.terms.reference_life_slots);
         let (cx, safety, accountability, out) = self.parts();
-        safety.record_seal(cx, seal, quotes, out);
+        safety.record_seal(cx, seal, out);
         accountability.take_attendance(cx, safety, cx.registry.epoch_of(seal.slot).epoch, seal.slot, seal.nodes(), out);
         self.with_scheduler(|scheduler, ledger| scheduler.on_seal(ledger, seal));
     }
@@ -180,6 +177,15 @@ impl Ledger {
         self.open_proofs();
         self.open_stock_jobs();
         self.open_inquiry();
+        self.announce_references();
+    }
+
+    fn announce_references(&mut self) {
+        if self.schedule().is_some() {
+            let State { registry, safety, .. } = &mut self.state;
+            registry.references.announce(&self.venue, safety.next_seal(), &mut self.effects);
+            self.dispatch();
+        }
     }
 
     fn advance_epochs(&mut self) {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use qm_market::{Account, Holding, MakerId, Slot};
+use qm_market::{Account, Holding, Slot};
 use qm_mpc::{JobId, Revealed, Scope};
 use qm_primitives::{NodeId, Signed, VerifyingKey};
 use qm_protocol::{AccountKeys, Epoch, Job, Receipt, Roster, Schedule, Slashing, SlotResult};
@@ -78,11 +78,6 @@ impl Ledger {
     /// What became of the latest transfers, oldest first.
     pub fn settled_transfers(&self) -> impl DoubleEndedIterator<Item = &SettledTransfer> {
         self.state.registry.settled_transfers()
-    }
-
-    /// The highest sequence number that a maker has used.
-    pub fn rules_sequence(&self, maker: MakerId) -> Option<u64> {
-        self.state.registry.rules_sequence(maker)
     }
 
     /// What an epoch's keys are bound to.

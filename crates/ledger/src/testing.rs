@@ -186,7 +186,7 @@ impl Stage {
 
     /// A node's receipt for the senders' packets.
     pub fn receipt(&self, slot: Slot, node: NodeId) -> FullReceipt {
-        let (mut table, epoch) = (PacketTable::new(self.venue.trader_capacity()), self.ledger.epoch_of(slot).epoch);
+        let (mut table, epoch) = (PacketTable::new(self.venue.table_layout()), self.ledger.epoch_of(slot).epoch);
         (0..self.senders).for_each(|trader| _ = table.insert(TraderId(trader), [trader, slot.0 as u32, 1]));
         FullReceipt::sign(&self.venue.id, &self.operator(epoch, node).identity, epoch, slot, node, Arc::new(table))
     }
@@ -195,7 +195,7 @@ impl Stage {
     pub fn seal(&self, slot: Slot, nodes: NodeSet) -> Transaction {
         let signers = nodes & self.ledger.epoch_of(slot).members();
         let receipts: Vec<_> = signers.iter().map(|node| self.receipt(slot, node)).collect();
-        Transaction::Seal(Seal::new(slot, self.venue.trader_capacity(), &receipts))
+        Transaction::Seal(Seal::new(slot, self.venue.table_layout(), &receipts))
     }
 
     /// Reveals that give all 21 values.

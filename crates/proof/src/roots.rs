@@ -18,6 +18,11 @@ impl Roots {
         NodeId::all().filter(|&node| !self.of(node).is_empty()).collect()
     }
 
+    /// The hash of the first commitments, which fix every secret of the tape or sheet.
+    pub fn origin(&self) -> Digest {
+        self.origin
+    }
+
     /// Whether these are for the same tape or sheet as `earlier`, and keep every one of its roots.
     pub fn extends(&self, earlier: &Self) -> bool {
         self.origin == earlier.origin && earlier.makers().iter().all(|node| self.of(node) == earlier.of(node))

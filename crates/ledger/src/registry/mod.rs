@@ -5,7 +5,7 @@
 mod accounts;
 mod ceremony;
 mod epochs;
-mod quotes;
+mod references;
 
 use std::collections::BTreeSet;
 
@@ -17,8 +17,7 @@ pub use epochs::EpochRecord;
 pub(crate) use epochs::scope;
 use qm_primitives::VerifyingKey;
 use qm_protocol::{Genesis, Schedule};
-use quotes::QuoteBook;
-pub use quotes::Quotes;
+use references::ReferenceBook;
 
 use crate::context::Effect;
 
@@ -30,7 +29,7 @@ pub(crate) struct Registry {
     /// The identity key of every operator that has ever been given a seat.
     operators: BTreeSet<VerifyingKey>,
     accounts: Accounts,
-    pub quotes: QuoteBook,
+    pub references: ReferenceBook,
 }
 
 impl Registry {
@@ -40,7 +39,7 @@ impl Registry {
             epochs: vec![EpochRecord::first(genesis)],
             operators: genesis.nodes.iter().map(|node| node.endpoint.key).collect(),
             accounts: Accounts::new(genesis),
-            quotes: QuoteBook::default(),
+            references: ReferenceBook::default(),
         }
     }
 

@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qm_market::Slot;
+use qm_market::{ReferencePrices, Slot};
 use qm_matching::Seating;
 use qm_mpc::{Crew, JobId, Mode};
 use qm_primitives::{Digest, FULL_CREW, NodeSet, SMALL_CREW, Time};
@@ -18,7 +18,7 @@ use qm_protocol::{Claim, Epoch, PacketTable, Roster, Task, Venue};
 use super::Safety;
 use crate::context::{Context, Effect};
 use crate::rejection::{Checked, valid_if};
-use crate::{Instructed, OpenJob, Quotes, Rejection, SlotRecord, StockItem};
+use crate::{Instructed, OpenJob, Rejection, SlotRecord, StockItem};
 
 /// The most candidates that a triple runs ahead of. So one failure burns at most this many tapes besides its own.
 const MAX_CANDIDATES: usize = 3;
@@ -67,8 +67,11 @@ pub struct Attempt {
     pub follows: Option<JobId>,
     /// The sealed packets.
     pub packets: Arc<PacketTable>,
-    /// The sealed rules and references.
-    pub quotes: Arc<Quotes>,
+    /// The references that were announced for the slot.
+    pub references: ReferencePrices,
+    /// Draws the weights that check makers' packets. It hashes those packets and the sheet's commitment to their pads,
+    /// so nobody knows the weights until every quote is fixed.
+    pub check_seed: Digest,
     /// The transfers that it applies.
     pub transfers: Vec<Instructed>,
 }
@@ -161,10 +164,12 @@ impl Safety {
     /// Opens an attempt at a slot, and takes its tape out of the stock for good.
     pub(super) fn start_attempt(&mut self, cx: Context, slot: Slot, crew: Crew, tape: JobId) -> Checked {
         let record = self.first_waiting(slot)?;
-        let (epoch, packets, quotes) = (record.epoch, record.packets.clone(), record.quotes.clone());
+        let (epoch, packets, references) = (record.epoch, record.packets.clone(), record.references.clone());
         let unused = self.tapes(epoch).find(|item| item.id == tape);
         let unused = unused.ok_or_else(|| Rejection::invalid("a tape serves one attempt, in its own epoch"))?;
-        let sheet = self.sheet_of(cx, slot).ok_or_else(|| Rejection::invalid("the slot has no sheet"))?.id;
+        let sheet = self.sheet_of(cx, slot).ok_or_else(|| Rejection::invalid("the slot has no sheet"))?;
+        let check_seed = Digest::of("quillmark quote checks", &(cx.venue.id, slot, packets.root(), sheet.roots.origin()));
+        let sheet = sheet.id;
         let roster =
             self.roster_above_floor(cx, record, unused).ok_or_else(|| Rejection::invalid("too few traders"))?;
         valid_if(record.receipts.len() >= SMALL_CREW, "too few nodes signed for the slot")?;
@@ -204,7 +209,8 @@ impl Safety {
             parent,
             follows,
             packets,
-            quotes,
+            references,
+            check_seed,
             transfers,
         };
         self.set_attempt(attempt);

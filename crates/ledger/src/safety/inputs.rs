@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use qm_market::Board;
+use qm_market::MakerId;
 use qm_matching::{PACKET_WORDS, Sealed, SealedError};
 use qm_mpc::{JobId, PartyKeys, Revealed};
 use qm_primitives::{Digest, NodeSet, Word, Words};
@@ -15,7 +15,7 @@ use crate::{Attempt, OpenJob, ProofRoots, SlotRecord};
 /// What everybody knows of a run before it starts.
 #[derive(Clone, Debug)]
 pub struct RunInputs {
-    /// Every trader's packet, in order. One that takes no part has zeros.
+    /// Every trader's packet, and then every maker's. One that takes no part has zeros.
     pub packets: Words,
     /// The circuit's public inputs.
     pub public: Vec<Words>,
@@ -37,26 +37,30 @@ pub struct ProofInputs {
 impl Attempt {
     /// Its inputs, given the hash that draws the slot's lotteries. The ledger admits nothing that makes this fail.
     pub fn inputs(&self, venue: &Venue, lottery: Digest) -> Result<RunInputs, SealedError> {
-        let mut present = vec![false; venue.trader_capacity()];
-        let mut packets = vec![[Word::default(); PACKET_WORDS]; venue.trader_capacity()];
+        let layout = venue.table_layout();
+        let (mut present, mut quoting) = (vec![false; layout.traders as usize], vec![false; layout.makers.into()]);
+        let mut rows = vec![[Word::default(); PACKET_WORDS]; layout.rows()];
+        let (orders, quotes) = rows.split_at_mut(present.len());
         for (trader, words) in self.packets.packets().take_while(|(trader, _)| trader.0 < self.roster.traders) {
-            (present[trader.0 as usize], packets[trader.0 as usize]) = (true, words.map(Word::new));
+            (present[trader.0 as usize], orders[trader.0 as usize]) = (true, words.map(Word::new));
+        }
+        for (maker, rows) in (0..self.roster.makers).zip(quotes.chunks_mut(layout.books.into())) {
+            if let Some(words) = self.packets.quotes(MakerId(maker)) {
+                quoting[usize::from(maker)] = true;
+                rows.iter_mut().zip(words).for_each(|(row, words)| *row = words.map(Word::new));
+            }
         }
         let public = venue.matching.public_inputs(&Sealed {
             slot: self.slot,
-            board: &self.board(venue),
+            references: &self.references,
             present: &present,
+            quoting: &quoting,
+            check_seed: self.check_seed,
             transfers: &Vec::from_iter(self.transfers.iter().map(|it| it.transfer)),
             lottery,
             parent: &self.parent.seating,
         })?;
-        Ok(RunInputs { packets: packets.into_flattened().into(), public })
-    }
-
-    /// The quotes of the makers that take part.
-    pub fn board(&self, venue: &Venue) -> Board {
-        let rules = self.quotes.rules().filter(|(maker, _)| maker.0 < self.roster.makers);
-        Board::new(&venue.genesis.limits, self.slot, |asset| self.quotes.reference(asset), rules)
+        Ok(RunInputs { packets: rows.into_flattened().into(), public })
     }
 
     /// Whether each of its transfers took effect. Words that say neither, which no proof could show, count as no.

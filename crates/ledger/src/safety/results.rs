@@ -99,7 +99,7 @@ impl Safety {
     pub fn settle_in_order(&mut self, cx: Context, out: &mut Vec<Effect>) {
         while let Some(record) = self.slots.get_mut(&self.next_verdict) {
             if let Some(refusal) = record.refusal {
-                self.give_verdict(cx, Verdict::Refused(refusal), out);
+                self.give_verdict(Verdict::Refused(refusal), out);
                 continue;
             }
             let (Some(attempt), Some(result)) = (record.attempt.clone(), record.result.clone()) else { return };
@@ -117,17 +117,16 @@ impl Safety {
         out.push(Effect::Settled(Arc::clone(attempt)));
         self.hand_on(cx, attempt.job);
         let (packets, outcomes) = (attempt.packets.root(), claim.outcomes);
-        self.give_verdict(cx, Verdict::Result { claim: claim.digest(), epoch, tape, roster, packets, outcomes }, out);
+        let (claim, references) = (claim.digest(), attempt.references.clone());
+        self.give_verdict(Verdict::Result { claim, epoch, tape, roster, packets, outcomes, references }, out);
         self.announce_proof(slot, out);
     }
 
-    fn give_verdict(&mut self, cx: Context, verdict: Verdict, out: &mut Vec<Effect>) {
+    fn give_verdict(&mut self, verdict: Verdict, out: &mut Vec<Effect>) {
         let slot = self.next_verdict;
         self.next_verdict = slot.next();
         self.slots.entry(slot).and_modify(|record| record.verdict = Some(verdict.clone()));
         out.push(Bulletin::Verdict(slot, verdict).into());
-        let ticker = self.slot(slot).map(|record| record.quotes.ticker(&cx.venue.genesis.limits));
-        out.extend(ticker.map(|halves| Bulletin::Ticker(slot, halves.map(|half| half.digest())).into()));
     }
 
     /// All the nonces of a settled slot, once they have been released.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qm_market::Slot;
+use qm_market::{ReferencePrices, Slot};
 use qm_mpc::{Crew, PairSet, Reveal};
 use qm_primitives::{NodeSet, SMALL_CREW, Signed, Time};
 use qm_protocol::{Bulletin, Epoch, PacketTable, Receipt, Refusal, Seal, SlotResult, Verdict};
@@ -11,7 +11,7 @@ use qm_protocol::{Bulletin, Epoch, PacketTable, Receipt, Refusal, Seal, SlotResu
 use super::Safety;
 use crate::context::{Context, Effect};
 use crate::rejection::{Checked, early_if, obsolete_if, valid_if};
-use crate::{Attempt, OpenJob, ProofRecord, Quotes, Rejection};
+use crate::{Attempt, OpenJob, ProofRecord, Rejection};
 
 /// The latest slots are kept even when nothing more is to be done for them.
 const KEPT_SLOTS: u64 = 4;
@@ -29,8 +29,8 @@ pub struct SlotRecord {
     pub receipts: NodeSet,
     /// The packets that are in it.
     pub packets: Arc<PacketTable>,
-    /// The rules and references in force.
-    pub quotes: Arc<Quotes>,
+    /// The references that were announced for it.
+    pub references: ReferencePrices,
     /// The attempt that is under way, or that succeeded.
     pub attempt: Option<Arc<Attempt>>,
     /// What that attempt's crew signed. Until there is a verdict it is only a candidate.
@@ -125,7 +125,7 @@ impl Safety {
         let schedule = cx.registry.schedule().ok_or(Rejection::Early("the venue has not opened"))?;
         obsolete_if(seal.slot < self.next_seal, "that slot is sealed")?;
         early_if(seal.slot > self.next_seal, "an earlier slot is not sealed")?;
-        seal.check(cx.venue.trader_capacity())
+        seal.check(cx.venue.table_layout())
             .map_err(|error| Rejection::Invalid(format!("the seal is bad: {error}")))?;
         // Three receipts include an honest node's word that the slot has closed.
         early_if(seal.receipts.len() < SMALL_CREW && cx.time < schedule.close(seal.slot), "the slot is open")?;
@@ -136,9 +136,9 @@ impl Safety {
         })
     }
 
-    pub fn record_seal(&mut self, cx: Context, seal: &Seal, quotes: Quotes, out: &mut Vec<Effect>) {
+    pub fn record_seal(&mut self, cx: Context, seal: &Seal, out: &mut Vec<Effect>) {
         let (slot, receipts, epoch) = (seal.slot, seal.nodes(), cx.registry.epoch_of(seal.slot).epoch);
-        out.push(Bulletin::Sealed { slot, receipts, packets: seal.packets.root(), quotes: quotes.digest() }.into());
+        out.push(Bulletin::Sealed { slot, receipts, packets: seal.packets.root() }.into());
         self.next_seal = slot.next();
         let record = SlotRecord {
             slot,
@@ -146,7 +146,7 @@ impl Safety {
             sealed: cx.time,
             receipts,
             packets: Arc::clone(&seal.packets),
-            quotes: Arc::new(quotes),
+            references: cx.registry.references.announced(slot),
             attempt: None,
             result: None,
             verdict: None,

@@ -1,6 +1,6 @@
 use qm_ledger::testing::Stage;
-use qm_market::{Account, Asset, Direction, Holding, MakerId, Price, Rule, Slot, TraderId, Transfer};
-use qm_protocol::{Command, References, Rules, Transaction};
+use qm_market::{Account, Asset, Direction, Holding, Slot, TraderId, Transfer};
+use qm_protocol::{Command, Transaction};
 
 use crate::*;
 
@@ -9,58 +9,6 @@ const TRADER: Account = Account::Trader(TraderId(0));
 fn transfer(stage: &Stage, holding: Holding, direction: Direction, amount: u64) -> Transaction {
     let owner = Vec::from_iter((direction == Direction::Withdrawal).then(|| stage.keyring.trader(0)));
     stage.instruct(Command::Transfer(Transfer { account: TRADER, holding, amount, direction }), &owner)
-}
-
-fn rules(stage: &Stage, sequence: u64, from: u64, asset: u8, spread: i32) -> Transaction {
-    let rule = Rule { asset: Asset(asset), terms: [[qm_market::Terms { spread, fills: 1 }; 4]; 2], expiry: Slot(4) };
-    let rules = Rules { maker: MakerId(0), sequence, from: Slot(from), rules: vec![rule] };
-    Transaction::Rules(stage.keyring.maker(0).identity.sign(&stage.venue.id, rules))
-}
-
-fn spreads(stage: &Stage, slot: u64) -> Vec<i32> {
-    stage.ledger.slot(Slot(slot)).unwrap().quotes.rules().map(|(_, rule)| rule.terms[0][0].spread).collect()
-}
-
-#[test]
-fn rules_take_effect_at_their_slots_seal_whatever_order_they_came_in_and_lapse() {
-    let mut stage = Stage::opened();
-    for (sequence, from, asset, spread) in [(3, 1, 0, 30), (2, 0, 0, 20), (1, 0, 1, 10)] {
-        let rules = rules(&stage, sequence, from, asset, spread);
-        accept(&mut stage, rules);
-    }
-    stage.slots(2);
-    assert_eq!([spreads(&stage, 0), spreads(&stage, 1)], [[20, 10], [30, 10]]);
-    assert!(is_obsolete(&stage, &rules(&stage, 2, 0, 0, 20)), "an old rule cannot be replayed");
-    stage.slots(3);
-    assert_eq!((spreads(&stage, 3).len(), spreads(&stage, 4).len()), (2, 0));
-}
-
-#[test]
-fn a_rule_out_of_bounds_or_by_another_is_refused_with_the_reason() {
-    let stage = Stage::new(|_| {});
-    let why = stage.ledger.check(&rules(&stage, 0, 0, 0, 50_001)).unwrap_err().to_string();
-    assert!(why.contains("50001") && why.contains("50000"), "{why}");
-    assert!(is_invalid(&stage, &rules(&stage, 0, 0, 2, 0)));
-    assert!(is_early(&stage, &rules(&stage, 0, 1000, 0, 0)));
-    let Transaction::Rules(mut signed) = rules(&stage, 0, 0, 0, 0) else { unreachable!() };
-    signed.body.maker = MakerId(1);
-    assert!(is_invalid(&stage, &Transaction::Rules(signed)));
-}
-
-#[test]
-fn a_reference_comes_from_the_price_source_and_goes_stale() {
-    let mut stage = Stage::new(|it| it.terms.reference_life_slots = 2).open();
-    let references = References { from: Slot(1), prices: vec![(Asset(1), Price(500))] };
-    let signed_by = |secrets: qm_protocol::Secrets| {
-        Transaction::References(secrets.identity.sign(&stage.venue.id, references.clone()))
-    };
-    assert!(is_invalid(&stage, &signed_by(stage.keyring.maker(0))));
-    let references = signed_by(stage.keyring.price_source());
-    accept(&mut stage, references.clone());
-    stage.slots(4);
-    let seen = stage.ledger.slots().map(|record| record.quotes.reference(Asset(1)));
-    assert_eq!(Vec::from_iter(seen), [None, Some(Price(500)), Some(Price(500)), None]);
-    assert!(is_obsolete(&stage, &references));
 }
 
 #[test]

@@ -10,6 +10,7 @@ mod evidence;
 mod follower;
 mod openings;
 mod proofs;
+mod references;
 mod silence;
 mod stock;
 

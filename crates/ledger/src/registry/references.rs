@@ -1,0 +1,83 @@
+//! Reference prices. They wait for their slot, and are fixed for it two seals before its own, so that makers know them
+//! when they choose their quotes.
+//!
+//! The order in which they reach the ledger does not matter: for each asset, the one for the latest slot stands.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qm_market::{Asset, PRICE_BOUND, Price, ReferencePrices, Slot};
+use qm_primitives::Signed;
+use qm_protocol::{ANNOUNCED_AHEAD, Announced, Bulletin, References, Venue};
+
+use crate::context::Effect;
+use crate::rejection::{Checked, early_if, obsolete_if, valid_if};
+
+/// How many slots ahead references may be posted.
+const HORIZON: u64 = 64;
+
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ReferenceBook {
+    /// Each with the slot that it was signed for.
+    standing: BTreeMap<Asset, (Slot, Price)>,
+    waiting: BTreeMap<(Slot, Asset), Price>,
+    /// For the slots that are next to be sealed. Nothing changes an entry.
+    announced: BTreeMap<Slot, ReferencePrices>,
+}
+
+impl ReferenceBook {
+    pub fn queue(&mut self, references: &References) {
+        for &(asset, price) in &references.prices {
+            if self.wants(references.from, asset) {
+                self.waiting.insert((references.from, asset), price);
+            }
+        }
+    }
+
+    /// Fixes the references of the slots that are next to be sealed, unless they have been.
+    pub fn announce(&mut self, venue: &Venue, next_seal: Slot, out: &mut Vec<Effect>) {
+        self.announced = self.announced.split_off(&next_seal);
+        for slot in (self.announced.len() as u64..ANNOUNCED_AHEAD).map(|ahead| Slot(next_seal.0 + ahead)) {
+            let due = self.waiting.extract_if(..(slot.next(), Asset(0)), |_, _| true);
+            self.standing.extend(due.map(|((from, asset), price)| (asset, (from, price))));
+            let fresh = |asset| {
+                let &(from, price) = self.standing.get(&Asset(asset))?;
+                let age = u32::try_from(slot.0 - from.0).ok()?;
+                (age < venue.genesis.terms.reference_life_slots).then_some((price, age))
+            };
+            let assets = 0..venue.genesis.limits.assets;
+            let prices = ReferencePrices::from_iter(assets.clone().map(|asset| Some(fresh(asset)?.0)));
+            let ages = assets.map(|asset| fresh(asset).map_or(0, |(_, age)| age)).collect();
+            self.announced.insert(slot, prices.clone());
+            out.push(Bulletin::References(Announced { slot, prices, ages }).into());
+        }
+    }
+
+    /// What was announced for a slot. One that is sealed unannounced has no references, and so no quotes.
+    pub fn announced(&self, slot: Slot) -> ReferencePrices {
+        self.announced.get(&slot).cloned().unwrap_or_default()
+    }
+
+    fn wants(&self, from: Slot, asset: Asset) -> bool {
+        self.standing.get(&asset).is_none_or(|&(standing, _)| standing < from) && !self.waiting.contains_key(&(from, asset))
+    }
+
+    pub fn check(&self, venue: &Venue, next_seal: Slot, signed: &Signed<References>) -> Checked {
+        let (References { from, prices }, genesis) = (&signed.body, &venue.genesis);
+        valid_if(each_once(prices.iter().map(|it| it.0)), "give at least one price, and at most one for an asset")?;
+        valid_if(prices.iter().all(|(asset, _)| asset.0 < genesis.limits.assets), "an asset is not listed")?;
+        let in_range = prices.iter().all(|(_, price)| (1..PRICE_BOUND).contains(&price.0));
+        valid_if(in_range, &format!("a reference must be at least 1 and below {PRICE_BOUND}"))?;
+        let wanted = prices.iter().any(|&(asset, _)| self.wants(*from, asset));
+        obsolete_if(!wanted, "the ledger has references for that slot, or a later one")?;
+        let by_source = signed.verify(&venue.id, &genesis.price_source).is_ok();
+        valid_if(by_source, "the references are not signed by the price source")?;
+        early_if(from.0 > next_seal.0 + HORIZON, "that slot is too far ahead")
+    }
+}
+
+fn each_once(assets: impl Iterator<Item = Asset>) -> bool {
+    let mut assets: Vec<_> = assets.collect();
+    assets.sort_unstable();
+    !assets.is_empty() && assets.is_sorted_by(|a, b| a < b)
+}

@@ -1,0 +1,96 @@
+use std::sync::Arc;
+
+use qm_ledger::testing::Stage;
+use qm_market::{Asset, MakerId, Price, Slot};
+use qm_primitives::{Digest, NodeId};
+use qm_protocol::{Announced, Bulletin, FullReceipt, PacketTable, References, Row, Seal, Transaction};
+
+use crate::*;
+
+fn signed(stage: &Stage, from: u64, asset: u8, price: u32) -> Transaction {
+    let references = References { from: Slot(from), prices: vec![(Asset(asset), Price(price))] };
+    Transaction::References(stage.keyring.price_source().identity.sign(&stage.venue.id, references))
+}
+
+fn post(stage: &mut Stage, from: u64, price: u32) {
+    let references = signed(stage, from, 1, price);
+    accept(stage, references);
+}
+
+fn announced(stage: &Stage) -> Vec<(u64, Option<u32>, u32)> {
+    let bulletins = stage.blocks.iter().flat_map(|block| &block.certificate.header.bulletins);
+    let announced = bulletins.filter_map(|bulletin| match bulletin {
+        Bulletin::References(Announced { slot, prices, ages }) => Some((slot.0, prices.get(Asset(1)).map(|it| it.0), ages[1])),
+        _ => None,
+    });
+    announced.collect()
+}
+
+#[test]
+fn references_are_announced_once_two_seals_ahead_whatever_order_they_came_in_and_go_stale() {
+    let mut stage = Stage::new(|it| it.terms.reference_life_slots = 2);
+    post(&mut stage, 2, 700);
+    post(&mut stage, 1, 500);
+    let mut stage = stage.open();
+    assert_eq!(announced(&stage), [(0, None, 0), (1, Some(500), 0)]);
+    stage.slots(3);
+    assert_eq!(announced(&stage)[2..], [(2, Some(700), 0), (3, Some(700), 1), (4, None, 0)]);
+    assert!(is_obsolete(&stage, &signed(&stage, 2, 1, 900)), "an old price cannot be replayed");
+}
+
+/// Otherwise a wrong reference could move the prices of quotes that have already been sent.
+#[test]
+fn a_slot_is_matched_on_what_was_announced_however_soon_a_new_price_comes() {
+    let mut stage = Stage::new(|_| {});
+    post(&mut stage, 0, 10_000);
+    let mut stage = stage.open();
+    post(&mut stage, 1, 100);
+    stage.until(|ledger| ledger.next_verdict() > Slot(2));
+    let matched = [0, 1, 2].map(|slot| {
+        let record = stage.ledger.slot(Slot(slot)).unwrap();
+        assert_eq!(record.attempt.as_ref().unwrap().references, record.references);
+        record.verdict.as_ref().unwrap().references().unwrap().get(Asset(1)).unwrap().0
+    });
+    assert_eq!(matched, [10_000, 10_000, 100]);
+}
+
+#[test]
+fn a_reference_must_be_the_price_sources_in_bounds_and_not_too_far_ahead() {
+    let stage = Stage::new(|_| {});
+    let Transaction::References(honest) = signed(&stage, 0, 1, 5) else { unreachable!() };
+    let forged = stage.keyring.maker(0).identity.sign(&stage.venue.id, honest.body);
+    assert!(is_invalid(&stage, &Transaction::References(forged)));
+    for (asset, price) in [(2, 5), (1, 0), (1, 1 << 26)] {
+        assert!(is_invalid(&stage, &signed(&stage, 0, asset, price)));
+    }
+    assert!(is_early(&stage, &signed(&stage, 65, 1, 5)) && stage.ledger.check(&signed(&stage, 64, 1, 5)).is_ok());
+}
+
+/// Seals slot 0 with a packet of maker 1's that lacks its first rows. Gives the checks' seed and the circuit's input.
+fn attempt(word: u32, lacking: u32) -> (Digest, Vec<qm_primitives::Word>) {
+    let mut stage = Stage::opened();
+    let layout = stage.venue.table_layout();
+    let receipt = |node: NodeId| {
+        let FullReceipt { receipt, table } = stage.receipt(Slot(0), node);
+        let (mut table, epoch) = (PacketTable::clone(&table), receipt.body.epoch);
+        assert!(table.insert_quotes(MakerId(1), &vec![[word; 3]; layout.books.into()]));
+        (0..lacking).for_each(|row| _ = table.set(Row(layout.traders + u32::from(layout.books) + row), None));
+        FullReceipt::sign(&stage.venue.id, &stage.operator(epoch, node).identity, epoch, Slot(0), node, Arc::new(table))
+    };
+    let seal = Seal::new(Slot(0), layout, &Vec::from_iter(NodeId::all().map(receipt)));
+    accept(&mut stage, Transaction::Seal(seal));
+    let attempt = stage.ledger.slot(Slot(0)).unwrap().attempt.clone().unwrap();
+    let (sheet, packets) = (&stage.ledger.stock_item(attempt.sheet).unwrap().roots, attempt.packets.root());
+    assert_eq!(attempt.check_seed, Digest::of("quillmark quote checks", &(stage.venue.id, Slot(0), packets, sheet.origin())));
+    let input = attempt.inputs(&stage.venue, Digest::default()).unwrap().packets;
+    (attempt.check_seed, input[3 * layout.traders as usize..].to_vec())
+}
+
+#[test]
+fn the_checks_seed_binds_a_makers_packet_and_only_a_whole_packet_is_read() {
+    let [(seed, whole), (other_seed, _), (_, partial)] = [attempt(7, 0), attempt(8, 0), attempt(7, 1)];
+    assert_ne!(seed, other_seed);
+    let words = 3 * usize::from(Stage::new(|_| {}).venue.table_layout().books);
+    let sevens = |input: &[qm_primitives::Word]| Vec::from_iter((0..input.len()).filter(|&at| input[at] == qm_primitives::Word::new(7)));
+    assert_eq!((sevens(&whole), sevens(&partial)), (Vec::from_iter(words..2 * words), Vec::new()));
+}
