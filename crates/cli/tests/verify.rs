@@ -63,7 +63,7 @@ fn after(harm: Harm, slots: u64, words: [&str; 2]) {
 fn staged(play: impl FnOnce(&mut Stage), words: [&str; 2]) {
     let secure = |it: &mut Blueprint| {
         (it.proof, it.terms.tolerance_slots) =
-            (Params::secure(&Matching::new(it.shape, it.limits).unwrap().circuit()), 2);
+            (Params::secure(&Matching::new(it.shape, it.limits, it.ladder.clone()).unwrap().circuit()), 2);
     };
     let mut stage = Stage::new(secure).open();
     play(&mut stage);

@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use qm_market::{Account, MakerId, Order, Slot, TraderId};
+use qm_market::{Account, MakerId, Order, Quote, Slot, TraderId};
 use qm_primitives::{Signature, Time, VerifyingKey};
 use qm_protocol::{ACCOUNTS_PER_MESSAGE, Action, Core, Disk, Event, LedgerMessage, MAX_NAMED, Mandate, Message};
 use qm_protocol::{
-    Half, Peer, Position, RelayId, Schedule, Secrets, Subject, ToRelay, Transaction, Venue, ViewingKeys,
+    Peer, Position, RelayId, Schedule, Secrets, Subject, ToRelay, Transaction, Venue, ViewingKeys,
 };
 use rayon::prelude::*;
 
@@ -16,8 +16,6 @@ use crate::inbox::{Inbox, Places};
 use crate::journal::Journal;
 use crate::keys::{EpochKeys, Epochs, GRAIN, KeyWork, Wallet};
 use crate::outbox::{Outbox, Sent};
-use crate::quotes::Quoted;
-use crate::rules::Doubts;
 use crate::witness::Witness;
 use crate::{Command, Declined, Note, Out, Report, Trouble};
 
@@ -33,15 +31,13 @@ pub struct Config {
     /// last, and so gets each exactly once whatever has happened to the client's disk. Without it the client goes on
     /// from where its disk says, or else from the present.
     pub resume: Option<Slot>,
-    /// Fetches every slot's rules in full, which a maker needs to price its fills. Relays send them to makers alone.
-    pub boards: bool,
     /// Sends orders that are out of the venue's bounds, for it to answer `invalid`, rather than declining them.
     pub send_invalid_orders: bool,
 }
 
 impl Default for Config {
     fn default() -> Self {
-        Self { relays: vec![RelayId(0), RelayId(1)], resume: None, boards: false, send_invalid_orders: false }
+        Self { relays: vec![RelayId(0), RelayId(1)], resume: None, send_invalid_orders: false }
     }
 }
 
@@ -87,15 +83,12 @@ pub struct Client {
     pub(crate) slashings: BTreeSet<u64>,
     /// The latest time in any certificate.
     pub(crate) ledger_time: Time,
-    pub(crate) quoted: Quoted,
     pub(crate) witness: Witness,
     /// When the journal should next be brought up to date.
     pub(crate) flush_at: Option<Time>,
     /// When to ask the relays again, until there is a clock.
     ask_at: Time,
     unsent: Vec<Transaction>,
-    pub(crate) doubts: BTreeMap<MakerId, Doubts>,
-    pub(crate) rules_sequence: u64,
 }
 
 #[derive(Default)]
@@ -143,7 +136,7 @@ impl Client {
             relays: config.relays.iter().map(|&relay| (relay, RelayState::default())).collect(),
             epochs: Epochs::default(),
             clock: None,
-            outbox: Outbox::new(venue.matching, wallet.traders.len(), entropy),
+            outbox: Outbox::new(venue.matching.clone(), &wallet, entropy),
             journal,
             sent: sent.unwrap_or_default(),
             inboxes: BTreeMap::new(),
@@ -153,13 +146,10 @@ impl Client {
             unproved: BTreeMap::new(),
             slashings: BTreeSet::new(),
             ledger_time: Time(0),
-            quoted: Quoted::default(),
             witness: Witness::new(venue.trader_capacity(), wallet.accounts.len(), &entropy),
             flush_at: None,
             ask_at: Time(0),
             unsent: Vec::new(),
-            doubts: BTreeMap::new(),
-            rules_sequence: 0,
             wallet: Arc::new(wallet),
             venue,
             config,
@@ -187,8 +177,6 @@ impl Client {
             epochs: self.epochs.known().map(|committee| committee.epoch).collect(),
             next: self.clock.map(|_| self.next).or(self.resume_from()),
             unproved: self.unproved.keys().copied().take(MAX_NAMED).collect(),
-            boards: self.config.boards,
-            half: Half::First.after(self.relays.range(..relay).count() as u64),
         };
         Action::Send(vec![Peer::Relay(relay)], Message::ToRelay(ToRelay::Position(position)))
     }
@@ -198,27 +186,26 @@ impl Client {
         self.config.resume.or(self.journal.as_ref().and_then(Journal::cursor)).or(self.sent.keys().next().copied())
     }
 
-    fn link(&mut self, now: Time, relay: RelayId, up: bool, out: &mut Out) {
+    fn link(&mut self, relay: RelayId, up: bool, out: &mut Out) {
         let Some(state) = self.relays.get_mut(&relay) else { return };
         state.up = up;
         out.push(report(Report::Link(relay, up)));
         if up {
             self.introduce(relay, out);
             out.push(self.position(relay));
-            self.repeat_rules(now, out);
             for transaction in std::mem::take(&mut self.unsent) {
                 self.submit(transaction, out);
             }
         }
     }
 
-    fn obey(&mut self, now: Time, command: Command, out: &mut Out) {
+    fn obey(&mut self, command: Command, out: &mut Out) {
         let declined = match command {
             Command::Order { trader, order, slot } => {
                 self.order(trader, order, slot, out).map_err(|why| (Account::Trader(trader), why))
             }
-            Command::Rules { maker, rules, from } => {
-                self.take_rules(now, maker, rules, from, out).map_err(|why| (Account::Maker(maker), why))
+            Command::Quotes { maker, slot, quotes } => {
+                self.quote(maker, slot, &quotes).map_err(|why| (Account::Maker(maker), why))
             }
             Command::ExportViewingKeys(account) => self.export(account, out).map_err(|why| (account, why)),
             Command::Submit(transaction) => return self.submit(*transaction, out),
@@ -235,6 +222,14 @@ impl Client {
         self.outbox.order(index, slot, order)?;
         out.push(report(Report::Queued(trader, slot)));
         Ok(())
+    }
+
+    fn quote(&mut self, maker: MakerId, slot: Slot, quotes: &[Quote]) -> Result<(), Declined> {
+        let index = self.wallet.makers.binary_search(&maker).map_err(|_| Declined::NotOurs)?;
+        if slot < self.outbox.slot() {
+            return Err(Declined::TooLate(slot));
+        }
+        self.outbox.quotes.write(index, slot, quotes)
     }
 
     fn export(&self, account: Account, out: &mut Out) -> Result<(), Declined> {
@@ -290,11 +285,11 @@ impl Core for Client {
                 Action::Know { peer: Peer::Relay(relay), endpoint, dial: true }
             })),
             Event::Tick => self.tick(now, out),
-            Event::Connected { peer: Peer::Relay(relay), .. } => self.link(now, relay, true, out),
+            Event::Connected { peer: Peer::Relay(relay), .. } => self.link(relay, true, out),
             Event::Connected { peer: Peer::Validator(validator), .. } => self.witness.answered(validator, out),
-            Event::Disconnected(Peer::Relay(relay)) => self.link(now, relay, false, out),
+            Event::Disconnected(Peer::Relay(relay)) => self.link(relay, false, out),
             Event::Message(Peer::Relay(relay), message) => self.hear(now, relay, message, out),
-            Event::Note(Note::Command(command)) => self.obey(now, command, out),
+            Event::Note(Note::Command(command)) => self.obey(command, out),
             Event::Note(Note::Internal(KeyWork(keys))) => {
                 out.push(report(Report::Ready(keys.committee.clone())));
                 self.epochs.install(keys, out);

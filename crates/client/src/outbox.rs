@@ -9,13 +9,14 @@ use std::collections::BTreeMap;
 use qm_market::{Asset, Lots, Order, Price, Side, Slot};
 use qm_matching::{Matching, PACKET_WORDS};
 use qm_mpc::Shares;
-use qm_protocol::{Epoch, Packet, PacketWords};
+use qm_protocol::{Epoch, Packet, PacketWords, QuotePacket};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use rayon::prelude::*;
 
 use crate::Declined;
 use crate::keys::{EpochKeys, GRAIN, Wallet};
+use crate::quoting::QuoteDrafts;
 use crate::words;
 
 /// The most orders that may wait for slots after the next.
@@ -71,6 +72,7 @@ pub(crate) struct Outbox {
     /// Orders for slots that have no draft yet.
     later: Queue,
     random: ChaCha20Rng,
+    pub quotes: QuoteDrafts,
 }
 
 struct Draft {
@@ -82,10 +84,11 @@ struct Draft {
 }
 
 impl Outbox {
-    pub fn new(matching: Matching, traders: usize, entropy: [u8; 32]) -> Self {
+    pub fn new(matching: Matching, wallet: &Wallet, entropy: [u8; 32]) -> Self {
         Self {
+            quotes: QuoteDrafts::new(matching.clone(), wallet.makers.len()),
             matching,
-            traders,
+            traders: wallet.traders.len(),
             slot: Slot(0),
             draft: None,
             later: BTreeMap::new(),
@@ -140,19 +143,19 @@ impl Outbox {
     }
 
     /// Makes the slot's packets, and moves on to the next slot.
-    pub fn seal(&mut self, wallet: &Wallet, keys: &EpochKeys) -> (Vec<Packet>, Sent) {
+    pub fn seal(&mut self, wallet: &Wallet, keys: &EpochKeys) -> (Vec<Packet>, Vec<QuotePacket>, Sent) {
         let mut draft = self.draft.take().unwrap_or_else(|| self.new_draft());
         let (slot, epoch) = (self.slot, keys.committee.epoch);
         self.slot = slot.next();
         let plain = std::mem::take(&mut draft.words);
         let pads = draft.pad(slot, keys);
-        let packets = (plain.par_chunks(PACKET_WORDS), pads, &keys.macs, &wallet.traders).into_par_iter();
+        let packets = (plain.par_chunks(PACKET_WORDS), pads, &keys.macs[..self.traders], &wallet.traders).into_par_iter();
         let packets: Vec<_> = packets
             .with_min_len(GRAIN)
             .map(|(plain, pad, macs, &trader)| Packet::new(macs, epoch, slot, trader, words::padded(plain, pad)))
             .collect();
         let words = packets.iter().map(|packet| Some(packet.words)).collect();
-        (packets, Sent { epoch, words, orders: Some(draft.orders) })
+        (packets, self.quotes.seal(slot, wallet, keys), Sent { epoch, words, orders: Some(draft.orders) })
     }
 
     /// Gives up on every slot before `slot`, and returns the orders that were waiting for them.
@@ -167,6 +170,7 @@ impl Outbox {
 
     /// Takes back the orders that are waiting for slots before `slot`.
     pub fn withdraw_before(&mut self, slot: Slot) -> Queue {
+        self.quotes.withdraw_before(slot);
         let mut withdrawn = self.take_before(slot);
         let draft = self.draft.take_if(|_| self.slot < slot);
         let drafted = draft.iter().flat_map(|draft| &draft.orders.0).copied().enumerate();

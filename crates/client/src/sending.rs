@@ -7,7 +7,7 @@
 
 use qm_market::{Account, Slot};
 use qm_primitives::Time;
-use qm_protocol::{ACCOUNTS_PER_MESSAGE, Epoch, Message, Schedule, ToRelay};
+use qm_protocol::{ACCOUNTS_PER_MESSAGE, Epoch, MAKERS_PER_MESSAGE, Message, Schedule, ToRelay};
 
 use crate::client::{Clock, report};
 use crate::outbox::{Orders, Queue, Sent};
@@ -31,7 +31,6 @@ impl Client {
 
     /// Takes note of the time in a certificate.
     pub(crate) fn hear_time(&mut self, now: Time, time: Time, out: &mut Out) {
-        self.review_doubts(now, time, out);
         self.ledger_time = self.ledger_time.max(time);
         if let Some(Clock { schedule, .. }) = self.clock.filter(|clock| now < clock.listening_until) {
             self.skip_to(first_sent_after(schedule, self.ledger_time + schedule.slot_length() / 2), out);
@@ -47,10 +46,13 @@ impl Client {
         }
         match self.epochs.keys_for(slot).filter(|_| now.max(self.ledger_time) < close) {
             Some(keys) => {
-                let (packets, sent) = self.outbox.seal(&self.wallet, keys);
+                let (packets, quotes, sent) = self.outbox.seal(&self.wallet, keys);
                 let written = self.journal.as_mut().map(|journal| journal.record(slot, &self.wallet.traders, &sent));
                 for chunk in packets.chunks(ACCOUNTS_PER_MESSAGE) {
                     self.to_relays(Message::ToRelay(ToRelay::Packets(chunk.to_vec())), out);
+                }
+                for chunk in quotes.chunks(MAKERS_PER_MESSAGE) {
+                    self.to_relays(Message::ToRelay(ToRelay::Quotes(chunk.to_vec())), out);
                 }
                 if let Some(Err(error)) = written {
                     out.push(report(Report::Trouble(Trouble::Disk(error.to_string()))));

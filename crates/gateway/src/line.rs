@@ -9,15 +9,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qm_client::{Command, Report, Tally};
-use qm_market::{Account, Board, Holding, Slot};
+use qm_market::{Account, Holding, ReferencePrices, Slot};
 use qm_primitives::Time;
-use qm_protocol::{Refusal, RelayId, Schedule, Ticker, Venue, Verdict};
+use qm_protocol::{Refusal, RelayId, Schedule, Venue, Verdict};
 use tracing::{error, info, warn};
 
 use crate::store::{Entry, Mark, Store};
 use crate::{AssetQuotes, Code, Event, Holdings, Keeper, Listing, Problem, Quotes, Status, StoreError};
 
-const KEPT_BOARDS: usize = 8;
 /// Quotes that are more slots old than this are not shown.
 const QUOTES_LIFE_SLOTS: u64 = 10;
 const TROUBLE_SHOWN: Duration = Duration::from_secs(60);
@@ -29,7 +28,6 @@ pub struct Line {
     pub(crate) mark: Mark,
     pub(crate) tally: Tally,
     pub(crate) schedule: Option<Schedule>,
-    pub(crate) boards: BTreeMap<Slot, Arc<Board>>,
     pub(crate) entries: Vec<Entry>,
     pub(crate) commands: Vec<Command>,
     pub(crate) events: Vec<Event>,
@@ -37,8 +35,8 @@ pub struct Line {
     links: BTreeSet<RelayId>,
     unproved: BTreeSet<Slot>,
     trouble_at: Time,
-    /// The latest of each half.
-    tickers: [Option<Ticker>; 2],
+    /// Those of the last result.
+    references: Option<(Slot, ReferencePrices)>,
     stored: Mark,
     /// An outage's slots come a thousand at once, and hearing one again changes nothing. They get no write each.
     is_in_outage: bool,
@@ -65,14 +63,13 @@ impl Line {
         Ok(Self {
             tally: Tally::new(&listing.limits, mark.balances.as_ref()),
             schedule: None,
-            boards: BTreeMap::new(),
             entries: Vec::new(),
             commands: Vec::new(),
             events: Vec::new(),
             links: BTreeSet::new(),
             unproved: mark.unproved.into_iter().collect(),
             trouble_at: Time(0),
-            tickers: [None, None],
+            references: None,
             stored: mark.clone(),
             is_in_outage: false,
             told: None,
@@ -120,6 +117,10 @@ impl Line {
             Report::Settled(settled) => {
                 self.status.settled = Some(settled.slot.0);
                 self.unproved.extend(matches!(settled.verdict, Verdict::Result { .. }).then_some(settled.slot));
+                if let Some(references) = settled.verdict.references() {
+                    self.references = Some((settled.slot, references.clone()));
+                    self.events.extend(self.quotes().ok().map(Event::Quotes));
+                }
             }
             Report::Proved(slot) => {
                 self.unproved.remove(slot);
@@ -137,18 +138,6 @@ impl Line {
             Report::Lost(slots) => {
                 self.unproved.retain(|slot| !slots.contains(slot));
                 self.trouble(now, format!("the relays no longer have slots {} to {}", slots.start, slots.end.0 - 1));
-            }
-            Report::Board(slot, board) => {
-                self.boards.insert(*slot, board.clone());
-                if self.boards.len() > KEPT_BOARDS {
-                    self.boards.pop_first();
-                }
-            }
-            Report::Ticker(ticker) => {
-                let before = self.quoted_slot();
-                self.tickers[ticker.half as usize] = Some(ticker.clone());
-                self.events
-                    .extend(self.quotes().ok().filter(|quotes| before < Some(Slot(quotes.slot))).map(Event::Quotes));
             }
             Report::Trouble(trouble) => self.trouble(now, trouble.to_string()),
             _ => {}
@@ -211,19 +200,14 @@ impl Line {
         Holdings { cash, lots: self.listing.assets().map(lots).collect() }
     }
 
-    /// The slot of the older half.
-    fn quoted_slot(&self) -> Option<Slot> {
-        self.tickers.iter().map(|ticker| Some(ticker.as_ref()?.slot)).min().flatten()
-    }
-
     pub(crate) fn quotes(&self) -> Result<Quotes, Problem> {
         let none_yet = || Code::NotReady.because("no quotes have come yet: try again in a few slots");
-        let (Slot(slot), listing) = (self.quoted_slot().ok_or_else(none_yet)?, &self.listing);
+        let &(Slot(slot), ref references) = self.references.as_ref().ok_or_else(none_yet)?;
         if self.status.sent > Some(slot + QUOTES_LIFE_SLOTS) {
             let advice = "the daemon has lost its relays, or the venue has stalled. See `quillmark status`";
             return Err(Code::NotReady.because(format!("the last quotes are from slot {slot}, and too old: {advice}")));
         }
-        let tops = self.tickers.iter().flatten().flat_map(|ticker| ticker.assets(listing.limits.assets));
-        Ok(Quotes { slot, assets: tops.map(|(asset, top)| AssetQuotes::best(listing, asset, &top)).collect() })
+        let of_asset = |asset| AssetQuotes::new(&self.listing, asset, references, |_| None);
+        Ok(Quotes { slot, assets: self.listing.assets().map(of_asset).collect() })
     }
 }

@@ -1,6 +1,6 @@
 //! Symbols and decimal prices. No floating point comes near an amount.
 
-use qm_market::{Asset, Holding, Limits, PRICE_BOUND, Price};
+use qm_market::{Asset, Holding, Ladder, Limits, PRICE_BOUND, Price};
 use qm_protocol::Genesis;
 
 use crate::{Code, Problem};
@@ -12,14 +12,16 @@ pub struct Listing {
     pub symbols: Vec<String>,
     /// How many digits of a cash amount come after the point.
     pub decimals: u8,
-    /// The bounds on orders and rules.
+    /// The bounds on orders.
     pub limits: Limits,
+    /// The spreads at which makers may quote.
+    pub ladder: Ladder,
 }
 
 impl Listing {
     /// A venue's own.
     pub fn of(genesis: &Genesis) -> Self {
-        Self { symbols: genesis.symbols.clone(), decimals: genesis.cash_decimals, limits: genesis.limits }
+        Self { symbols: genesis.symbols.clone(), decimals: genesis.cash_decimals, limits: genesis.limits, ladder: genesis.ladder.clone() }
     }
 
     /// Every asset.
@@ -102,7 +104,7 @@ impl Listing {
         Self {
             symbols: vec!["ACME".into(), "BOLT".into()],
             decimals: 2,
-            limits: Limits { assets: 2, ..Limits::default() },
+            ladder: Ladder::usual(2), limits: Limits { assets: 2, ..Limits::default() },
         }
     }
 }

@@ -103,7 +103,6 @@ impl<K: Keeper> Office<K> {
         let config = Config {
             relays: setup.relays.clone(),
             resume: line.resume(),
-            boards: matches!(account, Account::Maker(_)),
             ..Config::default()
         };
         let (link, journal) =

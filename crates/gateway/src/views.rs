@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use qm_market::{Asset, Book, Side, Top};
+use qm_market::{Asset, Book, Price, ReferencePrices, Side};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -67,8 +67,8 @@ pub struct AssetQuotes {
 }
 
 impl AssetQuotes {
-    pub(crate) fn best(listing: &Listing, asset: Asset, top: &Top) -> Self {
-        let best = |side, band| top.best(Book { asset, side, band }).map(|price| listing.cash(price.0));
+    pub(crate) fn new(listing: &Listing, asset: Asset, references: &ReferencePrices, price: impl Fn(Book) -> Option<Price>) -> Self {
+        let best = |side, band| price(Book { asset, side, band }).map(|price| listing.cash(price.0));
         let bands = listing.limits.bands.iter().zip(0..);
         let bands = bands.map(|(largest, band)| BandQuote {
             up_to: largest.0,
@@ -77,7 +77,7 @@ impl AssetQuotes {
         });
         Self {
             symbol: listing.symbol(asset).to_owned(),
-            reference: top.reference().map(|price| listing.cash(price.0)),
+            reference: references.get(asset).map(|price| listing.cash(price.0)),
             bands: bands.collect(),
         }
     }

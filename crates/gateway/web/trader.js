@@ -66,7 +66,7 @@ function showQuotes({ assets }) {
 }
 
 function outcome(order) {
-  if (order.state === "filled") return `at ${order.price}, with maker ${order.maker}`;
+  if (order.state === "filled") return `at ${order.price}`;
   if (order.state === "unfilled") return REASONS[order.reason];
   if (order.state === "unknown" || order.state === "lost") return "it may have filled: do not replace it";
   if (order.slot >= order.last_slot) return order.receipts ? `${order.receipts} receipts` : "";

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Instant;
 
-use qm_market::{Board, Limits, Slot};
+use qm_market::{Ladder, Limits, ReferencePrices, Slot};
 use qm_matching::{Matching, Sealed, Seating, Shape};
 use qm_mpc::testing::Dealer;
 use qm_mpc::{Crew, Fault, Purpose, VoidTape, state_masks};
@@ -49,7 +49,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let given: Vec<u32> = std::env::args().skip(1).map(|arg| arg.parse()).collect::<Result<_, _>>()?;
     let [traders, makers, assets, peak] = given.first_chunk().copied().unwrap_or([40_000, 120, 32, 500]);
     let shape = Shape::for_peak(traders, makers.try_into()?, assets.try_into()?, peak)?;
-    let matching = Matching::new(shape, Limits { assets: assets.try_into()?, ..Limits::default() })?;
+    let limits = Limits { assets: assets.try_into()?, ..Limits::default() };
+    let matching = Matching::new(shape, limits, Ladder::usual(limits.assets))?;
     let circuit = Arc::new(matching.circuit());
     let mut params = Params::secure(&circuit);
     if let [_, _, _, _, log_row, log_blowup] = given[..] {
@@ -59,8 +60,16 @@ fn main() -> Result<(), Box<dyn Error>> {
     println!("{params:?}: {:.1} bits", params.soundness_bits());
 
     // Nothing here depends on the orders or the keys, so there are no orders, and no party is admitted.
-    let (board, parent) = (&Board::new(matching.limits(), Slot(1), |_| None, []), &Seating::opening(&shape));
-    let sealed = Sealed { slot: Slot(1), board, present: &[], transfers: &[], lottery: Digest::default(), parent };
+    let sealed = Sealed {
+        slot: Slot(1),
+        references: &ReferencePrices::default(),
+        present: &[],
+        quoting: &[],
+        check_seed: Digest::default(),
+        transfers: &[],
+        lottery: Digest::default(),
+        parent: &Seating::opening(&shape),
+    };
     let public = matching.public_inputs(&sealed)?;
     let (mut world, last_opening) =
         (World::new(Dealer::new(1, 0), circuit.clone(), params), Arc::new(AtomicUsize::new(0)));

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 
 use qm_client::Client;
 use qm_ledger::Ledger;
-use qm_market::{Account, Balances, Limits, Lots, MakerId, Slot, TraderId};
+use qm_market::{Account, Balances, Ladder, Limits, Lots, MakerId, Slot, TraderId};
 use qm_matching::{Matching, Shape};
 use qm_node::Node;
 use qm_primitives::{Digest, NODES, NodeId};
@@ -25,6 +25,8 @@ pub(crate) const TRADER_CLIENTS: usize = 3;
 pub(crate) const TRADERS: u32 = 9;
 pub(crate) const MAKERS: u16 = 3;
 pub(crate) const ASSETS: u8 = 2;
+/// In thousandths of the reference.
+pub(crate) const RUNGS: [i32; 8] = [-1, 0, 2, 5, 8, 12, 16, 19];
 /// Low enough that orders often find no lane.
 const PEAK_ORDERS: u32 = 4;
 /// About as many as a calm slot has.
@@ -109,8 +111,9 @@ impl Cast {
         // Each transfer takes about a hundred random bits.
         let shape = if plan.sliced_tapes { Shape { transfers: 64, ..shape } } else { shape };
         let mut blueprint = Blueprint::new(Limits { assets: ASSETS, ..Limits::default() }, shape, Params::toy());
+        blueprint.ladder = Ladder { rungs: RUNGS.into(), steps: vec![[1_000; _]; ASSETS.into()], most_fills: 2 };
         if plan.secure_proofs {
-            let matching = Matching::new(shape, blueprint.limits).expect("the tiny market is valid");
+            let matching = Matching::new(shape, blueprint.limits, blueprint.ladder.clone()).expect("the tiny market is valid");
             blueprint.proof = Params::secure(&matching.circuit());
         }
         blueprint.proof.openings = plan.openings;

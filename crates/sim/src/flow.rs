@@ -1,16 +1,18 @@
-//! What the venue's users do: prices, rules, orders, and the custodian's instructions.
+//! What the venue's users do: prices, quotes, orders, and the custodian's instructions.
 
-use qm_client::{Command, Feed};
-use qm_market::{Account, Asset, Direction, Holding, Lots, MakerId, Order, Price, Rule, Side, Slot, Terms};
-use qm_market::{TraderId, Transfer};
-use qm_protocol::{Command as Custody, Instruction};
+use qm_client::{Command, Feed, Report};
+use qm_market::{Account, Asset, Direction, Holding, Lots, MakerId, Order, Price, Quote, Side, Slot};
+use qm_market::{BOOKS_PER_ASSET, Book, TraderId, Transfer};
+use qm_protocol::{ANNOUNCED_AHEAD, Command as Custody, Instruction};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::cast::{ASSETS, Cast, MAKERS, TRADERS};
+use crate::cast::{ASSETS, Cast, MAKERS, RUNGS, TRADERS};
 use crate::{Plan, Role};
 
 const REFERENCE: u32 = 1000;
+/// References are posted this many slots before the orders that they are for.
+const POSTED_AHEAD: u64 = ANNOUNCED_AHEAD + 1;
 
 /// What traders ask for. Nothing else in a run depends on it.
 #[derive(Clone, Copy, Debug)]
@@ -25,7 +27,25 @@ pub enum Demand {
     Flood,
 }
 
+/// How makers choose their quotes. Nothing else in a run depends on it.
+#[derive(Clone, Copy, Debug)]
+pub enum Pricing {
+    /// No quotes.
+    Absent,
+    /// The same rungs in every slot.
+    Steady,
+    /// Other rungs in every slot.
+    Restless,
+    /// Other rungs after each fill, at once, in every packet that has not gone.
+    OnFills,
+}
+
 pub(crate) struct Flow {
+    seed: u64,
+    /// The last slot whose references the makers have heard.
+    announced: Slot,
+    /// By maker, how many of its quotes have traded.
+    fills: [u64; MAKERS as usize],
     market: ChaCha8Rng,
     orders: ChaCha8Rng,
     instructions: u64,
@@ -33,7 +53,8 @@ pub(crate) struct Flow {
 
 impl Flow {
     pub fn new(seed: u64) -> Self {
-        Self { market: ChaCha8Rng::seed_from_u64(!seed), orders: ChaCha8Rng::seed_from_u64(seed << 1), instructions: 0 }
+        let (market, orders) = (ChaCha8Rng::seed_from_u64(!seed), ChaCha8Rng::seed_from_u64(seed << 1));
+        Self { seed, announced: Slot(0), fills: [0; _], market, orders, instructions: 0 }
     }
 
     /// The orders for one slot.
@@ -48,17 +69,46 @@ impl Flow {
         asking.into_iter().map(|trader| (TraderId(trader), order(&mut self.orders))).collect()
     }
 
+    /// The references of the first slots, which are announced as the venue opens.
+    pub fn first_references(&mut self, cast: &Cast) -> Vec<Command> {
+        (0..POSTED_AHEAD).map(|slot| self.references(cast, Slot(slot))).collect()
+    }
+
+    fn references(&mut self, cast: &Cast, slot: Slot) -> Command {
+        let prices = (0..ASSETS).map(|asset| (Asset(asset), Price(REFERENCE + self.market.random_range(0..10))));
+        Feed::new(&cast.venue, cast.keyring.price_source().identity).references(slot, prices.collect())
+    }
+
+    /// What the makers' program says in answer to a report of their client's.
+    pub fn quotes(&mut self, pricing: Pricing, report: &Report) -> Vec<(Slot, MakerId, Vec<Quote>)> {
+        let (slots, makers): (_, Vec<_>) = match (report, pricing) {
+            (_, Pricing::Absent) => return Vec::new(),
+            (Report::References(announced), _) => {
+                self.announced = announced.slot;
+                (announced.slot.0..=announced.slot.0, (0..MAKERS).map(MakerId).collect())
+            }
+            (Report::Settled(settled), Pricing::OnFills) => {
+                let filled = settled.makers.iter().filter(|told| !told.report.lines.is_empty());
+                filled.clone().for_each(|told| self.fills[usize::from(told.maker.0)] += 1);
+                (settled.slot.0 + 1..=self.announced.0, filled.map(|told| told.maker).collect())
+            }
+            _ => return Vec::new(),
+        };
+        let quotes = |slot: u64, maker: MakerId| {
+            let version = match pricing {
+                Pricing::Absent | Pricing::Steady => 0,
+                Pricing::Restless => slot,
+                Pricing::OnFills => self.fills[usize::from(maker.0)],
+            };
+            let seed = qm_primitives::Digest::of("quillmark simulator quotes", &(self.seed, maker, version));
+            (Slot(slot), maker, quotes(&mut ChaCha8Rng::from_seed(seed.0)))
+        };
+        slots.flat_map(|slot| makers.iter().map(move |&maker| (slot, maker))).map(|(slot, maker)| quotes(slot, maker)).collect()
+    }
+
     /// All else that is said for one slot, and through which client.
     pub fn commands(&mut self, cast: &Cast, plan: &Plan, slot: Slot) -> Vec<(Role, Command)> {
-        let rng = &mut self.market;
-        let prices = (0..ASSETS).map(|asset| (Asset(asset), Price(REFERENCE + rng.random_range(0..10)))).collect();
-        let references = Feed::new(&cast.venue, cast.keyring.price_source().identity).references(slot, prices);
-        let mut commands = vec![(Role::Feed, references)];
-        for maker in (0..MAKERS).map(MakerId) {
-            let rules = (0..ASSETS).map(|asset| rule(rng, Asset(asset), slot)).collect();
-            commands.push((Role::Makers, Command::Rules { maker, rules, from: Some(slot) }));
-        }
-
+        let mut commands = vec![(Role::Feed, self.references(cast, Slot(slot.0 + POSTED_AHEAD)))];
         let newcomer = Account::Trader(TraderId(TRADERS - 1));
         let order = match plan.new_epoch {
             Some((at, seats)) if at + 2 == slot.0 => {
@@ -66,7 +116,7 @@ impl Flow {
                 Custody::NewEpoch(seats.iter().map(|seat| (seat, operator(seat))).collect())
             }
             _ if self.instructions == 0 => Custody::Admit(newcomer, cast.secrets_of(newcomer).account_keys()),
-            _ => Custody::Transfer(transfer(rng)),
+            _ => Custody::Transfer(transfer(&mut self.market)),
         };
         commands.push((Role::Feed, self.instruct(cast, order)));
         commands
@@ -91,12 +141,12 @@ fn order(rng: &mut ChaCha8Rng) -> Order {
     Order { asset: Asset(rng.random_range(0..ASSETS)), side, size: Lots(size), limit: Price(limit as u32) }
 }
 
-fn rule(rng: &mut ChaCha8Rng, asset: Asset, slot: Slot) -> Rule {
-    let mut terms = [[Terms::default(); _]; 2];
-    for quote in terms.iter_mut().flat_map(|side| &mut side[..2]) {
-        *quote = Terms { spread: rng.random_range(-1..20) * 1000, fills: rng.random_range(0..6) / 2 };
-    }
-    Rule { asset, terms, expiry: Slot(slot.0 + 3) }
+fn quotes(rng: &mut ChaCha8Rng) -> Vec<Quote> {
+    let quote = |book: Book| Quote {
+        rung: rng.random_range(0..RUNGS.len() as u8),
+        fills: if book.band < 2 { rng.random_range(0..6) / 2 } else { 0 },
+    };
+    (0..BOOKS_PER_ASSET * usize::from(ASSETS)).map(Book::from_index).map(quote).collect()
 }
 
 fn transfer(rng: &mut ChaCha8Rng) -> Transfer {

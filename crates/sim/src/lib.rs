@@ -22,7 +22,7 @@ pub mod world;
 
 pub use cast::Role;
 pub use costs::Costs;
-pub use flow::Demand;
+pub use flow::{Demand, Pricing};
 pub use plan::{Fault, Harm, Leftovers, Plan};
 pub use playback::{Heard, Playback};
 pub use promises::Broken;

@@ -45,6 +45,8 @@ pub struct Plan {
     pub costs: Option<Costs>,
     /// What traders ask for.
     pub demand: Demand,
+    /// How the makers quote.
+    pub pricing: Pricing,
     /// Nodes that do not start until the venue has opened.
     pub latecomers: NodeSet,
     /// The slot in which the custodian starts a new epoch, and the seats that it gives to new operators.
@@ -149,6 +151,7 @@ impl Plan {
             weather: Weather::FAIR,
             costs: None,
             demand: Demand::Mixed,
+            pricing: Pricing::Restless,
             latecomers: NodeSet::EMPTY,
             new_epoch: None,
             history_slots: None,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use qm_audit::{Clerk, Dossier};
 use qm_client::{Report, Settled};
 use qm_ledger::{Applied, Attempt, Ledger, Rejection, SlotRecord};
-use qm_market::{Account, Balances, Order, Slot, TraderId};
+use qm_market::{Account, Balances, MakerId, Order, Quote, Slot, TraderId};
 use qm_mpc::{JobId, Kind, Payload};
 use qm_primitives::{Digest, NodeSet, SMALL_CREW, Time};
 use qm_protocol::{
@@ -52,6 +52,8 @@ pub struct Record {
     pub balances: Option<Vec<(Account, Balances)>>,
     /// The orders that clients were given.
     pub asked: BTreeMap<(Slot, TraderId), Order>,
+    /// The quotes that the makers' client was given, in order.
+    pub quoted: BTreeMap<(Slot, MakerId), Vec<Vec<Quote>>>,
     /// What each client reported, and when.
     pub reports: BTreeMap<Role, Vec<(Time, Report)>>,
     /// Processes that stopped by themselves, and why.

@@ -29,7 +29,7 @@ const OPENING_LIMIT: Duration = Duration::from_secs(60);
 const RECOVERY_LIMIT_SLOTS: u64 = 40;
 
 enum Cue {
-    Quotes(Slot),
+    Feed(Slot),
     Orders(Slot),
     Start(Role),
     Strike(Fault),
@@ -114,6 +114,9 @@ impl Run {
                 self.start(role);
             }
         }
+        for references in self.flow.first_references(&self.cast) {
+            self.command(Role::Feed, references);
+        }
         while self.record.ledger.schedule().is_none() && self.world.now() < START + OPENING_LIMIT {
             self.step(START + OPENING_LIMIT);
         }
@@ -144,7 +147,7 @@ impl Run {
             cue(at(SLOT_MS), Cue::Start(Role::Node(seat)));
         }
         for slot in 0..plan.slots {
-            cue(at(slot * SLOT_MS) - Duration::from_millis(SLOT_MS), Cue::Quotes(Slot(slot)));
+            cue(at(slot * SLOT_MS) - Duration::from_millis(SLOT_MS), Cue::Feed(Slot(slot)));
             cue(at(slot * SLOT_MS) - Duration::from_millis(SLOT_MS * 3 / 4), Cue::Orders(Slot(slot)));
         }
         for fault in &plan.faults {
@@ -159,7 +162,7 @@ impl Run {
 
     fn take(&mut self, cue: Cue) {
         match cue {
-            Cue::Quotes(slot) => {
+            Cue::Feed(slot) => {
                 self.record.disk_bytes.extend(self.record.plan.history_slots.map(|_| self.cast.weigh_disks()));
                 for (role, command) in self.flow.commands(&self.cast, &self.record.plan, slot) {
                     self.command(role, command);
@@ -177,6 +180,16 @@ impl Run {
             Cue::BackUp => self.cast.back_up(),
             Cue::Look if self.record.has_recovered() => self.cues.clear(),
             Cue::Look => {}
+        }
+    }
+
+    /// The makers' program quotes for each slot that is announced.
+    fn answer(&mut self, client: Role, report: &qm_client::Report) {
+        if client == Role::Makers {
+            for (slot, maker, quotes) in self.flow.quotes(self.record.plan.pricing, report) {
+                self.record.quoted.entry((slot, maker)).or_default().push(quotes.clone());
+                self.command(client, Command::Quotes { maker, slot, quotes });
+            }
         }
     }
 
@@ -286,6 +299,7 @@ impl Run {
                     }
                     (role, note) => {
                         if let Ok(qm_client::Note::Report(report)) = note.downcast().map(|note| *note) {
+                            self.answer(role, &report);
                             self.record.reports.entry(role).or_default().push((self.world.now(), report));
                         }
                     }

@@ -36,7 +36,7 @@ pub async fn fill(audience: &mut Audience) -> Result<Slot> {
             (Some(fill), _) => {
                 let (price, wait) = (listing.cash(fill.price.0), wait.as_millis());
                 println!("   Placed, with {} nodes' signed receipts.", own.receipts);
-                println!("   Filled at {price} by maker {}, {wait} ms after the slot closed.", fill.maker);
+                println!("   Filled at {price}, {wait} ms after the slot closed.");
                 return Ok(slot);
             }
             (_, status @ (Status::NoQuote | Status::Busy | Status::Missed | Status::Refused)) => {

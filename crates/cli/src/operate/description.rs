@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use qm_gateway::Listing;
-use qm_market::{BANDS, Balances, Limits, Lots};
+use qm_market::{BANDS, Balances, Ladder, Limits, Lots};
 use qm_matching::{Matching, Shape};
 use qm_primitives::NODES;
 use qm_proof::Params;
@@ -34,7 +34,8 @@ struct Description {
     symbols: Vec<String>,
     cash_decimals: u8,
     bands: Option<[Lots; BANDS]>,
-    max_spread: Option<u32>,
+    #[serde(default)]
+    ladder: LadderTable,
     nodes: Vec<PathBuf>,
     validators: Vec<PathBuf>,
     relays: Vec<PathBuf>,
@@ -125,13 +126,34 @@ macro_rules! card {
     };
 }
 
+/// The parts of the ladder that are not the usual ones.
+#[derive(Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct LadderTable {
+    rungs: Option<Vec<i32>>,
+    most_fills: Option<u8>,
+    /// By symbol.
+    #[serde(default)]
+    steps: BTreeMap<String, [u32; BANDS]>,
+}
+
+impl LadderTable {
+    fn ladder(mut self, symbols: &[String]) -> Result<Ladder> {
+        let steps = symbols.iter().map(|symbol| self.steps.remove(symbol).unwrap_or(Ladder::USUAL_STEPS)).collect();
+        if let Some(symbol) = self.steps.keys().next() {
+            bail!("ladder.steps: {symbol} is not one of the symbols");
+        }
+        let usual = Ladder::usual(0);
+        Ok(Ladder { rungs: self.rungs.unwrap_or(usual.rungs), steps, most_fills: self.most_fills.unwrap_or(usual.most_fills) })
+    }
+}
+
 impl Description {
     fn genesis(self, folder: &Path) -> Result<Genesis> {
         let usual = Limits::default();
         let limits = Limits {
             assets: self.symbols.len().try_into().unwrap_or(u8::MAX),
             bands: self.bands.unwrap_or(usual.bands),
-            max_spread: self.max_spread.unwrap_or(usual.max_spread),
         };
         limits.validate()?;
         ensure!(self.cash_decimals <= 8, "cash_decimals: at most 8");
@@ -139,7 +161,9 @@ impl Description {
             |symbol: &String| symbol != "cash" && symbol.bytes().all(|it| it.is_ascii_graphic() && it != b',');
         ensure!(self.symbols.iter().all(is_plain), "symbols: use ASCII with no space or comma, and not \"cash\"");
         let shape = Shape::for_peak(self.capacity.traders, self.capacity.makers, limits.assets, self.capacity.peak)?;
-        let listing = Listing { symbols: self.symbols.clone(), decimals: self.cash_decimals, limits };
+        let ladder = self.ladder.ladder(&self.symbols)?;
+        let matching = Matching::new(shape, limits, ladder.clone())?;
+        let listing = Listing { symbols: self.symbols.clone(), decimals: self.cash_decimals, limits, ladder };
 
         let nodes = each(&self.nodes, |it| card!(folder.join(it), Node))?;
         let Ok(nodes) = nodes.try_into() else { bail!("nodes: list exactly {NODES}") };
@@ -152,11 +176,12 @@ impl Description {
             traders: each(&self.traders, |it| it.account(card!(folder.join(&it.keys), Trader)?, &listing))?,
             makers: each(&self.makers, |it| it.account(card!(folder.join(&it.keys), Maker)?, &listing))?,
             terms: terms(self.terms, self.traders.len() as u32).context("in [terms]")?,
-            proof: Params::secure(&Matching::new(shape, limits)?.circuit()),
+            proof: Params::secure(&matching.circuit()),
             name: self.name,
             symbols: self.symbols,
             cash_decimals: self.cash_decimals,
             limits,
+            ladder: listing.ladder,
             shape,
         })
     }

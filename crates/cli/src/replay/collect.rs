@@ -37,13 +37,14 @@ pub fn collect(parts: &[Part], record: &Path) -> Result<()> {
         "deadline_slots": terms.deadline_slots,
         "tolerance_slots": terms.tolerance_slots,
         "bond": terms.bond,
-        "sealed_rules": false,
+        "sealed_rules": true,
         "send_lead_ms": schedule.close(Slot(0)).since(schedule.send_time(Slot(0))).as_millis() as u64,
     });
     fs::write(record.join("run.json"), format!("{run:#}\n"))?;
 
-    concatenate(&authors, record, "outcomes", "slot,trader,receipts,status,maker,price,wait_ms")?;
+    concatenate(&authors, record, "outcomes", "slot,trader,receipts,status,price,wait_ms")?;
     concatenate(&authors, record, "reports", "slot,maker,asset,side,band,fills,lots")?;
+    concatenate(&authors, record, "rules", "slot,maker,asset,side,band,spread,fills")?;
     concatenate(&authors, record, "views", "client,slot,digest")?;
     write_traffic(&authors, slots, record)?;
     write_usage(&authors, schedule, slots, record)?;

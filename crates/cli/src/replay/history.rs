@@ -1,17 +1,17 @@
 //! The tables that come from the ledger, which is executed again from the recorded blocks.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs;
 use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use qm_audit::{Clerk, Record};
-use qm_ledger::{Ledger, Quotes};
-use qm_market::{Asset, MakerId, Price, Rule, Side, Slot};
+use qm_ledger::Ledger;
+use qm_market::{Asset, Price, ReferencePrices, Slot};
 use qm_primitives::Time;
-use qm_protocol::{Bulletin, Schedule, Venue, Verdict};
+use qm_protocol::{Announced, Bulletin, Schedule, Venue, Verdict};
 
 use super::collect::table;
 
@@ -21,19 +21,12 @@ pub struct History {
     pub schedule: Schedule,
 }
 
-/// Writes the rules and references as changes from one slot to the next.
-struct QuoteTables {
-    market: csv::Writer<File>,
-    rules: csv::Writer<File>,
-    references: BTreeMap<Asset, Option<Price>>,
-    standing: BTreeMap<(MakerId, Asset), Rule>,
-}
-
 impl History {
-    /// Copies the blocks and proofs into the record, and writes `slots`, `market`, `rules` and `slashings`.
+    /// Copies the blocks and proofs into the record, and writes `slots`, `market` and `slashings`.
     pub fn write(venue: &Arc<Venue>, recorded: &Path, slots: u64, record: &Path) -> Result<Self> {
         let (mut ledger, mut blocks) = (Ledger::new(venue.clone()), Record(record.into()).create()?);
-        let (mut quotes, mut clerk) = (QuoteTables::new(record)?, Clerk::new(venue));
+        let (mut clerk, mut references) = (Clerk::new(venue), ReferencePrices::default());
+        let mut market = table(record, "market", "slot,asset,reference")?;
         let mut slashings = table(record, "slashings", "slot,node,offence,amount,evidence")?;
         let (mut verdicts, mut proved) = (Vec::new(), BTreeMap::<Slot, Time>::new());
         for block in Record(recorded.into()).blocks()? {
@@ -68,7 +61,7 @@ impl History {
             let proved_ms = proved.get(&slot).map(|at| at.since(schedule.close(slot)).as_millis());
             table.serialize((slot, kind, verdict.digest(slot).to_string(), proved_ms))?;
         }
-        [table, slashings, quotes.market, quotes.rules].iter_mut().try_for_each(csv::Writer::flush)?;
+        [table, slashings, market].iter_mut().try_for_each(csv::Writer::flush)?;
         for proof in fs::read_dir(recorded.join("proofs"))? {
             let proof = proof?.path();
             if let Some(name) = proof.file_name().filter(|_| proof.extension().is_none()) {
@@ -76,42 +69,5 @@ impl History {
             }
         }
         Ok(Self { ledger, schedule })
-    }
-}
-
-impl QuoteTables {
-    fn new(record: &Path) -> Result<Self> {
-        Ok(Self {
-            market: table(record, "market", "slot,asset,reference")?,
-            rules: table(record, "rules", "slot,maker,asset,side,band,spread,fills")?,
-            references: BTreeMap::new(),
-            standing: BTreeMap::new(),
-        })
-    }
-
-    fn write(&mut self, venue: &Venue, slot: Slot, quotes: &Quotes) -> Result<()> {
-        for asset in (0..venue.genesis.limits.assets).map(Asset) {
-            let reference = quotes.reference(asset);
-            if self.references.insert(asset, reference).flatten() != reference {
-                self.market.serialize((slot, asset, reference.unwrap_or(Price(0))))?;
-            }
-        }
-        let now: BTreeMap<_, _> = quotes.rules().map(|(maker, &rule)| ((maker, rule.asset), rule)).collect();
-        let changed =
-            now.iter().filter(|&(key, rule)| self.standing.get(key).is_none_or(|old| old.terms != rule.terms));
-        let lapsed = self.standing.keys().filter(|key| !now.contains_key(key));
-        for (&(maker, asset), rule) in
-            changed.map(|(key, &rule)| (key, rule)).chain(lapsed.map(|key| (key, Rule::default())))
-        {
-            let mut quoted = rule.books().filter(|(_, terms)| terms.fills > 0).peekable();
-            if quoted.peek().is_none() {
-                self.rules.serialize((slot, maker, asset, Side::Buy, 0, 0, 0))?;
-            }
-            for (book, terms) in quoted {
-                self.rules.serialize((slot, maker, asset, book.side, book.band, terms.spread, terms.fills))?;
-            }
-        }
-        self.standing = now;
-        Ok(())
     }
 }

@@ -1,22 +1,27 @@
 //! A process of simulated traders, or of makers, or the price source. It plays its script through ordinary clients, and
 //! writes down what they report.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use qm_client::{Command, Feed, Note, Report};
-use qm_market::{Account, MakerId, Slot, TraderId};
+use qm_market::{Account, MakerId, Quote, Slot, TraderId};
 use qm_net::{Meter, Notes, Shell};
 use qm_primitives::Time;
-use qm_protocol::{Schedule, Verdict};
+use qm_protocol::{ANNOUNCED_AHEAD, Schedule, Verdict};
 use tokio::sync::mpsc;
 use tracing::{info, warn};
 
 use super::diary::Diary;
 use super::prepare::Script;
+use super::workload::Rule;
 use super::{Member, Part, Plan, Role};
 use crate::client::{new_client, next_report};
 use crate::folder::Folder;
+
+/// References are posted this many slots before the orders that they are for, so as to be in time for their announcement.
+const POSTED_AHEAD: u64 = ANNOUNCED_AHEAD + 1;
 
 /// One client's report, and when it came.
 type Heard = (usize, Time, Result<Report>);
@@ -29,6 +34,11 @@ struct Crowd {
     clients: Vec<Notes<Note>>,
     schedule: Option<Schedule>,
     next_cue: Slot,
+    /// The first slot whose references have not been posted, or whose rules have not been read.
+    next_prices: Slot,
+    /// By maker and asset, the rules that stand.
+    rules: BTreeMap<MakerId, Vec<Rule>>,
+    assets: usize,
     diary: Option<Diary>,
 }
 
@@ -46,7 +56,7 @@ pub async fn play(folder: &Folder, member: Member, plan: &Plan, part: &Part, met
         _ => vec![accounts.collect()],
     };
 
-    let diary = plan.slots.map(|slots| Diary::open(part, member, slots, wallets.len())).transpose()?;
+    let diary = plan.slots.map(|slots| Diary::open(part, member, slots, wallets.len(), &venue.genesis.ladder)).transpose()?;
     let first = diary.as_ref().map_or(Slot(0), Diary::next);
     let (reporter, mut reports) = mpsc::channel::<Heard>(1024);
     let (mut clients, via) = (Vec::new(), folder.config()?.via);
@@ -68,11 +78,15 @@ pub async fn play(folder: &Folder, member: Member, plan: &Plan, part: &Part, met
             }
         });
     }
-    let mut crowd = Crowd { script, price_source, clients, schedule: None, next_cue: first, diary };
+    let next_prices = if price_source.is_some() { first } else { Slot(0) };
+    let (rules, assets) = (BTreeMap::new(), venue.genesis.limits.assets.into());
+    let mut crowd = Crowd { script, price_source, clients, schedule: None, next_cue: first, next_prices, rules, assets, diary };
+    // The first slots' references are announced as the venue opens.
+    crowd.post_references(Slot(first.0 + POSTED_AHEAD - 1)).await?;
     while !crowd.diary.as_ref().is_some_and(Diary::is_complete) {
         let due = crowd.cue_time();
         tokio::select! {
-            Some((client, at, report)) = reports.recv() => crowd.hear(client, at, report?)?,
+            Some((client, at, report)) = reports.recv() => crowd.hear(client, at, report?).await?,
             () = tokio::time::sleep(due.map_or(Duration::MAX, |due| due.since(Time::now()))) => crowd.play_cue().await?,
         }
     }
@@ -80,8 +94,7 @@ pub async fn play(folder: &Folder, member: Member, plan: &Plan, part: &Part, met
 }
 
 impl Crowd {
-    /// A slot's cue is played a slot and a quarter before its close. Rules and references name their slot, so they wait
-    /// for it on the ledger.
+    /// A slot's cue is played a slot and a quarter before its close.
     fn cue_time(&self) -> Option<Time> {
         let schedule = self.schedule.filter(|_| self.diary.as_ref().is_none_or(|it| self.next_cue.0 < it.slots))?;
         Some(schedule.quiet_time(self.next_cue) - schedule.slot_length())
@@ -95,22 +108,44 @@ impl Crowd {
             let client = &self.clients[(trader.0 - self.script.first_account) as usize % self.clients.len()];
             client.send(Note::Command(Command::Order { trader, order, slot: Some(slot) })).await?;
         }
-        for (&maker, rules) in &cue.rules {
-            self.clients[0]
-                .send(Note::Command(Command::Rules { maker, rules: rules.clone(), from: Some(slot) }))
-                .await?;
-        }
-        if let Some(feed) = self.price_source.as_ref().filter(|_| !cue.references.is_empty()) {
-            self.clients[0]
-                .send(Note::Command(feed.references(slot, cue.references.clone().into_iter().collect())))
-                .await?;
+        self.post_references(Slot(slot.0 + POSTED_AHEAD)).await
+    }
+
+    /// If this is the price source, posts the references up to a slot's. They wait for their slot on the ledger.
+    async fn post_references(&mut self, last: Slot) -> Result<()> {
+        let Some(feed) = &self.price_source else { return Ok(()) };
+        while self.next_prices <= last {
+            let (slot, cues) = (self.next_prices, &self.script.cues);
+            self.next_prices = slot.next();
+            let prices = Vec::from_iter(cues[slot.0 as usize % cues.len()].references.clone());
+            if !prices.is_empty() {
+                self.clients[0].send(Note::Command(feed.references(slot, prices))).await?;
+            }
         }
         Ok(())
     }
 
-    fn hear(&mut self, client: usize, at: Time, report: Report) -> Result<()> {
+    /// Gives every maker's quotes for a slot that has been announced, whatever its references are.
+    async fn quote(&mut self, slot: Slot) -> Result<()> {
+        while self.next_prices <= slot {
+            let cue = &self.script.cues[self.next_prices.0 as usize % self.script.cues.len()];
+            self.next_prices = self.next_prices.next();
+            for (&maker, replaced) in &cue.rules {
+                let standing = self.rules.entry(maker).or_insert_with(|| vec![[Quote::default(); _]; self.assets]);
+                replaced.iter().for_each(|(asset, &rule)| standing[asset.index()] = rule);
+            }
+        }
+        for (&maker, rules) in &self.rules {
+            let quotes = rules.as_flattened().to_vec();
+            self.clients[0].send(Note::Command(Command::Quotes { maker, slot, quotes })).await?;
+        }
+        Ok(())
+    }
+
+    async fn hear(&mut self, client: usize, at: Time, report: Report) -> Result<()> {
         match report {
             Report::Ready(committee) => self.schedule = Some(committee.schedule),
+            Report::References(announced) => self.quote(announced.slot).await?,
             Report::Settled(settled) => {
                 let wait = at.since(self.schedule.map_or(at, |schedule| schedule.close(settled.slot)));
                 if client == 0 {

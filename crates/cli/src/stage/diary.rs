@@ -14,8 +14,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use qm_client::{Settled, TraderOutcome};
-use qm_market::{Slot, Status};
+use qm_client::{MakerOutcome, Settled, TraderOutcome};
+use qm_market::{BOOKS_PER_ASSET, Book, Ladder, MakerId, Quote, Slot, Status};
 use qm_net::write_atomically;
 use qm_primitives::Digest;
 use qm_protocol::Verdict;
@@ -24,14 +24,20 @@ use tokio::sync::watch;
 use super::{Cue, Member, Part};
 
 /// Each table, and which of its columns is the slot.
-const TABLES: [(&str, usize); 3] = [("outcomes", 0), ("reports", 0), ("views", 1)];
+const TABLES: [(&str, usize); 4] = [("outcomes", 0), ("reports", 0), ("rules", 0), ("views", 1)];
 
 /// The rows of a recorded run, and what is still to come.
 pub struct Diary {
     pub slots: u64,
     outcomes: csv::Writer<File>,
     reports: csv::Writer<File>,
+    /// The makers' quotes as their clients read them out of each result, as changes from the result before. The diary is
+    /// not complete until the fingerprints have confirmed them all.
+    rules: csv::Writer<File>,
     views: csv::Writer<File>,
+    ladder: Ladder,
+    /// By maker and book, the quotes that were last written.
+    quoted: BTreeMap<MakerId, Vec<Quote>>,
     member: Member,
     agreement: Agreement,
     /// The first slot that some client has not reported.
@@ -42,20 +48,21 @@ pub struct Diary {
 
 impl Diary {
     /// Goes on from the bookmark, if there is one.
-    pub fn open(part: &Part, member: Member, slots: u64, clients: usize) -> Result<Self> {
+    pub fn open(part: &Part, member: Member, slots: u64, clients: usize, ladder: &Ladder) -> Result<Self> {
         let bookmark = part.0.join(format!("bookmark.{member}"));
         let next = std::fs::read_to_string(&bookmark).map_or(Ok(0), |text| text.parse())?;
-        let [outcomes, reports, views] = TABLES.map(|(table, column)| {
+        let [outcomes, reports, rules, views] = TABLES.map(|(table, column)| {
             let slot = |row: &str| row.split(',').nth(column)?.parse::<u64>().ok();
             part.retain(table, member, |row| slot(row).is_some_and(|slot| slot < next))?;
             part.writer(table, member)
         });
-        let (outcomes, reports, views) = (outcomes?, reports?, views?);
-        let files = [&outcomes, &reports, &views].into_iter().map(|table| table.get_ref().try_clone());
+        let (outcomes, reports, rules, views) = (outcomes?, reports?, rules?, views?);
+        let files = [&outcomes, &reports, &rules, &views].into_iter().map(|table| table.get_ref().try_clone());
         let (next, moved) = watch::channel(Slot(next));
         tokio::spawn(keep_bookmark(bookmark, files.collect::<Result<_, _>>()?, moved));
         let agreement = Agreement::new(clients, *next.borrow());
-        Ok(Self { slots, outcomes, reports, views, member, agreement, next, unproved: BTreeSet::new() })
+        let (ladder, quoted, unproved) = (ladder.clone(), BTreeMap::new(), BTreeSet::new());
+        Ok(Self { slots, outcomes, reports, rules, views, ladder, quoted, member, agreement, next, unproved })
     }
 
     /// The first slot that some client has not reported.
@@ -78,10 +85,11 @@ impl Diary {
             it.order.is_some() || it.outcome.status == Status::Filled || cue.orders.contains_key(&it.trader)
         };
         for it in settled.traders.iter().filter(has_row) {
-            let (maker, price) = it.outcome.fill.map(|fill| (fill.maker, fill.price)).unzip();
-            self.outcomes.serialize((slot, it.trader, it.receipts, it.outcome.status, maker, price, &wait_ms))?;
+            let price = it.outcome.fill.map(|fill| fill.price);
+            self.outcomes.serialize((slot, it.trader, it.receipts, it.outcome.status, price, &wait_ms))?;
         }
         for it in &settled.makers {
+            self.write_rules(slot, it)?;
             for line in &it.report.lines {
                 let book = line.book;
                 self.reports.serialize((slot, it.maker, book.asset, book.side, book.band, line.fills, line.lots))?;
@@ -97,8 +105,25 @@ impl Diary {
                 self.views.serialize((format!("{}.{client}", self.member), slot, settled.digest.to_string()))?;
             }
         }
-        [&mut self.outcomes, &mut self.reports, &mut self.views].into_iter().try_for_each(csv::Writer::flush)?;
+        [&mut self.outcomes, &mut self.reports, &mut self.rules, &mut self.views].into_iter().try_for_each(csv::Writer::flush)?;
         self.next.send_replace(self.agreement.next());
+        Ok(())
+    }
+
+    /// The rows of one maker and asset replace that maker's whole rule for the asset.
+    fn write_rules(&mut self, slot: Slot, told: &MakerOutcome) -> Result<()> {
+        let quotes = told.quotes.clone().unwrap_or_else(|| vec![Quote::default(); told.prices.len()]);
+        let before = self.quoted.insert(told.maker, quotes.clone()).unwrap_or_default();
+        for (first, rule) in (0..).step_by(BOOKS_PER_ASSET).zip(quotes.chunks(BOOKS_PER_ASSET)) {
+            if before.get(first..first + BOOKS_PER_ASSET) == Some(rule) {
+                continue;
+            }
+            for (index, quote) in (first..).zip(rule).filter(|&(index, quote)| index == first || quote.fills > 0) {
+                let book = Book::from_index(index);
+                let spread = self.ladder.spread(book, quote.rung);
+                self.rules.serialize((slot, told.maker, book.asset, book.side, book.band, spread, quote.fills))?;
+            }
+        }
         Ok(())
     }
 }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use qm_market::{Limits, MakerId, TraderId};
+use qm_market::{MakerId, TraderId};
 use qm_matching::{Matching, Shape};
 use qm_primitives::encode;
 use qm_proof::Params;
@@ -161,16 +161,15 @@ pub fn prepare(
 
 fn blueprint(workload: &Workload, layout: &Layout, staging: &Staging, peak: u32) -> Result<Blueprint> {
     let stock = staging.stock.unwrap_or_else(|| stock_needed(&workload.faults, workload.cues.len() as u64));
-    let spreads = workload.cues.iter().flat_map(|cue| cue.rules.values().flatten()).flat_map(|rule| rule.books());
-    let max_spread = spreads.map(|(_, terms)| terms.spread.unsigned_abs()).fold(workload.limits.max_spread, u32::max);
     let (traders, makers) = (workload.traders.len() as u32, workload.makers.len() as u16);
     let terms = Terms::new(staging.slot_ms);
-    let limits = Limits { max_spread, ..workload.limits };
+    let limits = workload.limits;
     let shape = Shape::for_peak(traders, makers, limits.assets, peak)?;
     Ok(Blueprint {
         limits,
+        ladder: workload.ladder.clone(),
         shape,
-        proof: Params::secure(&Matching::new(shape, limits)?.circuit()),
+        proof: Params::secure(&Matching::new(shape, limits, workload.ladder.clone())?.circuit()),
         terms: Terms {
             opening_stock_slots: stock,
             stock_slots: stock,

@@ -2,7 +2,7 @@
 
 use std::f64::consts::TAU;
 
-use qm_market::{Asset, Balances, Holding, Limits, Lots, MakerId, Order, Price, Rule, Side, Slot, Terms, TraderId};
+use qm_market::{Asset, BANDS, Balances, Book, Holding, Ladder, Limits, Lots, MakerId, Order, Price, Side, TraderId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -40,9 +40,11 @@ impl Workload {
             vec![balances; accounts as usize]
         };
         let mut rng = ChaCha8Rng::seed_from_u64(0);
-        let cues = (0..CYCLE_SLOTS).map(|slot| cue(size, slot, &mut rng)).collect();
+        let ladder = Ladder::usual(size.assets);
+        let cues = (0..CYCLE_SLOTS).map(|slot| cue(size, &ladder, slot, &mut rng)).collect();
         Self {
             limits,
+            ladder,
             traders: rich(size.traders + own_traders),
             own_traders,
             own_makers: 0,
@@ -59,21 +61,25 @@ fn reference(asset: Asset, slot: u32) -> Price {
     Price(((7_500.0 + 2_500.0 * number) * (1.0 + swing / 200.0)) as u32)
 }
 
-fn cue(size: MarketSize, slot: u32, rng: &mut ChaCha8Rng) -> Cue {
+fn cue(size: MarketSize, ladder: &Ladder, slot: u32, rng: &mut ChaCha8Rng) -> Cue {
     let assets = || (0..size.assets).map(Asset);
     let mut cue = Cue { references: assets().map(|asset| (asset, reference(asset, slot))).collect(), ..Cue::default() };
     for maker in (0..size.makers).filter(|&maker| slot == 0 || u32::from(maker) % 10 == slot % 10) {
         let rule = |asset| {
             let spread = rng.random_range(200..2_000);
-            let side = [(1, 8), (2, 4), (3, 1), (0, 0)].map(|(times, fills)| Terms { spread: spread * times, fills });
-            Rule { asset, terms: [side; 2], expiry: Slot(u64::MAX) }
+            let quote = |kind: usize| {
+                let book = Book { asset, ..Book::from_index(kind) };
+                ladder.quote_at_spread(book, spread * (i32::from(book.band) + 1), [8, 4, 1, 0][kind % BANDS])
+            };
+            (asset, std::array::from_fn(quote))
         };
         cue.rules.insert(MakerId(maker), assets().map(rule).collect());
     }
     for _ in 0..size.rate {
         let (asset, side) = (Asset(rng.random_range(0..size.assets)), Side::BOTH[rng.random_range(0..2)]);
-        let slack = Terms { spread: rng.random_range(0..5_000), fills: 1 };
-        let limit = slack.price(side, reference(asset, slot)).unwrap_or_default();
+        let reference = reference(asset, slot);
+        let slack = side.cost(Price(rng.random_range(0..reference.0 / 200)));
+        let limit = Price((i64::from(reference.0) + slack) as u32);
         let order = Order { asset, side, size: Lots(rng.random_range(1..300)), limit };
         cue.orders.insert(TraderId(rng.random_range(0..size.traders)), order);
     }

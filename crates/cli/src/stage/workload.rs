@@ -5,14 +5,16 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use qm_market::{
-    Asset, BANDS, Balances, Holding, Limits, Lots, MakerId, Order, Price, Rule, Side, Slot, Terms, TraderId,
-};
+use qm_market::{Asset, BANDS, BOOKS_PER_ASSET, Balances, Book, Holding, Ladder, Limits, Lots, MakerId, Order, Price};
+use qm_market::{Quote, Side, Slot, TraderId};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use super::Fault;
 use crate::folder::read_text;
+
+/// One maker's quotes for one asset, in the order of its books.
+pub type Rule = [Quote; BOOKS_PER_ASSET];
 
 /// What happens in one slot.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -20,7 +22,7 @@ pub struct Cue {
     /// At most one for each trader.
     pub orders: BTreeMap<TraderId, Order>,
     /// The rules that are replaced. They stand until they are replaced again.
-    pub rules: BTreeMap<MakerId, Vec<Rule>>,
+    pub rules: BTreeMap<MakerId, BTreeMap<Asset, Rule>>,
     /// Every reference that stands, whether or not it has changed, as one that is not signed again goes stale.
     pub references: BTreeMap<Asset, Price>,
 }
@@ -30,6 +32,8 @@ pub struct Cue {
 pub struct Workload {
     /// The assets and bands.
     pub limits: Limits,
+    /// The spreads at which makers quote.
+    pub ladder: Ladder,
     /// Each trader's opening balances.
     pub traders: Vec<Balances>,
     /// How many of the last traders are left for a person to run.
@@ -51,14 +55,25 @@ struct VenueFile {
     assets: u8,
     slots: u32,
     bands: [Lots; BANDS],
+    ladder: LadderFile,
+}
+
+/// Every asset has the same steps.
+#[derive(Deserialize)]
+struct LadderFile {
+    rungs: Vec<i32>,
+    steps: [u32; BANDS],
+    most_fills: u8,
 }
 
 impl Workload {
     /// Reads a folder in the format of `docs/replay.md`.
     pub fn read(folder: &Path) -> Result<Self> {
         let venue: VenueFile = serde_json::from_str(&read_text(&folder.join("venue.json"))?).context("venue.json")?;
+        let LadderFile { rungs, steps, most_fills } = venue.ladder;
         let mut workload = Self {
-            limits: Limits { assets: venue.assets, bands: venue.bands, ..Limits::default() },
+            limits: Limits { assets: venue.assets, bands: venue.bands },
+            ladder: Ladder { rungs, steps: vec![steps; venue.assets.into()], most_fills },
             traders: vec![Balances::default(); venue.traders as usize],
             own_traders: 0,
             own_makers: 0,
@@ -67,6 +82,7 @@ impl Workload {
             faults: Vec::new(),
         };
         workload.limits.validate().context("venue.json")?;
+        workload.ladder.validate(&workload.limits).context("venue.json")?;
         ensure!(venue.traders > 0 && venue.makers > 0 && venue.slots > 0, "venue.json: a count is zero");
         read_rows(folder, "funds.csv", "party,id,asset,amount", |row| workload.fund(row))?;
         read_rows(folder, "market.csv", "slot,asset,reference", |row| workload.refer(row))?;
@@ -117,13 +133,11 @@ impl Workload {
         let (slot, maker, asset, side, band, spread, fills) = row;
         ensure!(usize::from(maker.0) < self.makers.len(), "there is no maker {maker}");
         ensure!(band < BANDS, "there is no band {band}");
-        let asset = self.listed(asset)?;
-        let rules = self.cue(slot)?.rules.entry(maker).or_default();
-        let at = rules.iter().rposition(|rule| rule.asset == asset).unwrap_or_else(|| {
-            rules.push(Rule { asset, expiry: Slot(u64::MAX), ..Rule::default() });
-            rules.len() - 1
-        });
-        rules[at].terms[side.index()][band] = Terms { spread, fills };
+        let book = Book { asset: self.listed(asset)?, side, band: band as u8 };
+        let quote = self.ladder.quote_at_spread(book, spread, fills);
+        ensure!(fills <= self.ladder.most_fills, "a quote takes at most {} fills", self.ladder.most_fills);
+        ensure!(fills == 0 || (quote.fills > 0 && self.ladder.spread(book, quote.rung) == spread), "the spread is not on the ladder");
+        self.cue(slot)?.rules.entry(maker).or_default().entry(asset).or_default()[book.index() % BOOKS_PER_ASSET] = quote;
         Ok(())
     }
 

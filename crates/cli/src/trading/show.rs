@@ -53,8 +53,8 @@ pub fn outcome(ticket: &Ticket) -> (&'static str, String) {
         OrderState::Lost => ("lost", "the relays no longer have its slot. It may have filled".into()),
         OrderState::Unfilled => ("unfilled", ticket.reason.map(|reason| reason.to_string()).unwrap_or_default()),
         OrderState::Filled => {
-            let (price, maker) = (or_dash(&ticket.price), ticket.maker.unwrap_or_default());
-            ("filled", format!("{} {size} {symbol} at {price}, with maker {maker}", traded(*side)))
+            let price = or_dash(&ticket.price);
+            ("filled", format!("{} {size} {symbol} at {price}", traded(*side)))
         }
     }
 }

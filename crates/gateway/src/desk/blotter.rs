@@ -223,7 +223,6 @@ fn new_ticket(line: &mut Line, now: Time, id: String, order: Order, slot: Slot, 
         receipts: 0,
         reason: None,
         price: None,
-        maker: None,
         proof: None,
         revision: 0,
         done: false,
@@ -242,6 +241,6 @@ fn record(line: &Line, ticket: &mut Ticket, outcome: Outcome, receipts: u8, proo
         Status::Missed | Status::Cover => Some(Reason::Missed),
     };
     ticket.state = if ticket.reason.is_none() { OrderState::Filled } else { OrderState::Unfilled };
-    (ticket.price, ticket.maker) = outcome.fill.map(|fill| (line.listing.cash(fill.price.0), fill.maker.0)).unzip();
+    ticket.price = outcome.fill.map(|fill| line.listing.cash(fill.price.0));
     (ticket.receipts, ticket.proof) = (if outcome.status == Status::Cover { 0 } else { receipts }, proof);
 }

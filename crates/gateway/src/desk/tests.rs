@@ -1,5 +1,5 @@
 use qm_client::{Command, Declined, Placed, Report, TraderOutcome};
-use qm_market::{Account, MakerId, Order, Outcome, Price, Side, Slot, Status, TraderId};
+use qm_market::{Account, Order, Outcome, Price, Side, Slot, Status, TraderId};
 use qm_protocol::{Refusal, RelayId, Verdict};
 
 use super::blotter::MAX_WORKING;
@@ -10,7 +10,7 @@ use crate::{Code, Event, Listing, StoreError};
 
 const ME: TraderId = TraderId(0);
 const FILLED: Outcome =
-    Outcome { status: Status::Filled, fill: Some(qm_market::Fill { maker: MakerId(1), price: Price(10_010) }) };
+    Outcome { status: Status::Filled, fill: Some(qm_market::Fill { price: Price(10_010) }) };
 
 fn rig() -> Rig<Blotter> {
     Rig::new(Account::Trader(ME), |line| Blotter::load(ME, line).unwrap())
@@ -217,14 +217,10 @@ fn records_serve_one_daemon_and_one_account() {
 }
 
 #[test]
-fn quotes_are_shown_once_both_halves_have_come_and_until_they_are_old() {
-    use qm_protocol::{Half, Ticker};
+fn references_are_shown_once_a_result_has_come_and_until_they_are_old() {
     let mut rig = rig();
-    let tops = vec![qm_market::Top::new(Some(qm_market::Price(10_000)))];
-    for (slot, half) in [(7, Half::Second), (8, Half::First)] {
-        assert!(rig.line.quotes().is_err());
-        rig.hear(Report::Ticker(Ticker { slot: Slot(slot), half, tops: tops.clone() }));
-    }
+    assert!(rig.line.quotes().is_err());
+    rig.settle(7, |_| {});
     rig.sent(17);
     let quotes = rig.line.quotes().unwrap();
     assert_eq!((quotes.slot, Vec::from_iter(quotes.assets.iter().map(|it| &*it.symbol))), (7, vec!["ACME", "BOLT"]));

@@ -91,8 +91,6 @@ pub struct Ticket {
     pub reason: Option<Reason>,
     /// For each lot, if it filled.
     pub price: Option<String>,
-    /// The other party, if it filled.
-    pub maker: Option<u16>,
     /// Null until it has ended, and for good if its slot was refused, since nothing was then computed.
     pub proof: Option<Proof>,
     /// Rises with each change.

@@ -1,25 +1,17 @@
-//! Which rule stands for each asset, when it is sent, and what the maker's reports say of it.
-//!
-//! The daemon's own rules are renewed when half their life is left, by the slot clock alone. So a fill shows on the
-//! ledger only if the maker's own program reprices on it.
+//! Which rule stands for each asset, and what the maker's reports say of it.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::collections::BTreeMap;
 
 use qm_client::{Command, Report, Settled};
-use qm_market::{Asset, Holding, MakerId, Rule, Side, Slot};
+use qm_market::{Asset, BOOKS_PER_ASSET, Holding, MakerId, Quote, Side, Slot};
 use qm_primitives::Time;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::rule::{Rule, quotes_of};
 use crate::line::Line;
 use crate::store::Entry;
 use crate::{Event, Keeper, Listing, Problem, RuleSet, RuleSpec};
-
-/// Relays take 16 from a maker in a slot. Changes beyond these go together at the slot's fixed point.
-const SENDS_IN_A_SLOT: u32 = 8;
-/// A slot's quotes come within a slot of its report, or never.
-const MAX_UNPRICED: usize = 2;
 
 /// What one of a maker's quotes traded in one slot. It never says with whom.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
@@ -37,7 +29,7 @@ pub struct Fill {
     pub orders: u8,
     /// Their total size.
     pub lots: u32,
-    /// Null if the daemon did not get that slot's quotes, as when it was not running.
+    /// For each lot.
     pub price: Option<String>,
 }
 
@@ -57,7 +49,7 @@ pub struct Standing {
     pub rule: RuleSpec,
     /// For a streamed rule, the first slot without it. The daemon's own rules are renewed.
     pub lapses: Option<u64>,
-    /// Whether the last sealed slot had just these quotes.
+    /// Whether the last result had just these quotes.
     pub in_force: bool,
 }
 
@@ -66,7 +58,7 @@ pub struct Standing {
 pub struct Shortfall {
     /// `cash`, which all bids need, or the symbol whose asks were not live.
     pub holding: String,
-    /// What would have been enough, if the daemon has that slot's quotes.
+    /// What would have been enough, unless the packet was out of bounds.
     pub needs: Option<String>,
 }
 
@@ -76,14 +68,13 @@ type Gist = (Vec<(RuleSpec, bool, bool)>, Vec<String>);
 /// What a [`Maker`](crate::Maker) keeps.
 pub struct Quoter {
     maker: MakerId,
-    life_slots: u64,
     own: BTreeMap<Asset, (RuleSpec, Rule)>,
-    streamed: BTreeMap<Asset, (RuleSpec, Rule)>,
-    /// What the ledger was last sent.
-    sent: BTreeMap<Asset, Rule>,
-    sends: u32,
-    /// Reports that wait for their slot's quotes.
-    unpriced: VecDeque<Arc<Settled>>,
+    /// Each with the first slot without it.
+    streamed: BTreeMap<Asset, (RuleSpec, Rule, Slot)>,
+    /// The slots that have been announced, and not sent.
+    open: Vec<Slot>,
+    /// By book, the quotes that the last result held.
+    in_force: Vec<Quote>,
     not_live: Vec<Shortfall>,
     told: Gist,
 }
@@ -92,91 +83,51 @@ impl Quoter {
     pub(crate) fn new(maker: MakerId, rules: &RuleSet, listing: &Listing) -> Result<Self, Problem> {
         Ok(Self {
             maker,
-            life_slots: rules.life_slots.into(),
-            own: by_asset(rules, listing, Slot(0))?,
+            own: by_asset(rules, listing)?.map(|(spec, rule)| (rule.asset, (spec, rule))).collect(),
             streamed: BTreeMap::new(),
-            sent: BTreeMap::new(),
-            sends: 0,
-            unpriced: VecDeque::new(),
+            open: Vec::new(),
+            in_force: Vec::new(),
             not_live: Vec::new(),
             told: Default::default(),
         })
     }
 
     pub(crate) fn stream(&mut self, line: &mut Line, now: Time, rules: &RuleSet) -> Result<Quoting, Problem> {
-        rules.rules(&line.listing)?;
-        let slot = line.next_to_send(now)?;
-        self.streamed.extend(by_asset(rules, &line.listing, Slot(slot.0 + u64::from(rules.life_slots)))?);
-        if self.sends < SENDS_IN_A_SLOT {
-            self.send(line);
-        }
-        Ok(self.view(line))
+        let specs = by_asset(rules, &line.listing)?;
+        let lapses = Slot(line.next_to_send(now)?.0 + u64::from(rules.life_slots));
+        self.streamed.extend(specs.map(|(spec, rule)| (rule.asset, (spec, rule, lapses))));
+        self.open.iter().for_each(|&slot| self.send(line, slot));
+        Ok(self.view())
     }
 
-    fn standing(&self) -> impl Iterator<Item = &(RuleSpec, Rule)> {
-        let own = self.own.iter().filter(|(asset, _)| !self.streamed.contains_key(asset));
-        self.streamed.values().chain(own.map(|(_, standing)| standing))
+    /// Each asset's rule in a slot, and when it lapses if it is streamed.
+    fn standing(&self, slot: Slot) -> impl Iterator<Item = (&RuleSpec, &Rule, Option<Slot>)> {
+        let mut standing = BTreeMap::from_iter(self.own.iter().map(|(asset, (spec, rule))| (asset, (spec, rule, None))));
+        let streamed = self.streamed.iter().filter(|(_, (.., lapses))| slot < *lapses);
+        standing.extend(streamed.map(|(asset, (spec, rule, lapses))| (asset, (spec, rule, Some(*lapses)))));
+        standing.into_values()
     }
 
-    fn renew(&mut self, line: &mut Line, slot: Slot) {
-        self.streamed.retain(|_, (_, rule)| slot < rule.expiry);
-        for (_, rule) in self.own.values_mut().filter(|(_, rule)| rule.expiry.0 <= slot.0 + self.life_slots / 2) {
-            rule.expiry = Slot(slot.0 + self.life_slots);
-        }
-        self.sends = 0;
-        self.send(line);
+    fn send(&self, line: &mut Line, slot: Slot) {
+        let quotes = quotes_of(&line.listing, self.standing(slot).map(|(_, rule, _)| rule));
+        line.commands.push(Command::Quotes { maker: self.maker, slot, quotes });
     }
 
-    fn send(&mut self, line: &mut Line) {
-        let rules = self.standing().map(|&(_, rule)| rule).filter(|rule| self.sent.get(&rule.asset) != Some(rule));
-        let rules = Vec::from_iter(rules);
-        if !rules.is_empty() {
-            self.sent.extend(rules.iter().map(|&rule| (rule.asset, rule)));
-            self.sends += 1;
-            line.commands.push(Command::Rules { maker: self.maker, rules, from: None });
-        }
-    }
-
-    pub(crate) fn view(&self, line: &Line) -> Quoting {
-        let in_force = |rule: &Rule| {
-            let Some(board) = line.boards.values().next_back() else { return false };
-            let Some(reference) = board.reference(rule.asset) else { return false };
-            rule.books().all(|(book, terms)| {
-                let meant =
-                    terms.price(book.side, reference).filter(|_| terms.fills > 0).map(|price| (price, terms.fills));
-                board.quote(book, self.maker).map(|quote| (quote.price, quote.fills)) == meant
-            })
-        };
-        let standing = |(spec, rule): &(RuleSpec, Rule)| Standing {
+    pub(crate) fn view(&self) -> Quoting {
+        let standing = |(spec, rule, lapses): (&RuleSpec, &Rule, Option<Slot>)| Standing {
             rule: spec.clone(),
-            lapses: self.streamed.contains_key(&rule.asset).then_some(rule.expiry.0),
-            in_force: in_force(rule),
+            lapses: lapses.map(|slot| slot.0),
+            in_force: self.in_force.chunks(BOOKS_PER_ASSET).nth(rule.asset.index()) == Some(&rule.quotes),
         };
-        let mut rules = Vec::from_iter(self.standing().map(standing));
+        let mut rules = Vec::from_iter(self.standing(Slot(0)).map(standing));
         rules.sort_by(|one, other| one.rule.symbol.cmp(&other.rule.symbol));
         Quoting { rules, not_live: self.not_live.clone() }
     }
 
-    /// Reads the reports whose quotes have come, or never will.
-    fn read_reports(&mut self, line: &mut Line, all: bool) {
-        while let Some(settled) = self.unpriced.front().cloned() {
-            let can_wait = !all && self.unpriced.len() <= MAX_UNPRICED;
-            if can_wait && line.boards.range(settled.slot..).next().is_none() {
-                return;
-            }
-            self.unpriced.pop_front();
-            if line.enter(settled.slot) {
-                self.read(line, &settled);
-            }
-        }
-    }
-
     fn read(&mut self, line: &mut Line, settled: &Settled) {
         let Some(own) = settled.makers.first() else { return };
-        let board = line.boards.get(&settled.slot).cloned();
-        line.tally.add_maker(settled.slot, own, board.as_deref());
+        line.tally.add_maker(settled.slot, own);
         for traded in &own.report.lines {
-            let quote = board.as_ref().and_then(|board| board.quote(traded.book, self.maker));
             let fill = Fill {
                 number: line.number(),
                 slot: settled.slot.0,
@@ -184,12 +135,14 @@ impl Quoter {
                 side: if traded.book.side == Side::Buy { Side::Sell } else { Side::Buy },
                 orders: traded.fills,
                 lots: traded.lots.0,
-                price: quote.map(|quote| line.listing.cash(quote.price.0)),
+                price: Some(line.listing.cash(own.prices[traded.book.index()].0)),
             };
             line.entries.push(Entry::new(fill.number, None, &fill));
             line.events.push(Event::Fill(fill));
         }
-        let needs = board.map(|board| board.needs(self.maker));
+        self.in_force = own.quotes.clone().unwrap_or_default();
+        let Listing { ladder, limits, .. } = &line.listing;
+        let needs = own.quotes.as_ref().zip(settled.verdict.references()).map(|(quotes, references)| ladder.needs(limits, references, quotes));
         let shortfall = |&holding: &Holding| Shortfall {
             holding: line.listing.holding(holding).to_owned(),
             needs: needs.as_ref().map(|needs| line.listing.amount(holding, needs.get(holding))),
@@ -199,19 +152,21 @@ impl Quoter {
 }
 
 impl Keeper for Quoter {
-    fn hear(&mut self, line: &mut Line, now: Time, report: &Report) {
+    fn hear(&mut self, line: &mut Line, _: Time, report: &Report) {
         match report {
-            Report::Sent(slot) => self.renew(line, *slot),
-            Report::Settled(settled) => self.unpriced.push_back(settled.clone()),
-            // What was in flight may have gone with the link.
-            Report::Link(_, true) => self.sent.clear(),
-            Report::Lost(_) => self.read_reports(line, true),
-            Report::Rejected(_, why) => line.trouble(now, format!("a relay rejected some rules: {why}")),
+            Report::References(announced) => {
+                self.open.push(announced.slot);
+                self.send(line, announced.slot);
+            }
+            Report::Sent(sent) => {
+                self.open.retain(|slot| slot > sent);
+                self.streamed.retain(|_, (.., lapses)| sent.next() < *lapses);
+            }
+            Report::Settled(settled) if line.enter(settled.slot) => self.read(line, settled),
             _ => {}
         }
-        self.read_reports(line, false);
         // It is no news that the cash needed has moved with a reference price, or that a rule was streamed again.
-        let view = self.view(line);
+        let view = self.view();
         let rules = view.rules.iter().map(|it| (it.rule.clone(), it.lapses.is_some(), it.in_force));
         let gist = (rules.collect(), Vec::from_iter(view.not_live.iter().map(|it| it.holding.clone())));
         if self.told != gist {
@@ -221,7 +176,6 @@ impl Keeper for Quoter {
     }
 }
 
-fn by_asset(set: &RuleSet, listing: &Listing, expiry: Slot) -> Result<BTreeMap<Asset, (RuleSpec, Rule)>, Problem> {
-    let rules = set.rules(listing)?.into_iter().zip(&set.rule);
-    Ok(rules.map(|(rule, spec)| (rule.asset, (spec.clone(), Rule { expiry, ..rule }))).collect())
+fn by_asset(set: &RuleSet, listing: &Listing) -> Result<impl Iterator<Item = (RuleSpec, Rule)> + use<>, Problem> {
+    Ok(set.rule.clone().into_iter().zip(set.rules(listing)?))
 }

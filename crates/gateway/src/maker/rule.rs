@@ -1,6 +1,6 @@
 //! A rule as a maker writes it, in TOML or JSON, and what it comes to.
 
-use qm_market::{Asset, BANDS, Board, Holding, MAX_FILLS, MakerId, Price, Rule, Side, Slot, Terms, Top};
+use qm_market::{Asset, BANDS, BOOKS_PER_ASSET, Book, Holding, Price, Quote, ReferencePrices, Side};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -67,6 +67,20 @@ pub enum Sides {
     Ask,
 }
 
+/// One asset's quotes, in the order of its books.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Rule {
+    pub(crate) asset: Asset,
+    pub(crate) quotes: [Quote; BOOKS_PER_ASSET],
+}
+
+/// A quote for every book, from rules for some of the assets.
+pub(crate) fn quotes_of<'a>(listing: &Listing, rules: impl IntoIterator<Item = &'a Rule>) -> Vec<Quote> {
+    let mut quotes = vec![[Quote::default(); BOOKS_PER_ASSET]; listing.limits.assets.into()];
+    rules.into_iter().for_each(|rule| quotes[rule.asset.index()] = rule.quotes);
+    quotes.into_flattened()
+}
+
 /// What some rules come to at given reference prices.
 pub struct RuleCheck {
     /// For each rule.
@@ -81,7 +95,7 @@ impl RuleSet {
         toml::from_str(text).map_err(|error| Code::Malformed.because(error.to_string().trim_end()))
     }
 
-    /// The rules as the ledger takes them, still without an expiry, or what to change.
+    /// The rules as quotes on the ladder, or what to change.
     pub fn rules(&self, listing: &Listing) -> Result<Vec<Rule>, Problem> {
         if !LIFE_SLOTS.contains(&self.life_slots) {
             let (least, most) = LIFE_SLOTS.into_inner();
@@ -93,27 +107,22 @@ impl RuleSet {
             if rules.iter().any(|other| other.asset == asset) {
                 return Err(Code::BadRule.because(format!("{} has two rules: remove one", spec.symbol)));
             }
-            let terms =
-                spec.terms(listing).map_err(|advice| Code::BadRule.because(format!("{}: {advice}", spec.symbol)))?;
-            rules.push(Rule { asset, terms, expiry: Slot(u64::MAX) });
+            let quotes = spec.quotes(listing, asset).map_err(|advice| Code::BadRule.because(format!("{}: {advice}", spec.symbol)))?;
+            rules.push(Rule { asset, quotes });
         }
         Ok(rules)
     }
 
     /// Checks the rules' bounds, and prices them as the venue would.
     pub fn check(&self, listing: &Listing, reference: impl Fn(Asset) -> Option<Price>) -> Result<RuleCheck, Problem> {
-        let (rules, me) = (self.rules(listing)?, MakerId(0));
-        let board = Board::new(&listing.limits, Slot(0), reference, rules.iter().map(|rule| (me, rule)));
-        let prices = |rule: &Rule| {
-            let mut top = Top::new(board.reference(rule.asset));
-            top.offer(rule);
-            AssetQuotes::best(listing, rule.asset, &top)
+        let (rules, references) = (self.rules(listing)?, ReferencePrices::from_iter(listing.assets().map(reference)));
+        let quotes = quotes_of(listing, &rules);
+        let price = |book: Book| {
+            let Quote { rung, fills } = quotes[book.index()];
+            listing.ladder.prices(book, &references).filter(|_| fills > 0).map(|rungs| rungs.prices[usize::from(rung)])
         };
-        let mut needs = board.needs(me);
-        for rule in rules.iter().filter(|rule| board.reference(rule.asset).is_none()) {
-            let asks = rule.terms[Side::Buy.index()].iter().zip(listing.limits.bands);
-            needs.set(Holding::Lots(rule.asset), asks.map(|(ask, top)| u64::from(ask.fills) * u64::from(top.0)).sum());
-        }
+        let prices = |rule: &Rule| AssetQuotes::new(listing, rule.asset, &references, price);
+        let needs = listing.ladder.needs(&listing.limits, &references, &quotes);
         let needs = Holding::all(listing.limits.assets).map(|holding| (holding, needs.get(holding)));
         Ok(RuleCheck {
             prices: rules.iter().map(prices).collect(),
@@ -123,7 +132,7 @@ impl RuleSet {
 }
 
 impl RuleSpec {
-    fn terms(&self, listing: &Listing) -> Result<[[Terms; BANDS]; 2], String> {
+    fn quotes(&self, listing: &Listing, asset: Asset) -> Result<[Quote; BOOKS_PER_ASSET], String> {
         let spread = millionths("spread_bps", self.spread_bps)?;
         let (widen, skew) = (millionths("widen_bps", self.widen_bps)?, millionths("skew_bps", self.skew_bps)?);
         if spread < 0 || widen < 0 {
@@ -131,18 +140,20 @@ impl RuleSpec {
                 "spread_bps and widen_bps must not be negative, or the bid could pass the ask: use skew_bps".into()
             );
         }
-        let mut terms = [[Terms::default(); BANDS]; 2];
+        let (mut quotes, ladder) = ([Quote::default(); BOOKS_PER_ASSET], &listing.ladder);
         for (side, name, lean, left_out) in
             [(Side::Buy, "ask", skew, Sides::Bid), (Side::Sell, "bid", -skew, Sides::Ask)]
         {
             for (band, &fills) in
                 self.fills.iter().enumerate().filter(|&(_, &fills)| fills > 0 && self.sides != left_out)
             {
-                let fills = u8::try_from(fills).ok().filter(|&fills| fills <= MAX_FILLS);
-                let fills = fills.ok_or_else(|| format!("each number in fills must be at most {MAX_FILLS}"))?;
+                let fills = u8::try_from(fills).ok().filter(|&fills| fills <= ladder.most_fills);
+                let fills = fills.ok_or_else(|| format!("each number in fills must be at most {}", ladder.most_fills))?;
                 let spread = spread + widen * band as i32 + lean;
-                if spread.unsigned_abs() > listing.limits.max_spread {
-                    let [far, most] = [spread.unsigned_abs(), listing.limits.max_spread]
+                let book = Book { asset, side, band: band as u8 };
+                let quote = ladder.quote_at_spread(book, spread, fills);
+                if quote.fills == 0 {
+                    let [far, most] = [spread, ladder.spread(book, (ladder.rungs.len() - 1) as u8)]
                         .map(|it| f64::from(it) / MILLIONTHS_IN_A_BASIS_POINT);
                     return Err(format!(
                         "the {name} for up to {} lots is {far} bps from the reference, and the venue allows {most}: \
@@ -150,10 +161,10 @@ impl RuleSpec {
                         listing.limits.bands[band]
                     ));
                 }
-                terms[side.index()][band] = Terms { spread, fills };
+                quotes[book.index() % BOOKS_PER_ASSET] = quote;
             }
         }
-        Ok(terms)
+        Ok(quotes)
     }
 }
 

@@ -1,5 +1,5 @@
 use qm_client::{Command, MakerOutcome, Report};
-use qm_market::{Asset, Board, Book, Holding, Lots, Price, ReportLine, Rule, Side, Slot};
+use qm_market::{Asset, Book, Holding, Lots, Price, Quote, ReportLine, Side, Slot};
 use qm_primitives::Word;
 
 use super::*;
@@ -18,9 +18,12 @@ fn rig() -> Rig<Quoter> {
 }
 
 impl Rig<Quoter> {
-    fn rules_sent(&self) -> Vec<Rule> {
-        let rules = |command: &Command| if let Command::Rules { rules, .. } = command { rules.clone() } else { vec![] };
-        self.commands.iter().flat_map(rules).collect()
+    /// The quotes that it gives in answer.
+    fn announce(&mut self, slot: u64) -> Vec<Quote> {
+        let prices = [Some(Price(10_000)); 2].into_iter().collect();
+        self.hear(Report::References(qm_protocol::Announced { slot: Slot(slot), prices, ages: vec![0; 2] }));
+        let Some(Command::Quotes { quotes, .. }) = self.commands.last() else { panic!("it gave none") };
+        quotes.clone()
     }
 }
 
@@ -28,8 +31,8 @@ impl Rig<Quoter> {
 fn a_rule_widens_with_size_leans_with_its_skew_and_needs_its_worst_case() {
     let check = rules("", "").check(&Listing::example(), |_| Some(Price(10_000))).unwrap();
     let prices = Vec::from_iter(check.prices[0].bands.iter().map(|band| band.bid.as_deref().zip(band.ask.as_deref())));
-    assert_eq!(prices, [Some(("99.88", "100.08")), Some(("99.83", "100.13")), None, None]);
-    assert_eq!(check.needs, [(Holding::Cash, 800 * 9_988 + 4_000 * 9_983), (Holding::Lots(Asset(0)), 4_800)]);
+    assert_eq!(prices, [Some(("99.86", "100.10")), Some(("99.81", "100.14")), None, None]);
+    assert_eq!(check.needs, [(Holding::Cash, 800 * 10_033 + 4_000 * 10_067), (Holding::Lots(Asset(0)), 4_800)]);
     let asks_only = rules("fills", "sides = 'ask'\nfills").check(&Listing::example(), |_| None).unwrap();
     assert_eq!(asks_only.needs, [(Holding::Lots(Asset(0)), 4_800)]);
 }
@@ -38,11 +41,11 @@ fn a_rule_widens_with_size_leans_with_its_skew_and_needs_its_worst_case() {
 fn a_bad_rule_is_told_what_to_change() {
     let cases = [
         ("ACME", "ACNE", "use one of ACME, BOLT"),
-        ("= 5", "= 495", "the ask for up to 1000 lots is 503 bps from the reference, and the venue allows 500"),
+        ("= 5", "= 495", "the ask for up to 1000 lots is 503 bps from the reference, and the venue allows 235"),
         ("= 5", "= 0.125", "at most two decimals"),
         ("= 5", "= nan", "at most two decimals"),
         ("= 10", "= -1", "use skew_bps"),
-        ("[8,", "[256,", "at most 31"),
+        ("[8,", "[256,", "at most 8"),
         ("[[rule]]", "life_slots = 1\n[[rule]]", "from 4 to 3600"),
         ("skew_bps", "skew", "line 5"),
     ];
@@ -53,47 +56,24 @@ fn a_bad_rule_is_told_what_to_change() {
 }
 
 #[test]
-fn the_daemons_own_rules_are_renewed_at_half_their_life() {
-    let mut rig = rig();
-    (10..30).for_each(|slot| rig.sent(slot));
-    assert_eq!(Vec::from_iter(rig.rules_sent().iter().map(|rule| rule.expiry.0)), [29, 39, 49]);
-}
-
-#[test]
 fn a_streamed_rule_lapses_and_the_daemons_own_comes_back() {
     let mut rig = rig();
     rig.keeper.stream(&mut rig.line, rig.now, &RuleSet { life_slots: 4, ..rules("[8,", "[1,") }).unwrap();
-    let sent =
-        |rig: &Rig<Quoter>| Vec::from_iter(rig.rules_sent().iter().map(|it| (it.terms[0][0].fills, it.expiry.0)));
-    (10..14).for_each(|slot| rig.sent(slot));
-    assert_eq!(sent(&rig), [(8, 29), (1, 14)]);
-    rig.sent(14);
-    assert_eq!(sent(&rig), [(8, 29), (1, 14), (8, 29)]);
+    assert_eq!([12, 13, 14].map(|slot| rig.announce(slot)[0].fills), [1, 1, 8]);
 }
 
 #[test]
-fn a_flood_of_rules_stays_within_the_relays_allowance_and_the_last_one_wins() {
-    let mut rig = rig();
-    for fills in 1..=31 {
-        rig.keeper.stream(&mut rig.line, rig.now, &rules("[8,", &format!("[{fills},"))).unwrap();
-    }
-    rig.sent(10);
-    assert_eq!((rig.commands.len(), rig.rules_sent().last().unwrap().terms[0][0].fills), (9, 31));
-}
-
-#[test]
-fn a_fill_waits_for_its_price_and_the_maker_is_told_what_was_not_live() {
+fn a_fill_has_its_price_and_the_maker_is_told_what_was_not_live() {
     let mut rig = rig();
     let lines =
         vec![ReportLine { book: Book { asset: Asset(0), side: Side::Buy, band: 1 }, fills: 2, lots: Lots(500) }];
     let report = qm_market::Report { lines, short: vec![Holding::Cash] };
-    rig.settle(9, |it| it.makers.push(MakerOutcome { maker: ME, report, statement: Word::default() }));
-    let board = Board::new(&rig.line.listing.limits, Slot(9), |_| Some(Price(10_000)), [(ME, &rig.rules_sent()[0])]);
-    rig.hear(Report::Board(Slot(9), board.into()));
+    let (quotes, prices) = (Some(rig.announce(10)), vec![Price(10_013); 16]);
+    rig.settle(9, |it| it.makers.push(MakerOutcome { maker: ME, quotes, prices, report, statement: Word::default() }));
 
     let Some(Event::Rules(quoting)) = rig.events.iter().rfind(|it| matches!(it, Event::Rules(_))) else { panic!() };
     assert!(quoting.rules[0].in_force);
-    assert!(quoting.not_live == [Shortfall { holding: "cash".into(), needs: Some("479224.00".into()) }]);
+    assert!(quoting.not_live == [Shortfall { holding: "cash".into(), needs: Some("482944.00".into()) }]);
     let fills: Vec<Fill> = rig.crash(20).line.store.latest(u64::MAX, 10).unwrap();
     assert_eq!(
         Vec::from_iter(fills.iter().map(|it| (it.side, it.lots, it.price.as_deref()))),

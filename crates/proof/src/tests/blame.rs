@@ -210,7 +210,7 @@ fn evidence_from_a_proof_is_under_a_megabyte_at_full_size() {
 
     let shape = qm_matching::Shape::for_peak(40_000, 120, 32, 500).unwrap();
     let circuit =
-        qm_matching::Matching::new(shape, qm_market::Limits { assets: 32, ..Default::default() }).unwrap().circuit();
+        qm_matching::Matching::new(shape, Default::default(), qm_market::Ladder::usual(32)).unwrap().circuit();
     let bytes = encode(&blank_evidence(&Params::secure(&circuit), &circuit, &real)).len();
     println!("{bytes} bytes");
     // The rest of an evidence file is one certificate.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use qm_market::{Account, Slot};
 use qm_primitives::NodeId;
-use qm_protocol::{FullReceipt, LedgerMessage, Message, Openings, PacketTable, Peer, Subject, ToClient, Transaction};
+use qm_protocol::{FullReceipt, LedgerMessage, Message, Openings, Peer, Subject, ToClient, Transaction};
 
 use super::{Adversary, Scene, Sent};
 
@@ -26,10 +26,7 @@ impl Accomplice {
     fn beside(&self, outcomes: &Openings) -> Option<[ToClient; 2]> {
         let FullReceipt { receipt, table } = self.given.get(&outcomes.slot)?;
         let pages = table.pages();
-        let stretch = |account: &Account| match *account {
-            Account::Trader(trader) => Some(PacketTable::stretch(trader)),
-            Account::Maker(_) => None,
-        };
+        let stretch = |account: &Account| table.layout().stretch(*account);
         let accounts = Vec::from_iter(outcomes.accounts.iter().copied().filter(|it| stretch(it).is_some()));
         let mut bytes = Vec::new();
         for (joined, _) in pages.paging().join(accounts.iter().filter_map(stretch)) {

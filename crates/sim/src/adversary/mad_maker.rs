@@ -1,47 +1,43 @@
-//! A maker that gives each relay different rules under one number: out of bounds, for no asset, for the far future,
-//! or in another maker's name.
+//! A maker whose packets have good tags and junk in them: a word is changed by a little or a lot, or is not in the field
+//! at all, the packet is of the wrong length, or each relay is given another, for some of the nodes.
 
-use qm_market::{Account, Asset, MakerId, Slot};
-use qm_protocol::{LedgerMessage, Message, Rules, Transaction};
+use qm_primitives::{Digest, MODULUS, NODES};
+use qm_protocol::{Message, Peer, QuotePacket, ToRelay};
 
 use super::{Adversary, Scene, Sent};
 
-#[derive(Default)]
-pub struct MadMaker {
-    signed: u32,
-}
+pub struct MadMaker;
 
-impl MadMaker {
-    fn spoil(&mut self, mut rules: Rules) -> Rules {
-        self.signed += 1;
-        let quotes = rules.rules.iter_mut().flat_map(|rule| rule.terms.iter_mut().flatten());
-        match self.signed % 9 {
-            0 => quotes.for_each(|quote| quote.spread = i32::MIN),
-            1 => quotes.for_each(|quote| quote.spread = i32::MAX),
-            2 => quotes.for_each(|quote| quote.fills = !0),
-            3 => quotes.for_each(|quote| quote.spread = -quote.spread),
-            4 => rules.rules.iter_mut().for_each(|rule| rule.asset = Asset(u8::MAX)),
-            5 => rules.rules.extend(rules.rules.clone()),
-            6 => rules.from = Slot(u64::MAX),
-            7 => rules.maker = MakerId(rules.maker.0 + 1),
-            _ => rules.rules.iter_mut().for_each(|rule| rule.expiry = Slot(u64::MAX)),
-        }
-        rules
+fn spoil(scene: &Scene<'_>, peer: Peer, honest: &QuotePacket) -> Option<QuotePacket> {
+    let (&QuotePacket { slot, maker, .. }, is_first) = (honest, peer == Peer::Relay(qm_protocol::RelayId(0)));
+    let [choice, row, a, b, c, d, ..] = Digest::of("quillmark simulator junk", &(slot, maker)).0;
+    let mut words = honest.words.to_vec();
+    let word = &mut words[usize::from(row) % honest.words.len()][usize::from(a) % 3];
+    let is_split = choice % 6 == 5;
+    match choice % 6 {
+        0 => *word = MODULUS + u32::from(b),
+        1 | 2 => *word = (*word + (1 << (b % 5))) % MODULUS,
+        3 => *word = u32::from_le_bytes([a, b, c, d]) % MODULUS,
+        4 => words.truncate(honest.words.len() - 1),
+        _ => words.iter_mut().for_each(|row| row[2] = (row[2] + u32::from(is_first)) % MODULUS),
     }
+    let mut packet = scene.quote_packet(slot, maker, words.into())?;
+    let spoilt_tags = (0..NODES).filter(|&seat| is_split && is_first == (seat < 3));
+    spoilt_tags.for_each(|seat| packet.tags[seat].0[0] ^= 1);
+    Some(packet)
 }
 
 impl Adversary for MadMaker {
     fn rewrite(&mut self, scene: &Scene<'_>, sent: &mut Vec<Sent>) {
         for (peers, message) in std::mem::take(sent) {
-            if let Message::Ledger(LedgerMessage::Submit(Transaction::Rules(honest))) = &message
-                && let Some(secrets) = scene.secrets_of(Account::Maker(honest.body.maker)).filter(|_| scene.is_on())
-            {
-                for peer in peers {
-                    let rules = secrets.identity.sign(scene.venue, self.spoil(honest.body.clone()));
-                    sent.push((vec![peer], Message::Ledger(LedgerMessage::Submit(Transaction::Rules(rules)))));
+            match &message {
+                Message::ToRelay(ToRelay::Quotes(packets)) if scene.is_on() => {
+                    for peer in peers {
+                        let spoilt = packets.iter().filter_map(|packet| spoil(scene, peer, packet));
+                        sent.push((vec![peer], Message::ToRelay(ToRelay::Quotes(spoilt.collect()))));
+                    }
                 }
-            } else {
-                sent.push((peers, message));
+                _ => sent.push((peers, message)),
             }
         }
     }

@@ -114,8 +114,8 @@ pub enum Misbehaviour {
     Scribble,
     /// A trader gives different packets to different relays and nodes.
     Split,
-    /// A maker signs rules that are out of bounds, out of order, or not its own.
-    MakeMadRules,
+    /// A maker sends packets that are out of bounds or malformed, or different ones to different nodes.
+    MakeMadQuotes,
     /// A process runs, but sends nothing.
     Withhold,
     /// A process damages and repeats what it sends, without signing for it.
@@ -130,7 +130,7 @@ impl Misbehaviour {
     /// Those that a client of traders can show.
     pub const OF_TRADERS: [Self; 4] = [Self::Scribble, Self::Split, Self::Garble, Self::Flood];
     /// Those that a client of makers can show.
-    pub const OF_MAKERS: [Self; 3] = [Self::MakeMadRules, Self::Garble, Self::Flood];
+    pub const OF_MAKERS: [Self; 3] = [Self::MakeMadQuotes, Self::Garble, Self::Flood];
 
     /// Those that a node can show.
     pub fn of_nodes(victim: NodeId) -> Vec<Self> {
@@ -188,7 +188,7 @@ impl Misbehaviour {
             Self::WarpTime => Box::new(time_warper::TimeWarper::default()),
             Self::Scribble => Box::new(scribbler::Scribbler),
             Self::Split => Box::new(splitter::Splitter),
-            Self::MakeMadRules => Box::new(mad_maker::MadMaker::default()),
+            Self::MakeMadQuotes => Box::new(mad_maker::MadMaker),
             Self::Withhold => Box::new(withholder::Withholder),
             Self::Garble => Box::new(garbler::Garbler::new()),
             Self::Flood => Box::new(flooder::Flooder::default()),

@@ -3,8 +3,9 @@
 use std::ops::Range;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use qm_market::{Account, Slot, TraderId};
-use qm_primitives::{Digest, NodeId, SigningKey, Time};
+use qm_market::{Account, MakerId, Slot, TraderId};
+use qm_mpc::MacKey;
+use qm_primitives::{Digest, NODES, NodeId, SigningKey, Time};
 use qm_protocol::{Committee, LedgerMessage, Message, Notice, Packet, PacketWords, Peer, Says, Secrets, Transaction};
 use qm_protocol::{Schedule, Urgency, ValidatorId};
 
@@ -59,9 +60,18 @@ impl Scene<'_> {
 
     /// A packet of one of its own traders, with good tags.
     pub fn packet(&self, slot: Slot, trader: TraderId, words: PacketWords) -> Option<Packet> {
-        let (committee, secrets) = (self.committee?, self.secrets_of(Account::Trader(trader))?);
+        Some(Packet::new(&self.mac_keys(Account::Trader(trader))?, self.committee?.epoch, slot, trader, words))
+    }
+
+    /// The same for one of its own makers.
+    pub fn quote_packet(&self, slot: Slot, maker: MakerId, words: QuoteWords) -> Option<QuotePacket> {
+        Some(QuotePacket::new(&self.mac_keys(Account::Maker(maker))?, self.committee?.epoch, slot, maker, words))
+    }
+
+    fn mac_keys(&self, account: Account) -> Option<[MacKey; NODES]> {
+        let (committee, secrets) = (self.committee?, self.secrets_of(account)?);
         let keys = committee.nodes.iter().filter_map(|node| secrets.exchange.mac_key(self.venue, &node.exchange).ok());
-        Some(Packet::new(&Vec::from_iter(keys).try_into().ok()?, committee.epoch, slot, trader, words))
+        Vec::from_iter(keys).try_into().ok()
     }
 }
 

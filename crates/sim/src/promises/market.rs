@@ -5,9 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use qm_client::{Report, TraderOutcome};
+use qm_client::{MakerOutcome, Report, TraderOutcome};
 use qm_market::plain::Accounts;
-use qm_market::{Balances, Outcome, Slot, Status, TraderId};
+use qm_market::{Balances, MakerId, Outcome, Slot, Status, TraderId};
 use qm_matching::Sealed;
 
 use super::promise;
@@ -43,24 +43,32 @@ pub fn answers_follow_the_rules(record: &Record, broken: &mut Vec<Broken>) {
         let order_of = |trader| told.get(&trader).and_then(|told| told.order);
         let takes_part = |trader| trader < attempt.roster.traders && attempt.packets.get(TraderId(trader)).is_some();
         let present: Vec<_> = (0..TRADERS).map(takes_part).collect();
+        let makers = of_slot(Role::Makers).map_or(&[][..], |settled| &settled.makers);
+        makers.iter().for_each(|told| quotes_are_the_makers_own(record, slot, told, broken));
+        let quoting = Vec::from_iter((0..MAKERS).map(|maker| attempt.packets.quotes(MakerId(maker)).is_some()));
+        let quotes_of = |maker| makers.iter().find(|told| told.maker == MakerId(maker))?.quotes.clone();
+        let quotes = Vec::from_iter((0..MAKERS).map(quotes_of));
         let sealed = Sealed {
             slot,
-            board: &attempt.board(venue),
+            references: &attempt.references,
             present: &present,
+            quoting: &quoting,
+            check_seed: attempt.check_seed,
             transfers: &Vec::from_iter(attempt.transfers.iter().map(|instructed| instructed.transfer)),
             lottery: *lottery,
             parent: &attempt.parent.seating,
         };
-        let Ok(answers) = venue.matching.run_plain(&sealed, &mut accounts, order_of) else {
+        // So few traders make one block, which needs no key.
+        let Ok(answers) = venue.matching.run_plain(&sealed, &quotes, &[], &mut accounts, order_of) else {
             return promise!(broken, RULES, false, "slot {slot} does not fit the circuit");
         };
         for (&trader, told) in &told {
             let index = trader.0 as usize;
             let due = if present[index] { answers.outcomes[index] } else { Outcome::unfilled(Status::Missed) };
-            let [was, right] = [told.outcome, due].map(|it| (it.status, it.fill.map(|fill| (fill.maker, fill.price))));
+            let [was, right] = [told.outcome, due].map(|it| (it.status, it.fill.map(|fill| fill.price)));
             promise!(broken, RULES, told.outcome == due, "slot {slot} told {trader} {was:?}, not {right:?}");
         }
-        for told in of_slot(Role::Makers).into_iter().flat_map(|settled| &settled.makers) {
+        for told in makers {
             let is_right = told.report == answers.reports[usize::from(told.maker.0)];
             promise!(broken, RULES, is_right, "slot {slot} told maker {} something false", told.maker);
         }
@@ -68,6 +76,19 @@ pub fn answers_follow_the_rules(record: &Record, broken: &mut Vec<Broken>) {
     let held = record.balances.iter().flatten();
     let is_right = record.balances.is_some() && held.clone().all(|(account, held)| accounts.of(*account) == held);
     promise!(broken, RULES, is_right, "the hidden balances are wrong or lost");
+}
+
+fn quotes_are_the_makers_own(record: &Record, slot: Slot, told: &MakerOutcome, broken: &mut Vec<Broken>) {
+    const OWN: &str = "a maker trades only on quotes that it gave, at the references that it saw";
+    let Some(quotes) = told.quotes.as_ref().filter(|_| !record.plan.is_corrupt(Role::Makers)) else { return };
+    if quotes.iter().any(|quote| quote.fills > 0) {
+        let was_given = record.quoted.get(&(slot, told.maker)).is_some_and(|given| given.contains(quotes));
+        let matched_on = record.runs.get(&slot).map(|(attempt, _)| &attempt.references);
+        let was_seen = record.reports[&Role::Makers].iter().any(
+            |(_, report)| matches!(report, Report::References(seen) if (seen.slot, Some(&seen.prices)) == (slot, matched_on)),
+        );
+        promise!(broken, OWN, was_given && was_seen, "slot {slot} has other quotes for maker {}", told.maker);
+    }
 }
 
 fn order_is_the_traders_own(record: &Record, slot: Slot, told: &TraderOutcome, broken: &mut Vec<Broken>) {

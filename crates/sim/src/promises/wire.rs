@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use qm_market::{Slot, TraderId};
+use qm_market::{MakerId, Slot, TraderId};
 use qm_mpc::{JobId, Kind, Purpose, Reveal};
 use qm_primitives::Digest;
 use qm_protocol::{LedgerMessage, Message, Says, ToRelay, Transaction};
@@ -14,6 +14,7 @@ use crate::{Broken, Record, Role};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Place {
     Packet(TraderId, Slot),
+    Quotes(MakerId, Slot),
     Receipt(Role, Slot),
     Vote(Role, JobId),
     Header(Role, JobId, u32),
@@ -39,6 +40,9 @@ impl Wire {
         match message {
             Message::ToRelay(ToRelay::Packets(packets)) => {
                 packets.iter().for_each(|packet| self.once(Place::Packet(packet.trader, packet.slot), &packet.words));
+            }
+            Message::ToRelay(ToRelay::Quotes(packets)) => {
+                packets.iter().for_each(|packet| self.once(Place::Quotes(packet.maker, packet.slot), &packet.words));
             }
             Message::Receipt(full) if from.is_node() => {
                 self.once(Place::Receipt(from, full.receipt.body.slot), &full.receipt)

@@ -247,7 +247,7 @@ fn floods_and_replays_cost_others_nothing() {
 
 #[test]
 fn a_makers_mad_rules_are_turned_away_or_followed_to_the_letter() {
-    let record = costs_no_slot(&attack(Plan::calm(17, 10), [Role::Makers], Misbehaviour::MakeMadRules));
+    let record = costs_no_slot(&attack(Plan::calm(17, 10), [Role::Makers], Misbehaviour::MakeMadQuotes));
     assert!(record.reports[&Role::Makers].iter().any(|(_, it)| matches!(it, Report::Trouble(_))));
 }
 

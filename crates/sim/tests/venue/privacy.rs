@@ -1,8 +1,8 @@
-//! What an observer of every link sees does not depend on the orders.
+//! What an observer of every link sees does not depend on the orders, or on the quotes.
 
 use qm_market::{Asset, Lots, Order, Price, Side};
 use qm_sim::adversary::Misbehaviour;
-use qm_sim::{Demand, Harm, Leftovers, Plan, Role, simulate};
+use qm_sim::{Demand, Harm, Leftovers, Plan, Pricing, Role, simulate};
 
 const BUY: Order = Order { asset: Asset(0), side: Side::Buy, size: Lots(10), limit: Price(1100) };
 
@@ -49,4 +49,19 @@ fn so_it_does_when_processes_fail() {
 #[test]
 fn so_it_does_when_three_nodes_are_left() {
     every_demand_looks_idle(&Plan::calm(3, 5).with(1050..4000, Role::nodes([0, 2, 3, 6]), Harm::Pause));
+}
+
+#[test]
+fn makers_that_reprice_on_every_fill_leave_the_same_trace_as_makers_that_never_do() {
+    let calm = Plan { demand: Demand::Flood, tapped: true, ..Plan::calm(4, 7) };
+    let troubled = calm.clone().with(1050..4000, Role::nodes([0]), Harm::Pause).with(1300..2500, [Role::Makers], Harm::Kill(Leftovers::Everything));
+    for plan in [calm, troubled] {
+        let [steady, others @ ..] = [Pricing::Steady, Pricing::OnFills, Pricing::Restless, Pricing::Absent]
+            .map(|pricing| simulate(&Plan { pricing, ..plan.clone() }));
+        let repricings = others[0].quoted.values().filter(|given| given.first() != given.last()).count();
+        assert!(steady.trace.len() > 10_000 && repricings > 2, "{repricings}");
+        for other in others {
+            assert!(steady.trace == other.trace, "{:?}", other.plan.pricing);
+        }
+    }
 }
