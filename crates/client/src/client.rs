@@ -1,4 +1,4 @@
-//! The client's core: its links, its commands, and the two fixed points of each slot at which it acts.
+//! The client's core: its state, its links and its commands.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -16,8 +16,10 @@ use crate::inbox::{Inbox, Places};
 use crate::journal::Journal;
 use crate::keys::{EpochKeys, Epochs, GRAIN, KeyWork, Wallet};
 use crate::outbox::{Outbox, Sent};
+use crate::sending::Pending;
 use crate::witness::Witness;
-use crate::{Command, Declined, Note, Out, Report, Trouble};
+use crate::words::SaltKey;
+use crate::{Command, Declined, Note, Out, Report, Timetable, Trouble};
 
 /// The most transactions that wait for a link to come up.
 const MAX_UNSENT: usize = 4096;
@@ -33,11 +35,19 @@ pub struct Config {
     pub resume: Option<Slot>,
     /// Sends orders that are out of the venue's bounds, for it to answer `invalid`, rather than declining them.
     pub send_invalid_orders: bool,
+    /// How long before each close it sends: half a slot unless this says otherwise. A shorter lead takes orders until
+    /// later, and leaves less room for a slow clock or a far relay. See [`Timetable::leads`].
+    pub send_lead: Option<Duration>,
 }
 
 impl Default for Config {
     fn default() -> Self {
-        Self { relays: vec![RelayId(0), RelayId(1)], resume: None, send_invalid_orders: false }
+        Self {
+            relays: vec![RelayId(0), RelayId(1)],
+            resume: None,
+            send_invalid_orders: false,
+            send_lead: None,
+        }
     }
 }
 
@@ -51,6 +61,8 @@ pub enum SetupError {
     Account(Account),
     #[error("these are not the keys that the genesis file has for {0}")]
     Keys(Account),
+    #[error("the send lead must be from {} to {} ms", .0.start().as_micros().div_ceil(1000), .0.end().as_millis())]
+    Lead(std::ops::RangeInclusive<Duration>),
     #[error("the disk cannot be read: {0}")]
     Disk(#[from] std::io::Error),
 }
@@ -67,7 +79,10 @@ pub struct Client {
     pub(crate) epochs: Epochs,
     pub(crate) clock: Option<Clock>,
     pub(crate) outbox: Outbox,
+    pub(crate) pending: Pending,
     pub(crate) journal: Option<Journal>,
+    /// Every packet that the client has sent since this slot, in any run, has a salt from the outbox's key.
+    pub(crate) salted_from: Option<Slot>,
     /// For the slots that have not been reported yet.
     pub(crate) sent: BTreeMap<Slot, Sent>,
     pub(crate) inboxes: BTreeMap<Slot, Inbox>,
@@ -84,16 +99,16 @@ pub struct Client {
     /// The latest time in any certificate.
     pub(crate) ledger_time: Time,
     pub(crate) witness: Witness,
-    /// When the journal should next be brought up to date.
-    pub(crate) flush_at: Option<Time>,
     /// When to ask the relays again, until there is a clock.
-    ask_at: Time,
+    pub(crate) ask_at: Time,
     unsent: Vec<Transaction>,
 }
 
 #[derive(Default)]
 pub(crate) struct RelayState {
     pub up: bool,
+    /// It has asked for the mandates again, and gets them at the next send point.
+    pub wants_mandates: bool,
     /// How many wrong things it has sent in this slot.
     pub faults: u32,
     /// How many of its remarks, which cannot be checked, have been passed on in this slot.
@@ -106,6 +121,7 @@ pub(crate) struct RelayState {
 #[derive(Clone, Copy)]
 pub(crate) struct Clock {
     pub schedule: Schedule,
+    pub timetable: Timetable,
     /// Until then it listens for the ledger's time, and sends nothing.
     pub listening_until: Time,
     pub has_sent: bool,
@@ -126,17 +142,25 @@ impl Client {
         if config.relays.is_empty() || config.relays.iter().any(|relay| usize::from(relay.0) >= listed) {
             return Err(SetupError::Relays(listed));
         }
+        let leads = Timetable::leads(venue.genesis.terms.span(1));
+        if config.send_lead.is_some_and(|lead| !leads.contains(&lead)) {
+            return Err(SetupError::Lead(leads));
+        }
         wallet.check(&venue)?;
         let held = wallet.accounts.par_iter().zip(&wallet.secrets).with_min_len(GRAIN);
         let mandates = held.map(|(&account, secrets)| (account, secrets.identity.signature(&venue.id, &Mandate(link))));
-        let (journal, sent) = disk.map(|disk| Journal::open(disk, venue.id, &wallet.traders)).transpose()?.unzip();
+        let mut salt_key = SaltKey::new(&entropy);
+        let opened = disk.map(|disk| Journal::open(disk, venue.id, &wallet.traders, &mut salt_key));
+        let (journal, sent) = opened.transpose()?.unzip();
         Ok(Self {
             places: Subject::ALL.map(|subject| Places::new(&venue, &wallet, subject)),
             mandates: mandates.collect(),
             relays: config.relays.iter().map(|&relay| (relay, RelayState::default())).collect(),
             epochs: Epochs::default(),
             clock: None,
-            outbox: Outbox::new(venue.matching.clone(), &wallet, entropy),
+            outbox: Outbox::new(venue.matching.clone(), &wallet, salt_key),
+            pending: Pending::default(),
+            salted_from: journal.as_ref().and_then(|journal| journal.durable().salted_from),
             journal,
             sent: sent.unwrap_or_default(),
             inboxes: BTreeMap::new(),
@@ -147,7 +171,6 @@ impl Client {
             slashings: BTreeSet::new(),
             ledger_time: Time(0),
             witness: Witness::new(venue.trader_capacity(), wallet.accounts.len(), &entropy),
-            flush_at: None,
             ask_at: Time(0),
             unsent: Vec::new(),
             wallet: Arc::new(wallet),
@@ -186,23 +209,33 @@ impl Client {
         self.config.resume.or(self.journal.as_ref().and_then(Journal::cursor)).or(self.sent.keys().next().copied())
     }
 
-    fn link(&mut self, relay: RelayId, up: bool, out: &mut Out) {
+    fn link(&mut self, now: Time, relay: RelayId, up: bool, out: &mut Out) {
         let Some(state) = self.relays.get_mut(&relay) else { return };
         state.up = up;
         out.push(report(Report::Link(relay, up)));
         if up {
-            self.introduce(relay, out);
-            out.push(self.position(relay));
+            let mut greeting = Vec::new();
+            self.introduce(relay, &mut greeting);
+            greeting.push(self.position(relay));
             for transaction in std::mem::take(&mut self.unsent) {
-                self.submit(transaction, out);
+                self.submit(transaction, &mut greeting);
             }
+            self.on_next_beat(now).extend(greeting);
         }
+    }
+
+    /// Where to put what is to be sent soon, but not in answer to an event.
+    pub(crate) fn on_next_beat(&mut self, now: Time) -> &mut Out {
+        self.pending.on_next_beat(now, self.venue.genesis.terms.span(1))
     }
 
     fn obey(&mut self, command: Command, out: &mut Out) {
         let declined = match command {
             Command::Order { trader, order, slot } => {
                 self.order(trader, order, slot, out).map_err(|why| (Account::Trader(trader), why))
+            }
+            Command::Cancel(trader, slot) => {
+                self.cancel(trader, slot, out).map_err(|why| (Account::Trader(trader), why))
             }
             Command::Quotes { maker, slot, quotes } => {
                 self.quote(maker, slot, &quotes).map_err(|why| (Account::Maker(maker), why))
@@ -221,6 +254,15 @@ impl Client {
         let slot = slot.or(self.clock.map(|_| self.outbox.slot())).ok_or(Declined::NotReady)?;
         self.outbox.order(index, slot, order)?;
         out.push(report(Report::Queued(trader, slot)));
+        Ok(())
+    }
+
+    fn cancel(&mut self, trader: TraderId, slot: Slot, out: &mut Out) -> Result<(), Declined> {
+        let index = self.wallet.index_of(Account::Trader(trader)).ok_or(Declined::NotOurs)?;
+        // Until the client has sent, an earlier run may yet turn out to have sent for the slot.
+        self.clock.filter(|clock| clock.has_sent).ok_or(Declined::NotReady)?;
+        self.outbox.cancel(index, slot)?;
+        out.push(report(Report::Cancelled(trader, slot)));
         Ok(())
     }
 
@@ -250,44 +292,22 @@ impl Client {
         }
     }
 
-    fn tick(&mut self, now: Time, out: &mut Out) {
-        let Some(Clock { schedule, .. }) = self.clock else {
-            self.ask_at = now + Duration::from_millis(self.venue.genesis.terms.slot_ms.into());
-            self.relays.values_mut().for_each(|state| (state.faults, state.remarks) = (0, 0));
-            return self.send_positions(out);
-        };
-        if now >= schedule.send_time(self.outbox.slot()) {
-            self.send(now, schedule, out);
-        } else if self.flush_at.take_if(|at| *at <= now).is_some() {
-            if let Some(Err(error)) = self.journal.as_mut().map(|journal| journal.advance(self.next)) {
-                out.push(report(Report::Trouble(Trouble::Disk(error.to_string()))));
-            }
-        } else if self.prepare_time(schedule).is_some_and(|at| at <= now) {
-            self.outbox.prepare(self.epochs.keys_for(self.outbox.slot()).map(|keys| &**keys));
-            self.check_fingerprints(out);
-            self.give_up(now, schedule, out);
-        }
-    }
-
-    /// The quiet time of the slot before the next to be sent.
-    fn prepare_time(&self, schedule: Schedule) -> Option<Time> {
-        (!self.outbox.is_drafted()).then(|| schedule.quiet_time(self.outbox.slot()) - schedule.slot_length())
-    }
-}
-
-impl Core for Client {
-    type Note = Note;
-
-    fn handle(&mut self, now: Time, event: Event<Note>, out: &mut Out) {
+    pub(crate) fn react(&mut self, now: Time, event: Event<Note>, out: &mut Out) {
         match event {
-            Event::Start => out.extend(self.relays.keys().map(|&relay| {
-                let endpoint = self.venue.genesis.relays[usize::from(relay.0)].clone();
-                Action::Know { peer: Peer::Relay(relay), endpoint, dial: true }
-            })),
+            Event::Start => {
+                self.journal.iter_mut().for_each(|journal| journal.start(out));
+                out.extend(self.relays.keys().map(|&relay| {
+                    let endpoint = self.venue.genesis.relays[usize::from(relay.0)].clone();
+                    Action::Know { peer: Peer::Relay(relay), endpoint, dial: true }
+                }));
+            }
             Event::Tick => self.tick(now, out),
-            Event::Connected { peer: Peer::Relay(relay), .. } => self.link(relay, true, out),
-            Event::Connected { peer: Peer::Validator(validator), .. } => self.witness.answered(validator, out),
-            Event::Disconnected(Peer::Relay(relay)) => self.link(relay, false, out),
+            Event::Connected { peer: Peer::Relay(relay), .. } => self.link(now, relay, true, out),
+            Event::Connected { peer: Peer::Validator(validator), .. } => {
+                let beat = self.pending.on_next_beat(now, self.venue.genesis.terms.span(1));
+                self.witness.answered(validator, beat);
+            }
+            Event::Disconnected(Peer::Relay(relay)) => self.link(now, relay, false, out),
             Event::Message(Peer::Relay(relay), message) => self.hear(now, relay, message, out),
             Event::Note(Note::Command(command)) => self.obey(command, out),
             Event::Note(Note::Internal(KeyWork(keys))) => {
@@ -295,16 +315,29 @@ impl Core for Client {
                 self.epochs.install(keys, out);
                 self.deliver(now, out);
             }
+            Event::Note(Note::Journal(work)) => {
+                if let Some(Err(error)) = self.journal.as_mut().map(|journal| journal.written(work)) {
+                    out.push(report(Report::Trouble(Trouble::Disk(error))));
+                }
+            }
             Event::Connected { .. } | Event::Disconnected(_) | Event::Message(..) | Event::Note(Note::Report(_)) => {}
         }
     }
+}
+
+impl Core for Client {
+    type Note = Note;
+
+    fn handle(&mut self, now: Time, event: Event<Note>, out: &mut Out) {
+        if self.pending.is_still() && !matches!(event, Event::Tick) {
+            return self.pending.defer(event);
+        }
+        self.react(now, event, out);
+        self.write_journal(now, out);
+    }
 
     fn wake_at(&self) -> Option<Time> {
-        let Some(Clock { schedule, .. }) = self.clock else { return Some(self.ask_at) };
-        [Some(schedule.send_time(self.outbox.slot())), self.prepare_time(schedule), self.flush_at]
-            .into_iter()
-            .flatten()
-            .min()
+        Some(self.next_moment())
     }
 }
 

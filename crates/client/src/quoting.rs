@@ -2,18 +2,20 @@
 //!
 //! When the ledger announces a slot's references, that slot gets a **draft** in which no maker quotes anything. A
 //! command overwrites one maker's words in it. So quotes can only be for a slot whose prices their maker could see, and
-//! a maker that says nothing, or whose program has stopped, has no quotes. Sending adds the pads and makes the tags for
+//! a maker that says nothing, or whose program has stopped, has no quotes. Freezing adds the pads and makes the tags for
 //! all makers alike, and never looks at the words.
 
 use std::collections::BTreeMap;
 
-use qm_market::{Quote, Slot};
+use qm_market::{MakerId, Quote, Slot};
 use qm_matching::{Matching, QUOTE_WORDS};
 use qm_mpc::Shares;
-use qm_protocol::QuotePacket;
+use qm_primitives::Digest;
+use qm_protocol::{PacketWords, QuotePacket};
 use rayon::prelude::*;
 
-use crate::keys::{EpochKeys, Wallet};
+use crate::keys::EpochKeys;
+use crate::outbox::MAX_UNSETTLED_SLOTS;
 use crate::{Declined, words};
 
 /// The ledger announces two slots ahead. Only a client whose clock is slow hears of more than that.
@@ -21,19 +23,21 @@ const MAX_DRAFTS: usize = 8;
 
 pub(crate) struct QuoteDrafts {
     matching: Matching,
-    makers: usize,
+    makers: Vec<MakerId>,
     /// Every maker's words, for each announced slot that has not been sent.
     drafts: BTreeMap<Slot, Shares>,
+    /// By maker, the hashes of the packets that this run has lately sent.
+    sent: BTreeMap<Slot, Vec<Digest>>,
 }
 
 impl QuoteDrafts {
-    pub fn new(matching: Matching, makers: usize) -> Self {
-        Self { matching, makers, drafts: BTreeMap::new() }
+    pub fn new(matching: Matching, makers: Vec<MakerId>) -> Self {
+        Self { matching, makers, drafts: BTreeMap::new(), sent: BTreeMap::new() }
     }
 
     /// Whether [`Self::open`] would start a draft.
     pub fn wants(&self, slot: Slot) -> bool {
-        self.makers > 0 && self.drafts.len() < MAX_DRAFTS && !self.drafts.contains_key(&slot)
+        !self.makers.is_empty() && self.drafts.len() < MAX_DRAFTS && !self.drafts.contains_key(&slot)
     }
 
     /// Starts the draft of a slot that has been announced.
@@ -51,16 +55,27 @@ impl QuoteDrafts {
     }
 
     /// Makes a slot's packets. The caller sees to it that this happens at most once for a slot, in any life.
-    pub fn seal(&mut self, slot: Slot, wallet: &Wallet, keys: &EpochKeys) -> Vec<QuotePacket> {
+    pub fn seal(&mut self, slot: Slot, keys: &EpochKeys) -> Vec<QuotePacket> {
         let plain = self.drafts.remove(&slot).unwrap_or_else(|| self.no_quotes());
-        let (len, first) = (self.matching.quote_packet_words(), wallet.traders.len());
-        let makers = (plain.par_chunks(len), &keys.parties[first..], &keys.macs[first..], &wallet.makers);
+        let (len, first) = (self.matching.quote_packet_words(), keys.parties.len() - self.makers.len());
+        let makers = (plain.par_chunks(len), &keys.parties[first..], &keys.macs[first..], &self.makers);
         let packets = makers.into_par_iter().with_min_len(2).map(|(plain, party, macs, &maker)| {
             let pad = party.pad(slot.0, len);
             let words = plain.chunks(QUOTE_WORDS).zip(pad.chunks(QUOTE_WORDS)).map(|(plain, pad)| words::padded(plain, pad));
             QuotePacket::new(macs, keys.committee.epoch, slot, maker, words.collect())
         });
-        packets.collect()
+        let packets: Vec<_> = packets.collect();
+        self.sent.insert(slot, packets.iter().map(|packet| digest(&packet.words)).collect());
+        if self.sent.len() > MAX_UNSETTLED_SLOTS {
+            self.sent.pop_first();
+        }
+        packets
+    }
+
+    /// Whether this run knows that it did not send these words. It cannot speak for the slots before its own first.
+    pub fn is_foreign(&self, maker: usize, slot: Slot, words: &[PacketWords]) -> bool {
+        let is_remembered = self.sent.first_key_value().is_some_and(|(&first, _)| first <= slot);
+        is_remembered && self.sent.get(&slot).is_none_or(|sent| sent[maker] != digest(words))
     }
 
     /// Drops the drafts of the slots before `slot`.
@@ -69,6 +84,10 @@ impl QuoteDrafts {
     }
 
     fn no_quotes(&self) -> Shares {
-        Shares::zeros(self.makers * self.matching.quote_packet_words())
+        Shares::zeros(self.makers.len() * self.matching.quote_packet_words())
     }
+}
+
+fn digest(words: &[PacketWords]) -> Digest {
+    Digest::of("quillmark client quotes", words)
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use qm_market::{Account, Order, Outcome, Price, Quote, ReferencePrices, Rungs, Slot, Status};
+use qm_market::{Account, Order, Outcome, Price, Quote, ReferencePrices, Rungs, Side, Slot, Status};
 use qm_mpc::{Revealed, Shares};
 use qm_primitives::Time;
 use qm_protocol::{PacketWords, Roster, Subject, Verdict};
@@ -77,14 +77,18 @@ impl Reading<'_> {
         let read_traders =
             || Vec::from_par_iter(traders.clone().into_par_iter().with_min_len(GRAIN).map(|i| self.trader(i)));
         let ladders = if makers.is_empty() { Vec::new() } else { self.ladders() };
-        let read_makers = || Vec::from_par_iter(makers.into_par_iter().with_min_len(2).filter_map(|i| self.maker(i, &ladders)));
+        let read_makers = || Vec::from_par_iter(makers.clone().into_par_iter().with_min_len(2).filter_map(|i| self.maker(i, &ladders)));
         let (of_traders, of_makers) = (read_traders(), read_makers());
 
         let garbled = of_traders.iter().filter_map(|it| it.as_ref().err());
         let garbled = garbled.chain(of_makers.iter().filter_map(|it| it.as_ref().err()));
-        let foreign = traders.filter(|&index| self.own(index).zip(self.sealed(index)).is_some_and(|(a, b)| a != b));
+        let foreign = traders.filter(|&index| self.is_foreign(index));
+        let foreign = foreign.chain(makers.filter(|&index| self.has_foreign_quotes(index)));
         let foreign = foreign.map(|index| Trouble::ForeignPacket(slot, wallet.accounts[index]));
-        let troubles = garbled.map(|&account| Trouble::Garbled(slot, account)).chain(foreign).collect();
+        let beyond_limit = of_traders.iter().flatten().filter(|told| !is_within_limit(told));
+        let beyond_limit = beyond_limit.map(|told| Trouble::BeyondLimit(slot, Account::Trader(told.trader)));
+        let garbled = garbled.map(|&account| Trouble::Garbled(slot, account));
+        let troubles = garbled.chain(foreign).chain(beyond_limit).collect();
         let settled = Settled {
             slot,
             verdict: self.verdict.clone(),
@@ -99,6 +103,18 @@ impl Reading<'_> {
     /// What this client sent for a trader, as far as it remembers.
     fn own(&self, index: usize) -> Option<PacketWords> {
         self.sent?.words[index]
+    }
+
+    /// Whether the slot holds a packet that this client did not make. One that it has no record of is known by its salt,
+    /// unless that is from before the journal began.
+    fn is_foreign(&self, index: usize) -> bool {
+        let (Some(sealed), Some(result)) = (self.sealed(index), &self.result) else { return false };
+        if let Some(own) = self.own(index) {
+            return own != sealed;
+        }
+        let is_salted = self.client.salted_from.is_some_and(|first| first <= self.slot);
+        let plain = words::unpadded(sealed, &result.keys.parties[index], self.slot);
+        is_salted && !self.client.outbox.has_own_salt(index, self.slot, plain)
     }
 
     /// What the slot holds for a trader.
@@ -118,7 +134,7 @@ impl Reading<'_> {
             Some(sent) => (own?, self.client.epochs.keys(sent.epoch)?),
             None => (sealed?, self.result.as_ref()?.keys),
         };
-        words::order(&self.client.venue.matching, words, &keys.parties[index], self.slot)
+        self.client.venue.matching.decode(words::unpadded(words, &keys.parties[index], self.slot))
     }
 
     fn trader(&self, index: usize) -> Result<TraderOutcome, Account> {
@@ -133,6 +149,13 @@ impl Reading<'_> {
             receipts: count_receipts(&self.receipts, index, sealed.or(self.own(index))),
             statement,
         })
+    }
+
+    /// The fingerprint shows only that the proof is about the packet in the slot. This shows that it is the maker's.
+    fn has_foreign_quotes(&self, index: usize) -> bool {
+        let sealed = self.taking_part(index).and_then(|result| result.packets.quotes(index));
+        let maker = index - self.client.wallet.traders.len();
+        sealed.is_some_and(|words| self.client.outbox.quotes.is_foreign(maker, self.slot, &words))
     }
 
     /// By book. There are none in a refused slot.
@@ -160,4 +183,14 @@ impl Reading<'_> {
         let Opened { keys, nonces, outcomes, .. } = self.taking_part(index)?;
         Some(words::unmask(outcomes.get(index)?, &keys.parties[index], nonces))
     }
+}
+
+/// Whether there was no fill, or one that the order allows.
+fn is_within_limit(told: &TraderOutcome) -> bool {
+    told.outcome.fill.is_none_or(|fill| {
+        told.order.is_some_and(|order| match order.side {
+            Side::Buy => fill.price <= order.limit,
+            Side::Sell => fill.price >= order.limit,
+        })
+    })
 }

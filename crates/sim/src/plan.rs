@@ -12,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::adversary::{Misbehaviour, Tactic};
 use crate::cast::{RELAYS, TRADER_CLIENTS, VALIDATORS};
 use crate::world::Weather;
-use crate::{Costs, Demand, Role};
+use crate::{Costs, Demand, Pricing, Role};
 
 /// The length of a slot.
 pub(crate) const SLOT_MS: u64 = 1000;

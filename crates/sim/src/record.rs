@@ -131,6 +131,7 @@ impl Record {
             proved,
             slashings,
             asked,
+            quoted: BTreeMap::new(),
             reports,
             halts,
             on_the_wire,

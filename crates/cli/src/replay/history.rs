@@ -46,8 +46,12 @@ impl History {
             verdicts.extend(in_workload.map(|(slot, verdict)| (slot, verdict.clone())));
             for bulletin in header.bulletins {
                 match bulletin {
-                    Bulletin::Sealed { slot, .. } if slot.0 < slots => {
-                        quotes.write(venue, slot, &ledger.slot(slot).context("a sealed slot is not kept")?.quotes)?;
+                    Bulletin::References(Announced { slot, prices, .. }) if slot.0 < slots => {
+                        let assets = (0..venue.genesis.limits.assets).map(Asset);
+                        for asset in assets.filter(|&asset| prices.get(asset) != references.get(asset)) {
+                            market.serialize((slot, asset, prices.get(asset).unwrap_or(Price(0))))?;
+                        }
+                        references = prices;
                     }
                     Bulletin::Proved { slot, .. } => _ = proved.entry(slot).or_insert(header.time),
                     _ => {}

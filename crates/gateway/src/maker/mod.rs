@@ -31,7 +31,7 @@ impl Maker {
 
     /// The rules, and whether they are in force and live.
     pub async fn quoting(&self) -> Result<Quoting, Problem> {
-        self.call(|quoter, line| Ok(quoter.view(line))).await
+        self.call(|quoter, _| Ok(quoter.view())).await
     }
 
     /// The last `most` fills whose numbers are below `before`, newest first.

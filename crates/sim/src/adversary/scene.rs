@@ -7,7 +7,7 @@ use qm_market::{Account, MakerId, Slot, TraderId};
 use qm_mpc::MacKey;
 use qm_primitives::{Digest, NODES, NodeId, SigningKey, Time};
 use qm_protocol::{Committee, LedgerMessage, Message, Notice, Packet, PacketWords, Peer, Says, Secrets, Transaction};
-use qm_protocol::{Schedule, Urgency, ValidatorId};
+use qm_protocol::{QuotePacket, QuoteWords, Schedule, Urgency, ValidatorId};
 
 use super::Loot;
 use crate::cast::VALIDATORS;
