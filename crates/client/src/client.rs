@@ -7,9 +7,7 @@ use std::time::Duration;
 use qm_market::{Account, MakerId, Order, Quote, Slot, TraderId};
 use qm_primitives::{Signature, Time, VerifyingKey};
 use qm_protocol::{ACCOUNTS_PER_MESSAGE, Action, Core, Disk, Event, LedgerMessage, MAX_NAMED, Mandate, Message};
-use qm_protocol::{
-    Peer, Position, RelayId, Schedule, Secrets, Subject, ToRelay, Transaction, Venue, ViewingKeys,
-};
+use qm_protocol::{Peer, Position, RelayId, Schedule, Secrets, Subject, ToRelay, Transaction, Venue, ViewingKeys};
 use rayon::prelude::*;
 
 use crate::inbox::{Inbox, Places};
@@ -42,12 +40,7 @@ pub struct Config {
 
 impl Default for Config {
     fn default() -> Self {
-        Self {
-            relays: vec![RelayId(0), RelayId(1)],
-            resume: None,
-            send_invalid_orders: false,
-            send_lead: None,
-        }
+        Self { relays: vec![RelayId(0), RelayId(1)], resume: None, send_invalid_orders: false, send_lead: None }
     }
 }
 

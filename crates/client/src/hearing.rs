@@ -110,7 +110,9 @@ impl Client {
             Bulletin::Skipped(slots) => {
                 self.clock.is_some() && slots.end > self.next && !self.outages.contains_key(&slots.start)
             }
-            Bulletin::References(announced) => announced.slot >= self.outbox.slot() && self.outbox.quotes.wants(announced.slot),
+            Bulletin::References(announced) => {
+                announced.slot >= self.outbox.slot() && self.outbox.quotes.wants(announced.slot)
+            }
             Bulletin::Slashed(_) => !self.slashings.contains(&height),
             Bulletin::Sealed { .. } | Bulletin::Demanded(..) | Bulletin::Absent(..) | Bulletin::Accused(_) => false,
         }

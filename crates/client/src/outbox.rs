@@ -169,7 +169,8 @@ impl Outbox {
         self.slot = slot.next();
         let plain = std::mem::take(&mut draft.words);
         let pads = draft.pad(slot, keys);
-        let packets = (plain.par_chunks(PACKET_WORDS), pads, &keys.macs[..self.traders.len()], &self.traders).into_par_iter();
+        let packets =
+            (plain.par_chunks(PACKET_WORDS), pads, &keys.macs[..self.traders.len()], &self.traders).into_par_iter();
         let packets: Vec<_> = packets
             .with_min_len(GRAIN)
             .map(|(plain, pad, macs, &trader)| Packet::new(macs, epoch, slot, trader, words::padded(plain, pad)))

@@ -61,7 +61,8 @@ impl QuoteDrafts {
         let makers = (plain.par_chunks(len), &keys.parties[first..], &keys.macs[first..], &self.makers);
         let packets = makers.into_par_iter().with_min_len(2).map(|(plain, party, macs, &maker)| {
             let pad = party.pad(slot.0, len);
-            let words = plain.chunks(QUOTE_WORDS).zip(pad.chunks(QUOTE_WORDS)).map(|(plain, pad)| words::padded(plain, pad));
+            let words =
+                plain.chunks(QUOTE_WORDS).zip(pad.chunks(QUOTE_WORDS)).map(|(plain, pad)| words::padded(plain, pad));
             QuotePacket::new(macs, keys.committee.epoch, slot, maker, words.collect())
         });
         let packets: Vec<_> = packets.collect();

@@ -77,7 +77,9 @@ impl Reading<'_> {
         let read_traders =
             || Vec::from_par_iter(traders.clone().into_par_iter().with_min_len(GRAIN).map(|i| self.trader(i)));
         let ladders = if makers.is_empty() { Vec::new() } else { self.ladders() };
-        let read_makers = || Vec::from_par_iter(makers.clone().into_par_iter().with_min_len(2).filter_map(|i| self.maker(i, &ladders)));
+        let read_makers = || {
+            Vec::from_par_iter(makers.clone().into_par_iter().with_min_len(2).filter_map(|i| self.maker(i, &ladders)))
+        };
         let (of_traders, of_makers) = (read_traders(), read_makers());
 
         let garbled = of_traders.iter().filter_map(|it| it.as_ref().err());
@@ -169,7 +171,8 @@ impl Reading<'_> {
     fn maker(&self, index: usize, ladders: &[Option<Rungs>]) -> Option<Result<MakerOutcome, Account>> {
         let account @ Account::Maker(maker) = self.client.wallet.accounts[index] else { return None };
         let (matching, Opened { keys, packets, .. }) = (&self.client.venue.matching, self.taking_part(index)?);
-        let quotes = packets.quotes(index).and_then(|words| words::quotes(matching, &words, &keys.parties[index], self.slot));
+        let quotes =
+            packets.quotes(index).and_then(|words| words::quotes(matching, &words, &keys.parties[index], self.slot));
         let price = |(book, rungs): (usize, &Option<Rungs>)| {
             let Quote { rung, .. } = quotes.as_ref()?[book];
             Some(rungs.as_ref()?.prices[usize::from(rung)])

@@ -44,7 +44,8 @@ impl SaltKey {
 /// The quotes in one of a maker's own packets, unless a word is out of bounds.
 pub(crate) fn quotes(matching: &Matching, words: &[PacketWords], keys: &PartyKeys, slot: Slot) -> Option<Vec<Quote>> {
     let pad = keys.pad(slot.0, matching.quote_packet_words());
-    let plain: Shares = words.as_flattened().iter().zip(pad.iter()).map(|(&word, &pad)| Word::new(word) - pad).collect();
+    let plain: Shares =
+        words.as_flattened().iter().zip(pad.iter()).map(|(&word, &pad)| Word::new(word) - pad).collect();
     matching.decode_quotes(&plain)
 }
 

@@ -21,7 +21,12 @@ pub struct Listing {
 impl Listing {
     /// A venue's own.
     pub fn of(genesis: &Genesis) -> Self {
-        Self { symbols: genesis.symbols.clone(), decimals: genesis.cash_decimals, limits: genesis.limits, ladder: genesis.ladder.clone() }
+        Self {
+            symbols: genesis.symbols.clone(),
+            decimals: genesis.cash_decimals,
+            limits: genesis.limits,
+            ladder: genesis.ladder.clone(),
+        }
     }
 
     /// Every asset.
@@ -104,7 +109,8 @@ impl Listing {
         Self {
             symbols: vec!["ACME".into(), "BOLT".into()],
             decimals: 2,
-            ladder: Ladder::usual(2), limits: Limits { assets: 2, ..Limits::default() },
+            ladder: Ladder::usual(2),
+            limits: Limits { assets: 2, ..Limits::default() },
         }
     }
 }

@@ -70,7 +70,12 @@ pub struct AssetQuotes {
 }
 
 impl AssetQuotes {
-    pub(crate) fn new(listing: &Listing, asset: Asset, references: &ReferencePrices, price: impl Fn(Book) -> Option<Price>) -> Self {
+    pub(crate) fn new(
+        listing: &Listing,
+        asset: Asset,
+        references: &ReferencePrices,
+        price: impl Fn(Book) -> Option<Price>,
+    ) -> Self {
         let best = |side, band| price(Book { asset, side, band }).map(|price| listing.cash(price.0));
         let bands = listing.limits.bands.iter().zip(0..);
         let bands = bands.map(|(largest, band)| BandQuote {

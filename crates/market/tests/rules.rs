@@ -19,11 +19,17 @@ fn ladder() -> Ladder {
 
 /// Quotes the first band of asset 0, on both sides.
 fn quotes(spread: i32, fills: u8) -> Option<Vec<Quote>> {
-    let quote = |book: Book| ladder().quote_at_spread(book, spread, if book.index() < 8 && book.band == 0 { fills } else { 0 });
+    let quote =
+        |book: Book| ladder().quote_at_spread(book, spread, if book.index() < 8 && book.band == 0 { fills } else { 0 });
     Some(Limits::default().books().map(quote).collect())
 }
 
-fn trade(accounts: &mut Accounts, quotes: &[Option<Vec<Quote>>], draw: &[u16], orders: &[(TraderId, Order)]) -> Matched {
+fn trade(
+    accounts: &mut Accounts,
+    quotes: &[Option<Vec<Quote>>],
+    draw: &[u16],
+    orders: &[(TraderId, Order)],
+) -> Matched {
     let (references, draw) = (&references(Some(REFERENCE)), &Vec::from_iter(draw.iter().copied().map(MakerId)));
     accounts.trade(&Offers { limits: &Limits::default(), ladder: &ladder(), references, quotes, draw }, orders)
 }
@@ -70,7 +76,8 @@ fn each_asset_has_its_own_steps() {
 
 #[test]
 fn a_price_between_rungs_goes_the_makers_way_and_one_that_is_wider_than_the_ladder_is_no_quote() {
-    let rung_for = |side, price| ladder().prices(Book { side, ..BUY }, &references(Some(REFERENCE)))?.rung_for(Price(price));
+    let rung_for =
+        |side, price| ladder().prices(Book { side, ..BUY }, &references(Some(REFERENCE)))?.rung_for(Price(price));
     let asks = [1, 1_000_000, 1_000_001, 1_000_030, 1_000_031].map(|price| rung_for(Side::Buy, price));
     let bids = [2_000_000, 1_000_000, 999_999, 999_970, 999_969].map(|price| rung_for(Side::Sell, price));
     assert_eq!([asks, bids], [[Some(0), Some(1), Some(2), Some(4), None]; 2]);

@@ -41,7 +41,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("public inputs {:.2?}\n", time(|| drop(matching.public_inputs(&sealed))));
 
     let orders = (0..shape.traders).flat_map(|trader| matching.encode(None, u64::from(trader) << 40));
-    let quotes = (0..shape.makers).flat_map(|maker| matching.encode_quotes(&[Quote { rung: maker as u8 % 32, fills: 2 }; 256]));
+    let quotes =
+        (0..shape.makers).flat_map(|maker| matching.encode_quotes(&[Quote { rung: maker as u8 % 32, fills: 2 }; 256]));
     let packets = Vec::from_iter(orders.chain(quotes));
     let (circuit, mut dice) = (matching.circuit(), Loaded { rng: ChaCha8Rng::seed_from_u64(0), ones: 0.5 });
     let run = evaluate(&circuit, matching.public_inputs(&sealed)?, &packets, &matching.opening_state([]), &mut dice);

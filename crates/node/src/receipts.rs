@@ -138,8 +138,7 @@ impl Receipts {
     fn sign(&mut self, cx: &Context, slot: Slot) -> &mut (FullReceipt, Option<Time>) {
         self.signed.entry(slot).or_insert_with(|| {
             let (own, epoch) = (cx.own, cx.ledger.epoch_of(slot).epoch);
-            let table =
-                self.tables.remove(&slot).unwrap_or_else(|| PacketTable::new(own.venue.table_layout()).into());
+            let table = self.tables.remove(&slot).unwrap_or_else(|| PacketTable::new(own.venue.table_layout()).into());
             (FullReceipt::sign(&own.venue.id, &own.secrets.identity, epoch, slot, cx.seat, table), None)
         })
     }

@@ -4,7 +4,9 @@
 
 use qm_market::Slot;
 use qm_primitives::{MODULUS, NodeId, Time};
-use qm_protocol::{Action, Grievance, Message, Packet, PacketBatch, PacketWords, Peer, QuotePacket, Schedule, TableLayout};
+use qm_protocol::{
+    Action, Grievance, Message, Packet, PacketBatch, PacketWords, Peer, QuotePacket, Schedule, TableLayout,
+};
 
 use crate::Out;
 
@@ -28,7 +30,8 @@ struct Tray {
 impl Intake {
     pub fn new(schedule: Schedule, layout: TableLayout, now: Time) -> Self {
         let seen = vec![false; layout.traders as usize + usize::from(layout.makers)];
-        let trays = std::array::from_fn(|_| Tray { seen: seen.clone(), waiting: Vec::new(), waiting_quotes: Vec::new() });
+        let trays =
+            std::array::from_fn(|_| Tray { seen: seen.clone(), waiting: Vec::new(), waiting_quotes: Vec::new() });
         Self { schedule, layout, slot: schedule.open_slot(now), forwarded: 0, trays }
     }
 
@@ -88,7 +91,8 @@ impl Intake {
         let Tray { waiting, waiting_quotes, .. } = &mut self.trays[0];
         for node in NodeId::all() {
             let packets = waiting.iter().map(|packet| (packet.trader, packet.words, packet.tags[node.index()]));
-            let quotes = waiting_quotes.iter().map(|packet| (packet.maker, packet.words.clone(), packet.tags[node.index()]));
+            let quotes =
+                waiting_quotes.iter().map(|packet| (packet.maker, packet.words.clone(), packet.tags[node.index()]));
             let batch = PacketBatch { slot: self.slot, packets: packets.collect(), quotes: quotes.collect() };
             out.push(Action::Send(vec![Peer::Node(node)], Message::Packets(batch)));
         }

@@ -103,7 +103,10 @@ impl Flow {
             let seed = qm_primitives::Digest::of("quillmark simulator quotes", &(self.seed, maker, version));
             (Slot(slot), maker, quotes(&mut ChaCha8Rng::from_seed(seed.0)))
         };
-        slots.flat_map(|slot| makers.iter().map(move |&maker| (slot, maker))).map(|(slot, maker)| quotes(slot, maker)).collect()
+        slots
+            .flat_map(|slot| makers.iter().map(move |&maker| (slot, maker)))
+            .map(|(slot, maker)| quotes(slot, maker))
+            .collect()
     }
 
     /// All else that is said for one slot, and through which client.

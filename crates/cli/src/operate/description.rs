@@ -144,7 +144,11 @@ impl LadderTable {
             bail!("ladder.steps: {symbol} is not one of the symbols");
         }
         let usual = Ladder::usual(0);
-        Ok(Ladder { rungs: self.rungs.unwrap_or(usual.rungs), steps, most_fills: self.most_fills.unwrap_or(usual.most_fills) })
+        Ok(Ladder {
+            rungs: self.rungs.unwrap_or(usual.rungs),
+            steps,
+            most_fills: self.most_fills.unwrap_or(usual.most_fills),
+        })
     }
 }
 

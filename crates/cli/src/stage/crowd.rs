@@ -56,7 +56,8 @@ pub async fn play(folder: &Folder, member: Member, plan: &Plan, part: &Part, met
         _ => vec![accounts.collect()],
     };
 
-    let diary = plan.slots.map(|slots| Diary::open(part, member, slots, wallets.len(), &venue.genesis.ladder)).transpose()?;
+    let diary =
+        plan.slots.map(|slots| Diary::open(part, member, slots, wallets.len(), &venue.genesis.ladder)).transpose()?;
     let first = diary.as_ref().map_or(Slot(0), Diary::next);
     let (reporter, mut reports) = mpsc::channel::<Heard>(1024);
     let (mut clients, via) = (Vec::new(), folder.config()?.via);
@@ -80,7 +81,8 @@ pub async fn play(folder: &Folder, member: Member, plan: &Plan, part: &Part, met
     }
     let next_prices = if price_source.is_some() { first } else { Slot(0) };
     let (rules, assets) = (BTreeMap::new(), venue.genesis.limits.assets.into());
-    let mut crowd = Crowd { script, price_source, clients, schedule: None, next_cue: first, next_prices, rules, assets, diary };
+    let mut crowd =
+        Crowd { script, price_source, clients, schedule: None, next_cue: first, next_prices, rules, assets, diary };
     // The first slots' references are announced as the venue opens.
     crowd.post_references(Slot(first.0 + POSTED_AHEAD - 1)).await?;
     while !crowd.diary.as_ref().is_some_and(Diary::is_complete) {

@@ -105,7 +105,9 @@ impl Diary {
                 self.views.serialize((format!("{}.{client}", self.member), slot, settled.digest.to_string()))?;
             }
         }
-        [&mut self.outcomes, &mut self.reports, &mut self.rules, &mut self.views].into_iter().try_for_each(csv::Writer::flush)?;
+        [&mut self.outcomes, &mut self.reports, &mut self.rules, &mut self.views]
+            .into_iter()
+            .try_for_each(csv::Writer::flush)?;
         self.next.send_replace(self.agreement.next());
         Ok(())
     }

@@ -136,8 +136,12 @@ impl Workload {
         let book = Book { asset: self.listed(asset)?, side, band: band as u8 };
         let quote = self.ladder.quote_at_spread(book, spread, fills);
         ensure!(fills <= self.ladder.most_fills, "a quote takes at most {} fills", self.ladder.most_fills);
-        ensure!(fills == 0 || (quote.fills > 0 && self.ladder.spread(book, quote.rung) == spread), "the spread is not on the ladder");
-        self.cue(slot)?.rules.entry(maker).or_default().entry(asset).or_default()[book.index() % BOOKS_PER_ASSET] = quote;
+        ensure!(
+            fills == 0 || (quote.fills > 0 && self.ladder.spread(book, quote.rung) == spread),
+            "the spread is not on the ladder"
+        );
+        self.cue(slot)?.rules.entry(maker).or_default().entry(asset).or_default()[book.index() % BOOKS_PER_ASSET] =
+            quote;
         Ok(())
     }
 

@@ -9,8 +9,7 @@ use crate::testing::Rig;
 use crate::{Code, Event, Listing, StoreError};
 
 const ME: TraderId = TraderId(0);
-const FILLED: Outcome =
-    Outcome { status: Status::Filled, fill: Some(qm_market::Fill { price: Price(10_010) }) };
+const FILLED: Outcome = Outcome { status: Status::Filled, fill: Some(qm_market::Fill { price: Price(10_010) }) };
 
 fn rig() -> Rig<Blotter> {
     Rig::new(Account::Trader(ME), |line| Blotter::load(ME, line).unwrap())

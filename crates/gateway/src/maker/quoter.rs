@@ -102,7 +102,8 @@ impl Quoter {
 
     /// Each asset's rule in a slot, and when it lapses if it is streamed.
     fn standing(&self, slot: Slot) -> impl Iterator<Item = (&RuleSpec, &Rule, Option<Slot>)> {
-        let mut standing = BTreeMap::from_iter(self.own.iter().map(|(asset, (spec, rule))| (asset, (spec, rule, None))));
+        let mut standing =
+            BTreeMap::from_iter(self.own.iter().map(|(asset, (spec, rule))| (asset, (spec, rule, None))));
         let streamed = self.streamed.iter().filter(|(_, (.., lapses))| slot < *lapses);
         standing.extend(streamed.map(|(asset, (spec, rule, lapses))| (asset, (spec, rule, Some(*lapses)))));
         standing.into_values()
@@ -142,7 +143,11 @@ impl Quoter {
         }
         self.in_force = own.quotes.clone().unwrap_or_default();
         let Listing { ladder, limits, .. } = &line.listing;
-        let needs = own.quotes.as_ref().zip(settled.verdict.references()).map(|(quotes, references)| ladder.needs(limits, references, quotes));
+        let needs = own
+            .quotes
+            .as_ref()
+            .zip(settled.verdict.references())
+            .map(|(quotes, references)| ladder.needs(limits, references, quotes));
         let shortfall = |&holding: &Holding| Shortfall {
             holding: line.listing.holding(holding).to_owned(),
             needs: needs.as_ref().map(|needs| line.listing.amount(holding, needs.get(holding))),

@@ -107,7 +107,9 @@ impl RuleSet {
             if rules.iter().any(|other| other.asset == asset) {
                 return Err(Code::BadRule.because(format!("{} has two rules: remove one", spec.symbol)));
             }
-            let quotes = spec.quotes(listing, asset).map_err(|advice| Code::BadRule.because(format!("{}: {advice}", spec.symbol)))?;
+            let quotes = spec
+                .quotes(listing, asset)
+                .map_err(|advice| Code::BadRule.because(format!("{}: {advice}", spec.symbol)))?;
             rules.push(Rule { asset, quotes });
         }
         Ok(rules)
@@ -148,7 +150,8 @@ impl RuleSpec {
                 self.fills.iter().enumerate().filter(|&(_, &fills)| fills > 0 && self.sides != left_out)
             {
                 let fills = u8::try_from(fills).ok().filter(|&fills| fills <= ladder.most_fills);
-                let fills = fills.ok_or_else(|| format!("each number in fills must be at most {}", ladder.most_fills))?;
+                let fills =
+                    fills.ok_or_else(|| format!("each number in fills must be at most {}", ladder.most_fills))?;
                 let spread = spread + widen * band as i32 + lean;
                 let book = Book { asset, side, band: band as u8 };
                 let quote = ladder.quote_at_spread(book, spread, fills);

@@ -59,7 +59,8 @@ impl ReferenceBook {
     }
 
     fn wants(&self, from: Slot, asset: Asset) -> bool {
-        self.standing.get(&asset).is_none_or(|&(standing, _)| standing < from) && !self.waiting.contains_key(&(from, asset))
+        self.standing.get(&asset).is_none_or(|&(standing, _)| standing < from)
+            && !self.waiting.contains_key(&(from, asset))
     }
 
     pub fn check(&self, venue: &Venue, next_seal: Slot, signed: &Signed<References>) -> Checked {

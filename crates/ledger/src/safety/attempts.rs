@@ -168,7 +168,8 @@ impl Safety {
         let unused = self.tapes(epoch).find(|item| item.id == tape);
         let unused = unused.ok_or_else(|| Rejection::invalid("a tape serves one attempt, in its own epoch"))?;
         let sheet = self.sheet_of(cx, slot).ok_or_else(|| Rejection::invalid("the slot has no sheet"))?;
-        let check_seed = Digest::of("quillmark quote checks", &(cx.venue.id, slot, packets.root(), sheet.roots.origin()));
+        let check_seed =
+            Digest::of("quillmark quote checks", &(cx.venue.id, slot, packets.root(), sheet.roots.origin()));
         let sheet = sheet.id;
         let roster =
             self.roster_above_floor(cx, record, unused).ok_or_else(|| Rejection::invalid("too few traders"))?;

@@ -125,8 +125,7 @@ impl Safety {
         let schedule = cx.registry.schedule().ok_or(Rejection::Early("the venue has not opened"))?;
         obsolete_if(seal.slot < self.next_seal, "that slot is sealed")?;
         early_if(seal.slot > self.next_seal, "an earlier slot is not sealed")?;
-        seal.check(cx.venue.table_layout())
-            .map_err(|error| Rejection::Invalid(format!("the seal is bad: {error}")))?;
+        seal.check(cx.venue.table_layout()).map_err(|error| Rejection::Invalid(format!("the seal is bad: {error}")))?;
         // Three receipts include an honest node's word that the slot has closed.
         early_if(seal.receipts.len() < SMALL_CREW && cx.time < schedule.close(seal.slot), "the slot is open")?;
         seal.receipts.iter().try_for_each(|sealed| match self.check_receipt(cx, &sealed.receipt) {

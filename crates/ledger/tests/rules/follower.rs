@@ -62,7 +62,8 @@ fn an_abridged_block_is_applied_only_with_its_own_bodies_and_is_otherwise_asked_
             Transaction::Result(result) => Some(Body::Outcomes(result.outcomes.clone())),
             _ => None,
         });
-        let wrong = [Body::Table(qm_protocol::PacketTable::new(Default::default()).into()), Body::Outcomes(Vec::new().into())];
+        let wrong =
+            [Body::Table(qm_protocol::PacketTable::new(Default::default()).into()), Body::Outcomes(Vec::new().into())];
         out.clear();
         for held in wrong.map(Some).into_iter().chain([None]) {
             follower.receive_abridged(stage.now, validator(1), short.clone(), |_| held.clone(), &mut out);

@@ -20,7 +20,9 @@ fn post(stage: &mut Stage, from: u64, price: u32) {
 fn announced(stage: &Stage) -> Vec<(u64, Option<u32>, u32)> {
     let bulletins = stage.blocks.iter().flat_map(|block| &block.certificate.header.bulletins);
     let announced = bulletins.filter_map(|bulletin| match bulletin {
-        Bulletin::References(Announced { slot, prices, ages }) => Some((slot.0, prices.get(Asset(1)).map(|it| it.0), ages[1])),
+        Bulletin::References(Announced { slot, prices, ages }) => {
+            Some((slot.0, prices.get(Asset(1)).map(|it| it.0), ages[1]))
+        }
         _ => None,
     });
     announced.collect()
@@ -81,7 +83,10 @@ fn attempt(word: u32, lacking: u32) -> (Digest, Vec<qm_primitives::Word>) {
     accept(&mut stage, Transaction::Seal(seal));
     let attempt = stage.ledger.slot(Slot(0)).unwrap().attempt.clone().unwrap();
     let (sheet, packets) = (&stage.ledger.stock_item(attempt.sheet).unwrap().roots, attempt.packets.root());
-    assert_eq!(attempt.check_seed, Digest::of("quillmark quote checks", &(stage.venue.id, Slot(0), packets, sheet.origin())));
+    assert_eq!(
+        attempt.check_seed,
+        Digest::of("quillmark quote checks", &(stage.venue.id, Slot(0), packets, sheet.origin()))
+    );
     let input = attempt.inputs(&stage.venue, Digest::default()).unwrap().packets;
     (attempt.check_seed, input[3 * layout.traders as usize..].to_vec())
 }
@@ -91,6 +96,8 @@ fn the_checks_seed_binds_a_makers_packet_and_only_a_whole_packet_is_read() {
     let [(seed, whole), (other_seed, _), (_, partial)] = [attempt(7, 0), attempt(8, 0), attempt(7, 1)];
     assert_ne!(seed, other_seed);
     let words = 3 * usize::from(Stage::new(|_| {}).venue.table_layout().books);
-    let sevens = |input: &[qm_primitives::Word]| Vec::from_iter((0..input.len()).filter(|&at| input[at] == qm_primitives::Word::new(7)));
+    let sevens = |input: &[qm_primitives::Word]| {
+        Vec::from_iter((0..input.len()).filter(|&at| input[at] == qm_primitives::Word::new(7)))
+    };
     assert_eq!((sevens(&whole), sevens(&partial)), (Vec::from_iter(words..2 * words), Vec::new()));
 }

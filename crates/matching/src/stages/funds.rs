@@ -4,11 +4,11 @@ use qm_circuit::Secret;
 use qm_circuit::gadgets::{Split, not_negative};
 use qm_market::LOTS_BOUND;
 
-use super::orders::Orders;
-use crate::Matching;
 use super::cash::{Amount, is_positive, margin};
 use super::lanes::Lanes;
+use super::orders::Orders;
 use super::transfers::Transfers;
+use crate::Matching;
 use crate::state::HIGH_BITS;
 
 pub struct Funds<'b> {

@@ -11,9 +11,9 @@ use qm_circuit::gadgets::{Split, not_negative};
 use qm_market::{BANDS, BOOKS_PER_ASSET, Book, Lots, PRICE_BOUND};
 use qm_primitives::Word;
 
-use crate::packet::{ASSET_AT, KIND_AT, SIZE_AT};
 use super::bits_of;
 use super::lanes::{Lanes, deal};
+use crate::packet::{ASSET_AT, KIND_AT, SIZE_AT};
 use crate::{Matching, PACKET_WORDS};
 
 /// Each lane's order. All but the first are early.

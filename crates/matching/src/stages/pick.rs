@@ -13,13 +13,13 @@ use qm_circuit::{Quadratic, Secret};
 use qm_market::ReferencePrices;
 use qm_primitives::Word;
 
-use crate::Matching;
+use super::bits_of;
+use super::cash::Amount;
 use super::orders::Orders;
 use super::quotes::{Codes, Tickets};
 use super::rank::Ranks;
+use crate::Matching;
 use crate::sealed::{Input, Inputs};
-use super::bits_of;
-use super::cash::Amount;
 use crate::state::MIDDLE_BITS;
 
 /// What each lane got. All but `place` are zero for a lane that is not filled.

@@ -13,12 +13,12 @@ use qm_circuit::maps::{Matrix, Pick};
 use qm_market::{BANDS, LOTS_BOUND, Side};
 use qm_primitives::{Digest, Word};
 
-use super::polynomial::{by_value, off_range, powers};
-use crate::lottery::maker_draw;
-use crate::sealed::{Input, Inputs};
 use super::bits_of;
 use super::cash::{is_positive, margin};
+use super::polynomial::{by_value, off_range, powers};
 use super::transfers::Transfers;
+use crate::lottery::maker_draw;
+use crate::sealed::{Input, Inputs};
 use crate::state::{HIGH_BITS, MIDDLE_BITS};
 use crate::{Matching, QUOTE_WORDS, Sealed};
 
@@ -138,12 +138,7 @@ fn covered<'b>(matching: &Matching, makers: &Secret<'b>, fills: &Secret<'b>) -> 
 }
 
 /// `highs` is `[quote, i]`, `weighted` is `[quote, j]` with the live fills times `low^j`, and `live` is by quote.
-fn count_tickets<'b>(
-    matching: &Matching,
-    highs: &Secret<'b>,
-    weighted: &Secret<'b>,
-    live: &Secret<'b>,
-) -> Tickets<'b> {
+fn count_tickets<'b>(matching: &Matching, highs: &Secret<'b>, weighted: &Secret<'b>, live: &Secret<'b>) -> Tickets<'b> {
     let (books, benches, bench) = (matching.limits.book_count(), matching.benches(), matching.bench());
     let (stretches, stretch, codes) = (matching.stretches(), matching.stretch(), Codes::of(matching));
     let by_book = |words: &Secret<'b>| {
@@ -183,7 +178,9 @@ pub fn publish(matching: &Matching, sealed: &Sealed, inputs: &mut Inputs) {
     inputs.numbers(Input::TurnsByMaker, turns);
 
     let mut bytes = vec![0; 8 * QUOTE_WORDS * matching.limits.book_count() * CHECKS];
-    blake3::Hasher::new_keyed(&Digest::of("quillmark quote check weights", &sealed.check_seed).0).finalize_xof().fill(&mut bytes);
+    blake3::Hasher::new_keyed(&Digest::of("quillmark quote check weights", &sealed.check_seed).0)
+        .finalize_xof()
+        .fill(&mut bytes);
     inputs.extend(Input::CheckWeights, bytes.as_chunks().0.iter().map(|&it| Word::from_u64(u64::from_le_bytes(it))));
 
     for book in matching.limits.books().filter(|book| book.side == Side::Sell) {

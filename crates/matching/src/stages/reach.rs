@@ -8,11 +8,11 @@ use p3_field::PrimeCharacteristicRing;
 use qm_circuit::Secret;
 use qm_circuit::gadgets::{Functions, Split, look_up, not_negative};
 use qm_circuit::maps::Matrix;
-use qm_market::{BOOKS_PER_ASSET, ReferencePrices, Ladder, PRICE_BOUND, Rungs};
+use qm_market::{BOOKS_PER_ASSET, Ladder, PRICE_BOUND, ReferencePrices, Rungs};
 use qm_primitives::Word;
 
-use crate::Matching;
 use super::orders::Orders;
+use crate::Matching;
 use crate::packet::key;
 use crate::sealed::{Input, Inputs};
 use crate::state::signed;

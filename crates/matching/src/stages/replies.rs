@@ -3,13 +3,13 @@
 use qm_circuit::{Quadratic, Secret};
 use qm_market::Status;
 
+use super::funds::Funds;
+use super::lanes::Lanes;
 use super::orders::Orders;
 use super::pick::Picks;
 use super::settle::by_turn;
 use crate::outcomes::{FILL_COUNTS, SHORT_BITS_PER_WORD, STATUSES};
 use crate::sealed::{Input, Inputs};
-use super::funds::Funds;
-use super::lanes::Lanes;
 use crate::state::HIGH_BITS;
 use crate::statement::Turn;
 use crate::{Matching, Sealed};

@@ -5,13 +5,13 @@
 use qm_circuit::gadgets::Split;
 use qm_circuit::{Quadratic, Secret};
 
+use super::cash::Cash;
+use super::funds::Funds;
+use super::lanes::Lanes;
 use super::orders::Orders;
 use super::pick::Picks;
 use crate::Matching;
 use crate::sealed::Input;
-use super::cash::Cash;
-use super::funds::Funds;
-use super::lanes::Lanes;
 use crate::state::{HIGH_BITS, MIDDLE_BITS};
 
 /// Writes the state's changes and makers.

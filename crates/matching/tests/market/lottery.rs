@@ -17,11 +17,11 @@ fn busy_counts(matching: &Matching, slots: u64, asks: impl Fn(u32) -> bool) -> V
         (Order { asset: Asset(0), side: Side::Buy, size: Lots(0), limit: Price(0) }, vec![0; present.len()]);
     for slot in 0..slots {
         let lottery = Digest::of("test", &slot);
-        let sealed =
-            Sealed { slot: Slot(slot), present: &present, lottery, ..empty_slot(&references, &parent) };
+        let sealed = Sealed { slot: Slot(slot), present: &present, lottery, ..empty_slot(&references, &parent) };
         let key = |block| usize::from(Digest::of("key", &(slot, block)).0[0]) % (1 << shape.key_bits);
         let keys = Vec::from_iter((0..shape.groups * shape.blocks).map(key));
-        let answers = matching.run_plain(&sealed, &[], &keys, &mut accounts, |TraderId(id)| asks(id).then_some(order)).unwrap();
+        let answers =
+            matching.run_plain(&sealed, &[], &keys, &mut accounts, |TraderId(id)| asks(id).then_some(order)).unwrap();
         counts
             .iter_mut()
             .zip(answers.outcomes)

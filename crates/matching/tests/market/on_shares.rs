@@ -33,7 +33,9 @@ fn three_nodes_give_and_prove_the_plain_matchers_answers() {
         let play = world.play(NodeSet::ALL, slot, state, &scene.input(), public).unwrap();
         // A random bit's word is zero, so it is minus its mask.
         let bits = key_bits(&world.circuit).unwrap();
-        let bits = world.dealer.reconstruct(|node| world.expand(node, &play.tape).shares().mask(bits).iter().map(|&mask| -mask).collect());
+        let bits = world
+            .dealer
+            .reconstruct(|node| world.expand(node, &play.tape).shares().mask(bits).iter().map(|&mask| -mask).collect());
         let (keys, quotes) = (block_keys(&matching, &bits), scene.quotes(&matching));
         let expected = matching.run_plain(&sealed, &quotes, &keys, &mut accounts, order_of).unwrap();
         let run = world.run(crew, &play).unwrap();

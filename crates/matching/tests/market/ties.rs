@@ -44,7 +44,8 @@ fn slots_to_name(has_keys: bool, seed: u64) -> Option<u64> {
     });
     let (references, present) = (ReferencePrices::from_iter([Some(REFERENCE)]), vec![true; TRADERS]);
     // Either lane may have the first turn, so the spy keeps a score for each case, and either may name the target.
-    let (mut seating, mut scores, mut since) = (Seating::opening(shape), vec![0i32; deal(&Seating::opening(shape)).len()], None);
+    let (mut seating, mut scores, mut since) =
+        (Seating::opening(shape), vec![0i32; deal(&Seating::opening(shape)).len()], None);
     for slot in 0..SLOTS {
         let lottery = Digest(rng.random());
         let sealed = Sealed {

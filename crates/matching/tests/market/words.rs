@@ -85,7 +85,8 @@ fn a_slot_that_does_not_fit_is_an_error() {
 fn every_quote_decodes_to_itself_and_one_word_out_of_bounds_spoils_the_packet() {
     for stretch in 2..=128 {
         let rungs = (256 / i32::from(stretch)).min(32) * i32::from(stretch);
-        let (limits, ladder) = (Limits { assets: 1, ..Limits::default() }, Ladder { rungs: (0..rungs).collect(), ..Ladder::usual(1) });
+        let (limits, ladder) =
+            (Limits { assets: 1, ..Limits::default() }, Ladder { rungs: (0..rungs).collect(), ..Ladder::usual(1) });
         let matching = Matching::new(Shape { stretch, ..CROWDED }, limits, ladder).unwrap();
         for rung in 0..rungs {
             let quotes = vec![Quote { rung: rung as u8, fills: rung as u8 % 9 }; BOOKS_PER_ASSET];

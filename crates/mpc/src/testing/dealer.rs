@@ -151,7 +151,8 @@ impl Dealer {
 
     /// The packets that carry `inputs`, which has every sender's words in order.
     pub fn packets(&self, circuit: &Circuit, slot: u64, inputs: &[Word]) -> Vec<Word> {
-        let pads = self.parties.iter().zip(circuit.packet_lens()).flat_map(|(party, len)| party.pad(slot, len).into_vec());
+        let pads =
+            self.parties.iter().zip(circuit.packet_lens()).flat_map(|(party, len)| party.pad(slot, len).into_vec());
         inputs.iter().zip(pads).map(|(&input, pad)| input + pad).collect()
     }
 

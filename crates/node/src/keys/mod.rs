@@ -123,7 +123,8 @@ impl Keys {
             (self.macs, self.more_macs) = (macs.clone(), None);
         }
         let roster = cx.ledger.roster();
-        let (traders, makers) = (self.macs.traders.len() as u32..roster.traders, self.macs.makers.len() as u16..roster.makers);
+        let (traders, makers) =
+            (self.macs.traders.len() as u32..roster.traders, self.macs.makers.len() as u16..roster.makers);
         if (traders.is_empty() && makers.is_empty()) || self.more_macs.is_some() {
             return;
         }
@@ -140,7 +141,10 @@ impl Keys {
                 let more: Result<Vec<_>, _> = points.par_iter().map(agree).collect();
                 more.map(|more| [earlier.to_vec(), more].concat()).map_err(unusable_account)
             };
-            Ok(Arc::new(MacKeys { traders: extend(&earlier.traders, &traders)?, makers: extend(&earlier.makers, &makers)? }))
+            Ok(Arc::new(MacKeys {
+                traders: extend(&earlier.traders, &traders)?,
+                makers: extend(&earlier.makers, &makers)?,
+            }))
         }));
     }
 }

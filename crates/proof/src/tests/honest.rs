@@ -50,8 +50,7 @@ fn gates_of_every_shape_verify_and_an_error_in_one_entry_does_not() {
         let (left, right) = (left.times(&left).wire(), right.times(&right).wire());
         let product = left.matmul(&right).wire().tensor();
         Quadratic::from(input + state).state();
-        let world =
-            World::new(Dealer::new(1, SENDERS + 1), Arc::new(builder.finish(SENDERS + 1)), Params::toy());
+        let world = World::new(Dealer::new(1, SENDERS + 1), Arc::new(builder.finish(SENDERS + 1)), Params::toy());
         let (play, crew) = (play(&world, nodes(&[0, 1, 2, 4, 6]), 0, opening()), nodes(&[0, 1, 2]));
         verify_stock(&world, &play);
         let forged = world.forge(&play, &mut |id, values| values[values.len() / 2] += Word::from_bool(id == product));

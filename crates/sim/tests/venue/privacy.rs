@@ -54,7 +54,11 @@ fn so_it_does_when_three_nodes_are_left() {
 #[test]
 fn makers_that_reprice_on_every_fill_leave_the_same_trace_as_makers_that_never_do() {
     let calm = Plan { demand: Demand::Flood, tapped: true, ..Plan::calm(4, 7) };
-    let troubled = calm.clone().with(1050..4000, Role::nodes([0]), Harm::Pause).with(1300..2500, [Role::Makers], Harm::Kill(Leftovers::Everything));
+    let troubled = calm.clone().with(1050..4000, Role::nodes([0]), Harm::Pause).with(
+        1300..2500,
+        [Role::Makers],
+        Harm::Kill(Leftovers::Everything),
+    );
     for plan in [calm, troubled] {
         let [steady, others @ ..] = [Pricing::Steady, Pricing::OnFills, Pricing::Restless, Pricing::Absent]
             .map(|pricing| simulate(&Plan { pricing, ..plan.clone() }));

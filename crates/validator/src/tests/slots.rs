@@ -299,7 +299,11 @@ fn a_leader_cannot_stuff_its_block_with_more_than_an_honest_one_could_hold() {
         Transaction::References(key.sign(&slots.stage.venue.id, References { from: Slot(0), prices }))
     };
     let long_result = SlotResult { outcomes: vec![Word::new(0); 1 << 20].into(), ..vote };
-    let old_seal = Seal { slot: Slot(0), packets: PacketTable::new(qm_protocol::TableLayout { traders: 1 << 18, ..Default::default() }).into(), receipts: Vec::new() };
+    let old_seal = Seal {
+        slot: Slot(0),
+        packets: PacketTable::new(qm_protocol::TableLayout { traders: 1 << 18, ..Default::default() }).into(),
+        receipts: Vec::new(),
+    };
     for (stuffing, passes) in [
         (vec![junk(1 << 20); 3], true),
         (vec![junk(1 << 20); 5], false),

@@ -13,7 +13,8 @@ fn a_buy_cannot_be_proved_as_a_sell() {
 #[test]
 fn two_lots_at_three_cannot_cost_eight() {
     let two_at_three = Facts::usual().but(|facts| {
-        (facts.reference, facts.quotes[BEST], facts.packets[0]) = (Price(3), quotes(RUNG_AT_100, 1), order(Side::Buy, 2, 9));
+        (facts.reference, facts.quotes[BEST], facts.packets[0]) =
+            (Price(3), quotes(RUNG_AT_100, 1), order(Side::Buy, 2, 9));
     });
     let (truth, forged) = attempt(two_at_three, |wish| wish.reference = Price(4), Gates::All("settle"));
     assert_eq!((truth.outcomes[0], forged.outcomes[0]), (filled(3), filled(3)));

@@ -23,7 +23,8 @@ fn a_price_cannot_be_off_the_quoted_rung() {
 #[test]
 fn a_quote_cannot_be_filled_past_its_cap() {
     let two_buyers = Facts::usual().but(|facts| facts.packets[1] = facts.packets[0]);
-    let (truth, forged) = attempt(two_buyers, |wish| wish.quotes[BEST] = quotes(RUNG_AT_100 + 1, 2), Gates::First("histogram"));
+    let (truth, forged) =
+        attempt(two_buyers, |wish| wish.quotes[BEST] = quotes(RUNG_AT_100 + 1, 2), Gates::First("histogram"));
     assert_eq!((truth.reports[0].lines[0].fills, forged.reports[0].lines[0].fills), (1, 2));
     assert_eq!(forged.outcomes[..2], [filled(101); 2]);
 }

@@ -133,7 +133,10 @@ fn move_masks(venue: &Venue, played: &Played, real: &Evaluation, told: &Evaluati
                         (first_party..).zip(real.chunks(words_each).zip(told.chunks(words_each)))
                     {
                         // The pair may so hold the keys of everybody but the trader and the makers.
-                        assert!(real == told || party == SUBJECT || MAKERS.contains(&party), "party {party} would notice");
+                        assert!(
+                            real == told || party == SUBJECT || MAKERS.contains(&party),
+                            "party {party} would notice"
+                        );
                         let before = outcomes_before.entry(party).or_default();
                         venue.shift(Stream::Outcome { party, tape }, BLINDER_WORDS + *before, gaps(real, told));
                         *before += words_each;

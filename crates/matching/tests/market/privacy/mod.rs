@@ -63,7 +63,10 @@ fn all_that_any_two_nodes_hold_fits_other_orders_and_quotes_as_well() {
             alibi::arrange(&venue, &truth, secrets);
             let story = venue.play(secrets);
             assert_eq!(venue.outcome(&story[0]), outcome);
-            assert!(story.iter().zip(&truth).all(|(story, truth)| story.view == truth.view), "{pair:?}, story {number}");
+            assert!(
+                story.iter().zip(&truth).all(|(story, truth)| story.view == truth.view),
+                "{pair:?}, story {number}"
+            );
             // Any third node would have known the difference.
             for (node, true_pads) in NodeId::all().zip(&true_pads) {
                 assert_eq!(pads(node) == *true_pads, pair.members().contains(node));

@@ -75,14 +75,17 @@ fn no_word_that_a_party_is_told_depends_on_a_lanes_masks() {
     let circuit = matching.circuit();
     // A maker's statement has a rough carry, whose mask is at its own public place.
     let is_makers_statement = |at: usize| {
-        (0..CROWDED.makers.into()).any(|maker: usize| matching.outcome_range(CROWDED.traders as usize + maker).end == at + 1)
+        (0..CROWDED.makers.into())
+            .any(|maker: usize| matching.outcome_range(CROWDED.traders as usize + maker).end == at + 1)
     };
     let kept = Vec::from_iter((0..matching.outcomes_len()).filter(|&at| !is_makers_statement(at)));
     for seed in 0..40 {
         let accounts = opening_accounts(&matching, &mut ChaCha8Rng::seed_from_u64(seed));
         let scenes = scenes(&matching, &accounts, seed);
-        let told =
-            |masks| play(&matching, &circuit, &accounts, &scenes, masks).map(|run| Vec::from_iter(kept.iter().map(|&at| run.outcomes[at])));
+        let told = |masks| {
+            play(&matching, &circuit, &accounts, &scenes, masks)
+                .map(|run| Vec::from_iter(kept.iter().map(|&at| run.outcomes[at])))
+        };
         assert!(told(2 * seed) == told(2 * seed + 1), "seed {seed}");
     }
 }

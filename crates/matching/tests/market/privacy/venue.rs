@@ -117,8 +117,12 @@ impl Venue {
         orders[SUBJECT] = order;
         let salt = |trader: u64| u64::from_le_bytes(Digest::of("salt", &(slot, trader)).0.as_chunks().0[0]);
         let orders = (0..).zip(orders).flat_map(|(trader, order)| self.matching.encode(order, salt(trader)));
-        let in_books = |quote| self.matching.limits().books().map(move |book| if book.band < 2 { quote } else { Quote::default() });
-        orders.chain(quotes.into_iter().flat_map(in_books).flat_map(|quote| self.matching.encode_quote(quote))).collect()
+        let in_books = |quote| {
+            self.matching.limits().books().map(move |book| if book.band < 2 { quote } else { Quote::default() })
+        };
+        orders
+            .chain(quotes.into_iter().flat_map(in_books).flat_map(|quote| self.matching.encode_quote(quote)))
+            .collect()
     }
 
     /// Plays slots 0 and 1.
