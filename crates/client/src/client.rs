@@ -4,20 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use qm_market::{Account, MakerId, Order, Slot, TraderId};
+use qm_market::{Account, MakerId, Order, Quote, Slot, TraderId};
 use qm_primitives::{Signature, Time, VerifyingKey};
 use qm_protocol::{ACCOUNTS_PER_MESSAGE, Action, Core, Disk, Event, LedgerMessage, MAX_NAMED, Mandate, Message};
-use qm_protocol::{
-    Half, Peer, Position, RelayId, Schedule, Secrets, Subject, ToRelay, Transaction, Venue, ViewingKeys,
-};
+use qm_protocol::{Peer, Position, RelayId, Schedule, Secrets, Subject, ToRelay, Transaction, Venue, ViewingKeys};
 use rayon::prelude::*;
 
 use crate::inbox::{Inbox, Places};
 use crate::journal::Journal;
 use crate::keys::{EpochKeys, Epochs, GRAIN, KeyWork, Wallet};
 use crate::outbox::{Outbox, Sent};
-use crate::quotes::Quoted;
-use crate::rules::{Doubts, Unsigned};
 use crate::sending::Pending;
 use crate::witness::Witness;
 use crate::words::SaltKey;
@@ -35,8 +31,6 @@ pub struct Config {
     /// last, and so gets each exactly once whatever has happened to the client's disk. Without it the client goes on
     /// from where its disk says, or else from the present.
     pub resume: Option<Slot>,
-    /// Fetches every slot's rules in full, which a maker needs to price its fills. Relays send them to makers alone.
-    pub boards: bool,
     /// Sends orders that are out of the venue's bounds, for it to answer `invalid`, rather than declining them.
     pub send_invalid_orders: bool,
     /// How long before each close it sends: half a slot unless this says otherwise. A shorter lead takes orders until
@@ -46,13 +40,7 @@ pub struct Config {
 
 impl Default for Config {
     fn default() -> Self {
-        Self {
-            relays: vec![RelayId(0), RelayId(1)],
-            resume: None,
-            boards: false,
-            send_invalid_orders: false,
-            send_lead: None,
-        }
+        Self { relays: vec![RelayId(0), RelayId(1)], resume: None, send_invalid_orders: false, send_lead: None }
     }
 }
 
@@ -103,14 +91,10 @@ pub struct Client {
     pub(crate) slashings: BTreeSet<u64>,
     /// The latest time in any certificate.
     pub(crate) ledger_time: Time,
-    pub(crate) quoted: Quoted,
     pub(crate) witness: Witness,
     /// When to ask the relays again, until there is a clock.
     pub(crate) ask_at: Time,
     unsent: Vec<Transaction>,
-    pub(crate) doubts: BTreeMap<MakerId, Doubts>,
-    pub(crate) unsigned: Unsigned,
-    pub(crate) rules_sequence: u64,
 }
 
 #[derive(Default)]
@@ -167,7 +151,7 @@ impl Client {
             relays: config.relays.iter().map(|&relay| (relay, RelayState::default())).collect(),
             epochs: Epochs::default(),
             clock: None,
-            outbox: Outbox::new(venue.matching, wallet.traders.clone(), salt_key),
+            outbox: Outbox::new(venue.matching.clone(), &wallet, salt_key),
             pending: Pending::default(),
             salted_from: journal.as_ref().and_then(|journal| journal.durable().salted_from),
             journal,
@@ -179,13 +163,9 @@ impl Client {
             unproved: BTreeMap::new(),
             slashings: BTreeSet::new(),
             ledger_time: Time(0),
-            quoted: Quoted::default(),
             witness: Witness::new(venue.trader_capacity(), wallet.accounts.len(), &entropy),
             ask_at: Time(0),
             unsent: Vec::new(),
-            doubts: BTreeMap::new(),
-            unsigned: Unsigned::default(),
-            rules_sequence: 0,
             wallet: Arc::new(wallet),
             venue,
             config,
@@ -213,8 +193,6 @@ impl Client {
             epochs: self.epochs.known().map(|committee| committee.epoch).collect(),
             next: self.clock.map(|_| self.next).or(self.resume_from()),
             unproved: self.unproved.keys().copied().take(MAX_NAMED).collect(),
-            boards: self.config.boards,
-            half: Half::First.after(self.relays.range(..relay).count() as u64),
         };
         Action::Send(vec![Peer::Relay(relay)], Message::ToRelay(ToRelay::Position(position)))
     }
@@ -236,7 +214,6 @@ impl Client {
                 self.submit(transaction, &mut greeting);
             }
             self.on_next_beat(now).extend(greeting);
-            self.unsigned.repeats = true;
         }
     }
 
@@ -245,7 +222,7 @@ impl Client {
         self.pending.on_next_beat(now, self.venue.genesis.terms.span(1))
     }
 
-    fn obey(&mut self, now: Time, command: Command, out: &mut Out) {
+    fn obey(&mut self, command: Command, out: &mut Out) {
         let declined = match command {
             Command::Order { trader, order, slot } => {
                 self.order(trader, order, slot, out).map_err(|why| (Account::Trader(trader), why))
@@ -253,8 +230,8 @@ impl Client {
             Command::Cancel(trader, slot) => {
                 self.cancel(trader, slot, out).map_err(|why| (Account::Trader(trader), why))
             }
-            Command::Rules { maker, rules, from } => {
-                self.take_rules(now, maker, rules, from).map_err(|why| (Account::Maker(maker), why))
+            Command::Quotes { maker, slot, quotes } => {
+                self.quote(maker, slot, &quotes).map_err(|why| (Account::Maker(maker), why))
             }
             Command::ExportViewingKeys(account) => self.export(account, out).map_err(|why| (account, why)),
             Command::Submit(transaction) => return self.submit(*transaction, out),
@@ -280,6 +257,14 @@ impl Client {
         self.outbox.cancel(index, slot)?;
         out.push(report(Report::Cancelled(trader, slot)));
         Ok(())
+    }
+
+    fn quote(&mut self, maker: MakerId, slot: Slot, quotes: &[Quote]) -> Result<(), Declined> {
+        let index = self.wallet.makers.binary_search(&maker).map_err(|_| Declined::NotOurs)?;
+        if slot < self.outbox.slot() {
+            return Err(Declined::TooLate(slot));
+        }
+        self.outbox.quotes.write(index, slot, quotes)
     }
 
     fn export(&self, account: Account, out: &mut Out) -> Result<(), Declined> {
@@ -317,7 +302,7 @@ impl Client {
             }
             Event::Disconnected(Peer::Relay(relay)) => self.link(now, relay, false, out),
             Event::Message(Peer::Relay(relay), message) => self.hear(now, relay, message, out),
-            Event::Note(Note::Command(command)) => self.obey(now, command, out),
+            Event::Note(Note::Command(command)) => self.obey(command, out),
             Event::Note(Note::Internal(KeyWork(keys))) => {
                 out.push(report(Report::Ready(keys.committee.clone())));
                 self.epochs.install(keys, out);

@@ -10,11 +10,12 @@ use qm_market::{Asset, Lots, Order, Price, Side, Slot, TraderId};
 use qm_matching::{Matching, PACKET_WORDS};
 use qm_mpc::Shares;
 use qm_primitives::Word;
-use qm_protocol::{Epoch, Packet, PacketWords};
+use qm_protocol::{Epoch, Packet, PacketWords, QuotePacket};
 use rayon::prelude::*;
 
 use crate::Declined;
-use crate::keys::{EpochKeys, GRAIN};
+use crate::keys::{EpochKeys, GRAIN, Wallet};
+use crate::quoting::QuoteDrafts;
 use crate::words::{self, SaltKey};
 
 /// A client that hears nothing forgets what it sent this long ago. It can still read that from the sealed slots.
@@ -72,6 +73,7 @@ pub(crate) struct Outbox {
     /// Orders for slots that have no draft yet.
     later: Queue,
     salt_key: SaltKey,
+    pub quotes: QuoteDrafts,
 }
 
 struct Draft {
@@ -81,8 +83,9 @@ struct Draft {
 }
 
 impl Outbox {
-    pub fn new(matching: Matching, traders: Vec<TraderId>, salt_key: SaltKey) -> Self {
-        Self { matching, traders, slot: Slot(0), draft: None, later: BTreeMap::new(), salt_key }
+    pub fn new(matching: Matching, wallet: &Wallet, salt_key: SaltKey) -> Self {
+        let (traders, quotes) = (wallet.traders.clone(), QuoteDrafts::new(matching.clone(), wallet.makers.clone()));
+        Self { matching, traders, slot: Slot(0), draft: None, later: BTreeMap::new(), salt_key, quotes }
     }
 
     pub fn slot(&self) -> Slot {
@@ -160,19 +163,20 @@ impl Outbox {
     }
 
     /// Makes the slot's packets, and moves on to the next slot.
-    pub fn seal(&mut self, keys: &EpochKeys) -> (Vec<Packet>, Sent) {
+    pub fn seal(&mut self, keys: &EpochKeys) -> (Vec<Packet>, Vec<QuotePacket>, Sent) {
         let mut draft = self.draft.take().unwrap_or_else(|| self.new_draft());
         let (slot, epoch) = (self.slot, keys.committee.epoch);
         self.slot = slot.next();
         let plain = std::mem::take(&mut draft.words);
         let pads = draft.pad(slot, keys);
-        let packets = (plain.par_chunks(PACKET_WORDS), pads, &keys.macs, &self.traders).into_par_iter();
+        let packets =
+            (plain.par_chunks(PACKET_WORDS), pads, &keys.macs[..self.traders.len()], &self.traders).into_par_iter();
         let packets: Vec<_> = packets
             .with_min_len(GRAIN)
             .map(|(plain, pad, macs, &trader)| Packet::new(macs, epoch, slot, trader, words::padded(plain, pad)))
             .collect();
         let words = packets.iter().map(|packet| Some(packet.words)).collect();
-        (packets, Sent { epoch, words, orders: Some(draft.orders) })
+        (packets, self.quotes.seal(slot, keys), Sent { epoch, words, orders: Some(draft.orders) })
     }
 
     /// Gives up on every slot before `slot`, and returns the orders that were waiting for them.
@@ -185,8 +189,9 @@ impl Outbox {
         skipped
     }
 
-    /// Takes back the orders that are waiting for slots before `slot`.
+    /// Takes back the orders that are waiting for slots before `slot`, and drops their quotes.
     pub fn withdraw_before(&mut self, slot: Slot) -> Queue {
+        self.quotes.withdraw_before(slot);
         let mut withdrawn = self.take_before(slot);
         let draft = self.draft.take_if(|_| self.slot < slot);
         let drafted = draft.iter().flat_map(|draft| &draft.orders.0).copied().enumerate();

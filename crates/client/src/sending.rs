@@ -1,4 +1,4 @@
-//! When a client speaks, and why neither the moment nor the bytes can show an order.
+//! When a client speaks, and why neither the moment nor the bytes can show an order or a quote.
 //!
 //! ```text
 //!   draft                          freeze   send                    close
@@ -19,13 +19,13 @@
 //! 3. come after those that its journal has reserved.
 //!
 //! A pad could be used twice only if the clock, every relay and the disk failed together. A slot whose reservation has
-//! not reached the disk carries cover: silence would let a relay watch the disk.
+//! not reached the disk carries cover, and no quotes: silence would let a relay watch the disk.
 
 use std::time::Duration;
 
 use qm_market::{Account, Slot};
 use qm_primitives::Time;
-use qm_protocol::{ACCOUNTS_PER_MESSAGE, Epoch, Event, Message, Schedule, ToRelay};
+use qm_protocol::{ACCOUNTS_PER_MESSAGE, Epoch, Event, MAKERS_PER_MESSAGE, Message, Schedule, ToRelay};
 use sync_wrapper::SyncWrapper;
 
 use crate::client::{Clock, report};
@@ -90,7 +90,6 @@ impl Client {
 
     /// Takes note of the time in a certificate.
     pub(crate) fn hear_time(&mut self, now: Time, time: Time, out: &mut Out) {
-        self.review_doubts(time);
         self.ledger_time = self.ledger_time.max(time);
         if let Some(Clock { schedule, .. }) = self.clock.filter(|clock| now < clock.listening_until) {
             self.skip_to(schedule.open_slot(self.ledger_time + schedule.slot_length()), out);
@@ -134,7 +133,7 @@ impl Client {
         } else {
             self.ask_at = now + self.venue.genesis.terms.span(1);
             self.answer_relays(out);
-            self.end_turn(now, out);
+            self.end_turn(out);
         }
     }
 
@@ -153,12 +152,16 @@ impl Client {
                 if self.journal.as_ref().is_some_and(|journal| journal.durable().unreserved <= slot) {
                     let held_back = self.outbox.withdraw_before(slot.next()).into_keys();
                     let accounts = held_back.map(|(_, trader)| self.wallet.accounts[trader]);
+                    let accounts = accounts.chain(self.wallet.makers.iter().copied().map(Account::Maker));
                     reports
                         .extend(accounts.map(|account| report(Report::Declined(account, Declined::Unreserved(slot)))));
                 }
-                let (packets, sent) = self.outbox.seal(&keys);
+                let (packets, quotes, sent) = self.outbox.seal(&keys);
                 for chunk in packets.chunks(ACCOUNTS_PER_MESSAGE) {
                     self.to_relays(Message::ToRelay(ToRelay::Packets(chunk.to_vec())), &mut frozen);
+                }
+                for chunk in quotes.chunks(MAKERS_PER_MESSAGE) {
+                    self.to_relays(Message::ToRelay(ToRelay::Quotes(chunk.to_vec())), &mut frozen);
                 }
                 self.journal.iter_mut().for_each(|journal| journal.record(slot, &self.wallet.traders, &sent));
                 self.sent.insert(slot, sent);
@@ -167,7 +170,7 @@ impl Client {
             }
             None => self.skip_to(schedule.open_slot(now).max(slot.next()), &mut reports),
         }
-        self.end_turn(now, &mut frozen);
+        self.end_turn(&mut frozen);
         for evidence in self.witness.step(&self.venue, &mut frozen) {
             self.to_relays(evidence, &mut frozen);
         }
@@ -189,9 +192,8 @@ impl Client {
     }
 
     /// What a client says in every slot, even before it knows when slots close.
-    fn end_turn(&mut self, now: Time, out: &mut Out) {
+    fn end_turn(&mut self, out: &mut Out) {
         self.send_positions(out);
-        self.send_rules(now, out);
         self.relays.values_mut().for_each(|state| (state.faults, state.remarks) = (0, 0));
     }
 

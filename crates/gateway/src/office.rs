@@ -109,7 +109,6 @@ impl<K: Keeper> Office<K> {
         let config = Config {
             relays: setup.relays.clone(),
             resume: line.resume(),
-            boards: matches!(account, Account::Maker(_)),
             send_lead: setup.send_lead,
             ..Config::default()
         };

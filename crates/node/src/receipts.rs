@@ -15,9 +15,10 @@ use qm_ledger::AwayMark;
 use qm_market::Slot;
 use qm_mpc::MacKey;
 use qm_primitives::{Digest, NodeSet, Time};
-use qm_protocol::{Body, FullReceipt, Message, Packet, PacketBatch, PacketTable, Peer, Transaction};
+use qm_protocol::{Body, FullReceipt, Message, Packet, PacketBatch, PacketTable, Peer, QuotePacket, Transaction};
 
 use crate::context::Context;
+use crate::keys::MacKeys;
 
 /// Tables pile up only while the ledger is stalled, and it will refuse slots that are older than this.
 const MAX_TABLES: usize = 16;
@@ -34,8 +35,8 @@ pub(crate) struct Receipts {
 }
 
 impl Receipts {
-    /// Keeps each trader's first packet with a good tag. Nothing else in a batch changes anything.
-    pub fn on_packets(&mut self, cx: &Context, keys: &[MacKey], batch: &PacketBatch) {
+    /// Keeps each account's first packet with a good tag. Nothing else in a batch changes anything.
+    pub fn on_packets(&mut self, cx: &Context, keys: &MacKeys, batch: &PacketBatch) {
         let (Some(schedule), slot) = (cx.ledger.schedule(), batch.slot) else { return };
         let first = schedule.open_slot(cx.now).max(cx.ledger.next_seal());
         if !(first..=first.next()).contains(&slot) || self.signed.contains_key(&slot) {
@@ -45,8 +46,14 @@ impl Receipts {
         let table = self.table(cx, slot);
         for &(trader, words, tag) in &batch.packets {
             let is_tagged = |key: &MacKey| key.verifies(&Packet::tagged(epoch, slot, trader, words), &tag);
-            if table.get(trader).is_none() && keys.get(trader.0 as usize).is_some_and(is_tagged) {
+            if table.get(trader).is_none() && keys.traders.get(trader.0 as usize).is_some_and(is_tagged) {
                 Arc::make_mut(table).insert(trader, words);
+            }
+        }
+        for (maker, words, tag) in &batch.quotes {
+            let is_tagged = |key: &MacKey| key.verifies(&QuotePacket::tagged(epoch, slot, *maker, words), tag);
+            if table.quotes(*maker).is_none() && keys.makers.get(usize::from(maker.0)).is_some_and(is_tagged) {
+                Arc::make_mut(table).insert_quotes(*maker, words);
             }
         }
         while self.tables.len() > MAX_TABLES {
@@ -90,7 +97,7 @@ impl Receipts {
     }
 
     fn table(&mut self, cx: &Context, slot: Slot) -> &mut Arc<PacketTable> {
-        self.tables.entry(slot).or_insert_with(|| PacketTable::new(cx.own.venue.trader_capacity()).into())
+        self.tables.entry(slot).or_insert_with(|| PacketTable::new(cx.own.venue.table_layout()).into())
     }
 
     fn may_sign(&self, cx: &Context, mark: AwayMark, slot: Slot) -> bool {
@@ -131,8 +138,7 @@ impl Receipts {
     fn sign(&mut self, cx: &Context, slot: Slot) -> &mut (FullReceipt, Option<Time>) {
         self.signed.entry(slot).or_insert_with(|| {
             let (own, epoch) = (cx.own, cx.ledger.epoch_of(slot).epoch);
-            let table =
-                self.tables.remove(&slot).unwrap_or_else(|| PacketTable::new(own.venue.trader_capacity()).into());
+            let table = self.tables.remove(&slot).unwrap_or_else(|| PacketTable::new(own.venue.table_layout()).into());
             (FullReceipt::sign(&own.venue.id, &own.secrets.identity, epoch, slot, cx.seat, table), None)
         })
     }

@@ -12,7 +12,7 @@ use qm_mpc::{Owed, PairKeys};
 use qm_primitives::{Digest, NODES, NodeId, NodeSet, Signature, Statement, Time};
 use qm_proof::SlotCommitments;
 
-use crate::{Epoch, Offence, Operator, Refusal, Schedule, Transaction, ValidatorId, Venue, Verdict};
+use crate::{Announced, Epoch, Offence, Operator, Refusal, Schedule, Transaction, ValidatorId, Venue, Verdict};
 
 /// What consensus orders.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -84,8 +84,6 @@ pub enum Bulletin {
         receipts: NodeSet,
         /// The Merkle root of the packets that are in the slot.
         packets: Digest,
-        /// The hash of the rules and references in force.
-        quotes: Digest,
     },
     /// A slot has ended. Verdicts come in slot order.
     Verdict(Slot, Verdict),
@@ -106,8 +104,8 @@ pub enum Bulletin {
     Accused(Arc<Bench>),
     /// A node has lost some or all of its bond.
     Slashed(Slashing),
-    /// The hashes of the two halves of a slot's [`Ticker`](crate::Ticker). It follows the slot's verdict.
-    Ticker(Slot, [Digest; 2]),
+    /// A coming slot's references are fixed.
+    References(Announced),
     /// These slots closed while the ledger was down. None is sealed, and the verdict on each is [`Refusal::Outage`].
     Skipped(Range<Slot>),
 }

@@ -14,7 +14,8 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_primitives::{Digest, NodeId, NodeSet, Time, Words};
 
-use crate::{Action, Bulletin, FinalBlock, FullReceipt, Message, PacketTable, Peer, SlotResult, Transaction, Venue};
+use crate::{Action, Bulletin, FinalBlock, FullReceipt, Message, PacketTable, Peer, SlotResult, Transaction};
+use crate::{TableLayout, Venue};
 
 const BEARERS: usize = 2;
 /// How long a body may trail the first signature on it, before that signer is asked.
@@ -37,7 +38,7 @@ impl Body {
     /// `None` if it is not of this venue's size.
     fn root(&self, venue: &Venue) -> Option<Digest> {
         match self {
-            Self::Table(table) => table.is_for(venue.trader_capacity()).then(|| table.root()),
+            Self::Table(table) => table.is_for(venue.table_layout()).then(|| table.root()),
             Self::Outcomes(words) => {
                 (words.len() == venue.matching.outcomes_len()).then(|| crate::outcome_pages(words).root())
             }
@@ -157,7 +158,7 @@ impl Abridged {
         let mut abridged = whole.block.transactions.iter().any(has_body).then(|| whole.clone())?;
         for transaction in &mut Arc::make_mut(&mut abridged.block).transactions {
             match transaction {
-                Transaction::Seal(seal) => seal.packets = Arc::new(PacketTable::new(0)),
+                Transaction::Seal(seal) => seal.packets = Arc::new(PacketTable::new(TableLayout::default())),
                 Transaction::Result(result) => result.outcomes = Words::default(),
                 _ => {}
             }

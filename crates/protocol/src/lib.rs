@@ -1,6 +1,6 @@
 //! What is signed and sent, and what a process must look like for a shell or the simulator to drive it.
 //!
-//! One slot, in these types: a trader's [`Packet`] reaches each node in a [`PacketBatch`]. Each node signs a
+//! One slot, in these types: a trader's [`Packet`] or a maker's [`QuotePacket`] reaches each node in a [`PacketBatch`]. Each node signs a
 //! [`Receipt`] for its [`PacketTable`]. The ledger records a [`Seal`] and opens a [`Job`] to run it. The crew signs a
 //! [`Claim`], which becomes the [`SlotResult`]. A [`Certificate`] carries the [`Verdict`] to the trader.
 
@@ -16,12 +16,12 @@ mod message;
 mod openings;
 mod packet;
 mod process;
+mod references;
 mod result;
 mod seal;
 mod secrets;
 mod service;
 mod table;
-mod ticker;
 mod transaction;
 mod venue;
 mod viewing;
@@ -37,12 +37,12 @@ pub use message::*;
 pub use openings::*;
 pub use packet::*;
 pub use process::*;
+pub use references::*;
 pub use result::*;
 pub use seal::*;
 pub use secrets::*;
 pub use service::*;
 pub use table::*;
-pub use ticker::*;
 pub use transaction::*;
 pub use venue::*;
 pub use viewing::*;

@@ -7,14 +7,14 @@ use qm_market::{Account, Slot};
 use qm_primitives::{Digest, Pages, Paging};
 use qm_proof::Fingerprint;
 
-use crate::{OUTCOME_PAGE_BYTES, PacketTable, Venue};
+use crate::{OUTCOME_PAGE_BYTES, Venue};
 
 const WORD_BYTES: usize = size_of::<u32>();
 
 /// A string in which each account has a stretch, and whose Merkle root is signed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Subject {
-    /// A [`PacketTable`]. Its root is in a receipt, or in the verdict.
+    /// A [`PacketTable`](crate::PacketTable). Its root is in a receipt, or in the verdict.
     Packets,
     /// The masked outcomes. Their root is in the verdict.
     Outcomes,
@@ -44,7 +44,7 @@ impl Subject {
     /// How the string is cut into pages.
     pub fn paging(self, venue: &Venue) -> Paging {
         match self {
-            Self::Packets => PacketTable::paging(venue.trader_capacity()),
+            Self::Packets => venue.table_layout().paging(),
             Self::Outcomes => {
                 Paging { page_bytes: OUTCOME_PAGE_BYTES, total_bytes: WORD_BYTES * venue.matching.outcomes_len() }
             }
@@ -52,17 +52,16 @@ impl Subject {
         }
     }
 
-    /// Where an account's part is. A maker has no packet, and an account that there is no room for has nothing.
+    /// Where an account's part is. An account that there is no room for has nothing.
     pub fn stretch(self, venue: &Venue, account: Account) -> Option<Range<usize>> {
-        match (self, account) {
+        match self {
             _ if !venue.has_room_for(account) => None,
-            (Self::Packets, Account::Trader(trader)) => Some(PacketTable::stretch(trader)),
-            (Self::Packets, Account::Maker(_)) => None,
-            (Self::Outcomes, _) => {
+            Self::Packets => venue.table_layout().stretch(account),
+            Self::Outcomes => {
                 let words = venue.matching.outcome_range(venue.matching.party(account));
                 Some(WORD_BYTES * words.start..WORD_BYTES * words.end)
             }
-            (Self::Fingerprints, _) => Some(Fingerprint::stretch(venue.matching.party(account))),
+            Self::Fingerprints => Some(Fingerprint::stretch(venue.matching.party(account))),
         }
     }
 }

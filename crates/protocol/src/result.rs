@@ -1,7 +1,7 @@
 //! How a slot ends.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qm_market::Slot;
+use qm_market::{ReferencePrices, Slot};
 use qm_mpc::{JobId, Reveal};
 use qm_primitives::{Digest, NodeId, Pages, Signature, Statement, Words, encode};
 
@@ -78,12 +78,22 @@ pub enum Verdict {
         packets: Digest,
         /// The Merkle root of the masked outcomes.
         outcomes: Digest,
+        /// The references that it was matched on, as they were announced.
+        references: ReferencePrices,
     },
     /// Nothing happened in the slot.
     Refused(Refusal),
 }
 
 impl Verdict {
+    /// The references that the slot was matched on, unless it was refused.
+    pub fn references(&self) -> Option<&ReferencePrices> {
+        match self {
+            Self::Result { references, .. } => Some(references),
+            Self::Refused(_) => None,
+        }
+    }
+
     /// One hash for what became of `slot`, which everybody who saw the verdict agrees on.
     pub fn digest(&self, slot: Slot) -> Digest {
         Digest::of("quillmark verdict", &(slot, self))

@@ -12,10 +12,12 @@ use qm_market::{Account, Slot};
 use qm_mpc::Reveals;
 use qm_primitives::{Signature, Signed, Statement, Time, VerifyingKey};
 
-use crate::{Certificate, Epoch, Half, Openings, Packet, Receipt, Schedule, Ticker};
+use crate::{Certificate, Epoch, Openings, Packet, QuotePacket, Receipt, Schedule};
 
 /// The most accounts that one message speaks of. A link that carries more sends several.
 pub const ACCOUNTS_PER_MESSAGE: usize = 1024;
+/// The most makers whose packets go in one message.
+pub const MAKERS_PER_MESSAGE: usize = 64;
 /// A client takes what it is sent for this many slots, from the first whose verdict it lacks.
 pub const CATCH_UP_SLOTS: u64 = 16;
 /// The most proofs, and the most committees, that a [`Position`] may name.
@@ -28,6 +30,8 @@ pub enum ToRelay {
     Carry(Vec<(Account, Signature)>),
     /// One packet for each of some traders that the link carries.
     Packets(Vec<Packet>),
+    /// One packet for each of some makers that the link carries.
+    Quotes(Vec<QuotePacket>),
     /// Sent when a link comes up, and then once in every slot.
     Position(Position),
 }
@@ -51,11 +55,6 @@ pub struct Position {
     pub next: Option<Slot>,
     /// Results whose fingerprints it has not checked, in order.
     pub unproved: Vec<Slot>,
-    /// Whether it wants every slot's rules in full. Only a link that carries a maker gets them.
-    pub boards: bool,
-    /// The half of the ticker that it wants from this relay before an even slot closes. Before an odd one it wants the
-    /// other.
-    pub half: Half,
 }
 
 /// From a relay to a client.
@@ -69,16 +68,12 @@ pub enum ToClient {
     Openings(Openings),
     /// What unmasks a slot's outcomes.
     Nonces(Slot, Reveals),
-    /// The encoded rules and references of the latest seal, whose bulletin has their hash.
-    Quotes(Arc<Certificate>, Vec<u8>),
     /// The relay no longer has the slots before this one.
     KeptFrom(Slot),
     /// The link carries fewer accounts than the client thinks. It should name them again.
     CarryAgain,
     /// The client sent something that the relay could not take.
     Grievance(Grievance),
-    /// Half of the best prices in the last slot that has a verdict.
-    Ticker(Ticker),
 }
 
 /// Why a relay did not take something.
@@ -95,9 +90,9 @@ pub enum Grievance {
     Late(Slot),
     #[error("a packet for slot {0} came too early: is the clock fast?")]
     Early(Slot),
-    #[error("a second packet came for one trader in slot {0}")]
+    #[error("a second packet came for one account in slot {0}")]
     Repeated(Slot),
-    #[error("a packet's word is not below the modulus")]
+    #[error("a packet is not of this venue's length, or a word of it is not below the modulus")]
     Words,
     #[error("a transaction is not valid")]
     Transaction,
@@ -113,28 +108,27 @@ impl ToRelay {
     pub(crate) fn counted_under(&self) -> Option<(Slot, usize)> {
         match self {
             Self::Packets(packets) => Some((packets.first()?.slot, packets.len())),
+            Self::Quotes(packets) => Some((packets.first()?.slot, packets.len())),
             Self::Carry(_) | Self::Position(_) => None,
         }
     }
 }
 
 impl ToClient {
-    /// Certificates are ledger traffic: which bulletins share a header, and which slot's quotes are the latest,
-    /// depends on when blocks were cut.
+    /// Certificates are ledger traffic: which bulletins share a header depends on when blocks were cut.
     pub(crate) fn counted_under(&self) -> Option<(Slot, usize)> {
         match self {
             Self::Receipts(slot, receipts) => Some((*slot, receipts.len())),
             Self::Openings(openings) => Some((openings.slot, openings.accounts.len())),
             Self::Nonces(slot, _) => Some((*slot, 1)),
-            Self::Certificate(_) | Self::Quotes(..) | Self::Ticker(_) => None,
-            Self::KeptFrom(_) | Self::CarryAgain | Self::Grievance(_) => None,
+            Self::Certificate(_) | Self::KeptFrom(_) | Self::CarryAgain | Self::Grievance(_) => None,
         }
     }
 }
 
 /// The fixed points of a slot, before its close.
 impl Schedule {
-    /// When traders send, each by its own clock.
+    /// When traders and makers send, each by its own clock.
     pub fn send_time(&self, slot: Slot) -> Time {
         self.close(slot) - self.eighths(4)
     }

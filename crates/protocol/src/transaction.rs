@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qm_market::{Account, Asset, MakerId, Price, Rule, Slot, Transfer};
+use qm_market::{Account, Asset, Price, Slot, Transfer};
 use qm_mpc::{Complaint, Dealing, Demand, JobId, Owed, Pair, Point, Reveal};
 use qm_primitives::{Digest, NodeId, Signature, Signed, Statement};
 
@@ -20,8 +20,6 @@ pub enum Transaction {
     LateReceipt(Signed<Receipt>),
     /// Anything else that a node says.
     Notice(Signed<Notice>),
-    /// Signed by the maker.
-    Rules(Signed<Rules>),
     /// Signed by the price source.
     References(Signed<References>),
     /// Signed by the custodian.
@@ -81,23 +79,11 @@ pub struct Finding {
     pub holds: bool,
 }
 
-/// Replaces a maker's rules for some assets.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Rules {
-    /// The signer.
-    pub maker: MakerId,
-    /// Higher than in any of its earlier ones.
-    pub sequence: u64,
-    /// They take effect at the first seal of this slot or a later one.
-    pub from: Slot,
-    /// The new rules, at most one for each asset.
-    pub rules: Vec<Rule>,
-}
-
 /// Reference prices.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct References {
-    /// They take effect at the first seal of this slot or a later one, and their age counts from it.
+    /// They stand from this slot, or from the first that is not yet [announced](crate::Announced) if that is later.
+    /// Their age counts from this one.
     pub from: Slot,
     /// The new prices.
     pub prices: Vec<(Asset, Price)>,
@@ -163,10 +149,6 @@ pub enum Says {
     Answer(Owed, Option<Signed<qm_mpc::Header>>),
     /// Evidence that [needs a replay](Evidence::needs_replay). If it is false, no more is taken from this node.
     Accuse(Evidence),
-}
-
-impl Statement for Rules {
-    const DOMAIN: &'static str = "quillmark rules";
 }
 
 impl Statement for References {

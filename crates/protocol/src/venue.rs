@@ -10,7 +10,7 @@ use qm_primitives::{Digest, Word};
 use qm_proof::Setting;
 use rayon::prelude::*;
 
-use crate::{AccountKeys, Endpoint, Genesis, Terms};
+use crate::{AccountKeys, Endpoint, Genesis, TableLayout, Terms};
 
 /// A checked genesis file, and what follows from it.
 #[derive(Debug)]
@@ -136,7 +136,7 @@ impl Venue {
     /// Checks a genesis file, all but its strength and its accounts' proofs of possession.
     pub fn new(genesis: Genesis) -> Result<Self, GenesisError> {
         genesis.check()?;
-        let matching = Matching::new(genesis.shape, genesis.limits)?;
+        let matching = Matching::new(genesis.shape, genesis.limits, genesis.ladder.clone())?;
         Ok(Self { id: Digest::of("quillmark genesis", &genesis), genesis, matching, circuit: OnceLock::new() })
     }
 
@@ -165,9 +165,15 @@ impl Venue {
         validators - (validators - 1) / 3
     }
 
-    /// How many traders there is room for, which is the size of every packet table.
+    /// How many traders there is room for.
     pub fn trader_capacity(&self) -> usize {
         self.genesis.shape.traders as usize
+    }
+
+    /// Whose each row of a packet table is.
+    pub fn table_layout(&self) -> TableLayout {
+        let Genesis { shape, limits, .. } = &self.genesis;
+        TableLayout { traders: shape.traders, makers: shape.makers, books: limits.book_count() as u16 }
     }
 
     /// The words of the state that the first run starts from. They are under no mask.

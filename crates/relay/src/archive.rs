@@ -103,7 +103,8 @@ impl Item {
         };
         let wanted = |account: &Account| match (account, only) {
             (Account::Trader(trader), Some(only)) => only[trader.0 as usize],
-            _ => true,
+            (Account::Maker(_), Some(_)) => false,
+            (_, None) => true,
         };
         let chunks = to.flat_map(|(link, guest)| guest.accounts.chunks(ACCOUNTS_PER_MESSAGE).map(move |it| (link, it)));
         let cut = |(link, accounts): (u64, &[Account])| {

@@ -2,7 +2,7 @@
 //!
 //! | when | published |
 //! | --- | --- |
-//! | three receipts have one root | those receipts, and each trader's path |
+//! | three receipts have one root | those receipts, and each account's path |
 //! | the seal is final | the other receipts; paths in the sealed table if it differs; paths in a node's own table to the traders that still lack three receipts |
 //! | three nodes vote for one set of outcomes | each party's path. Consensus is still at work, so this takes nobody's time |
 //! | the verdict is final | the certificate, which waits a moment for the nonces |
@@ -17,7 +17,7 @@ use std::sync::Arc;
 use qm_market::{Slot, TraderId};
 use qm_mpc::{Collector, PairKeys, Purpose, Reveal};
 use qm_primitives::{Digest, NodeId, SMALL_CREW, Signed, Words};
-use qm_protocol::{FullReceipt, PacketTable, Receipt, Seal, Subject, ToClient, outcome_pages};
+use qm_protocol::{FullReceipt, PacketTable, Receipt, Seal, Subject, TableLayout, ToClient, outcome_pages};
 
 use crate::archive::Item;
 
@@ -65,10 +65,10 @@ impl Gathering {
     }
 
     /// Publishes the first three receipts that agree, if `full`, which has been noted, is one of them.
-    pub fn receipt(&mut self, full: &FullReceipt, traders: usize) -> Vec<Item> {
+    pub fn receipt(&mut self, full: &FullReceipt, layout: TableLayout) -> Vec<Item> {
         let Receipt { slot, root, .. } = full.receipt.body;
         let agreeing = Vec::from_iter(self.receipts.values().filter(|it| it.body.root == root).cloned());
-        if self.sealed || !self.tables.is_empty() || agreeing.len() < SMALL_CREW || !full.is_consistent(traders) {
+        if self.sealed || !self.tables.is_empty() || agreeing.len() < SMALL_CREW || !full.is_consistent(layout) {
             return Vec::new();
         }
         self.told.extend(agreeing.iter().map(|receipt| receipt.body.node));
@@ -80,7 +80,7 @@ impl Gathering {
         self.tables.insert(table.root()).then(|| Item::Tree(Subject::Packets, table.pages()))
     }
 
-    pub fn seal(&mut self, seal: &Seal, traders: usize) -> Vec<Item> {
+    pub fn seal(&mut self, seal: &Seal) -> Vec<Item> {
         if std::mem::replace(&mut self.sealed, true) {
             return Vec::new();
         }
@@ -101,7 +101,7 @@ impl Gathering {
         }
         let mut tables = Vec::from_iter(signers);
         tables.sort_by_key(|(root, nodes)| Reverse((self.tables.contains(root), nodes.len())));
-        let mut listed = vec![agreeing; traders];
+        let mut listed = vec![agreeing; seal.packets.layout().traders as usize];
         for (root, nodes) in tables {
             let Some(table) = seal.table_of(nodes[0]) else { continue };
             let needs = |(trader, listed): (u32, &mut usize)| {

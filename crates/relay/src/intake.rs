@@ -1,16 +1,19 @@
-//! Packets on their way in: at most one for each trader, passed on to every node at fixed points of the slot.
+//! Packets on their way in: at most one for each account, passed on to every node at fixed points of the slot.
 //!
 //! Every point sends every node a batch, even an empty one. So a relay's traffic depends only on who is connected.
 
 use qm_market::Slot;
 use qm_primitives::{MODULUS, NodeId, Time};
-use qm_protocol::{Action, Grievance, Message, Packet, PacketBatch, Peer, Schedule};
+use qm_protocol::{
+    Action, Grievance, Message, Packet, PacketBatch, PacketWords, Peer, QuotePacket, Schedule, TableLayout,
+};
 
 use crate::Out;
 
-/// The packets of the slot that is being forwarded, and of the one after, for traders whose clocks are fast.
+/// The packets of the slot that is being forwarded, and of the one after, for senders whose clocks are fast.
 pub(crate) struct Intake {
     schedule: Schedule,
+    layout: TableLayout,
     slot: Slot,
     /// How many of the slot's forwarding points have passed.
     forwarded: usize,
@@ -18,27 +21,46 @@ pub(crate) struct Intake {
 }
 
 struct Tray {
+    /// By trader, and then by maker.
     seen: Vec<bool>,
     waiting: Vec<Packet>,
+    waiting_quotes: Vec<QuotePacket>,
 }
 
 impl Intake {
-    pub fn new(schedule: Schedule, traders: usize, now: Time) -> Self {
-        let trays = std::array::from_fn(|_| Tray { seen: vec![false; traders], waiting: Vec::new() });
-        Self { schedule, slot: schedule.open_slot(now), forwarded: 0, trays }
+    pub fn new(schedule: Schedule, layout: TableLayout, now: Time) -> Self {
+        let seen = vec![false; layout.traders as usize + usize::from(layout.makers)];
+        let trays =
+            std::array::from_fn(|_| Tray { seen: seen.clone(), waiting: Vec::new(), waiting_quotes: Vec::new() });
+        Self { schedule, layout, slot: schedule.open_slot(now), forwarded: 0, trays }
     }
 
     /// Takes a packet from the link that carries its trader.
     pub fn take(&mut self, packet: Packet) -> Result<(), Grievance> {
-        let ahead = packet.slot.0.checked_sub(self.slot.0).ok_or(Grievance::Late(packet.slot))?;
-        let tray = self.trays.get_mut(ahead as usize).ok_or(Grievance::Early(packet.slot))?;
-        if packet.words.iter().any(|&word| word >= MODULUS) {
+        self.admit(packet.slot, packet.trader.0 as usize, &[packet.words])?.waiting.push(packet);
+        Ok(())
+    }
+
+    /// Takes a packet from the link that carries its maker.
+    pub fn take_quotes(&mut self, packet: QuotePacket) -> Result<(), Grievance> {
+        if packet.words.len() != usize::from(self.layout.books) {
             return Err(Grievance::Words);
         }
-        let seen = tray.seen.get_mut(packet.trader.0 as usize).filter(|seen| !**seen);
-        *seen.ok_or(Grievance::Repeated(packet.slot))? = true;
-        tray.waiting.push(packet);
+        let sender = self.layout.traders as usize + usize::from(packet.maker.0);
+        self.admit(packet.slot, sender, &packet.words)?.waiting_quotes.push(packet);
         Ok(())
+    }
+
+    /// The tray for a sender's first packet of a slot.
+    fn admit(&mut self, slot: Slot, sender: usize, words: &[PacketWords]) -> Result<&mut Tray, Grievance> {
+        let ahead = slot.0.checked_sub(self.slot.0).ok_or(Grievance::Late(slot))?;
+        let tray = self.trays.get_mut(ahead as usize).ok_or(Grievance::Early(slot))?;
+        if words.as_flattened().iter().any(|&word| word >= MODULUS) {
+            return Err(Grievance::Words);
+        }
+        let seen = tray.seen.get_mut(sender).filter(|seen| !**seen);
+        *seen.ok_or(Grievance::Repeated(slot))? = true;
+        Ok(tray)
     }
 
     pub fn wake_at(&self) -> Time {
@@ -66,18 +88,22 @@ impl Intake {
     }
 
     fn forward(&mut self, out: &mut Out) {
-        let waiting = &mut self.trays[0].waiting;
+        let Tray { waiting, waiting_quotes, .. } = &mut self.trays[0];
         for node in NodeId::all() {
             let packets = waiting.iter().map(|packet| (packet.trader, packet.words, packet.tags[node.index()]));
-            let batch = PacketBatch { slot: self.slot, packets: packets.collect() };
+            let quotes =
+                waiting_quotes.iter().map(|packet| (packet.maker, packet.words.clone(), packet.tags[node.index()]));
+            let batch = PacketBatch { slot: self.slot, packets: packets.collect(), quotes: quotes.collect() };
             out.push(Action::Send(vec![Peer::Node(node)], Message::Packets(batch)));
         }
         waiting.clear();
+        waiting_quotes.clear();
     }
 
     fn advance(&mut self) {
         self.trays[0].seen.fill(false);
         self.trays[0].waiting.clear();
+        self.trays[0].waiting_quotes.clear();
         self.trays.swap(0, 1);
         (self.slot, self.forwarded) = (self.slot.next(), 0);
     }

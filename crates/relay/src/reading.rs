@@ -12,6 +12,7 @@ use qm_protocol::{Product, Receipt, Says, Subject, ToClient, Transaction, Verdic
 
 use crate::archive::Item;
 use crate::gathering::Gathering;
+use crate::guests::Guest;
 use crate::intake::Intake;
 use crate::{Out, Relay};
 
@@ -39,14 +40,14 @@ impl Held {
 
 impl Relay {
     pub(crate) fn hear_node(&mut self, now: Time, node: NodeId, message: Message, out: &mut Out) {
-        let traders = self.venue.trader_capacity();
+        let layout = self.venue.table_layout();
         match message {
             Message::Receipt(full) if full.receipt.body.node == node => {
                 let slot = full.receipt.body.slot;
                 let known = self.archive.get(slot).is_some_and(|record| record.gathering.has(&full.receipt));
                 if !known && self.follower.ledger().check_receipt(&full.receipt).is_ok() {
                     self.note_receipt(now, &full.receipt, out);
-                    self.gather(now, slot, out, |slot| slot.receipt(&full, traders));
+                    self.gather(now, slot, out, |slot| slot.receipt(&full, layout));
                 }
             }
             Message::Vote(vote) => {
@@ -102,13 +103,13 @@ impl Relay {
 
     /// A final block may hold transactions that the ledger skipped, so only what a bulletin confirms is believed.
     fn read_block(&mut self, now: Time, FinalBlock { certificate, block }: &FinalBlock, out: &mut Out) {
-        let (traders, bulletins) = (self.venue.trader_capacity(), &certificate.header.bulletins);
+        let bulletins = &certificate.header.bulletins;
         for transaction in &block.transactions {
             let Transaction::Seal(seal) = transaction else { continue };
             let confirms = |bulletin: &Bulletin| matches!(bulletin, Bulletin::Sealed { slot, receipts, .. } if (*slot, *receipts) == (seal.slot, seal.nodes()));
             if bulletins.iter().any(confirms) && self.is_the_seal(seal) {
                 seal.receipts.iter().for_each(|sealed| self.note_receipt(now, &sealed.receipt, out));
-                self.gather(now, seal.slot, out, |slot| slot.seal(seal, traders));
+                self.gather(now, seal.slot, out, |slot| slot.seal(seal));
             }
         }
         self.read_header(now, Arc::new(certificate.clone()), out);
@@ -139,15 +140,11 @@ impl Relay {
     fn read_header(&mut self, now: Time, certificate: Arc<Certificate>, out: &mut Out) {
         // However many bulletins a header has, it goes out once.
         let (mut is_news, item) = (false, Item::Common(ToClient::Certificate(certificate.clone())));
-        let mut ended = Vec::new();
+        let (mut ended, mut announces) = (Vec::new(), false);
         for bulletin in &certificate.header.bulletins {
             match bulletin {
                 Bulletin::Committee(committee) => is_news |= self.read_committee(now, committee, &certificate),
-                Bulletin::Sealed { slot, .. } => {
-                    if let Some(record) = self.follower.ledger().slot(*slot) {
-                        self.boards.keep(*slot, &certificate, record.quotes.clone());
-                    }
-                }
+                Bulletin::References(_) => announces = true,
                 Bulletin::Verdict(slot, verdict) => ended.push((*slot, verdict)),
                 Bulletin::Skipped(slots) => {
                     is_news = true;
@@ -161,12 +158,18 @@ impl Relay {
                     let slot = self.follower.ledger().next_verdict();
                     self.archive.entry(slot).into_iter().for_each(|record| record.settlement.items.push(item.clone()));
                 }
-                Bulletin::Demanded(..) | Bulletin::Absent(..) | Bulletin::Accused(_) | Bulletin::Ticker(..) => {}
+                Bulletin::Demanded(..) | Bulletin::Absent(..) | Bulletin::Accused(_) | Bulletin::Sealed { .. } => {}
             }
         }
         let last = ended.last().map(|&(slot, _)| slot);
-        let concerned =
-            self.guests.clients().filter(|(_, guest)| is_news || last.is_some_and(|slot| guest.awaits(slot)));
+        let is_concerned = |guest: &Guest| is_news || last.is_some_and(|slot| guest.awaits(slot));
+        if announces {
+            // Makers cannot quote without it, so theirs waits for nothing.
+            let makers = self.guests.clients().filter(|(_, guest)| guest.makers() > 0);
+            item.send(&self.venue, Slot::default(), makers, out);
+        }
+        let has_it = |guest: &Guest| announces && guest.makers() > 0;
+        let concerned = self.guests.clients().filter(|(_, guest)| is_concerned(guest) && !has_it(guest));
         let mut sends = Vec::new();
         item.send(&self.venue, last.unwrap_or_default(), concerned, &mut sends);
         if !sends.is_empty() {
@@ -187,7 +190,7 @@ impl Relay {
 
     /// Says whether the committee is new.
     fn read_committee(&mut self, now: Time, committee: &Committee, certificate: &Arc<Certificate>) -> bool {
-        self.intake.get_or_insert_with(|| Intake::new(committee.schedule, self.venue.trader_capacity(), now));
+        self.intake.get_or_insert_with(|| Intake::new(committee.schedule, self.venue.table_layout(), now));
         let is_new = !self.committees.contains_key(&committee.epoch);
         self.committees.entry(committee.epoch).or_insert((committee.first_slot, certificate.clone()));
         is_new

@@ -10,7 +10,6 @@ use qm_protocol::{Action, Certificate, Core, Epoch, Event, Grievance, Message, P
 use qm_protocol::{Shelf, ValidatorId, Venue};
 
 use crate::archive::{Archive, Item};
-use crate::boards::Boards;
 use crate::guests::Guests;
 use crate::intake::Intake;
 use crate::mandates::{CHECKER, Checker};
@@ -36,7 +35,6 @@ pub struct Relay {
     pub(crate) committees: BTreeMap<Epoch, (Slot, Arc<Certificate>)>,
     /// The certificate of the last block.
     pub(crate) latest: Option<Arc<Certificate>>,
-    pub(crate) boards: Boards,
     /// The slots that count towards the retention.
     pub(crate) retained: VecDeque<Slot>,
     /// Whom the relay knows as the holder of each seat.
@@ -80,7 +78,6 @@ impl Relay {
             passing: Passing::default(),
             committees: BTreeMap::new(),
             latest: None,
-            boards: Boards::default(),
             retained: VecDeque::new(),
             seats: [None; NODES],
             allowance: Allowance::new(&venue),
@@ -150,7 +147,6 @@ impl Relay {
         self.allowance = Allowance::new(&self.venue);
         self.guests.renew_allowances();
         self.passing.renew_allowances();
-        self.boards.renew_allowances();
 
         for (slot, certificate, pages) in self.proofs.harvest(self.archive.kept_from, out) {
             let Some(record) = self.archive.entry(slot) else { continue };
@@ -159,7 +155,6 @@ impl Relay {
                 vec![Item::Common(ToClient::Certificate(certificate)), Item::Tree(Subject::Fingerprints, pages.into())];
             record.proof.items.iter().for_each(|item| item.send(&self.venue, slot, self.guests.clients(), out));
         }
-        self.send_ticker(now, out);
         let (links, accounts) = self.guests.counts();
         out.push(Action::Report(Note::Status(Status {
             height: self.follower.ledger().height(),

@@ -116,7 +116,7 @@ impl Validator {
         }
         if !self.is_current(&full.receipt) {
             let early = matches!(self.ledger.check_receipt(&full.receipt), Ok(()) | Err(Rejection::Early(_)));
-            return (early && full.table.is_for(self.venue.trader_capacity())).then_some(full);
+            return (early && full.table.is_for(self.venue.table_layout())).then_some(full);
         }
         let is_news = self.hear_receipt(&full.receipt);
         if slot < self.sealing.slot() {
@@ -129,7 +129,7 @@ impl Validator {
             if let Some(twin) = self.sealing.twin(&full) {
                 full.table = twin.table.clone();
             }
-            if full.is_consistent(self.venue.trader_capacity()) {
+            if full.is_consistent(self.venue.table_layout()) {
                 self.sealing.hold(now, full);
             }
         }

@@ -86,7 +86,7 @@ impl Validator {
         let mut transactions = Vec::from_iter(self.new_result(&turn).cloned().map(Transaction::Result));
         transactions.extend(self.pool.choose(&turn.transactions));
         if self.seal_at(&turn).is_some_and(|at| at <= now) {
-            transactions.push(Transaction::Seal(self.sealing.seal(self.venue.trader_capacity())));
+            transactions.push(Transaction::Seal(self.sealing.seal(self.venue.table_layout())));
         }
         let block = Arc::new(Block { time: now, transactions });
         out.push(Action::Report(Note::Reply(Reply::Proposed { ticket: turn.ticket, block })));
@@ -152,10 +152,10 @@ impl Validator {
 
     /// Whether a block holds more than an honest leader's ever could. Every node has to read it, valid or not.
     fn is_stuffed(&self, block: &Block) -> bool {
-        let traders = self.venue.trader_capacity();
+        let layout = self.venue.table_layout();
         let is_plausible = |Seal { packets, receipts, .. }: &Seal| {
             let mut differences = receipts.iter().map(|sealed| sealed.differences.len());
-            packets.is_for(traders) && receipts.len() <= NODES && differences.all(|count| count <= traders)
+            packets.is_for(layout) && receipts.len() <= NODES && differences.all(|count| count <= layout.rows())
         };
         let fits = seals(block).count() <= 1
             && results(block).count() <= 1

@@ -37,9 +37,9 @@ pub(crate) struct Pool {
     urgent: BTreeSet<Digest>,
 }
 
-/// Nothing depends on rules, references or a late receipt before the next seal, so they are not worth a block.
+/// Nothing depends on references or a late receipt before the next seal, so they are not worth a block.
 fn is_urgent(transaction: &Transaction) -> bool {
-    !matches!(transaction, Transaction::Rules(_) | Transaction::References(_) | Transaction::LateReceipt(_))
+    !matches!(transaction, Transaction::References(_) | Transaction::LateReceipt(_))
 }
 
 pub(crate) fn weight(transaction: &Transaction) -> usize {

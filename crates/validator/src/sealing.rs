@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use qm_market::Slot;
 use qm_primitives::{NODES, NodeId, NodeSet, SMALL_CREW, Time};
-use qm_protocol::{FullReceipt, Schedule, Seal};
+use qm_protocol::{FullReceipt, Schedule, Seal, TableLayout};
 
 /// The longest wait for the other receipts, once there are three.
 const GRACE: Duration = Duration::from_millis(250);
@@ -133,8 +133,8 @@ impl Sealing {
     }
 
     /// The seal of all that is held for the next slot.
-    pub fn seal(&self, traders: usize) -> Seal {
-        Seal::new(self.slot, traders, self.receipts().map(|(full, _)| full))
+    pub fn seal(&self, layout: TableLayout) -> Seal {
+        Seal::new(self.slot, layout, self.receipts().map(|(full, _)| full))
     }
 
     /// Judges a seal of the next slot with these nodes' receipts, which was proposed at `seen`.

@@ -31,11 +31,17 @@ const NOBODY: Roster = Roster { traders: 0, makers: 0 };
 #[derive(Default)]
 pub(crate) struct Keys {
     epochs: BTreeMap<Epoch, EpochKeys>,
-    /// By trader.
-    macs: Arc<Vec<MacKey>>,
-    more_macs: Option<Later<Arc<Vec<MacKey>>>>,
+    macs: Arc<MacKeys>,
+    more_macs: Option<Later<Arc<MacKeys>>>,
     /// The keys of earlier epochs have been erased.
     oldest: Epoch,
+}
+
+/// The keys that accounts tag their packets with, in the order of their numbers.
+#[derive(Default)]
+pub(crate) struct MacKeys {
+    pub traders: Vec<MacKey>,
+    pub makers: Vec<MacKey>,
 }
 
 struct EpochKeys {
@@ -71,14 +77,13 @@ impl Keys {
         (agreed.roster.common(roster) == roster).then_some(&agreed.accounts)
     }
 
-    /// The keys that traders tag their packets with, by trader.
-    pub fn macs(&self) -> &[MacKey] {
+    pub fn macs(&self) -> &MacKeys {
         &self.macs
     }
 
     /// Whether it could take packets and do jobs in an epoch. It need not have caught up with the latest admissions.
     pub fn are_ready(&self, venue: &Venue, epoch: Epoch) -> bool {
-        self.of_accounts(epoch, NOBODY).is_some() && self.macs.len() >= venue.genesis.traders.len()
+        self.of_accounts(epoch, NOBODY).is_some() && self.macs.traders.len() >= venue.genesis.traders.len()
     }
 
     pub fn pass(&mut self, cx: &mut Context) {
@@ -117,20 +122,29 @@ impl Keys {
         if let Some(macs) = self.more_macs.as_ref().and_then(Later::get) {
             (self.macs, self.more_macs) = (macs.clone(), None);
         }
-        let newcomers = self.macs.len() as u32..cx.ledger.roster().traders;
-        if newcomers.is_empty() || self.more_macs.is_some() {
+        let roster = cx.ledger.roster();
+        let (traders, makers) =
+            (self.macs.traders.len() as u32..roster.traders, self.macs.makers.len() as u16..roster.makers);
+        if (traders.is_empty() && makers.is_empty()) || self.more_macs.is_some() {
             return;
         }
-        let points = Vec::from_iter(exchange_keys(cx.ledger, newcomers.map(|id| Account::Trader(TraderId(id)))));
+        let traders = Vec::from_iter(exchange_keys(cx.ledger, traders.map(|id| Account::Trader(TraderId(id)))));
+        let makers = Vec::from_iter(exchange_keys(cx.ledger, makers.map(|id| Account::Maker(MakerId(id)))));
         let (own, earlier, is_opening) = (cx.own.clone(), self.macs.clone(), cx.ledger.schedule().is_none());
         self.more_macs = Some(cx.vital_chore("keys", Urgency::Background, move || {
             // A venue that has opened has had this checked by five nodes, and a node that restarts is in a hurry.
-            if is_opening && earlier.is_empty() {
+            if is_opening && earlier.traders.is_empty() {
                 own.venue.check_accounts().map_err(|error| format!("the genesis file is bad: {error}"))?;
             }
             let agree = |(_, point): &(_, Point)| own.secrets.exchange.mac_key(&own.venue.id, point);
-            let more: Result<Vec<_>, _> = points.par_iter().map(agree).collect();
-            Ok(Arc::new([earlier.to_vec(), more.map_err(unusable_account)?].concat()))
+            let extend = |earlier: &[MacKey], points: &[_]| {
+                let more: Result<Vec<_>, _> = points.par_iter().map(agree).collect();
+                more.map(|more| [earlier.to_vec(), more].concat()).map_err(unusable_account)
+            };
+            Ok(Arc::new(MacKeys {
+                traders: extend(&earlier.traders, &traders)?,
+                makers: extend(&earlier.makers, &makers)?,
+            }))
         }));
     }
 }

@@ -1,0 +1,94 @@
+//! The makers' packets that are still to be sent.
+//!
+//! When the ledger announces a slot's references, that slot gets a **draft** in which no maker quotes anything. A
+//! command overwrites one maker's words in it. So quotes can only be for a slot whose prices their maker could see, and
+//! a maker that says nothing, or whose program has stopped, has no quotes. Freezing adds the pads and makes the tags for
+//! all makers alike, and never looks at the words.
+
+use std::collections::BTreeMap;
+
+use qm_market::{MakerId, Quote, Slot};
+use qm_matching::{Matching, QUOTE_WORDS};
+use qm_mpc::Shares;
+use qm_primitives::Digest;
+use qm_protocol::{PacketWords, QuotePacket};
+use rayon::prelude::*;
+
+use crate::keys::EpochKeys;
+use crate::outbox::MAX_UNSETTLED_SLOTS;
+use crate::{Declined, words};
+
+/// The ledger announces two slots ahead. Only a client whose clock is slow hears of more than that.
+const MAX_DRAFTS: usize = 8;
+
+pub(crate) struct QuoteDrafts {
+    matching: Matching,
+    makers: Vec<MakerId>,
+    /// Every maker's words, for each announced slot that has not been sent.
+    drafts: BTreeMap<Slot, Shares>,
+    /// By maker, the hashes of the packets that this run has lately sent.
+    sent: BTreeMap<Slot, Vec<Digest>>,
+}
+
+impl QuoteDrafts {
+    pub fn new(matching: Matching, makers: Vec<MakerId>) -> Self {
+        Self { matching, makers, drafts: BTreeMap::new(), sent: BTreeMap::new() }
+    }
+
+    /// Whether [`Self::open`] would start a draft.
+    pub fn wants(&self, slot: Slot) -> bool {
+        !self.makers.is_empty() && self.drafts.len() < MAX_DRAFTS && !self.drafts.contains_key(&slot)
+    }
+
+    /// Starts the draft of a slot that has been announced.
+    pub fn open(&mut self, slot: Slot) {
+        self.drafts.insert(slot, self.no_quotes());
+    }
+
+    /// Overwrites the words of the maker with this index among the client's makers.
+    pub fn write(&mut self, maker: usize, slot: Slot, quotes: &[Quote]) -> Result<(), Declined> {
+        self.matching.ladder().check(self.matching.limits(), quotes)?;
+        let draft = self.drafts.get_mut(&slot).ok_or(Declined::Unannounced(slot))?;
+        let own = draft[maker * self.matching.quote_packet_words()..].as_chunks_mut().0;
+        own.iter_mut().zip(quotes).for_each(|(words, &quote)| *words = self.matching.encode_quote(quote));
+        Ok(())
+    }
+
+    /// Makes a slot's packets. The caller sees to it that this happens at most once for a slot, in any life.
+    pub fn seal(&mut self, slot: Slot, keys: &EpochKeys) -> Vec<QuotePacket> {
+        let plain = self.drafts.remove(&slot).unwrap_or_else(|| self.no_quotes());
+        let (len, first) = (self.matching.quote_packet_words(), keys.parties.len() - self.makers.len());
+        let makers = (plain.par_chunks(len), &keys.parties[first..], &keys.macs[first..], &self.makers);
+        let packets = makers.into_par_iter().with_min_len(2).map(|(plain, party, macs, &maker)| {
+            let pad = party.pad(slot.0, len);
+            let words =
+                plain.chunks(QUOTE_WORDS).zip(pad.chunks(QUOTE_WORDS)).map(|(plain, pad)| words::padded(plain, pad));
+            QuotePacket::new(macs, keys.committee.epoch, slot, maker, words.collect())
+        });
+        let packets: Vec<_> = packets.collect();
+        self.sent.insert(slot, packets.iter().map(|packet| digest(&packet.words)).collect());
+        if self.sent.len() > MAX_UNSETTLED_SLOTS {
+            self.sent.pop_first();
+        }
+        packets
+    }
+
+    /// Whether this run knows that it did not send these words. It cannot speak for the slots before its own first.
+    pub fn is_foreign(&self, maker: usize, slot: Slot, words: &[PacketWords]) -> bool {
+        let is_remembered = self.sent.first_key_value().is_some_and(|(&first, _)| first <= slot);
+        is_remembered && self.sent.get(&slot).is_none_or(|sent| sent[maker] != digest(words))
+    }
+
+    /// Drops the drafts of the slots before `slot`.
+    pub fn withdraw_before(&mut self, slot: Slot) {
+        self.drafts = self.drafts.split_off(&slot);
+    }
+
+    fn no_quotes(&self) -> Shares {
+        Shares::zeros(self.makers.len() * self.matching.quote_packet_words())
+    }
+}
+
+fn digest(words: &[PacketWords]) -> Digest {
+    Digest::of("quillmark client quotes", words)
+}
