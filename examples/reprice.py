@@ -3,7 +3,8 @@
 
     python3 examples/reprice.py DAEMON_FOLDER ACME TARGET_LOTS
 
-Rules are public, so a maker that reprices on its fills tells the market that it traded.
+Nobody else can tell that it reprices: the daemon's packet looks the same in every slot. A rule's own `inventory` does this much
+without a program. Start from here for a strategy of your own, such as one that streams its `fair` price.
 """
 import json
 import signal

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Buys through a trader's daemon, at the indicative price plus 0.5%, and follows the order until it is proved.
+"""Buys through a trader's daemon, at no more than the reference price plus 0.5%, and follows the order until it is proved.
 
     python3 examples/trade.py DAEMON_FOLDER ACME 250
 """
@@ -36,9 +36,9 @@ def call(path, body=None):
     sys.exit("the daemon is not ready: look at `quillmark history` before sending the order again")
 
 
-bands = [band for asset in call("quotes")["assets"] if asset["symbol"] == symbol for band in asset["bands"]]
-ask = next((band["ask"] for band in bands if size <= band["up_to"]), None) or sys.exit("nobody quotes that: see `quillmark quotes`")
-limit = (Decimal(ask) * Decimal("1.005")).quantize(Decimal(ask))
+references = {asset["symbol"]: asset["reference"] for asset in call("quotes")["assets"]}
+reference = Decimal(references.get(symbol) or sys.exit("that has no reference price: see `quillmark quotes`"))
+limit = (reference * Decimal("1.005")).quantize(reference)  # makers' quotes are sealed, so this is all there is to go by
 
 order = {"id": str(uuid.uuid4()), "side": "buy", "size": size, "symbol": symbol, "limit": str(limit), "retry_slots": 30}
 order = call("orders", order)

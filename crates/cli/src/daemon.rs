@@ -71,7 +71,7 @@ pub struct RunTrader {
 pub struct RunMaker {
     #[command(flatten)]
     pub premises: Premises,
-    /// The rules to keep in force [default: rules.toml in its folder, if there is one]
+    /// The rules to quote by [default: rules.toml in its folder, if there is one]
     #[arg(long)]
     pub rules: Option<PathBuf>,
 }
@@ -269,7 +269,8 @@ fn start_serving(listener: TcpListener, routes: http::Router) -> Result<Serving>
 
 /// Reads a rule file, and checks its bounds.
 pub fn read_rules(file: &Path, listing: &Listing) -> Result<RuleSet> {
-    let rules = RuleSet::from_toml(&read_text(file)?).and_then(|rules| rules.rules(listing).map(|_| rules));
+    let rules = RuleSet::from_toml(&read_text(file)?)
+        .and_then(|rules| rules.check(listing, &Default::default()).map(|_| rules));
     rules.with_context(|| format!("{} is wrong", file.display()))
 }
 

@@ -49,7 +49,7 @@ enum Command {
     Up(up::Up),
     /// Run a trader's daemon: it keeps the keys, sends cover in every slot, and verifies all that it is told
     Trader(daemon::RunTrader),
-    /// Run a maker's daemon: it keeps rules in force, and reads the maker's private reports
+    /// Run a maker's daemon: it sends sealed quotes in every slot, and reads the maker's private reports
     Maker(daemon::RunMaker),
     #[command(flatten)]
     Trading(trading::Trading),

@@ -154,10 +154,10 @@ impl Up {
     }
 }
 
-/// Waits until the desk takes orders, and there are quotes for them.
+/// Waits until the desk takes orders, and there are references for makers to quote on.
 async fn can_trade(desk: &Desk) -> Result<()> {
     let mut events = desk.subscribe();
-    let is_quoted = |quotes: qm_gateway::Quotes| quotes.assets.iter().any(|asset| asset.bands[0].ask.is_some());
+    let is_quoted = |quotes: qm_gateway::Quotes| quotes.assets.iter().any(|asset| asset.reference.is_some());
     while !(desk.status().await?.ready && desk.quotes().await.is_ok_and(is_quoted)) {
         _ = events.recv().await;
     }

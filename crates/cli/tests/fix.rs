@@ -139,7 +139,7 @@ async fn another_engine_trades_through_cuts_and_restarts_and_gets_each_report_on
 
     let quote = first_quote(engine).await;
     quote.is("131=q|537=0|55=ACME|134=10|135=10", "indicative");
-    assert!(quote.get("132").parse::<f64>().unwrap() < quote.get("133").parse().unwrap());
+    quote.is(&format!("132={0}|133={0}", quote.get("631")), "no recent fill");
     engine.ask("R|131=r|146=1|55=NOPE").await.is("35=AG|131=r|658=1", "use one of ACME");
     engine.ask(&order("x", "55=NOPE|54=1|38=1|44=1")).await.is("11=x|39=8|103=1", "use one of ACME");
     engine.ask(&order("x", "55=ACME|54=1|38=1|44=1.001")).await.is("11=x|39=8", "too many decimals");
@@ -149,6 +149,9 @@ async fn another_engine_trades_through_cuts_and_restarts_and_gets_each_report_on
 
     let filled = "150=F|39=2|32=10|14=10|151=0";
     trade(engine, home, "plain", FILLS, Upset::Nothing).await.is(filled, "filled");
+    let quote = first_quote(engine).await;
+    quote.is("55=ACME", "as your recent fills were");
+    assert!(quote.get("631").parse::<f64>().unwrap() < quote.get("133").parse().unwrap());
     trade(engine, home, "low", "55=ACME|54=1|38=10|44=0.01", Upset::Nothing).await.is("39=4|14=0", "no live quote");
     trade(engine, home, "short", "55=ACME|54=2|38=60000|44=1", Upset::Nothing).await.is("39=8", "does not cover");
     trade(engine, home, "away", FILLS, Upset::ClientAway).await.is(filled, "filled");

@@ -122,6 +122,7 @@ fn an_order_is_shown_placed_then_filled_then_proved(trader: &Home) {
     let (code, lines) = trader.run("order buy 250 ACME --limit 101.25 --retry-slots 300");
     let steps = Vec::from_iter(lines.iter().filter_map(|line| line.split_whitespace().nth(2)));
     assert!(code == Some(0) && steps.ends_with(&["placed", "filled", "proved"]), "{lines:?}");
+    assert!(trader.json("quotes")["assets"][0]["bands"][1]["ask_spread_bps"].as_f64().is_some_and(|bps| bps > 0.0));
     assert_eq!(trader.run("order buy 1 ACME --limit 1 --no-proof").0, Some(3));
     assert_eq!(trader.run("viewing-key key.view").0, Some(0));
     assert!(qm_protocol::ViewingKeys::from_text(&fs::read_to_string(trader.0.join("key.view")).unwrap()).is_some());
@@ -173,11 +174,16 @@ fn a_daemon_that_is_killed_over_and_over_trades_each_order_once(trader: &Home) {
 }
 
 fn a_maker_is_told_that_its_bids_are_not_live(maker: &Home) {
-    let rule = "life_slots = 4\n[[rule]]\nsymbol = 'ACME'\nspread_bps = 50\nsides = 'bid'\nfills = [0, 0, 31, 0]";
+    let rule = "[[rule]]\nsymbol = 'ACME'\nspread_bps = 50\nsides = 'bid'\nfills = [0, 0, 8, 8]";
     fs::write(maker.0.join("rules.toml"), rule).unwrap();
     let _daemon = maker.start("maker");
     maker.until("rule show", |it| it["rules"][0]["in_force"] == true && it["not_live"][0]["holding"] == "cash");
     assert_eq!(maker.json("rule check rules.toml")["needs"][0]["enough"], false);
+
+    assert!(maker.json("rule pull")["halted"].is_string());
+    maker.until("rule show", |it| it["rules"][0]["in_force"] == false);
+    assert!(maker.json("rule reset ACME")["halted"].is_string() && maker.json("rule reset")["halted"].is_null());
+    maker.until("rule show", |it| it["rules"][0]["in_force"] == true);
 }
 
 fn the_python_examples_work(trader: &Path, maker: &Home) {

@@ -79,7 +79,8 @@ impl Spreads {
         };
         let asset = |asset| {
             let band = |(band, largest): (u8, qm_market::Lots)| {
-                let [(bid, bid_spread_bps), (ask, ask_spread_bps)] = [Side::Sell, Side::Buy].map(|of| side(asset, of, band));
+                let [(bid, bid_spread_bps), (ask, ask_spread_bps)] =
+                    [Side::Sell, Side::Buy].map(|of| side(asset, of, band));
                 BandQuote { up_to: largest.0, bid, bid_spread_bps, ask, ask_spread_bps }
             };
             AssetQuotes {

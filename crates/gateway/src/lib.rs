@@ -15,6 +15,7 @@ mod console;
 mod desk;
 pub mod fix;
 pub mod http;
+mod indication;
 mod line;
 mod listing;
 mod maker;
@@ -27,7 +28,9 @@ mod views;
 
 pub use console::Console;
 pub use desk::{Blotter, Desk, OrderRequest, OrderState, Proof, Reason, Ticket};
+pub use indication::{AssetQuotes, BandQuote, Quotes};
 pub use listing::Listing;
+pub use maker::{BandOffer, Cap, Inventory, Offer};
 pub use maker::{Fill, Maker, Quoter, Quoting, RuleCheck, RuleSet, RuleSpec, Shortfall, Sides, Standing};
 pub use office::{Keeper, Office, Setup, SetupError};
 pub use problem::{Code, Problem};

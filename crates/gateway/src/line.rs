@@ -14,10 +14,11 @@ use qm_primitives::Time;
 use qm_protocol::{Refusal, RelayId, Venue, Verdict};
 use tracing::{error, info, warn};
 
+use crate::indication::Spreads;
 use crate::store::{Entry, Mark, Store};
-use crate::{AssetQuotes, Code, Event, Holdings, Keeper, Listing, Problem, Quotes, Status, StoreError};
+use crate::{Code, Event, Holdings, Keeper, Listing, Problem, Quotes, Status, StoreError};
 
-/// Quotes that are more slots old than this are not shown.
+/// References that are more slots old than this are not shown.
 const QUOTES_LIFE_SLOTS: u64 = 10;
 const TROUBLE_SHOWN: Duration = Duration::from_secs(60);
 
@@ -31,6 +32,9 @@ pub struct Line {
     pub(crate) timetable: Option<Timetable>,
     pub(crate) entries: Vec<Entry>,
     pub(crate) commands: Vec<Command>,
+    /// These go before the disk is written, as a crash that forgets them does no harm.
+    pub(crate) prompt_commands: Vec<Command>,
+    pub(crate) spreads: Spreads,
     pub(crate) events: Vec<Event>,
     status: Status,
     links: BTreeSet<RelayId>,
@@ -68,6 +72,8 @@ impl Line {
             timetable: None,
             entries: Vec::new(),
             commands: Vec::new(),
+            prompt_commands: Vec::new(),
+            spreads: Spreads::default(),
             events: Vec::new(),
             links: BTreeSet::new(),
             unproved: mark.unproved.into_iter().collect(),
@@ -94,7 +100,9 @@ impl Line {
         self.is_in_outage = matches!(report, Report::Settled(it) if it.verdict == Verdict::Refused(Refusal::Outage));
         self.hear(now, report);
         keeper.hear(self, now, report);
-        // The keeper may still have been holding earlier slots, so this comes after it.
+        if matches!(report, Report::Settled(settled) if settled.verdict.references().is_some()) {
+            self.events.extend(self.quotes().ok().map(Event::Quotes));
+        }
         if let Report::Lost(slots) = report
             && self.mark.next < Some(slots.end)
         {
@@ -122,7 +130,6 @@ impl Line {
                 self.unproved.extend(matches!(settled.verdict, Verdict::Result { .. }).then_some(settled.slot));
                 if let Some(references) = settled.verdict.references() {
                     self.references = Some((settled.slot, references.clone()));
-                    self.events.extend(self.quotes().ok().map(Event::Quotes));
                 }
             }
             Report::Proved(slot) => {
@@ -180,7 +187,9 @@ impl Line {
     /// Writes what has changed, and then gives what may go to the client and to subscribers.
     pub(crate) fn commit(&mut self) -> Result<(Vec<Command>, Vec<Event>), StoreError> {
         (self.mark.unproved, self.mark.balances) = (self.unproved.first().copied(), self.tally.balances());
-        if (self.mark != self.stored && !self.is_in_outage) || !self.entries.is_empty() {
+        let can_wait =
+            self.is_in_outage && (&self.mark.stops, &self.mark.alarm) == (&self.stored.stops, &self.stored.alarm);
+        if (self.mark != self.stored && !can_wait) || !self.entries.is_empty() {
             self.store.commit(&self.mark, &std::mem::take(&mut self.entries))?;
             self.stored = self.mark.clone();
             let holdings = self.holdings();
@@ -191,17 +200,19 @@ impl Line {
         Ok((std::mem::take(&mut self.commands), std::mem::take(&mut self.events)))
     }
 
-    /// The first slot whose packets have yet to be frozen.
+    /// The first slot whose packets have yet to be frozen, once the client has begun to send.
+    pub(crate) fn first_unfrozen(&self, now: Time) -> Option<Slot> {
+        Some(Slot(self.status.sent?).next().max(self.timetable?.first_unfrozen(now)))
+    }
+
+    /// The same, if what is put in them can reach the venue.
     pub(crate) fn next_to_send(&self, now: Time) -> Result<Slot, Problem> {
         let not_ready = |why: &str| Code::NotReady.because(format!("{why}. Nothing was sent: try again in a moment"));
         if self.links.is_empty() {
             return Err(not_ready("the daemon can reach none of its relays"));
         }
-        let (timetable, sent) = self
-            .timetable
-            .zip(self.status.sent)
-            .ok_or_else(|| not_ready("the venue has not opened yet, or the daemon has only just started"))?;
-        Ok(Slot(sent).next().max(timetable.first_unfrozen(now)))
+        self.first_unfrozen(now)
+            .ok_or_else(|| not_ready("the venue has not opened yet, or the daemon has only just started"))
     }
 
     pub(crate) fn status(&self) -> Status {
@@ -216,13 +227,14 @@ impl Line {
     }
 
     pub(crate) fn quotes(&self) -> Result<Quotes, Problem> {
-        let none_yet = || Code::NotReady.because("no quotes have come yet: try again in a few slots");
+        let none_yet = || Code::NotReady.because("no reference prices have come yet: try again in a few slots");
         let &(Slot(slot), ref references) = self.references.as_ref().ok_or_else(none_yet)?;
         if self.status.sent > Some(slot + QUOTES_LIFE_SLOTS) {
             let advice = "the daemon has lost its relays, or the venue has stalled. See `quillmark status`";
-            return Err(Code::NotReady.because(format!("the last quotes are from slot {slot}, and too old: {advice}")));
+            return Err(
+                Code::NotReady.because(format!("the last references are from slot {slot}, and too old: {advice}"))
+            );
         }
-        let of_asset = |asset| AssetQuotes::new(&self.listing, asset, references, |_| None);
-        Ok(Quotes { slot, assets: self.listing.assets().map(of_asset).collect() })
+        Ok(self.spreads.indication(&self.listing, Slot(slot), references))
     }
 }

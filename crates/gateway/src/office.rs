@@ -179,7 +179,7 @@ impl<K: Keeper> Office<K> {
         self.call(|_, line| Ok(line.holdings())).await
     }
 
-    /// The best quotes. Asking sends nothing.
+    /// The references, and what the account's own fills suggest. Asking sends nothing.
     pub async fn quotes(&self) -> Result<Quotes, Problem> {
         self.call(|_, line| line.quotes()).await
     }
@@ -221,6 +221,9 @@ impl<K: Keeper> Clerk<K> {
                 self.hear(&report);
             }
             let answer = call.map(|call| call(&mut self));
+            for command in std::mem::take(&mut self.line.prompt_commands) {
+                _ = shell.notes().send(Note::Command(command)).await;
+            }
             let (commands, told) = match self.line.commit() {
                 Ok(released) => released,
                 Err(failure) => break failure,

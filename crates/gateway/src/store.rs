@@ -10,6 +10,7 @@ use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::maker::Stops;
 use crate::{Code, Problem};
 
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
@@ -63,6 +64,8 @@ pub struct Mark {
     pub open: Vec<u64>,
     /// The first alarm that nobody has cleared.
     pub alarm: Option<String>,
+    /// What keeps a maker from quoting.
+    pub stops: Stops,
 }
 
 /// An entry to be written.

@@ -51,6 +51,7 @@ impl<K: Keeper> Rig<K> {
     }
 
     pub fn commit(&mut self) {
+        self.commands.append(&mut self.line.prompt_commands);
         let (commands, events) = self.line.commit().unwrap();
         self.commands.extend(commands);
         self.events.extend(events);

@@ -4,11 +4,10 @@
 
 use std::collections::BTreeMap;
 
-use qm_market::{Asset, Book, Price, ReferencePrices, Side};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Fill, Listing, Problem, Quoting, Ticket};
+use crate::{Fill, Problem, Quotes, Quoting, Ticket};
 
 /// How a daemon stands. Nothing in it depends on an order.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -49,59 +48,6 @@ pub struct Holdings {
     pub lots: BTreeMap<String, Option<u64>>,
 }
 
-/// The best public quotes in a recent slot. They are indicative: a quote may not be live, or others may use it up.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct Quotes {
-    /// The slot in which they were in force. With only one relay in reach, half of the assets' are from the slot after.
-    pub slot: u64,
-    /// One for each asset.
-    pub assets: Vec<AssetQuotes>,
-}
-
-/// One asset's best quotes.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct AssetQuotes {
-    /// The asset.
-    pub symbol: String,
-    /// Null if it is stale, and then nothing is quoted.
-    pub reference: Option<String>,
-    /// From the smallest sizes to the largest.
-    pub bands: Vec<BandQuote>,
-}
-
-impl AssetQuotes {
-    pub(crate) fn new(
-        listing: &Listing,
-        asset: Asset,
-        references: &ReferencePrices,
-        price: impl Fn(Book) -> Option<Price>,
-    ) -> Self {
-        let best = |side, band| price(Book { asset, side, band }).map(|price| listing.cash(price.0));
-        let bands = listing.limits.bands.iter().zip(0..);
-        let bands = bands.map(|(largest, band)| BandQuote {
-            up_to: largest.0,
-            bid: best(Side::Sell, band),
-            ask: best(Side::Buy, band),
-        });
-        Self {
-            symbol: listing.symbol(asset).to_owned(),
-            reference: references.get(asset).map(|price| listing.cash(price.0)),
-            bands: bands.collect(),
-        }
-    }
-}
-
-/// The best prices for a range of sizes.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct BandQuote {
-    /// The largest size that the prices are for.
-    pub up_to: u32,
-    /// What a trader could sell at.
-    pub bid: Option<String>,
-    /// What a trader could buy at.
-    pub ask: Option<String>,
-}
-
 /// What passed on the daemon's links for one slot, as its own meter counted it.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Traffic {
@@ -121,11 +67,11 @@ pub enum Event {
     Order(Ticket),
     /// A balance has changed, or become known.
     Balances(Holdings),
-    /// Newer quotes have come.
+    /// A result has come, with its references.
     Quotes(Quotes),
     /// One of a maker's quotes has traded.
     Fill(Fill),
-    /// A maker's rules have changed, or which of them are in force or live.
+    /// A maker's rules have changed, or whether they are halted, withheld, in force or live.
     Rules(Quoting),
     /// What this subscriber sent or did was refused, or the daemon has stopped.
     Error {

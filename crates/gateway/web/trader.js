@@ -61,8 +61,9 @@ function showBalances({ cash, lots }) {
 
 function showQuotes({ assets }) {
   assets[0].bands.forEach((band, at) => ($("quotes").tHead.rows[0].cells[2 + at].textContent = `up to ${grouped(band.up_to)}`));
-  const prices = ({ bid, ask }) => (bid || ask ? `${bid ?? "–"} / ${ask ?? "–"}` : "–");
-  rows("quotes", assets.map((it) => [el("b", "", it.symbol), el("span", "faint", it.reference ?? "stale"), ...it.bands.map(prices)]), "");
+  const side = (price, bps) => (price ? `${price} (${bps.toFixed(1)} bp)` : "–");
+  const prices = (it) => (it.bid || it.ask ? `${side(it.bid, it.bid_spread_bps)} / ${side(it.ask, it.ask_spread_bps)}` : "–");
+  rows("quotes", assets.map((it) => [el("b", "", it.symbol), it.reference ?? el("span", "faint", "stale"), ...it.bands.map(prices)]), "");
 }
 
 function outcome(order) {

@@ -23,6 +23,9 @@ use crate::daemon::FIX_NAME;
 use crate::folder::{Folder, read_text};
 use crate::trading::remote::{Remote, Target};
 
+/// What each maker starts with, of each asset.
+pub const OPENING_LOTS: u32 = 1_000_000;
+
 /// What a daemon is, and how it is driven.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Kind {
@@ -81,7 +84,7 @@ impl Daemon {
     }
 
     /// Starts its program. A trader's has an order for each of the coins' slots that is heads, and hands it in at any
-    /// moment of the slot before it is due to be sent, however late. A maker's acts at such a moment in every slot.
+    /// moment of the slot before it is due to be sent, however late. A maker's looks for fills at such a moment in every slot.
     pub fn drive(&mut self, timetable: Timetable, coins: &Coins, symbol: String, limits: [String; 2]) -> Result<()> {
         let (kind, remote, coins, folder) = (self.kind, self.remote()?, coins.to_vec(), self.folder.clone());
         let wait_for = move |slot: Slot| {
@@ -90,9 +93,10 @@ impl Daemon {
         };
         let drive = move || {
             if kind == Kind::Maker {
+                let mut seen = None;
                 return (0..=coins[coins.len() - 1].0.0).map(Slot).try_for_each(|slot| {
                     wait_for(slot);
-                    quote(&remote, &symbol)
+                    reprice(&remote, &symbol, &mut seen)
                 });
             }
             let mut session = (kind == Kind::FixTrader).then(|| FixSession::log_on(&folder)).transpose()?;
@@ -153,12 +157,19 @@ impl Drop for Daemon {
     }
 }
 
-/// Reads the latest fill, and streams a rule that is tighter than the simulated maker's.
-fn quote(remote: &Remote, symbol: &str) -> Result<()> {
-    remote.get::<Value>("/v1/fills?count=1")?;
-    // It is refused until the daemon is ready.
-    _ = remote
-        .post::<Value>("/v1/rules", &json!({"rule": [{"symbol": symbol, "spread_bps": 0.5, "fills": [4, 4, 0, 0]}]}));
+/// Streams a rule that is tighter than the simulated maker's, and another whenever there has been a fill since `seen`. The
+/// daemon also skews it by its inventory. So its quotes move after each fill, and at no other time.
+fn reprice(remote: &Remote, symbol: &str, seen: &mut Option<u64>) -> Result<()> {
+    let latest = remote.get::<Vec<Fill>>("/v1/fills?count=1")?.first().map_or(0, |fill| fill.number);
+    if *seen != Some(latest) {
+        let (fills, target_lots) = (2 + latest % 7, OPENING_LOTS);
+        let inventory = json!({"target_lots": target_lots, "range_lots": 20_000, "skew_bps": 0.5});
+        let rule = json!({"symbol": symbol, "spread_bps": 0, "fills": [fills, fills, 0, 0], "inventory": inventory});
+        // It is refused until the daemon is ready.
+        if remote.post::<Value>("/v1/rules", &json!({"life_slots": 3600, "rule": [rule]})).is_ok() {
+            *seen = Some(latest);
+        }
+    }
     Ok(())
 }
 

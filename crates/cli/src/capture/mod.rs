@@ -2,7 +2,7 @@
 //!
 //! A small real venue runs on loopback, with relays that probe, and a tap on every link of one relay, one node and nine
 //! real daemons. For each speed of disk there is a trader that is driven over HTTP, one that is driven over FIX, and the
-//! maker with whom they trade. The traders have orders in one random half of the slots, and nobody else's orders fill.
+//! maker with whom they trade, which reprices on every fill. The traders have orders in one random half of the slots, and nobody else's orders fill.
 //! Two more traders, each with a planted leak and a random half of its own, go through the same tests in the same run.
 
 mod battery;
@@ -29,7 +29,7 @@ use rand::seq::SliceRandom;
 use tokio::task::JoinSet;
 
 use self::battery::{Coins, Series, Trace};
-use self::daemons::{Daemon, Kind, build_slow_disk};
+use self::daemons::{Daemon, Kind, OPENING_LOTS, build_slow_disk};
 use self::findings::Case;
 use self::leak::Leak;
 use self::probe::{Notebook, Prober};
@@ -227,7 +227,9 @@ impl Site<'_> {
 fn workload() -> Workload {
     let mut workload = Workload::synthetic(MARKET, (2 * SYNC_MS.len() + PLANTED.len()) as u32);
     workload.own_makers = SYNC_MS.len() as u16;
-    workload.makers.extend(vec![workload.traders[0].clone(); SYNC_MS.len()]);
+    let mut funds = workload.traders[0].clone();
+    funds.lots[..SYNC_MS.len()].fill(Lots(OPENING_LOTS));
+    workload.makers.extend(vec![funds; SYNC_MS.len()]);
     workload
 }
 

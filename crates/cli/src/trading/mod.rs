@@ -41,7 +41,7 @@ pub enum Trading {
         #[command(flatten)]
         target: Target,
     },
-    /// Show the indicative best quotes, which the daemon has anyway: asking tells nobody anything
+    /// Show an indication: the reference, and the spreads of your own recent fills. Asking tells nobody anything
     Quotes {
         /// Only this asset
         symbol: Option<String>,
@@ -57,7 +57,7 @@ pub enum Trading {
     },
     /// Print the address of a trader's own web page. It holds the token
     Page(Target),
-    /// Check, send or show a maker's rules
+    /// Check, send, show, pull or reset a maker's rules
     #[command(subcommand)]
     Rule(rule::Rule),
 }
@@ -92,7 +92,7 @@ impl Trading {
                 quotes.assets.retain(|asset| symbol.as_ref().is_none_or(|symbol| *symbol == asset.symbol));
                 let unlisted = Code::UnknownSymbol.because(format!("that symbol is not listed: use one of {listed}"));
                 anyhow::ensure!(!quotes.assets.is_empty(), unlisted);
-                target.print(&quotes, |it| format!("Indicative, from slot {}.\n{}", it.slot, show::prices(&it.assets)))
+                target.print(&quotes, |it| show::indication(it))
             }
             Self::ViewingKey { file, target } => {
                 let text = target.connect()?.text("/v1/viewing-key", None)?;

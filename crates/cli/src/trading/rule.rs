@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use qm_gateway::{AssetQuotes, Holdings, Listing, Quotes, RuleSet};
+use qm_gateway::{Holdings, Listing, Offer, Quotes, RuleSet};
 use qm_market::{Asset, Holding, Price};
 use serde::Serialize;
 
@@ -24,8 +24,17 @@ pub enum Rule {
         #[command(flatten)]
         target: Target,
     },
-    /// Show a maker's rules, and whether they are in force and live
+    /// Show a maker's rules, what they quote, and why any does not
     Show(Target),
+    /// Quote nothing from the next packet on, until `rule reset`
+    Pull(Target),
+    /// Quote again after a pull or a cap. With a symbol, accept that asset's reference after a jump instead
+    Reset {
+        /// The asset whose reference has jumped
+        symbol: Option<String>,
+        #[command(flatten)]
+        target: Target,
+    },
 }
 
 #[derive(clap::Args)]
@@ -44,7 +53,7 @@ pub struct Check {
 
 #[derive(Serialize)]
 struct Checked {
-    prices: Vec<AssetQuotes>,
+    prices: Vec<Offer>,
     needs: Vec<Need>,
 }
 
@@ -66,6 +75,12 @@ impl Rule {
                 target.print(&target.maker()?.post("/v1/rules", &rules)?, show::quoting)
             }
             Self::Show(target) => target.print(&target.maker()?.get("/v1/rules")?, show::quoting),
+            Self::Pull(target) => target.print(&target.maker()?.post("/v1/pull", &())?, show::quoting),
+            Self::Reset { symbol, target } => {
+                let escaped = |symbol: String| String::from_iter(symbol.bytes().map(|byte| format!("%{byte:02x}")));
+                let query = symbol.map(|symbol| format!("?symbol={}", escaped(symbol))).unwrap_or_default();
+                target.print(&target.maker()?.post(&format!("/v1/reset{query}"), &())?, show::quoting)
+            }
         }
     }
 }
@@ -83,7 +98,7 @@ impl Check {
         let quotes = remote.as_ref().and_then(|remote| remote.get::<Quotes>("/v1/quotes").ok());
         let held = remote.as_ref().and_then(|remote| remote.get::<Holdings>("/v1/balances").ok());
         let references = self.references(&listing, quotes)?;
-        let check = rules.check(&listing, |asset| references.get(&asset).copied())?;
+        let check = rules.check(&listing, &listing.assets().map(|asset| references.get(&asset).copied()).collect())?;
 
         let need = |&(holding, needs): &(Holding, u64)| {
             let holds = held.as_ref().and_then(|held| match holding {
@@ -119,10 +134,10 @@ fn in_words(Checked { prices, needs }: &Checked) -> String {
     };
     let mut text = format!(
         "The rules are in bounds. They would quote:\n{}\nTo be live, the maker must hold:\n{}",
-        show::prices(prices),
+        show::offers(prices.iter()),
         show::table(["<holding", "needs", "holds", "<"], needs.iter().map(row))
     );
-    for AssetQuotes { symbol, .. } in prices.iter().filter(|asset| asset.reference.is_none()) {
+    for Offer { symbol, .. } in prices.iter().filter(|asset| asset.reference.is_none()) {
         text += &format!("Bids for {symbol} need cash that is not counted here: give --reference {symbol}=PRICE.\n");
     }
     text

@@ -1,6 +1,6 @@
 //! A daemon's answers, in words and tables.
 
-use qm_gateway::{AssetQuotes, Fill, Holdings, OrderState, Proof, Quoting, Sides, Standing, Ticket};
+use qm_gateway::{Fill, Holdings, Offer, OrderState, Proof, Quotes, Quoting, Sides, Standing, Ticket};
 use qm_market::Side;
 
 /// Columns are set to the right, but for those whose heads start with `<`.
@@ -31,16 +31,52 @@ pub fn holdings(holdings: &Holdings) -> String {
     table(["<holding", "balance"], all.map(|(name, amount)| [name, amount.unwrap_or("not stated yet".into())]))
 }
 
-pub fn prices(assets: &[AssetQuotes]) -> String {
-    let rows = assets.iter().flat_map(|asset| {
-        let is_quoted = |at: usize| at == 0 || asset.bands[at].bid.is_some() || asset.bands[at].ask.is_some();
-        asset.bands.iter().enumerate().filter(move |&(at, _)| is_quoted(at)).map(|(at, band)| {
-            let [symbol, reference] =
-                if at == 0 { [asset.symbol.clone(), or_dash(&asset.reference)] } else { Default::default() };
-            [symbol, reference, band.up_to.to_string(), or_dash(&band.bid), or_dash(&band.ask)]
-        })
+/// A row for an asset's smallest band, and for each other that has a price. Only the first names the asset.
+fn by_band<const N: usize>(
+    symbol: &str,
+    reference: &Option<String>,
+    bands: impl Iterator<Item = (bool, [String; N])>,
+) -> Vec<[String; N]> {
+    let mut rows = Vec::from_iter(
+        bands.enumerate().filter(|(at, (has_price, _))| *at == 0 || *has_price).map(|(_, (_, row))| row),
+    );
+    (rows[0][0], rows[0][1]) = (symbol.to_owned(), or_dash(reference));
+    rows
+}
+
+pub fn indication(quotes: &Quotes) -> String {
+    let bps = |spread: Option<f64>| or_dash(&spread.map(|bps| format!("{bps:.2}")));
+    let rows = quotes.assets.iter().flat_map(|asset| {
+        let bands = asset.bands.iter().map(|band| {
+            let (bid, ask, none) = (or_dash(&band.bid), or_dash(&band.ask), String::new);
+            let row =
+                [none(), none(), band.up_to.to_string(), bid, bps(band.bid_spread_bps), ask, bps(band.ask_spread_bps)];
+            (band.bid.is_some() || band.ask.is_some(), row)
+        });
+        by_band(&asset.symbol, &asset.reference, bands)
     });
-    table(["<symbol", "reference", "lots up to", "bid", "ask"], rows)
+    let table = table(["<symbol", "reference", "lots up to", "bid", "bps", "ask", "bps"], rows);
+    format!("Slot {}'s references. Bids and asks are at the spreads of your own recent fills.\n{table}", quotes.slot)
+}
+
+pub fn offers<'a>(offers: impl Iterator<Item = &'a Offer>) -> String {
+    let rows = offers.flat_map(|offer| {
+        let bands = offer.bands.iter().map(|band| {
+            let (bid, ask, none) = (or_dash(&band.bid), or_dash(&band.ask), String::new);
+            let row = [
+                none(),
+                none(),
+                band.up_to.to_string(),
+                bid,
+                band.bid_fills.to_string(),
+                ask,
+                band.ask_fills.to_string(),
+            ];
+            (band.bid.is_some() || band.ask.is_some(), row)
+        });
+        by_band(&offer.symbol, &offer.reference, bands)
+    });
+    table(["<symbol", "reference", "lots up to", "bid", "fills", "ask", "fills"], rows)
 }
 
 /// An order's state, and what it means.
@@ -75,8 +111,7 @@ pub fn orders(tickets: &[Ticket]) -> String {
 }
 
 pub fn fill(fill: &Fill) -> String {
-    let price = fill.price.as_deref().unwrap_or("a price that the daemon did not see");
-    format!("{} {} {} at {price}", traded(fill.side), fill.lots, fill.symbol)
+    format!("{} {} {} at {}", traded(fill.side), fill.lots, fill.symbol, fill.price)
 }
 
 pub fn fills(fills: &[Fill]) -> String {
@@ -85,23 +120,32 @@ pub fn fills(fills: &[Fill]) -> String {
 }
 
 pub fn quoting(quoting: &Quoting) -> String {
-    let row = |Standing { rule, lapses, in_force }: &Standing| {
+    let row = |Standing { rule, lapses, in_force, .. }: &Standing| {
         let [spread, widen, skew] = [rule.spread_bps, rule.widen_bps, rule.skew_bps].map(|bps| bps.to_string());
         let sides = match rule.sides {
             Sides::Both => "both",
             Sides::Bid => "bid",
             Sides::Ask => "ask",
         };
-        let life = lapses.map_or("renewed".into(), |slot| format!("lapses in slot {slot}"));
-        let state = format!("{}, {life}", if *in_force { "in force" } else { "not in force yet" });
+        let life = lapses.map_or("from the file".into(), |slot| format!("lapses in slot {slot}"));
+        let state = format!("{}, {life}", if *in_force { "in force" } else { "not in force" });
         [rule.symbol.clone(), spread, widen, skew, format!("{:?}", rule.fills), sides.into(), state]
     };
     let mut text =
         table(["<symbol", "spread", "widen", "skew", "<fills", "<sides", "<"], quoting.rules.iter().map(row));
+    if let Some(slot) = quoting.slot.filter(|_| quoting.halted.is_none() && !quoting.rules.is_empty()) {
+        text += &format!("\nFor slot {slot}:\n{}", offers(quoting.rules.iter().map(|standing| &standing.offer)));
+    }
+    match &quoting.halted {
+        Some(why) => text += &format!("HALTED: {why}. Nothing is quoted until `quillmark rule reset`.\n"),
+        None => text.extend(quoting.rules.iter().filter_map(|standing| {
+            Some(format!("NOT QUOTED: {}, as {}.\n", standing.rule.symbol, standing.withheld.as_ref()?))
+        })),
+    }
     for short in &quoting.not_live {
         let quotes =
             if short.holding == "cash" { "all bids".into() } else { format!("the asks for {}", short.holding) };
-        let needs = short.needs.as_deref().unwrap_or("more");
+        let needs = &short.needs;
         text += &format!("NOT LIVE: {quotes}. They need {needs} {}: deposit more, or lower `fills`.\n", short.holding);
     }
     text

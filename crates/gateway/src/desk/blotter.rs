@@ -11,7 +11,7 @@
 use std::collections::BTreeMap;
 
 use qm_client::{Command, Declined, Report, Settled};
-use qm_market::{Order, Outcome, Slot, Status, TraderId};
+use qm_market::{Lots, Order, Outcome, Slot, Status, TraderId};
 use qm_primitives::Time;
 use qm_protocol::Verdict;
 
@@ -21,6 +21,8 @@ use crate::{Code, Event, Keeper, OrderRequest, OrderState, Problem, Proof, Reaso
 
 /// A trader has one order in each slot, so this is also about the longest that one waits for its turn.
 pub(super) const MAX_WORKING: usize = 32;
+/// A desk that starts looks for its recent fills among this many orders.
+const RECALLED_ORDERS: usize = 1000;
 
 /// What a [`Desk`](crate::Desk) keeps.
 pub struct Blotter {
@@ -31,6 +33,7 @@ pub struct Blotter {
 
 impl Blotter {
     pub(crate) fn load(trader: TraderId, line: &mut Line) -> Result<Self, StoreError> {
+        line.store.latest(u64::MAX, RECALLED_ORDERS)?.iter().rev().for_each(|ticket| _ = note_spread(line, ticket));
         let load = |&number| {
             let ticket: Ticket = line.store.entry(number)?;
             let Ticket { id, side, size, symbol, limit, retry_slots, .. } = ticket.clone();
@@ -150,7 +153,7 @@ impl Blotter {
         let stranger = own.order.filter(|&held| sent.as_ref().is_none_or(|&(order, _)| order != held));
         if let Some((order, mut ticket)) = sent {
             let outcome = if stranger.is_some() { Outcome::unfilled(Status::Missed) } else { own.outcome };
-            record(line, &mut ticket, outcome, own.receipts, proof.filter(|_| stranger.is_none()));
+            record(line, &mut ticket, settled, outcome, own.receipts, proof.filter(|_| stranger.is_none()));
             let later = self.later_slot(line, now, slot).0;
             let may_pass =
                 matches!(ticket.reason, Some(Reason::NoQuote | Reason::Busy | Reason::Missed | Reason::Refused));
@@ -168,7 +171,7 @@ impl Blotter {
         if let Some(order) = stranger {
             let id = format!("found:{slot}:{:08x}", u32::from_le_bytes([0, 1, 2, 3].map(|at| settled.digest.0[at])));
             let mut ticket = new_ticket(line, now, id, order, slot, 0);
-            record(line, &mut ticket, own.outcome, own.receipts, proof);
+            record(line, &mut ticket, settled, own.outcome, own.receipts, proof);
             self.keep(line, order, ticket);
         }
     }
@@ -226,13 +229,21 @@ fn new_ticket(line: &mut Line, now: Time, id: String, order: Order, slot: Slot, 
         receipts: 0,
         reason: None,
         price: None,
+        reference: None,
         proof: None,
         revision: 0,
         done: false,
     }
 }
 
-fn record(line: &Line, ticket: &mut Ticket, outcome: Outcome, receipts: u8, proof: Option<Proof>) {
+fn record(
+    line: &mut Line,
+    ticket: &mut Ticket,
+    settled: &Settled,
+    outcome: Outcome,
+    receipts: u8,
+    proof: Option<Proof>,
+) {
     ticket.reason = match outcome.status {
         Status::Filled => None,
         Status::NoQuote => Some(Reason::NoQuote),
@@ -245,5 +256,19 @@ fn record(line: &Line, ticket: &mut Ticket, outcome: Outcome, receipts: u8, proo
     };
     ticket.state = if ticket.reason.is_none() { OrderState::Filled } else { OrderState::Unfilled };
     ticket.price = outcome.fill.map(|fill| line.listing.cash(fill.price.0));
+    let reference = line.listing.asset(&ticket.symbol).ok().and_then(|asset| settled.verdict.references()?.get(asset));
+    ticket.reference = reference.map(|price| line.listing.cash(price.0));
+    note_spread(line, ticket);
     (ticket.receipts, ticket.proof) = (if outcome.status == Status::Cover { 0 } else { receipts }, proof);
+}
+
+/// Adds a filled order to the indication.
+fn note_spread(line: &mut Line, ticket: &Ticket) -> Option<()> {
+    let listing = &line.listing;
+    let [price, reference] = [&ticket.price, &ticket.reference].map(|text| listing.price(text.as_deref()?).ok());
+    let (asset, price) = (listing.asset(&ticket.symbol).ok()?, price?);
+    let book =
+        listing.limits.book_of(&Order { asset, side: ticket.side, size: Lots(ticket.size), limit: price }).ok()?;
+    line.spreads.add(Slot(ticket.slot), book, price, reference?);
+    Some(())
 }

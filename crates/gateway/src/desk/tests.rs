@@ -246,3 +246,23 @@ fn an_order_that_comes_after_the_freeze_takes_the_next_slot() {
     rig.submit(request("a", 0)).unwrap();
     assert_eq!(rig.slots_ordered(), [11]);
 }
+
+#[test]
+fn an_indication_is_the_reference_and_the_spread_of_the_traders_own_recent_fills() {
+    let mut rig = rig();
+    let asks = |rig: &Rig<Blotter>| {
+        let acme = rig.line.quotes().unwrap().assets.remove(0);
+        assert!(acme.reference.as_deref() == Some("100.00") && acme.bands.iter().all(|band| band.bid.is_none()));
+        Vec::from_iter(acme.bands.into_iter().filter_map(|band| Some((band.up_to, band.ask?, band.ask_spread_bps?))))
+    };
+    for (slot, price) in [(10, 10_010), (11, 10_020)] {
+        rig.submit(request(&slot.to_string(), 0)).unwrap();
+        rig.ends(slot, the_order(), Outcome::filled(Price(price)));
+    }
+    assert_eq!(asks(&rig), [(1000, "100.15".into(), 15.0)]);
+    let mut rig = rig.crash(3610);
+    rig.ends(3610, None, Outcome::unfilled(Status::Cover));
+    assert_eq!(asks(&rig), [(1000, "100.20".into(), 20.0)]);
+    rig.ends(3611, None, Outcome::unfilled(Status::Cover));
+    assert_eq!(asks(&rig), []);
+}

@@ -91,6 +91,8 @@ pub struct Ticket {
     pub reason: Option<Reason>,
     /// For each lot, if it filled.
     pub price: Option<String>,
+    /// The asset's reference price in the slot of the latest try that has ended.
+    pub reference: Option<String>,
     /// Null until it has ended, and for good if its slot was refused, since nothing was then computed.
     pub proof: Option<Proof>,
     /// Rises with each change.

@@ -176,21 +176,34 @@ pub fn rejection(message: &Message, why: Refusal, advice: &str, now: Time) -> Me
         .with(tag::TEXT, advice)
 }
 
-/// The best prices for a size, or for the smallest sizes if none is given.
+/// An indication for a size, or for the smallest sizes if none is given. FIX requires a bid or an offer, so a side on
+/// which the trader has no recent fill shows the reference itself, and the text says so.
 pub fn quote(
     message: &Message,
     quotes: &Quotes,
     (symbol, side, size): (&str, Option<Side>, Option<u32>),
 ) -> Result<Message, Problem> {
-    let bands = quotes.assets.iter().find(|asset| asset.symbol == symbol).map_or(&[][..], |asset| &asset.bands);
+    let asset = quotes.assets.iter().find(|asset| asset.symbol == symbol);
+    let bands = asset.map_or(&[][..], |asset| &asset.bands);
     let band = bands.iter().find(|band| band.up_to >= size.unwrap_or(1)).ok_or_else(|| {
         Code::BadSize.because(format!("OrderQty (38) may be at most {}", bands.last().map_or(0, |band| band.up_to)))
     })?;
-    let bid = band.bid.as_ref().filter(|_| side != Some(Side::Buy));
-    let offer = band.ask.as_ref().filter(|_| side != Some(Side::Sell));
-    if bid.or(offer).is_none() {
-        return Err(Code::NotFound.because("no maker quotes that side and size: try another size, or ask again later"));
-    }
+    let stale =
+        || Code::NotFound.because("the venue has no fresh reference price for it, so nothing trades: ask again later");
+    let reference = asset.and_then(|asset| asset.reference.as_ref()).ok_or_else(stale)?;
+    let mut text = format!("indicative, from slot {}'s reference", quotes.slot);
+    let sides =
+        [("bid", &band.bid, band.bid_spread_bps, Side::Buy), ("offer", &band.ask, band.ask_spread_bps, Side::Sell)];
+    let [bid, offer] = sides.map(|(name, price, spread, other_side)| {
+        if side == Some(other_side) {
+            return None;
+        }
+        text += &match spread {
+            Some(spread) => format!("; the {name} is {spread} bps out, as your recent fills were"),
+            None => format!("; the {name} has no spread, as you have no recent fill there"),
+        };
+        Some(price.as_ref().unwrap_or(reference))
+    });
     let (size, number) = (size.unwrap_or(band.up_to), message.get(tag::MSG_SEQ_NUM).unwrap_or_default());
     Ok(echo(Message::new(kind::QUOTE), message, &[tag::QUOTE_REQ_ID])
         .with(tag::QUOTE_ID, format!("{}-{number}", quotes.slot))
@@ -200,7 +213,8 @@ pub fn quote(
         .with_any(tag::OFFER_PX, offer)
         .with_any(tag::BID_SIZE, bid.map(|_| size))
         .with_any(tag::OFFER_SIZE, offer.map(|_| size))
-        .with(tag::TEXT, format!("indicative, from slot {}", quotes.slot)))
+        .with(tag::MID_PX, reference)
+        .with(tag::TEXT, text))
 }
 
 pub fn no_quote(message: &Message, problem: &Problem) -> Message {

@@ -64,6 +64,7 @@ tags! {
     BUSINESS_REJECT_REASON BusinessRejectReason 380,
     QUOTE_TYPE QuoteType 537,
     PASSWORD Password 554,
+    MID_PX MidPx 631,
     QUOTE_REQUEST_REJECT_REASON QuoteRequestRejectReason 658,
     ORD_STATUS_REQ_ID OrdStatusReqID 790,
 }

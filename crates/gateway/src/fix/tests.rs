@@ -269,6 +269,7 @@ fn the_reports_are_the_same_whether_a_client_follows_an_order_or_comes_back_to_i
         receipts,
         reason,
         price: (state == OrderState::Filled).then(|| "1.50".into()),
+        reference: None,
         proof: None,
         revision: 1,
         done: false,

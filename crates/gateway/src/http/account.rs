@@ -54,7 +54,7 @@ async fn balances<K: Keeper>(State(office): State<Office<K>>) -> Result<Json<Hol
     office.balances().await.map(Json)
 }
 
-/// The indicative best quotes. The daemon has them for every asset in every slot, so asking tells nobody anything.
+/// An indication: each asset's reference, and the spreads of the account's own recent fills. Asking tells nobody anything.
 #[utoipa::path(get, path = "/v1/quotes", responses(
     (status = 200, body = Quotes, description = "OK"),
     (status = "default", body = Problem, description = "What to change"),

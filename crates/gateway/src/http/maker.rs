@@ -1,8 +1,9 @@
 //! A maker's own paths.
 
 use axum::extract::State;
-use axum::{Json, Router, routing::get};
-use utoipa::OpenApi;
+use axum::{Json, Router, routing::get, routing::post};
+use serde::Deserialize;
+use utoipa::{IntoParams, OpenApi};
 
 use super::extract::{Body, Options, Page};
 use crate::{Fill, Maker, Problem, Quoting, RuleSet};
@@ -11,17 +12,21 @@ use crate::{Fill, Maker, Problem, Quoting, RuleSet};
 #[openapi(
     info(
         title = "Quillmark maker",
-        description = "One maker's own daemon. Its rules are public, and the rest is not."
+        description = "One maker's own daemon. Nobody else sees its rules, its quotes or its fills."
     ),
-    paths(quoting, replace, fills)
+    paths(quoting, replace, pull, reset, fills)
 )]
 pub struct Api;
 
 pub fn routes() -> Router<Maker> {
-    Router::new().route("/v1/rules", get(quoting).post(replace)).route("/v1/fills", get(fills))
+    Router::new()
+        .route("/v1/rules", get(quoting).post(replace))
+        .route("/v1/pull", post(pull))
+        .route("/v1/reset", post(reset))
+        .route("/v1/fills", get(fills))
 }
 
-/// The rules, and whether they are in force and live.
+/// The rules, what they quote, and why any does not.
 #[utoipa::path(get, path = "/v1/rules", responses(
     (status = 200, body = Quoting, description = "OK"),
     (status = "default", body = Problem, description = "What to change"),
@@ -30,13 +35,39 @@ async fn quoting(State(maker): State<Maker>) -> Result<Json<Quoting>, Problem> {
     maker.quoting().await.map(Json)
 }
 
-/// Replaces the rules for some assets, from the next seal. They lapse after `life_slots`, and the file's come back.
+/// Replaces the rules for some assets, from the next packet. They lapse after `life_slots`, and the file's come back.
 #[utoipa::path(post, path = "/v1/rules", request_body = RuleSet, responses(
     (status = 200, body = Quoting, description = "OK"),
     (status = "default", body = Problem, description = "What to change"),
 ))]
 async fn replace(State(maker): State<Maker>, Body(rules): Body<RuleSet>) -> Result<Json<Quoting>, Problem> {
     maker.stream(rules).await.map(Json)
+}
+
+/// Quotes nothing from the next packet on, across restarts too, until the maker is reset.
+#[utoipa::path(post, path = "/v1/pull", responses(
+    (status = 200, body = Quoting, description = "OK"),
+    (status = "default", body = Problem, description = "What to change"),
+))]
+async fn pull(State(maker): State<Maker>) -> Result<Json<Quoting>, Problem> {
+    maker.pull().await.map(Json)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct Reset {
+    /// Accept this asset's present reference after a jump, and do nothing else.
+    symbol: Option<String>,
+}
+
+/// Quotes again after a pull or a cap, and starts the caps' windows afresh.
+#[utoipa::path(post, path = "/v1/reset", params(Reset), responses(
+    (status = 200, body = Quoting, description = "OK"),
+    (status = "default", body = Problem, description = "What to change"),
+))]
+async fn reset(State(maker): State<Maker>, Options(reset): Options<Reset>) -> Result<Json<Quoting>, Problem> {
+    maker.reset(reset.symbol).await.map(Json)
 }
 
 /// The fills, newest first.

@@ -190,7 +190,8 @@ impl Quoter {
             self.fill_packet(line, slot);
         }
         let view = self.view(line);
-        let rules = view.rules.iter().map(|it| (it.rule.clone(), it.lapses.is_some(), it.withheld.clone(), it.in_force));
+        let rules =
+            view.rules.iter().map(|it| (it.rule.clone(), it.lapses.is_some(), it.withheld.clone(), it.in_force));
         let gist = (view.halted.clone(), rules.collect(), view.not_live.iter().map(|it| it.holding.clone()).collect());
         if self.told != gist {
             self.told = gist;
@@ -227,11 +228,16 @@ impl Quoter {
         let require = |holds: bool, otherwise: &str| if holds { Ok(()) } else { Err(otherwise.to_owned()) };
         if let Some(jump) = line.mark.stops.jumps.get(&asset.0) {
             let ([from, to], symbol) = (jump.map(|price| listing.cash(price)), listing.symbol(asset));
-            return Err(format!("its reference jumped from {from} to {to}. If it is right now, run `quillmark rule reset {symbol}`"));
+            return Err(format!(
+                "its reference jumped from {from} to {to}. If it is right now, run `quillmark rule reset {symbol}`"
+            ));
         }
         require(line.mark.stops.halted.is_none(), "the maker is halted")?;
         require(line.mark.alarm.is_none(), "the daemon has an alarm: see its status")?;
-        require(self.first_sent <= line.mark.next, "the slots from before the daemon started have not all been reported")?;
+        require(
+            self.first_sent <= line.mark.next,
+            "the slots from before the daemon started have not all been reported",
+        )?;
         let announced = self.announced.get(&slot).ok_or("the slot's references have not come")?;
         require(announced.prices.get(asset).is_some(), "the venue has no reference for it")?;
         let is_fresh = announced.ages[asset.index()] <= rule.spec.max_reference_age_slots;
@@ -299,7 +305,9 @@ impl Quoter {
             position.in_force = position.since <= settled.slot && is_quoted(line, asset, quotes);
             let reached = position.caps().find_map(|(cap, rule)| {
                 let room = position.exposure.room_after_fills(cap, settled.slot);
-                room.exhausted(position.rule().unwrap_or(rule).smallest_fill(&line.listing).min(rule.smallest_fill(&line.listing)))
+                room.exhausted(
+                    position.rule().unwrap_or(rule).smallest_fill(&line.listing).min(rule.smallest_fill(&line.listing)),
+                )
             });
             if let Some(bound) = reached {
                 let (symbol, slot) = (line.listing.symbol(asset), settled.slot);
@@ -325,7 +333,11 @@ impl Keeper for Quoter {
                 self.positions.iter_mut().for_each(|position| position.exposure.reported(settled.slot.next()));
             }
             Report::Lost(slots) if self.positions.iter().any(|position| position.caps().next().is_some()) => {
-                let why = format!("the fills of slots {} to {} are unknown, so no cap can be kept", slots.start, slots.end.0 - 1);
+                let why = format!(
+                    "the fills of slots {} to {} are unknown, so no cap can be kept",
+                    slots.start,
+                    slots.end.0 - 1
+                );
                 line.mark.stops.halted.get_or_insert(why);
             }
             Report::Trouble(_) | Report::Mismatch(..) => {}

@@ -248,7 +248,9 @@ impl Rule {
             let least = rule.smallest_fill(listing);
             for (name, lots) in [("cap.lots", cap.lots), ("cap.net_lots", cap.net_lots)] {
                 if lots.is_some_and(|lots| u64::from(lots) < least) {
-                    return Err(format!("{name} must be at least {least}, which one fill of the smallest quoted band can take"));
+                    return Err(format!(
+                        "{name} must be at least {least}, which one fill of the smallest quoted band can take"
+                    ));
                 }
             }
         }
@@ -298,12 +300,15 @@ fn books(spec: &RuleSpec, asset: Asset, listing: &Listing) -> Result<Vec<(Book, 
     let mut books = Vec::new();
     for (band, &fills) in (0..).zip(&spec.fills).filter(|&(_, &fills)| fills > 0) {
         within(&format!("fills[{band}]"), fills, 0..=ladder.most_fills.into())?;
-        for (side, name, lean, left_out) in [(Side::Buy, "ask", skew, Sides::Bid), (Side::Sell, "bid", -skew, Sides::Ask)] {
+        for (side, name, lean, left_out) in
+            [(Side::Buy, "ask", skew, Sides::Bid), (Side::Sell, "bid", -skew, Sides::Ask)]
+        {
             if spec.sides == left_out {
                 continue;
             }
             let book = Book { asset, side, band };
-            let (widened, widest) = (spread + widen * i64::from(band), ladder.spread(book, (ladder.rungs.len() - 1) as u8).into());
+            let (widened, widest) =
+                (spread + widen * i64::from(band), ladder.spread(book, (ladder.rungs.len() - 1) as u8).into());
             if widened + lean > widest {
                 let advice = match () {
                     () if spread > widest => "lower spread_bps",
@@ -312,7 +317,9 @@ fn books(spec: &RuleSpec, asset: Asset, listing: &Listing) -> Result<Vec<(Book, 
                 };
                 let [far, most] = [widened + lean, widest].map(|it| it as f64 / MILLIONTHS_IN_A_BASIS_POINT);
                 let lots = listing.limits.sizes(book).1;
-                return Err(format!("the {name} for up to {lots} lots is {far} bps out, and the ladder ends at {most}: {advice}"));
+                return Err(format!(
+                    "the {name} for up to {lots} lots is {far} bps out, and the ladder ends at {most}: {advice}"
+                ));
             }
             books.push((book, widened + lean, fills as u8));
         }
@@ -326,11 +333,20 @@ impl Offer {
         let quoted = |side, band| {
             let book = Book { asset, side, band };
             let quote = quotes.get(book.index()).filter(|quote| quote.fills > 0)?;
-            Some((listing.cash(listing.ladder.prices(book, references)?.prices[usize::from(quote.rung)].0), quote.fills))
+            Some((
+                listing.cash(listing.ladder.prices(book, references)?.prices[usize::from(quote.rung)].0),
+                quote.fills,
+            ))
         };
         let band = |(band, largest): (u8, qm_market::Lots)| {
             let [(bid, bid_fills), (ask, ask_fills)] = [Side::Sell, Side::Buy].map(|side| quoted(side, band).unzip());
-            BandOffer { up_to: largest.0, bid, bid_fills: bid_fills.unwrap_or(0), ask, ask_fills: ask_fills.unwrap_or(0) }
+            BandOffer {
+                up_to: largest.0,
+                bid,
+                bid_fills: bid_fills.unwrap_or(0),
+                ask,
+                ask_fills: ask_fills.unwrap_or(0),
+            }
         };
         Self {
             symbol: listing.symbol(asset).to_owned(),
@@ -341,7 +357,10 @@ impl Offer {
 }
 
 fn within(name: &str, value: u32, bounds: RangeInclusive<u32>) -> Result<(), String> {
-    bounds.contains(&value).then_some(()).ok_or_else(|| format!("{name} must be from {} to {}", bounds.start(), bounds.end()))
+    bounds
+        .contains(&value)
+        .then_some(())
+        .ok_or_else(|| format!("{name} must be from {} to {}", bounds.start(), bounds.end()))
 }
 
 fn distance(name: &str, basis_points: f64) -> Result<i64, String> {

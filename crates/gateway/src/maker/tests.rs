@@ -1,82 +1,317 @@
+use std::collections::BTreeMap;
+
 use qm_client::{Command, MakerOutcome, Report};
-use qm_market::{Asset, Book, Holding, Lots, Price, Quote, ReportLine, Side, Slot};
+use qm_market::{Asset, Book, Holding, Lots, Price, Quote, ReferencePrices, ReportLine, Side, Slot};
 use qm_primitives::Word;
+use qm_protocol::Announced;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use super::*;
 use crate::testing::Rig;
 use crate::{Event, Listing};
 
 const ME: MakerId = MakerId(0);
-const FILE: &str = "[[rule]]\nsymbol = 'ACME'\nspread_bps = 10\nwiden_bps = 5\nskew_bps = -2\nfills = [8, 4, 0, 0]";
+const ACME: Asset = Asset(0);
+const FILE: &str = "[[rule]]\nsymbol = 'ACME'\nspread_bps = 2\nwiden_bps = 3\nskew_bps = -1\nfills = [8, 4, 0, 0]\n";
 
 fn rules(from: &str, to: &str) -> RuleSet {
     RuleSet::from_toml(&FILE.replace(from, to)).unwrap()
 }
 
-fn rig() -> Rig<Quoter> {
-    Rig::new(Account::Maker(ME), |line| Quoter::new(ME, &rules("", ""), &line.listing).unwrap())
+fn with(line: &str) -> RuleSet {
+    rules("fills", &format!("{line}\nfills"))
+}
+
+fn references(price: u32) -> ReferencePrices {
+    [Some(Price(price)); 2].into_iter().collect()
+}
+
+/// The smallest band's bid and ask.
+fn prices(offer: &Offer) -> [Option<&str>; 2] {
+    [offer.bands[0].bid.as_deref(), offer.bands[0].ask.as_deref()]
+}
+
+fn book(side: Side, band: u8) -> Book {
+    Book { asset: ACME, side, band }
+}
+
+thread_local!(static OWN: std::cell::RefCell<RuleSet> = Default::default());
+
+/// A daemon with this file, whose next packet is slot 10's.
+fn rig(own: RuleSet) -> Rig<Quoter> {
+    OWN.set(own);
+    let load = |line: &mut crate::line::Line| {
+        Quoter::load(ME, OWN.with_borrow(|own| own.checked(&line.listing)).unwrap(), line).unwrap()
+    };
+    Rig::new(Account::Maker(ME), load)
 }
 
 impl Rig<Quoter> {
-    /// The quotes that it gives in answer.
-    fn announce(&mut self, slot: u64) -> Vec<Quote> {
-        let prices = [Some(Price(10_000)); 2].into_iter().collect();
-        self.hear(Report::References(qm_protocol::Announced { slot: Slot(slot), prices, ages: vec![0; 2] }));
-        let Some(Command::Quotes { quotes, .. }) = self.commands.last() else { panic!("it gave none") };
-        quotes.clone()
+    fn announce(&mut self, slot: u64, price: u32, age: u32) {
+        self.hear(Report::References(Announced { slot: Slot(slot), prices: references(price), ages: vec![age; 2] }));
+    }
+
+    /// What the client holds for a slot.
+    fn packet(&self, of: u64) -> Vec<Quote> {
+        let given = self.commands.iter().rev().find_map(|command| match command {
+            Command::Quotes { slot, quotes, .. } if slot.0 == of => Some(quotes.clone()),
+            _ => None,
+        });
+        given.unwrap_or(vec![Quote::default(); self.line.listing.limits.book_count()])
+    }
+
+    /// Announces a slot, and sends it. Says whether its packet had a quote.
+    fn play(&mut self, slot: u64, price: u32) -> bool {
+        self.announce(slot, price, 2);
+        self.sent(slot);
+        self.packet(slot).iter().any(|quote| quote.fills > 0)
+    }
+
+    fn report(&mut self, slot: u64, traded: &[(Book, u32)], short: &[Holding]) {
+        let (quotes, listing) = (self.packet(slot), &self.line.listing);
+        let price = |book: Book| {
+            listing.ladder.prices(book, &references(10_000)).unwrap().prices[usize::from(quotes[book.index()].rung)]
+        };
+        let prices = listing.limits.books().map(price).collect();
+        let lines = traded.iter().map(|&(book, lots)| ReportLine { book, fills: 1, lots: Lots(lots) }).collect();
+        let report = qm_market::Report { lines, short: short.to_vec() };
+        let outcome = MakerOutcome { maker: ME, quotes: Some(quotes), prices, report, statement: Word::default() };
+        self.settle(slot, |settled| settled.makers.push(outcome));
+    }
+
+    fn call(&mut self, call: impl FnOnce(&mut Quoter, &mut crate::line::Line, Time) -> Result<Quoting, Problem>) {
+        assert!(call(&mut self.keeper, &mut self.line, self.now).is_ok());
+        self.commit();
+    }
+
+    fn withheld(&self) -> String {
+        self.keeper.view(&self.line).rules[0].withheld.clone().unwrap_or_default()
     }
 }
 
 #[test]
 fn a_rule_widens_with_size_leans_with_its_skew_and_needs_its_worst_case() {
-    let check = rules("", "").check(&Listing::example(), |_| Some(Price(10_000))).unwrap();
+    let check = rules("", "").check(&Listing::example(), &references(10_000)).unwrap();
     let prices = Vec::from_iter(check.prices[0].bands.iter().map(|band| band.bid.as_deref().zip(band.ask.as_deref())));
-    assert_eq!(prices, [Some(("99.86", "100.10")), Some(("99.81", "100.14")), None, None]);
-    assert_eq!(check.needs, [(Holding::Cash, 800 * 10_033 + 4_000 * 10_067), (Holding::Lots(Asset(0)), 4_800)]);
-    let asks_only = rules("fills", "sides = 'ask'\nfills").check(&Listing::example(), |_| None).unwrap();
-    assert_eq!(asks_only.needs, [(Holding::Lots(Asset(0)), 4_800)]);
+    assert_eq!(prices, [Some(("99.97", "100.01")), Some(("99.94", "100.04")), None, None]);
+    assert_eq!(check.needs, [(Holding::Cash, 800 * 10_033 + 4_000 * 10_067), (Holding::Lots(ACME), 4_800)]);
+    let asks_only = with("sides = 'ask'").check(&Listing::example(), &ReferencePrices::default()).unwrap();
+    assert_eq!(asks_only.needs, [(Holding::Lots(ACME), 4_800)]);
 }
 
 #[test]
-fn a_bad_rule_is_told_what_to_change() {
+fn a_bad_rule_is_told_which_number_to_change() {
     let cases = [
         ("ACME", "ACNE", "use one of ACME, BOLT"),
-        ("= 5", "= 495", "the ask for up to 1000 lots is 503 bps from the reference, and the venue allows 235"),
-        ("= 5", "= 0.125", "at most two decimals"),
-        ("= 5", "= nan", "at most two decimals"),
-        ("= 10", "= -1", "use skew_bps"),
-        ("[8,", "[256,", "at most 8"),
-        ("[[rule]]", "life_slots = 1\n[[rule]]", "from 4 to 3600"),
+        ("= 2", "= 200", "the ask for up to 100 lots is 199 bps out, and the ladder ends at 117.5: lower spread_bps"),
+        ("= 3", "= 300", "the ask for up to 1000 lots is 301 bps out, and the ladder ends at 235: lower widen_bps"),
+        ("= -1", "= -116", "the bid for up to 100 lots is 118 bps out, and the ladder ends at 117.5: bring skew_bps"),
+        ("= 3", "= 0.125", "widen_bps must be below 10000, with at most two decimals"),
+        ("= 3", "= nan", "widen_bps must be"),
+        ("= 2", "= -1", "spread_bps must not be negative"),
+        ("4, 0", "9, 0", "fills[1] must be from 0 to 8"),
+        ("[[rule]]", "life_slots = 0\n[[rule]]", "life_slots must be from 1 to 3600"),
         ("skew_bps", "skew", "line 5"),
+        ("fills", "floor = '1.001'\nfills", "floor: \"1.001\" has too many decimals"),
+        ("fills", "max_reference_age_slots = 1\nfills", "max_reference_age_slots must be from 2"),
+        ("fills", "inventory = { target_lots = 1, range_lots = 0, skew_bps = 1 }\nfills", "inventory.range_lots"),
+        ("fills", "cap = { window_slots = 5 }\nfills", "cap.lots, cap.net_lots or both"),
+        ("fills", "cap = { window_slots = 0, lots = 500 }\nfills", "cap.window_slots must be from 1"),
+        ("fills", "cap = { window_slots = 5, net_lots = 99 }\nfills", "cap.net_lots must be at least 100"),
     ];
     for (from, to, advice) in cases {
-        let read = RuleSet::from_toml(&FILE.replace(from, to)).and_then(|set| set.rules(&Listing::example()));
-        assert!(read.as_ref().is_err_and(|problem| problem.message.contains(advice)), "{read:?}");
+        let read = RuleSet::from_toml(&FILE.replace(from, to)).and_then(|set| set.checked(&Listing::example()));
+        let message = read.err().map(|problem| problem.message).unwrap_or_default();
+        assert!(message.contains(advice), "{to}: {message}");
     }
 }
 
 #[test]
-fn a_streamed_rule_lapses_and_the_daemons_own_comes_back() {
-    let mut rig = rig();
-    rig.keeper.stream(&mut rig.line, rig.now, &RuleSet { life_slots: 4, ..rules("[8,", "[1,") }).unwrap();
-    assert_eq!([12, 13, 14].map(|slot| rig.announce(slot)[0].fills), [1, 1, 8]);
+fn no_reference_moves_a_quote_past_its_floor_its_ceiling_or_its_fair_price() {
+    let listing = Listing::example();
+    let quoted = |line: &str, reference| with(line).check(&listing, &references(reference)).unwrap().prices.remove(0);
+    let bounds = "floor = '95'\nceiling = '105'";
+    for (line, least_ask, most_bid) in [(bounds, 9_500, 10_500), ("fair = '100'", 10_001, 9_997)] {
+        for reference in (100..1_000_000).step_by(97).chain(9_300..10_700) {
+            for band in quoted(line, reference).bands {
+                let [bid, ask] = [band.bid, band.ask].map(|price| Some(listing.price(&price?).unwrap().0));
+                assert!(bid.is_none_or(|bid| bid <= most_bid) && ask.is_none_or(|ask| ask >= least_ask), "{reference}");
+            }
+        }
+    }
+    assert_eq!(prices(&quoted(bounds, 10_000)), [Some("99.97"), Some("100.01")]);
+    // A price that is wider than the ladder is no quote, and not the widest rung.
+    assert_eq!(prices(&quoted(bounds, 100))[1], None);
+    assert_eq!(prices(&quoted("fair = '100'", 10_002)), [Some("99.96"), Some("100.01")]);
+}
+
+#[test]
+fn inventory_skews_in_proportion_up_to_its_full_size_and_is_never_guessed() {
+    let listing = Listing::example();
+    let leaning = with("inventory = { target_lots = 5000, range_lots = 1000, skew_bps = 2 }");
+    let rule = leaning.checked(&listing).unwrap().remove(&ACME).unwrap();
+    let ask = |held| {
+        let mut quotes = vec![Quote::default(); listing.limits.book_count()];
+        rule.quote(&listing, &references(1_000_000), Some(held), &mut quotes);
+        listing.ladder.spread(book(Side::Buy, 0), quotes[book(Side::Buy, 0).index()].rung)
+    };
+    assert_eq!([0, 4000, 4500, 5000, 5500, 6000, 9000].map(ask), [300, 300, 200, 100, 0, -100, -100]);
+
+    let mut rig = rig(leaning);
+    rig.announce(10, 10_000, 2);
+    assert!(rig.withheld().contains("inventory") && rig.commands.is_empty());
+}
+
+#[test]
+fn only_the_next_packet_has_quotes_so_a_daemon_that_hangs_has_none_after_it() {
+    let mut rig = rig(rules("", ""));
+    (10..12).for_each(|slot| rig.announce(slot, 10_000, 2));
+    assert!(matches!(rig.commands[..], [Command::Quotes { slot: Slot(10), .. }]));
+    rig.sent(10);
+    assert!(rig.packet(11) == rig.packet(10));
+}
+
+#[test]
+fn a_streamed_rule_takes_the_next_packet_and_lapses_to_the_daemons_own() {
+    let mut rig = rig(rules("", ""));
+    rig.announce(10, 10_000, 2);
+    rig.call(|quoter, line, now| quoter.stream(line, now, &RuleSet { life_slots: 2, ..rules("[8,", "[1,") }));
+    (10..13).for_each(|slot| _ = rig.play(slot, 10_000));
+    assert_eq!([10, 11, 12].map(|slot| rig.packet(slot)[0].fills), [1, 1, 8]);
+}
+
+#[test]
+fn a_reference_of_1_for_100_stops_the_asset_across_a_restart_until_it_is_reset_by_name() {
+    let mut rig = rig(rules("", ""));
+    assert_eq!(
+        [(10, 10_000), (11, 100), (12, 10_000)].map(|(slot, price)| rig.play(slot, price)),
+        [true, false, false]
+    );
+    (9..14).for_each(|slot| rig.report(slot, &[], &[]));
+    let mut rig = rig.crash(14);
+    rig.call(|quoter, line, now| quoter.reset(line, now, None));
+    assert!(!rig.play(15, 10_000) && rig.withheld().contains("from 100.00 to 1.00"));
+    rig.call(|quoter, line, now| quoter.reset(line, now, Some("ACME")));
+    assert!(rig.play(16, 10_000));
+}
+
+#[test]
+fn the_guard_sees_a_jump_in_small_steps_and_one_during_a_restart_unless_it_is_off() {
+    let quoted_slots = |own| {
+        let mut rig = rig(own);
+        (0..20).filter(|&step| rig.play(10 + step, 10_000 - 100 * step as u32)).count()
+    };
+    assert_eq!([rules("", ""), with("max_jump_bps = 0")].map(quoted_slots), [6, 20]);
+
+    let mut rig = rig(rules("", ""));
+    rig.play(10, 10_000);
+    rig.report(999, &[], &[]);
+    let mut rig = rig.crash(1000);
+    assert!(!rig.play(1001, 100) && rig.withheld().contains("jumped"));
+}
+
+#[test]
+fn a_stale_reference_is_quoted_on_only_with_a_fair_price() {
+    for (own, age, is_quoted) in [(rules("", ""), 5, true), (rules("", ""), 6, false), (with("fair = '100'"), 29, true)]
+    {
+        let mut rig = rig(own);
+        rig.announce(10, 10_000, age);
+        assert_eq!(rig.packet(10)[0].fills > 0, is_quoted);
+    }
+}
+
+#[test]
+fn a_pull_empties_the_next_packet_and_holds_across_a_restart_until_the_reset() {
+    let mut rig = rig(rules("", ""));
+    rig.announce(10, 10_000, 2);
+    rig.keeper.pull(&mut rig.line, rig.now);
+    assert!(matches!(&rig.line.prompt_commands[..], [Command::Quotes { .. }]), "it must not wait for the disk");
+    rig.commit();
+    assert!(!rig.play(10, 10_000));
+    (9..12).for_each(|slot| rig.report(slot, &[], &[]));
+    let mut rig = rig.crash(12);
+    rig.call(|quoter, line, now| quoter.stream(line, now, &rules("", "")));
+    assert!(!rig.play(13, 10_000));
+    rig.call(|quoter, line, now| quoter.reset(line, now, None));
+    assert!(rig.play(14, 10_000));
+}
+
+#[test]
+fn a_cap_that_is_reached_stops_every_asset_until_the_reset_though_its_window_passes() {
+    let bolt = FILE.replace("ACME", "BOLT");
+    let own = RuleSet::from_toml(&format!("{FILE}cap = {{ window_slots = 3, lots = 1000 }}\n{bolt}")).unwrap();
+    let mut rig = rig(own);
+    rig.report(9, &[], &[]);
+    rig.play(10, 10_000);
+    rig.report(10, &[(book(Side::Buy, 0), 500), (book(Side::Sell, 0), 401)], &[]);
+    assert_eq!(rig.keeper.view(&rig.line).halted.as_deref(), Some("ACME reached its cap.lots in slot 10"));
+    assert!((11..20).all(|slot| !rig.play(slot, 10_000)));
+    rig.call(|quoter, line, now| quoter.reset(line, now, None));
+    assert!(rig.play(20, 10_000));
+}
+
+/// Traders take all that they can, or a random part; reports come up to 12 slots late; the daemon crashes; and its program
+/// streams rules with no cap.
+#[test]
+fn caps_hold_in_every_window_however_late_the_reports_are() {
+    let (window, most, most_net) = (6, 9_000, 3_000);
+    let mut halts = 0;
+    for seed in 0..12 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut rig = rig(with(&format!("cap = {{ window_slots = {window}, lots = {most}, net_lots = {most_net} }}")));
+        let (mut traded, mut reported, mut reset_at) = (BTreeMap::<u64, Vec<(Book, u32)>>::new(), 9, 0);
+        let mut greed = [1.0; 2];
+        for slot in 10..70 {
+            if random.random_ratio(1, 5) {
+                greed = [(); 2].map(|()| [0.0, 0.3, 1.0][random.random_range(0..3)]);
+                rig.call(|quoter, line, now| quoter.stream(line, now, &rules("[8, 4", "[8, 8")));
+            }
+            rig.play(slot, 10_000);
+            let (packet, limits) = (rig.packet(slot), rig.line.listing.limits);
+            let lots = |book: Book| {
+                f64::from(u32::from(packet[book.index()].fills) * limits.sizes(book).1.0) * greed[book.side.index()]
+            };
+            traded.insert(slot, limits.books().map(|book| (book, lots(book) as u32)).filter(|it| it.1 > 0).collect());
+            for first in (slot + 1).saturating_sub(window).max(reset_at)..=slot {
+                let of_side = |side| {
+                    traded
+                        .range(first..)
+                        .flat_map(|(_, all)| all)
+                        .filter(|it| it.0.side == side)
+                        .map(|it| it.1)
+                        .sum::<u32>()
+                };
+                let [sold, bought] = Side::BOTH.map(of_side);
+                assert!(
+                    sold + bought <= most && sold.abs_diff(bought) <= most_net,
+                    "seed {seed}, slots {first} to {slot}"
+                );
+            }
+            if random.random_ratio(1, 15) {
+                rig = rig.crash(slot + 1);
+            }
+            let lag = if slot / 12 % 2 == seed % 2 { 12 } else { random.random_range(0..3) };
+            while reported + lag <= slot {
+                rig.report(reported, traded.get(&reported).map_or(&[], |it| it), &[]);
+                reported += 1;
+            }
+            if rig.keeper.view(&rig.line).halted.is_some() {
+                rig.call(|quoter, line, now| quoter.reset(line, now, None));
+                (halts, reset_at) = (halts + 1, reported);
+            }
+        }
+    }
+    assert!(halts > 12, "the caps were hardly ever reached");
 }
 
 #[test]
 fn a_fill_has_its_price_and_the_maker_is_told_what_was_not_live() {
-    let mut rig = rig();
-    let lines =
-        vec![ReportLine { book: Book { asset: Asset(0), side: Side::Buy, band: 1 }, fills: 2, lots: Lots(500) }];
-    let report = qm_market::Report { lines, short: vec![Holding::Cash] };
-    let (quotes, prices) = (Some(rig.announce(10)), vec![Price(10_013); 16]);
-    rig.settle(9, |it| it.makers.push(MakerOutcome { maker: ME, quotes, prices, report, statement: Word::default() }));
-
+    let mut rig = rig(rules("", ""));
+    rig.play(10, 10_000);
+    rig.report(10, &[(book(Side::Buy, 1), 500)], &[Holding::Cash]);
     let Some(Event::Rules(quoting)) = rig.events.iter().rfind(|it| matches!(it, Event::Rules(_))) else { panic!() };
     assert!(quoting.rules[0].in_force);
-    assert!(quoting.not_live == [Shortfall { holding: "cash".into(), needs: Some("482944.00".into()) }]);
+    assert!(quoting.not_live == [Shortfall { holding: "cash".into(), needs: "482944.00".into() }]);
     let fills: Vec<Fill> = rig.crash(20).line.store.latest(u64::MAX, 10).unwrap();
-    assert_eq!(
-        Vec::from_iter(fills.iter().map(|it| (it.side, it.lots, it.price.as_deref()))),
-        [(Side::Sell, 500, Some("100.13"))]
-    );
+    assert_eq!(Vec::from_iter(fills.iter().map(|it| (it.side, it.lots, &*it.price))), [(Side::Sell, 500, "100.04")]);
 }
