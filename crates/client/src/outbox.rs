@@ -84,7 +84,8 @@ struct Draft {
 
 impl Outbox {
     pub fn new(matching: Matching, wallet: &Wallet, salt_key: SaltKey) -> Self {
-        let (traders, quotes) = (wallet.traders.clone(), QuoteDrafts::new(matching.clone(), wallet.makers.clone()));
+        let (traders, quotes) =
+            (wallet.traders.clone(), QuoteDrafts::new(matching.clone(), wallet.makers.clone(), salt_key));
         Self { matching, traders, slot: Slot(0), draft: None, later: BTreeMap::new(), salt_key, quotes }
     }
 

@@ -10,13 +10,13 @@ use std::collections::BTreeMap;
 use qm_market::{MakerId, Quote, Slot};
 use qm_matching::{Matching, QUOTE_WORDS};
 use qm_mpc::Shares;
-use qm_primitives::Digest;
-use qm_protocol::{PacketWords, QuotePacket};
+use qm_primitives::Word;
+use qm_protocol::QuotePacket;
 use rayon::prelude::*;
 
+use crate::Declined;
 use crate::keys::EpochKeys;
-use crate::outbox::MAX_UNSETTLED_SLOTS;
-use crate::{Declined, words};
+use crate::words::{self, SaltKey};
 
 /// The ledger announces two slots ahead. Only a client whose clock is slow hears of more than that.
 const MAX_DRAFTS: usize = 8;
@@ -26,13 +26,12 @@ pub(crate) struct QuoteDrafts {
     makers: Vec<MakerId>,
     /// Every maker's words, for each announced slot that has not been sent.
     drafts: BTreeMap<Slot, Shares>,
-    /// By maker, the hashes of the packets that this run has lately sent.
-    sent: BTreeMap<Slot, Vec<Digest>>,
+    salt_key: SaltKey,
 }
 
 impl QuoteDrafts {
-    pub fn new(matching: Matching, makers: Vec<MakerId>) -> Self {
-        Self { matching, makers, drafts: BTreeMap::new(), sent: BTreeMap::new() }
+    pub fn new(matching: Matching, makers: Vec<MakerId>, salt_key: SaltKey) -> Self {
+        Self { matching, makers, drafts: BTreeMap::new(), salt_key }
     }
 
     /// Whether [`Self::open`] would start a draft.
@@ -56,27 +55,25 @@ impl QuoteDrafts {
 
     /// Makes a slot's packets. The caller sees to it that this happens at most once for a slot, in any life.
     pub fn seal(&mut self, slot: Slot, keys: &EpochKeys) -> Vec<QuotePacket> {
-        let plain = self.drafts.remove(&slot).unwrap_or_else(|| self.no_quotes());
+        let mut plain = self.drafts.remove(&slot).unwrap_or_else(|| self.no_quotes());
         let (len, first) = (self.matching.quote_packet_words(), keys.parties.len() - self.makers.len());
-        let makers = (plain.par_chunks(len), &keys.parties[first..], &keys.macs[first..], &self.makers);
+        let makers = (plain.par_chunks_mut(len), &keys.parties[first..], &keys.macs[first..], &self.makers);
         let packets = makers.into_par_iter().with_min_len(2).map(|(plain, party, macs, &maker)| {
+            let (quotes, last_row) = plain.split_at_mut(len - QUOTE_WORDS);
+            last_row.copy_from_slice(&self.salt_key.last_row(maker, slot, quotes));
             let pad = party.pad(slot.0, len);
             let words =
                 plain.chunks(QUOTE_WORDS).zip(pad.chunks(QUOTE_WORDS)).map(|(plain, pad)| words::padded(plain, pad));
             QuotePacket::new(macs, keys.committee.epoch, slot, maker, words.collect())
         });
-        let packets: Vec<_> = packets.collect();
-        self.sent.insert(slot, packets.iter().map(|packet| digest(&packet.words)).collect());
-        if self.sent.len() > MAX_UNSETTLED_SLOTS {
-            self.sent.pop_first();
-        }
-        packets
+        packets.collect()
     }
 
-    /// Whether this run knows that it did not send these words. It cannot speak for the slots before its own first.
-    pub fn is_foreign(&self, maker: usize, slot: Slot, words: &[PacketWords]) -> bool {
-        let is_remembered = self.sent.first_key_value().is_some_and(|(&first, _)| first <= slot);
-        is_remembered && self.sent.get(&slot).is_none_or(|sent| sent[maker] != digest(words))
+    /// Whether a packet's plain words were made under this client's salt key.
+    pub fn has_own_salt(&self, maker: MakerId, slot: Slot, plain: &[Word]) -> bool {
+        plain
+            .split_last_chunk()
+            .is_some_and(|(quotes, last_row)| *last_row == self.salt_key.last_row(maker, slot, quotes))
     }
 
     /// Drops the drafts of the slots before `slot`.
@@ -87,8 +84,4 @@ impl QuoteDrafts {
     fn no_quotes(&self) -> Shares {
         Shares::zeros(self.makers.len() * self.matching.quote_packet_words())
     }
-}
-
-fn digest(words: &[PacketWords]) -> Digest {
-    Digest::of("quillmark client quotes", words)
 }

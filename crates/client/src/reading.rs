@@ -155,9 +155,18 @@ impl Reading<'_> {
 
     /// The fingerprint shows only that the proof is about the packet in the slot. This shows that it is the maker's.
     fn has_foreign_quotes(&self, index: usize) -> bool {
-        let sealed = self.taking_part(index).and_then(|result| result.packets.quotes(index));
-        let maker = index - self.client.wallet.traders.len();
-        sealed.is_some_and(|words| self.client.outbox.quotes.is_foreign(maker, self.slot, &words))
+        let Account::Maker(maker) = self.client.wallet.accounts[index] else { return false };
+        let is_salted = self.client.salted_from.is_some_and(|first| first <= self.slot);
+        is_salted
+            && self
+                .quote_words(index)
+                .is_some_and(|plain| !self.client.outbox.quotes.has_own_salt(maker, self.slot, &plain))
+    }
+
+    /// The words under the packet that the slot holds for a maker.
+    fn quote_words(&self, index: usize) -> Option<Shares> {
+        let Opened { keys, packets, .. } = self.taking_part(index)?;
+        Some(words::unpadded_quotes(&packets.quotes(index)?, &keys.parties[index], self.slot))
     }
 
     /// By book. There are none in a refused slot.
@@ -170,9 +179,8 @@ impl Reading<'_> {
     /// The quotes are read out of the slot, and not remembered. So they are the ones that the proof will be about.
     fn maker(&self, index: usize, ladders: &[Option<Rungs>]) -> Option<Result<MakerOutcome, Account>> {
         let account @ Account::Maker(maker) = self.client.wallet.accounts[index] else { return None };
-        let (matching, Opened { keys, packets, .. }) = (&self.client.venue.matching, self.taking_part(index)?);
-        let quotes =
-            packets.quotes(index).and_then(|words| words::quotes(matching, &words, &keys.parties[index], self.slot));
+        let matching = &self.client.venue.matching;
+        let quotes = self.quote_words(index).and_then(|plain| matching.decode_quotes(&plain));
         let price = |(book, rungs): (usize, &Option<Rungs>)| {
             let Quote { rung, .. } = quotes.as_ref()?[book];
             Some(rungs.as_ref()?.prices[usize::from(rung)])

@@ -1,9 +1,9 @@
 //! Between one account's secrets and the masked words that the venue sees.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use p3_field::PrimeField32;
-use qm_market::{Account, Quote, Slot, TraderId};
-use qm_matching::{Matching, PACKET_WORDS};
+use p3_field::{PrimeCharacteristicRing, PrimeField32};
+use qm_market::{Account, MakerId, Slot, TraderId};
+use qm_matching::{Matching, PACKET_WORDS, QUOTE_WORDS};
 use qm_mpc::{PartyKeys, Revealed, Shares};
 use qm_primitives::{Digest, Word};
 use qm_proof::{FingerprintWeights, SlotCommitments};
@@ -39,14 +39,20 @@ impl SaltKey {
         let [a, b, c, d, e, f, g, h, ..] = Digest::of("quillmark client salt", &(self.0, trader, slot, fields)).0;
         u64::from_le_bytes([a, b, c, d, e, f, g, h])
     }
+
+    /// A maker's packet has a row to spare, which holds the same kind of hash of all the others.
+    pub fn last_row(&self, maker: MakerId, slot: Slot, quotes: &[Word]) -> [Word; QUOTE_WORDS] {
+        let mut hasher = blake3::Hasher::new_keyed(&Digest::of("quillmark client quotes", &(self.0, maker, slot)).0);
+        quotes.iter().for_each(|word| _ = hasher.update(&word.as_canonical_u32().to_le_bytes()));
+        let hash = hasher.finalize();
+        std::array::from_fn(|i| Word::from_u64(u64::from_le_bytes(hash.as_bytes().as_chunks().0[i])))
+    }
 }
 
-/// The quotes in one of a maker's own packets, unless a word is out of bounds.
-pub(crate) fn quotes(matching: &Matching, words: &[PacketWords], keys: &PartyKeys, slot: Slot) -> Option<Vec<Quote>> {
-    let pad = keys.pad(slot.0, matching.quote_packet_words());
-    let plain: Shares =
-        words.as_flattened().iter().zip(pad.iter()).map(|(&word, &pad)| Word::new(word) - pad).collect();
-    matching.decode_quotes(&plain)
+/// The words under one of a maker's own packets.
+pub(crate) fn unpadded_quotes(words: &[PacketWords], keys: &PartyKeys, slot: Slot) -> Shares {
+    let words = words.as_flattened();
+    words.iter().zip(keys.pad(slot.0, words.len()).iter()).map(|(&word, &pad)| Word::new(word) - pad).collect()
 }
 
 /// The words behind a party's stretch of the masked outcomes.

@@ -9,7 +9,7 @@
 //! Guards are zero. They let the circuit read the fields above them in one round.
 //!
 //! A maker sends three for each book: the stretch of its quote's rung, the rung's place in that stretch, and the fills.
-//! Zeros are no quote.
+//! Zeros are no quote. Three more words follow, which the circuit does not read: the maker knows its packet by them.
 
 use std::hint::black_box;
 
@@ -44,7 +44,7 @@ pub(crate) fn key(side: Side, price: u32) -> u32 {
 impl Matching {
     /// The words in a maker's packet.
     pub fn quote_packet_words(&self) -> usize {
-        QUOTE_WORDS * self.limits.book_count()
+        QUOTE_WORDS * (self.limits.book_count() + 1)
     }
 
     /// The words in an account's packet.
@@ -63,9 +63,9 @@ impl Matching {
         [high, rung - high * stretch, fills.into()].map(Word::new)
     }
 
-    /// A maker's packet, from a quote for each book.
+    /// A maker's packet, from a quote for each book. Its last three words are zero.
     pub fn encode_quotes(&self, quotes: &[Quote]) -> Vec<Word> {
-        quotes.iter().flat_map(|&quote| self.encode_quote(quote)).collect()
+        quotes.iter().flat_map(|&quote| self.encode_quote(quote)).chain([Word::ZERO; QUOTE_WORDS]).collect()
     }
 
     /// What the circuit makes of any words in a maker's packet. `None` if one of them is out of bounds.
@@ -74,11 +74,12 @@ impl Matching {
     pub fn decode_quotes(&self, words: &[Word]) -> Option<Vec<Quote>> {
         let (stretches, stretch) = (self.stretches() as u32, u32::from(self.shape.stretch));
         let mut is_sound = words.len() == self.quote_packet_words();
-        let quotes = Vec::from_iter(words.as_chunks::<QUOTE_WORDS>().0.iter().map(|words| {
-            let [high, low, fills] = words.map(|word| word.as_canonical_u32());
-            is_sound &= black_box((high < stretches) & (low < stretch) & (fills <= self.ladder.most_fills.into()));
-            Quote { rung: high.wrapping_mul(stretch).wrapping_add(low) as u8, fills: fills as u8 }
-        }));
+        let quotes =
+            Vec::from_iter(words.as_chunks::<QUOTE_WORDS>().0.iter().take(self.limits.book_count()).map(|words| {
+                let [high, low, fills] = words.map(|word| word.as_canonical_u32());
+                is_sound &= black_box((high < stretches) & (low < stretch) & (fills <= self.ladder.most_fills.into()));
+                Quote { rung: high.wrapping_mul(stretch).wrapping_add(low) as u8, fills: fills as u8 }
+            }));
         is_sound.then_some(quotes)
     }
 

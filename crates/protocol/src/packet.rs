@@ -43,7 +43,7 @@ impl Packet {
     }
 }
 
-/// A maker's quotes plus the slot's pad, by book. A clone shares them.
+/// A maker's quotes plus the slot's pad: a row for each book, and one more. A clone shares them.
 pub type QuoteWords = Arc<[PacketWords]>;
 
 /// What a maker hands to a relay in every slot, whether or not it quotes anything.

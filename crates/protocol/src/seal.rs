@@ -203,7 +203,7 @@ mod tests {
 
     #[test]
     fn a_seal_with_too_few_receipts_holds_no_makers_packet() {
-        let layout = TableLayout { traders: 1, makers: 1, books: 8 };
+        let layout = TableLayout { traders: 1, makers: 1, maker_rows: 8 };
         let mut seal = Seal::new(Slot(4), layout, []);
         assert_eq!(seal.check(layout), Ok(()));
         Arc::make_mut(&mut seal.packets).insert_quotes(qm_market::MakerId(0), &[[1; 3]; 8]);

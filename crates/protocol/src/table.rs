@@ -1,6 +1,6 @@
 //! One slot's packets, and the Merkle tree over them.
 //!
-//! A table is rows of three masked words: one for each trader, and then one for each maker and book. That is the order
+//! A table is rows of three masked words: one for each trader, and then a run of them for each maker. That is the order
 //! of the circuit's input. Receipts and seals know only of rows, so a maker's packet is placed just as a trader's is.
 
 use std::ops::Range;
@@ -32,7 +32,7 @@ pub struct TableLayout {
     /// The makers that there is room for.
     pub makers: u16,
     /// The rows that each of those has.
-    pub books: u16,
+    pub maker_rows: u16,
 }
 
 /// A place in a table. A trader's is its own number.
@@ -48,7 +48,7 @@ impl From<TraderId> for Row {
 impl TableLayout {
     /// How many rows are somebody's.
     pub fn rows(self) -> usize {
-        self.traders as usize + usize::from(self.makers) * usize::from(self.books)
+        self.traders as usize + usize::from(self.makers) * usize::from(self.maker_rows)
     }
 
     /// Where an account's packet is in a table's pages, if there is room for that account.
@@ -65,8 +65,8 @@ impl TableLayout {
         match account {
             Account::Trader(TraderId(id)) => (id < self.traders).then_some(id as usize..id as usize + 1),
             Account::Maker(MakerId(id)) => {
-                let first = self.traders as usize + usize::from(id) * usize::from(self.books);
-                (id < self.makers).then_some(first..first + usize::from(self.books))
+                let first = self.traders as usize + usize::from(id) * usize::from(self.maker_rows);
+                (id < self.makers).then_some(first..first + usize::from(self.maker_rows))
             }
         }
     }
@@ -117,7 +117,7 @@ impl PacketTable {
         self.insert_rows(Account::Trader(trader), &[words])
     }
 
-    /// The same for a maker, whose packet must have a row for each book.
+    /// The same for a maker, whose packet must have all its rows.
     pub fn insert_quotes(&mut self, maker: MakerId, words: &[PacketWords]) -> bool {
         self.insert_rows(Account::Maker(maker), words)
     }
@@ -260,7 +260,7 @@ mod tests {
 
     use super::*;
 
-    const LAYOUT: TableLayout = TableLayout { traders: 40, makers: 2, books: 8 };
+    const LAYOUT: TableLayout = TableLayout { traders: 40, makers: 2, maker_rows: 8 };
 
     #[test]
     fn an_opening_shows_a_packet_or_its_absence_under_its_own_root_only() {

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use qm_circuit::Circuit;
 use qm_market::{Account, Holding, LimitsError, MakerId, TraderId};
-use qm_matching::{Matching, ShapeError};
+use qm_matching::{Matching, QUOTE_WORDS, ShapeError};
 use qm_primitives::{Digest, Word};
 use qm_proof::Setting;
 use rayon::prelude::*;
@@ -172,8 +172,8 @@ impl Venue {
 
     /// Whose each row of a packet table is.
     pub fn table_layout(&self) -> TableLayout {
-        let Genesis { shape, limits, .. } = &self.genesis;
-        TableLayout { traders: shape.traders, makers: shape.makers, books: limits.book_count() as u16 }
+        let (shape, maker_rows) = (&self.genesis.shape, self.matching.quote_packet_words() / QUOTE_WORDS);
+        TableLayout { traders: shape.traders, makers: shape.makers, maker_rows: maker_rows as u16 }
     }
 
     /// The words of the state that the first run starts from. They are under no mask.

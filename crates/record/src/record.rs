@@ -47,8 +47,6 @@ pub struct Manifest {
 pub struct Segment {
     /// In order.
     pub blocks: Vec<FinalBlock>,
-    /// The encoded quotes of each slot that they seal, whose hash is in the seal's bulletin. A maker needs them.
-    pub quotes: Vec<(Slot, Vec<u8>)>,
     /// The proofs that no later result stands on, and that so expire with these blocks.
     pub expiring: Vec<Digest>,
 }

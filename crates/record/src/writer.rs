@@ -39,9 +39,6 @@ impl Writer {
                     self.record.put_committee(committee.epoch, &block.certificate)?;
                     self.committee = Some(committee.epoch);
                 }
-                Bulletin::Sealed { slot, .. } => {
-                    self.segment.quotes.extend(ledger.slot(slot).map(|record| (slot, encode(&record.quotes))));
-                }
                 Bulletin::Proved { slot, .. } => {
                     // The next result starts from the state on this one's tape, and stands on its proofs too.
                     let tape = ledger.slot(slot).and_then(|record| ledger.stock_item(record.attempt.as_ref()?.tape));

@@ -43,7 +43,7 @@ impl Intake {
 
     /// Takes a packet from the link that carries its maker.
     pub fn take_quotes(&mut self, packet: QuotePacket) -> Result<(), Grievance> {
-        if packet.words.len() != usize::from(self.layout.books) {
+        if packet.words.len() != usize::from(self.layout.maker_rows) {
             return Err(Grievance::Words);
         }
         let sender = self.layout.traders as usize + usize::from(packet.maker.0);

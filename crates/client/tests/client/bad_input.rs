@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use qm_client::{Client, Command, Config, Declined, Report, SetupError};
-use qm_market::{Account, Asset, Lots, MakerId, Order, OrderError, Slot, Status, TraderId};
+use qm_market::{Account, Asset, Lots, Order, OrderError, Price, Slot, Status, TraderId};
 use qm_primitives::{Digest, MODULUS, Signature};
 use qm_protocol::{
-    Grievance, LedgerMessage, Mandate, Message, Packet, Position, Rules, ToClient, ToRelay, Transaction,
+    Grievance, LedgerMessage, Mandate, Message, Packet, Position, References, ToClient, ToRelay, Transaction,
 };
 use qm_sim::world::MachineId;
 
-use crate::rig::{Bare, Rig, buy, rule};
+use crate::rig::{Bare, Rig, buy};
 
 const MALLORY: TraderId = TraderId(1);
 
@@ -110,14 +110,14 @@ fn a_flood_is_cut_off_after_a_bounded_answer_and_costs_others_nothing() {
 }
 
 #[test]
-fn a_rule_that_is_out_of_bounds_or_badly_signed_is_rejected_with_its_reason() {
+fn a_reference_that_is_out_of_bounds_or_badly_signed_is_rejected_with_its_reason() {
     let mut rig = Rig::new();
     rig.run_to(0, 0);
-    let rules = |spread| Rules { maker: MakerId(0), sequence: u64::MAX, from: Slot(0), rules: vec![rule(spread)] };
-    let wide = rig.keyring.maker(0).identity.sign(&rig.venue.id, rules(60_000));
-    let forged = qm_primitives::Signed { body: rules(0), signature: Signature([1; 64]) };
-    for (signed, reason) in [(wide, "spread of 60000"), (forged, "not signed")] {
-        let transaction = Transaction::Rules(signed);
+    let references = |price| References { from: Slot(5), prices: vec![(Asset(0), Price(price))] };
+    let zero = rig.keyring.price_source().identity.sign(&rig.venue.id, references(0));
+    let forged = qm_primitives::Signed { body: references(1), signature: Signature([1; 64]) };
+    for (signed, reason) in [(zero, "at least 1"), (forged, "not signed")] {
+        let transaction = Transaction::References(signed);
         let id = transaction.id();
         rig.tell(rig.crowd, Command::Submit(transaction.into()));
         rig.run_for(10);

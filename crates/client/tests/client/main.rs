@@ -4,8 +4,8 @@
 mod alarms;
 mod bad_input;
 mod hostile_relay;
+mod making;
 mod privacy;
-mod quotes;
 mod recovery;
 mod rig;
 mod sending;

@@ -70,9 +70,6 @@ fn at_full_size_a_trader_gets_under_5_kb_from_each_relay_in_a_slot() {
     rig.world.tap();
     rig.run_to(1, -100);
     assert_eq!(rig.proved(alice), [0]);
-    let quoted =
-        rig.picked(alice, |it| if let qm_client::Report::Ticker(half) = it { Some(half.tops.len()) } else { None });
-    assert_eq!(quoted, [16, 16]);
     let got = rig.world.trace().iter().filter(|sent| (sent.from, sent.to) == (rig.relays[0], alice));
     let (messages, bytes) = (got.clone().count(), got.map(|sent| sent.bytes).sum::<usize>());
     println!("{bytes} bytes in {messages} messages");

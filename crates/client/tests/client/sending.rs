@@ -12,7 +12,7 @@ use qm_primitives::Time;
 use qm_protocol::{Action, Core, Disk, Event, MemoryDisk, Message, ToClient};
 use qm_sim::world::MachineId;
 
-use crate::rig::{Rig, buy, rule};
+use crate::rig::{Rig, buy, quotes};
 
 fn moments(rig: &Rig, client: MachineId) -> BTreeSet<Time> {
     rig.world.trace().iter().filter(|sent| sent.from == client).map(|sent| sent.at).collect()
@@ -54,17 +54,21 @@ fn a_new_link_is_greeted_on_a_beat_whenever_it_comes_up() {
 }
 
 #[test]
-fn a_makers_rules_leave_at_the_send_point_whenever_they_come() {
+fn a_makers_packet_is_as_long_and_leaves_at_the_send_point_whenever_its_quotes_come_or_if_none_do() {
     let mut rig = Rig::new();
     let maker = rig.lone_maker();
+    rig.program = crate::rig::Program::Silent;
     rig.run_to(0, 0);
     rig.world.tap();
-    for slot in 0..4 {
+    for slot in 0..3 {
         rig.run_to(slot, 70 * slot as i64 + 30);
-        rig.tell(maker, Command::Rules { maker: MakerId(0), rules: vec![rule(20_000 + slot as i32)], from: None });
+        rig.tell(maker, Command::Quotes { maker: MakerId(0), slot: Slot(slot + 1), quotes: quotes(1, slot as u8) });
     }
     rig.run_to(4, 0);
     assert_eq!(moments(&rig, maker), send_points(&mut rig, None, 1..=4));
+    let sent_at =
+        |at: &Time| rig.world.trace().iter().filter(|it| (it.from, it.at) == (maker, *at)).map(|it| it.bytes).sum();
+    assert_eq!(moments(&rig, maker).iter().map(sent_at).collect::<BTreeSet<usize>>().len(), 1);
 }
 
 thread_local!(static IN_MAIN_CORE: Cell<bool> = const { Cell::new(false) });

@@ -1,7 +1,7 @@
 //! What a client reports while the relays are honest.
 
 use qm_client::{Command, Config, Report, Tally};
-use qm_market::{Account, Holding, MakerId, Outcome, Slot, Status, TraderId};
+use qm_market::{Account, Outcome, Slot, Status, TraderId};
 use qm_matching::Shape;
 use qm_primitives::NodeId;
 use qm_protocol::{Epoch, Offence};
@@ -27,7 +27,7 @@ fn an_order_is_placed_then_filled_then_proved() {
     });
     assert_eq!(story, ["queued", "sent", "placed", "settled", "proved"]);
     let [(1, answer)] = rig.answers(alice)[..] else { panic!("not just one answer") };
-    assert_eq!((answer.order, answer.outcome, answer.receipts), (Some(buy(7)), Outcome::filled(MakerId(0), ASK), 7));
+    assert_eq!((answer.order, answer.outcome, answer.receipts), (Some(buy(7)), Outcome::filled(ASK), 7));
 
     let fills = rig
         .settled(rig.crowd)
@@ -84,7 +84,7 @@ fn a_slot_with_no_result_is_refused() {
 #[test]
 fn a_proof_about_another_pad_is_noticed_by_its_trader_alone_even_with_no_order() {
     let mut rig = Rig::new();
-    rig.backstage().nodes.conduct.cheat = Some(TraderId(5));
+    rig.backstage().nodes.conduct.cheat = Some(qm_market::Account::Trader(TraderId(5)));
     let alice = rig.alice(Config::default(), None);
     rig.run_to(1, -100);
     let mismatches =
@@ -150,21 +150,16 @@ fn tallies_that_start_from_nothing_come_to_the_hidden_balances() {
     let (alice, quoter) = (rig.alice(Config::default(), None), rig.lone_maker());
     (0..5).for_each(|slot| rig.order(alice, slot, buy(3)));
     rig.run_to(5, -100);
-    let boards = rig.picked(quoter, |it| if let Report::Board(_, board) = it { Some(board) } else { None });
-    assert_eq!(boards.len(), 5);
-    assert_eq!(boards[0].best(rig.venue.genesis.limits.book_of(&buy(3)).unwrap()).map(|it| it.price), Some(ASK));
-    assert!(rig.picked(alice, |it| matches!(it, Report::Board(..)).then_some(())).is_empty());
+    assert!(rig.picked(alice, |it| matches!(it, Report::References(_)).then_some(())).is_empty());
 
-    let [mut trader, mut maker, mut blind] = [(); 3].map(|()| Tally::new(&rig.venue.genesis.limits, None));
-    for ((own, crowd), board) in rig.settled(alice).into_iter().zip(rig.settled(quoter)).zip(boards) {
+    let [mut trader, mut maker] = [(); 2].map(|()| Tally::new(&rig.venue.genesis.limits, None));
+    for (own, crowd) in rig.settled(alice).into_iter().zip(rig.settled(quoter)) {
         trader.add_trader(own.slot, &own.traders[0]);
-        maker.add_maker(crowd.slot, &crowd.makers[0], Some(board));
-        blind.add_maker(crowd.slot, &crowd.makers[0], None);
+        maker.add_maker(crowd.slot, &crowd.makers[0]);
     }
     let hidden = rig.backstage().nodes.balances();
     assert_eq!(
         (trader.balances(), maker.balances()),
         (Some(hidden.traders[0].clone()), Some(hidden.makers[0].clone()))
     );
-    assert_eq!((blind.get(Holding::Cash), blind.get(Holding::Lots(buy(3).asset))), (None, Some(4000 - 15)));
 }

@@ -44,7 +44,7 @@ impl Attempt {
         for (trader, words) in self.packets.packets().take_while(|(trader, _)| trader.0 < self.roster.traders) {
             (present[trader.0 as usize], orders[trader.0 as usize]) = (true, words.map(Word::new));
         }
-        for (maker, rows) in (0..self.roster.makers).zip(quotes.chunks_mut(layout.books.into())) {
+        for (maker, rows) in (0..self.roster.makers).zip(quotes.chunks_mut(layout.maker_rows.into())) {
             if let Some(words) = self.packets.quotes(MakerId(maker)) {
                 quoting[usize::from(maker)] = true;
                 rows.iter_mut().zip(words).for_each(|(row, words)| *row = words.map(Word::new));

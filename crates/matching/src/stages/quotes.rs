@@ -76,8 +76,8 @@ pub fn find_live<'b>(matching: &Matching, packets: &Secret<'b>, makers: &Secret<
     let (stretches, stretch) = (matching.stretches(), matching.stretch());
 
     builder.stage("quote powers");
-    let words = matching.quote_packet_words();
-    let by_turn = packets.map(&[turns * books, QUOTE_WORDS], Input::QuotesByTurn.rows(0, words)).shared();
+    let pick = Pick { stride: matching.quote_packet_words(), ..Input::QuotesByTurn.rows(0, books * QUOTE_WORDS) };
+    let by_turn = packets.map(&[turns * books, QUOTE_WORDS], pick).shared();
     let [high, low, fills] = [0, 1, 2].map(|word| by_turn.at(1, word));
     let (highs, lows) = (powers(&high.wire(), stretches), powers(&low.wire(), stretch.div_ceil(2) + 1));
 

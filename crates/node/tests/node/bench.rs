@@ -131,7 +131,7 @@ impl Bench {
         if stage.ledger.schedule().is_some_and(|schedule| schedule.close(slot) <= stage.now) {
             let others = (NodeSet::ALL - seat().into()).iter().map(|node| stage.receipt(slot, node));
             let receipts = Vec::from_iter(others.chain(self.receipt(slot)));
-            transactions.push(Transaction::Seal(Seal::new(slot, stage.venue.trader_capacity(), &receipts)));
+            transactions.push(Transaction::Seal(Seal::new(slot, stage.venue.table_layout(), &receipts)));
         }
         self.stage.block(transactions);
     }

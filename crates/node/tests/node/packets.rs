@@ -1,8 +1,8 @@
 use std::time::Duration;
 
-use qm_market::{Slot, TraderId};
+use qm_market::{MakerId, Slot, TraderId};
 use qm_primitives::MODULUS;
-use qm_protocol::{Epoch, Event, Message, Packet, PacketBatch, PacketWords, Peer, RelayId, Tag};
+use qm_protocol::{Epoch, Event, Message, Packet, PacketBatch, PacketWords, Peer, QuotePacket, RelayId, Tag};
 
 use crate::bench::{Bench, seat};
 
@@ -17,7 +17,8 @@ pub fn tagged(bench: &Bench, slot: u64, trader: u32, words: PacketWords) -> Entr
 }
 
 pub fn forward(bench: &mut Bench, slot: u64, packets: Vec<Entry>) {
-    bench.give(Event::Message(Peer::Relay(RelayId(0)), Message::Packets(PacketBatch { slot: Slot(slot), packets })));
+    let batch = PacketBatch { slot: Slot(slot), packets, quotes: Vec::new() };
+    bench.give(Event::Message(Peer::Relay(RelayId(0)), Message::Packets(batch)));
 }
 
 fn listed(bench: &Bench, slot: u64) -> Vec<(u32, PacketWords)> {
@@ -43,6 +44,40 @@ fn a_receipt_lists_each_traders_first_good_packet_and_nothing_else() {
     forward(&mut bench, 2, packets);
     bench.run(1000);
     assert_eq!(listed(&bench, 2), [(0, [1, 2, 3]), (3, [7, 8, 9])]);
+}
+
+#[test]
+fn a_receipt_lists_each_makers_first_whole_packet_with_a_good_tag() {
+    let mut bench = Bench::idle();
+    bench.run_to(bench.close(2) - Duration::from_millis(300));
+    let venue = bench.stage.venue.clone();
+    let rows = usize::from(venue.table_layout().maker_rows);
+    let tagged = |signer: usize, slot: u64, maker: u16, word: u32, rows: usize| {
+        let key = bench
+            .stage
+            .keyring
+            .maker(signer)
+            .exchange
+            .mac_key(&venue.id, &venue.genesis.nodes[seat().index()].exchange);
+        let words = vec![[word; 3]; rows];
+        let tag = key.unwrap().tag(&QuotePacket::tagged(Epoch(0), Slot(slot), MakerId(maker), &words));
+        (MakerId(maker), words.into(), tag)
+    };
+    let quotes = vec![
+        // By another maker, replayed from an earlier slot, and a row short.
+        tagged(1, 2, 0, 1, rows),
+        tagged(0, 1, 0, 2, rows),
+        tagged(0, 2, 0, 3, rows - 1),
+        tagged(0, 2, 0, 4, rows),
+        tagged(0, 2, 0, 5, rows),
+        tagged(1, 2, 1, MODULUS, rows),
+        tagged(1, 2, u16::MAX, 6, rows),
+    ];
+    let batch = PacketBatch { slot: Slot(2), packets: Vec::new(), quotes };
+    bench.give(Event::Message(Peer::Relay(RelayId(0)), Message::Packets(batch)));
+    bench.run(1000);
+    let table = bench.receipt(Slot(2)).unwrap().table.clone();
+    assert_eq!([0, 1].map(|maker| table.quotes(MakerId(maker))), [Some(vec![[4; 3]; rows]), None]);
 }
 
 #[test]

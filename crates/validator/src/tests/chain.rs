@@ -78,7 +78,7 @@ fn a_transaction_outlives_a_block_that_fails_and_is_recorded_once() {
 fn an_invalid_transaction_is_rejected_with_its_reason() {
     let mut bench = bench(None);
     let forged = references(&bench, &bench.keyring.custodian().identity, 100);
-    let seal = Transaction::Seal(Seal::new(Slot(0), 16, []));
+    let seal = Transaction::Seal(Seal::new(Slot(0), Default::default(), []));
     for (transaction, reason) in [(forged, "not signed by the price source"), (seal, "only validators")] {
         bench.send(GUEST, [0], submit(&transaction));
         let (_, LedgerMessage::Rejected(id, why)) = bench.received.remove(&GUEST).unwrap().remove(0) else { panic!() };

@@ -11,7 +11,9 @@ use std::time::Duration;
 
 use backstage::{Backstage, Mouth};
 use qm_client::{Client, Command, Config, Feed, Note, Report, Settled, TraderOutcome, Trouble};
-use qm_market::{Account, Asset, Balances, Limits, Lots, MakerId, Order, Price, Rule, Side, Slot, TraderId};
+use qm_market::{
+    Account, Asset, Balances, Book, Ladder, Limits, Lots, MakerId, Order, Price, Quote, Side, Slot, TraderId,
+};
 use qm_matching::Shape;
 use qm_primitives::{NodeId, SigningKey, Time};
 use qm_protocol::{
@@ -24,13 +26,27 @@ pub use wrappers::{Bare, Tampering};
 pub const TRADERS: u32 = 12;
 /// The reference is 1,000, and the maker's spread is one percent.
 pub const ASK: Price = Price(1010);
+/// The rung of that spread.
+pub const USUAL: u8 = 4;
+pub const MAKER: Account = Account::Maker(MakerId(0));
 
 pub fn buy(size: u32) -> Order {
     Order { asset: Asset(0), side: Side::Buy, size: Lots(size), limit: Price(1100) }
 }
 
-pub fn rule(spread: i32) -> Rule {
-    Rule { asset: Asset(0), terms: [[qm_market::Terms { spread, fills: 4 }; 4]; 2], expiry: Slot(u64::MAX) }
+/// On this rung in all the first asset's books.
+pub fn quotes(assets: u8, rung: u8) -> Vec<Quote> {
+    (0..8 * usize::from(assets)).map(|book| Quote { rung, fills: if book < 8 { 4 } else { 0 } }).collect()
+}
+
+/// What the maker says of each slot that is announced.
+#[derive(Clone, Copy)]
+pub enum Program {
+    Silent,
+    /// The usual rung, wherever the reference is.
+    Follows,
+    /// Sells small lots for no less than this.
+    Asks(Price),
 }
 
 pub fn funds() -> Balances {
@@ -44,6 +60,7 @@ pub struct Rig {
     pub relays: [MachineId; 2],
     /// The client of the maker, the price source and the custodian, and of the traders from 2 up.
     pub crowd: MachineId,
+    pub program: Program,
     pub reports: BTreeMap<MachineId, Vec<Report>>,
     /// What each bare guest has been sent, and `None` where it was cut off.
     pub heard: BTreeMap<MachineId, Vec<Option<Message>>>,
@@ -65,9 +82,11 @@ impl Rig {
 
     /// The same with more assets, of which only the first is quoted.
     pub fn listing(assets: u8, shape: Shape, traders: u32, weather: Weather) -> Self {
-        let limits = Limits { assets, bands: [10, 20, 50, 100].map(Lots), ..Limits::default() };
+        let limits = Limits { assets, bands: [10, 20, 50, 100].map(Lots) };
         let (mut blueprint, keyring) = (Blueprint::new(limits, shape, qm_proof::Params::toy()), Keyring::new(&[7; 32]));
         (blueprint.terms.opening_stock_slots, blueprint.terms.stock_slots) = (3, 3);
+        let rungs = vec![-20, -10, 0, 5, 10, 20, 30, 40];
+        blueprint.ladder = Ladder { rungs, steps: vec![[1_000; 4]; assets.into()], most_fills: 4 };
         blueprint.terms.reference_life_slots = 1000;
         (blueprint.traders, blueprint.makers) = (vec![funds(); traders as usize], vec![funds()]);
         let venue = Arc::new(Venue::new(blueprint.found(&keyring)).unwrap());
@@ -83,15 +102,14 @@ impl Rig {
         }
         let relays = [0, 1].map(|relay| world.add_machine(venue.genesis.relays[relay].key));
         let (reports, heard, gauges, links) = Default::default();
-        let mut rig =
-            Self { world, venue, keyring, relays, crowd: MachineId(0), reports, heard, gauges, backstage, links };
+        let (crowd, program) = (MachineId(0), Program::Follows);
+        let mut rig = Self { world, venue, keyring, relays, crowd, program, reports, heard, gauges, backstage, links };
         (0..2).for_each(|relay| rig.start_relay(relay, qm_relay::Config::default()));
 
         rig.crowd = rig.machine();
         let mut accounts = rig.traders(2..traders.min(TRADERS));
         accounts.push((Account::Maker(MakerId(0)), rig.keyring.maker(0)));
         rig.start(rig.crowd, accounts, Config::default(), None);
-        rig.tell(rig.crowd, Command::Rules { maker: MakerId(0), rules: vec![rule(10_000)], from: None });
         let source = Feed::new(&rig.venue, rig.keyring.price_source().identity);
         rig.tell(rig.crowd, source.references(Slot(0), vec![(Asset(0), Price(1000))]));
         rig
@@ -203,13 +221,34 @@ impl Rig {
                         }
                     }
                     Happening::Report(machine, note) => match note.downcast::<Note>().map(|note| *note) {
-                        Ok(Note::Report(report)) => self.reports.entry(machine).or_default().push(report),
+                        Ok(Note::Report(report)) => {
+                            if let Report::References(announced) = &report {
+                                self.quote(machine, announced);
+                            }
+                            self.reports.entry(machine).or_default().push(report);
+                        }
                         Ok(note) => panic!("{note:?} left its process"),
                         Err(note) => self.heard.entry(machine).or_default().extend(note.downcast().ok().map(|it| *it)),
                     },
                 }
             }
         }
+    }
+
+    fn quote(&mut self, machine: MachineId, announced: &qm_protocol::Announced) {
+        let genesis = &self.venue.genesis;
+        let mut quotes = quotes(genesis.limits.assets, USUAL);
+        match self.program {
+            Program::Silent => return,
+            Program::Follows => {}
+            Program::Asks(price) => {
+                let rung =
+                    genesis.ladder.prices(Book::from_index(0), &announced.prices).and_then(|it| it.rung_for(price));
+                quotes.fill(Quote::default());
+                quotes[0] = rung.map(|rung| Quote { rung, fills: 4 }).unwrap_or_default();
+            }
+        }
+        self.tell(machine, Command::Quotes { maker: MakerId(0), slot: announced.slot, quotes });
     }
 
     /// Those of a client's reports that `pick` takes, from all its lives.
@@ -229,13 +268,12 @@ impl Rig {
         self.picked(machine, |report| if let Report::Proved(slot) = report { Some(slot.0) } else { None })
     }
 
-    /// Takes the maker out of the crowd, onto a machine of its own that fetches the rules in full.
+    /// Takes the maker out of the crowd, onto a machine of its own.
     pub fn lone_maker(&mut self) -> MachineId {
         self.run_to(0, -1900);
         self.start(self.crowd, self.traders(2..TRADERS), Config::default(), None);
         let (machine, accounts) = (self.machine(), vec![(Account::Maker(MakerId(0)), self.keyring.maker(0))]);
-        self.start(machine, accounts, Config { boards: true, ..Config::default() }, None);
-        self.tell(machine, Command::Rules { maker: MakerId(0), rules: vec![rule(10_000)], from: None });
+        self.start(machine, accounts, Config::default(), None);
         machine
     }
 

@@ -1,0 +1,140 @@
+//! A maker's sealed quotes: when they count, and what the maker can check.
+
+use qm_client::{Command, Config, Declined, Feed, Report, Trouble};
+use qm_market::{Account, Asset, MakerId, Outcome, Price, Quote, QuoteError, Slot, Status};
+use qm_protocol::{MemoryDisk, Message, ToClient};
+use qm_sim::world::MachineId;
+
+use crate::rig::{ASK, MAKER, Program, Rig, USUAL, buy, quotes};
+
+fn declined(rig: &Rig, maker: MachineId) -> Vec<Declined> {
+    rig.picked(maker, |report| if let Report::Declined(_, why) = report { Some(*why) } else { None })
+}
+
+fn mismatches(rig: &Rig, maker: MachineId) -> Vec<u64> {
+    rig.picked(maker, |report| if let Report::Mismatch(slot, _) = report { Some(slot.0) } else { None })
+}
+
+fn outcomes(rig: &Rig, trader: MachineId) -> Vec<Outcome> {
+    rig.answers(trader).into_iter().map(|(_, answer)| answer.outcome).collect()
+}
+
+fn quote(rig: &mut Rig, maker: MachineId, slot: u64, quotes: Vec<Quote>) {
+    rig.tell(maker, Command::Quotes { maker: MakerId(0), slot: Slot(slot), quotes });
+}
+
+const NO_QUOTE: Outcome = Outcome { status: Status::NoQuote, fill: None };
+
+#[test]
+fn quotes_last_one_slot_and_can_be_replaced_or_pulled_until_it_is_frozen() {
+    let mut rig = Rig::new();
+    let (alice, maker) = (rig.alice(Config::default(), None), rig.lone_maker());
+    (1..5).for_each(|slot| rig.order(alice, slot, buy(1)));
+    rig.run_to(1, -600);
+    quote(&mut rig, maker, 1, quotes(1, USUAL + 1));
+    rig.run_to(1, -400);
+    quote(&mut rig, maker, 1, quotes(1, USUAL));
+    quote(&mut rig, maker, 2, vec![Quote::default(); 8]);
+    rig.run_to(2, -100);
+    rig.program = Program::Silent;
+    rig.run_to(4, 400);
+
+    assert_eq!(outcomes(&rig, alice), [Outcome::filled(Price(1020)), NO_QUOTE, Outcome::filled(ASK), NO_QUOTE]);
+    assert_eq!(declined(&rig, maker), [Declined::TooLate(Slot(1))]);
+    let told = &rig.settled(maker)[1].makers[0];
+    assert_eq!((&told.quotes, told.prices[0], told.report.lines.len()), (&Some(quotes(1, USUAL + 1)), Price(1020), 1));
+}
+
+#[test]
+fn a_maker_that_stops_has_no_quotes_from_its_next_packet_on() {
+    let mut rig = Rig::new();
+    let (alice, maker) = (rig.alice(Config::default(), None), rig.lone_maker());
+    (1..4).for_each(|slot| rig.order(alice, slot, buy(1)));
+    rig.run_to(2, -600);
+    rig.world.kill(maker);
+    rig.run_to(3, 400);
+    assert_eq!(outcomes(&rig, alice), [Outcome::filled(ASK), NO_QUOTE, NO_QUOTE]);
+}
+
+#[test]
+fn quotes_out_of_bounds_or_for_a_slot_whose_references_are_unknown_are_declined() {
+    let mut rig = Rig::new();
+    let maker = rig.lone_maker();
+    rig.run_to(1, -900);
+    quote(&mut rig, maker, 3, quotes(1, USUAL));
+    quote(&mut rig, maker, 2, quotes(1, 8));
+    rig.run_for(10);
+    let declined = declined(&rig, maker);
+    assert!(
+        matches!(declined[..], [Declined::Unannounced(Slot(3)), Declined::Quote(QuoteError::Rung { .. })]),
+        "{declined:?}"
+    );
+}
+
+#[test]
+fn a_maker_from_whom_the_relays_keep_the_references_quotes_nothing() {
+    let mut rig = Rig::new();
+    for relay in 0..2 {
+        rig.corrupt_relay(relay, |message| {
+            let is_for_3 =
+                |it: &_| matches!(it, qm_protocol::Bulletin::References(announced) if announced.slot == Slot(3));
+            match &message {
+                Message::ToClient(ToClient::Certificate(it)) if it.header.bulletins.iter().any(is_for_3) => Vec::new(),
+                _ => vec![message],
+            }
+        });
+    }
+    let (alice, maker) = (rig.alice(Config::default(), None), rig.lone_maker());
+    (2..5).for_each(|slot| rig.order(alice, slot, buy(1)));
+    rig.run_to(3, -700);
+    quote(&mut rig, maker, 3, quotes(1, USUAL));
+    rig.run_to(4, 400);
+    assert_eq!(outcomes(&rig, alice), [Outcome::filled(ASK), NO_QUOTE, Outcome::filled(ASK)]);
+}
+
+/// The source says 10 for 1,000, at the last moment before a close. A maker that prices from a fair value of its own
+/// trades at that value, or not at all.
+#[test]
+fn a_wrong_reference_costs_a_maker_with_its_own_price_nothing() {
+    let mut rig = Rig::new();
+    rig.program = Program::Asks(ASK);
+    let (alice, maker) = (rig.alice(Config::default(), None), rig.lone_maker());
+    (1..8).for_each(|slot| rig.order(alice, slot, buy(10)));
+    let source = Feed::new(&rig.venue, rig.keyring.price_source().identity);
+    for (slot, reference) in [(1, 10), (4, 1000)] {
+        rig.run_to(slot, -50);
+        rig.tell(rig.crowd, source.references(Slot(slot), vec![(Asset(0), Price(reference))]));
+    }
+    rig.run_to(7, 400);
+
+    let seen = rig.picked(maker, |it| if let Report::References(it) = it { it.prices.get(Asset(0)) } else { None });
+    assert_eq!(seen[..8], [1000, 1000, 1000, 10, 10, 10, 1000, 1000].map(Price));
+    let filled = Outcome::filled(ASK);
+    assert_eq!(outcomes(&rig, alice), [filled, filled, NO_QUOTE, NO_QUOTE, NO_QUOTE, filled, filled]);
+    assert_eq!(rig.backstage().nodes.balances().makers[0].cash, crate::rig::funds().cash + 40 * u64::from(ASK.0));
+}
+
+#[test]
+fn a_maker_notices_a_proof_that_used_another_pad() {
+    let mut rig = Rig::new();
+    let maker = rig.lone_maker();
+    rig.run_to(0, 900);
+    rig.backstage().nodes.conduct.cheat = Some(MAKER);
+    rig.run_to(1, 900);
+    assert_eq!((rig.proved(maker), mismatches(&rig, maker)), (vec![0], vec![1]));
+}
+
+#[test]
+fn a_maker_notices_quotes_that_the_nodes_forged_even_while_it_was_away() {
+    let (mut rig, disk) = (Rig::new(), MemoryDisk::default());
+    let (maker, account) = (rig.lone_maker(), vec![(MAKER, rig.keyring.maker(0))]);
+    rig.start(maker, account.clone(), Config::default(), Some(&disk));
+    rig.backstage().nodes.conduct.forged_quotes = vec![Slot(1), Slot(4)];
+    rig.run_to(2, 400);
+    rig.world.kill(maker);
+    rig.run_to(6, 0);
+    rig.start(maker, account, Config::default(), Some(&disk));
+    rig.run_to(12, 400);
+    let foreign = |slot| Trouble::ForeignPacket(Slot(slot), Account::Maker(MakerId(0)));
+    assert_eq!((rig.troubles(maker), mismatches(&rig, maker)), (vec![&foreign(1), &foreign(4)], vec![1, 4]));
+}
