@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use qm_ledger::{Ledger, SlotRecord};
-use qm_market::{Account, Asset, Board, Book, Lots, MakerId, Order, Outcome, Price, Slot, Status};
+use qm_market::{Account, Asset, Book, Lots, Order, Outcome, Price, Slot, Status};
 use qm_matching::{Garbled, PACKET_WORDS};
 use qm_mpc::{OutcomeMasks, PartyKeys};
 use qm_primitives::{Digest, Word};
@@ -57,7 +57,7 @@ impl Line {
         };
         let (slot, what, fingerprinted) = match *self {
             Self::Order { slot, order: Order { asset, side, size, limit }, receipts, outcome, fingerprinted } => {
-                let fill = outcome.fill.map(|it| format!(" at {} by maker {}", cash(it.price), it.maker));
+                let fill = outcome.fill.map(|it| format!(" at {}", cash(it.price)));
                 let asked = format!("{side} {size} {}, limit {}, on {receipts} receipts", symbol(asset), cash(limit));
                 (slot, format!("{asked}: {}{}", outcome.status, fill.unwrap_or_default()), fingerprinted)
             }
@@ -160,38 +160,20 @@ impl Viewer {
         let masked = result.outcomes.get(matching.outcome_range(party)).ok_or(Garbled)?;
         let masks = keys.outcome_masks(&nonces, masked.len());
         let fingerprinted = check_fingerprint(record, party, &pad, &masks, fetch)?;
-        let (words, board) = (masks.unmask(masked), record.quotes.board(&venue.genesis.limits));
+        let words = masks.unmask(masked);
         match account {
             Account::Trader(trader) => {
                 let (mut outcome, _) = matching.read_outcome(&words)?;
                 let served = order.filter(|_| record.packets.get(trader).is_some());
-                if !follows_rules(&board, served, outcome) {
+                if served.is_none() && outcome.status != Status::Cover {
                     return Err(ViewError::Rules);
                 }
                 outcome.status = if served.is_some() { outcome.status } else { Status::Missed };
                 self.lines.extend(order.map(|order| Line::Order { slot, order, receipts, outcome, fingerprinted }));
                 Ok(())
             }
-            Account::Maker(maker) => self.read_report(ledger, slot, maker, &words, &board, fingerprinted),
+            Account::Maker(_) => Ok(()),
         }
-    }
-
-    fn read_report(
-        &mut self,
-        ledger: &Ledger,
-        slot: Slot,
-        maker: MakerId,
-        words: &[Word],
-        board: &Board,
-        fingerprinted: bool,
-    ) -> Result<(), ViewError> {
-        for line in ledger.venue().matching.read_report(words)?.0.lines {
-            let quote =
-                board.quote(line.book, maker).filter(|quote| line.fills <= quote.fills).ok_or(ViewError::Rules)?;
-            let (book, fills, lots, price) = (line.book, line.fills, line.lots, quote.price);
-            self.lines.push(Line::Quote { slot, book, fills, lots, price, fingerprinted });
-        }
-        Ok(())
     }
 
     /// Gives nothing before the account is admitted, and an error only once for each epoch.
@@ -215,7 +197,7 @@ impl Viewer {
 fn listed(seal: &Seal, account: Account) -> Option<(PacketWords, usize)> {
     let Account::Trader(trader) = account else { return None };
     let in_slot = seal.packets.get(trader);
-    let differs = seal.receipts.iter().map(|it| it.differences.iter().find(|(other, _)| *other == trader));
+    let differs = seal.receipts.iter().map(|it| it.differences.iter().find(|(other, _)| *other == trader.into()));
     let each: Vec<_> = differs.map(|difference| difference.map_or(in_slot, |&(_, packet)| packet)).collect();
     let packet = in_slot.or(each.iter().flatten().next().copied())?;
     Some((packet, each.iter().filter(|&&it| it == Some(packet)).count()))
@@ -235,17 +217,4 @@ fn check_fingerprint(
     let expected = FingerprintWeights::new(&proof.commitments, pad.len().max(masks.masks().len())).expected(pad, masks);
     let pages = fingerprints(&bytes, &proof.commitments).map_err(|_| ViewError::Fingerprint)?;
     (pages.bytes().get(Fingerprint::stretch(party)) == Some(&expected.0)).then_some(true).ok_or(ViewError::Fingerprint)
-}
-
-/// As far as one trader can tell: which quotes were live, and who else asked, only the proof shows.
-fn follows_rules(board: &Board, order: Option<Order>, outcome: Outcome) -> bool {
-    let Some(order) = order else { return outcome.status == Status::Cover };
-    match (board.limits().book_of(&order), outcome.fill) {
-        (Ok(book), Some(fill)) => {
-            board.quote(book, fill.maker).is_some_and(|quote| quote.price == fill.price)
-                && book.side.cost(fill.price) <= book.side.cost(order.limit)
-        }
-        (Ok(_), None) => matches!(outcome.status, Status::NoQuote | Status::Unfunded | Status::Busy),
-        (Err(_), _) => matches!(outcome.status, Status::Invalid | Status::Busy),
-    }
 }

@@ -3,9 +3,8 @@
 //! Whoever keeps the account only leaves entries, commands and events here. [`Line::commit`] puts the entries on disk
 //! before it lets the rest go, so nothing is ever sent or told that a crash could make the daemon forget.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::path::Path;
-use std::sync::Arc;
 use std::time::Duration;
 
 use qm_client::{Command, Report, Tally, Timetable};

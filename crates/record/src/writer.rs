@@ -4,7 +4,7 @@ use std::io;
 
 use qm_ledger::Ledger;
 use qm_market::Slot;
-use qm_primitives::{Digest, encode};
+use qm_primitives::Digest;
 use qm_protocol::{Bulletin, Epoch, FinalBlock};
 
 use crate::{Record, Segment};

@@ -192,8 +192,12 @@ mod tests {
 
     #[test]
     fn a_line_is_a_symbol_and_a_price_or_says_what_is_wrong() {
-        let listing =
-            Listing { symbols: vec!["ACME".into()], decimals: 2, limits: Limits { assets: 1, ..Limits::default() } };
+        let listing = Listing {
+            ladder: qm_market::Ladder::usual(2),
+            symbols: vec!["ACME".into()],
+            decimals: 2,
+            limits: Limits { assets: 1, ..Limits::default() },
+        };
         for line in ["ACME 101.25", "ACME,101.25\r", "  ACME\t101.25 # noon"] {
             assert_eq!(parse(&listing, line).unwrap(), Some((Asset(0), Price(10_125))));
         }

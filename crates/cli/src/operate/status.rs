@@ -165,7 +165,7 @@ impl Status {
         let is_behind = 2 * self.backlog > self.backlog_limit as usize;
         raise("ProofsBehind", is_behind, format!("{} results have no proof", self.backlog));
         let listing = Listing::of(&ledger.venue().genesis);
-        let stale = listing.assets().filter(|&asset| last.quotes.reference(asset).is_none());
+        let stale = listing.assets().filter(|&asset| last.references.get(asset).is_none());
         let stale = Vec::from_iter(stale.map(|asset| listing.symbol(asset))).join(", ");
         raise("ReferenceStale", !stale.is_empty(), format!("there is no fresh price for {stale}"));
         alarms

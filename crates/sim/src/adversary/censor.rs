@@ -4,7 +4,6 @@ use qm_primitives::NodeId;
 use qm_protocol::{Block, FullReceipt, Seal, SealedReceipt, Transaction};
 
 use super::Adversary;
-use crate::cast::TRADERS;
 
 pub struct Censor(pub NodeId);
 
@@ -13,7 +12,7 @@ fn without(seal: &Seal, victim: NodeId) -> Seal {
         Some(FullReceipt { receipt: receipt.clone(), table: seal.table_of(receipt.body.node)? })
     };
     let others = seal.receipts.iter().filter(|sealed| sealed.receipt.body.node != victim);
-    Seal::new(seal.slot, TRADERS as usize, &Vec::from_iter(others.filter_map(full)))
+    Seal::new(seal.slot, seal.packets.layout(), &Vec::from_iter(others.filter_map(full)))
 }
 
 impl Adversary for Censor {

@@ -121,7 +121,7 @@ impl Venue {
             self.matching.limits().books().map(move |book| if book.band < 2 { quote } else { Quote::default() })
         };
         orders
-            .chain(quotes.into_iter().flat_map(in_books).flat_map(|quote| self.matching.encode_quote(quote)))
+            .chain(quotes.into_iter().flat_map(|quote| self.matching.encode_quotes(&Vec::from_iter(in_books(quote)))))
             .collect()
     }
 
