@@ -111,7 +111,11 @@ impl Rig {
         accounts.push((Account::Maker(MakerId(0)), rig.keyring.maker(0)));
         rig.start(rig.crowd, accounts, Config::default(), None);
         let source = Feed::new(&rig.venue, rig.keyring.price_source().identity);
-        rig.tell(rig.crowd, source.references(Slot(0), vec![(Asset(0), Price(1000))]));
+        // The venue opens at once, and announces its first references as it does.
+        let Command::Submit(references) = source.references(Slot(0), vec![(Asset(0), Price(1000))]) else {
+            unreachable!()
+        };
+        rig.backstage().pool.push(*references);
         rig
     }
 
