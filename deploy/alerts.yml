@@ -13,6 +13,10 @@ groups:
         expr: quillmark_receipts_owed > 3 or quillmark_absences > 150
       - alert: Slashed
         expr: delta(quillmark_bond[10m]) < 0
+      - alert: AuditGap
+        expr: quillmark_audit_gaps > 0
+      - alert: AuditFalsehood
+        expr: quillmark_audit_falsehoods > 0
       - alert: NodeSilent
         expr: max(quillmark_nodes_answering) < 7
         for: 30s

@@ -47,6 +47,7 @@ the time, and most name their commit. [docs/](../docs) says how things are now, 
 | [silence](silence.md) | Silence is one gap, counted in the ledger's own beats |
 | [clients-as-witnesses](clients-as-witnesses.md) | A client brings a node's conflicting receipts to the ledger, even past its relays |
 | [wrong-tapes](wrong-tapes.md) | Validators replay a wrong tape beside the blocks, and post their findings |
+| [what-an-auditor-vouches-for](what-an-auditor-vouches-for.md) | An audit passes by covering slots, and not by finding nothing. The custodian pays only on its own |
 | [keeping-up](keeping-up.md) | Attempts form a chain, and recovery yields to runs |
 
 ## The network and the clients

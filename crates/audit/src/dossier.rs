@@ -2,7 +2,7 @@
 //!
 //! A lie or an equivocation is shown by the node's own signatures. Silence leaves none, so it is shown by the
 //! certified headers in which the node is missing. That no late receipt came between them rests on the validators,
-//! who certified the slashing; [`audit`](crate::audit) checks that too, from all the blocks.
+//! who certified the slashing; an [`Auditor`](crate::Auditor) checks that too, from all the blocks.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;

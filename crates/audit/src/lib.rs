@@ -5,22 +5,26 @@
 //!
 //! | to | use |
 //! | --- | --- |
-//! | keep a venue's history in a folder | [`Record`] |
-//! | check such a folder | [`audit`] |
-//! | check a running venue | [`Auditor`] |
-//! | list one account's orders, with its viewing key | [`Viewer`] |
+//! | check a range of slots | an [`Auditor`], which reads any [`Source`] and writes a [`Report`] |
+//! | read an archive, or a replay's record | [`RecordSource`] |
+//! | read a running venue | [`Live`] |
+//! | list one account's history, with its viewing keys | [`Viewer`] |
 //! | show a third party why a node was slashed | [`Dossier`] |
 
-mod audit;
+mod auditor;
 mod dossier;
 mod live;
 mod proofs;
 mod record;
+mod report;
+mod source;
 mod viewer;
 
-pub use audit::{Finding, Summary, audit};
+pub use auditor::{Auditor, Event, Scope, Step};
 pub use dossier::{Clerk, Dossier, DossierError};
-pub use live::{Auditor, Note};
+pub use live::Live;
 pub use proofs::{ProofError, SlotProofs};
-pub use record::{BlockWriter, Record};
-pub use viewer::{Line, ViewError, Viewer};
+pub use record::RecordSource;
+pub use report::{Acceptance, Finding, Kind, Report, Slashed, Slots, Standing, Unverified, list_slots};
+pub use source::{Backed, Fetched, Next, Source};
+pub use viewer::{Activity, Entry, ViewError, Viewer};

@@ -1,220 +1,278 @@
-//! Auditing a running venue through its relays.
+//! A running venue, as a [`Source`].
+//!
+//! Blocks are streamed from one relay or validator at a time, and the stream is paused while the auditor is busy. A
+//! checkpoint in place of blocks is taken only when nobody has them, so one hostile server cannot cause a gap. Proofs
+//! are asked of the relays in turn, and then of the nodes. Only the relays need be reachable.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
+use std::convert::Infallible;
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use qm_ledger::{Followed, Follower, Ledger};
-use qm_market::Slot;
-use qm_mpc::JobId;
-use qm_primitives::{Digest, Time};
-use qm_protocol::{Action, Core, Event, FinalBlock, Message, Peer, RelayId, Snapshot, Urgency, Venue};
-use qm_protocol::{Refusal, Verdict, WorkerId, proof_digest};
+use qm_primitives::{Digest, NodeId, Time};
+use qm_protocol::{Action, Bulletin, Core, Endpoint, Epoch, Event, FinalBlock, LedgerMessage, Message, Peer};
+use qm_protocol::{Committee, RelayId, Snapshot, ValidatorId, Venue, proof_digest};
 
-use crate::proofs::Docket;
-use crate::{Clerk, Dossier, ProofError, SlotProofs};
+use crate::{Fetched, Next, Source};
 
-const VERIFIER: WorkerId = WorkerId(0);
-/// The results whose proofs are being fetched or checked at once.
-const AT_ONCE: usize = 3;
-/// An auditor that is further behind than this skips the oldest results, and says so.
-const MAX_WAITING: usize = 256;
-/// A proof is asked of each relay in turn, this often and this far apart.
-const TRIES: usize = 6;
-const RETRY: Duration = Duration::from_millis(1500);
+/// How often the network side looks at what the auditor wants.
+const POLL: Duration = Duration::from_millis(20);
+const BUFFERED_BLOCKS: u64 = 512;
+/// A server that has sent no new block for this long loses its turn.
+const SILENCE: Duration = Duration::from_secs(1);
+/// So does one that has had this long, unless its blocks are no older than this.
+const TURN: Duration = Duration::from_secs(5);
+/// A server has this long to answer before the next is asked as well.
+const PATIENCE: Duration = Duration::from_millis(1500);
+/// A relay answers a guest sixteen times in a slot.
+const FETCHES_PER_SLOT: usize = 12;
+/// A proof that the auditor has not asked about for this long is dropped.
+const KEPT: Duration = Duration::from_secs(5);
+/// A height that no block has, so following from it stops a stream.
+const PAUSE: u64 = u64::MAX;
 
-type Bodies = BTreeMap<Digest, Arc<Vec<u8>>>;
+type Out = Vec<Action<Infallible>>;
 
-/// Follows the ledger, fetches each result's proofs, and checks them in a worker.
+/// One clone is run as a [`Core`], on the network, and the auditor reads another.
+#[derive(Clone, Debug)]
+pub struct Live(Arc<Mutex<Feed>>);
+
 #[derive(Debug)]
-pub struct Auditor {
-    follower: Follower,
-    clerk: Clerk,
-    /// Whether it reports blocks and proofs too, for a [`Record`](crate::Record).
-    recording: bool,
-    docket: Docket,
-    waiting: VecDeque<SlotProofs>,
-    fetching: Vec<Fetch>,
-    verifying: usize,
-    /// The makings of the result that it took up last. Its tape is the next one's parent's.
-    previous: BTreeSet<JobId>,
-    relays: BTreeSet<RelayId>,
+struct Feed {
+    venue: Arc<Venue>,
+    now: Time,
+    connected: BTreeSet<Peer>,
+    /// The latest epoch whose nodes it dials.
+    epoch: Option<Epoch>,
+    /// The height that the auditor wants, once it has asked.
+    wanted: Option<u64>,
+    /// Certified blocks from that height on, with no hole.
+    blocks: VecDeque<FinalBlock>,
+    /// The time of the last block that came.
+    latest: Time,
+    stream: Option<Stream>,
+    last_streamer: Option<Peer>,
+    offer: Option<Offer>,
+    fetches: BTreeMap<Digest, Fetch>,
+    /// The fetches of the last slot's length, oldest first.
+    sent: VecDeque<(Time, Peer)>,
 }
 
 #[derive(Debug)]
+struct Stream {
+    peer: Peer,
+    began: Time,
+    heard: Time,
+}
+
+/// The earliest checkpoint that has been offered in place of the next block.
+#[derive(Debug)]
+struct Offer {
+    checkpoint: Arc<Snapshot>,
+    since: Time,
+    /// The servers that have had a turn since, and sent no block.
+    tried: BTreeSet<Peer>,
+}
+
+#[derive(Debug, Default)]
 struct Fetch {
-    proofs: SlotProofs,
-    bodies: Bodies,
-    tries: usize,
-    next_try: Time,
+    body: Option<Arc<Vec<u8>>>,
+    asked: BTreeSet<Peer>,
+    /// Who was asked last, and until when it is waited for.
+    awaited: Option<(Peer, Time)>,
+    is_missing: bool,
+    polled: Time,
 }
 
-/// What an auditor reports, and what it passes to its worker.
-#[derive(Debug)]
-pub enum Note {
-    /// The block at this height is certified, and the auditor's own ledger agrees with it.
-    Reached(u64),
-    /// A result's proofs have been looked at.
-    Checked(Slot, Result<(), ProofError>),
-    /// A slot was refused.
-    Refused(Slot, Refusal),
-    /// A node was slashed, on evidence that the auditor's own ledger has checked.
-    Slashed(Box<Dossier>),
-    /// The relays no longer had the blocks before this checkpoint, so the auditor goes on from it.
-    Restored(Arc<Snapshot>),
-    /// For a record: the next block.
-    Block(FinalBlock),
-    /// For a record: a proof.
-    Proof(Arc<Vec<u8>>),
-    /// To the worker.
-    Verify(Box<SlotProofs>, Bodies),
-}
-
-impl Auditor {
-    /// An auditor of `venue`. If it is `recording`, it also reports all that a record holds.
-    pub fn new(venue: Arc<Venue>, recording: bool) -> Self {
-        let relays = (0..venue.genesis.relays.len()).map(|i| Peer::Relay(RelayId(i as u16)));
-        Self {
-            clerk: Clerk::new(&venue),
-            follower: Follower::new(Ledger::new(venue), relays),
-            recording,
-            docket: Docket::default(),
-            waiting: VecDeque::new(),
-            fetching: Vec::new(),
-            verifying: 0,
-            previous: BTreeSet::new(),
-            relays: BTreeSet::new(),
-        }
+impl Live {
+    /// Knows only the genesis file.
+    pub fn new(venue: Arc<Venue>) -> Self {
+        Self(Arc::new(Mutex::new(Feed {
+            venue,
+            now: Time::default(),
+            connected: BTreeSet::new(),
+            epoch: None,
+            wanted: None,
+            blocks: VecDeque::new(),
+            latest: Time::default(),
+            stream: None,
+            last_streamer: None,
+            offer: None,
+            fetches: BTreeMap::new(),
+            sent: VecDeque::new(),
+        })))
     }
 
-    fn start(&self, out: &mut Vec<Action<Note>>) {
-        let venue = self.follower.ledger().venue();
-        out.push(Action::Spawn(VERIFIER, Urgency::Background, Box::new(Verifier(Arc::clone(venue)))));
-        for (endpoint, id) in venue.genesis.relays.iter().zip(0..) {
-            out.push(Action::Know { peer: Peer::Relay(RelayId(id)), endpoint: endpoint.clone(), dial: true });
-        }
-    }
-
-    fn followed(&mut self, followed: Followed, out: &mut Vec<Action<Note>>) {
-        match followed {
-            Followed::Block(block) => {
-                self.read_block(&block, out);
-                out.extend(self.recording.then_some(Action::Report(Note::Block(block))));
-            }
-            Followed::Restored(snapshot) => out.push(Action::Report(Note::Restored(snapshot))),
-            Followed::Ended(..) => {}
-        }
-    }
-
-    fn read_block(&mut self, block: &FinalBlock, out: &mut Vec<Action<Note>>) {
-        let header = &block.certificate.header;
-        out.push(Action::Report(Note::Reached(header.height)));
-        for (slot, verdict) in header.verdicts() {
-            if let Verdict::Refused(refusal) = verdict {
-                out.push(Action::Report(Note::Refused(slot, *refusal)));
-            }
-        }
-        let dossiers = self.clerk.observe(block).into_iter();
-        out.extend(dossiers.map(|dossier| Action::Report(Note::Slashed(Box::new(dossier)))));
-        self.waiting.extend(self.docket.observe(self.follower.ledger(), header));
-        for skipped in self.waiting.drain(..self.waiting.len().saturating_sub(MAX_WAITING)) {
-            out.push(Action::Report(Note::Checked(skipped.slot(), Err(ProofError::Missing(skipped.slot_digest())))));
-        }
-    }
-
-    fn fetched(&mut self, digest: Digest, body: Arc<Vec<u8>>, out: &mut Vec<Action<Note>>) {
-        let wants = |fetch: &&mut Fetch| fetch.missing().any(|it| it == digest);
-        if let Some(fetch) = self.fetching.iter_mut().find(wants).filter(|_| proof_digest(&body) == digest) {
-            out.extend(self.recording.then(|| Action::Report(Note::Proof(Arc::clone(&body)))));
-            fetch.bodies.insert(digest, body);
-        }
-    }
-
-    fn work(&mut self, now: Time, out: &mut Vec<Action<Note>>) {
-        let is_over =
-            |fetch: &mut Fetch| fetch.missing().next().is_none() || (fetch.tries == TRIES && fetch.next_try <= now);
-        for fetch in self.fetching.extract_if(.., is_over) {
-            self.verifying += 1;
-            out.push(Action::Tell(VERIFIER, Note::Verify(Box::new(fetch.proofs), fetch.bodies)));
-        }
-        while self.fetching.len() + self.verifying < AT_ONCE
-            && let Some(mut proofs) = self.waiting.pop_front()
-        {
-            let makings = proofs.makings().collect();
-            proofs.skip(&std::mem::replace(&mut self.previous, makings));
-            self.fetching.push(Fetch { proofs, bodies: Bodies::new(), tries: 0, next_try: now });
-        }
-        for fetch in self.fetching.iter_mut().filter(|fetch| fetch.next_try <= now) {
-            fetch.next_try = now + RETRY;
-            if let Some(&relay) = self.relays.iter().cycle().nth(fetch.tries) {
-                out.extend(
-                    fetch.missing().map(|digest| Action::Send(vec![Peer::Relay(relay)], Message::Fetch(digest))),
-                );
-                fetch.tries += 1;
-            }
-        }
+    fn feed(&self) -> MutexGuard<'_, Feed> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
-impl Fetch {
-    fn missing(&self) -> impl Iterator<Item = Digest> {
-        self.proofs.digests().filter(|digest| !self.bodies.contains_key(digest))
+impl Source for Live {
+    fn next(&mut self, height: u64) -> io::Result<Next> {
+        let mut feed = self.feed();
+        if feed.wanted != Some(height) {
+            (feed.wanted, feed.offer) = (Some(height), None);
+            feed.blocks.clear();
+            feed.stream.iter_mut().for_each(|stream| stream.heard = Time::default());
+        }
+        if let Some(block) = feed.blocks.pop_front() {
+            feed.wanted = Some(height + 1);
+            return Ok(Next::Block(block));
+        }
+        // Links may still be coming up when the first offer is made.
+        let is_best = |offer: &&Offer| {
+            feed.now.since(offer.since) >= TURN && feed.streamers().all(|peer| offer.tried.contains(&peer))
+        };
+        Ok(feed.offer.as_ref().filter(is_best).map_or(Next::Wait, |offer| Next::Checkpoint(offer.checkpoint.clone())))
+    }
+
+    fn proof(&mut self, digest: &Digest) -> io::Result<Fetched> {
+        let feed = &mut *self.feed();
+        let fetch = feed.fetches.entry(*digest).or_default();
+        fetch.polled = feed.now;
+        if let Some(body) = &fetch.body {
+            return Ok(Fetched::Found(body.clone()));
+        }
+        if !fetch.is_missing {
+            return Ok(Fetched::Wait);
+        }
+        feed.fetches.remove(digest);
+        Ok(Fetched::Missing)
     }
 }
 
-impl Core for Auditor {
-    type Note = Note;
+impl Core for Live {
+    type Note = Infallible;
 
-    fn handle(&mut self, now: Time, event: Event<Note>, out: &mut Vec<Action<Note>>) {
+    fn handle(&mut self, now: Time, event: Event<Infallible>, out: &mut Out) {
+        let mut feed = self.feed();
+        feed.now = now;
         match event {
-            Event::Start => self.start(out),
-            Event::Tick => drop(self.follower.tick(now, out)),
-            Event::Connected { peer: peer @ Peer::Relay(relay), .. } => {
-                self.relays.insert(relay);
-                self.follower.connected(now, peer, out);
-            }
-            Event::Disconnected(peer @ Peer::Relay(relay)) => {
-                self.relays.remove(&relay);
-                self.follower.disconnected(now, peer, out);
-            }
-            Event::Message(peer, Message::Ledger(message)) => {
-                let mut followed = Vec::from_iter(self.follower.receive(now, peer, message));
-                loop {
-                    followed.into_iter().for_each(|it| self.followed(it, out));
-                    followed = self.follower.advance(now, out);
-                    if followed.is_empty() {
-                        break;
-                    }
-                }
-            }
-            Event::Message(_, Message::Fetched(digest, Some(body))) => self.fetched(digest, body, out),
-            Event::Note(note @ Note::Checked(..)) => {
-                self.verifying = self.verifying.saturating_sub(1);
-                out.push(Action::Report(note));
-            }
-            _ => {}
+            Event::Start => feed.start(out),
+            Event::Connected { peer, .. } => _ = feed.connected.insert(peer),
+            Event::Disconnected(peer) => _ = feed.connected.remove(&peer),
+            Event::Message(peer, Message::Ledger(LedgerMessage::Block(block))) => feed.take_block(peer, block, out),
+            Event::Message(peer, Message::Ledger(LedgerMessage::Snapshot(it))) => feed.take_checkpoint(peer, it),
+            Event::Message(peer, Message::Fetched(digest, body)) => feed.take_proof(peer, digest, body),
+            Event::Message(..) | Event::Tick | Event::Note(_) => {}
         }
-        self.work(now, out);
+        feed.ask_for_blocks(out);
+        feed.ask_for_proofs(out);
     }
 
     fn wake_at(&self) -> Option<Time> {
-        self.fetching.iter().map(|fetch| fetch.next_try).chain(self.follower.wake_at()).min()
+        Some(self.feed().now + POLL)
     }
 }
 
-struct Verifier(Arc<Venue>);
+fn dial(peer: Peer, endpoint: &Endpoint) -> Action<Infallible> {
+    Action::Know { peer, endpoint: endpoint.clone(), dial: true }
+}
 
-impl Core for Verifier {
-    type Note = Note;
+fn follow(peer: Peer, height: u64) -> Action<Infallible> {
+    Action::Send(vec![peer], Message::Ledger(LedgerMessage::Follow(height)))
+}
 
-    fn handle(&mut self, _: Time, event: Event<Note>, out: &mut Vec<Action<Note>>) {
-        if let Event::Note(Note::Verify(proofs, bodies)) = event {
-            let outcome = proofs.verify(&self.0, |digest| bodies.get(digest).cloned());
-            out.push(Action::Report(Note::Checked(proofs.slot(), outcome)));
+impl Feed {
+    fn start(&self, out: &mut Out) {
+        let genesis = &self.venue.genesis;
+        out.extend((0..).zip(&genesis.relays).map(|(id, relay)| dial(Peer::Relay(RelayId(id)), relay)));
+        out.extend((0..).zip(&genesis.validators).map(|(id, it)| dial(Peer::Validator(ValidatorId(id)), it)));
+        out.extend(NodeId::all().zip(&genesis.nodes).map(|(id, node)| dial(Peer::Node(id), &node.endpoint)));
+    }
+
+    /// The servers that have blocks, relays first.
+    fn streamers(&self) -> impl Iterator<Item = Peer> {
+        self.connected.iter().rev().copied().filter(|peer| !matches!(peer, Peer::Node(_)))
+    }
+
+    /// The first height that it does not hold.
+    fn lacked(&self) -> Option<u64> {
+        Some(self.wanted? + self.blocks.len() as u64)
+    }
+
+    fn take_block(&mut self, peer: Peer, block: FinalBlock, out: &mut Out) {
+        let header = &block.certificate.header;
+        let is_full = self.blocks.len() as u64 >= BUFFERED_BLOCKS;
+        if is_full || Some(header.height) != self.lacked() || block.verify(&self.venue).is_err() {
+            return;
+        }
+        for bulletin in &header.bulletins {
+            if let Bulletin::Committee(committee) = bulletin {
+                self.know_nodes(committee, out);
+            }
+        }
+        self.stream.iter_mut().filter(|stream| stream.peer == peer).for_each(|stream| stream.heard = self.now);
+        (self.latest, self.offer) = (header.time, None);
+        self.blocks.push_back(block);
+    }
+
+    fn know_nodes(&mut self, committee: &Committee, out: &mut Out) {
+        if self.epoch < Some(committee.epoch) {
+            self.epoch = Some(committee.epoch);
+            out.extend(NodeId::all().zip(&committee.nodes).map(|(id, node)| dial(Peer::Node(id), &node.endpoint)));
         }
     }
 
-    fn wake_at(&self) -> Option<Time> {
-        None
+    fn take_checkpoint(&mut self, peer: Peer, checkpoint: Arc<Snapshot>) {
+        let height = checkpoint.certificate.header.height;
+        if self.lacked().is_none_or(|lacked| height < lacked) || checkpoint.verify(&self.venue).is_err() {
+            return;
+        }
+        let first = || Offer { checkpoint: checkpoint.clone(), since: self.now, tried: BTreeSet::new() };
+        let offer = self.offer.get_or_insert_with(first);
+        offer.tried.insert(peer);
+        if height < offer.checkpoint.certificate.header.height {
+            offer.checkpoint = checkpoint;
+        }
+    }
+
+    fn ask_for_blocks(&mut self, out: &mut Out) {
+        let (now, buffered) = (self.now, self.blocks.len() as u64);
+        let is_over = |stream: &mut Stream| {
+            let is_slow = now.since(stream.began) > TURN && now.since(self.latest) > TURN;
+            is_slow || now.since(stream.heard) > SILENCE || buffered >= BUFFERED_BLOCKS
+        };
+        if let Some(Stream { peer, .. }) = self.stream.take_if(is_over) {
+            out.push(follow(peer, PAUSE));
+            self.offer.iter_mut().for_each(|offer| _ = offer.tried.insert(peer));
+        }
+        if self.stream.is_some() || buffered > BUFFERED_BLOCKS / 2 {
+            return;
+        }
+        let later = self.streamers().find(|&peer| self.last_streamer.is_none_or(|last| peer < last));
+        let next = later.or(self.streamers().next());
+        if let Some((peer, height)) = next.zip(self.lacked()) {
+            out.push(follow(peer, height));
+            (self.stream, self.last_streamer) = (Some(Stream { peer, began: now, heard: now }), Some(peer));
+        }
+    }
+
+    fn take_proof(&mut self, peer: Peer, digest: Digest, body: Option<Arc<Vec<u8>>>) {
+        let Some(fetch) = self.fetches.get_mut(&digest).filter(|it| it.body.is_none()) else { return };
+        fetch.body = body.filter(|body| proof_digest(body) == digest);
+        fetch.awaited.take_if(|(awaited, _)| *awaited == peer);
+    }
+
+    fn ask_for_proofs(&mut self, out: &mut Out) {
+        let (now, slot) = (self.now, self.venue.genesis.terms.span(1));
+        self.sent.retain(|(at, _)| now.since(*at) < slot);
+        self.fetches.retain(|_, fetch| now.since(fetch.polled) < KEPT);
+        let is_due = |fetch: &Fetch| fetch.body.is_none() && fetch.awaited.is_none_or(|(_, until)| until <= now);
+        for (digest, fetch) in self.fetches.iter_mut().filter(|(_, fetch)| is_due(fetch)) {
+            let holders = self.connected.iter().filter(|peer| !matches!(peer, Peer::Validator(_)));
+            let unasked = holders.copied().filter(|peer| !fetch.asked.contains(peer));
+            fetch.is_missing = !fetch.asked.is_empty() && unasked.clone().next().is_none();
+            let load = |peer: Peer| self.sent.iter().filter(|(_, to)| *to == peer).count();
+            let free = unasked.filter(|&peer| load(peer) < FETCHES_PER_SLOT);
+            if let Some(peer) = free.min_by_key(|&peer| (matches!(peer, Peer::Node(_)), load(peer))) {
+                out.push(Action::Send(vec![peer], Message::Fetch(*digest)));
+                fetch.asked.insert(peer);
+                fetch.awaited = Some((peer, now + PATIENCE));
+                self.sent.push_back((now, peer));
+            }
+        }
     }
 }

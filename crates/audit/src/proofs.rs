@@ -12,7 +12,7 @@ use qm_market::Slot;
 use qm_mpc::{JobId, Revealed};
 use qm_primitives::Digest;
 use qm_proof::{Rejected, Roots, Stock};
-use qm_protocol::{Bulletin, Header, Venue, proof_digest};
+use qm_protocol::{Venue, proof_digest};
 use rayon::prelude::*;
 
 /// All that it takes to check one result, apart from the proofs themselves.
@@ -22,11 +22,6 @@ pub struct SlotProofs {
     stock: Vec<StockProof>,
     nonces: Option<Revealed>,
 }
-
-/// The results that the ledger says are proved. One with transfers waits here for its nonces, as it is from those that
-/// the ledger reads their verdicts. So there are never more than the backlog.
-#[derive(Debug, Default)]
-pub(crate) struct Docket(pub Vec<SlotProofs>);
 
 #[derive(Clone, Debug)]
 struct StockProof {
@@ -48,24 +43,9 @@ pub enum ProofError {
     False { digest: Digest, subject: String, why: Rejected },
 }
 
-impl Docket {
-    /// The results that can be checked now. `ledger` is at `header`.
-    pub fn observe(&mut self, ledger: &Ledger, header: &Header) -> Vec<SlotProofs> {
-        self.0.extend(header.bulletins.iter().filter_map(|bulletin| match bulletin {
-            Bulletin::Proved { slot, .. } => SlotProofs::new(ledger, *slot),
-            _ => None,
-        }));
-        let is_ready = |proofs: &mut SlotProofs| {
-            let has_transfers = proofs.record.attempt.as_ref().is_some_and(|attempt| !attempt.transfers.is_empty());
-            !has_transfers || ledger.slot(proofs.slot()).is_none_or(|record| record.missing_nonces().is_empty())
-        };
-        let with_nonces = |proofs: SlotProofs| SlotProofs { nonces: ledger.nonces(proofs.slot()), ..proofs };
-        self.0.extract_if(.., is_ready).map(with_nonces).collect()
-    }
-}
-
 impl SlotProofs {
-    fn new(ledger: &Ledger, slot: Slot) -> Option<Self> {
+    /// `None` unless the ledger has the slot's proof.
+    pub fn new(ledger: &Ledger, slot: Slot) -> Option<Self> {
         let record = ledger.slot(slot)?;
         let (attempt, roots) = (record.attempt.as_ref()?, &record.proof.as_ref()?.roots);
         let mut stock = Vec::new();
@@ -80,7 +60,8 @@ impl SlotProofs {
                 });
             }
         }
-        Some(Self { record: record.clone(), stock, nonces: None })
+        let nonces = if attempt.transfers.is_empty() { None } else { ledger.nonces(slot) };
+        Some(Self { record: record.clone(), stock, nonces })
     }
 
     /// The slot.

@@ -1,106 +1,112 @@
-//! The part of a record that an auditor reads. Nothing in it is trusted but `genesis.json`.
-//!
-//! | file | holds |
-//! | --- | --- |
-//! | `blocks` | every final block from the first, or from the snapshot, with its certificate, in Borsh, one after another |
-//! | `snapshot` | if the record does not start at the first block, a certified checkpoint |
-//! | `evidence/<name>` | a [`Dossier`] for each slashing |
-//! | `proofs/<hash>` | a slot's, tape's or sheet's proof, named by the hash that the ledger has for it |
+//! An archive, or a replay's record, as a [`Source`].
 
-use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader, Write};
-use std::path::PathBuf;
+use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
-use borsh::BorshDeserialize;
-use qm_primitives::{Digest, encode};
-use qm_protocol::{FinalBlock, Slashing, Snapshot};
+use qm_market::Slot;
+use qm_primitives::{Digest, Time};
+use qm_protocol::{FinalBlock, Snapshot, Venue};
+use qm_record::{Manifest, Record};
 
-use crate::Dossier;
+use crate::{Fetched, Next, Source};
 
-/// A record's folder.
-#[derive(Clone, Debug)]
-pub struct Record(pub PathBuf);
+/// An archive whose last block is older than this is taken to have been stopped.
+const RUNNING: Duration = Duration::from_secs(15);
+/// The store is asked for new blocks, and for its manifest, no more often than this.
+const POLL: Duration = Duration::from_millis(250);
 
-/// Adds blocks to a record.
-#[derive(Debug)]
-pub struct BlockWriter(File);
+type Blocks = Box<dyn Iterator<Item = io::Result<FinalBlock>> + Send>;
 
-impl Record {
-    /// Starts a record with no blocks.
-    pub fn create(&self) -> io::Result<BlockWriter> {
-        fs::create_dir_all(self.0.join("proofs"))?;
-        File::create(self.0.join("blocks")).map(BlockWriter)
-    }
+/// Reads a [`Record`], which may still be growing.
+pub struct RecordSource {
+    venue: Arc<Venue>,
+    record: Record,
+    manifest: Manifest,
+    /// The certified time of its last block.
+    tip: Time,
+    /// When it read those two.
+    refreshed: Time,
+    /// The blocks from some height on.
+    blocks: Option<(u64, Blocks)>,
+    /// When it last found no more.
+    ran_out: Time,
+}
 
-    /// Goes on with a record, or starts one. It is cut short at the first block that is torn, or that `keep` refuses.
-    pub fn reopen(&self, mut keep: impl FnMut(&FinalBlock) -> bool) -> io::Result<BlockWriter> {
-        fs::create_dir_all(self.0.join("proofs"))?;
-        let file = File::options().create(true).append(true).open(self.0.join("blocks"))?;
-        let kept = self.blocks()?.map_while(|block| block.ok().filter(&mut keep));
-        file.set_len(kept.map(|block| borsh::object_length(&block)).sum::<io::Result<usize>>()? as u64)?;
-        Ok(BlockWriter(file))
-    }
-
-    /// The blocks, unchecked. One that cannot be read is the last item.
-    pub fn blocks(&self) -> io::Result<impl Iterator<Item = io::Result<FinalBlock>> + use<>> {
-        let mut file = Some(BufReader::with_capacity(1 << 20, File::open(self.0.join("blocks"))?));
-        Ok(std::iter::from_fn(move || {
-            let mut reader = file.take()?;
-            if reader.fill_buf().is_ok_and(<[u8]>::is_empty) {
-                return None;
-            }
-            Some(FinalBlock::deserialize_reader(&mut reader).inspect(|_| file = Some(reader)))
-        }))
-    }
-
-    /// Where the proof with this hash is, if the record has it.
-    pub fn proof_path(&self, digest: &Digest) -> PathBuf {
-        self.0.join("proofs").join(digest.to_string())
-    }
-
-    /// What is filed as the proof with this hash.
-    pub fn proof(&self, digest: &Digest) -> Option<Arc<Vec<u8>>> {
-        fs::read(self.proof_path(digest)).ok().map(Arc::new)
-    }
-
-    /// The checkpoint that its blocks follow, unchecked, if they do not start at the first.
-    pub fn snapshot(&self) -> io::Result<Option<Snapshot>> {
-        match fs::read(self.0.join("snapshot")) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            bytes => borsh::from_slice(&bytes?).map(Some),
+impl RecordSource {
+    /// Fails unless it says that it is a record of `venue`.
+    pub fn new(venue: Arc<Venue>, record: Record) -> io::Result<Self> {
+        let manifest = record.manifest()?;
+        if manifest.venue != venue.id.to_string() {
+            return Err(io::Error::other(format!("{record} holds the history of another venue")));
         }
+        let (tip, refreshed, ran_out) = Default::default();
+        Ok(Self { venue, record, manifest, tip, refreshed, blocks: None, ran_out })
     }
 
-    /// Starts the record afresh from a checkpoint. Any blocks that it had are set aside, since a hostile relay may have
-    /// offered the checkpoint to be rid of them.
-    pub fn create_from(&self, snapshot: &Snapshot) -> io::Result<BlockWriter> {
-        if self.blocks().is_ok_and(|mut blocks| blocks.next().is_some()) {
-            for name in ["blocks", "snapshot"].into_iter().filter(|name| self.0.join(name).exists()) {
-                let aside = format!("{name}-before-{}", snapshot.certificate.header.height);
-                fs::rename(self.0.join(name), self.0.join(aside))?;
-            }
+    fn refresh(&mut self) -> io::Result<()> {
+        if Time::now().since(self.refreshed) >= POLL {
+            self.manifest = self.record.manifest()?;
+            let tip = self.record.tip()?;
+            self.tip = tip.and_then(|block| Some(block.verify(&self.venue).ok()?.time)).unwrap_or(self.tip);
+            self.refreshed = Time::now();
         }
-        let blocks = self.create()?;
-        fs::write(self.0.join("snapshot"), encode(snapshot)).map(|()| blocks)
+        Ok(())
     }
 
-    /// Where within a record the dossier is, for a slashing in the block at this height.
-    pub fn evidence_name(height: u64, slashing: &Slashing) -> String {
-        format!("evidence/{}-{}-{height}", slashing.node, slashing.offence.name())
-    }
-
-    /// Files a dossier, and says where within the record.
-    pub fn put_evidence(&self, dossier: &Dossier) -> io::Result<String> {
-        let name = Self::evidence_name(dossier.certificate.header.height, &dossier.slashing);
-        fs::create_dir_all(self.0.join("evidence"))?;
-        fs::write(self.0.join(&name), dossier.to_bytes()).map(|()| name)
+    fn at_end(&mut self) -> io::Result<Next> {
+        self.refresh()?;
+        self.ran_out = Time::now();
+        Ok(match self.manifest.keep_proofs_seconds {
+            None => Next::End,
+            Some(_) if self.ran_out.since(self.tip) < RUNNING => Next::Wait,
+            Some(_) => Next::Cut,
+        })
     }
 }
 
-impl BlockWriter {
-    /// Adds the next block.
-    pub fn append(&mut self, block: &FinalBlock) -> io::Result<()> {
-        self.0.write_all(&encode(block))
+impl Source for RecordSource {
+    fn next(&mut self, height: u64) -> io::Result<Next> {
+        let mut blocks = match self.blocks.take() {
+            Some((next, blocks)) if next == height => blocks,
+            _ if Time::now().since(self.ran_out) < POLL => return Ok(Next::Wait),
+            _ => Box::new(self.record.blocks_from(height)?),
+        };
+        match blocks.next().transpose()? {
+            Some(block) if block.certificate.header.height == height => {
+                self.blocks = Some((height + 1, blocks));
+                Ok(Next::Block(block))
+            }
+            Some(later) => match self.record.snapshot_from(height)? {
+                Some(checkpoint) => Ok(Next::Checkpoint(Arc::new(checkpoint))),
+                None => Ok(Next::Block(later)),
+            },
+            None => self.at_end(),
+        }
+    }
+
+    fn proof(&mut self, digest: &Digest) -> io::Result<Fetched> {
+        Ok(self.record.proof(digest)?.map_or(Fetched::Missing, Fetched::Found))
+    }
+
+    fn checkpoint_before(&mut self, slot: Slot) -> io::Result<Option<Arc<Snapshot>>> {
+        // From the first slot on, nothing need be taken on the validators' word.
+        if slot == Slot(0) { Ok(None) } else { Ok(self.record.snapshot_before_slot(slot)?.map(Arc::new)) }
+    }
+
+    /// The keeper's word is not enough: the genesis file says how long proofs are kept, and the validators how late it is.
+    fn has_expired(&mut self, slot: Slot, closed: Time) -> io::Result<bool> {
+        let terms = &self.venue.genesis.terms;
+        let kept_until = closed + terms.span(terms.keep_proofs_slots);
+        let has_expired = |source: &Self| slot.0 < source.manifest.proofs_from_slot && kept_until < source.tip;
+        if !has_expired(self) {
+            self.refresh()?;
+        }
+        Ok(has_expired(self))
+    }
+
+    fn evidence(&mut self, name: &str) -> Option<io::Result<Vec<u8>>> {
+        let absent = || io::Error::new(io::ErrorKind::NotFound, "there is no such file");
+        Some(self.record.evidence(name).and_then(|file| file.ok_or_else(absent)))
     }
 }

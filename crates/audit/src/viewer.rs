@@ -1,39 +1,51 @@
-//! One account's history, for whoever holds its viewing key.
+//! One account's history, for whoever holds its viewing keys.
 //!
-//! Each line is unmasked from the ledger's own words. The proof's fingerprint shows that those are the order and the
-//! outcome that were proved, and a fill is also held against the rules that were in force.
+//! Each entry is decrypted from the ledger's own words. The proof's fingerprint shows that those are the order and the
+//! outcome that were proved, and a fill is also held against the rules that were in force. A slot of an epoch for which
+//! there is no key is simply not read: that says nothing against the venue.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
-use qm_ledger::{Ledger, SlotRecord};
-use qm_market::{Account, Asset, Board, Book, Lots, MakerId, Order, Outcome, Price, Slot, Status};
+use qm_ledger::{Ledger, SettledTransfer, SlotRecord};
+use qm_market::{Account, Board, Book, Lots, MakerId, Order, Outcome, Price, Slot, Status};
 use qm_matching::{Garbled, PACKET_WORDS};
-use qm_mpc::{OutcomeMasks, PartyKeys};
-use qm_primitives::{Digest, Word};
-use qm_proof::{Fingerprint, FingerprintWeights, fingerprints};
-use qm_protocol::{Epoch, FinalBlock, Genesis, PacketWords, Seal, Transaction, ViewingKeys};
+use qm_mpc::{PartyKeys, ViewingKey};
+use qm_primitives::{Time, Word};
+use qm_proof::{Fingerprint, FingerprintWeights, SlotCommitments, fingerprints};
+use qm_protocol::{Bulletin, Epoch, FinalBlock, PacketWords, Seal, Transaction};
 
-/// Something that the account did.
+use crate::Slots;
+
+/// Something that an account did in one slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Line {
+pub struct Entry {
+    /// The slot.
+    pub slot: Slot,
+    /// When the slot closed.
+    pub time: Time,
+    /// The epoch that served it.
+    pub epoch: Epoch,
+    /// What the account did.
+    pub activity: Activity,
+    /// Whether the slot's proofs verified, and the account's fingerprint in them fits.
+    pub is_proved: bool,
+}
+
+/// What an account can do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Activity {
     /// A trader's order, and what became of it.
     Order {
-        /// Its slot.
-        slot: Slot,
         /// What was asked.
         order: Order,
         /// How many of the sealed receipts list it.
         receipts: usize,
         /// The answer.
         outcome: Outcome,
-        /// Whether the slot's proof was at hand, and its fingerprint fits.
-        fingerprinted: bool,
     },
     /// What one of a maker's quotes traded.
     Quote {
-        /// Its slot.
-        slot: Slot,
         /// Its book.
         book: Book,
         /// How many orders it took.
@@ -42,124 +54,178 @@ pub enum Line {
         lots: Lots,
         /// The price that its rule gave.
         price: Price,
-        /// Whether the slot's proof was at hand, and its fingerprint fits.
-        fingerprinted: bool,
     },
+    /// A deposit or a withdrawal.
+    Transfer(SettledTransfer),
 }
 
-impl Line {
-    /// The line in words, with the venue's symbols and decimals.
-    pub fn describe(&self, genesis: &Genesis) -> String {
-        let symbol = |asset: Asset| genesis.symbols.get(asset.index()).map_or("an unlisted asset", String::as_str);
-        let cash = |price: Price| {
-            let (digits, unit) = (usize::from(genesis.cash_decimals), 10u32.pow(genesis.cash_decimals.into()));
-            if digits == 0 { price.to_string() } else { format!("{}.{:0digits$}", price.0 / unit, price.0 % unit) }
-        };
-        let (slot, what, fingerprinted) = match *self {
-            Self::Order { slot, order: Order { asset, side, size, limit }, receipts, outcome, fingerprinted } => {
-                let fill = outcome.fill.map(|it| format!(" at {} by maker {}", cash(it.price), it.maker));
-                let asked = format!("{side} {size} {}, limit {}, on {receipts} receipts", symbol(asset), cash(limit));
-                (slot, format!("{asked}: {}{}", outcome.status, fill.unwrap_or_default()), fingerprinted)
-            }
-            Self::Quote { slot, book, fills, lots, price, fingerprinted } => {
-                let what =
-                    format!("{} {}, {fills} filled: {lots} lots at {}", book.side, symbol(book.asset), cash(price));
-                (slot, what, fingerprinted)
-            }
-        };
-        format!(
-            "slot {slot}: {what}{}",
-            if fingerprinted { "; the proof's fingerprint fits" } else { "; no proof at hand" }
-        )
-    }
-}
-
-/// Why a slot cannot be read, or reads wrongly.
+/// Why a slot reads wrongly.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum ViewError {
-    #[error("the viewing key has no part for epoch {}, or it is not that of this account at this venue", .0.0)]
-    Key(Epoch),
-    #[error("the account's outcome does not decode")]
+    #[error("its outcome does not decode")]
     Garbled(#[from] Garbled),
-    #[error("the proof is not about the account's true order and outcome")]
+    #[error("the proof is not about its true order and outcome")]
     Fingerprint,
-    #[error("the account's outcome is not one that its order and the rules in force allow")]
+    #[error("its outcome is not one that its order and the rules in force allow")]
     Rules,
 }
+
+/// A trader's packet, and how many receipts list it.
+type Listed = Option<(PacketWords, usize)>;
 
 /// Reads one account's slots as the ledger finishes with them.
 #[derive(Debug)]
 pub struct Viewer {
-    viewing: ViewingKeys,
-    /// `None` for an epoch whose key has been found wanting, and reported.
-    keys: BTreeMap<Epoch, Option<PartyKeys>>,
-    /// For each sealed slot that has not been read: the trader's packet, and how many receipts list it.
-    unread: BTreeMap<Slot, Option<(PacketWords, usize)>>,
-    lines: Vec<Line>,
+    account: Account,
+    /// The keys that have yet to be held against the ledger.
+    untried: BTreeMap<Epoch, ViewingKey>,
+    keys: BTreeMap<Epoch, PartyKeys>,
+    false_keys: BTreeSet<Epoch>,
+    /// The sealed slots that are not over.
+    open: BTreeMap<Slot, Listed>,
+    /// For each result that has been read, what its proof should say of which party.
+    unconfirmed: BTreeMap<Slot, (SlotCommitments, usize, Fingerprint)>,
+    read: Slots,
+    entries: BTreeMap<Slot, Vec<Entry>>,
 }
 
 impl Viewer {
     /// Has read nothing.
-    pub fn new(viewing: ViewingKeys) -> Self {
-        Self { viewing, keys: BTreeMap::new(), unread: BTreeMap::new(), lines: Vec::new() }
+    pub fn new(account: Account, keys: impl IntoIterator<Item = (Epoch, ViewingKey)>) -> Self {
+        let (keys, untried) = (BTreeMap::new(), keys.into_iter().collect());
+        let (false_keys, open, unconfirmed, read, entries) = Default::default();
+        Self { account, untried, keys, false_keys, open, unconfirmed, read, entries }
     }
 
-    /// The lines that have been read since the last call, in slot order.
-    pub fn take_lines(&mut self) -> Vec<Line> {
-        self.lines.sort_by_key(|(Line::Order { slot, .. } | Line::Quote { slot, .. })| *slot);
-        std::mem::take(&mut self.lines)
+    /// Whose history it reads.
+    pub fn account(&self) -> Account {
+        self.account
     }
 
-    /// Takes the block that `ledger` has just applied. `fetch` gives proofs by their hashes.
-    pub fn observe(
+    /// All that it has read, in slot order.
+    pub fn entries(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.values().flatten()
+    }
+
+    /// The slots of which it has read all that the account did.
+    pub fn slots_read(&self) -> &Slots {
+        &self.read
+    }
+
+    /// The epochs for which it was given something that is not this account's key.
+    pub fn false_keys(&self) -> &BTreeSet<Epoch> {
+        &self.false_keys
+    }
+
+    /// Takes the block that `ledger` has just applied.
+    pub(crate) fn observe(
         &mut self,
         ledger: &Ledger,
         block: &FinalBlock,
-        fetch: impl Fn(&Digest) -> Option<Arc<Vec<u8>>>,
+        wanted: &Range<Slot>,
     ) -> Vec<(Slot, ViewError)> {
         for transaction in &block.block.transactions {
             let Transaction::Seal(seal) = transaction else { continue };
             let took_effect = |it: &SlotRecord| {
                 it.sealed == ledger.time() && it.receipts == seal.nodes() && it.packets == seal.packets
             };
-            if ledger.slot(seal.slot).is_some_and(took_effect) {
-                self.unread.entry(seal.slot).or_insert_with(|| listed(seal, self.viewing.account));
+            if wanted.contains(&seal.slot) && ledger.slot(seal.slot).is_some_and(took_effect) {
+                self.open.entry(seal.slot).or_insert_with(|| listed(seal, self.account));
             }
         }
-        let is_over =
-            |slot: &Slot, _: &mut _| ledger.slot(*slot).is_none_or(|it| it.verdict.is_some() && !it.is_in_backlog());
-        let over: Vec<_> = self.unread.extract_if(.., is_over).collect();
-        let records = over.into_iter().filter_map(|(slot, packet)| Some((ledger.slot(slot)?, packet)));
-        records
-            .filter_map(|(record, packet)| Some((record.slot, self.read(ledger, record, packet, &fetch).err()?)))
-            .collect()
+        for bulletin in &block.certificate.header.bulletins {
+            // No packet of a slot that an outage skipped ever reached the ledger.
+            if let Bulletin::Skipped(slots) = bulletin {
+                self.read.insert(slots.start.0..=slots.end.0 - 1);
+            }
+        }
+        self.read_where(ledger, |record| record.verdict.is_some() && !record.is_in_backlog())
     }
 
-    fn read(
+    /// There are no more blocks, so it reads the results that are released and not proved.
+    pub(crate) fn finish(&mut self, ledger: &Ledger) -> Vec<(Slot, ViewError)> {
+        self.read_where(ledger, |record| record.is_settled() && record.missing_nonces().is_empty())
+    }
+
+    /// Takes a slot's proof, which has verified, unless it is no longer kept.
+    pub(crate) fn confirm(&mut self, slot: Slot, proof: Option<&[u8]>) -> Result<(), ViewError> {
+        let Some(((commitments, party, expected), proof)) = self.unconfirmed.remove(&slot).zip(proof) else {
+            return Ok(());
+        };
+        let pages = fingerprints(proof, &commitments).map_err(|_| ViewError::Fingerprint)?;
+        if pages.bytes().get(Fingerprint::stretch(party)) != Some(&expected.0) {
+            return Err(ViewError::Fingerprint);
+        }
+        self.entries.get_mut(&slot).into_iter().flatten().for_each(|entry| entry.is_proved = true);
+        Ok(())
+    }
+
+    fn read_where(&mut self, ledger: &Ledger, is_ready: impl Fn(&SlotRecord) -> bool) -> Vec<(Slot, ViewError)> {
+        let ready = Vec::from_iter(self.open.extract_if(.., |slot, _| ledger.slot(*slot).is_none_or(&is_ready)));
+        let mut wrong = Vec::new();
+        for (record, packet) in ready.into_iter().filter_map(|(slot, packet)| Some((ledger.slot(slot)?, packet))) {
+            let activities = match self.keys_for(ledger, record.epoch) {
+                Some(keys) => self.decrypt(ledger, record, packet, &keys),
+                None if ledger.account(self.account).is_none() => Ok(Vec::new()),
+                None => continue,
+            };
+            match activities {
+                Ok(activities) => self.keep(ledger, record, activities),
+                Err(why) => wrong.push((record.slot, why)),
+            }
+        }
+        wrong
+    }
+
+    fn keep(&mut self, ledger: &Ledger, &SlotRecord { slot, epoch, .. }: &SlotRecord, trades: Vec<Activity>) {
+        let is_own = |it: &&SettledTransfer| (it.slot, it.instructed.transfer.account) == (slot, self.account);
+        let transfers = ledger.settled_transfers().filter(is_own).copied().map(Activity::Transfer);
+        let time = ledger.schedule().expect("a slot has been sealed").close(slot);
+        let entry = |activity| Entry { slot, time, epoch, activity, is_proved: false };
+        let entries = Vec::from_iter(transfers.chain(trades).map(entry));
+        if !entries.is_empty() {
+            self.entries.insert(slot, entries);
+        }
+        self.read.insert(slot.0..=slot.0);
+    }
+
+    fn keys_for(&mut self, ledger: &Ledger, epoch: Epoch) -> Option<PartyKeys> {
+        let (registered, public) = (ledger.account(self.account)?, ledger.epoch(epoch)?.keys.as_ref()?);
+        if let Some(key) = self.untried.remove(&epoch) {
+            match key.verify(public, ledger.venue().matching.party(self.account), &registered.exchange) {
+                Ok(keys) => _ = self.keys.insert(epoch, keys),
+                Err(_) => _ = self.false_keys.insert(epoch),
+            }
+        }
+        self.keys.get(&epoch).cloned()
+    }
+
+    fn decrypt(
         &mut self,
         ledger: &Ledger,
         record: &SlotRecord,
-        packet: Option<(PacketWords, usize)>,
-        fetch: impl Fn(&Digest) -> Option<Arc<Vec<u8>>>,
-    ) -> Result<(), ViewError> {
-        let (venue, account, slot) = (ledger.venue(), self.viewing.account, record.slot);
+        packet: Listed,
+        keys: &PartyKeys,
+    ) -> Result<Vec<Activity>, ViewError> {
+        let (venue, account, slot) = (ledger.venue(), self.account, record.slot);
         let (matching, party) = (&venue.matching, venue.matching.party(account));
-        let Some(keys) = self.keys_for(ledger, record.epoch)? else { return Ok(()) };
         let pad = keys.pad(slot.0, if matches!(account, Account::Trader(_)) { PACKET_WORDS } else { 0 });
         let order =
             packet.and_then(|(words, _)| matching.decode(std::array::from_fn(|i| Word::new(words[i]) - pad[i])));
         let receipts = packet.map_or(0, |(_, receipts)| receipts);
+        let answered = |outcome| Vec::from_iter(order.map(|order| Activity::Order { order, receipts, outcome }));
 
         let covered = record.attempt.as_ref().is_some_and(|attempt| attempt.roster.covers(account));
         let (Some(result), Some(nonces), true) = (&record.result, ledger.nonces(slot), covered) else {
-            let outcome = Outcome::unfilled(if record.is_settled() { Status::Missed } else { Status::Refused });
-            self.lines.extend(order.map(|order| Line::Order { slot, order, receipts, outcome, fingerprinted: false }));
-            return Ok(());
+            return Ok(answered(Outcome::unfilled(if record.is_settled() { Status::Missed } else { Status::Refused })));
         };
         let masked = result.outcomes.get(matching.outcome_range(party)).ok_or(Garbled)?;
         let masks = keys.outcome_masks(&nonces, masked.len());
-        let fingerprinted = check_fingerprint(record, party, &pad, &masks, fetch)?;
+        if let Some(proof) = &record.proof {
+            let weights = FingerprintWeights::new(&proof.commitments, pad.len().max(masks.masks().len()));
+            self.unconfirmed.insert(slot, (proof.commitments, party, weights.expected(&pad, &masks)));
+        }
         let (words, board) = (masks.unmask(masked), record.quotes.board(&venue.genesis.limits));
         match account {
             Account::Trader(trader) => {
@@ -169,72 +235,30 @@ impl Viewer {
                     return Err(ViewError::Rules);
                 }
                 outcome.status = if served.is_some() { outcome.status } else { Status::Missed };
-                self.lines.extend(order.map(|order| Line::Order { slot, order, receipts, outcome, fingerprinted }));
-                Ok(())
+                Ok(answered(outcome))
             }
-            Account::Maker(maker) => self.read_report(ledger, slot, maker, &words, &board, fingerprinted),
+            Account::Maker(maker) => read_report(ledger, maker, &words, &board),
         }
-    }
-
-    fn read_report(
-        &mut self,
-        ledger: &Ledger,
-        slot: Slot,
-        maker: MakerId,
-        words: &[Word],
-        board: &Board,
-        fingerprinted: bool,
-    ) -> Result<(), ViewError> {
-        for line in ledger.venue().matching.read_report(words)?.0.lines {
-            let quote =
-                board.quote(line.book, maker).filter(|quote| line.fills <= quote.fills).ok_or(ViewError::Rules)?;
-            let (book, fills, lots, price) = (line.book, line.fills, line.lots, quote.price);
-            self.lines.push(Line::Quote { slot, book, fills, lots, price, fingerprinted });
-        }
-        Ok(())
-    }
-
-    /// Gives nothing before the account is admitted, and an error only once for each epoch.
-    fn keys_for(&mut self, ledger: &Ledger, epoch: Epoch) -> Result<Option<PartyKeys>, ViewError> {
-        let ViewingKeys { venue, account, keys } = &self.viewing;
-        let Some(registered) = ledger.account(*account) else { return Ok(None) };
-        if let Some(known) = self.keys.get(&epoch) {
-            return Ok(known.clone());
-        }
-        let key = keys.iter().find(|(of, _)| *of == epoch && *venue == ledger.venue().id);
-        let public = ledger.epoch(epoch).and_then(|record| record.keys.as_ref());
-        let party = ledger.venue().matching.party(*account);
-        let verified =
-            key.zip(public).and_then(|((_, key), public)| key.verify(public, party, &registered.exchange).ok());
-        self.keys.insert(epoch, verified.clone());
-        verified.map(Some).ok_or(ViewError::Key(epoch))
     }
 }
 
+fn read_report(ledger: &Ledger, maker: MakerId, words: &[Word], board: &Board) -> Result<Vec<Activity>, ViewError> {
+    let lines = ledger.venue().matching.read_report(words)?.0.lines.into_iter();
+    let priced = lines.map(|line| {
+        let quote = board.quote(line.book, maker).filter(|quote| line.fills <= quote.fills).ok_or(ViewError::Rules)?;
+        Ok(Activity::Quote { book: line.book, fills: line.fills, lots: line.lots, price: quote.price })
+    });
+    priced.collect()
+}
+
 /// The trader's packet in the slot, or else in any of the receipts, and how many of them list it.
-fn listed(seal: &Seal, account: Account) -> Option<(PacketWords, usize)> {
+fn listed(seal: &Seal, account: Account) -> Listed {
     let Account::Trader(trader) = account else { return None };
     let in_slot = seal.packets.get(trader);
     let differs = seal.receipts.iter().map(|it| it.differences.iter().find(|(other, _)| *other == trader));
     let each: Vec<_> = differs.map(|difference| difference.map_or(in_slot, |&(_, packet)| packet)).collect();
     let packet = in_slot.or(each.iter().flatten().next().copied())?;
     Some((packet, each.iter().filter(|&&it| it == Some(packet)).count()))
-}
-
-/// False if the proof is no longer kept.
-fn check_fingerprint(
-    record: &SlotRecord,
-    party: usize,
-    pad: &[Word],
-    masks: &OutcomeMasks,
-    fetch: impl Fn(&Digest) -> Option<Arc<Vec<u8>>>,
-) -> Result<bool, ViewError> {
-    let Some((proof, bytes)) = record.proof.as_ref().and_then(|it| Some((it, fetch(&it.digest)?))) else {
-        return Ok(false);
-    };
-    let expected = FingerprintWeights::new(&proof.commitments, pad.len().max(masks.masks().len())).expected(pad, masks);
-    let pages = fingerprints(&bytes, &proof.commitments).map_err(|_| ViewError::Fingerprint)?;
-    (pages.bytes().get(Fingerprint::stretch(party)) == Some(&expected.0)).then_some(true).ok_or(ViewError::Fingerprint)
 }
 
 /// As far as one trader can tell: which quotes were live, and who else asked, only the proof shows.

@@ -57,8 +57,10 @@ enum Command {
     Console(daemon::RunConsole),
     /// Run a workload on real processes, and write a record of what the clients saw
     Replay(replay::Replay),
-    /// Check a record, or a running venue: every block, proof and piece of evidence
+    /// Check a range of slots in a record, an archive or a running venue: every block, proof and piece of evidence
     Audit(audit::Audit),
+    /// Write a key that reads an account's history in some epochs, and cannot trade
+    ViewingKey(audit::MakeViewingKey),
     /// Check one piece of evidence offline, and explain it
     Verify(audit::Verify),
     /// Tap and probe real traders' and makers' daemons, and try to tell orders from cover
@@ -84,6 +86,9 @@ enum Command {
     /// One process of a staged venue, which its host may harm
     #[command(hide = true)]
     Perform { machine: PathBuf, member: stage::Member },
+    /// A node that mints cash together with the other six, for a test
+    #[command(hide = true)]
+    Collude(Home),
     /// One trader of a capture
     #[command(hide = true)]
     Subject(Home),
@@ -123,7 +128,7 @@ impl Command {
     fn is_service(&self) -> bool {
         use Command::{Audit, Console, Maker, Node, Perform, Prices, Relay, Trader, Validator};
         matches!(self, Node(_) | Relay(_) | Validator(_) | Perform { .. } | Trader(_) | Maker(_))
-            || matches!(self, Console(_) | Prices(_) | Audit(audit::Audit { follow: true, .. }))
+            || matches!(self, Self::Collude(_) | Console(_) | Prices(_) | Audit(audit::Audit { follow: true, .. }))
     }
 
     fn run_until_signal(self) -> Result<()> {
@@ -153,6 +158,7 @@ impl Command {
             Self::Console(console) => console.run().await,
             Self::Replay(replay) => replay.run().await,
             Self::Audit(audit) => audit.run().await,
+            Self::ViewingKey(key) => key.run().await,
             Self::Verify(verify) => verify.run(),
             Self::Capture(capture) => capture.run().await,
             Self::Subject(home) => capture::trade(Folder(home.folder)).await,
@@ -163,6 +169,7 @@ impl Command {
             Self::Consent(consent) => consent.run().await,
             Self::Prices(prices) => prices.run().await,
             Self::Node(home) => Server::open(Folder(home.folder))?.run_node(|node| node).await,
+            Self::Collude(home) => stage::collude(Folder(home.folder)).await,
             Self::Relay(home) => Server::open(Folder(home.folder))?.run_relay(|relay| relay).await,
             Self::Validator(home) => Server::open(Folder(home.folder))?.run_validator().await,
             Self::Perform { machine, member } => stage::perform(&machine, member).await,

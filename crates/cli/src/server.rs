@@ -46,6 +46,11 @@ impl Server {
         Ok(Self { settings, folder, config, venue, secrets })
     }
 
+    /// The same server with a program that has been tampered with, for a staged attack.
+    pub fn tampered(self, tamper: impl FnOnce(&Venue) -> Venue) -> Self {
+        Self { venue: Arc::new(tamper(&self.venue)), ..self }
+    }
+
     /// Runs the core that `wrap` makes of the node.
     pub async fn run_node<C: Core<Note = qm_node::Note>>(mut self, wrap: impl FnOnce(Node) -> C) -> Result<()> {
         let venue = self.venue.clone();

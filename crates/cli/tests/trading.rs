@@ -123,7 +123,7 @@ fn an_order_is_shown_placed_then_filled_then_proved(trader: &Home) {
     let steps = Vec::from_iter(lines.iter().filter_map(|line| line.split_whitespace().nth(2)));
     assert!(code == Some(0) && steps.ends_with(&["placed", "filled", "proved"]), "{lines:?}");
     assert_eq!(trader.run("order buy 1 ACME --limit 1 --no-proof").0, Some(3));
-    assert_eq!(trader.run("viewing-key key.view").0, Some(0));
+    assert_eq!(trader.run("viewing-key key.view --epochs 0").0, Some(0));
     assert!(qm_protocol::ViewingKeys::from_text(&fs::read_to_string(trader.0.join("key.view")).unwrap()).is_some());
 }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use qm_market::{Account, Board, MakerId, Order, OrderError, Outcome, Rule, RuleError, Slot, TraderId};
 use qm_primitives::{Digest, Time, Word};
-use qm_protocol::{Committee, Grievance, RelayId, Slashing, Ticker, Transaction, Verdict, ViewingKeys};
+use qm_protocol::{Committee, Grievance, RelayId, Slashing, Ticker, Transaction, Verdict};
 
 use crate::{JournalWork, KeyWork};
 
@@ -55,8 +55,6 @@ pub enum Command {
     /// Submits any transaction, such as reference prices or an instruction of the custodian's. It goes at once, so a
     /// trader or a maker must not use it.
     Submit(Box<Transaction>),
-    /// Asks for an account's [`Report::ViewingKeys`].
-    ExportViewingKeys(Account),
 }
 
 /// What a client has done, or has verified.
@@ -105,8 +103,6 @@ pub enum Report {
     Ticker(Ticker),
     /// All the quotes that were in force in a slot, if [`Config::boards`](crate::Config) asks for them.
     Board(Slot, Arc<Board>),
-    /// An account's viewing keys, for every committee that the client has heard of.
-    ViewingKeys(ViewingKeys),
     /// Something that an operator should look into. The client carries on.
     Trouble(Trouble),
 }

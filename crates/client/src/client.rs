@@ -7,9 +7,7 @@ use std::time::Duration;
 use qm_market::{Account, MakerId, Order, Slot, TraderId};
 use qm_primitives::{Signature, Time, VerifyingKey};
 use qm_protocol::{ACCOUNTS_PER_MESSAGE, Action, Core, Disk, Event, LedgerMessage, MAX_NAMED, Mandate, Message};
-use qm_protocol::{
-    Half, Peer, Position, RelayId, Schedule, Secrets, Subject, ToRelay, Transaction, Venue, ViewingKeys,
-};
+use qm_protocol::{Half, Peer, Position, RelayId, Schedule, Secrets, Subject, ToRelay, Transaction, Venue};
 use rayon::prelude::*;
 
 use crate::inbox::{Inbox, Places};
@@ -256,7 +254,6 @@ impl Client {
             Command::Rules { maker, rules, from } => {
                 self.take_rules(now, maker, rules, from).map_err(|why| (Account::Maker(maker), why))
             }
-            Command::ExportViewingKeys(account) => self.export(account, out).map_err(|why| (account, why)),
             Command::Submit(transaction) => return self.submit(*transaction, out),
         };
         out.extend(declined.err().map(|(account, why)| report(Report::Declined(account, why))));
@@ -279,13 +276,6 @@ impl Client {
         self.clock.filter(|clock| clock.has_sent).ok_or(Declined::NotReady)?;
         self.outbox.cancel(index, slot)?;
         out.push(report(Report::Cancelled(trader, slot)));
-        Ok(())
-    }
-
-    fn export(&self, account: Account, out: &mut Out) -> Result<(), Declined> {
-        let secrets = &self.wallet.secrets[self.wallet.index_of(account).ok_or(Declined::NotOurs)?];
-        let keys = ViewingKeys::new(self.venue.id, account, secrets, self.epochs.known());
-        out.push(report(Report::ViewingKeys(keys.ok().filter(|it| !it.keys.is_empty()).ok_or(Declined::NotReady)?)));
         Ok(())
     }
 

@@ -19,7 +19,7 @@ use qm_client::{Client, Config, Note, Report, Timetable};
 use qm_market::{Account, Slot};
 use qm_net::{FolderDisk, Meter, Settings, Shell};
 use qm_primitives::{SigningKey, Time};
-use qm_protocol::{Committee, RelayId, Secrets, Venue, ViewingKeys};
+use qm_protocol::{RelayId, Secrets, Venue};
 use tokio::sync::{broadcast, mpsc, oneshot};
 use tracing::error;
 
@@ -91,8 +91,6 @@ struct Clerk<K> {
     keeper: K,
     line: Line,
     setup: Setup,
-    account: Account,
-    committees: Vec<Arc<Committee>>,
     traffic: BTreeMap<Slot, Traffic>,
 }
 
@@ -122,7 +120,7 @@ impl<K: Keeper> Office<K> {
 
         let (calls, waiting) = mpsc::channel(WAITING_CALLS);
         let office = Self { calls, events: broadcast::channel(WAITING_EVENTS).0, listing: line.listing.clone().into() };
-        let clerk = Clerk { keeper, line, setup, account, committees: Vec::new(), traffic: BTreeMap::new() };
+        let clerk = Clerk { keeper, line, setup, traffic: BTreeMap::new() };
         let (runtime, events) = (tokio::runtime::Builder::new_current_thread().build()?, office.events.clone());
         std::thread::Builder::new()
             .name("office".into())
@@ -189,16 +187,6 @@ impl<K: Keeper> Office<K> {
     pub async fn traffic(&self) -> Result<Vec<Traffic>, Problem> {
         self.ask(|clerk| Ok(clerk.traffic.values().copied().collect())).await
     }
-
-    /// The text of a file that lets its holder read the account's history, and not trade.
-    pub async fn viewing_key(&self) -> Result<String, Problem> {
-        self.ask(|Clerk { setup, account, committees, .. }| {
-            let keys = ViewingKeys::new(setup.venue.id, *account, &setup.secrets, committees.iter().map(|it| &**it));
-            let keys = keys.ok().filter(|it| !it.keys.is_empty());
-            keys.map(|it| it.to_text()).ok_or_else(|| Code::NotReady.because("the venue's keys have not come yet"))
-        })
-        .await
-    }
 }
 
 impl<K: Keeper> Clerk<K> {
@@ -243,18 +231,14 @@ impl<K: Keeper> Clerk<K> {
 
     fn hear(&mut self, report: &Report) {
         self.line.take_in(&mut self.keeper, Time::now(), report);
-        match report {
-            Report::Ready(committee) => self.committees.push(committee.clone()),
-            Report::Sent(_) => {
-                for (slot, counted) in self.setup.meter.take_traffic().into_iter().filter(|(_, it)| it.bytes_out > 0) {
-                    self.traffic.entry(slot).or_insert(Traffic { slot: slot.0, bytes_out: 0 }).bytes_out +=
-                        counted.bytes_out;
-                }
-                while self.traffic.len() > KEPT_TRAFFIC_SLOTS {
-                    self.traffic.pop_first();
-                }
+        if let Report::Sent(_) = report {
+            for (slot, counted) in self.setup.meter.take_traffic().into_iter().filter(|(_, it)| it.bytes_out > 0) {
+                self.traffic.entry(slot).or_insert(Traffic { slot: slot.0, bytes_out: 0 }).bytes_out +=
+                    counted.bytes_out;
             }
-            _ => {}
+            while self.traffic.len() > KEPT_TRAFFIC_SLOTS {
+                self.traffic.pop_first();
+            }
         }
     }
 }

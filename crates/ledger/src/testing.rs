@@ -41,6 +41,8 @@ pub struct Stage {
     pub miscommitters: NodeSet,
     /// Nobody works on the jobs that this picks.
     pub hold: fn(&Job) -> bool,
+    /// No node posts the notices that this picks.
+    pub keeps_back: fn(&Says) -> bool,
     /// The traders below this send packets.
     pub senders: u32,
     /// What runs say of their transfers.
@@ -83,6 +85,7 @@ impl Stage {
             spoilers: NodeSet::EMPTY,
             miscommitters: NodeSet::EMPTY,
             hold: |_| false,
+            keeps_back: |_| false,
             covered: true,
             keys: BTreeMap::new(),
         }
@@ -277,6 +280,7 @@ impl Stage {
                 |it| Says::Release(record.slot, self.keys[&(epoch, it)].reveal(purpose, PairSet::led_by(it, team)));
             said.extend(team.iter().map(|node| (epoch, node, release(node))));
         }
+        said.retain(|(.., says)| !(self.keeps_back)(says));
         said.into_iter().map(|(epoch, node, says)| self.says(epoch, node, says)).collect()
     }
 

@@ -261,6 +261,15 @@ impl Cast {
         self.members.iter().map(|(&role, member)| (role, weigh(&member.disk))).collect()
     }
 
+    /// The proofs on the nodes' disks, by their hashes.
+    pub fn proofs(&self) -> BTreeMap<qm_primitives::Digest, Arc<Vec<u8>>> {
+        let files = |disk: &MemoryDisk| {
+            Vec::from_iter(disk.list("proof-").unwrap_or_default().iter().filter_map(|name| disk.read(name).ok()?))
+        };
+        let proofs = self.members.values().flat_map(|member| files(&member.disk));
+        proofs.map(|proof| (qm_protocol::proof_digest(&proof), Arc::new(proof))).collect()
+    }
+
     /// Copies every disk, for [`Leftovers::Old`].
     pub fn back_up(&mut self) {
         self.members.values_mut().for_each(|member| member.backup = member.disk.copy());

@@ -11,7 +11,8 @@ use qm_market::{Account, Balances, Order, Slot, TraderId};
 use qm_mpc::{JobId, Kind, Payload};
 use qm_primitives::{Digest, NodeSet, SMALL_CREW, Time};
 use qm_protocol::{
-    Block, Bulletin, Failure, FinalBlock, Keyring, LedgerMessage, Message, Slashing, Task, Transaction, Verdict,
+    Block, Bulletin, Certificate, Failure, FinalBlock, Header, Keyring, LedgerMessage, Message, Slashing, Task,
+    Transaction, ValidatorId, Verdict,
 };
 
 use crate::adversary::Loot;
@@ -44,6 +45,8 @@ pub struct Record {
     pub(crate) news: Vec<(Time, String)>,
     /// The results that have a proof.
     pub proved: Vec<Slot>,
+    /// Every proof that some node had on its disk at the end, by its hash.
+    pub proofs: BTreeMap<Digest, Arc<Vec<u8>>>,
     /// Every penalty.
     pub slashings: Vec<Slashing>,
     /// The evidence file of each, as anyone who follows the ledger can make it.
@@ -89,6 +92,7 @@ pub struct Record {
     pub invalid: usize,
     /// How many times a validator voted against a block.
     pub objections: usize,
+    blocks: Vec<(Arc<Block>, Header)>,
     clerk: Clerk,
     filed_height: u64,
 }
@@ -102,6 +106,8 @@ impl Record {
             balances,
             clerk,
             filed_height: 0,
+            blocks: Vec::new(),
+            proofs: BTreeMap::new(),
             jobs: BTreeMap::new(),
             news: Vec::new(),
             disk_bytes: Vec::new(),
@@ -138,6 +144,7 @@ impl Record {
 
     pub(crate) fn apply(&mut self, block: &Block) {
         let Applied { header, rejected, .. } = self.ledger.apply(block);
+        self.blocks.push((Arc::new(block.clone()), header.clone()));
         self.invalid += rejected.iter().filter(|(_, why)| matches!(why, Rejection::Invalid(_))).count();
         let taken = block.transactions.iter().enumerate().filter(|(at, _)| rejected.iter().all(|it| it.0 != *at));
         self.replays += taken.filter(|(_, it)| matches!(it, Transaction::Notice(_)) && it.evidence().is_some()).count();
@@ -172,6 +179,18 @@ impl Record {
                 _ => {}
             }
         }
+    }
+
+    /// Every block, with a certificate.
+    pub fn final_blocks(&self) -> Vec<FinalBlock> {
+        let venue = self.ledger.venue();
+        let keys = Vec::from_iter((0..venue.quorum()).map(|index| self.keyring.validator(index).identity));
+        let certify = |(block, header): &(Arc<Block>, Header)| {
+            let signatures = (0..).zip(&keys).map(|(id, key)| (ValidatorId(id), key.signature(&venue.id, header)));
+            let certificate = Certificate { header: header.clone(), signatures: signatures.collect() };
+            FinalBlock { certificate, block: block.clone() }
+        };
+        self.blocks.iter().map(certify).collect()
     }
 
     fn last_closed(&self) -> Slot {

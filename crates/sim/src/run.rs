@@ -129,6 +129,7 @@ impl Run {
         }
         self.record.balances = self.cast.hidden_balances(&self.record.ledger);
         self.record.loot = std::mem::take(&mut self.cast.loot.lock().unwrap_or_else(PoisonError::into_inner));
+        self.record.proofs = self.cast.proofs();
         self.record.objections = self.ordering.objections;
         self.record.trace = self.world.trace().to_vec();
         self.record.on_the_wire = self.wire.broken;

@@ -1,98 +1,109 @@
-//! `quillmark audit --follow`: an auditor as a service. It ends, with an error, at the first false proof.
+//! `quillmark audit --follow`: an auditor as a service. A finding makes it unhealthy until a person clears it, and it
+//! goes on auditing meanwhile.
 
-use std::fs;
 use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use qm_audit::{Auditor, BlockWriter, Note, ProofError, Record};
-use qm_net::{Settings, Shell};
-use qm_primitives::SigningKey;
-use qm_protocol::{Venue, proof_digest};
-use tracing::{info, warn};
+use anyhow::{Result, bail};
+use qm_audit::{Auditor, Event, Kind, Scope, Step};
+use qm_market::Slot;
+use qm_net::Meter;
+use qm_primitives::Time;
+use qm_protocol::Venue;
+use tracing::{error, info, warn};
 
+use super::folder::{AuditFolder, Tenancy};
+use super::running::{BoxedSource, NAP, live_source};
 use crate::gauges::Gauges;
 
-/// What the auditor has found since it started.
-#[derive(Default)]
-struct Findings {
-    height: u64,
-    verified: u64,
-    unchecked: u64,
-    refused: u64,
-    slashings: u64,
-    lacked_the_last_proof: bool,
+/// An outage refuses all its slots at once. Up to this many get a line each in the log.
+const LOGGED_REFUSALS: u64 = 1000;
+
+pub async fn follow(
+    venue: Arc<Venue>,
+    folder: Option<AuditFolder>,
+    from: Slot,
+    archive: Option<&str>,
+    monitor: Option<&str>,
+) -> Result<()> {
+    let meter = Meter::default();
+    let gauges = Gauges::serve(&venue, &meter, monitor)?;
+    let scope = Scope { from, needs_every_proof: true, ..Scope::default() };
+    let (tenancy, auditor) = match folder {
+        Some(folder) => {
+            let tenancy = wait_for(&folder).await?;
+            gauges.watch_disk(folder.0);
+            let auditor = tenancy.resume(&venue, scope)?;
+            (Some(tenancy), auditor)
+        }
+        None => {
+            warn!("it has no folder, so a restart forgets its place and its findings");
+            (None, Auditor::new(venue.clone(), scope, Vec::new()))
+        }
+    };
+    let source = live_source(&venue, archive, &meter)?;
+    info!(name = venue.genesis.name, venue = %venue.id, from = from.0, height = auditor.ledger().height(), "auditing");
+    tokio::task::spawn_blocking(move || run(auditor, source, tenancy, &gauges)).await?
 }
 
-pub async fn follow(venue: Arc<Venue>, record: Option<Record>, monitor: Option<&str>) -> Result<()> {
-    let settings = Settings::new(SigningKey::from_seed(&rand::random()), venue.id);
-    let gauges = Gauges::serve(&venue, &settings.meter, monitor)?;
-    let mut blocks = record.as_ref().map(|record| start_record(record, &venue)).transpose()?;
-    let mut auditor = Shell::start(Auditor::new(venue.clone(), record.is_some()), settings)?;
-    let mut findings = Findings::default();
-    info!(name = venue.genesis.name, venue = %venue.id, "asking the relays for the ledger");
+/// A custodian's command has the folder for as long as it is checking a withdrawal.
+async fn wait_for(folder: &AuditFolder) -> Result<Tenancy> {
     loop {
-        let note = auditor.report().await?;
-        findings.take(&note, &venue)?;
-        findings.show(&gauges);
-        let Some(record) = &record else { continue };
-        match note {
-            Note::Slashed(dossier) => drop(record.put_evidence(&dossier)?),
-            Note::Restored(snapshot) => blocks = Some(record.create_from(&snapshot)?),
-            Note::Block(block) => blocks.iter_mut().try_for_each(|blocks| blocks.append(&block))?,
-            Note::Proof(proof) => fs::write(record.proof_path(&proof_digest(&proof)), &*proof)?,
-            Note::Reached(_) | Note::Checked(..) | Note::Refused(..) | Note::Verify(..) => {}
+        if let Some(tenancy) = folder.take()? {
+            return Ok(tenancy);
+        }
+        warn!(folder = %folder.0.display(), "waiting for the auditor that is running in this folder to end");
+        tokio::time::sleep(Duration::from_secs(2)).await;
+    }
+}
+
+fn run(mut auditor: Auditor, mut source: BoxedSource, mut tenancy: Option<Tenancy>, gauges: &Gauges) -> Result<()> {
+    loop {
+        let step = auditor.step(&mut *source, Time::now());
+        let events = auditor.take_events();
+        tenancy.iter_mut().try_for_each(|tenancy| tenancy.keep(&mut auditor, &events))?;
+        events.iter().for_each(|event| log(auditor.ledger().venue(), event));
+        show(&auditor, gauges);
+        match step? {
+            Step::Worked => {}
+            Step::Waiting => std::thread::sleep(NAP),
+            Step::Finished => bail!("the validators certified something other than the rules give: check the version"),
         }
     }
 }
 
-impl Findings {
-    fn take(&mut self, note: &Note, venue: &Venue) -> Result<()> {
-        match note {
-            Note::Reached(height) => self.height = *height,
-            Note::Checked(slot, Ok(())) => {
-                (self.verified, self.lacked_the_last_proof) = (self.verified + 1, false);
-                info!(slot = slot.0, "every proof verifies");
-            }
-            Note::Checked(slot, Err(why @ ProofError::Missing(_))) => {
-                (self.unchecked, self.lacked_the_last_proof) = (self.unchecked + 1, true);
-                warn!(slot = slot.0, %why, "NOT CHECKED");
-            }
-            Note::Checked(slot, Err(why)) => bail!("slot {slot}: {why}"),
-            Note::Refused(slot, why) => {
-                self.refused += 1;
-                info!(slot = slot.0, %why, "refused");
-            }
-            Note::Slashed(dossier) => {
-                self.slashings += 1;
-                warn!(node = %dossier.slashing.node, "{}", dossier.explain(venue));
-            }
-            Note::Restored(snapshot) if self.height > 0 => {
-                (self.unchecked, self.lacked_the_last_proof) = (self.unchecked + 1, true);
-                warn!(from = self.height, to = snapshot.certificate.header.height, "NOT CHECKED: jumped over blocks");
-            }
-            Note::Restored(snapshot) => {
-                info!(height = snapshot.certificate.header.height, "starting from a certified checkpoint");
-            }
-            Note::Block(_) | Note::Proof(_) | Note::Verify(..) => {}
+fn log(venue: &Venue, event: &Event) {
+    match event {
+        Event::Verified(slot) => info!(slot = slot.0, "every proof verifies"),
+        Event::Refused(slots, why) if slots.end.0 - slots.start.0 > LOGGED_REFUSALS => {
+            info!(slot = slots.start.0, last = slots.end.0 - 1, %why, "refused");
         }
-        Ok(())
-    }
-
-    fn show(&self, gauges: &Gauges) {
-        let readings = [
-            ("results_verified", "Results whose proofs all verified", self.verified),
-            ("results_unchecked", "Results whose proofs no relay supplied in time", self.unchecked),
-            ("slots_refused", "Slots that the ledger refused", self.refused),
-            ("slashings", "Slashings whose evidence was checked", self.slashings),
-        ];
-        let trouble = "the last result went unchecked: no relay supplied its proofs, or this auditor is too slow";
-        gauges.set(self.height, self.lacked_the_last_proof.then_some(trouble), &readings);
+        Event::Refused(slots, why) => (slots.start.0..slots.end.0).for_each(|slot| info!(slot, %why, "refused")),
+        Event::Slashed(dossier) => warn!(node = %dossier.slashing.node, "{}", dossier.explain(venue)),
+        Event::Found(it) => error!(slot = it.first.0, last = it.last.0, kind = ?it.kind, "NOT VERIFIED: {}", it.detail),
+        Event::Place(_) => {}
     }
 }
 
-fn start_record(record: &Record, venue: &Venue) -> Result<BlockWriter> {
-    ensure!(record.blocks().is_err(), "{} holds a record already: name a new folder", record.0.display());
-    let blocks = record.create().with_context(|| format!("cannot write in {}", record.0.display()))?;
-    fs::write(record.0.join("genesis.json"), venue.genesis.to_json())?;
-    Ok(blocks)
+fn show(auditor: &Auditor, gauges: &Gauges) {
+    let (report, ledger) = (auditor.report(), auditor.ledger());
+    let (terms, lag) = (&ledger.venue().genesis.terms, Time::now().since(ledger.time()));
+    let alarms = Vec::from_iter(report.alarms().map(|finding| finding.kind));
+    let wrong = alarms.iter().filter(|kind| !kind.is_omission()).count();
+    let readings = [
+        ("results_verified", "Results whose proofs all verified", report.verified),
+        ("slots_refused", "Slots that the ledger refused", report.refused),
+        ("slashings", "Slashings whose evidence was checked", report.slashings.len() as u64),
+        ("first_unverified", "The first slot that is not refused, verified or accepted", report.first_unverified().0),
+        ("audit_gaps", "Findings of something unchecked, which no person has cleared", (alarms.len() - wrong) as u64),
+        ("audit_falsehoods", "Findings of something that was checked, and is false", wrong as u64),
+    ];
+    let trouble = if alarms.contains(&Kind::FalseProof) {
+        Some("a proof is false: pay nothing, and see `quillmark audit show`")
+    } else if !alarms.is_empty() {
+        Some("some slots were not verified in time: see `quillmark audit show`, and then `quillmark audit accept`")
+    } else {
+        (lag > terms.span(terms.backlog_slots)).then_some("this auditor is far behind the venue")
+    };
+    gauges.set(ledger.height(), trouble, &readings);
 }

@@ -1,39 +1,94 @@
-//! `quillmark audit` and `quillmark verify`. Neither holds a secret, and both trust only the genesis file.
+//! `quillmark audit`, `viewing-key` and `verify`. An auditor holds no secret, and trusts only the genesis file.
 
+mod folder;
 mod follow;
+mod history;
+mod running;
+mod summary;
+mod viewing_key;
 
 use std::fs;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use qm_audit::{Dossier, Finding, Record, Viewer, audit};
-use qm_protocol::{Venue, ViewingKeys};
+use chrono::{DateTime, SecondsFormat};
+use qm_audit::{Acceptance, Auditor, Dossier, RecordSource, Scope};
+use qm_market::Slot;
+use qm_net::Meter;
+use qm_primitives::Time;
+use qm_protocol::Venue;
+use qm_record::Record;
 
-use self::follow::follow;
-use crate::folder::{read_text, read_venue};
-use crate::status_line::StatusLine;
+pub use self::folder::AuditFolder;
+use self::running::{BoxedSource, run_to_end};
+pub use self::running::{Watch, live_source};
+pub use self::viewing_key::MakeViewingKey;
+use crate::folder::read_venue;
 
 #[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true)]
 pub struct Audit {
-    /// The record to check. With --follow, a new folder to write one in
-    #[arg(required_unless_present = "follow")]
-    record: Option<PathBuf>,
-    /// The genesis file to trust. By default, the record's own copy
+    #[command(subcommand)]
+    task: Option<Task>,
+    /// A replay's record or an archive, as a folder or s3://BUCKET/PREFIX [default: the running venue]. With --follow,
+    /// the auditor's own folder, where it keeps its place, its findings and the evidence
+    #[arg(required_unless_present = "genesis")]
+    folder: Option<String>,
+    /// The genesis file to trust [default: the record's own copy]
     #[arg(long)]
     genesis: Option<PathBuf>,
-    /// Check a running venue through its relays, until something is wrong or Ctrl-C
+    /// The first slot to check
+    #[arg(long, value_name = "SLOT", default_value_t = 0)]
+    from: u64,
+    /// The last slot to check [default: the latest]
+    #[arg(long, value_name = "SLOT", conflicts_with = "follow")]
+    to: Option<u64>,
+    /// For a running venue, an archive that has what its servers no longer keep
+    #[arg(long)]
+    archive: Option<String>,
+    /// Check the running venue until Ctrl-C
     #[arg(long, requires = "genesis")]
     pub follow: bool,
     /// With --follow, where to serve /metrics and /health
     #[arg(long, requires = "follow", value_name = "HOST:PORT")]
     monitor: Option<String>,
-    /// Also list the orders or fills of the account whose viewing key is in this file
+    /// Also list the history of the account whose viewing key is in this file. Give as many as it takes
+    #[arg(long = "viewing-key", value_name = "FILE", conflicts_with = "follow")]
+    viewing_keys: Vec<PathBuf>,
+    /// Write that history to a new file as CSV, in place of listing it
+    #[arg(long, value_name = "FILE", requires = "viewing_keys")]
+    csv: Option<PathBuf>,
+    /// Print the report as JSON
     #[arg(long, conflicts_with = "follow")]
-    viewing_key: Option<PathBuf>,
-    /// The venue was still trading when the record ended: list results whose proofs had yet to come, and do not fail
-    #[arg(long, conflicts_with = "follow")]
-    unfinished: bool,
+    json: bool,
+}
+
+#[derive(clap::Subcommand)]
+enum Task {
+    /// Accept that some slots were not verified, or were verified late, and clear the alarm. It is recorded for good
+    Accept {
+        /// The auditor's own folder. The custodian's is `audit`, in its folder
+        folder: PathBuf,
+        /// One slot, or the first and the last, such as 120-185
+        #[arg(long, value_parser = parse_range)]
+        slots: RangeInclusive<u64>,
+        /// Who decides this
+        #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
+        by: String,
+        /// Why it is safe
+        #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
+        reason: String,
+    },
+    /// Show what an auditor that follows the venue has covered and found. It fails while there is an alarm
+    Show {
+        /// The auditor's own folder
+        folder: PathBuf,
+        /// Print the report as JSON
+        #[arg(long)]
+        json: bool,
+    },
 }
 
 #[derive(clap::Args)]
@@ -47,54 +102,83 @@ pub struct Verify {
 
 impl Audit {
     pub async fn run(self) -> Result<()> {
-        let own_copy = self.record.as_ref().map(|record| record.join("genesis.json"));
-        let genesis = self.genesis.or(own_copy).context("give --genesis")?;
-        let (venue, record) = (read_venue(&genesis)?, self.record.map(Record));
-        match record {
-            Some(record) if !self.follow => {
-                println!("venue      {} ({})", venue.genesis.name, venue.id);
-                let viewer = self.viewing_key.as_deref().map(read_viewer).transpose()?;
-                tokio::task::spawn_blocking(move || check_record(venue, &record, viewer, self.unfinished)).await?
+        match self.task {
+            Some(task) => task.run(),
+            None if self.follow => {
+                let venue = read_venue(&self.genesis.context("give --genesis")?)?;
+                let folder = self.folder.map(|folder| AuditFolder(folder.into()));
+                follow::follow(venue, folder, Slot(self.from), self.archive.as_deref(), self.monitor.as_deref()).await
             }
-            record => follow(venue, record, self.monitor.as_deref()).await,
+            None => tokio::task::spawn_blocking(move || self.check()).await?,
         }
+    }
+
+    fn check(self) -> Result<()> {
+        ensure!(self.to.is_none_or(|to| self.from <= to), "--to must not be before --from");
+        let (venue, mut source) = self.open()?;
+        venue.check_accounts()?;
+        let viewers = history::read_viewers(&venue, &self.viewing_keys)?;
+        let csv = self.csv.as_deref().map(viewing_key::create_private).transpose()?;
+        let (from, to) = (Slot(self.from), self.to.map(Slot));
+        let scope = Scope { from, to, as_of: Some(Time::now()), needs_every_proof: false };
+        let mut auditor = Auditor::new(venue.clone(), scope, viewers);
+        run_to_end(&mut auditor, &mut source, |_| Ok(()))?;
+
+        let (report, viewers) = (auditor.report(), auditor.viewers());
+        let lists_entries = csv.is_none();
+        csv.map(|file| history::write_csv(&venue, viewers, file)).transpose().context("cannot write the CSV")?;
+        summary::print(&venue, report, viewers, lists_entries, self.json)?;
+        ensure!(report.passes(), "the record does not verify");
+        for viewer in viewers {
+            let epochs = Vec::from_iter(viewer.false_keys().iter().map(|epoch| epoch.0));
+            let account = viewer.account();
+            ensure!(
+                epochs.is_empty(),
+                "the record verifies, but the viewing key is not {account}'s in epochs {epochs:?}"
+            );
+        }
+        Ok(())
+    }
+
+    fn open(&self) -> Result<(Arc<Venue>, BoxedSource)> {
+        let trusted = self.genesis.as_deref().map(read_venue).transpose()?;
+        let Some(location) = &self.folder else {
+            let venue = trusted.context("give --genesis")?;
+            return Ok((venue.clone(), live_source(&venue, self.archive.as_deref(), &Meter::default())?));
+        };
+        ensure!(self.archive.is_none(), "--archive backs a running venue: give it or {location}, and not both");
+        let record = Record::open(location)?;
+        let venue = match trusted {
+            Some(venue) => venue,
+            None => {
+                let text =
+                    record.genesis()?.with_context(|| format!("{location} has no genesis.json: is it a record?"))?;
+                Arc::new(Venue::from_json(&text).with_context(|| format!("cannot use the genesis file in {location}"))?)
+            }
+        };
+        Ok((venue.clone(), Box::new(RecordSource::new(venue, record)?)))
     }
 }
 
-fn read_viewer(path: &Path) -> Result<Viewer> {
-    let keys = ViewingKeys::from_text(&read_text(path)?);
-    keys.map(Viewer::new).with_context(|| format!("{} is not a viewing key", path.display()))
-}
-
-fn check_record(venue: Arc<Venue>, record: &Record, mut viewer: Option<Viewer>, is_unfinished: bool) -> Result<()> {
-    venue.check_accounts()?;
-    let mut status = StatusLine::default();
-    let summary = audit(venue.clone(), record, viewer.as_mut(), |so_far| {
-        status
-            .show(&format_args!("block {}: {} results, {} with proofs", so_far.height, so_far.results, so_far.proved));
-    });
-    drop(status);
-    println!("{summary}");
-    viewer.iter_mut().flat_map(Viewer::take_lines).for_each(|line| println!("{}", line.describe(&venue.genesis)));
-    let (unchecked, wrong): (Vec<_>, Vec<_>) =
-        summary.findings.iter().partition(|it| is_unfinished && lacks_a_proof(it));
-    unchecked.iter().for_each(|finding| println!("UNCHECKED  {finding}"));
-    wrong.iter().for_each(|finding| println!("WRONG      {finding}"));
-    ensure!(wrong.iter().all(|it| lacks_a_proof(it)), "the record does not verify");
-    ensure!(
-        wrong.is_empty(),
-        "the record does not verify. If the venue was still trading when it ended, give --unfinished"
-    );
-    println!(
-        "the record verifies{}",
-        if unchecked.is_empty() { "" } else { ", but for the results that are unchecked" }
-    );
-    Ok(())
-}
-
-/// Whether all that is wrong is that one of the last results has no proof here. A false proof is another finding.
-fn lacks_a_proof(finding: &Finding) -> bool {
-    matches!(finding, Finding::Slot(_, why) if why.starts_with("the record ends before") || why.ends_with(" is missing"))
+impl Task {
+    fn run(self) -> Result<()> {
+        match self {
+            Self::Accept { folder, slots, by, reason } => {
+                let (first, last) = (Slot(*slots.start()), Slot(*slots.end()));
+                let acceptance = Acceptance { first, last, by, reason, at: timestamp(Time::now()) };
+                AuditFolder(folder).accept(&acceptance)?;
+                println!("Accepted, and recorded: {acceptance}");
+            }
+            Self::Show { folder, json } => {
+                let folder = AuditFolder(folder);
+                let venue = folder.venue()?;
+                let report = folder.report(&venue)?;
+                summary::print_so_far(&venue, &report, json)?;
+                ensure!(report.alarms().next().is_none(), "the auditor has findings that no person has cleared");
+            }
+        }
+        Ok(())
+    }
 }
 
 impl Verify {
@@ -110,4 +194,17 @@ pub fn explain_evidence(file: &Path, genesis: &Path) -> Result<String> {
     let verified =
         Dossier::from_bytes(&bytes).and_then(|dossier| dossier.verify(&venue).map(|_| dossier.explain(&venue)));
     Ok(verified.with_context(|| format!("{shown} does not verify"))? + "\nThe evidence verifies.")
+}
+
+/// Reads `7` or `7-12`.
+fn parse_range(text: &str) -> Result<RangeInclusive<u64>> {
+    let (first, last) = text.split_once('-').unwrap_or((text, text));
+    let range = first.parse().ok().zip(last.parse().ok()).map(|(first, last)| first..=last);
+    range.filter(|range| !range.is_empty()).context("write one number, or the first and the last, such as 7-12")
+}
+
+/// In UTC, as in RFC 3339.
+fn timestamp(time: Time) -> String {
+    let time = i64::try_from(time.0).ok().and_then(DateTime::from_timestamp_micros);
+    time.unwrap_or(DateTime::<chrono::Utc>::MAX_UTC).to_rfc3339_opts(SecondsFormat::Millis, true)
 }

@@ -5,14 +5,15 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use qm_audit::{Auditor, Dossier, ProofError};
+use qm_audit::{Auditor, Dossier, Event, Finding, Scope};
 use qm_client::{Command, Declined, Report, TraderOutcome};
 use qm_ledger::Ledger;
 use qm_market::{Account, Order, Outcome, Slot, Status, TraderId};
-use qm_net::{Meter, Settings, Shell, SlotTraffic};
-use qm_primitives::{NodeId, NodeSet, SigningKey, Time};
+use qm_net::{Meter, Shell, SlotTraffic};
+use qm_primitives::{NodeId, NodeSet, Time};
 use qm_protocol::{PacketWords, Refusal, Schedule, Venue, Verdict};
 
+use crate::audit::{self, Watch};
 use crate::client::{next_report, start_client};
 use crate::observer::{self, start_observer};
 use crate::stage::{Member, Part};
@@ -35,7 +36,7 @@ pub struct Audience {
     client: Shell<qm_client::Note>,
     meter: Meter,
     observer: Shell<observer::Note>,
-    auditor: Shell<qm_audit::Note>,
+    auditor: Watch,
 }
 
 /// One slot, from every side. Waits count from its close.
@@ -50,7 +51,7 @@ pub struct Seen {
     pub receipts: Option<NodeSet>,
     pub refusal: Option<Refusal>,
     pub crew: Option<NodeSet>,
-    pub audited: Option<Result<(), ProofError>>,
+    pub audited: Option<Result<(), Finding>>,
 }
 
 impl Audience {
@@ -59,8 +60,8 @@ impl Audience {
         let (venue, (trader, secrets), meter) = (local.host.venue.clone(), local.trader.clone(), Meter::default());
         let client = start_client(&venue, vec![(Account::Trader(trader), secrets)], 0, &meter)?;
         let observer = start_observer(&venue, &Meter::default())?;
-        let guest = Settings::new(SigningKey::from_seed(&rand::random()), venue.id);
-        let auditor = Shell::start(Auditor::new(venue.clone(), false), guest)?;
+        let auditor = Auditor::new(venue.clone(), Scope::default(), Vec::new());
+        let auditor = Watch::start(auditor, audit::live_source(&venue, None, &Meter::default())?);
         let schedule = local.host.open(&mut StatusLine::default()).await?;
         let (ledger, slots, dossiers) = (Ledger::new(venue.clone()), BTreeMap::new(), Vec::new());
         Ok(Self { local, venue, trader, schedule, ledger, slots, dossiers, client, meter, observer, auditor })
@@ -112,7 +113,7 @@ impl Audience {
             tokio::select! {
                 note = self.observer.report() => self.read_ledger(note?),
                 report = next_report(&mut self.client) => self.hear_trader(report?)?,
-                note = self.auditor.report() => self.hear_auditor(note?),
+                event = self.auditor.next() => self.hear_auditor(event?),
                 stepped = self.local.host.step() => stepped?,
             }
         }
@@ -158,10 +159,11 @@ impl Audience {
         }
     }
 
-    fn hear_auditor(&mut self, note: qm_audit::Note) {
-        match note {
-            qm_audit::Note::Checked(slot, checked) => self.slots.entry(slot).or_default().audited = Some(checked),
-            qm_audit::Note::Slashed(dossier) => self.dossiers.push(*dossier),
+    fn hear_auditor(&mut self, event: Event) {
+        match event {
+            Event::Verified(slot) => self.slots.entry(slot).or_default().audited = Some(Ok(())),
+            Event::Found(finding) => self.slots.entry(finding.first).or_default().audited = Some(Err(finding.clone())),
+            Event::Slashed(dossier) => self.dossiers.push(*dossier),
             _ => {}
         }
     }

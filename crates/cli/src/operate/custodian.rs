@@ -2,18 +2,22 @@
 //!
 //! Each command reads the ledger, signs one numbered instruction, and waits for what certified blocks say of it. A
 //! number is applied once, so a command that was cut short is safe to repeat under the same number.
+//!
+//! The ledger takes a withdrawal's verdict on the nodes' word. So the custodian is told to pay only once its own
+//! auditor, which keeps its place in `audit/`, has verified every result up to that slot.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use qm_ledger::{Instructed, Ledger};
-use qm_market::{Account, Direction, MakerId, TraderId, Transfer};
+use qm_ledger::{Instructed, Ledger, SettledTransfer};
+use qm_market::{Account, Direction, MakerId, Slot, TraderId, Transfer};
 use qm_primitives::{NodeId, SigningKey, VerifyingKey};
 use qm_protocol::{Command, Epoch, Instruction, Operator, Transaction, Venue};
 
 use super::card::Card;
 use super::consent::{Amount, Consent, Seats, describe};
+use crate::audit::AuditFolder;
 use crate::folder::Folder;
 use crate::reader::Reader;
 
@@ -26,6 +30,9 @@ pub struct Custodian {
     /// Return once the ledger has the instruction, without waiting for it to take effect
     #[arg(long, global = true)]
     no_wait: bool,
+    /// An archive, as a folder or s3://BUCKET/PREFIX, for what its auditor needs and the servers no longer keep
+    #[arg(long, global = true)]
+    archive: Option<String>,
 }
 
 #[derive(clap::Subcommand)]
@@ -45,7 +52,7 @@ enum Task {
         #[arg(long)]
         number: Option<u64>,
     },
-    /// Debit an account. It succeeds only if the hidden balance covered the amount
+    /// Debit an account. It succeeds only if the hidden balance covered the amount, and your own auditor has verified that
     Withdraw {
         /// Such as trader3 or maker0, or its public.json
         account: String,
@@ -73,6 +80,8 @@ struct Session {
     key: SigningKey,
     reader: Reader,
     waits: bool,
+    audit: AuditFolder,
+    archive: Option<String>,
 }
 
 impl Custodian {
@@ -84,7 +93,8 @@ impl Custodian {
             "{} does not hold this venue's custodian key",
             folder.0.display()
         );
-        let mut session = Session { reader: Reader::connect(&venue).await?, venue, key, waits: !self.no_wait };
+        let (reader, audit) = (Reader::connect(&venue).await?, AuditFolder(folder.0.join("audit")));
+        let mut session = Session { venue, key, reader, waits: !self.no_wait, audit, archive: self.archive };
         match self.task {
             Task::Admit { keys } => session.admit(&keys).await,
             Task::Deposit { account, amount, number } => {
@@ -96,10 +106,7 @@ impl Custodian {
                 let consent = Consent::read(&consent)?;
                 session.transfer(Some(consent.number), transfer, &[consent]).await
             }
-            Task::Transfers => {
-                session.list_transfers();
-                Ok(())
-            }
+            Task::Transfers => session.list_transfers(),
             Task::NewEpoch { seats, consents } => {
                 let consents = consents.iter().map(|path| Consent::read(path)).collect::<Result<Vec<_>>>()?;
                 session.new_epoch(seats.read()?, &consents).await
@@ -153,17 +160,41 @@ impl Session {
         );
         match transfer.direction {
             Direction::Deposit => println!("Credited in slot {slot}."),
-            Direction::Withdrawal => {
-                println!("Covered, and debited in slot {slot}. Pay instruction {} once.", instructed.sequence)
-            }
+            Direction::Withdrawal => self.clear_payment(instructed.sequence, slot).await?,
         }
         Ok(())
     }
 
-    fn list_transfers(&self) {
-        let ledger = &self.reader.ledger;
-        let settled = ledger.settled_transfers().map(|it| {
-            (it.instructed, format!("{} in slot {}", if it.took_effect { "done" } else { "NOT COVERED" }, it.slot))
+    /// Says to pay a withdrawal that the ledger has as covered, if the custodian's own auditor agrees.
+    async fn clear_payment(&self, number: u64, slot: Slot) -> Result<()> {
+        let not_verified = || {
+            format!(
+                "NOT VERIFIED: pay nothing. The ledger has instruction {number} as debited in slot {slot}, and your \
+                 auditor has not verified every result up to there. It is safe to repeat this command"
+            )
+        };
+        let report = self.audit.verify_through(&self.venue, slot, self.archive.as_deref()).await;
+        let report = report.with_context(not_verified)?;
+        report.vouches_for(slot).with_context(not_verified)?;
+        for accepted in report.accepted.iter().filter(|it| it.first <= slot) {
+            println!("This rests on a gap that was accepted: {accepted}");
+        }
+        println!("Covered, debited in slot {slot}, and verified by your auditor. Pay instruction {number} once.");
+        Ok(())
+    }
+
+    fn list_transfers(&self) -> Result<()> {
+        let (ledger, report) = (&self.reader.ledger, self.audit.report(&self.venue)?);
+        let settled = ledger.settled_transfers().map(|&SettledTransfer { instructed, slot, took_effect }| {
+            let fate = match (took_effect, instructed.transfer.direction) {
+                (false, _) => format!("NOT COVERED in slot {slot}"),
+                (true, Direction::Deposit) => format!("credited in slot {slot}"),
+                (true, Direction::Withdrawal) => match report.vouches_for(slot) {
+                    Ok(()) => format!("covered in slot {slot}, and verified"),
+                    Err(why) => format!("NOT VERIFIED, so do not pay. Debited in slot {slot}, but {why}"),
+                },
+            };
+            (instructed, fate)
         });
         for (Instructed { sequence, transfer }, fate) in
             settled.chain(ledger.queued_transfers().iter().map(|&it| (it, "waiting".into())))
@@ -174,6 +205,7 @@ impl Session {
             );
         }
         println!("The next instruction is number {}.", ledger.next_instruction());
+        Ok(())
     }
 
     async fn new_epoch(&mut self, newcomers: Vec<(NodeId, Operator)>, consents: &[Consent]) -> Result<()> {

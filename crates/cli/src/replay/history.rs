@@ -1,19 +1,22 @@
 //! The tables that come from the ledger, which is executed again from the recorded blocks.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io::ErrorKind;
+use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use qm_audit::{Clerk, Record};
+use qm_audit::Clerk;
 use qm_ledger::{Ledger, Quotes};
 use qm_market::{Asset, MakerId, Price, Rule, Side, Slot};
 use qm_primitives::Time;
 use qm_protocol::{Bulletin, Schedule, Venue, Verdict};
+use qm_record::{Manifest, Record, Writer, proofs_of};
 
 use super::collect::table;
+
+/// A replay keeps the proofs of so many of its last results.
+const RESULTS_WITH_PROOFS: usize = 10;
 
 /// What the blocks came to.
 pub struct History {
@@ -32,21 +35,21 @@ struct QuoteTables {
 impl History {
     /// Copies the blocks and proofs into the record, and writes `slots`, `market`, `rules` and `slashings`.
     pub fn write(venue: &Arc<Venue>, recorded: &Path, slots: u64, record: &Path) -> Result<Self> {
-        let (mut ledger, mut blocks) = (Ledger::new(venue.clone()), Record(record.into()).create()?);
+        let recorded = Record::open(&recorded.to_string_lossy())?;
+        let copy = Record::create(&record.to_string_lossy(), venue)?;
+        let mut ledger = Ledger::new(venue.clone());
+        let (mut blocks, mut proofs) = (Writer::new(copy.clone(), &ledger), BTreeMap::new());
         let (mut quotes, mut clerk) = (QuoteTables::new(record)?, Clerk::new(venue));
         let mut slashings = table(record, "slashings", "slot,node,offence,amount,evidence")?;
         let (mut verdicts, mut proved) = (Vec::new(), BTreeMap::<Slot, Time>::new());
-        for block in Record(recorded.into()).blocks()? {
-            let block = match block {
-                // The recorder was stopped in the middle of one.
-                Err(error) if matches!(error.kind(), ErrorKind::UnexpectedEof | ErrorKind::InvalidData) => break,
-                block => block?,
-            };
+        for block in recorded.blocks_from(1)? {
+            let block = block?;
             let header = ledger.apply(&block.block).header;
             ensure!(header == block.certificate.header, "block {} is not the one that was certified", header.height);
-            blocks.append(&block)?;
+            blocks.push(block.clone(), &ledger)?;
             for dossier in clerk.observe(&block) {
-                let (it, file) = (&dossier.slashing, Record(record.into()).put_evidence(&dossier)?);
+                let (it, file) = (&dossier.slashing, Record::evidence_name(header.height, &dossier.slashing));
+                copy.put_evidence(&file, dossier.to_bytes())?;
                 slashings.serialize((it.slot, it.node.to_string(), it.offence.name(), it.amount, file))?;
             }
             let in_workload = header.verdicts().take_while(|(slot, _)| slot.0 < slots);
@@ -56,7 +59,10 @@ impl History {
                     Bulletin::Sealed { slot, .. } if slot.0 < slots => {
                         quotes.write(venue, slot, &ledger.slot(slot).context("a sealed slot is not kept")?.quotes)?;
                     }
-                    Bulletin::Proved { slot, .. } => _ = proved.entry(slot).or_insert(header.time),
+                    Bulletin::Proved { slot, .. } => {
+                        proved.entry(slot).or_insert(header.time);
+                        proofs.insert(slot, proofs_of(&ledger, slot));
+                    }
                     _ => {}
                 }
             }
@@ -69,12 +75,17 @@ impl History {
             table.serialize((slot, kind, verdict.digest(slot).to_string(), proved_ms))?;
         }
         [table, slashings, quotes.market, quotes.rules].iter_mut().try_for_each(csv::Writer::flush)?;
-        for proof in fs::read_dir(recorded.join("proofs"))? {
-            let proof = proof?.path();
-            if let Some(name) = proof.file_name().filter(|_| proof.extension().is_none()) {
-                fs::copy(&proof, record.join("proofs").join(name))?;
+        blocks.flush()?;
+        let mut proofs_from_slot = 0;
+        for (slot, digests) in proofs.iter().rev().take(RESULTS_WITH_PROOFS) {
+            for digest in digests {
+                if let Some(proof) = recorded.proof(digest)? {
+                    copy.put_proof(digest, proof.to_vec())?;
+                }
             }
+            proofs_from_slot = slot.0;
         }
+        copy.put_manifest(&Manifest { proofs_from_slot, proofs_through_height: ledger.height(), ..copy.manifest()? })?;
         Ok(Self { ledger, schedule })
     }
 }

@@ -8,7 +8,7 @@ use anyhow::Result;
 use qm_net::{Cable, Meter};
 use qm_primitives::{NodeId, Time};
 use qm_protocol::Peer;
-use qm_sim::adversary::{Misbehaviour, Scripted, Tactic};
+use qm_sim::adversary::{Colluder, Misbehaviour, Scripted, Tactic};
 use serde::{Deserialize, Serialize};
 
 use super::{Harm, Member, Part, Plan, Role, crowd, recorder};
@@ -101,6 +101,11 @@ async fn run_node(server: Server, plan: &Plan, member: Member) -> Result<()> {
     }
     let (identity, venue) = (server.settings.identity.clone(), server.settings.venue);
     server.run_node(|node| Scripted::new(node, identity, venue, script)).await
+}
+
+/// Runs one of seven nodes that mint cash together.
+pub async fn collude(folder: Folder) -> Result<()> {
+    Server::open(folder)?.tampered(Colluder::program).run_node(Colluder::new).await
 }
 
 async fn save_counts(meter: &Meter, part: &Part, member: Member, every: Duration) -> Result<()> {

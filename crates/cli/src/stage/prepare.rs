@@ -175,6 +175,8 @@ fn blueprint(workload: &Workload, layout: &Layout, staging: &Staging, peak: u32)
             opening_stock_slots: stock,
             stock_slots: stock,
             floor_traders: Terms::usual_floor(traders),
+            // A replay keeps the proofs of its last ten results, and an auditor excuses no more than this allows.
+            keep_proofs_slots: if layout.count(Role::Recorder) > 0 { 10 } else { terms.keep_proofs_slots },
             ..terms
         },
         nodes: layout.addresses(Role::Node).try_into().ok().context("a venue has seven nodes")?,

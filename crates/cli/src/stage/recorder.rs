@@ -5,12 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use qm_audit::Record;
 use qm_ledger::Ledger;
-use qm_market::Slot;
 use qm_net::{Meter, write_atomically};
 use qm_primitives::{Digest, Time};
 use qm_protocol::{Bulletin, Header, RelayId, Venue, proof_digest};
+use qm_record::{Record, Writer, proofs_of};
 use serde::{Deserialize, Serialize};
 
 use super::{Part, Plan, Progress};
@@ -43,26 +42,24 @@ struct Needs {
 
 /// Goes on from the blocks that an earlier life kept, and runs until it is killed.
 pub async fn record(venue: Arc<Venue>, plan: &Plan, part: &Part, meter: &Meter) -> Result<()> {
-    let (record, slots) = (Record(part.ledger()), plan.slots.unwrap_or(u64::MAX));
+    let (record, slots) = (Record::create(&part.ledger().to_string_lossy(), &venue)?, plan.slots.unwrap_or(u64::MAX));
     let (progress, latest, wanted) = Default::default();
     let mut needs = Needs { record: record.clone(), slots, progress, latest, wanted };
     let mut ledger = Ledger::new(venue.clone());
-    let mut blocks = record.reopen(|block| {
-        let is_next = block.certificate.header.height == ledger.height() + 1 && block.verify(&venue).is_ok();
-        if is_next {
-            let header = ledger.apply(&block.block).header;
-            needs.observe(&ledger, &header);
-        }
-        is_next
-    })?;
+    for block in record.blocks_from(1)? {
+        let header = ledger.apply(&block?.block).header;
+        needs.observe(&ledger, &header);
+    }
+    let mut blocks = Writer::new(record.clone(), &ledger);
     let (mut observer, mut last_to_answer) = (start_observer_after(ledger, meter)?, RelayId(0));
     loop {
         match observer.report().await? {
             Note::Block(followed) => {
                 let (block, ledger) = *followed;
-                blocks.append(&block)?;
                 needs.observe(&ledger, &block.certificate.header);
+                blocks.push(block, &ledger)?;
                 if ledger.next_verdict().0 >= slots {
+                    blocks.flush()?;
                     let lacking =
                         needs.wanted.keys().next().map(|proof| format!("the recorder to fetch proof {proof}"));
                     let awaited = needs.progress.awaited(slots, &plan.faults, &venue.genesis.terms).or(lacking);
@@ -74,7 +71,7 @@ pub async fn record(venue: Arc<Venue>, plan: &Plan, part: &Part, meter: &Meter) 
                 if proof_digest(&bytes) == digest && needs.wanted.remove(&digest).is_some() =>
             {
                 last_to_answer = relay;
-                write_atomically(&record.proof_path(&digest), &[&bytes])?;
+                record.put_proof(&digest, bytes.to_vec())?;
             }
             Note::Skipped(height) => bail!("the recorder was away too long: the blocks before {height} are gone"),
             Note::Fetched(..) | Note::Fetch(..) | Note::Submit(_) | Note::Ended(..) => {}
@@ -98,21 +95,16 @@ impl Needs {
         for bulletin in &header.bulletins {
             self.progress.read(bulletin);
             is_changed |= matches!(bulletin, Bulletin::Proved { .. }) || bulletin.verdicts().is_some();
-            if let Bulletin::Proved { slot, proof, .. } = *bulletin {
-                self.latest.push_back(stock_proofs(ledger, slot).chain([proof]).collect());
+            if let Bulletin::Proved { slot, .. } = *bulletin {
+                self.latest.push_back(proofs_of(ledger, slot));
                 self.latest.drain(..self.latest.len().saturating_sub(KEPT_RESULTS));
             }
         }
         // Fetching sooner would load the venue while it is being timed.
         if is_changed && ledger.next_verdict().0 >= self.slots {
-            let lacking = self.latest.iter().flatten().filter(|proof| !self.record.proof_path(proof).exists());
+            let lacking =
+                self.latest.iter().flatten().filter(|proof| !self.record.has_proof(proof).is_ok_and(|has| has));
             self.wanted = lacking.map(|proof| (*proof, self.wanted.get(proof).copied().unwrap_or_default())).collect();
         }
     }
-}
-
-/// The proofs of the tapes and the sheet that a slot's proof rests on.
-fn stock_proofs(ledger: &Ledger, slot: Slot) -> impl Iterator<Item = Digest> {
-    let items = ledger.slot(slot).and_then(|record| record.attempt.as_ref()).into_iter().flat_map(|it| it.stock());
-    items.filter_map(|item| ledger.stock_item(item)).flat_map(|item| &item.makings).map(|making| making.proof)
 }

@@ -5,12 +5,7 @@ pub mod remote;
 mod rule;
 pub mod show;
 
-use std::fs::OpenOptions;
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
-use std::path::PathBuf;
-
-use anyhow::{Context, Result};
+use anyhow::Result;
 use qm_gateway::{Code, Fill, OrderRequest, Quotes, Ticket};
 
 use self::remote::Target;
@@ -45,13 +40,6 @@ pub enum Trading {
     Quotes {
         /// Only this asset
         symbol: Option<String>,
-        #[command(flatten)]
-        target: Target,
-    },
-    /// Write a key that reads an account's history and cannot trade, for `quillmark audit --viewing-key`
-    ViewingKey {
-        /// A new file
-        file: PathBuf,
         #[command(flatten)]
         target: Target,
     },
@@ -93,13 +81,6 @@ impl Trading {
                 let unlisted = Code::UnknownSymbol.because(format!("that symbol is not listed: use one of {listed}"));
                 anyhow::ensure!(!quotes.assets.is_empty(), unlisted);
                 target.print(&quotes, |it| format!("Indicative, from slot {}.\n{}", it.slot, show::prices(&it.assets)))
-            }
-            Self::ViewingKey { file, target } => {
-                let text = target.connect()?.text("/v1/viewing-key", None)?;
-                let written = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&file);
-                let written = written.and_then(|mut file| file.write_all(text.as_bytes()));
-                written.with_context(|| format!("cannot make {}: name a new file", file.display()))?;
-                target.print(&file, |file| format!("Whoever has {} can read this account's history.\n", file.display()))
             }
             Self::Page(target) => target.print(&target.trader()?.page(), |page| format!("{page}\n")),
         }

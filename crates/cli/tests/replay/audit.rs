@@ -4,9 +4,9 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
-use qm_audit::Record;
-use qm_market::{Account, MakerId, TraderId};
-use qm_protocol::{Bulletin, Secrets, Venue, Verdict, ViewingKeys};
+use qm_market::{Account, MakerId, Slot, TraderId};
+use qm_protocol::{Bulletin, FinalBlock, Secrets, Venue, Verdict, ViewingKeys};
+use qm_record::{Record, Segment};
 
 use crate::PROGRAM;
 
@@ -28,8 +28,9 @@ fn secrets_of(folder: &Path, venue: &Venue, account: Account) -> Secrets {
 
 pub fn holds_the_record_to_its_proofs_and_reads_it_with_a_viewing_key(folder: &Path, record: &Path) {
     let venue = Venue::from_json(&fs::read_to_string(record.join("genesis.json")).unwrap()).unwrap();
-    let blocks = Record(record.into()).blocks().unwrap();
-    let bulletins: Vec<_> = blocks.flat_map(|block| block.unwrap().certificate.header.bulletins).collect();
+    let blocks = Record::open(record.to_str().unwrap()).unwrap().blocks_from(1).unwrap();
+    let blocks = Vec::from_iter(blocks.map(Result::unwrap));
+    let bulletins = Vec::from_iter(blocks.iter().flat_map(|block| block.certificate.header.bulletins.clone()));
     let view = |account, holder| {
         let committees =
             bulletins.iter().filter_map(|it| if let Bulletin::Committee(it) = it { Some(&**it) } else { None });
@@ -47,7 +48,7 @@ pub fn holds_the_record_to_its_proofs_and_reads_it_with_a_viewing_key(folder: &P
     assert!(lines.len() == 2 && lines.iter().all(|line| line.ends_with("fingerprint fits")));
     assert_eq!(
         view(maker, maker).unwrap(),
-        ["slot 0: buy ACME, 1 filled: 10 lots at 100.10; the proof's fingerprint fits"]
+        ["slot 0: buy 10 ACME, in 1 fills of its quote: filled at 100.10; the proof's fingerprint fits"]
     );
     assert_eq!(view(trader, maker), None, "another account's key reads nothing");
 
@@ -56,26 +57,19 @@ pub fn holds_the_record_to_its_proofs_and_reads_it_with_a_viewing_key(folder: &P
         fs::write(&file, &proof[1..]).unwrap();
         let (passed, printed) = audit(record, None);
         assert!(!passed && printed.contains(file.file_name().unwrap().to_str().unwrap()), "{printed}");
-        assert!(!audit_unfinished(record).0, "a false proof is never excused");
+        fs::remove_file(&file).unwrap();
+        assert!(!audit(record, None).0, "the last ten results need all their proofs");
         fs::write(&file, proof).unwrap();
     }
-    a_record_that_ends_early_passes_only_as_unfinished(record, &folder.join("unfinished"));
-}
-
-fn audit_unfinished(record: &Path) -> (bool, String) {
-    let output = Command::new(PROGRAM).args(["audit", "--unfinished"]).arg(record).output().unwrap();
-    (output.status.success(), String::from_utf8(output.stdout).unwrap())
+    a_record_that_ends_early_does_not_pass(&venue, &blocks, &folder.join("unfinished"));
 }
 
 /// The copy has no proofs, and ends with the first result's verdict.
-fn a_record_that_ends_early_passes_only_as_unfinished(record: &Path, copy: &Path) {
-    let blocks = Vec::from_iter(Record(record.into()).blocks().unwrap().map(Result::unwrap));
+fn a_record_that_ends_early_does_not_pass(venue: &Venue, blocks: &[FinalBlock], copy: &Path) {
     let is_result = |it: &Bulletin| matches!(it, Bulletin::Verdict(_, Verdict::Result { .. }));
     let first = blocks.iter().position(|block| block.certificate.header.bulletins.iter().any(is_result)).unwrap();
-    let mut writer = Record(copy.into()).create().unwrap();
-    blocks[..=first].iter().for_each(|block| writer.append(block).unwrap());
-    fs::copy(record.join("genesis.json"), copy.join("genesis.json")).unwrap();
-    assert!(!audit(copy, None).0);
-    let (passed, printed) = audit_unfinished(copy);
-    assert!(passed && printed.contains("UNCHECKED  slot"), "{printed}");
+    let segment = Segment { blocks: blocks[..=first].to_vec(), ..Segment::default() };
+    Record::create(copy.to_str().unwrap(), venue).unwrap().put_segment(Slot(0), &segment).unwrap();
+    let (passed, printed) = audit(copy, None);
+    assert!(!passed && printed.contains("UNVERIFIED slot 0"), "{printed}");
 }

@@ -3,6 +3,7 @@
 
 #![cfg(test)]
 
+mod collusion;
 mod mistakes;
 mod secrets;
 mod site;
@@ -32,6 +33,9 @@ fn balances_outlast_a_rotation_of_keys_and_the_replacement_of_an_ejected_node() 
     site.refuses("custodian custodian withdraw bob.json 2.00 cash --consent consent", "must consent to exactly this");
     site.refuses("custodian custodian withdraw alice.json 1.00 cash --consent consent", "must consent to exactly this");
 
+    site.refuses("viewing-key early.view --daemon carol", "no epoch has ended");
+    assert!(site.ok("viewing-key early.view --daemon carol --epochs 0").contains("THIS KEY READS ON"));
+
     // A crash costs nothing.
     site.start_unit("node", "node1");
     site.until_healthy("node1");
@@ -50,7 +54,8 @@ fn balances_outlast_a_rotation_of_keys_and_the_replacement_of_an_ejected_node() 
     assert!(withdraw(&site, "maker", "5001007.71 cash"));
     assert!(!withdraw(&site, "bob", "41 ACME"));
     assert!(withdraw(&site, "bob", "40 ACME"));
-    site.ok("custodian custodian transfers");
+    assert!(site.ok("custodian custodian transfers").contains("and verified"));
+    export_history(&site);
     site.ok("status");
     let status = site.status();
     assert_eq!(status["slashings"].as_array().unwrap().len(), 1);
@@ -76,6 +81,36 @@ fn withdraw(site: &Site, owner: &str, amount: &str) -> bool {
         site.run(&format!("custodian custodian withdraw {owner}.json {amount} --consent consent"), "");
     assert!(if covered { out.contains("Covered") } else { errors.contains("NOT COVERED") }, "{errors}");
     covered
+}
+
+/// Carol deposited and withdrew in epoch 0, and bought and withdrew in the epoch that is serving.
+fn export_history(site: &Site) {
+    let early = site.ok("audit --genesis genesis.json --viewing-key early.view");
+    assert!(early.contains("deposit 3000.00 cash: done") && early.contains("NOT READ") && !early.contains("buy 10"));
+
+    let ended: Value = serde_json::from_str(&site.ok("viewing-key ended.view --daemon carol --json")).unwrap();
+    assert_eq!(ended["reads_on"], false);
+    let serving = ended["epochs"][1].as_u64().unwrap() + 1;
+    assert!(site.ok(&format!("viewing-key latest.view --daemon carol --epochs {serving}")).contains("READS ON"));
+    let keys = "--viewing-key ended.view --viewing-key latest.view";
+    let report = site.ok(&format!("audit --genesis genesis.json {keys} --csv carol.csv --json"));
+    let report: Value = serde_json::from_str(&report).unwrap();
+    assert!(report["passes"] == true && report["accounts"][0]["read"] == report["asked"], "{report}");
+
+    let table = site.read("carol.csv");
+    let rows = Vec::from_iter(table.lines().skip(1).map(|line| Vec::from_iter(line.split(','))));
+    assert!(rows.is_sorted_by_key(|row| row[0]) && rows.iter().all(|row| row[0].ends_with('Z')), "{table}");
+    let done = rows.iter().filter(|row| ["done", "filled"].contains(&row[9]));
+    assert_eq!(
+        Vec::from_iter(done.map(|row| [row[4], row[7], row[5], row[10]].join(" ").trim().to_owned())),
+        [
+            "deposit 3000.00 cash",
+            "withdrawal 500.00 cash",
+            "order 10 ACME 100.02",
+            "withdrawal 1499.80 cash",
+            "withdrawal 10 ACME"
+        ]
+    );
 }
 
 /// Its operator runs the staged venues' liar.

@@ -71,6 +71,11 @@ pub fn take_turn() -> Option<MutexGuard<'static, ()>> {
 impl Site {
     /// Every party has made its keys, and has the genesis file.
     pub fn founded() -> Self {
+        Self::founded_with("")
+    }
+
+    /// The same, with these lines added to its terms.
+    pub fn founded_with(terms: &str) -> Self {
         let bind = |port| TcpListener::bind(("127.0.0.1", port)).ok();
         let free = |first: u16| bind(first).filter(|_| (first + 1..first + PORTS).all(|port| bind(port).is_some()));
         let claim = (14_000..15_000).step_by(PORTS.into()).find_map(free).unwrap();
@@ -89,7 +94,7 @@ impl Site {
         parties.iter().for_each(|(role, name)| site.keygen(role, name));
         let slot_ms = if is_small_machine() { 2000 } else { 1000 };
         let description = DESCRIPTION.replace("slot_ms = 1000", &format!("slot_ms = {slot_ms}"));
-        site.write("venue.toml", &description.replace("\nstock_slots = 120", "\nstock_slots = 5"));
+        site.write("venue.toml", &description.replace("\nstock_slots = 120", &format!("\n{terms}\nstock_slots = 5")));
         site.ok("genesis venue.toml");
         parties.iter().for_each(|(_, name)| site.hand_genesis_to(name));
         site
@@ -189,11 +194,15 @@ impl Site {
 
     /// The same, by the command line of its unit in `deploy/`, with this site's paths in place of the usual ones.
     pub fn start_unit(&mut self, role: &str, name: &str) {
+        self.start(name, &self.unit_line(role, name));
+    }
+
+    fn unit_line(&self, role: &str, name: &str) -> String {
         let unit = fs::read_to_string(format!("{}/../../deploy/quillmark-{role}.service", env!("CARGO_MANIFEST_DIR")));
         let unit =
             unit.unwrap().replace(&format!("/var/lib/quillmark/{role}"), name).replace("/var/lib/quillmark/", "");
         let line = unit.lines().find_map(|line| line.strip_prefix("ExecStart=/usr/local/bin/quillmark "));
-        self.start(name, line.unwrap());
+        line.unwrap().into()
     }
 
     pub fn start_daemon(&mut self, role: &str, name: &str) {
@@ -203,16 +212,24 @@ impl Site {
     /// Starts the servers in the runbook's order, and the founding accounts' daemons.
     pub fn open(&mut self) {
         servers().for_each(|(role, name)| self.start_unit(role, &name));
+        self.start_clients();
+    }
+
+    /// Starts the daemons and the auditor, and waits until every process is healthy.
+    pub fn start_clients(&mut self) {
         self.write("maker/rules.toml", include_str!("../../../../examples/rules.toml"));
         for (role, name) in [("trader", "alice"), ("trader", "bob"), ("maker", "maker")] {
             self.start_daemon(role, name);
         }
-        let monitor = self.give_ports("auditor") + 2;
-        self.start(
-            "auditor",
-            &format!("--log-json audit --follow --genesis genesis.json --monitor 127.0.0.1:{monitor}"),
-        );
+        self.start_auditor();
         self.names().iter().for_each(|name| self.until_healthy(name));
+    }
+
+    /// Starts the custodian's auditor.
+    pub fn start_auditor(&mut self) {
+        let monitor = self.give_ports("auditor") + 2;
+        let line = self.unit_line("auditor", "auditor").replace("127.0.0.1:7402", &format!("127.0.0.1:{monitor}"));
+        self.start("auditor", &line);
     }
 
     /// Kills a process, as a crash would.

@@ -47,13 +47,11 @@ fn a_venue_is_upgraded_and_changes_its_keys_and_a_node_under_load_and_loses_no_o
     let status = site.status();
     assert_eq!(status["slashings"], Value::Array(Vec::new()));
     assert!(status["nodes"].as_array().unwrap().iter().all(|node| node["bond"] == 1_000_000));
-    let [verified, unchecked, refused] =
-        ["results_verified", "results_unchecked", "slots_refused"].map(|gauge| site.gauge("auditor", gauge));
-    println!(
-        "the auditor verified {verified} results, and lacked the proofs of {unchecked}. {refused} slots were refused"
-    );
+    let [verified, gaps, refused] =
+        ["results_verified", "audit_gaps", "slots_refused"].map(|gauge| site.gauge("auditor", gauge));
+    println!("the auditor verified {verified} results, and found {gaps} gaps. {refused} slots were refused");
     site.read("auditor.log").lines().filter(|line| line.contains("refused")).for_each(|line| println!("{line}"));
-    assert!(verified > 0);
+    assert!(verified > 0 && gaps == 0);
     site.terminate("auditor");
 }
 

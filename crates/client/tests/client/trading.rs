@@ -117,15 +117,6 @@ fn a_new_epoch_changes_the_pads_without_a_gap() {
     assert_eq!(rig.backstage().ledger.epoch_of(Slot(12)).epoch, Epoch(1));
     assert_eq!(rig.statuses(alice), Vec::from_iter((0..14).map(|slot| (slot, Status::Filled))));
     assert_eq!(rig.proved(alice), Vec::from_iter(0..14));
-
-    rig.tell(alice, Command::ExportViewingKeys(Account::Trader(TraderId(0))));
-    rig.run_for(1);
-    let exported = rig.picked(alice, |it| if let Report::ViewingKeys(keys) = it { Some(keys) } else { None })[0];
-    assert_eq!(exported.keys.len(), 2);
-    for (epoch, key) in &exported.keys {
-        let keys = rig.backstage().ledger.epoch(*epoch).unwrap().keys.clone().unwrap();
-        assert!(key.verify(&keys, 0, &rig.venue.genesis.traders[0].0.exchange).is_ok());
-    }
 }
 
 #[test]

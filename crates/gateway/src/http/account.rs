@@ -13,7 +13,7 @@ use super::stream::{self, Streamed};
 use crate::{Code, Event, Holdings, Keeper, Office, Problem, Quotes, Status, Traffic};
 
 #[derive(OpenApi)]
-#[openapi(paths(status, clear_alarm, balances, quotes, traffic, viewing_key, stream))]
+#[openapi(paths(status, clear_alarm, balances, quotes, traffic, stream))]
 pub struct Api;
 
 pub fn routes<K: Streamed>() -> Router<Office<K>> {
@@ -23,7 +23,6 @@ pub fn routes<K: Streamed>() -> Router<Office<K>> {
         .route("/v1/balances", get(balances))
         .route("/v1/quotes", get(quotes))
         .route("/v1/traffic", get(traffic))
-        .route("/v1/viewing-key", get(viewing_key))
         .route("/v1/stream", get(stream))
 }
 
@@ -70,15 +69,6 @@ async fn quotes<K: Keeper>(State(office): State<Office<K>>) -> Result<Json<Quote
 ))]
 async fn traffic<K: Keeper>(State(office): State<Office<K>>) -> Result<Json<Vec<Traffic>>, Problem> {
     office.traffic().await.map(Json)
-}
-
-/// A file for `quillmark audit --viewing-key`. It reads the account's history, and cannot trade.
-#[utoipa::path(get, path = "/v1/viewing-key", responses(
-    (status = 200, body = String, description = "OK"),
-    (status = "default", body = Problem, description = "What to change"),
-))]
-async fn viewing_key<K: Keeper>(State(office): State<Office<K>>) -> Result<String, Problem> {
-    office.viewing_key().await
 }
 
 /// A WebSocket of events, one JSON object in each message.

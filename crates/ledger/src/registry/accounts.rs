@@ -128,10 +128,15 @@ impl Registry {
         self.accounts.queued.retain(|queued| !applied.contains(queued));
     }
 
-    pub fn settle(&mut self, settled: SettledTransfer) {
+    /// No balance exceeds the venue's total, so a result that covers more is false, whatever the nodes have signed.
+    pub fn settle(&mut self, mut settled: SettledTransfer) {
         let Transfer { holding, amount, direction, .. } = settled.instructed.transfer;
         if settled.took_effect && direction == Direction::Withdrawal {
-            self.accounts.totals.entry(holding).and_modify(|total| *total = total.saturating_sub(amount));
+            let total = self.accounts.totals.get_mut(&holding).expect("only a listed holding is transferred");
+            match total.checked_sub(amount) {
+                Some(left) => *total = left,
+                None => settled.took_effect = false,
+            }
         }
         if self.accounts.settled.len() == KEPT_SETTLED_TRANSFERS {
             self.accounts.settled.pop_front();

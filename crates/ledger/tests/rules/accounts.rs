@@ -83,6 +83,19 @@ fn a_deposit_cannot_pass_the_cap_and_a_withdrawal_frees_room_only_once_it_has_ta
 }
 
 #[test]
+fn withdrawals_are_never_covered_for_more_than_the_venue_holds_whatever_the_nodes_say() {
+    let mut stage = Stage::opened();
+    assert_eq!(stage.ledger.total(Holding::Cash), 8000);
+    for amount in [8001, 5000, 3001, 3000, 1] {
+        let withdrawal = transfer(&stage, Holding::Cash, Direction::Withdrawal, amount);
+        accept(&mut stage, withdrawal);
+    }
+    stage.slots(6);
+    let verdicts = Vec::from_iter(stage.ledger.settled_transfers().map(|it| it.took_effect));
+    assert_eq!((verdicts, stage.ledger.total(Holding::Cash)), (vec![false, true, false, true, false], 0));
+}
+
+#[test]
 fn a_withdrawal_needs_its_owner_too() {
     let stage = Stage::new(|_| {});
     let withdrawal = Transfer { account: TRADER, holding: Holding::Cash, amount: 1, direction: Direction::Withdrawal };

@@ -7,6 +7,7 @@ mod accuser;
 mod baiter;
 mod bystander;
 mod censor;
+mod colluder;
 mod dawdler;
 mod double_voter;
 mod dragger;
@@ -39,6 +40,7 @@ mod transplanter;
 mod two_faced;
 mod withholder;
 
+pub use colluder::{Colluder, CoverUp};
 pub use dragger::{Tactic, likes};
 pub use loot::Loot;
 use qm_client::Command;

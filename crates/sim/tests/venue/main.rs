@@ -1,6 +1,7 @@
 //! The whole venue, on virtual time.
 
 mod adversaries;
+mod audit;
 mod evidence;
 mod faults;
 mod keeping_up;

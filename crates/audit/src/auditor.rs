@@ -1,0 +1,525 @@
+//! The auditor: it executes a source's blocks, and sees each result through to its proofs.
+//!
+//! A result is **pending** from its verdict on. It is covered only once the ledger has its proof and its nonces, and
+//! every proof that it stands on has verified. A proof is checked as soon as the ledger names it, so keeping the nonces
+//! back hides nothing. A result that is still pending after `backlog_slots` becomes a finding, and goes on being waited
+//! for.
+//!
+//! Proofs come in any order, so the auditor's **place** is a checkpoint before which no slot needs more work. Starting
+//! there with its last report, it skips what is covered and tries the rest again.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::error::Error;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use qm_ledger::Ledger;
+use qm_market::Slot;
+use qm_mpc::JobId;
+use qm_primitives::{Digest, Time};
+use qm_protocol::{Bulletin, FinalBlock, Refusal, Slashing, Snapshot, Venue, Verdict};
+use qm_record::Record;
+
+use crate::{Acceptance, Clerk, Dossier, Fetched, Finding, Kind, Next, ProofError, Report};
+use crate::{Slashed, SlotProofs, Source, Viewer};
+
+/// The results whose proofs are fetched at once.
+const AT_ONCE: usize = 4;
+/// No block is read while this many results wait to be checked.
+const READ_AHEAD: usize = 16;
+/// The results whose missing proofs are asked for again. Any more wait for the auditor's next start.
+const MAX_LACKING: usize = 64;
+const RETRY: Duration = Duration::from_millis(500);
+/// A tape's proof serves two results, which are checked close together.
+const REMEMBERED_MAKINGS: usize = 256;
+
+/// What an auditor is asked.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Scope {
+    /// The first slot.
+    pub from: Slot,
+    /// The last slot. By default, the last that has a verdict at `as_of`, or where the source ends.
+    pub to: Option<Slot>,
+    /// When it was asked. Without this, it follows the venue for good.
+    pub as_of: Option<Time>,
+    /// Whether a proof is missing even after the time for which proofs are kept, as it is for one who pays on them.
+    pub needs_every_proof: bool,
+}
+
+/// What an auditor tells its owner. All of it is in the [`Report`] by then.
+#[derive(Debug)]
+pub enum Event {
+    /// Every proof of this result has verified.
+    Verified(Slot),
+    /// These slots were refused.
+    Refused(Range<Slot>, Refusal),
+    /// A node was slashed.
+    Slashed(Box<Dossier>),
+    /// Something is wrong.
+    Found(Finding),
+    /// A later place to [resume](Auditor::resume) from. Keep the report first.
+    Place(Arc<Snapshot>),
+}
+
+/// What came of a step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// There may be more to do at once.
+    Worked,
+    /// It is waiting for the source.
+    Waiting,
+    /// The report is final.
+    Finished,
+}
+
+/// Checks a range of slots. It has no clock and no I/O but its [`Source`].
+#[derive(Debug)]
+pub struct Auditor {
+    ledger: Ledger,
+    scope: Scope,
+    report: Report,
+    clerk: Clerk,
+    viewers: Vec<Viewer>,
+    events: Vec<Event>,
+    /// How long the ledger has run. While it stands still nobody can prove anything, so that does not count.
+    clock: Duration,
+    pending: BTreeMap<Slot, Pending>,
+    checks: VecDeque<Check>,
+    /// The checks for which a proof was missing.
+    lacking: VecDeque<Check>,
+    retry_at: Time,
+    verified_makings: BTreeSet<JobId>,
+    /// The checkpoint that will be its next place, and the first slot that had no verdict there.
+    next_place: Option<(Slot, Arc<Snapshot>)>,
+    /// The slot after the last that it answers for, once that is known.
+    end: Option<Slot>,
+    reading: Reading,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Reading {
+    NotBegun,
+    On,
+    Ended,
+    Cut,
+}
+
+#[derive(Debug)]
+struct Pending {
+    /// By the auditor's `clock`, when it got its verdict.
+    since: Duration,
+    is_proved: bool,
+    is_released: bool,
+    /// Why its last check could not finish.
+    lacks: Option<ProofError>,
+}
+
+#[derive(Debug)]
+struct Check {
+    proofs: SlotProofs,
+    /// If not, it can find the result false, and cannot cover it.
+    is_released: bool,
+    /// The source's answers so far.
+    bodies: BTreeMap<Digest, Option<Arc<Vec<u8>>>>,
+}
+
+impl Pending {
+    /// What it is waiting for, unless that is the auditor itself.
+    fn awaited(&self) -> Option<(Kind, String)> {
+        if !self.is_proved {
+            Some((Kind::Unproved, "the result has no proof on the ledger".into()))
+        } else if !self.is_released {
+            Some((Kind::Unreleased, "the result is not released: its nonces are not on the ledger".into()))
+        } else {
+            self.lacks.as_ref().map(|why| (Kind::ProofMissing, why.to_string()))
+        }
+    }
+}
+
+impl Auditor {
+    /// Has read nothing. It shows each of `viewers` every slot in its scope.
+    pub fn new(venue: Arc<Venue>, scope: Scope, viewers: Vec<Viewer>) -> Self {
+        Self {
+            clerk: Clerk::new(&venue),
+            ledger: Ledger::new(venue),
+            scope,
+            report: Report::default(),
+            viewers,
+            events: Vec::new(),
+            clock: Duration::ZERO,
+            pending: BTreeMap::new(),
+            checks: VecDeque::new(),
+            lacking: VecDeque::new(),
+            retry_at: Time::default(),
+            verified_makings: BTreeSet::new(),
+            next_place: None,
+            end: scope.to.map(Slot::next),
+            reading: Reading::NotBegun,
+        }
+    }
+
+    /// Goes on with an earlier life's report, from its last [place](Event::Place) if it had one.
+    pub fn resume(venue: Arc<Venue>, scope: Scope, report: Report, place: Option<&Snapshot>) -> io::Result<Self> {
+        let mut auditor = Self { report, ..Self::new(venue, scope, Vec::new()) };
+        if let Some(place) = place {
+            auditor.jump(place)?;
+            auditor.reading = Reading::On;
+        }
+        Ok(auditor)
+    }
+
+    /// All that it has covered and found so far.
+    pub fn report(&self) -> &Report {
+        &self.report
+    }
+
+    /// Its own ledger, after the last block that it has read.
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    /// Those that it was given.
+    pub fn viewers(&self) -> &[Viewer] {
+        &self.viewers
+    }
+
+    /// What has happened since the last call.
+    pub fn take_events(&mut self) -> Vec<Event> {
+        std::mem::take(&mut self.events)
+    }
+
+    /// Takes all that people have accepted, in place of what it had.
+    pub fn set_accepted(&mut self, accepted: Vec<Acceptance>) {
+        self.report.accepted = accepted;
+    }
+
+    /// Reads a block and checks a result, if the source has them at hand. An error is the source's, which cannot be read
+    /// or has given what is not this venue's. It is no finding, since anybody could have forged it.
+    pub fn step(&mut self, source: &mut dyn Source, now: Time) -> io::Result<Step> {
+        let has_checked = self.check_next(source, now)?;
+        let has_read = self.wants_blocks() && self.checks.len() < READ_AHEAD && self.read_next(source)?;
+        self.report_overdue();
+        self.move_place();
+        if !self.wants_blocks() && self.checks.is_empty() {
+            self.conclude("the source ends before them");
+            return Ok(Step::Finished);
+        }
+        Ok(if has_checked || has_read { Step::Worked } else { Step::Waiting })
+    }
+
+    /// Ends an audit whose source has failed. The report does not pass.
+    pub fn give_up(&mut self, why: &str) {
+        let unread = self.ledger.next_verdict().max(self.scope.from);
+        self.end = Some(self.end.map_or(unread.next(), |end| end.max(unread.next())));
+        self.reading = Reading::Ended;
+        self.conclude(&format!("after block {}: {why}", self.ledger.height()));
+    }
+
+    fn wants_blocks(&self) -> bool {
+        let has_verdicts = self.end.is_some_and(|end| end <= self.ledger.next_verdict());
+        // An overdue result may have been proved later, so whatever the source has by now is read.
+        let is_up_to_date = self.scope.as_of.is_some_and(|as_of| as_of <= self.ledger.time());
+        let is_awaited = |pending: &Pending| !(is_up_to_date && self.is_overdue(pending));
+        matches!(self.reading, Reading::NotBegun | Reading::On)
+            && (!has_verdicts || self.pending.values().any(is_awaited))
+    }
+
+    fn is_overdue(&self, pending: &Pending) -> bool {
+        let terms = &self.ledger.venue().genesis.terms;
+        self.clock - pending.since > terms.span(terms.backlog_slots)
+    }
+
+    /// The slots that it answers for, as far as it knows.
+    fn range(&self) -> Range<Slot> {
+        self.scope.from..self.end.unwrap_or(Slot(u64::MAX))
+    }
+
+    /// Those of `slots` that it answers for, and has not covered.
+    fn to_cover(&self, slots: Range<Slot>) -> Vec<Range<Slot>> {
+        let (first, end) = (slots.start.max(self.range().start), slots.end.min(self.range().end));
+        if first >= end {
+            return Vec::new();
+        }
+        self.report.covered.gaps(&(first.0..=end.0 - 1)).map(|gap| Slot(*gap.start())..Slot(gap.end() + 1)).collect()
+    }
+
+    fn find(&mut self, kind: Kind, slots: Range<Slot>, detail: String) {
+        let finding = Finding { kind, first: slots.start, last: Slot(slots.end.0 - 1), detail };
+        if self.report.add(finding.clone()) {
+            self.events.push(Event::Found(finding));
+        }
+    }
+}
+
+/// Blocks.
+impl Auditor {
+    fn read_next(&mut self, source: &mut dyn Source) -> io::Result<bool> {
+        if self.reading == Reading::NotBegun {
+            self.reading = Reading::On;
+            if let Some(checkpoint) = source.checkpoint_before(self.scope.from)? {
+                self.jump(&checkpoint)?;
+            }
+        }
+        match source.next(self.ledger.height() + 1)? {
+            Next::Block(block) => self.apply(&block, source)?,
+            Next::Checkpoint(checkpoint) => self.jump(&checkpoint)?,
+            Next::Wait => return Ok(false),
+            Next::End | Next::Cut if self.ledger.height() == 0 => return Err(io::Error::other("there are no blocks")),
+            Next::End => self.reading = Reading::Ended,
+            Next::Cut => self.reading = Reading::Cut,
+        }
+        let next = self.ledger.next_verdict();
+        if self.scope.as_of.is_some_and(|as_of| as_of <= self.ledger.time()) {
+            self.end.get_or_insert(next);
+        }
+        let end = next.min(self.range().end);
+        self.report.asked.extend((self.scope.from < end).then(|| self.scope.from.0..=end.0 - 1));
+        Ok(true)
+    }
+
+    /// Goes on from a checkpoint, on the validators' word for the state there.
+    fn jump(&mut self, checkpoint: &Snapshot) -> io::Result<()> {
+        let (height, left) = (self.ledger.height(), self.ledger.next_verdict());
+        let ledger = Ledger::restore(self.ledger.venue().clone(), checkpoint).map_err(io::Error::other)?;
+        if ledger.height() <= height {
+            return Err(io::Error::other("the checkpoint in place of the next block is an earlier one"));
+        }
+        self.ledger = ledger;
+        let unfinished = self.pending.extract_if(.., |_, pending| !(pending.is_proved && pending.is_released));
+        let mut skipped = Vec::from_iter(unfinished.map(|(slot, _)| slot..slot.next()));
+        skipped.extend(self.to_cover(left..self.ledger.next_verdict()));
+        for slots in skipped {
+            self.find(Kind::Gap, slots, format!("blocks {} to {} are missing", height + 1, self.ledger.height()));
+        }
+        Ok(())
+    }
+
+    fn apply(&mut self, block: &FinalBlock, source: &mut dyn Source) -> io::Result<()> {
+        let bad = |why| io::Error::other(format!("the next block's certificate is bad: {why}"));
+        let header = block.verify(self.ledger.venue()).map_err(bad)?;
+        if header.height != self.ledger.height() + 1 {
+            return Err(io::Error::other(format!("the next block is missing, and block {} comes", header.height)));
+        }
+        let (before, slot) = (self.ledger.time(), self.ledger.next_verdict());
+        let applied = self.ledger.apply(&block.block);
+        if applied.header != *header {
+            let detail =
+                format!("for block {} the validators certified something other than the rules give", header.height);
+            self.find(Kind::Ledger, slot..slot.next(), detail);
+            (self.reading, self.end) = (Reading::Ended, Some(slot));
+            return Ok(());
+        }
+        self.clock += header.time.since(before).min(self.ledger.venue().genesis.terms.span(1));
+        self.report.blocks.insert(header.height..=header.height);
+        self.report.time_micros = self.report.time_micros.max(header.time.0);
+
+        for bulletin in &header.bulletins {
+            match *bulletin {
+                Bulletin::Verdict(slot, Verdict::Result { .. }) => self.take_result(slot),
+                Bulletin::Verdict(slot, Verdict::Refused(why)) => self.take_refusals(slot..slot.next(), why),
+                Bulletin::Skipped(ref slots) => self.take_refusals(slots.clone(), Refusal::Outage),
+                _ => {}
+            }
+        }
+        self.clerk.observe(block).into_iter().for_each(|dossier| self.take_slashing(dossier, source));
+        self.start_checks();
+        let range = self.range();
+        self.view(|viewer, ledger| viewer.observe(ledger, block, &range));
+        if let Some(state) = applied.snapshot {
+            let checkpoint = Arc::new(Snapshot { certificate: block.certificate.clone(), state });
+            self.next_place.get_or_insert((self.ledger.next_verdict(), checkpoint));
+        }
+        Ok(())
+    }
+
+    fn take_result(&mut self, slot: Slot) {
+        if !self.to_cover(slot..slot.next()).is_empty() {
+            self.pending.insert(slot, Pending { since: self.clock, is_proved: false, is_released: false, lacks: None });
+        }
+    }
+
+    fn take_refusals(&mut self, slots: Range<Slot>, why: Refusal) {
+        for slots in self.to_cover(slots) {
+            self.report.covered.insert(slots.start.0..=slots.end.0 - 1);
+            self.report.refused += slots.end.0 - slots.start.0;
+            self.events.push(Event::Refused(slots, why));
+        }
+    }
+
+    fn take_slashing(&mut self, dossier: Dossier, source: &mut dyn Source) {
+        let Slashing { slot, node, offence, amount, .. } = dossier.slashing;
+        let evidence = Record::evidence_name(dossier.certificate.header.height, &dossier.slashing);
+        if let Some(Err(why)) = source.evidence(&evidence).map(|file| self.check_file(file, &dossier.slashing)) {
+            self.find(Kind::Evidence, slot..slot.next(), format!("{evidence}: {why}"));
+        }
+        let slashed = Slashed { slot, node: node.to_string(), offence: offence.name().into(), amount, evidence };
+        if !self.report.slashings.contains(&slashed) {
+            self.report.slashings.push(slashed);
+            self.events.push(Event::Slashed(Box::new(dossier)));
+        }
+    }
+
+    fn check_file(&self, file: io::Result<Vec<u8>>, slashing: &Slashing) -> Result<(), Box<dyn Error>> {
+        if Dossier::from_bytes(&file?)?.verify(self.ledger.venue())? != slashing {
+            return Err("it is about another slashing".into());
+        }
+        Ok(())
+    }
+
+    fn view(&mut self, mut look: impl FnMut(&mut Viewer, &Ledger) -> Vec<(Slot, crate::ViewError)>) {
+        let mut wrong = Vec::new();
+        for viewer in &mut self.viewers {
+            let account = viewer.account();
+            wrong.extend(look(viewer, &self.ledger).into_iter().map(|(slot, why)| (slot, format!("{account}: {why}"))));
+        }
+        wrong.into_iter().for_each(|(slot, detail)| self.find(Kind::Account, slot..slot.next(), detail));
+    }
+
+    fn move_place(&mut self) {
+        let Some((next_verdict, _)) = self.next_place else { return };
+        let settled = self.report.settled();
+        let done_until = settled.get(&self.scope.from.0).map_or(self.scope.from.0, |range| range.end() + 1);
+        if next_verdict.0 <= done_until {
+            self.events.extend(self.next_place.take().map(|(_, checkpoint)| Event::Place(checkpoint)));
+        }
+    }
+}
+
+/// Proofs.
+impl Auditor {
+    /// A result is checked when it is proved, and again when it is released if that comes later.
+    fn start_checks(&mut self) {
+        for (&slot, pending) in self.pending.iter_mut().filter(|(_, it)| !(it.is_proved && it.is_released)) {
+            let Some(record) = self.ledger.slot(slot) else { continue };
+            let now = (record.proof.is_some(), record.missing_nonces().is_empty());
+            if now == (pending.is_proved, pending.is_released) {
+                continue;
+            }
+            (pending.is_proved, pending.is_released) = now;
+            let check = |proofs| Check { proofs, is_released: pending.is_released, bodies: BTreeMap::new() };
+            self.checks.extend(SlotProofs::new(&self.ledger, slot).map(check));
+        }
+    }
+
+    /// Finishes the first check for which the source has answered, and says whether there was one.
+    fn check_next(&mut self, source: &mut dyn Source, now: Time) -> io::Result<bool> {
+        if self.retry_at <= now && self.checks.len() < AT_ONCE && self.wants_blocks() {
+            self.retry_at = now + RETRY;
+            self.checks.extend(self.lacking.pop_front());
+        }
+        self.checks.retain(|check| self.pending.contains_key(&check.proofs.slot()));
+        let mut answered = None;
+        for (at, check) in self.checks.iter_mut().take(AT_ONCE).enumerate() {
+            check.proofs.skip(&self.verified_makings);
+            answered = answered.or(check.fetch(source)?.then_some(at));
+        }
+        let Some(check) = answered.and_then(|at| self.checks.remove(at)) else { return Ok(false) };
+        self.finish_check(check, source).map(|()| true)
+    }
+
+    fn finish_check(&mut self, check: Check, source: &mut dyn Source) -> io::Result<()> {
+        let slot = check.proofs.slot();
+        let body = |digest: &Digest| check.bodies.get(digest).cloned().flatten();
+        let outcome = check.proofs.verify(self.ledger.venue(), body);
+        let closed = self.ledger.schedule().expect("a slot has a result").close(slot);
+        let may_lack = outcome.is_err() && !self.scope.needs_every_proof && source.has_expired(slot, closed)?;
+        match outcome {
+            Ok(()) => {
+                self.verified_makings.extend(check.proofs.makings());
+                while self.verified_makings.len() > REMEMBERED_MAKINGS {
+                    self.verified_makings.pop_first();
+                }
+                if check.is_released {
+                    self.cover(slot, body(&check.proofs.slot_digest()));
+                    self.report.verified += 1;
+                    self.events.push(Event::Verified(slot));
+                }
+            }
+            Err(ProofError::Missing(_)) if may_lack => {
+                if check.is_released {
+                    self.cover(slot, None);
+                    self.report.expired.insert(slot.0..=slot.0);
+                }
+            }
+            Err(why @ (ProofError::Missing(_) | ProofError::Damaged(_))) => {
+                self.pending.entry(slot).and_modify(|pending| pending.lacks = Some(why));
+                self.try_later(Check { bodies: BTreeMap::new(), ..check });
+            }
+            Err(why @ ProofError::False { .. }) => {
+                self.pending.remove(&slot);
+                self.find(Kind::FalseProof, slot..slot.next(), why.to_string());
+            }
+        }
+        Ok(())
+    }
+
+    fn cover(&mut self, slot: Slot, proof: Option<Arc<Vec<u8>>>) {
+        self.pending.remove(&slot);
+        self.report.covered.insert(slot.0..=slot.0);
+        let proof = proof.as_deref().map(Vec::as_slice);
+        self.view(|viewer, _| Vec::from_iter(viewer.confirm(slot, proof).err().map(|why| (slot, why))));
+    }
+
+    fn try_later(&mut self, check: Check) {
+        self.lacking.push_back(check);
+        if self.lacking.len() > MAX_LACKING
+            && let Some(slot) = self.lacking.pop_front().map(|oldest| oldest.proofs.slot())
+            && let Some((kind, detail)) = self.pending.remove(&slot).and_then(|pending| pending.awaited())
+        {
+            self.find(kind, slot..slot.next(), detail);
+        }
+    }
+
+    fn report_overdue(&mut self) {
+        let overdue = self.pending.iter().filter(|(_, pending)| self.is_overdue(pending));
+        for (slot, (kind, detail)) in Vec::from_iter(overdue.filter_map(|(&slot, it)| Some((slot, it.awaited()?)))) {
+            self.find(kind, slot..slot.next(), detail);
+        }
+    }
+
+    /// Fixes what was asked, and gives a finding for every slot in it that is not covered.
+    fn conclude(&mut self, why_unread: &str) {
+        let next = self.ledger.next_verdict();
+        let mut end = self.end.unwrap_or(next);
+        if self.reading == Reading::Cut && self.scope.to.is_none() {
+            let in_flight = 2 * u64::from(self.ledger.venue().genesis.terms.deadline_slots);
+            let is_in_flight = |(slot, it): &(&Slot, &Pending)| {
+                slot.0 + in_flight >= next.0 && !matches!(it.lacks, Some(ProofError::Damaged(_)))
+            };
+            end = self.pending.iter().find(is_in_flight).map_or(end, |(&slot, _)| slot.min(end));
+        }
+        self.end = Some(end);
+        self.report.asked.extend((self.scope.from < end).then(|| self.scope.from.0..=end.0 - 1));
+        self.report.asked.remove(end.max(self.scope.from).0..=u64::MAX);
+
+        for (slot, pending) in std::mem::take(&mut self.pending).into_iter().filter(|(slot, _)| *slot < end) {
+            let (kind, detail) = pending.awaited().unwrap_or((Kind::Gap, why_unread.into()));
+            self.find(kind, slot..slot.next(), detail);
+        }
+        // A range that starts after the source's end is not an empty one.
+        let starts_too_late = self.scope.from >= next.max(Slot(1));
+        let unread_until = if starts_too_late { end.max(self.scope.from.next()) } else { end };
+        let unread = next.max(self.scope.from)..unread_until;
+        if !unread.is_empty() {
+            self.find(Kind::Gap, unread, why_unread.into());
+        }
+        self.view(Viewer::finish);
+    }
+}
+
+impl Check {
+    /// Asks for the proofs that it lacks, and says whether the source has answered for all.
+    fn fetch(&mut self, source: &mut dyn Source) -> io::Result<bool> {
+        let mut is_answered = true;
+        for digest in Vec::from_iter(self.proofs.digests().filter(|digest| !self.bodies.contains_key(digest))) {
+            match source.proof(&digest)? {
+                Fetched::Found(body) => _ = self.bodies.insert(digest, Some(body)),
+                Fetched::Missing => _ = self.bodies.insert(digest, None),
+                Fetched::Wait => is_answered = false,
+            }
+        }
+        Ok(is_answered)
+    }
+}

@@ -1,0 +1,174 @@
+//! The folder of an auditor that keeps its place.
+//!
+//! | file | holds |
+//! | --- | --- |
+//! | `genesis.json` | the venue that it audits |
+//! | `report.json` | all that it has covered and found. It is replaced whole, and always before `place` |
+//! | `place` | the checkpoint that it goes on from |
+//! | `accepted.jsonl` | each gap that a person has accepted. It is only ever added to |
+//! | `evidence/` | a file for each slashing |
+//! | `lock` | held by the one auditor that may write the rest |
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, ErrorKind, Write};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use qm_audit::{Acceptance, Auditor, Event, Report, Scope, Unverified};
+use qm_market::Slot;
+use qm_net::{Meter, write_atomically};
+use qm_primitives::{Time, encode};
+use qm_protocol::{Snapshot, Venue};
+use qm_record::Record;
+
+use super::running::{STALL, live_source, run_to_end};
+use crate::folder::read_venue;
+use crate::status_line::StatusLine;
+
+/// A crash loses no more work than this, and no finding.
+const SAVE_EVERY: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Debug)]
+pub struct AuditFolder(pub PathBuf);
+
+/// The right to write in such a folder.
+pub struct Tenancy {
+    folder: AuditFolder,
+    saved: Instant,
+    _lock: File,
+}
+
+impl AuditFolder {
+    /// The venue that it has been auditing.
+    pub fn venue(&self) -> Result<Arc<Venue>> {
+        read_venue(&self.0.join("genesis.json")).with_context(|| format!("no auditor has run in {}", self.0.display()))
+    }
+
+    /// The last report, with all that has been accepted. It is empty if no auditor has run.
+    pub fn report(&self, venue: &Venue) -> Result<Report> {
+        let Some(bytes) = self.read("report.json")? else { return Ok(Report::default()) };
+        let (id, report): (String, Report) =
+            serde_json::from_slice(&bytes).with_context(|| self.damaged("report.json"))?;
+        ensure!(id == venue.id.to_string(), "{} holds the audit of another venue", self.0.display());
+        Ok(Report { accepted: self.accepted()?, ..report })
+    }
+
+    /// Records a person's decision. An auditor that is running takes it up within a second.
+    pub fn accept(&self, acceptance: &Acceptance) -> Result<()> {
+        let report = self.report(&*self.venue()?)?;
+        report.check_acceptance(&(acceptance.first.0..=acceptance.last.0)).map_err(|why| anyhow!(why))?;
+        let mut log = File::options().create(true).append(true).open(self.0.join("accepted.jsonl"))?;
+        // The line break before it ends a line that a crash has torn.
+        log.write_all(format!("\n{}\n", serde_json::to_string(acceptance)?).as_bytes())?;
+        Ok(log.sync_all().and_then(|()| File::open(&self.0)?.sync_all())?)
+    }
+
+    /// `None` while another auditor has it.
+    pub fn take(&self) -> Result<Option<Tenancy>> {
+        let lock = fs::create_dir_all(self.0.join("evidence")).and_then(|()| File::create(self.0.join("lock")));
+        let lock = lock.with_context(|| format!("cannot write in {}", self.0.display()))?;
+        match lock.try_lock() {
+            Ok(()) => Ok(Some(Tenancy { folder: self.clone(), saved: Instant::now(), _lock: lock })),
+            Err(TryLockError::WouldBlock) => Ok(None),
+            Err(TryLockError::Error(error)) => Err(error.into()),
+        }
+    }
+
+    /// The report, once it has the last word on every slot up to `slot`. If no auditor is running here, this is one.
+    pub async fn verify_through(&self, venue: &Arc<Venue>, slot: Slot, archive: Option<&str>) -> Result<Report> {
+        let (mut status, mut moved, mut time) = (StatusLine::default(), Instant::now(), 0);
+        loop {
+            let (tenancy, report) = (self.take()?, self.report(venue)?);
+            match (report.vouches_for(slot), tenancy) {
+                (Ok(()), _) | (Err(Unverified::Found(_)), None) => return Ok(report),
+                (Err(_), Some(tenancy)) => {
+                    let (venue, archive) = (venue.clone(), archive.map(str::to_owned));
+                    return tokio::task::spawn_blocking(move || tenancy.audit(&venue, slot, archive.as_deref()))
+                        .await?;
+                }
+                (Err(Unverified::NotYet(first)), None) => {
+                    let starts_later = report.asked.first().is_some_and(|asked| first.0 < *asked.start());
+                    ensure!(!starts_later, "your auditor was started with --from, and must answer for every slot");
+                    if std::mem::replace(&mut time, report.time_micros) != report.time_micros {
+                        moved = Instant::now();
+                    }
+                    ensure!(moved.elapsed() < STALL, "the auditor that runs in {} is stuck", self.0.display());
+                    status.show(&format_args!("waiting for your auditor to verify slot {first}"));
+                }
+            }
+            tokio::time::sleep(SAVE_EVERY / 4).await;
+        }
+    }
+
+    fn accepted(&self) -> Result<Vec<Acceptance>> {
+        let log = self.read("accepted.jsonl")?.unwrap_or_default();
+        // A torn line was never confirmed, and accepts nothing.
+        Ok(log.split(|&byte| byte == b'\n').filter_map(|line| serde_json::from_slice(line).ok()).collect())
+    }
+
+    fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        match fs::read(self.0.join(name)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            bytes => bytes.map(Some),
+        }
+    }
+
+    fn damaged(&self, name: &str) -> String {
+        format!("{} is damaged. Move it aside, and its work is done again", self.0.join(name).display())
+    }
+}
+
+impl Tenancy {
+    /// The auditor, where its last life left off.
+    pub fn resume(&self, venue: &Arc<Venue>, scope: Scope) -> Result<Auditor> {
+        let folder = &self.folder;
+        let report = folder.report(venue)?;
+        write_atomically(&folder.0.join("genesis.json"), &[venue.genesis.to_json().as_bytes()])?;
+        // A place is good only with the report that led to it.
+        let place = folder.read("place")?.filter(|_| !report.blocks.is_empty());
+        let place = place.map(|bytes| borsh::from_slice::<Snapshot>(&bytes)).transpose();
+        let resumed = place.and_then(|place| Auditor::resume(venue.clone(), scope, report, place.as_ref()));
+        resumed.with_context(|| folder.damaged("place"))
+    }
+
+    /// Keeps what these events of the auditor's have changed, and tells it what people have accepted.
+    pub fn keep(&mut self, auditor: &mut Auditor, events: &[Event]) -> Result<()> {
+        for event in events {
+            if let Event::Slashed(dossier) = event {
+                let name = Record::evidence_name(dossier.certificate.header.height, &dossier.slashing);
+                write_atomically(&self.folder.0.join(name), &[&dossier.to_bytes()])?;
+            }
+        }
+        let is_urgent = events.iter().any(|event| matches!(event, Event::Found(_) | Event::Place(_)));
+        if is_urgent || self.saved.elapsed() >= SAVE_EVERY {
+            self.save(auditor)?;
+        }
+        for event in events {
+            if let Event::Place(checkpoint) = event {
+                write_atomically(&self.folder.0.join("place"), &[&encode(checkpoint)])?;
+            }
+        }
+        Ok(())
+    }
+
+    fn save(&mut self, auditor: &mut Auditor) -> Result<()> {
+        auditor.set_accepted(self.folder.accepted()?);
+        let saved = (auditor.ledger().venue().id.to_string(), auditor.report());
+        write_atomically(&self.folder.0.join("report.json"), &[&serde_json::to_vec_pretty(&saved)?])?;
+        self.saved = Instant::now();
+        Ok(())
+    }
+
+    fn audit(mut self, venue: &Arc<Venue>, to: Slot, archive: Option<&str>) -> Result<Report> {
+        let scope = Scope { from: Slot(0), to: Some(to), as_of: Some(Time::now()), needs_every_proof: true };
+        let (mut auditor, mut source) = (self.resume(venue, scope)?, live_source(venue, archive, &Meter::default())?);
+        run_to_end(&mut auditor, &mut source, |auditor| {
+            let events = auditor.take_events();
+            self.keep(auditor, &events)
+        })?;
+        self.save(&mut auditor)?;
+        Ok(auditor.report().clone())
+    }
+}

@@ -1,0 +1,105 @@
+//! Driving an auditor on the real clock.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use qm_audit::{Auditor, Backed, Event, Fetched, Live, Next, RecordSource, Source, Step};
+use qm_net::{Meter, Settings, Shell};
+use qm_primitives::{Digest, SigningKey, Time};
+use qm_protocol::Venue;
+use qm_record::Record;
+use tokio::sync::mpsc;
+
+use crate::status_line::StatusLine;
+
+/// How long an auditor that is waiting for its source sleeps.
+pub const NAP: Duration = Duration::from_millis(20);
+/// An audit that is to end gives up when it has got no further for this long.
+pub const STALL: Duration = Duration::from_secs(25);
+
+pub type BoxedSource = Box<dyn Source + Send>;
+
+/// A running venue, and the links to it, which last as long as this does.
+struct Connected {
+    live: Live,
+    _links: Shell<Infallible>,
+}
+
+impl Source for Connected {
+    fn next(&mut self, height: u64) -> io::Result<Next> {
+        self.live.next(height)
+    }
+
+    fn proof(&mut self, digest: &Digest) -> io::Result<Fetched> {
+        self.live.proof(digest)
+    }
+}
+
+/// Calls the venue's servers, as a guest.
+pub fn live_source(venue: &Arc<Venue>, archive: Option<&str>, meter: &Meter) -> Result<BoxedSource> {
+    let settings = Settings { meter: meter.clone(), ..Settings::new(SigningKey::from_seed(&rand::random()), venue.id) };
+    let live = Live::new(venue.clone());
+    let connected = Connected { _links: Shell::start(live.clone(), settings)?, live };
+    Ok(match archive {
+        Some(archive) => Box::new(Backed::new(connected, RecordSource::new(venue.clone(), Record::open(archive)?)?)),
+        None => Box::new(connected),
+    })
+}
+
+/// Runs an audit until its report is final. `after_step` takes its events, if they are wanted.
+pub fn run_to_end(
+    auditor: &mut Auditor,
+    source: &mut BoxedSource,
+    mut after_step: impl FnMut(&mut Auditor) -> Result<()>,
+) -> Result<()> {
+    let (mut status, mut moved) = (StatusLine::default(), Instant::now());
+    let failure = loop {
+        let (height, verified) = (auditor.ledger().height(), auditor.report().verified);
+        let step = auditor.step(&mut **source, Time::now());
+        after_step(auditor)?;
+        auditor.take_events();
+        if (height, verified) != (auditor.ledger().height(), auditor.report().verified) {
+            moved = Instant::now();
+        }
+        match step {
+            Ok(Step::Finished) => return Ok(()),
+            Err(error) => break error.to_string(),
+            Ok(_) if moved.elapsed() > STALL => {
+                break format!("nothing came for {} s: is the venue running, and in reach?", STALL.as_secs());
+            }
+            Ok(Step::Waiting) => std::thread::sleep(NAP),
+            Ok(Step::Worked) => {}
+        }
+        status.show(&format_args!("auditing block {height}: {verified} results verified"));
+    };
+    auditor.give_up(&failure);
+    after_step(auditor)
+}
+
+/// An auditor that follows a venue on a thread of its own, until this is dropped.
+pub struct Watch(mpsc::UnboundedReceiver<io::Result<Event>>);
+
+impl Watch {
+    pub fn start(mut auditor: Auditor, mut source: BoxedSource) -> Self {
+        let (events, receiver) = mpsc::unbounded_channel();
+        std::thread::spawn(move || {
+            while !events.is_closed() {
+                match auditor.step(&mut *source, Time::now()) {
+                    Ok(Step::Worked) => {}
+                    Ok(Step::Waiting | Step::Finished) => std::thread::sleep(NAP),
+                    Err(error) => return drop(events.send(Err(error))),
+                }
+                auditor.take_events().into_iter().for_each(|event| drop(events.send(Ok(event))));
+            }
+        });
+        Self(receiver)
+    }
+
+    /// It is safe to cancel.
+    pub async fn next(&mut self) -> Result<Event> {
+        Ok(self.0.recv().await.context("the auditor has stopped")??)
+    }
+}

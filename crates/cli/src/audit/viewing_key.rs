@@ -1,0 +1,126 @@
+//! `quillmark viewing-key`: a key that reads one account in a stated range of epochs.
+//!
+//! An epoch's key opens every slot that the epoch serves, those to come as well, and cannot be taken back. So by default
+//! it is made only for epochs that have ended. It is made from certified public keys alone: for a point of an
+//! attacker's choosing, it would give away what the account shares with that point's owner.
+
+use std::fs::{File, OpenOptions};
+use std::io::Write;
+use std::ops::RangeInclusive;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use qm_ledger::Ledger;
+use qm_protocol::{Bulletin, Committee, Epoch, Venue, ViewingKeys};
+use qm_record::Record;
+use serde_json::json;
+
+use super::{parse_range, timestamp};
+use crate::folder::Folder;
+use crate::output;
+use crate::reader::Reader;
+
+#[derive(clap::Args)]
+pub struct MakeViewingKey {
+    /// A new file, for `quillmark audit --viewing-key`
+    file: PathBuf,
+    /// The trader's or maker's folder. Its daemon need not be running
+    #[arg(long, env = "QUILLMARK_DAEMON", default_value = ".")]
+    daemon: PathBuf,
+    /// One epoch, or the first and the last, such as 3-9 [default: all that have ended]
+    #[arg(long, value_parser = parse_range)]
+    epochs: Option<RangeInclusive<u64>>,
+    /// Read the ledger from this archive, in place of the validators, who know only the last month's epochs
+    #[arg(long)]
+    archive: Option<String>,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+impl MakeViewingKey {
+    pub async fn run(self) -> Result<()> {
+        let folder = Folder(self.daemon.clone());
+        let (venue, secrets) = (folder.venue()?, folder.secrets()?);
+        let archive = self.archive.as_deref().map(Record::open).transpose()?;
+        let ledger = match &archive {
+            Some(archive) => latest_ledger(&venue, archive)?,
+            None => Reader::connect_even_if_stalled(&venue).await?.ledger,
+        };
+        let own = ledger.accounts().find(|(_, keys)| keys.identity == secrets.identity.public());
+        let (account, _) = own.context("this folder's key has no account at the venue")?;
+
+        let serving = u64::from(ledger.epoch_of(ledger.next_seal()).epoch.0);
+        let Some(epochs) = self.epochs.clone().or(serving.checked_sub(1).map(|last| 0..=last)) else {
+            bail!("no epoch has ended yet. `--epochs 0` gives a key that also reads what you do until epoch 0 ends");
+        };
+        let committees = committees(&ledger, archive.as_ref(), &epochs)?;
+        let keys = ViewingKeys::new(venue.id, account, &secrets, committees.iter().map(|it| &**it))?;
+        create_private(&self.file)?.write_all(keys.to_text().as_bytes())?;
+
+        let (first, last) = (&committees[0], u64::from(committees[committees.len() - 1].epoch.0));
+        let reads_on = last >= serving;
+        let from = timestamp(first.schedule.close(first.first_slot));
+        let (file, first) = (self.file.display(), first.epoch.0);
+        if self.json {
+            let value = json!({ "file": self.file, "epochs": [first, last], "from": from, "reads_on": reads_on });
+            return Ok(output::print(&format!("{value}\n"))?);
+        }
+        println!("Whoever has {file} can read all that {account} did in epochs {first} to {last}, from {from}.");
+        if reads_on {
+            println!(
+                "THIS KEY READS ON: epoch {last} has not ended. Until it does, the holder can read each new order, as \
+                 soon as it is sent. That cannot be taken back."
+            );
+        } else {
+            println!("Those epochs have ended, so it reads nothing that is done from now on.");
+        }
+        Ok(())
+    }
+}
+
+/// A new file that only its owner can read.
+pub fn create_private(file: &Path) -> Result<File> {
+    let created = OpenOptions::new().write(true).create_new(true).mode(0o600).open(file);
+    created.with_context(|| format!("cannot make {}: name a new file", file.display()))
+}
+
+/// The committees of those epochs, at least one. An epoch that was overtaken before it served has none.
+fn committees(ledger: &Ledger, archive: Option<&Record>, epochs: &RangeInclusive<u64>) -> Result<Vec<Arc<Committee>>> {
+    let latest = ledger.latest_epoch().epoch.0;
+    ensure!(*epochs.end() <= u64::from(latest), "there is no epoch {} yet: the latest is {latest}", epochs.end());
+    let mut committees = Vec::new();
+    for epoch in (*epochs.start() as u32..=*epochs.end() as u32).map(Epoch) {
+        committees.extend(match (ledger.epoch(epoch), archive) {
+            (Some(record), _) => record.committee.clone(),
+            (None, Some(archive)) => archived_committee(ledger.venue(), archive, epoch)?,
+            (None, None) => bail!("the ledger no longer has epoch {}: give --archive, or later --epochs", epoch.0),
+        });
+    }
+    ensure!(!committees.is_empty(), "none of those epochs has been announced");
+    Ok(committees)
+}
+
+fn archived_committee(venue: &Venue, archive: &Record, epoch: Epoch) -> Result<Option<Arc<Committee>>> {
+    let Some(certificate) = archive.committee(epoch)? else { return Ok(None) };
+    let header = certificate.verify(venue).with_context(|| format!("{archive} has a false epoch {}", epoch.0))?;
+    Ok(header.bulletins.iter().find_map(|bulletin| match bulletin {
+        Bulletin::Committee(committee) if committee.epoch == epoch => Some(committee.clone()),
+        _ => None,
+    }))
+}
+
+fn latest_ledger(venue: &Arc<Venue>, archive: &Record) -> Result<Ledger> {
+    let mut ledger = match archive.snapshot_up_to(u64::MAX)? {
+        Some(checkpoint) => Ledger::restore(venue.clone(), &checkpoint)?,
+        None => Ledger::new(venue.clone()),
+    };
+    for block in archive.blocks_from(ledger.height() + 1)? {
+        let block = block?;
+        let is_next = block.verify(venue).is_ok() && ledger.apply(&block.block).header == block.certificate.header;
+        ensure!(is_next, "block {} in {archive} does not verify", block.certificate.header.height);
+    }
+    Ok(ledger)
+}

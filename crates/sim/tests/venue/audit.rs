@@ -1,0 +1,185 @@
+//! The auditor, on histories with true proofs.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use qm_audit::{Acceptance, Activity, Auditor, Event, Fetched, Kind, Next, Report, Scope, Source, Standing, Step};
+use qm_audit::{Unverified, Viewer};
+use qm_market::{Account, Slot, TraderId};
+use qm_primitives::{Digest, NodeSet, Time};
+use qm_protocol::{Bulletin, FinalBlock, Snapshot, ViewingKeys};
+use qm_sim::{Plan, Record};
+
+use crate::keeps_its_promises;
+
+/// One run serves every test. It has two epochs, and more than two checkpoints' worth of slots.
+static RUN: LazyLock<(Record, Vec<FinalBlock>)> = LazyLock::new(|| {
+    let record = keeps_its_promises(&Plan { new_epoch: Some((4, NodeSet::EMPTY)), ..Plan::calm(1, 70) });
+    let blocks = record.final_blocks();
+    (record, blocks)
+});
+
+/// That run's history, up to some block, with some proofs left out.
+struct History {
+    height: usize,
+    withheld: BTreeSet<Digest>,
+    fetched: BTreeSet<Digest>,
+}
+
+impl History {
+    fn whole() -> Self {
+        Self { height: RUN.1.len(), withheld: BTreeSet::new(), fetched: BTreeSet::new() }
+    }
+
+    fn without_proof_of(slot: u64) -> Self {
+        Self { withheld: [proof_of(slot)].into(), ..Self::whole() }
+    }
+}
+
+impl Source for History {
+    fn next(&mut self, height: u64) -> io::Result<Next> {
+        Ok(RUN.1[..self.height].get(height as usize - 1).cloned().map_or(Next::Wait, Next::Block))
+    }
+
+    fn proof(&mut self, digest: &Digest) -> io::Result<Fetched> {
+        self.fetched.insert(*digest);
+        let proof = RUN.0.proofs.get(digest).filter(|_| !self.withheld.contains(digest));
+        Ok(proof.cloned().map_or(Fetched::Missing, Fetched::Found))
+    }
+}
+
+fn proof_of(wanted: u64) -> Digest {
+    let mut bulletins = RUN.1.iter().flat_map(|block| &block.certificate.header.bulletins);
+    let proof = bulletins.find_map(|bulletin| match *bulletin {
+        Bulletin::Proved { slot, proof, .. } if slot.0 == wanted => Some(proof),
+        _ => None,
+    });
+    proof.expect("the slot has a result")
+}
+
+/// A custodian's auditor, and what it keeps on disk.
+struct Follower {
+    auditor: Auditor,
+    place: Option<Arc<Snapshot>>,
+    now: Time,
+}
+
+impl Follower {
+    fn start(report: Report, place: Option<Arc<Snapshot>>) -> Self {
+        let scope = Scope { needs_every_proof: true, ..Scope::default() };
+        let auditor = Auditor::resume(RUN.0.ledger.venue().clone(), scope, report, place.as_deref());
+        Self { auditor: auditor.expect("the place is its own"), place, now: RUN.0.ledger.time() }
+    }
+
+    fn restart(self) -> Self {
+        Self::start(self.auditor.report().clone(), self.place)
+    }
+
+    /// Goes on until it has read all that there is, and has asked again for what it lacks.
+    fn follow(&mut self, history: &mut History) -> &Report {
+        for _ in 0..2 {
+            while self.auditor.step(history, self.now).expect("it can be read") == Step::Worked {}
+            self.now = self.now + Duration::from_secs(1);
+        }
+        for event in self.auditor.take_events() {
+            if let Event::Place(place) = event {
+                self.place = Some(place);
+            }
+        }
+        self.auditor.report()
+    }
+
+    fn accept(&mut self, slot: u64) {
+        assert_eq!(self.auditor.report().check_acceptance(&(slot..=slot)), Ok(()));
+        let (by, reason, at) = Default::default();
+        self.auditor.set_accepted(vec![Acceptance { first: Slot(slot), last: Slot(slot), by, reason, at }]);
+    }
+}
+
+#[test]
+fn an_auditor_keeps_its_place_and_verifies_each_result_once() {
+    let mut follower = Follower::start(Report::default(), None);
+    let half = follower.follow(&mut History { height: RUN.1.len() * 3 / 4, ..History::whole() }).first_unverified();
+    assert!(half > Slot(35) && follower.auditor.report().vouches_for(half) == Err(Unverified::NotYet(half)));
+
+    let (mut follower, mut history) = (follower.restart(), History::whole());
+    assert!(follower.auditor.ledger().next_verdict() >= Slot(25), "it does not start again");
+    let report = follower.follow(&mut history);
+    assert!(report.findings.is_empty() && report.vouches_for(Slot(69)).is_ok());
+    assert_eq!(report.verified as usize, RUN.0.proved.len());
+    assert!(!history.fetched.contains(&proof_of(half.0 - 1)) && history.fetched.contains(&proof_of(half.0)));
+}
+
+#[test]
+fn a_missing_proof_stops_payments_from_its_slot_on_and_its_alarm_outlasts_a_restart_and_the_proof_itself() {
+    let mut follower = Follower::start(Report::default(), None);
+    let report = follower.follow(&mut History::without_proof_of(7));
+    let finding = report.findings[0].clone();
+    assert_eq!((finding.kind, finding.slots(), report.findings.len()), (Kind::ProofMissing, 7..=7, 1));
+    assert!(report.vouches_for(Slot(6)).is_ok() && report.covered.contains(&60));
+    assert!([7, 60].iter().all(|&slot| report.vouches_for(Slot(slot)) == Err(Unverified::Found(finding.clone()))));
+
+    let mut follower = follower.restart();
+    assert_eq!(follower.follow(&mut History::without_proof_of(7)).standing(&finding), Standing::Open);
+
+    let report = follower.follow(&mut History::whole());
+    assert_eq!((report.standing(&finding), report.vouches_for(Slot(60))), (Standing::Mended, Ok(())));
+    assert_eq!(report.alarms().count(), 1);
+    follower.accept(7);
+    assert_eq!(follower.auditor.report().alarms().count(), 0);
+}
+
+#[test]
+fn an_accepted_gap_lets_payments_go_on_and_excuses_no_other_slot() {
+    let mut history = History { withheld: [proof_of(7), proof_of(8)].into(), ..History::whole() };
+    let mut follower = Follower::start(Report::default(), None);
+    assert!(follower.follow(&mut history).check_acceptance(&(7..=500)).is_err());
+    follower.accept(7);
+    let report = follower.follow(&mut history);
+    assert!(report.vouches_for(Slot(7)).is_ok() && report.vouches_for(Slot(8)).is_err());
+    assert!(report.alarms().count() == 1 && !report.covered.contains(&7));
+}
+
+/// Audits slots 0 to 69 with the keys of `holder`, for the epochs from `first` to `last`, as those of trader 0.
+fn view(holder: usize, first: u32, last: u32) -> Auditor {
+    let (venue, account) = (RUN.0.ledger.venue(), Account::Trader(TraderId(0)));
+    let committees = RUN.0.ledger.epochs().iter().filter_map(|record| record.committee.as_deref());
+    let committees = committees.filter(|committee| (first..=last).contains(&committee.epoch.0));
+    let keys = ViewingKeys::new(venue.id, account, &RUN.0.keyring.trader(holder), committees).expect("they are points");
+    let scope = Scope { to: Some(Slot(69)), ..Scope::default() };
+    let mut auditor = Auditor::new(venue.clone(), scope, vec![Viewer::new(account, keys.keys)]);
+    let mut history = History::whole();
+    while auditor.step(&mut history, Time::default()).expect("it can be read") == Step::Worked {}
+    auditor
+}
+
+#[test]
+fn viewing_keys_give_a_whole_history_and_a_key_for_other_epochs_does_not_fail_a_sound_record() {
+    let orders = |auditor: &Auditor| {
+        let orders = auditor.viewers()[0].entries().filter_map(|entry| match entry.activity {
+            Activity::Order { order, .. } if entry.is_proved => Some((entry.slot, order)),
+            _ => None,
+        });
+        BTreeMap::from_iter(orders)
+    };
+    let own = RUN.0.asked.iter().filter(|((_, trader), _)| trader.0 == 0);
+    let mut asked = BTreeMap::from_iter(own.map(|(&(slot, _), &order)| (slot, order)));
+    let whole = view(0, 0, u32::MAX);
+    assert!(whole.report().passes() && *whole.viewers()[0].slots_read() == [0..=69].into());
+    // An order that does not fit a packet is read as it was sent, and not as it was asked.
+    assert!(orders(&whole).keys().eq(asked.keys()));
+    asked = orders(&whole);
+
+    let rotation = RUN.0.ledger.epochs()[1].first_slot().expect("the second epoch has served");
+    let later = asked.split_off(&rotation);
+    assert!(!asked.is_empty() && !later.is_empty());
+    for (auditor, expected) in [(view(0, 0, 0), asked), (view(0, 1, u32::MAX), later)] {
+        assert!(auditor.report().passes() && orders(&auditor) == expected);
+    }
+
+    let stranger = view(1, 0, u32::MAX);
+    assert!(stranger.report().passes() && orders(&stranger).is_empty());
+    assert!(!stranger.viewers()[0].false_keys().is_empty());
+}
