@@ -230,7 +230,9 @@ impl Viewer {
         let quotes = own_quotes(matching, record, account, &pad);
         let quoted = quotes.as_ref().map_or(Vec::new(), |quotes| self.changed_quotes(matching, record, quotes));
         let answered = |outcome| {
-            Vec::from_iter(order.map(|order| Activity::Order { order, receipts, outcome }).into_iter().chain(quoted.clone()))
+            Vec::from_iter(
+                order.map(|order| Activity::Order { order, receipts, outcome }).into_iter().chain(quoted.clone()),
+            )
         };
 
         let covered = record.attempt.as_ref().is_some_and(|attempt| attempt.roster.covers(account));
@@ -263,7 +265,8 @@ impl Viewer {
 
     fn changed_quotes(&mut self, matching: &Matching, record: &SlotRecord, quotes: &[Quote]) -> Vec<Activity> {
         let before = self.quoted.replace((record.slot, quotes.to_vec())).filter(|(slot, _)| slot.next() == record.slot);
-        let is_new = |(book, quote): &(Book, &Quote)| before.as_ref().is_none_or(|(_, old)| old[book.index()] != **quote);
+        let is_new =
+            |(book, quote): &(Book, &Quote)| before.as_ref().is_none_or(|(_, old)| old[book.index()] != **quote);
         let listed = matching.limits().books().zip(quotes).filter(is_new).map(|(book, &quote)| Activity::Quote {
             book,
             spread: matching.ladder().spread(book, quote.rung),
@@ -296,7 +299,8 @@ fn read_report(
 ) -> Result<Vec<Activity>, ViewError> {
     let priced = matching.read_report(words)?.0.lines.into_iter().map(|line| {
         let quote = quotes.get(line.book.index()).filter(|quote| line.fills <= quote.fills);
-        let price = quote.and_then(|&quote| price_of(matching, references, line.book, quote)).ok_or(ViewError::Rules)?;
+        let price =
+            quote.and_then(|&quote| price_of(matching, references, line.book, quote)).ok_or(ViewError::Rules)?;
         Ok(Activity::Fill { book: line.book, fills: line.fills, lots: line.lots, price })
     });
     priced.collect()

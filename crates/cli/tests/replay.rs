@@ -16,7 +16,11 @@ const PROGRAM: &str = env!("CARGO_BIN_EXE_quillmark");
 
 /// Maker 1 is the cheaper seller until slot 2, and has one fill a slot. Nobody buys from the traders.
 const WORKLOAD: [(&str, &str); 6] = [
-    ("venue.json", r#"{"traders": 6, "makers": 2, "assets": 1, "slots": 4, "bands": [100, 1000, 10000, 65535]}"#),
+    (
+        "venue.json",
+        r#"{"traders": 6, "makers": 2, "assets": 1, "slots": 4, "bands": [100, 1000, 10000, 65535],
+            "ladder": {"rungs": [-2, -1, 0, 1, 2, 3, 4, 5], "steps": [1000, 1000, 1000, 1000], "most_fills": 4}}"#,
+    ),
     ("market.csv", "slot,asset,reference\n0,0,10000\n"),
     (
         "rules.csv",
@@ -64,9 +68,10 @@ fn hidden_orders_are_matched_settled_and_proved_while_a_node_is_killed() {
     replay.arg("replay").arg(folder.path()).arg("--record").arg(&record).arg("--dir").arg(folder.path());
     assert!(replay.args(["--slot-ms", "3000", "--peak", "6", "--stock", "8"]).status().unwrap().success());
 
-    let outcomes = ["0,0,filled,1,10010", "1,1,unfunded,,", "1,5,no_quote,,", "2,0,filled,0,10020", "3,4,invalid,,"];
-    assert_eq!(rows(&record, "outcomes", &[0, 1, 3, 4, 5]), outcomes);
+    let outcomes = ["0,0,filled,10010", "1,1,unfunded,", "1,5,no_quote,", "2,0,filled,10020", "3,4,invalid,"];
+    assert_eq!(rows(&record, "outcomes", &[0, 1, 3, 4]), outcomes);
     assert_eq!(rows(&record, "reports", &[0, 1, 5, 6]), ["0,1,1,10", "2,0,1,5"]);
+    assert_eq!(rows(&record, "rules", &[0, 1, 5, 6]), ["0,0,2000,4", "0,1,1000,1", "2,1,3000,1"]);
     let mut held = rows(&record, "balances", &[0, 1, 2, 3]);
     held.retain(|row| !row.ends_with(",0"));
     let makers = ["maker,0,0,995", "maker,0,cash,50100", "maker,1,0,990", "maker,1,cash,100100"];

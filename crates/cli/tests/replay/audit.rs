@@ -41,15 +41,17 @@ pub fn holds_the_record_to_its_proofs_and_reads_it_with_a_viewing_key(folder: &P
     };
     let (trader, maker) = (Account::Trader(TraderId(0)), Account::Maker(MakerId(1)));
     let lines = view(trader, trader).unwrap();
-    assert!(
-        lines[0].starts_with("slot 0: buy 10 ACME, limit 101.00") && lines[0].contains("filled at 100.10 by maker 1")
-    );
-    assert!(lines[1].starts_with("slot 2: buy 5 ACME") && lines[1].contains("filled at 100.20 by maker 0"));
+    assert!(lines[0].starts_with("slot 0: buy 10 ACME, limit 101.00") && lines[0].contains("filled at 100.10"));
+    assert!(lines[1].starts_with("slot 2: buy 5 ACME") && lines[1].contains("filled at 100.20"));
     assert!(lines.len() == 2 && lines.iter().all(|line| line.ends_with("fingerprint fits")));
-    assert_eq!(
-        view(maker, maker).unwrap(),
-        ["slot 0: buy 10 ACME, in 1 fills of its quote: filled at 100.10; the proof's fingerprint fits"]
-    );
+    let mut lines = view(maker, maker).unwrap();
+    lines.retain(|line| !line.contains("not_quoted"));
+    let shown = [
+        "slot 0: buy 100 ACME, 1 fills: quoted at 100.10, 1000 millionths from the reference",
+        "slot 0: buy 10 ACME, 1 fills: filled at 100.10",
+        "slot 2: buy 100 ACME, 1 fills: quoted at 100.30, 3000 millionths from the reference",
+    ];
+    assert_eq!(lines, shown.map(|line| format!("{line}; the proof's fingerprint fits")));
     assert_eq!(view(trader, maker), None, "another account's key reads nothing");
 
     for file in fs::read_dir(record.join("proofs")).unwrap().take(3).map(|entry| entry.unwrap().path()) {

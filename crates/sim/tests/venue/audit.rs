@@ -183,3 +183,30 @@ fn viewing_keys_give_a_whole_history_and_a_key_for_other_epochs_does_not_fail_a_
     assert!(stranger.report().passes() && orders(&stranger).is_empty());
     assert!(!stranger.viewers()[0].false_keys().is_empty());
 }
+
+#[test]
+fn a_makers_viewing_key_shows_the_quotes_that_it_gave_in_every_slot() {
+    let (venue, maker) = (RUN.0.ledger.venue(), qm_market::MakerId(1));
+    let committees = RUN.0.ledger.epochs().iter().filter_map(|record| record.committee.as_deref());
+    let keys = ViewingKeys::new(venue.id, Account::Maker(maker), &RUN.0.keyring.maker(1), committees);
+    let viewer = Viewer::new(Account::Maker(maker), keys.expect("they are points").keys);
+    let mut auditor = Auditor::new(venue.clone(), Scope { to: Some(Slot(69)), ..Scope::default() }, vec![viewer]);
+    let mut history = History::whole();
+    while auditor.step(&mut history, Time::default()).expect("it can be read") == Step::Worked {}
+    assert!(auditor.report().passes());
+
+    let (mut standing, mut fills) = (BTreeMap::new(), 0);
+    for slot in (0..70).map(Slot) {
+        for entry in auditor.viewers()[0].entries().filter(|entry| entry.slot == slot && entry.is_proved) {
+            match entry.activity {
+                Activity::Quote { book, spread, fills, .. } => _ = standing.insert(book, (spread, fills)),
+                Activity::Fill { .. } => fills += 1,
+                _ => {}
+            }
+        }
+        let given = venue.genesis.limits.books().zip(&RUN.0.quoted[&(slot, maker)][0]);
+        let given = given.map(|(book, quote)| (book, (venue.genesis.ladder.spread(book, quote.rung), quote.fills)));
+        assert_eq!(standing, BTreeMap::from_iter(given), "slot {slot}");
+    }
+    assert!(fills > 5);
+}
