@@ -56,7 +56,8 @@ the time, and most name their commit. [docs/](../docs) says how things are now, 
 | [network-lanes](network-lanes.md) | Two connections between servers, so that no round waits behind a tape |
 | [sending-bodies-once](sending-bodies-once.md) | A table or a list of outcomes crosses each link once, and early |
 | [fan-out](fan-out.md) | Each trader gets its own part of a slot in under 5 KB |
-| [ticker](ticker.md) | Every trader gets the best prices, certified, half from each relay |
+| [ticker](ticker.md) | Every trader got the best prices, until quotes were sealed |
+| [sealed-quotes](sealed-quotes.md) | Makers quote on a ladder, in packets that travel as orders do. References are fixed ahead, and ties go by secret keys |
 | [own-connections](own-connections.md) | Hundreds of clients to a core, and what 10,000 links cost a relay |
 
 ## Using and running it

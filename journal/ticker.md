@@ -1,5 +1,7 @@
 # Quotes for every trader
 
+The ticker went when quotes were [sealed](sealed-quotes.md).
+
 **The problem.** A trader's daemon fetched the sealed rules, and priced them itself. For 120 makers and 32 assets those are 219 KB (57 bytes a
 rule), so a relay served only 256 traders in a slot, and the rest had no quotes. A trader may get 5,000 bytes from a relay in a slot, and 4,331
 were taken. It cannot ask for the one asset that it cares about, as that is the very thing that the venue hides.

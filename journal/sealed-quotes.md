@@ -1,0 +1,54 @@
+# Sealing the makers' quotes
+
+**The problem.** Rules were public, and that defeated the venue's purpose in three ways, each of which a reviewer showed.
+- A maker that skews on its inventory, as every real one does, published the asset, side and size of its fills.
+- Ties went by the public deal. One trader and one maker named a trader who kept asking, among 40,000, in about 25 slots.
+- A rule was a spread on whatever reference stood at the seal. Fed 1.00 for 100.00, a maker sold 3,000,000 of stock for 30,300 in three slots.
+
+## The circuit
+Sorting 120 secret prices in each of 256 books would cost more than the rest of a run. So a quote is a secret *rung* of a public ladder, and a book
+is a histogram: its tickets by rung are a fixed map of power sums, which are one matrix product. See [the circuit](../docs/circuit.md).
+
+| at 40,000 traders, 120 makers, 500 orders | rounds | words in a run | on the tape |
+| --- | ---: | ---: | ---: |
+| public rules | 40 | 3,435,392 | 5,557,836 |
+| sealed, 32 rungs | 32 | 4,105,372 | 6,677,815 |
+
+Matched in the clear on `scripts/workload.py`, fills pay a mean spread of 1.18 bp on 32 rungs and on 64 alike, against 1.05 with free prices, and 1.5% fewer orders fill.
+So there are 32. Finding the bench in a step of its own saved 2% of the bytes for three more rounds, and was left out.
+
+## How a maker's packet travels
+| option | why not, or why |
+| --- | --- |
+| a signed transaction, as rules were | 369 KB in the seal's block, on the path that traders wait for, with no way to send it abridged. One proposer would choose which makers are in a slot, and could take a friend's packet after the close. It needs its own Merkle tree to show a maker what the slot held |
+| **more rows of the packet table** | chosen. Receipts, the seal, bodies that are sent once and openings already work on rows, and needed no new rule. The ledger lost its book of rules. A packet is fixed at the close, by three nodes' receipts, as an order is |
+
+Rows are merged one by one, so two corrupt nodes can leave a slot with part of a packet that reached only one or two honest ones. Part of a packet is no packet.
+
+A fingerprint shows that the proof is about the packet in the slot, and not that the maker sent it: three nodes can forge one. Our first client remembered a hash of each packet, which
+a restart forgot. Now a packet has a last row that the circuit does not read, with a keyed hash of the rest under the key that salts a trader's flag.
+
+## References
+| option | why not, or why |
+| --- | --- |
+| each packet names the references that its maker saw, and counts only if the seal has the same | a source that signs in every slot would void every packet, unless makers could know the next seal's references. And then the name adds nothing |
+| fix them at the seal before | half a slot is left to reach the makers, so one slow block empties every book |
+| **fix them two seals before** | chosen. A client takes quotes only for a slot whose certified references it has. There is no rule on the ledger to get wrong, and nothing public about what a maker saw |
+
+The price is that a reference is two slots older when it is used. It is only the ladder's anchor: a maker with a fresher price of its own picks the rung that gives that price.
+After a stall of over a slot and a half, the slots whose packets had already gone have no quotes.
+
+The first two slots are announced as the venue opens. Our test venue opened before its price source had a link, and twenty tests found no quote in them.
+
+## Ties
+Slots until a trader who asks in every slot is the attacker's best guess among 40,000, in a model with 20 other orders in each slot:
+
+| | by the deal | shuffled lanes alone | secret keys alone | **both** | both, in 5 groups |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| one account | 21 | 420 | 4,700 | **over 100,000** | 1,500 |
+| 16 accounts | 17 | 200 | 390 | **7,400** | 3,300 |
+
+Keys cost 53,107 words in a run. The last column is why `Shape::for_peak` takes as few groups as can hold the lanes, even at 160,000 traders, where five would be cheaper.
+
+`busy` leaks in the same way to someone with hundreds of accounts, and we found no remedy worth its cost. A secret rotation of lanes changed nothing (77 slots against 73), 8 seats in place of 5
+cost 3.8 MB and fail against 2,000 accounts, and only a secret deal ends it, at a pass over the 17 MB table for each layer of the shuffle. So it is [stated](../docs/security.md#known-limits).
