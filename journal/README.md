@@ -47,6 +47,7 @@ the time, and most name their commit. [docs/](../docs) says how things are now, 
 | [silence](silence.md) | Silence is one gap, counted in the ledger's own beats |
 | [clients-as-witnesses](clients-as-witnesses.md) | A client brings a node's conflicting receipts to the ledger, even past its relays |
 | [wrong-tapes](wrong-tapes.md) | Validators replay a wrong tape beside the blocks, and post their findings |
+| [what-an-auditor-vouches-for](what-an-auditor-vouches-for.md) | An audit passes by covering slots, and not by finding nothing. The custodian pays only on its own |
 | [keeping-up](keeping-up.md) | Attempts form a chain, and recovery yields to runs |
 
 ## The network and the clients
@@ -55,7 +56,8 @@ the time, and most name their commit. [docs/](../docs) says how things are now, 
 | [network-lanes](network-lanes.md) | Two connections between servers, so that no round waits behind a tape |
 | [sending-bodies-once](sending-bodies-once.md) | A table or a list of outcomes crosses each link once, and early |
 | [fan-out](fan-out.md) | Each trader gets its own part of a slot in under 5 KB |
-| [ticker](ticker.md) | Every trader gets the best prices, certified, half from each relay |
+| [ticker](ticker.md) | Every trader got the best prices, until quotes were sealed |
+| [sealed-quotes](sealed-quotes.md) | Makers quote on a ladder, in packets that travel as orders do. References are fixed ahead, and ties go by secret keys |
 | [own-connections](own-connections.md) | Hundreds of clients to a core, and what 10,000 links cost a relay |
 
 ## Using and running it

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use qm_market::{Account, MakerId, Order, OrderError, Outcome, Price, Quote, QuoteError, Slot, TraderId};
 use qm_primitives::{Digest, Time, Word};
-use qm_protocol::{Announced, Committee, Grievance, RelayId, Slashing, Transaction, Verdict, ViewingKeys};
+use qm_protocol::{Announced, Committee, Grievance, RelayId, Slashing, Transaction, Verdict};
 
 use crate::{JournalWork, KeyWork};
 
@@ -55,8 +55,6 @@ pub enum Command {
     /// Submits any transaction, such as reference prices or an instruction of the custodian's. It goes at once, so a
     /// trader or a maker must not use it.
     Submit(Box<Transaction>),
-    /// Asks for an account's [`Report::ViewingKeys`].
-    ExportViewingKeys(Account),
 }
 
 /// What a client has done, or has verified.
@@ -104,8 +102,6 @@ pub enum Report {
     /// The references that a coming slot will be matched on, whatever the price source says from now on. Its makers may
     /// now give their [quotes](Command::Quotes) for that slot. Only a client that has makers is told.
     References(Announced),
-    /// An account's viewing keys, for every committee that the client has heard of.
-    ViewingKeys(ViewingKeys),
     /// Something that an operator should look into. The client carries on.
     Trouble(Trouble),
 }

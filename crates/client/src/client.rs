@@ -7,7 +7,7 @@ use std::time::Duration;
 use qm_market::{Account, MakerId, Order, Quote, Slot, TraderId};
 use qm_primitives::{Signature, Time, VerifyingKey};
 use qm_protocol::{ACCOUNTS_PER_MESSAGE, Action, Core, Disk, Event, LedgerMessage, MAX_NAMED, Mandate, Message};
-use qm_protocol::{Peer, Position, RelayId, Schedule, Secrets, Subject, ToRelay, Transaction, Venue, ViewingKeys};
+use qm_protocol::{Peer, Position, RelayId, Schedule, Secrets, Subject, ToRelay, Transaction, Venue};
 use rayon::prelude::*;
 
 use crate::inbox::{Inbox, Places};
@@ -233,7 +233,6 @@ impl Client {
             Command::Quotes { maker, slot, quotes } => {
                 self.quote(maker, slot, &quotes).map_err(|why| (Account::Maker(maker), why))
             }
-            Command::ExportViewingKeys(account) => self.export(account, out).map_err(|why| (account, why)),
             Command::Submit(transaction) => return self.submit(*transaction, out),
         };
         out.extend(declined.err().map(|(account, why)| report(Report::Declined(account, why))));
@@ -265,13 +264,6 @@ impl Client {
             return Err(Declined::TooLate(slot));
         }
         self.outbox.quotes.write(index, slot, quotes)
-    }
-
-    fn export(&self, account: Account, out: &mut Out) -> Result<(), Declined> {
-        let secrets = &self.wallet.secrets[self.wallet.index_of(account).ok_or(Declined::NotOurs)?];
-        let keys = ViewingKeys::new(self.venue.id, account, secrets, self.epochs.known());
-        out.push(report(Report::ViewingKeys(keys.ok().filter(|it| !it.keys.is_empty()).ok_or(Declined::NotReady)?)));
-        Ok(())
     }
 
     pub(crate) fn submit(&mut self, transaction: Transaction, out: &mut Out) {

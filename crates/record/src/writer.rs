@@ -4,7 +4,7 @@ use std::io;
 
 use qm_ledger::Ledger;
 use qm_market::Slot;
-use qm_primitives::{Digest, encode};
+use qm_primitives::Digest;
 use qm_protocol::{Bulletin, Epoch, FinalBlock};
 
 use crate::{Record, Segment};
@@ -38,9 +38,6 @@ impl Writer {
                 Bulletin::Committee(ref committee) if self.committee < Some(committee.epoch) => {
                     self.record.put_committee(committee.epoch, &block.certificate)?;
                     self.committee = Some(committee.epoch);
-                }
-                Bulletin::Sealed { slot, .. } => {
-                    self.segment.quotes.extend(ledger.slot(slot).map(|record| (slot, encode(&record.quotes))));
                 }
                 Bulletin::Proved { slot, .. } => {
                     // The next result starts from the state on this one's tape, and stands on its proofs too.

@@ -4,9 +4,9 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
-use qm_audit::Record;
-use qm_market::{Account, MakerId, TraderId};
-use qm_protocol::{Bulletin, Secrets, Venue, Verdict, ViewingKeys};
+use qm_market::{Account, MakerId, Slot, TraderId};
+use qm_protocol::{Bulletin, FinalBlock, Secrets, Venue, Verdict, ViewingKeys};
+use qm_record::{Record, Segment};
 
 use crate::PROGRAM;
 
@@ -28,8 +28,9 @@ fn secrets_of(folder: &Path, venue: &Venue, account: Account) -> Secrets {
 
 pub fn holds_the_record_to_its_proofs_and_reads_it_with_a_viewing_key(folder: &Path, record: &Path) {
     let venue = Venue::from_json(&fs::read_to_string(record.join("genesis.json")).unwrap()).unwrap();
-    let blocks = Record(record.into()).blocks().unwrap();
-    let bulletins: Vec<_> = blocks.flat_map(|block| block.unwrap().certificate.header.bulletins).collect();
+    let blocks = Record::open(record.to_str().unwrap()).unwrap().blocks_from(1).unwrap();
+    let blocks = Vec::from_iter(blocks.map(Result::unwrap));
+    let bulletins = Vec::from_iter(blocks.iter().flat_map(|block| block.certificate.header.bulletins.clone()));
     let view = |account, holder| {
         let committees =
             bulletins.iter().filter_map(|it| if let Bulletin::Committee(it) = it { Some(&**it) } else { None });
@@ -40,15 +41,17 @@ pub fn holds_the_record_to_its_proofs_and_reads_it_with_a_viewing_key(folder: &P
     };
     let (trader, maker) = (Account::Trader(TraderId(0)), Account::Maker(MakerId(1)));
     let lines = view(trader, trader).unwrap();
-    assert!(
-        lines[0].starts_with("slot 0: buy 10 ACME, limit 101.00") && lines[0].contains("filled at 100.10 by maker 1")
-    );
-    assert!(lines[1].starts_with("slot 2: buy 5 ACME") && lines[1].contains("filled at 100.20 by maker 0"));
+    assert!(lines[0].starts_with("slot 0: buy 10 ACME, limit 101.00") && lines[0].contains("filled at 100.10"));
+    assert!(lines[1].starts_with("slot 2: buy 5 ACME") && lines[1].contains("filled at 100.20"));
     assert!(lines.len() == 2 && lines.iter().all(|line| line.ends_with("fingerprint fits")));
-    assert_eq!(
-        view(maker, maker).unwrap(),
-        ["slot 0: buy ACME, 1 filled: 10 lots at 100.10; the proof's fingerprint fits"]
-    );
+    let mut lines = view(maker, maker).unwrap();
+    lines.retain(|line| !line.contains("not_quoted"));
+    let shown = [
+        "slot 0: buy 100 ACME, 1 fills: quoted at 100.10, 1000 millionths from the reference",
+        "slot 0: buy 10 ACME, 1 fills: filled at 100.10",
+        "slot 2: buy 100 ACME, 1 fills: quoted at 100.30, 3000 millionths from the reference",
+    ];
+    assert_eq!(lines, shown.map(|line| format!("{line}; the proof's fingerprint fits")));
     assert_eq!(view(trader, maker), None, "another account's key reads nothing");
 
     for file in fs::read_dir(record.join("proofs")).unwrap().take(3).map(|entry| entry.unwrap().path()) {
@@ -56,26 +59,19 @@ pub fn holds_the_record_to_its_proofs_and_reads_it_with_a_viewing_key(folder: &P
         fs::write(&file, &proof[1..]).unwrap();
         let (passed, printed) = audit(record, None);
         assert!(!passed && printed.contains(file.file_name().unwrap().to_str().unwrap()), "{printed}");
-        assert!(!audit_unfinished(record).0, "a false proof is never excused");
+        fs::remove_file(&file).unwrap();
+        assert!(!audit(record, None).0, "the last ten results need all their proofs");
         fs::write(&file, proof).unwrap();
     }
-    a_record_that_ends_early_passes_only_as_unfinished(record, &folder.join("unfinished"));
-}
-
-fn audit_unfinished(record: &Path) -> (bool, String) {
-    let output = Command::new(PROGRAM).args(["audit", "--unfinished"]).arg(record).output().unwrap();
-    (output.status.success(), String::from_utf8(output.stdout).unwrap())
+    a_record_that_ends_early_does_not_pass(&venue, &blocks, &folder.join("unfinished"));
 }
 
 /// The copy has no proofs, and ends with the first result's verdict.
-fn a_record_that_ends_early_passes_only_as_unfinished(record: &Path, copy: &Path) {
-    let blocks = Vec::from_iter(Record(record.into()).blocks().unwrap().map(Result::unwrap));
+fn a_record_that_ends_early_does_not_pass(venue: &Venue, blocks: &[FinalBlock], copy: &Path) {
     let is_result = |it: &Bulletin| matches!(it, Bulletin::Verdict(_, Verdict::Result { .. }));
     let first = blocks.iter().position(|block| block.certificate.header.bulletins.iter().any(is_result)).unwrap();
-    let mut writer = Record(copy.into()).create().unwrap();
-    blocks[..=first].iter().for_each(|block| writer.append(block).unwrap());
-    fs::copy(record.join("genesis.json"), copy.join("genesis.json")).unwrap();
-    assert!(!audit(copy, None).0);
-    let (passed, printed) = audit_unfinished(copy);
-    assert!(passed && printed.contains("UNCHECKED  slot"), "{printed}");
+    let segment = Segment { blocks: blocks[..=first].to_vec(), ..Segment::default() };
+    Record::create(copy.to_str().unwrap(), venue).unwrap().put_segment(Slot(0), &segment).unwrap();
+    let (passed, printed) = audit(copy, None);
+    assert!(!passed && printed.contains("UNVERIFIED slot 0"), "{printed}");
 }
