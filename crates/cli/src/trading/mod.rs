@@ -80,7 +80,7 @@ impl Trading {
                 quotes.assets.retain(|asset| symbol.as_ref().is_none_or(|symbol| *symbol == asset.symbol));
                 let unlisted = Code::UnknownSymbol.because(format!("that symbol is not listed: use one of {listed}"));
                 anyhow::ensure!(!quotes.assets.is_empty(), unlisted);
-                target.print(&quotes, |it| show::indication(it))
+                target.print(&quotes, show::indication)
             }
             Self::Page(target) => target.print(&target.trader()?.page(), |page| format!("{page}\n")),
         }

@@ -224,7 +224,7 @@ fn references_are_shown_once_a_result_has_come_and_until_they_are_old() {
     let quotes = rig.line.quotes().unwrap();
     assert_eq!((quotes.slot, Vec::from_iter(quotes.assets.iter().map(|it| &*it.symbol))), (7, vec!["ACME", "BOLT"]));
     rig.sent(18);
-    assert!(rig.line.quotes().unwrap_err().message.contains("too old"));
+    assert!(rig.line.quotes().is_err_and(|problem| problem.message.contains("too old")));
 }
 
 #[test]

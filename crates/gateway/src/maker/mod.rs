@@ -50,7 +50,7 @@ impl Maker {
 
     /// The rules, what they quote, and why any does not.
     pub async fn quoting(&self) -> Result<Quoting, Problem> {
-        self.call(|quoter, _| Ok(quoter.view())).await
+        self.call(|quoter, line| Ok(quoter.view(line))).await
     }
 
     /// The last `most` fills whose numbers are below `before`, newest first.

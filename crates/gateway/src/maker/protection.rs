@@ -74,7 +74,8 @@ impl Exposure {
     /// Either these quotes or earlier ones for the slot may be the ones that are frozen, so the larger count.
     pub fn offer(&mut self, limits: &Limits, asset: Asset, slot: Slot, quotes: &[Quote]) {
         for side in Side::BOTH {
-            let most = books(asset, side).map(|book| u64::from(quotes[book.index()].fills) * top(limits, book)).sum();
+            let most: u64 =
+                books(asset, side).map(|book| u64::from(quotes[book.index()].fills) * top(limits, book)).sum();
             if most > 0 {
                 let known = &mut self.unreported.entry(slot).or_default()[side.index()];
                 *known = most.max(*known);
