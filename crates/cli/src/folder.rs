@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use qm_protocol::{Secrets, Venue};
+use qm_selftest::Extent;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -98,9 +99,14 @@ impl Folder {
     }
 }
 
-/// Reads a genesis file, and refuses one whose proofs are too weak for a real process.
+/// Reads a genesis file. It refuses one whose proofs are too weak, or whose known answers this build does not give.
 pub fn read_venue(path: &Path) -> Result<Arc<Venue>> {
-    Venue::from_json(&read_text(path)?).map(Arc::new).with_context(|| format!("cannot use {}", path.display()))
+    read_venue_for(path, Extent::Protocol)
+}
+
+/// The same, with a choice of how much of the self-test to run.
+pub fn read_venue_for(path: &Path, extent: Extent) -> Result<Arc<Venue>> {
+    qm_selftest::admit(&read_text(path)?, extent).with_context(|| format!("cannot use {}", path.display()))
 }
 
 /// Reads a file, with an error that names it.

@@ -24,6 +24,7 @@ use std::process::ExitCode;
 
 use anyhow::{Result, bail};
 use clap::Parser;
+use qm_selftest::Extent;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
@@ -168,10 +169,10 @@ impl Command {
             Self::Custodian(custodian) => custodian.run().await,
             Self::Consent(consent) => consent.run().await,
             Self::Prices(prices) => prices.run().await,
-            Self::Node(home) => Server::open(Folder(home.folder))?.run_node(|node| node).await,
+            Self::Node(home) => Server::open(Folder(home.folder), Extent::WithCircuit)?.run_node(|node| node).await,
             Self::Collude(home) => stage::collude(Folder(home.folder)).await,
-            Self::Relay(home) => Server::open(Folder(home.folder))?.run_relay(|relay| relay).await,
-            Self::Validator(home) => Server::open(Folder(home.folder))?.run_validator().await,
+            Self::Relay(home) => Server::open(Folder(home.folder), Extent::Protocol)?.run_relay(|relay| relay).await,
+            Self::Validator(home) => Server::open(Folder(home.folder), Extent::WithCircuit)?.run_validator().await,
             Self::Perform { machine, member } => stage::perform(&machine, member).await,
         }
     }

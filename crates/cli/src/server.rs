@@ -11,9 +11,10 @@ use qm_node::Node;
 use qm_primitives::SMALL_CREW;
 use qm_protocol::{Core, Endpoint, Secrets, Venue};
 use qm_relay::Relay;
+use qm_selftest::Extent;
 use tracing::info;
 
-use crate::folder::{Config, Folder};
+use crate::folder::{Config, Folder, read_venue_for};
 use crate::gauges::Gauges;
 
 /// A relay is open to every trader, and the other servers only to a few auditors.
@@ -35,10 +36,10 @@ pub fn set_threads(threads: usize) {
 }
 
 impl Server {
-    pub fn open(folder: Folder) -> Result<Self> {
+    pub fn open(folder: Folder, extent: Extent) -> Result<Self> {
         let config = folder.config()?;
         config.threads.into_iter().for_each(set_threads);
-        let (venue, secrets) = (folder.venue()?, folder.secrets()?);
+        let (venue, secrets) = (read_venue_for(&folder.0.join(&config.genesis), extent)?, folder.secrets()?);
         allow_many_sockets();
         let mut settings = Settings::new(secrets.identity.clone(), venue.id);
         settings.bounds.guests = config.guests.unwrap_or(settings.bounds.guests);

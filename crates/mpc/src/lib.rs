@@ -21,6 +21,7 @@ macro_rules! opaque_debug {
 mod engine;
 mod evidence;
 mod keys;
+pub mod local;
 mod random;
 mod run;
 mod shares;

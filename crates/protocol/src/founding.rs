@@ -10,7 +10,7 @@ use qm_proof::Params;
 use rayon::prelude::*;
 
 use crate::secrets::derive;
-use crate::{AccountKeys, Endpoint, Genesis, Secrets, Terms};
+use crate::{AccountKeys, Build, Endpoint, Genesis, Secrets, Terms};
 
 /// A genesis file without its keys.
 #[derive(Clone, Debug)]
@@ -56,7 +56,7 @@ impl Blueprint {
         }
     }
 
-    /// The genesis file in which `keyring` holds every key.
+    /// The genesis file in which `keyring` holds every key. It has no known answers yet.
     pub fn found(self, keyring: &Keyring) -> Genesis {
         let endpoints = |role, addresses: Vec<String>| -> Vec<Endpoint> {
             addresses.into_iter().enumerate().map(|(i, address)| keyring.of(role, i).endpoint(address)).collect()
@@ -79,6 +79,7 @@ impl Blueprint {
             price_source: keyring.price_source().identity.public(),
             traders: accounts("trader", self.traders),
             makers: accounts("maker", self.makers),
+            build: Build::default(),
         }
     }
 }

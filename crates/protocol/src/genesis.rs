@@ -1,5 +1,6 @@
 //! The genesis file: the one thing that everybody trusts. It holds nothing secret.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -48,6 +49,20 @@ pub struct Genesis {
     /// The first makers, and their opening balances.
     #[serde(with = "json::accounts")]
     pub makers: Vec<(AccountKeys, Balances)>,
+    /// What every program that joins the venue must compute.
+    pub build: Build,
+}
+
+/// The known answers of the program that founded a venue. The `qm-selftest` crate records and checks them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Build {
+    /// That program's version.
+    pub version: String,
+    /// The hash of each answer, by name.
+    pub answers: BTreeMap<String, String>,
+    /// The genesis file and the blocks of a small venue, in base 64.
+    pub ledger_run: String,
 }
 
 /// The numbers that the ledger's rules use.

@@ -123,6 +123,11 @@ pub fn proof_digest(proof: &[u8]) -> Digest {
     Digest::of("quillmark proof", proof)
 }
 
+/// The hash that a run's words are fetched by, given that of each round.
+pub fn rounds_digest(rounds: &[Digest]) -> Digest {
+    Digest::of("quillmark run words", rounds)
+}
+
 /// Why a member gave up on a job. It steers the choice of the next crew, and never costs anyone a bond.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Failure {

@@ -20,12 +20,13 @@ use qm_net::Meter;
 use qm_primitives::Time;
 use qm_protocol::Venue;
 use qm_record::Record;
+use qm_selftest::Extent;
 
 pub use self::folder::AuditFolder;
 use self::running::{BoxedSource, run_to_end};
 pub use self::running::{Watch, live_source};
 pub use self::viewing_key::MakeViewingKey;
-use crate::folder::read_venue;
+use crate::folder::read_venue_for;
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true)]
@@ -153,11 +154,17 @@ impl Audit {
             None => {
                 let text =
                     record.genesis()?.with_context(|| format!("{location} has no genesis.json: is it a record?"))?;
-                Arc::new(Venue::from_json(&text).with_context(|| format!("cannot use the genesis file in {location}"))?)
+                qm_selftest::admit(&text, Extent::WithCircuit)
+                    .with_context(|| format!("cannot use the genesis file in {location}"))?
             }
         };
         Ok((venue.clone(), Box::new(RecordSource::new(venue, record)?)))
     }
+}
+
+/// An auditor checks proofs, so its circuit must be the founder's too.
+fn read_venue(path: &Path) -> Result<Arc<Venue>> {
+    read_venue_for(path, Extent::WithCircuit)
 }
 
 impl Task {

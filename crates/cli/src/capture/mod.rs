@@ -241,7 +241,8 @@ fn hopeless_order() -> Order {
 fn start_relays(machine: &Path, notebook: &Notebook) -> Result<JoinSet<Result<()>>> {
     let (mut plan, mut relays) = (Plan::read(machine)?, JoinSet::new());
     for member in plan.members.extract_if(.., |member| member.role == Role::Relay) {
-        let (server, notebook) = (Server::open(Folder(machine.join(member.to_string())))?, notebook.clone());
+        let (server, notebook) =
+            (Server::open(Folder(machine.join(member.to_string())), qm_selftest::Extent::Protocol)?, notebook.clone());
         relays.spawn(server.run_relay(move |relay| Prober::new(relay, member.index == 0, notebook)));
     }
     plan.write(machine).map(|()| relays)

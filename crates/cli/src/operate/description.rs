@@ -100,6 +100,7 @@ impl MakeGenesis {
             terms.floor_traders
         );
         println!("  bonds     {}, and silence costs nothing for {} slots", terms.bond, terms.tolerance_slots);
+        println!("  version   {}", venue.genesis.build.version);
         println!("  hash      {}", hex::encode(venue.id.0));
         println!("Compare the hash with every other party, by a channel that you trust.");
         Ok(())
@@ -108,7 +109,7 @@ impl MakeGenesis {
 
 fn assemble(path: &Path) -> Result<Venue> {
     let description: Description = toml::from_str(&read_text(path)?)?;
-    let venue = Venue::new(description.genesis(path.parent().unwrap_or(Path::new(".")))?)?;
+    let venue = qm_selftest::record(description.genesis(path.parent().unwrap_or(Path::new(".")))?)?;
     check_ports(&venue.genesis)?;
     venue.check_secure()?;
     venue.check_accounts()?;
@@ -158,6 +159,7 @@ impl Description {
             cash_decimals: self.cash_decimals,
             limits,
             shape,
+            build: Default::default(),
         })
     }
 }

@@ -8,6 +8,7 @@ use anyhow::Result;
 use qm_net::{Cable, Meter};
 use qm_primitives::{NodeId, Time};
 use qm_protocol::Peer;
+use qm_selftest::Extent;
 use qm_sim::adversary::{Colluder, Misbehaviour, Scripted, Tactic};
 use serde::{Deserialize, Serialize};
 
@@ -41,8 +42,8 @@ pub async fn perform(machine: &Path, member: Member) -> Result<()> {
     let lags = plan.faults.iter().any(|fault| fault.target == member && matches!(fault.action, Harm::Lag(_)));
     let (cable, meter) = (if lags { Cable::with_delay_line() } else { Cable::default() }, Meter::default());
     obey_host(cable.clone())?;
-    let server = || {
-        let mut server = Server::open(folder.clone())?;
+    let server = |extent| {
+        let mut server = Server::open(folder.clone(), extent)?;
         (server.settings.cable, server.settings.meter) = (cable.clone(), meter.clone());
         anyhow::Ok(server)
     };
@@ -50,9 +51,9 @@ pub async fn perform(machine: &Path, member: Member) -> Result<()> {
         allow_many_sockets();
         set_threads(folder.config()?.threads.unwrap_or_else(|| share_of_cores(&plan)));
         match member.role {
-            Role::Validator => server()?.run_validator().await,
-            Role::Relay => server()?.run_relay(|relay| relay).await,
-            Role::Node => run_node(server()?, &plan, member).await,
+            Role::Validator => server(Extent::WithCircuit)?.run_validator().await,
+            Role::Relay => server(Extent::Protocol)?.run_relay(|relay| relay).await,
+            Role::Node => run_node(server(Extent::WithCircuit)?, &plan, member).await,
             Role::Traders | Role::Makers | Role::Prices => crowd::play(&folder, member, &plan, &part, &meter).await,
             Role::Recorder => recorder::record(folder.venue()?, &plan, &part, &meter).await,
         }
@@ -105,7 +106,7 @@ async fn run_node(server: Server, plan: &Plan, member: Member) -> Result<()> {
 
 /// Runs one of seven nodes that mint cash together.
 pub async fn collude(folder: Folder) -> Result<()> {
-    Server::open(folder)?.tampered(Colluder::program).run_node(Colluder::new).await
+    Server::open(folder, Extent::WithCircuit)?.tampered(Colluder::program).run_node(Colluder::new).await
 }
 
 async fn save_counts(meter: &Meter, part: &Part, member: Member, every: Duration) -> Result<()> {

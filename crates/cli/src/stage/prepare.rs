@@ -10,7 +10,7 @@ use qm_market::{Limits, MakerId, TraderId};
 use qm_matching::{Matching, Shape};
 use qm_primitives::encode;
 use qm_proof::Params;
-use qm_protocol::{Blueprint, Keyring, Secrets, Terms, Venue};
+use qm_protocol::{Blueprint, Keyring, Secrets, Terms};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -123,7 +123,7 @@ pub fn prepare(
         ensure!(layout.machine_of(*target).is_some(), "faults.csv names {target}, which the venue does not have");
     }
     let peak = staging.peak.unwrap_or(workload.peak());
-    let genesis = Venue::new(blueprint(workload, layout, staging, peak)?.found(keyring))?.genesis.to_json();
+    let genesis = qm_selftest::record(blueprint(workload, layout, staging, peak)?.found(keyring))?.genesis.to_json();
     let write_machine = |machine: &Machine| {
         let folder = into.join(&machine.name);
         ensure!(!folder.exists(), "{} is left from another run: remove it, or choose another folder", folder.display());

@@ -103,12 +103,6 @@ impl Prss {
         shares
     }
 
-    /// A secret of this node's, which only three others together could work out.
-    pub fn salt(&self, label: Label) -> Digest {
-        let seeds = Vec::from_iter(self.seeds.iter().map(|seed| &**seed));
-        Digest::of("quillmark salt", &(label.0, label.1, seeds))
-    }
-
     fn mix(&self, sources: &[Source], start: usize, out: &mut [Word]) {
         let grains = out.par_chunks_mut(GRAIN_WORDS).enumerate();
         grains.for_each(|(i, out)| Long::new().mix(sources, &self.hook, start + i * GRAIN_WORDS, out));

@@ -6,7 +6,7 @@ use qm_ledger::{HiddenState, StockItem};
 use qm_market::Slot;
 use qm_mpc::{JobId, Part, RunWords, TapeWords, hash_words};
 use qm_primitives::{Digest, Words, encode};
-use qm_protocol::{Claim, Venue, proof_digest};
+use qm_protocol::{Claim, Venue, proof_digest, rounds_digest};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
@@ -138,10 +138,6 @@ pub(super) fn state_head(venue: &Venue, words: &RunWords) -> Vec<u8> {
     let mut head = encode(&Words::from(Vec::from_iter(words.state_so_far()).concat()));
     head[..size_of::<u32>()].copy_from_slice(&encode(&(venue.matching.state_len() as u32)));
     head
-}
-
-fn rounds_digest(rounds: &[Digest]) -> Digest {
-    Digest::of("quillmark run words", rounds)
 }
 
 fn record_digest(record: &[Part]) -> Digest {

@@ -84,7 +84,7 @@ impl<B: Payload> Digestible for Entry<B> {
     type Digest = Hash;
 
     fn digest(&self) -> Hash {
-        let mut hasher = blake3::Hasher::new_derive_key("quillmark consensus entry");
+        let mut hasher = blake3::Hasher::new_derive_key(super::ENTRY_LABEL);
         // The payload goes first, where BLAKE3 can hash its chunks in parallel. What follows has a fixed length.
         hasher.update(&self.encoded).update(&self.height.get().to_le_bytes()).update(&self.parent).finalize().into()
     }

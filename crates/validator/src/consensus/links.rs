@@ -73,7 +73,7 @@ impl<E: Runtime> Links<E> {
             block_duration: Duration::from_secs(1),
             ..lookup::Config::local(
                 Cups::<_, ChaCha20Poly1305>::new(handshake, cups::Version::V1),
-                &namespace("quillmark consensus link", &config.venue),
+                &namespace(super::LINK_LABEL, &config.venue),
                 config.listen,
                 peers.len().saturating_add(1),
                 (MAX_BLOCK_BYTES + ENVELOPE_BYTES) as u32,

@@ -213,13 +213,20 @@ fn signer(config: &Config) -> Result<(ed25519::PrivateKey, Scheme), Stopped> {
         .map_err(|_| invalid("the identity key is malformed"))?;
     let keys = config.validators.iter().map(|(key, ..)| public_key(key)).collect::<Result<Vec<_>, _>>()?;
     let keys = Set::try_from(keys).map_err(|_| invalid("two validators have the same key"))?;
-    let scheme = Scheme::signer(&namespace("quillmark consensus", &config.venue), keys, signer.clone());
+    let scheme = Scheme::signer(&namespace(VOTE_LABEL, &config.venue), keys, signer.clone());
     Ok((signer, scheme.ok_or_else(|| invalid("the identity key is not a validator's"))?))
 }
 
 fn public_key(key: &VerifyingKey) -> Result<ed25519::PublicKey, Stopped> {
     ed25519::PublicKey::decode(key.0.to_vec()).map_err(|_| Stopped::Config("a validator's key is malformed".into()))
 }
+
+const ENTRY_LABEL: &str = "quillmark consensus entry";
+const VOTE_LABEL: &str = "quillmark consensus vote";
+const LINK_LABEL: &str = "quillmark consensus link";
+
+/// What separates the hashes and signatures of consensus from all others. Validators must agree on these.
+pub const LABELS: [&str; 3] = [ENTRY_LABEL, VOTE_LABEL, LINK_LABEL];
 
 fn namespace(purpose: &str, venue: &Digest) -> Vec<u8> {
     [purpose.as_bytes(), &venue.0].concat()

@@ -6,7 +6,7 @@ use qm_circuit::Circuit;
 use qm_primitives::{Digest, NODES, NodeId, NodeSet, SigningKey, Word};
 use rayon::prelude::*;
 
-use super::{Network, Tweak};
+use super::Network;
 use crate::random::Hook;
 use crate::*;
 
@@ -32,7 +32,8 @@ impl Dealer {
     }
 
     /// The same, but every pseudorandom word of every node and party goes through `tweak`.
-    pub fn with_tweak(seed: u64, parties: usize, tweak: Tweak) -> Self {
+    #[cfg(feature = "testing")]
+    pub fn with_tweak(seed: u64, parties: usize, tweak: crate::testing::Tweak) -> Self {
         Self::with_hook(seed, parties, Hook(Some(tweak)))
     }
 

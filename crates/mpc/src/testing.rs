@@ -1,11 +1,6 @@
-//! For tests: one process that holds every key, and a network in memory.
+//! For tests: ways to make a node of a [local](crate::local) committee lie.
 
-mod dealer;
-mod network;
-
-pub use dealer::Dealer;
-pub use network::{Envelope, Network};
-
+pub use crate::local::{Dealer, Envelope, Network};
 pub use crate::random::Tweak;
 
 /// Takes the shares that a node is about to open, and gives those that it sends instead.

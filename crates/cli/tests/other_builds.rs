@@ -1,0 +1,105 @@
+//! A build that differs in one hash label refuses to join. Each other build is the real program, with one byte of one
+//! label changed in its file. The labels come from the source, so a new one is tried without anybody's listing it.
+
+#![allow(clippy::unwrap_used, reason = "these are tests")]
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::process::Command;
+
+use qm_market::Limits;
+use qm_matching::{Matching, Shape};
+use qm_proof::Params;
+use qm_protocol::{Blueprint, Genesis, Keyring};
+
+/// No other process ever works out what these label, so builds may differ in them.
+const LOCAL: &[&str] = &[
+    "quillmark capture ambush",
+    "quillmark client salt",
+    "quillmark client salt key",
+    "quillmark client turn",
+    "quillmark node randomness",
+    "quillmark record",
+    "quillmark replay seed",
+    "quillmark said",
+    "quillmark seating",
+    "quillmark version",
+];
+
+fn genesis() -> Genesis {
+    let (limits, shape) = (Limits { assets: 1, ..Limits::default() }, Shape::for_peak(4, 1, 1, 2).unwrap());
+    let params = Params::secure(&Matching::new(shape, limits).unwrap().circuit());
+    qm_selftest::record(Blueprint::new(limits, shape, params).found(&Keyring::new(&[1; 32]))).unwrap().genesis
+}
+
+/// Starts a node that has no key, and gives its complaint.
+fn start(program: &Path, folder: &Path) -> String {
+    String::from_utf8(Command::new(program).arg("node").arg(folder).output().unwrap().stderr).unwrap()
+}
+
+fn node_folder(genesis: &str) -> tempfile::TempDir {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("genesis.json"), genesis).unwrap();
+    fs::write(folder.path().join("config.toml"), "genesis = 'genesis.json'").unwrap();
+    folder
+}
+
+/// The string that follows each way of naming a label, in the code that is not a test.
+fn labels_under(path: &Path, labels: &mut BTreeSet<String>) {
+    let name = path.file_stem().unwrap().to_str().unwrap();
+    if ["tests", "testing", "examples", "models", "sim", "sigma"].contains(&name) {
+        return;
+    }
+    if path.is_dir() {
+        return fs::read_dir(path).unwrap().for_each(|entry| labels_under(&entry.unwrap().path(), labels));
+    }
+    let source =
+        if path.extension().is_some_and(|end| end == "rs") { fs::read_to_string(path).unwrap() } else { return };
+    let code = source.split("#[cfg(test)]\nmod tests {").next().unwrap();
+    let uses = ["Digest::of(", "_derive_key(", "hash_to_point(", "hash_to_scalar(", "absorb("];
+    for before in uses.into_iter().chain(["DOMAIN: &'static str = ", "_LABEL: &str = ", ": &[u8; 32] = b"]) {
+        let literals = code.split(before).skip(1).filter_map(|rest| rest.trim_start().strip_prefix('"'));
+        labels.extend(literals.map(|rest| rest.split('"').next().unwrap().to_owned()));
+    }
+}
+
+/// Where `bytes` has `label`, and not as the start of a longer one.
+fn places(bytes: &[u8], label: &str, labels: &BTreeSet<String>) -> Vec<usize> {
+    let longer = Vec::from_iter(labels.iter().filter(|other| other.len() > label.len() && other.starts_with(label)));
+    let found = memchr::memmem::find_iter(bytes, label);
+    found.filter(|&at| !longer.iter().any(|other| bytes[at..].starts_with(other.as_bytes()))).collect()
+}
+
+#[test]
+fn a_build_with_any_one_label_changed_refuses_to_join_and_names_both_versions() {
+    let (genesis, mut labels) = (genesis(), BTreeSet::new());
+    let folder = node_folder(&genesis.to_json());
+    labels_under(Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap(), &mut labels);
+    assert!(labels.len() > 60, "{labels:?}");
+
+    let (program, bytes) = (folder.path().join("quillmark"), fs::read(env!("CARGO_BIN_EXE_quillmark")).unwrap());
+    fs::copy(env!("CARGO_BIN_EXE_quillmark"), &program).unwrap();
+    assert!(start(&program, folder.path()).contains("/key"), "the true build gets as far as its key");
+    let flip = |places: &[usize], bit: u8| {
+        let file = fs::OpenOptions::new().write(true).open(&program).unwrap();
+        places.iter().for_each(|&at| file.write_all_at(&[bytes[at] ^ bit], at as u64).unwrap());
+    };
+    let is_caught = |label: &str| {
+        let places = places(&bytes, label, &labels);
+        flip(&places, 0x20);
+        let complaint = start(&program, folder.path());
+        flip(&places, 0);
+        complaint.contains("must not join")
+            && complaint.matches(env!("CARGO_PKG_VERSION")).count() == 2
+            && complaint.matches(&genesis.build.version).count() == 1
+    };
+    let missed = Vec::from_iter(labels.iter().filter(|label| !LOCAL.contains(&label.as_str()) && !is_caught(label)));
+    assert!(missed.is_empty(), "give these a known answer in qm-selftest, or say here that they are local: {missed:?}");
+
+    // It is here, and not in a test of its own, because a file that any thread is writing cannot be run.
+    let later = node_folder(&genesis.to_json().replacen("\"name\"", "\"a_later_field\": 1, \"name\"", 1));
+    let complaint = start(&program, later.path());
+    assert!(complaint.contains("cannot read it") && complaint.contains(&genesis.build.version), "{complaint}");
+}

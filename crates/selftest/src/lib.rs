@@ -1,0 +1,148 @@
+//! Known-answer tests, as in a cryptographic module's power-on self-test (FIPS 140-3).
+//!
+//! A node that computes anything differently from the others sends wrong shares, and loses its bond. So the program
+//! that founds a venue [records](record) in the genesis file what it makes of some fixed inputs, and every process
+//! [checks](check) that it makes the same of them before it opens a link. No version number is compared: a build may
+//! join if and only if its answers agree.
+//!
+//! | answer | is the hash of | in |
+//! | --- | --- | --- |
+//! | ledger | every header, and every rejection, in a recorded run of a small venue | `ledger` |
+//! | lottery | the draws and the other public inputs of each slot of that run | `ledger` |
+//! | messages | the encoding of some messages, and the labels that only links and consensus use | `ledger` |
+//! | keys | a key ceremony's dealings, a complaint, a handover, a viewing key and a packet's tag | `engine` |
+//! | pads | each party's pads and outcome masks, and a node's shares of them | `engine` |
+//! | shares | all that is signed in making a tape and a sheet, in a join, and in two runs | `engine` |
+//! | proof | the proofs of those, which must also verify | `engine` |
+//! | circuit | every gate of the small venue's circuit, on random wires | `circuit` |
+//! | circuit at full size | the same for the venue's own, in a process that uses it | `circuit` |
+//!
+//! The ledger's run is recorded in the genesis file, so `script`, which only the founder runs, may change freely. The
+//! other inputs are fixed here, and to change one is to change the protocol.
+
+mod circuit;
+mod engine;
+mod ledger;
+mod script;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use borsh::BorshSerialize;
+use qm_primitives::{Digest, remembering_checks};
+use qm_protocol::{Build, Genesis, GenesisError, Venue};
+
+use crate::ledger::LedgerRun;
+
+const RELEASE: &str = env!("CARGO_PKG_VERSION");
+const FULL_SIZE: &str = "circuit at full size";
+
+/// How much a process checks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Extent {
+    /// All but the venue's own circuit, which takes a second at full size. For those who never build it.
+    Protocol,
+    /// That too. For whoever runs slots or checks proofs.
+    WithCircuit,
+}
+
+/// Why a process may not use a genesis file.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Refused {
+    #[error(transparent)]
+    Genesis(#[from] GenesisError),
+    #[error("this program, version {RELEASE}, cannot read it. It was made by version {founder}")]
+    Unreadable { founder: String, source: GenesisError },
+    #[error(transparent)]
+    Incompatible(#[from] Incompatible),
+}
+
+/// This build computes differently from the one that founded the venue.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "this program is version {own}, and the venue was founded by version {founder}. They compute differently ({}), so \
+     this one must not join: run the venue's version, or one that passes this test",
+    differences.join(", ")
+)]
+pub struct Incompatible {
+    /// This build's release, and the hash of its answers.
+    pub own: String,
+    /// The same for the build that made the genesis file.
+    pub founder: String,
+    /// The answers that differ.
+    pub differences: Vec<String>,
+}
+
+/// The hash of each answer, by name. One that could not be worked out is missing.
+#[derive(Default)]
+struct Answers(BTreeMap<&'static str, Digest>);
+
+impl Answers {
+    /// Makes `value` a part of one answer.
+    fn add(&mut self, name: &'static str, value: &impl BorshSerialize) {
+        let answer = self.0.entry(name).or_default();
+        *answer = Digest::of("quillmark known answer", &(*answer, value));
+    }
+
+    fn of(run: Option<&LedgerRun>, venue: &Arc<Venue>, extent: Extent) -> BTreeMap<String, String> {
+        let mut answers = Self::default();
+        // The caller has yet to choose the size of the global pool, and these inputs are too small to share out.
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("a thread can be started");
+        let mut work = || {
+            let sample = run?.replay(&mut answers)?;
+            circuit::answer(&sample, &mut answers);
+            if extent == Extent::WithCircuit {
+                circuit::answer_at_full_size(venue, &sample, &mut answers);
+            }
+            engine::answer(&sample, &mut answers)
+        };
+        pool.install(|| remembering_checks(&mut work));
+        answers.0.into_iter().map(|(name, answer)| (name.to_owned(), answer.to_string())).collect()
+    }
+}
+
+/// The venue of a new genesis file, with this build's answers put in it.
+pub fn record(genesis: Genesis) -> Result<Venue, GenesisError> {
+    let (venue, run) = (Arc::new(Venue::new(genesis)?), script::act());
+    let answers = Answers::of(Some(&run), &venue, Extent::WithCircuit);
+    assert!(answers.contains_key("proof") && answers.contains_key(FULL_SIZE), "this build fails its own self-test");
+    let build = Build { version: version(&answers), answers, ledger_run: run.to_text() };
+    Venue::new(Genesis { build, ..venue.genesis.clone() })
+}
+
+/// Reads a genesis file's text, and checks both the file and this build. Every process starts here.
+pub fn admit(text: &str, extent: Extent) -> Result<Arc<Venue>, Refused> {
+    let venue = Arc::new(Venue::from_json(text).map_err(|source| {
+        // Whatever else another version writes differently, it puts its name here.
+        let file = serde_json::from_str::<serde_json::Value>(text).unwrap_or_default();
+        match file["build"]["version"].as_str() {
+            Some(founder) if matches!(source, GenesisError::Json(_)) => {
+                Refused::Unreadable { founder: founder.into(), source }
+            }
+            _ => Refused::Genesis(source),
+        }
+    })?);
+    check(&venue, extent)?;
+    Ok(venue)
+}
+
+/// Checks that this build gives every answer that the genesis file has. A later build may know more of them.
+pub fn check(venue: &Arc<Venue>, extent: Extent) -> Result<(), Incompatible> {
+    let known = &venue.genesis.build;
+    let mut own = Answers::of(LedgerRun::from_text(&known.ledger_run).as_ref(), venue, extent);
+    if extent == Extent::Protocol {
+        own.extend(known.answers.get(FULL_SIZE).map(|answer| (FULL_SIZE.to_owned(), answer.clone())));
+    }
+    let differing = known.answers.iter().filter(|&(name, answer)| own.get(name) != Some(answer));
+    let differences = Vec::from_iter(differing.map(|(name, _)| name.clone()));
+    if differences.is_empty() {
+        return Ok(());
+    }
+    Err(Incompatible { own: version(&own), founder: known.version.clone(), differences })
+}
+
+/// Two builds of one release that compute differently still get different names.
+fn version(answers: &BTreeMap<String, String>) -> String {
+    format!("{RELEASE}+{:?}", Digest::of("quillmark version", answers))
+}

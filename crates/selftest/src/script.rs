@@ -1,0 +1,195 @@
+//! The run of the ledger that a founder records: a small venue to which everything happens once.
+//!
+//! The script expects nothing of the ledger. It takes a fixed number of steps, and what is rejected is part of the
+//! answer too. So a change of rules changes the answers, and cannot keep a venue from being founded. The test below
+//! says whether the run still reaches what it is meant to.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use qm_ledger::testing::{Stage, node, nodes};
+use qm_market::{Account, Asset, Direction, Holding, MakerId, Price, Rule, Slot, TraderId, Transfer};
+use qm_mpc::{Crew, Demand, Header, JobId, Kind, Pair, VoidTape, WrongShare, WrongTape, hash_chunks};
+use qm_primitives::{Digest, NodeSet, Signed, Word};
+use qm_protocol::*;
+
+use crate::ledger::LedgerRun;
+
+const FIRST: Epoch = Epoch(0);
+
+pub(crate) fn act() -> LedgerRun {
+    let stage = staged();
+    let blocks = stage.blocks.iter().map(|block| Block::clone(&block.block)).collect();
+    LedgerRun { genesis: stage.venue.genesis.clone(), blocks }
+}
+
+fn staged() -> Stage {
+    let mut stage = Stage::new(|blueprint| {
+        let terms = &mut blueprint.terms;
+        (terms.opening_stock_slots, terms.stock_slots) = (4, 4);
+        (terms.tolerance_slots, terms.reference_life_slots) = (3, 4);
+    });
+    stage.step();
+    deal_falsely(&mut stage);
+    let mut stage = stage.open();
+    trade(&mut stage);
+    fail(&mut stage);
+    lie(&mut stage);
+    rotate(&mut stage);
+    // Every process was down for a while.
+    stage.now = stage.now + Duration::from_secs(8);
+    stage.step();
+    stage.slots(10);
+    stage
+}
+
+/// A dealer cheats one holder, who complains.
+fn deal_falsely(stage: &mut Stage) -> Option<()> {
+    let (pair, ceremony) = (Pair::of(node(5), node(6))?, &stage.ledger.latest_epoch().ceremony);
+    let place = ceremony.place(stage.ledger.scope(FIRST), pair)?;
+    let (victim, mut keys) = ((pair.holders() - place.dealer.into()).iter().next()?, ceremony.exchange);
+    keys[victim.index()] = stage.keyring.node(9).exchange.public();
+    let dealing = stage.deal(pair, &keys);
+    let complaint = dealing.open(&place, victim, &stage.operator(FIRST, victim).exchange).ok()?.err()?;
+    let deal = stage.says(FIRST, place.dealer, Says::Deal(pair, dealing));
+    stage.block(vec![deal, stage.says(FIRST, victim, Says::Complain(pair, complaint))]);
+    Some(())
+}
+
+/// Prices, rules, a new account and transfers, each also in a form that is refused.
+fn trade(stage: &mut Stage) {
+    let (venue, keyring) = (stage.venue.id, stage.keyring.clone());
+    let references = References { from: Slot(0), prices: vec![(Asset(0), Price(400)), (Asset(1), Price(90))] };
+    for signer in [keyring.maker(0), keyring.price_source()] {
+        stage.block(vec![Transaction::References(signer.identity.sign(&venue, references.clone()))]);
+    }
+    for (sequence, maker, spread) in [(0, 0, i32::MAX), (1, 0, 30), (1, 1, 30)] {
+        let rule = Rule { asset: Asset(0), terms: [[qm_market::Terms { spread, fills: 2 }; _]; _], expiry: Slot(6) };
+        let rules = Rules { maker: MakerId(maker), sequence, from: Slot(0), rules: vec![rule] };
+        stage.block(vec![Transaction::Rules(keyring.maker(maker.into()).identity.sign(&venue, rules))]);
+    }
+    for newcomer in [7, 6] {
+        let admission = Command::Admit(Account::Trader(TraderId(newcomer)), keyring.trader(6).account_keys());
+        stage.block(vec![stage.instruct(admission, &[])]);
+    }
+
+    let (trader, maker, lots) = (Account::Trader(TraderId(0)), Account::Maker(MakerId(1)), Holding::Lots(Asset(0)));
+    let transfer = |stage: &mut Stage, account, holding, amount, direction, consenting: &[Secrets]| {
+        let transfer = Command::Transfer(Transfer { account, holding, amount, direction });
+        stage.block(vec![stage.instruct(transfer, consenting)]);
+    };
+    transfer(stage, maker, lots, lots.bound(), Direction::Deposit, &[]);
+    transfer(stage, maker, lots, 5, Direction::Deposit, &[]);
+    transfer(stage, trader, Holding::Cash, 70, Direction::Withdrawal, &[]);
+    transfer(stage, trader, Holding::Cash, 70, Direction::Withdrawal, &[keyring.trader(0)]);
+    stage.slots(1);
+    stage.covered = false;
+    transfer(stage, trader, Holding::Cash, 2000, Direction::Withdrawal, &[keyring.trader(0)]);
+    stage.slots(1);
+    // Too few traders send, with a transfer waiting and then with none.
+    (stage.covered, stage.senders) = (true, 1);
+    transfer(stage, trader, lots, 1, Direction::Deposit, &[]);
+    stage.slots(2);
+    stage.senders = 6;
+}
+
+/// Nodes are late, restart, fall silent, spoil jobs and stall them.
+fn fail(stage: &mut Stage) {
+    let slot = stage.ledger.next_seal();
+    stage.up = nodes(0..5);
+    stage.slots(1);
+    let late = Transaction::LateReceipt(stage.receipt(slot, node(5)).receipt);
+    stage.block(vec![late, stage.says(FIRST, node(6), Says::Away([1; 16]))]);
+    for (up, spoilers, slots) in [(0..7, 0..0, 2), (0..4, 0..1, 2), (0..6, 0..0, 4), (0..2, 0..0, 1), (0..7, 0..0, 2)] {
+        (stage.up, stage.spoilers) = (nodes(up), nodes(spoilers));
+        stage.slots(slots);
+    }
+
+    stage.hold = |job| matches!(job.task, Task::Run(_) | Task::MakeTape(_));
+    stage.step();
+    for job in Vec::from_iter(stage.ledger.jobs().map(|work| work.job.clone()).filter(stage.hold)) {
+        let headers = Vec::from_iter((0..7).map(|seat| header(stage, job.id, seat, Kind::Shares, 7)));
+        let demand = Demand { accused: nodes([5, 6]), headers: headers[..5].to_vec() };
+        let answer = demand.owed().map(|owed| (5, Says::Answer(owed, Some(headers[5].clone()))));
+        let stalled = (0..3).map(|seat| (seat, Says::Failed(job.id, Failure::Stalled(nodes([6])))));
+        let notices = [(0, Says::Demand(demand))].into_iter().chain(answer).chain(stalled);
+        stage.block(notices.map(|(seat, says)| stage.says(FIRST, node(seat), says)).collect());
+    }
+    stage.hold = |_| false;
+    stage.slots(5);
+}
+
+/// Evidence that holds, and evidence that does not.
+fn lie(stage: &mut Stage) {
+    let receipt = stage.receipt(Slot(0), node(6)).receipt;
+    let other = Receipt { root: Digest::default(), ..receipt.body.clone() };
+    for second in [receipt.clone(), stage.operator(FIRST, node(6)).identity.sign(&stage.venue.id, other)] {
+        stage.block(vec![Transaction::Evidence(FIRST, Evidence::TwoReceipts(Box::new([receipt.clone(), second])))]);
+    }
+
+    let keys = stage.ledger.epoch(FIRST).and_then(|record| record.keys.clone());
+    let tape = keys.map(|keys| VoidTape { crew: Crew::whole(NodeSet::ALL), keys, seeds: Vec::new() });
+    let accused = header(stage, JobId(1), 5, Kind::Products, 8);
+    if let Some(wrong) = tape.map(|tape| WrongTape { accused, tape, announced: Vec::new() }) {
+        let evidence = Evidence::Engine(Box::new(qm_mpc::Evidence::WrongTape(Box::new(wrong))));
+        stage.block(vec![stage.says(FIRST, node(0), Says::Accuse(evidence))]);
+        find(stage, [true, false, false]);
+    }
+
+    for share in [7, 8] {
+        let wrong = WrongShare {
+            accused: header(stage, JobId(0), 5, Kind::Shares, share),
+            witnesses: std::array::from_fn(|seat| header(stage, JobId(0), seat, Kind::Shares, 7)),
+            chunk: 0,
+            shares: std::array::from_fn(|_| vec![Word::new(7)].into()),
+        };
+        let evidence = Evidence::Engine(Box::new(qm_mpc::Evidence::WrongShare(Box::new(wrong))));
+        stage.block(vec![Transaction::Evidence(FIRST, evidence)]);
+    }
+    stage.slots(1);
+}
+
+/// Three validators give these findings on the open accusation.
+fn find(stage: &mut Stage, findings: [bool; 3]) {
+    for (validator, holds) in (0..).zip(findings) {
+        let Some(accusation) = stage.ledger.next_accusation().map(|open| Arc::clone(&open.accusation)) else { return };
+        let finding = Finding { validator: ValidatorId(validator), accusation, holds };
+        let signer = stage.keyring.validator(validator.into());
+        stage.block(vec![Transaction::Finding(signer.identity.sign(&stage.venue.id, finding))]);
+    }
+}
+
+/// The two liars are replaced.
+fn rotate(stage: &mut Stage) {
+    let newcomers = [7, 8].map(|index| stage.keyring.node(index));
+    let seats = Vec::from_iter((5..7).map(node).zip(newcomers.iter().map(|secrets| secrets.operator("new:1"))));
+    for consenting in [&newcomers[..1], &newcomers] {
+        stage.block(vec![stage.instruct(Command::NewEpoch(seats.clone()), consenting)]);
+    }
+    stage.slots(8);
+}
+
+/// A message of one word.
+fn header(stage: &Stage, job: JobId, seat: usize, kind: Kind, share: u32) -> Signed<Header> {
+    let hashes = hash_chunks(&[Word::new(share)]);
+    let header = Header { job, round: 0, author: node(seat), transcript: Digest::default(), kind, hashes };
+    stage.operator(FIRST, node(seat)).identity.sign(&stage.venue.id, header)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_run_reaches_the_ledgers_rules() {
+        let stage = staged();
+        let offences = Vec::from_iter(stage.ledger.slashings().iter().map(|slashing| slashing.offence));
+        for offence in [Offence::Silence, Offence::Equivocation, Offence::WrongShare] {
+            assert!(offences.contains(&offence), "{offences:?}");
+        }
+        let transfers = Vec::from_iter(stage.ledger.settled_transfers().map(|settled| settled.took_effect));
+        assert_eq!(transfers, [true, true, false, true]);
+        let by_later_epoch = |bulletin: &Bulletin| matches!(bulletin, Bulletin::Verdict(_, Verdict::Result { epoch, .. }) if *epoch > FIRST);
+        assert!(stage.bulletins().any(by_later_epoch) && !stage.refusals().is_empty() && !stage.snapshots.is_empty());
+    }
+}

@@ -1,0 +1,46 @@
+//! The answers are the same every time, and depend on the circuit and the recorded run.
+
+#![allow(clippy::unwrap_used, reason = "these are tests")]
+
+use std::sync::Arc;
+
+use qm_market::{Limits, Lots};
+use qm_matching::{Matching, Shape};
+use qm_proof::Params;
+use qm_protocol::{Blueprint, Genesis, Keyring, Venue};
+use qm_selftest::{Extent, check, record};
+
+fn founded() -> Genesis {
+    let (limits, shape) = (Limits { assets: 1, ..Limits::default() }, Shape::for_peak(300, 5, 1, 20).unwrap());
+    record(Blueprint::new(limits, shape, Params::toy()).found(&Keyring::new(&[1; 32]))).unwrap().genesis
+}
+
+fn differences(venue: Venue, extent: Extent) -> Vec<String> {
+    check(&Arc::new(venue), extent).err().map(|incompatible| incompatible.differences).unwrap_or_default()
+}
+
+#[test]
+fn a_build_passes_its_own_test_and_founds_the_same_venue_every_time() {
+    let genesis = founded();
+    assert!(genesis == founded() && genesis.build.answers.len() == 9);
+    assert!(genesis.build.ledger_run.len() < 1 << 20, "{} bytes", genesis.build.ledger_run.len());
+    let venue = Venue::new(Genesis::from_json(&genesis.to_json()).unwrap()).unwrap();
+    assert_eq!(differences(venue, Extent::WithCircuit), [""; 0]);
+}
+
+#[test]
+fn a_circuit_that_differs_in_one_constant_is_caught_by_those_who_use_it() {
+    let genesis = founded();
+    let limits = Limits { bands: genesis.limits.bands.map(|top| Lots(top.0 - 1)), ..genesis.limits };
+    let other =
+        || Venue::new(genesis.clone()).unwrap().with_circuit(Matching::new(genesis.shape, limits).unwrap().circuit());
+    assert_eq!(differences(other(), Extent::WithCircuit), ["circuit at full size"]);
+    assert_eq!(differences(other(), Extent::Protocol), [""; 0]);
+}
+
+#[test]
+fn a_build_that_cannot_read_the_run_has_no_answers() {
+    let mut genesis = founded();
+    genesis.build.ledger_run.truncate(1000);
+    assert_eq!(differences(Venue::new(genesis).unwrap(), Extent::WithCircuit).len(), 9);
+}
