@@ -163,7 +163,7 @@ impl Ledger {
     fn record_late_receipt(&mut self, receipt: &Receipt) {
         let (cx, _, accountability, _) = self.parts();
         accountability.hear(cx, receipt.epoch, receipt.node, receipt.slot);
-        self.with_scheduler(|scheduler, ledger| scheduler.on_late_receipt(ledger, receipt));
+        self.with_scheduler(|scheduler, ledger| scheduler.on_receipt(ledger, receipt));
     }
 
     /// Draws the consequences of a block's transactions, and of its time.
@@ -172,14 +172,11 @@ impl Ledger {
         let (cx, safety, _, out) = self.parts();
         safety.cancel_unwanted(cx, out);
         self.dispatch();
-        self.end_hopeless_jobs();
+        self.end_jobs();
         let (cx, safety, _, out) = self.parts();
         safety.grant_permits(cx, out);
         self.dispatch();
-        self.advance_slots();
-        self.open_proofs();
-        self.open_stock_jobs();
-        self.open_inquiry();
+        self.open_jobs();
     }
 
     fn advance_epochs(&mut self) {

@@ -46,7 +46,7 @@ impl Ledger {
             Says::EpochKey(_) | Says::Deal(..) | Says::Accept(..) | Says::Complain(..) => {
                 self.state.registry.record_ceremony(self.state.time, epoch, node, says, &mut self.effects);
             }
-            Says::AskPermit(job, transcript) => safety.record_ask(cx, node, *job, *transcript),
+            Says::AskPermit(job, transcript) => safety.record_ask(node, *job, *transcript),
             Says::Done(job, product) => safety.record_done(cx, node, *job, product, out),
             Says::Failed(job, failure) => safety.record_failure(cx, node, *job, *failure),
             Says::Release(slot, reveal) => safety.record_release(cx, *slot, reveal, out),

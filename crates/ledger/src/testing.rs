@@ -35,6 +35,8 @@ pub struct Stage {
     pub now: Time,
     /// The nodes that act at all.
     pub up: NodeSet,
+    /// These and the other nodes say that they do not hear each other.
+    pub cut_off: NodeSet,
     /// A whole crew with any of these in it reports its job spoilt: a proof after its permit, as late as can be.
     pub spoilers: NodeSet,
     /// An inquiry exposes these, and so salvages no job that they were in.
@@ -82,6 +84,7 @@ impl Stage {
             snapshots: Vec::new(),
             now: Time(1_000_000_000),
             up: NodeSet::ALL,
+            cut_off: NodeSet::EMPTY,
             spoilers: NodeSet::EMPTY,
             miscommitters: NodeSet::EMPTY,
             hold: |_| false,
@@ -191,7 +194,12 @@ impl Stage {
     pub fn receipt(&self, slot: Slot, node: NodeId) -> FullReceipt {
         let (mut table, epoch) = (PacketTable::new(self.venue.trader_capacity()), self.ledger.epoch_of(slot).epoch);
         (0..self.senders).for_each(|trader| _ = table.insert(TraderId(trader), [trader, slot.0 as u32, 1]));
-        FullReceipt::sign(&self.venue.id, &self.operator(epoch, node).identity, epoch, slot, node, Arc::new(table))
+        let side = if self.cut_off.contains(node) { self.cut_off } else { NodeSet::ALL - self.cut_off };
+        let receipt = Receipt { epoch, slot, node, root: table.root(), heard: self.up & side };
+        FullReceipt {
+            receipt: self.operator(epoch, node).identity.sign(&self.venue.id, receipt),
+            table: Arc::new(table),
+        }
     }
 
     /// A seal with the receipts of those of `nodes` that are members.

@@ -21,6 +21,7 @@ mod blame;
 mod chore;
 mod config;
 mod context;
+mod heartbeats;
 mod jobs;
 mod keys;
 mod life;

@@ -12,6 +12,7 @@ use zeroize::Zeroizing;
 
 use crate::blame::{Demands, VoidTapes};
 use crate::context::{Context, Outbox, Own, seat_in};
+use crate::heartbeats::Heartbeats;
 use crate::jobs::{Jobs, Progress};
 use crate::keys::Keys;
 use crate::life::Life;
@@ -40,6 +41,7 @@ pub struct Node {
 struct Duties {
     life: Life,
     keys: Keys,
+    heartbeats: Heartbeats,
     receipts: Receipts,
     lotteries: Lotteries,
     releases: Releases,
@@ -191,7 +193,11 @@ impl Core for Node {
 
 impl Duties {
     fn on_message(&mut self, cx: &mut Context, from: Peer, message: Message) {
+        if let Peer::Node(node) = from {
+            self.heartbeats.hear(node);
+        }
         match (from, message) {
+            (Peer::Node(_), Message::Heartbeat) => {}
             (Peer::Node(node), Message::Work(_, message)) => self.jobs.on_message(cx, node, message),
             (Peer::Node(node), Message::Lottery(slot, reveal)) => self.lotteries.on_reveal(cx, node, slot, reveal),
             (Peer::Node(node), Message::Seeds(job, reveal)) => self.void_tapes.on_seeds(node, job, &reveal),
@@ -219,7 +225,7 @@ impl Duties {
             let serving = cx.ledger.epoch_of(cx.ledger.next_seal());
             self.is_ready =
                 self.has_had_state && cx.serves(serving) && self.keys.are_ready(&cx.own.venue, serving.epoch);
-            self.receipts.pass(cx, mark, self.is_ready);
+            self.receipts.pass(cx, mark, self.is_ready, self.heartbeats.heard(cx));
             self.demands.pass(cx, &self.jobs);
             self.void_tapes.pass(cx, &self.keys, &self.jobs);
             if self.is_ready {
@@ -228,6 +234,7 @@ impl Duties {
             // Only a ledger that is newer than every file can say which are not needed.
             upkeep::prune(cx, &mut self.store);
         }
+        self.heartbeats.pass(cx);
         self.store.serve(cx);
         if cx.repeat(&mut self.status_at, STATUS_EVERY) {
             cx.out.push(Action::Report(Note::Status(self.status(cx))));

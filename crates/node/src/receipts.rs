@@ -15,7 +15,7 @@ use qm_ledger::AwayMark;
 use qm_market::Slot;
 use qm_mpc::MacKey;
 use qm_primitives::{Digest, NodeSet, Time};
-use qm_protocol::{Body, FullReceipt, Message, Packet, PacketBatch, PacketTable, Peer, Transaction};
+use qm_protocol::{Body, FullReceipt, Message, Packet, PacketBatch, PacketTable, Peer, Receipt, Transaction};
 
 use crate::context::Context;
 
@@ -25,6 +25,8 @@ const MAX_TABLES: usize = 16;
 #[derive(Default)]
 pub(crate) struct Receipts {
     tables: BTreeMap<Slot, Arc<PacketTable>>,
+    /// The peers that the next receipt is to list.
+    heard: NodeSet,
     /// The last table that was sent ahead.
     borne: Option<(Slot, Digest)>,
     /// Each is sent the whole of the latest receipt at most once for asking.
@@ -55,7 +57,8 @@ impl Receipts {
     }
 
     /// A receipt for the latest slot also asks to be named in crews, so it is given only if the node is `ready`.
-    pub fn pass(&mut self, cx: &mut Context, mark: AwayMark, ready: bool) {
+    pub fn pass(&mut self, cx: &mut Context, mark: AwayMark, ready: bool, heard: NodeSet) {
+        self.heard = heard;
         let next = cx.ledger.next_seal();
         if ready && self.may_sign(cx, mark, next) {
             self.sign_at_close(cx, next);
@@ -133,7 +136,8 @@ impl Receipts {
             let (own, epoch) = (cx.own, cx.ledger.epoch_of(slot).epoch);
             let table =
                 self.tables.remove(&slot).unwrap_or_else(|| PacketTable::new(own.venue.trader_capacity()).into());
-            (FullReceipt::sign(&own.venue.id, &own.secrets.identity, epoch, slot, cx.seat, table), None)
+            let receipt = Receipt { epoch, slot, node: cx.seat, root: table.root(), heard: self.heard };
+            (FullReceipt { receipt: own.secrets.identity.sign(&own.venue.id, receipt), table }, None)
         })
     }
 }

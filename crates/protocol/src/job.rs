@@ -131,7 +131,7 @@ pub fn rounds_digest(rounds: &[Digest]) -> Digest {
 /// Why a member gave up on a job. It steers the choice of the next crew, and never costs anyone a bond.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Failure {
-    /// These members did not answer.
+    /// It has waited as long as it is to, or another member has. These kept it waiting for most of that time.
     Stalled(NodeSet),
     /// One of these members sent something wrong. If it names none, a square was zero, by chance or by a lie.
     Spoilt(NodeSet),

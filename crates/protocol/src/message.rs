@@ -49,6 +49,8 @@ pub enum Message {
     KeysWanted(Signed<KeysWanted>),
     /// The answer to [`Message::KeysWanted`].
     Handover(Epoch, Handover),
+    /// From a node to the other nodes, by the clock, so that each can say in its receipt whom it hears.
+    Heartbeat,
 }
 
 /// A node's request for the keys that it was dealt.
@@ -99,6 +101,7 @@ impl Message {
                 Some((*slot, 1))
             }
             Self::Vote(_)
+            | Self::Heartbeat
             | Self::Seeds(..)
             | Self::Ledger(_)
             | Self::Fetch(_)

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::{Slot, TraderId};
 use qm_mpc::MacKey;
 pub use qm_mpc::Tag;
-use qm_primitives::{Digest, NODES, NodeId, Signed, SigningKey, Statement};
+use qm_primitives::{Digest, NODES, NodeId, NodeSet, Signed, SigningKey, Statement};
 
 use crate::{Epoch, PacketTable};
 
@@ -63,6 +63,8 @@ pub struct Receipt {
     pub node: NodeId,
     /// The Merkle root of its [`PacketTable`].
     pub root: Digest,
+    /// The peers that it has lately heard from. It steers the choice of crews, and nothing else.
+    pub heard: NodeSet,
 }
 
 impl Statement for Receipt {
@@ -79,7 +81,7 @@ pub struct FullReceipt {
 }
 
 impl FullReceipt {
-    /// The receipt that `node` gives for `table`.
+    /// The receipt that `node` gives for `table`, if it hears all its peers.
     pub fn sign(
         venue: &Digest,
         key: &SigningKey,
@@ -88,7 +90,7 @@ impl FullReceipt {
         node: NodeId,
         table: Arc<PacketTable>,
     ) -> Self {
-        Self { receipt: key.sign(venue, Receipt { epoch, slot, node, root: table.root() }), table }
+        Self { receipt: key.sign(venue, Receipt { epoch, slot, node, root: table.root(), heard: NodeSet::ALL }), table }
     }
 
     /// Whether the table is the one under the root, and is for a venue with room for this many traders. The signature

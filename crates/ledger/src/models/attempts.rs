@@ -80,8 +80,7 @@ impl Attempts {
             }
             Event::Permit(id) => {
                 let crew = open(id)?.job.crew.members;
-                let (cx, safety, ..) = world.ledger.parts();
-                crew.iter().for_each(|node| safety.record_ask(cx, node, id, Digest::default()));
+                crew.iter().for_each(|node| world.ledger.state.safety.record_ask(node, id, Digest::default()));
             }
             Event::Proved(id) => {
                 let work = open(id)?;

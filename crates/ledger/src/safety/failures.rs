@@ -18,8 +18,8 @@ use crate::OpenJob;
 use crate::context::{Context, Effect};
 use crate::rejection::Checked;
 
-/// How often one inquiry is tried.
-const INQUIRY_TRIES: u8 = 3;
+/// How often one inquiry is tried. Each try stays open for some seconds, so this is minutes with five nodes present.
+const INQUIRY_TRIES: u8 = 32;
 /// The most failed jobs that may wait for an inquiry.
 const MAX_INQUIRIES: usize = 16;
 /// The most abandoned makings that are void at once. Each costs every maker a replay, and is remembered for six

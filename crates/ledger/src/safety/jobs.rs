@@ -42,8 +42,6 @@ pub struct OpenJob {
     pub gave_up: BTreeMap<NodeId, Failure>,
     /// When the first member said that it was done, or had given up.
     pub(crate) first_report: Option<Time>,
-    /// When the first member asked for the permit.
-    pub(crate) first_ask: Option<Time>,
 }
 
 impl OpenJob {
@@ -58,7 +56,7 @@ impl OpenJob {
     }
 }
 
-pub(crate) fn commonest<T: PartialEq>(said: &BTreeMap<NodeId, T>) -> Option<(&T, NodeSet)> {
+pub(super) fn commonest<T: PartialEq>(said: &BTreeMap<NodeId, T>) -> Option<(&T, NodeSet)> {
     let who_said = |what| said.iter().filter(|&(_, it)| it == what).map(|(&node, _)| node).collect::<NodeSet>();
     said.values().map(|what| (what, who_said(what))).max_by_key(|(_, by)| by.len())
 }
@@ -98,7 +96,6 @@ impl Safety {
             done: BTreeMap::new(),
             gave_up: BTreeMap::new(),
             first_report: None,
-            first_ask: None,
         })
     }
 

@@ -29,7 +29,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use failures::FailedJob;
 pub use inputs::{ProofInputs, RunInputs};
 pub use jobs::OpenJob;
-pub(crate) use jobs::commonest;
 pub use proofs::{ProofRecord, ProofRoots};
 use qm_market::Slot;
 use qm_mpc::{Crew, JobId};

@@ -76,10 +76,9 @@ impl Safety {
         obsolete_if(work.asked.contains_key(&node), "the node has asked for that job's permit")
     }
 
-    pub fn record_ask(&mut self, cx: Context, node: NodeId, id: JobId, transcript: Digest) {
+    pub fn record_ask(&mut self, node: NodeId, id: JobId, transcript: Digest) {
         if let Some(work) = self.jobs.get_mut(&id) {
             work.asked.insert(node, transcript);
-            work.first_ask.get_or_insert(cx.time);
         }
     }
 

@@ -1,184 +1,208 @@
-//! Which makings, joins, proofs and inquiries to open.
+//! Which proofs, makings, joins and inquiries to open.
+//!
+//! Each seal leaves the stock one tape and one sheet short, and each result wants a proof, so a healthy venue does the
+//! same work in every slot. A fault leaves a heap of work, which takes the same cores and the same wire as the runs.
+//! Done at once it would keep them behind for good, so it is rationed.
 
 use std::collections::BTreeSet;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;
-use qm_mpc::JobId;
+use qm_mpc::{JobId, Mode};
 use qm_primitives::{FULL_CREW, NodeSet, SMALL_CREW};
-use qm_protocol::{Epoch, Job, Task};
+use qm_protocol::{Epoch, Task};
 
+use super::View;
+use crate::context::Context;
 use crate::safety::RESERVED_OPENINGS;
-use crate::{Attempt, Ledger, Proposal, StockItem};
+use crate::{Attempt, Proposal, SlotRecord, StockItem};
 
-/// The most makings of tapes, and of sheets, that one epoch has under way.
+/// The most makings of each kind that one epoch has under way. A crew that spends all its allowance on every one still
+/// makes more than a slot uses.
 const MAX_MAKING: usize = 8;
+/// The same holds of proofs.
+const MAX_PROVING: usize = 6;
 const MAX_JOINING: usize = 2;
 /// With this many proofs under way, the next goes to whichever triple has least to do.
 const SHARED_FROM: usize = 2;
+/// The venue is short of proofs when more results than this lack theirs.
+const USUAL_BACKLOG: usize = 4;
+/// Lost stock is not made up until no slot has waited behind another for this long.
+const CALM_SLOTS: u32 = 2;
 
-impl Ledger {
-    /// The unused tapes: first those that the most of `nodes` have committed to, and of those the oldest.
-    pub(crate) fn best_tapes(&self, epoch: Epoch, nodes: NodeSet) -> Vec<&StockItem> {
-        let mut tapes = Vec::from_iter(self.tapes(epoch));
-        tapes.sort_by_key(|tape| (nodes - tape.makers()).len());
-        tapes
+/// What a making makes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) enum Kind {
+    Tape,
+    Sheet,
+}
+
+/// What a proposal would make, and in which epoch, if it counts against a slot's ration.
+pub(super) fn making(cx: Context, proposal: Proposal) -> Option<(Epoch, Kind)> {
+    match proposal {
+        Proposal::MakeTape(epoch, _) => Some((epoch, Kind::Tape)),
+        Proposal::MakeSheet(slot, _) => Some((cx.registry.epoch_of(slot).epoch, Kind::Sheet)),
+        _ => None,
     }
+}
 
-    pub(crate) fn tape_is_coming(&self, epoch: Epoch) -> bool {
-        self.tapes(epoch).next().is_some() || self.making(epoch, is_tape).next().is_some()
-    }
-
-    pub(crate) fn sheet_is_coming(&self, slot: Slot) -> bool {
-        let mut making = self.making(self.epoch_of(slot).epoch, is_sheet);
-        self.sheet_of(slot).is_some() || making.any(|job| matches!(job.task, Task::MakeSheet(it, _) if it == slot))
-    }
-
-    fn making(&self, epoch: Epoch, kind: fn(&Task) -> bool) -> impl Iterator<Item = &Job> + Clone {
-        self.jobs().map(|work| &work.job).filter(move |job| job.epoch == epoch && kind(&job.task))
-    }
-
-    pub(crate) fn open_stock_jobs(&mut self) {
-        if self.state.time < self.state.scheduler.crews.rest_until {
-            return;
+impl View<'_> {
+    pub(super) fn next_in_background(self) -> Option<Proposal> {
+        // A job that fails at once must not spin.
+        if self.cx.since(self.own.failed_at) < self.cx.span(1) / 8 {
+            return None;
         }
-        let with_keys = self.epochs_in_use().filter(|record| record.keys.is_some());
-        for epoch in Vec::from_iter(with_keys.map(|record| record.epoch)) {
-            let Some(crew) = self.state.scheduler.crews.whole_crew(self.answering(epoch), self.state.time) else {
-                continue;
-            };
-            while let Some(task) = self.next_making(epoch).or_else(|| self.next_join(epoch, crew)) {
-                if self.next_seal() > Slot(0) && !matches!(task, Task::Join(_)) {
-                    self.state.scheduler.opened_since_seal.push((epoch, task.clone()));
-                }
-                self.order(match task {
-                    Task::MakeSheet(slot, _) => Proposal::MakeSheet(slot, crew),
-                    Task::Join(item) => Proposal::Join(item, crew),
-                    _ => Proposal::MakeTape(epoch, crew),
-                });
-            }
-        }
+        let mut with_keys = self.safety.epochs_in_use(self.cx).filter(|record| record.keys.is_some());
+        self.next_proof()
+            .or_else(|| with_keys.find_map(|record| self.next_for_stock(record.epoch)))
+            .or_else(|| self.next_inquiry())
     }
 
-    fn next_making(&self, epoch: Epoch) -> Option<Task> {
-        let ration = self.ration(epoch);
-        let has_room = |kind: fn(&Task) -> bool| {
-            let this_slot =
-                self.state.scheduler.opened_since_seal.iter().filter(|(of, task)| *of == epoch && kind(task)).count();
-            self.making(epoch, kind).count() < MAX_MAKING && this_slot < ration.makings
-        };
+    /// Whether the venue is about to refuse slots, for want of stock or of proofs.
+    pub(super) fn is_starving(self) -> bool {
+        let terms = self.cx.terms();
+        let tapes = self.safety.tapes(self.cx.registry.epoch_of(self.safety.next_seal()).epoch).count();
+        tapes <= terms.stock_slots as usize / 16 || self.safety.backlog() >= terms.backlog_slots as usize
+    }
+
+    /// Whether a slot has what it needs, or it is being made.
+    pub(super) fn is_stock_coming(self, record: &SlotRecord) -> bool {
+        self.tapes_in_sight(record.epoch) > 0 && self.sheets_in_sight(record.epoch).contains(&record.slot)
+    }
+
+    fn makings(self, epoch: Epoch) -> impl Iterator<Item = (Kind, Option<Slot>)> {
+        self.safety.jobs().filter(move |work| work.job.epoch == epoch).filter_map(|work| match work.job.task {
+            Task::MakeTape(_) => Some((Kind::Tape, None)),
+            Task::MakeSheet(slot, _) => Some((Kind::Sheet, Some(slot))),
+            _ => None,
+        })
+    }
+
+    fn tapes_in_sight(self, epoch: Epoch) -> usize {
+        self.safety.tapes(epoch).count() + self.makings(epoch).filter(|&(kind, _)| kind == Kind::Tape).count()
+    }
+
+    fn sheets_in_sight(self, epoch: Epoch) -> BTreeSet<Slot> {
+        let made = self.safety.stock().filter(|item| item.epoch == epoch).filter_map(|item| item.sheet_of);
+        made.chain(self.makings(epoch).filter_map(|(_, slot)| slot)).collect()
+    }
+
+    /// Whether runs or proofs have lately fallen behind.
+    fn is_strained(self) -> bool {
+        self.is_behind() || self.cx.since(self.own.pace.behind_at) < self.cx.span(CALM_SLOTS)
+    }
+
+    fn next_for_stock(self, epoch: Epoch) -> Option<Proposal> {
+        let (cx, safety) = (self.cx, self.safety);
+        // Half the stock may be spent to let runs catch up. But a robust crew that has stalled waits for a tape.
+        let is_serving = cx.registry.epoch_of(safety.next_verdict()).epoch == epoch;
+        let yields = self.is_behind() && is_serving && self.own.stalled.is_none();
+        let level = cx.terms().stock_slots as usize / if yields { 2 } else { 1 };
         // Slots that are sealed and waiting will take tapes, and their share of the making is not put off until then.
-        let waiting = self.waiting().filter(|it| it.epoch == epoch).count();
-        let tapes = self.tapes(epoch).count() + self.making(epoch, is_tape).count();
-        if tapes < self.state.safety.tapes_wanted(self.cx(), epoch).min(ration.stock) + waiting && has_room(is_tape) {
-            return Some(Task::MakeTape(self.roster()));
+        let wanted =
+            safety.tapes_wanted(cx, epoch).min(level) + safety.waiting().filter(|it| it.epoch == epoch).count();
+        let tapes_lacking = wanted.saturating_sub(self.tapes_in_sight(epoch));
+        let covered = self.sheets_in_sight(epoch);
+        let ahead = (safety.next_seal().0..).take(level).map(Slot);
+        let sheets_lacking =
+            Vec::from_iter(ahead.filter(|&slot| !covered.contains(&slot) && cx.registry.epoch_of(slot).epoch == epoch));
+
+        let a_slot = match self.own.pace.usual(Mode::Vouched) {
+            _ if safety.slots().next().is_none() => usize::MAX,
+            _ if self.is_strained() => 1,
+            usual if usual > cx.span(1) / 4 => 2,
+            _ => 3,
+        };
+        let opened = |kind| self.own.since_seal.iter().filter(|&&making| making == (epoch, kind)).count();
+        let has_room =
+            |kind| opened(kind) < a_slot && self.makings(epoch).filter(|it| it.0 == kind).count() < MAX_MAKING;
+        let is_short = tapes_lacking + opened(Kind::Tape) > 1 || sheets_lacking.len() + opened(Kind::Sheet) > 1;
+        let crew = self.preprocessing_crew(self.present(epoch), is_short || safety.backlog() > USUAL_BACKLOG)?;
+        if tapes_lacking > 0 && has_room(Kind::Tape) {
+            return Some(Proposal::MakeTape(epoch, crew));
         }
-        let made = self.stock().filter(|item| item.epoch == epoch).filter_map(|item| item.sheet_of);
-        let coming = self.making(epoch, is_sheet).filter_map(|job| job.task.sheet_slot());
-        let covered: BTreeSet<_> = made.chain(coming).collect();
-        let ahead = (self.next_seal().0..).take(ration.stock).map(Slot);
-        let slot = ahead.filter(|slot| !covered.contains(slot)).find(|&slot| self.epoch_of(slot).epoch == epoch)?;
-        has_room(is_sheet).then(|| Task::MakeSheet(slot, self.roster()))
+        if let Some(&slot) = sheets_lacking.first().filter(|_| has_room(Kind::Sheet)) {
+            return Some(Proposal::MakeSheet(slot, crew));
+        }
+        let spare_joins = if safety.backlog() > USUAL_BACKLOG { 0 } else { a_slot - 1 };
+        self.next_join(epoch, crew, spare_joins).map(|item| Proposal::Join(item, crew))
     }
 
-    fn next_join(&self, epoch: Epoch, crew: NodeSet) -> Option<Task> {
-        let joining: Vec<_> =
-            self.jobs().filter_map(|it| if let Task::Join(id) = it.job.task { Some(id) } else { None }).collect();
-        let can_join = |id: JobId, reserve: usize| {
-            let lacking = |it: &StockItem| !it.makers().covers(crew) && (it.makers() & crew).len() >= SMALL_CREW;
-            let item = self.stock_item(id).filter(|item| item.epoch == epoch && lacking(item));
-            item.is_some()
-                && !joining.contains(&id)
-                && self.state.safety.can_be_opened(self.cx(), id)
-                && self.state.safety.openings_left(self.cx(), id) > reserve
-        };
-        let unproved = self.slots().filter(|record| record.is_settled() && record.proof.is_none());
-        let attempts = unproved.filter_map(|record| record.attempt.as_deref());
-        let blocked = attempts.filter(|it| self.lacks_provers(it));
-        let needed =
-            blocked.flat_map(|attempt| attempt.stock()).find(|&id| can_join(id, self.state.safety.proofs_to_serve(id)));
+    /// First what a proof is waiting for. Then, if there is room, the tape of the balances, and the stock in the order
+    /// of its use.
+    fn next_join(self, epoch: Epoch, crew: NodeSet, spare_joins: usize) -> Option<JobId> {
+        let (cx, safety) = (self.cx, self.safety);
+        let joining = safety.jobs().filter(|work| matches!(work.job.task, Task::Join(_))).count();
+        let can_join =
+            |&id: &JobId| safety.stock_item(id).is_some_and(|it| it.epoch == epoch && safety.may_join(cx, it, crew));
+        let unproved = safety.slots().filter(|record| record.is_settled() && record.proof.is_none());
+        let blocked = unproved.filter_map(|record| record.attempt.as_deref()).filter(|it| self.lacks_provers(it));
         let is_unused =
-            |item: &&StockItem| item.assigned.is_none() && item.sheet_of.is_none_or(|it| it >= self.next_seal());
-        let mut useful = self
+            |item: &&StockItem| item.assigned.is_none() && item.sheet_of.is_none_or(|it| it >= safety.next_seal());
+        let useful = safety
             .hidden_state()
             .tape
             .map(|(_, tape)| tape)
             .into_iter()
-            .chain(self.stock().filter(is_unused).map(|it| it.id));
-        let has_room = joining.len() < self.ration(epoch).joins;
-        let next = needed.or_else(|| useful.find(|&id| has_room && can_join(id, RESERVED_OPENINGS)));
-        next.filter(|_| joining.len() < MAX_JOINING).map(Task::Join)
+            .chain(safety.stock().filter(is_unused).map(|it| it.id));
+        let affordable = useful.filter(|&id| joining < spare_joins && safety.openings_left(cx, id) > RESERVED_OPENINGS);
+        blocked.flat_map(Attempt::stock).chain(affordable).find(can_join).filter(|_| joining < MAX_JOINING)
     }
 
-    /// Whether every triple that could prove an attempt now has been at fault, if there is one at all.
-    pub(crate) fn lacks_provers(&self, attempt: &Attempt) -> bool {
-        let provers = self.state.safety.provers(self.cx(), attempt) & self.answering(attempt.epoch);
-        provers.subsets(SMALL_CREW).all(|triple| self.state.scheduler.crews.strikes(triple) > 0)
+    /// The triples that could prove an attempt now.
+    fn triples_to_prove(self, attempt: &Attempt) -> impl Iterator<Item = NodeSet> {
+        self.own.links.cliques(self.safety.provers(self.cx, attempt) & self.present(attempt.epoch), SMALL_CREW)
     }
 
-    pub(crate) fn open_proofs(&mut self) {
-        let unproved = self.slots().filter(|record| record.is_settled() && record.proof.is_none());
-        for slot in Vec::from_iter(unproved.map(|record| record.slot)) {
-            let proving = self.jobs().filter(|work| matches!(work.job.task, Task::Prove(_) | Task::Rerun(_)));
-            let busy: Vec<_> = proving.map(|work| work.job.slot).filter(|&it| it < self.next_verdict()).collect();
-            if busy.len() >= self.proof_ration() || self.state.time < self.state.scheduler.crews.rest_until {
-                return;
-            }
-            let Some(attempt) = self.slot(slot).and_then(|record| record.attempt.as_ref()) else { continue };
-            let needs_rerun = self.slot(slot).is_some_and(|record| record.words_lost);
-            if busy.contains(&slot)
-                || !(needs_rerun || attempt.stock().all(|item| self.state.safety.can_be_opened(self.cx(), item)))
-            {
-                continue;
-            }
-            let provers = self.state.safety.provers(self.cx(), attempt) & self.answering(attempt.epoch);
-            if let Some(triple) = self.triple_to_prove(slot, provers) {
-                self.state.scheduler.crews.keep(triple);
-                self.order(Proposal::Prove(slot, triple));
-            }
+    /// Whether every such triple holds a dispute, if there is one at all.
+    fn lacks_provers(self, attempt: &Attempt) -> bool {
+        self.triples_to_prove(attempt).all(|triple| self.own.disputes.certain.latest_in(triple).is_some())
+    }
+
+    fn next_proof(self) -> Option<Proposal> {
+        let safety = self.safety;
+        let is_proof = |task: &Task| matches!(task, Task::Prove(_) | Task::Rerun(_));
+        let proving = safety.jobs().filter(|work| is_proof(&work.job.task));
+        let room = match safety.chain().next() {
+            _ if !self.is_behind() => MAX_PROVING,
+            // The same three are proving candidates, and while they are the backlog cannot grow.
+            Some((_, attempt)) if attempt.crew.mode == Mode::Whole => 1,
+            _ if safety.backlog() <= self.cx.terms().backlog_slots as usize / 3 => MAX_PROVING / 2,
+            _ => MAX_PROVING,
+        };
+        if proving.clone().filter(|work| !safety.is_urgent(work)).count() >= room {
+            return None;
         }
-    }
-
-    /// The same triple makes every proof while it keeps up, so that each node's traffic is the same in every slot. Once
-    /// proofs overlap or runs are behind they are shared out, or those three would slow everything to their own pace.
-    fn triple_to_prove(&self, slot: Slot, from: NodeSet) -> Option<NodeSet> {
-        let proving = self.jobs().filter(|work| matches!(work.job.task, Task::Prove(_)));
-        // Without the last proof, ties would always go to the same seats.
-        let last = self.slots().rev().find_map(|record| record.proof.as_ref()).map(|proof| proof.provers);
+        // One triple makes every proof while it keeps up, so that each node's traffic is the same in every slot. After
+        // that they are shared out, or those three would slow everything to their own pace.
+        let is_shared = proving.clone().count() >= SHARED_FROM || self.is_behind();
+        let last =
+            safety.slots().rev().find_map(|record| record.proof.as_ref()).map_or(NodeSet::EMPTY, |it| it.provers);
         let load = |triple: NodeSet| {
             let busy: usize = proving.clone().map(|work| (work.job.crew.members & triple).len()).sum();
-            busy * (SMALL_CREW + 1) + last.map_or(0, |last| (last & triple).len())
+            if is_shared { busy * (SMALL_CREW + 1) + (last & triple).len() } else { (triple - last).len() }
         };
-        let crews = &self.state.scheduler.crews;
-        let is_retry = self.failed_jobs().any(|failed| failed.work.job.task == Task::Prove(slot));
-        if proving.clone().count() < SHARED_FROM && !self.is_behind() {
-            crews.triple(from, |_| true)
-        } else if is_retry {
-            crews.least_suspect(from.subsets(SMALL_CREW), load)
-        } else {
-            crews.forgiving(self.state.time).least_suspect(from.subsets(SMALL_CREW), load)
-        }
+        safety.provable(self.cx).find_map(|attempt| {
+            let is_retry = safety.failed_jobs().any(|failed| failed.work.job.task == Task::Prove(attempt.slot));
+            let heeded = self.heeded(is_retry || safety.backlog() > USUAL_BACKLOG);
+            Some(Proposal::Prove(attempt.slot, heeded.best(self.triples_to_prove(attempt), load)?))
+        })
     }
 
-    /// One at a time, oldest first, so a run is looked into before the proof that it made fail.
-    pub(crate) fn open_inquiry(&mut self) {
-        if self.state.time < self.state.scheduler.crews.rest_until
-            || self.jobs().any(|it| matches!(it.job.task, Task::Inquire(_)))
-        {
-            return;
+    /// One at a time: salvages first, and then the least tried, so that none holds up the rest. Of those the oldest, so
+    /// that a run is looked into before the proof that it made fail. All who hold the keys are named, present or not.
+    fn next_inquiry(self) -> Option<Proposal> {
+        let safety = self.safety;
+        if safety.jobs().any(|work| matches!(work.job.task, Task::Inquire(_))) {
+            return None;
         }
-        let Some(failed) = self.failed_jobs().find(|failed| failed.inquiries_left > 0) else { return };
-        let (id, epoch) = (failed.work.job.id, failed.work.job.epoch);
-        let members = self.present(epoch) & self.state.safety.inquirers(self.cx(), &failed.work);
-        if members.len() >= FULL_CREW {
-            self.order(Proposal::Inquire(id, members));
-        }
+        let awaiting = safety.failed_jobs().filter(|failed| failed.inquiries_left > 0);
+        let with_crews = awaiting.map(|failed| (failed, safety.inquirers(self.cx, &failed.work)));
+        let possible = with_crews.filter(|&(failed, crew)| {
+            self.own.links.cliques(crew & self.present(failed.work.job.epoch), FULL_CREW).next().is_some()
+        });
+        let (failed, crew) =
+            possible.min_by_key(|(failed, _)| (!failed.awaits_salvage(), u8::MAX - failed.inquiries_left))?;
+        Some(Proposal::Inquire(failed.work.job.id, crew))
     }
-}
-
-fn is_tape(task: &Task) -> bool {
-    matches!(task, Task::MakeTape(_))
-}
-
-fn is_sheet(task: &Task) -> bool {
-    matches!(task, Task::MakeSheet(..))
 }

@@ -1,74 +1,180 @@
-//! Who is healthy, and which job is next. Nothing here is trusted: it only makes proposals.
+//! Who is healthy, and which job is next. Nothing here is trusted: it only makes [`Proposal`]s, which `safety` admits
+//! or rejects, and none of its suspicions costs a bond. A reviewer of privacy can skip it.
+//!
+//! What it is for is liveness: while five honest nodes reach each other and the ledger in good time, no slot is
+//! refused, whatever the other two do.
+//!
+//! 1. Runs are robust, so two members cannot stop one (`slots.rs`). A slot needs only that preprocessing be in stock.
+//! 2. Any member can hold up preprocessing or a proof, but only until another has spent the job's one allowance of
+//!    waiting. The job then fails, and leaves a dispute (`deadlines.rs`).
+//! 3. While the venue is short, no crew that holds a dispute is tried again. Five honest nodes hold none, so they are
+//!    reached after a bounded number of failures, which the stock outlasts (`crews.rs`).
 
 mod background;
 mod crews;
-mod failures;
-mod pace;
-mod planning;
-mod ration;
+mod deadlines;
+mod links;
+mod slots;
+
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use crews::Crews;
-use pace::Pace;
+use crews::Disputes;
+use links::Links;
 use qm_mpc::Mode;
+use qm_primitives::{NodeSet, Time};
 use qm_protocol::{Epoch, Notice, Receipt, Says, Seal, Task};
+use slots::Pace;
 
-use crate::context::Effect;
-use crate::{Ledger, Proposal};
+use crate::accountability::Accountability;
+use crate::context::{Context, Effect};
+use crate::safety::Safety;
+use crate::{Ledger, OpenJob, Proposal, StockItem};
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Scheduler {
-    /// The makings that were opened since the last seal.
-    opened_since_seal: Vec<(Epoch, Task)>,
-    crews: Crews,
+    links: Links,
+    disputes: Disputes,
+    /// How often the allowance of background jobs is doubled: once more for each failure while the venue is about to
+    /// stop anyway, as timeouts are under partial synchrony, and once less for each tape.
+    doublings: u8,
     pace: Pace,
+    /// A robust crew whose run stalled, so that fewer than five of it work. It is not tried again until five nodes have
+    /// made a tape.
+    stalled: Option<NodeSet>,
+    /// When a job last failed.
+    failed_at: Time,
+    /// The makings that were proposed since the last seal.
+    since_seal: Vec<(Epoch, background::Kind)>,
+}
+
+/// All that a decision may read.
+#[derive(Clone, Copy)]
+struct View<'a> {
+    cx: Context<'a>,
+    safety: &'a Safety,
+    accountability: &'a Accountability,
+    own: &'a Scheduler,
 }
 
 impl Scheduler {
     pub fn on_seal(&mut self, ledger: &Ledger, seal: &Seal) {
-        let (cx, epoch) = (ledger.cx(), ledger.epoch_of(seal.slot).epoch);
-        self.opened_since_seal.clear();
-        // A receipt that an earlier life of a node signed does not show that this one is ready.
-        let away = |node| ledger.bond_of(epoch, node).and_then(|bond| bond.away);
-        let ready = |&node: &_| away(node).is_none_or(|mark| mark.first_slot <= seal.slot);
-        self.crews.seal((seal.nodes() & cx.members(epoch)).iter().filter(ready).collect(), cx.time, cx.span(1));
+        self.since_seal.clear();
+        self.disputes.fade(ledger.cx());
+        self.links = Links::default();
+        seal.receipts.iter().for_each(|sealed| self.on_receipt(ledger, &sealed.receipt.body));
+        if ledger.is_behind() {
+            self.pace.behind_at = ledger.time();
+        }
     }
 
-    pub fn on_late_receipt(&mut self, ledger: &Ledger, receipt: &Receipt) {
-        if receipt.slot == ledger.state.safety.last_sealed() {
-            self.crews.present.insert(receipt.node);
+    /// Takes a receipt that is in the last seal, or just missed it.
+    pub fn on_receipt(&mut self, ledger: &Ledger, receipt: &Receipt) {
+        let cx = ledger.cx();
+        let last = ledger.slots().next_back().filter(|record| record.slot == receipt.slot);
+        // One that an earlier life of the node signed does not show that this one is ready.
+        let away = ledger.bond_of(receipt.epoch, receipt.node).and_then(|bond| bond.away);
+        if last.is_some_and(|record| cx.since(record.sealed) < cx.span(1) / 4)
+            && away.is_none_or(|mark| mark.first_slot <= receipt.slot)
+        {
+            self.links.report(receipt.node, receipt.heard);
         }
     }
 
     pub fn on_notice(&mut self, ledger: &Ledger, notice: &Notice) {
-        if matches!(notice.says, Says::Away(_)) {
-            self.crews.leave(notice.node);
-        }
-        // Until there are receipts, any notice shows that a node answers.
-        if ledger.next_seal().0 == 0 {
-            self.crews.present.insert(notice.node);
+        if ledger.slots().next().is_none() {
+            // Until there are receipts, any notice shows that a node answers.
+            self.links.report(notice.node, NodeSet::ALL);
+        } else if matches!(notice.says, Says::Away(_)) {
+            self.links.leave(notice.node);
         }
     }
 
+    /// Takes note of what has happened in the other parts.
     pub fn observe(&mut self, ledger: &Ledger, effect: &Effect) {
         let cx = ledger.cx();
         match effect {
-            Effect::Vacated(seat) => self.crews.forget(*seat),
-            Effect::Settled(attempt) => self.pace.note(attempt.crew.mode, cx.since(attempt.opened)),
-            Effect::Succeeded(work) if matches!(work.job.task, Task::MakeTape(_)) => self.crews.stuck = None,
-            Effect::Failed(work) => {
-                self.crews.rest_until = cx.time + cx.span(1) / 8;
-                if ledger.is_urgent(work) && work.job.crew.mode == Mode::Vouched && !work.gave_up.is_empty() {
-                    self.crews.stuck = Some(work.job.crew.members);
-                }
+            Effect::Vacated(seat) => {
+                self.links.leave(*seat);
+                self.disputes.settle(*seat);
             }
+            Effect::Settled(attempt) => self.pace.note(attempt.crew.mode, cx.since(attempt.opened)),
+            Effect::Succeeded(work) if matches!(work.job.task, Task::MakeTape(_)) => {
+                self.stalled = None;
+                self.doublings = self.doublings.saturating_sub(1);
+            }
+            Effect::Failed(_) => self.failed_at = cx.time,
             _ => {}
         }
     }
 }
 
 impl Ledger {
-    fn order(&mut self, proposal: Proposal) {
-        self.propose(proposal).expect("the scheduler proposes only what is safe");
+    /// Ends the jobs that are over, or that cannot finish.
+    pub(crate) fn end_jobs(&mut self) {
+        while let Some(ending) = self.view().next_ending() {
+            self.with_scheduler(|scheduler, ledger| scheduler.on_ending(ledger.cx(), &ending));
+            if !self.is_admitted(ending.proposal) {
+                return;
+            }
+        }
+    }
+
+    /// Opens the jobs that are wanted, first those that traders wait for.
+    pub(crate) fn open_jobs(&mut self) {
+        while let Some(proposal) = self.view().next_for_slots()
+            && self.is_admitted(proposal)
+        {}
+        while let Some(proposal) = self.view().next_in_background()
+            && self.is_admitted(proposal)
+        {
+            let making = background::making(self.cx(), proposal);
+            self.state.scheduler.since_seal.extend(making);
+        }
+    }
+
+    /// A rejection is a flaw in the scheduler. It fails a test, but is no reason to stop every validator.
+    fn is_admitted(&mut self, proposal: Proposal) -> bool {
+        let admitted = self.propose(proposal);
+        assert!(admitted.is_ok() || !cfg!(feature = "testing"), "{proposal:?}: {admitted:?}");
+        admitted.is_ok()
+    }
+
+    fn view(&self) -> View<'_> {
+        let state = &self.state;
+        View { cx: self.cx(), safety: &state.safety, accountability: &state.accountability, own: &state.scheduler }
+    }
+}
+
+/// From `scheduling`.
+impl Ledger {
+    /// The members of an epoch whose receipts for the last sealed slot came in time.
+    pub fn present(&self, epoch: Epoch) -> NodeSet {
+        self.view().present(epoch)
+    }
+
+    /// Whether a sealed slot is waiting for another.
+    pub fn is_behind(&self) -> bool {
+        self.view().is_behind()
+    }
+
+    /// The tapes that the next attempts would get, in order, if those who answer now went on answering.
+    pub fn next_tapes(&self) -> Vec<&StockItem> {
+        self.view().next_tapes()
+    }
+
+    /// How long a member is to wait for the others, over the whole of a job, before it gives up.
+    pub fn patience(&self, work: &OpenJob) -> Duration {
+        self.view().patience(work)
+    }
+}
+
+impl View<'_> {
+    fn is_behind(self) -> bool {
+        self.safety.undecided().count() > 1
+    }
+
+    fn is_robust_run(work: &OpenJob) -> bool {
+        matches!(work.job.task, Task::Run(_)) && work.job.crew.mode == Mode::Vouched
     }
 }

@@ -89,9 +89,12 @@ fn a_making_counts_only_after_its_permit_and_on_the_word_of_five() {
         &done(&stage, 0, &Product::Stock { words: Digest::default(), roots, proof: Digest::default() })
     ));
     stage.block((0..4).map(|seat| done(&stage, seat, &product)).collect());
+    let after_four = (stage.ledger.clone(), stage.now);
     stage.slots(2);
     assert!(stage.ledger.stock_item(id).is_none());
+    (stage.ledger, stage.now) = after_four;
     stage.block(vec![done(&stage, 4, &product)]);
+    stage.slots(2);
     assert!(stage.ledger.stock_item(id).is_some());
 }
 

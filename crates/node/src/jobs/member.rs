@@ -9,17 +9,16 @@ use qm_primitives::{Digest, NodeId, NodeSet, Signed, Time};
 use qm_protocol::{Action, Core, Event, Evidence, Job, Peer};
 
 use super::Made;
+use super::waits::Waits;
 use crate::note::{Inner, Note, Private};
-
-/// A stall is counted in looks at the session, and not in time, so a node that wakes from a pause reads its mail
-/// before it blames anyone.
-const LOOKS_PER_STALL: u32 = 4;
 
 /// From the main core to a member.
 pub(crate) enum Order {
     Receive(NodeId, Message),
     /// The ledger has counted an opening for this transcript.
     Grant(Digest),
+    /// Another member has given up waiting: say whom this one has waited for.
+    ReportWaits,
     /// The job has failed: give up on the program, and report the record.
     Stop,
     /// Look for a header that others provably owe.
@@ -32,7 +31,7 @@ pub(crate) enum Order {
 pub(crate) enum Progress {
     /// In a guarded job it comes with the record so far, which an inquiry would need.
     WantsPermit(Digest, Option<Vec<Part>>),
-    /// The session has long been waiting for these members.
+    /// The session has waited as long as it is to, most of all for these members.
     Stalled(NodeSet),
     /// A run has opened most of its new state.
     Midway(RunWords),
@@ -53,33 +52,20 @@ pub(crate) struct Member {
     accusations: Receiver<qm_proof::Evidence>,
     midway: Receiver<RunWords>,
     asked_permit: Option<Digest>,
-    look_every: Duration,
-    look_at: Time,
-    /// The round at the last look, and how many looks have found it there.
-    stuck: (u32, u32),
+    waits: Waits,
 }
 
 impl Member {
-    /// It reports a stall once it has waited for `stall` in one round.
+    /// It reports a stall once it has waited for `patience` in all.
     pub fn new(
         job: &Job,
         session: Session<Made>,
         accusations: Receiver<qm_proof::Evidence>,
         midway: Receiver<RunWords>,
-        stall: Duration,
+        patience: Duration,
     ) -> Self {
-        let (job, slot, look_every) = (job.id, job.slot, stall / LOOKS_PER_STALL);
-        Self {
-            job,
-            slot,
-            session,
-            accusations,
-            midway,
-            asked_permit: None,
-            look_every,
-            look_at: Time::default(),
-            stuck: (0, 0),
-        }
+        let (job, slot, waits) = (job.id, job.slot, Waits::new(patience));
+        Self { job, slot, session, accusations, midway, asked_permit: None, waits }
     }
 
     fn take_evidence(&mut self) -> impl Iterator<Item = Evidence> {
@@ -94,22 +80,15 @@ impl Member {
             Order::Overhear(header) => self.session.overhear(header),
             Order::FindDemand => return self.session.demand().map(Progress::Demand),
             Order::Answer(demand) => return Some(Progress::Answer(demand.owed()?, self.session.answer(&demand))),
+            Order::ReportWaits => {
+                return (!self.session.is_finished()).then(|| Progress::Stalled(self.waits.awaited()));
+            }
             Order::Stop => {
                 self.session.stop();
                 return Some(Progress::Record(self.session.record()));
             }
         }
         None
-    }
-
-    fn look_for_stall(&mut self, now: Time) -> Option<Progress> {
-        if now < self.look_at || self.session.is_finished() {
-            return None;
-        }
-        self.look_at = now + self.look_every;
-        let (round, waiting_for) = (self.session.rounds(), self.session.waiting_for());
-        self.stuck = (round, if self.stuck.0 == round && !waiting_for.is_empty() { self.stuck.1 + 1 } else { 0 });
-        (self.stuck.1 == LOOKS_PER_STALL).then_some(Progress::Stalled(waiting_for))
     }
 
     fn new_permit(&mut self) -> Option<Progress> {
@@ -123,14 +102,17 @@ impl Core for Member {
     type Note = Note;
 
     fn handle(&mut self, now: Time, event: Event<Note>, out: &mut Vec<Action<Note>>) {
+        let stall = self.waits.end(now).map(Progress::Stalled);
         let reply = match event {
             Event::Note(Note::Private(Private(Inner::Order(order)))) => self.obey(*order),
             _ => None,
         };
-        // Looking comes before polling, which may take long: the session then has had all the time that is counted.
-        let stall = self.look_for_stall(now);
         for (peers, message) in by_message(self.session.poll(now)) {
             out.push(Action::Send(peers, qm_protocol::Message::Work(self.slot, message)));
+        }
+        // A poll that did any work has something to send, and so wants another at once.
+        if !self.session.is_finished() && self.session.wake_at().is_none_or(|at| at > now) {
+            self.waits.begin(now, self.session.waiting_for());
         }
         let midway = self.midway.try_recv().ok().map(Progress::Midway);
         let news = [reply, stall, midway, self.new_permit(), self.session.take_result().map(Progress::Ended)];
@@ -140,7 +122,7 @@ impl Core for Member {
     }
 
     fn wake_at(&self) -> Option<Time> {
-        self.session.wake_at().into_iter().chain((!self.session.is_finished()).then_some(self.look_at)).min()
+        self.session.wake_at().into_iter().chain(self.waits.wake_at()).min()
     }
 
     fn is_parallel(&self) -> bool {

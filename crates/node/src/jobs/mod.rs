@@ -11,6 +11,7 @@ mod member;
 mod post;
 mod program;
 mod shares;
+mod waits;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, mpsc};
@@ -25,7 +26,7 @@ use program::{Bench, Made, Plan};
 use qm_ledger::{AwayMark, OpenJob};
 use qm_mpc::{Inquiry, JobId, Message, Patience, Session, Setup};
 use qm_primitives::{Digest, NodeId};
-use qm_protocol::{Body, Job, Peer, Says, Task, Urgency};
+use qm_protocol::{Body, Peer, Says, Task, Urgency};
 use shares::Prepared;
 
 use crate::context::Context;
@@ -152,7 +153,7 @@ impl Jobs {
             cx.say(work.job.epoch, Says::Failed(work.job.id, failure));
             return None;
         };
-        let member = member(cx, &work.job, urgency, (played.guarded, inquiry), own_keys, plan)?;
+        let member = member(cx, work, urgency, (played.guarded, inquiry), own_keys, plan)?;
         // Traders wait for a candidate's proof, but it gives way to the next run: proofs can overlap, and runs cannot.
         let has_run_behind = cx.ledger.chain().any(|(record, _)| record.slot > work.job.slot);
         let class =
@@ -163,25 +164,25 @@ impl Jobs {
     }
 }
 
-/// When a session asks again, and when it is said to have stalled. Every wait is longer than any in a healthy job, or
+/// When a session asks again. Every wait is longer than any in a healthy job, or
 /// healthy slots would differ in their traffic.
-fn patience(slot: Duration, urgency: Urgency) -> (Patience, Duration) {
+fn patience(slot: Duration, urgency: Urgency) -> Patience {
     let unit = slot.max(Duration::from_millis(500));
     match urgency {
-        Urgency::Now => (Patience { late: unit / 4, retry: unit * 3 / 4 }, unit * 2),
-        Urgency::Background => (Patience { late: unit, retry: unit * 2 }, unit * 6),
+        Urgency::Now => Patience { late: unit / 4, retry: unit * 3 / 4 },
+        Urgency::Background => Patience { late: unit, retry: unit * 3 / 2 },
     }
 }
 
 fn member(
     cx: &Context,
-    job: &Job,
+    work: &OpenJob,
     urgency: Urgency,
     (guarded, inquiry): (bool, Option<Inquiry>),
     keys: qm_mpc::NodeKeys,
     plan: Plan,
 ) -> Option<Member> {
-    let (patience, stall) = patience(cx.slots(1), urgency);
+    let (job, patience) = (&work.job, patience(cx.slots(1), urgency));
     let (committee, key) = (Arc::new(cx.ledger.signers(job.epoch)?), cx.own.secrets.identity.clone());
     let striped_from_words = cx.own.config.striped_from_words;
     let setup = Setup {
@@ -193,5 +194,11 @@ fn member(
     };
     let ((accusations, accused), (midway, passed)) = (mpsc::channel(), mpsc::channel());
     let bench = Bench { venue: cx.own.venue.clone(), keys, job: job.clone(), accusations, midway };
-    Some(Member::new(job, Session::new(setup, |link| bench.play(link, plan)), accused, passed, stall))
+    Some(Member::new(
+        job,
+        Session::new(setup, |link| bench.play(link, plan)),
+        accused,
+        passed,
+        cx.ledger.patience(work),
+    ))
 }

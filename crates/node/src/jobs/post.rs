@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use qm_ledger::OpenJob;
-use qm_mpc::{Fault, JobId, Part};
+use qm_mpc::{Fault, JobId, Mode, Part};
 use qm_primitives::{Digest, NodeSet, Time};
 use qm_protocol::{
     Action, Body, Claim, Failure, Job, Message, Peer, Product, Says, SlotResult, Task, Urgency, WorkerId,
@@ -31,6 +31,7 @@ pub(crate) struct Post {
     wants_permit: Option<Digest>,
     has_ended: bool,
     was_stopped: bool,
+    was_asked_for_waits: bool,
     /// What must be on disk before a permit is asked for, or the report is made.
     unwritten: Vec<Digest>,
     report: Option<Report>,
@@ -52,6 +53,7 @@ impl Post {
             wants_permit: None,
             has_ended: false,
             was_stopped: false,
+            was_asked_for_waits: false,
             unwritten: Vec::new(),
             report: None,
             failure: None,
@@ -108,7 +110,10 @@ impl Post {
             }
             Progress::Stalled(nodes) => {
                 tracing::warn!(job = id.0, ?task, waiting_for = ?nodes, "a job has stalled");
-                self.failure.get_or_insert(Failure::Stalled(nodes));
+                // An inquiry stays open for members that come back, and one that has given up could not report on it.
+                if !matches!(task, Task::Inquire(_)) {
+                    self.failure.get_or_insert(Failure::Stalled(nodes));
+                }
             }
             Progress::Ended(result) => {
                 tracing::debug!(job = id.0, ?task, ms = cx.since_close_ms(slot), fault = ?result.as_ref().err(), "ended");
@@ -176,6 +181,13 @@ impl Post {
             } else if !work.asked.contains_key(&cx.seat) && !work.has_reported(cx.seat) {
                 cx.say(epoch, Says::AskPermit(id, transcript));
             }
+        }
+        // The job is lost. The ledger needs everybody's waits to see who only passed a delay on.
+        let has_stalled = work.gave_up.values().any(|it| matches!(it, Failure::Stalled(nodes) if !nodes.is_empty()));
+        if let Some(worker) = self.worker.filter(|_| has_stalled && self.job.crew.mode == Mode::Whole)
+            && !std::mem::replace(&mut self.was_asked_for_waits, true)
+        {
+            cx.tell(worker, Order::ReportWaits);
         }
         match (self.report.as_mut().filter(|_| self.unwritten.is_empty()), self.failure) {
             (Some(Report::Vote(vote)), _) => {

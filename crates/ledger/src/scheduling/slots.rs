@@ -1,0 +1,173 @@
+//! Which slot is tried next, by whom and on what tape, and which are refused.
+//!
+//! If five of the nodes that are present reach each other, all that are present run the slot, robustly. Otherwise a
+//! triple does. An attempt that cannot meet its deadline is not started: it would waste a tape and the time of the slots
+//! behind it, and a venue that had fallen behind would start every slot just too late.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qm_mpc::{Crew, JobId, Mode};
+use qm_primitives::{FULL_CREW, NodeSet, SMALL_CREW, Time};
+use qm_protocol::{Epoch, Refusal};
+
+use super::View;
+use crate::{Attempt, Proposal, SlotRecord, StockItem};
+
+/// A robust crew, and five triples.
+const MAX_ATTEMPTS: usize = 6;
+
+/// How long attempts take. The guess is the median of the last three, so one slow attempt costs no other slot.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct Pace {
+    /// When a sealed slot last waited for another.
+    pub behind_at: Time,
+    /// In microseconds, oldest first.
+    robust: [u64; 3],
+    /// These include the proof.
+    triples: [u64; 3],
+}
+
+impl Pace {
+    pub fn note(&mut self, mode: Mode, took: Duration) {
+        let last = if mode == Mode::Vouched { &mut self.robust } else { &mut self.triples };
+        *last = [last[1], last[2], took.as_micros().try_into().unwrap_or(u64::MAX)];
+    }
+
+    pub fn usual(&self, mode: Mode) -> Duration {
+        let median = |mut last: [u64; 3]| {
+            last.sort_unstable();
+            last[1]
+        };
+        // A triple that has yet to be timed will be no faster than a robust crew.
+        let is_timed = mode == Mode::Whole && median(self.triples) > 0;
+        Duration::from_micros(median(if is_timed { self.triples } else { self.robust }))
+    }
+}
+
+/// Why a slot is not started.
+enum Hitch {
+    Wait,
+    Refuse(Refusal),
+}
+
+impl<'a> View<'a> {
+    pub(super) fn next_for_slots(self) -> Option<Proposal> {
+        let record = self.safety.waiting().next()?;
+        // The run that is under way may end sooner than is usual, or fail, and the answer would be another.
+        let is_final = self.safety.chain().all(|(record, _)| record.result.is_some());
+        match self.plan(record) {
+            Ok((crew, tape)) => Some(Proposal::Attempt(record.slot, crew, tape)),
+            Err(Hitch::Refuse(refusal)) if is_final => Some(Proposal::Refuse(record.slot, refusal)),
+            Err(_) => None,
+        }
+    }
+
+    pub(super) fn next_tapes(self) -> Vec<&'a StockItem> {
+        let slot = self.safety.waiting().next().map_or(self.safety.next_seal(), |record| record.slot);
+        let epoch = self.cx.registry.epoch_of(slot).epoch;
+        let triple = self.safety.slots().rev().find_map(|record| record.attempt.as_ref()).map(|attempt| attempt.crew);
+        let triple = triple.filter(|crew| crew.mode == Mode::Whole && !self.can_be_robust(self.present(epoch)));
+        self.best_tapes(epoch, triple.map_or(self.present(epoch), |crew| crew.members))
+    }
+
+    /// The unused tapes: first those that the most of `nodes` have committed to, and of those the oldest.
+    fn best_tapes(self, epoch: Epoch, nodes: NodeSet) -> Vec<&'a StockItem> {
+        let mut tapes = Vec::from_iter(self.safety.tapes(epoch));
+        tapes.sort_by_key(|tape| (nodes - tape.makers()).len());
+        tapes
+    }
+
+    /// Whether the first attempt in the chain has reached its deadline, or is long overdue and would take the next slot
+    /// down with it.
+    pub(super) fn is_out_of_time(self, attempt: &Attempt) -> bool {
+        let Some(record) = self.safety.undecided().next().filter(|record| record.slot == attempt.slot) else {
+            return false;
+        };
+        let usual = self.own.pace.usual(attempt.crew.mode);
+        self.time_left(record).is_zero()
+            || (self.is_in_the_way(record, usual) && self.cx.since(attempt.opened) > usual * 2)
+    }
+
+    fn is_in_the_way(self, record: &SlotRecord, usual: Duration) -> bool {
+        self.safety.slot(record.slot.next()).is_some_and(|next| self.time_left(next) < usual * 3 / 2)
+    }
+
+    /// How long a slot has until its deadline.
+    fn time_left(self, record: &SlotRecord) -> Duration {
+        let close = self.cx.registry.schedule().map_or(record.sealed, |schedule| schedule.close(record.slot));
+        (close + self.deadline()).since(self.cx.time)
+    }
+
+    fn deadline(self) -> Duration {
+        self.cx.span(self.cx.terms().deadline_slots)
+    }
+
+    /// How long an attempt that is opened now would take. A slot that has just closed is tried whatever the pace.
+    fn time_needed(self, mode: Mode) -> Duration {
+        let usual = self.own.pace.usual(mode);
+        let running = self.safety.chain().find(|(record, _)| record.result.is_none());
+        let rest = running.map_or(Duration::ZERO, |(_, attempt)| usual.saturating_sub(self.cx.since(attempt.opened)));
+        // Within a slot's length there is little to lose by trying: the next slot will have as long.
+        let margin = if usual > self.cx.span(1) { usual / 8 } else { Duration::ZERO };
+        rest + (usual + margin).min(self.deadline() * 3 / 4)
+    }
+
+    fn can_be_robust(self, present: NodeSet) -> bool {
+        let has_stalled = self.own.stalled.is_some_and(|crew| crew.covers(present));
+        !has_stalled && self.own.links.cliques(present, FULL_CREW).next().is_some()
+    }
+
+    fn plan(self, record: &SlotRecord) -> Result<(Crew, JobId), Hitch> {
+        let (cx, safety) = (self.cx, self.safety);
+        let refuse_if = |holds, refusal| if holds { Err(Hitch::Refuse(refusal)) } else { Ok(()) };
+        let parent = safety.next_parent();
+        let present = self.present(record.epoch) & parent.map_or(NodeSet::ALL, |(epoch, _)| cx.members(epoch));
+        refuse_if(record.receipts.len() < SMALL_CREW, Refusal::TooFewNodes)?;
+        refuse_if(record.packets.count() < cx.terms().floor_traders as usize, Refusal::BelowFloor)?;
+        refuse_if(safety.is_backlogged(cx), Refusal::Backlog)?;
+        refuse_if(self.time_left(record).is_zero() || record.tried.len() >= MAX_ATTEMPTS, Refusal::Deadline)?;
+        refuse_if(present.len() < SMALL_CREW, Refusal::TooFewNodes)?;
+
+        let (Some(sheet), Some(&best)) =
+            (safety.sheet_of(cx, record.slot), self.best_tapes(record.epoch, present).first())
+        else {
+            return Err(if self.is_stock_coming(record) { Hitch::Wait } else { Hitch::Refuse(Refusal::NoStock) });
+        };
+        let (crew, tape) = if self.can_be_robust(present) {
+            (Crew { members: present, mode: Mode::Vouched }, best)
+        } else {
+            let opened = [sheet.id].into_iter().chain(parent.map(|(_, tape)| tape));
+            self.triple(record, opened.fold(present, |nodes, item| nodes & safety.candidate_provers(cx, item)))?
+        };
+        // Running ahead slows a triple's proofs. If they are missing their deadlines, it would leave no slot served.
+        let would_starve_proofs = crew.mode == Mode::Whole
+            && safety.chain().next().is_some()
+            && self.own.pace.usual(Mode::Whole) >= self.deadline();
+        if !safety.may_follow(crew) || would_starve_proofs {
+            return Err(Hitch::Wait);
+        }
+        refuse_if(safety.roster_above_floor(cx, record, tape).is_none(), Refusal::BelowFloor)?;
+        let is_futile_retry = !record.tried.is_empty() && self.is_in_the_way(record, self.own.pace.usual(crew.mode));
+        refuse_if(self.time_left(record) <= self.time_needed(crew.mode) || is_futile_retry, Refusal::Deadline)?;
+        Ok((crew, tape.id))
+    }
+
+    /// Three of `provers` that reach each other, and a tape that they can prove on.
+    fn triple(self, record: &SlotRecord, provers: NodeSet) -> Result<(Crew, &'a StockItem), Hitch> {
+        let (cx, safety, disputes) = (self.cx, self.safety, &self.own.disputes);
+        let tape_for =
+            |triple| safety.tapes(record.epoch).find(|tape| safety.candidate_provers(cx, tape.id).covers(triple));
+        // One that keeps failing gets one try in a slot, so it burns tapes no faster than trading would.
+        let may_try =
+            |triple| !record.tried.contains(&Crew::whole(triple)) || !disputes.certain.has_recurred_in(triple);
+        let last = safety.chain().next_back().map(|(_, attempt)| attempt.crew.members);
+        let triples = self.own.links.cliques(provers & last.unwrap_or(NodeSet::ALL), SMALL_CREW);
+        let triple = disputes.best(triples.filter(|&triple| may_try(triple) && tape_for(triple).is_some()), |_| 0);
+        let has_tried = record.tried.iter().any(|crew| crew.mode == Mode::Whole);
+        triple.and_then(|triple| Some((Crew::whole(triple), tape_for(triple)?))).ok_or(match last {
+            Some(_) => Hitch::Wait,
+            None => Hitch::Refuse(if has_tried { Refusal::TooFewNodes } else { Refusal::NoStock }),
+        })
+    }
+}

@@ -1,0 +1,45 @@
+//! How long a member has been kept waiting in one job, and by whom. Time spent on its own work is not counted.
+
+use std::time::Duration;
+
+use qm_primitives::{NODES, NodeId, NodeSet, Time};
+
+/// No one wait counts for more than this share of the allowance, so a node that wakes from a pause reads its mail before
+/// it blames anyone.
+const STEPS: u32 = 8;
+
+pub(super) struct Waits {
+    allowance: Duration,
+    /// Since when the session has been idle, and for want of whom.
+    idle: Option<(Time, NodeSet)>,
+    total: Duration,
+    by_peer: [Duration; NODES],
+}
+
+impl Waits {
+    pub fn new(allowance: Duration) -> Self {
+        Self { allowance, idle: None, total: Duration::ZERO, by_peer: Default::default() }
+    }
+
+    pub fn begin(&mut self, now: Time, awaited: NodeSet) {
+        self.idle = (self.total < self.allowance).then_some((now, awaited));
+    }
+
+    /// Ends the wait, if there is one. If that spends the allowance, gives those who are to blame.
+    pub fn end(&mut self, now: Time) -> Option<NodeSet> {
+        let (since, awaited) = self.idle.take()?;
+        let waited = now.since(since).min(self.allowance / STEPS);
+        self.total += waited;
+        awaited.iter().for_each(|peer| self.by_peer[peer.index()] += waited);
+        (self.total >= self.allowance).then(|| self.awaited())
+    }
+
+    /// The peers that have taken a good part of the allowance.
+    pub fn awaited(&self) -> NodeSet {
+        NodeId::all().filter(|peer| self.by_peer[peer.index()] >= self.allowance / 3).collect()
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        self.idle.map(|(since, _)| since + (self.allowance - self.total).min(self.allowance / STEPS))
+    }
+}
