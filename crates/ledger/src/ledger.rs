@@ -114,10 +114,16 @@ impl Ledger {
 
     /// Applies the next block. Any block can be applied: a transaction that does not pass [`Ledger::check`] is skipped.
     pub fn apply(&mut self, block: &Block) -> Applied {
+        self.apply_with(block, Self::schedule_jobs)
+    }
+
+    /// The same, under any scheduler.
+    pub(crate) fn apply_with(&mut self, block: &Block, scheduler: impl FnOnce(&mut Self)) -> Applied {
         self.begin(block.time);
         let results = block.transactions.iter().map(|transaction| self.execute(transaction));
         let rejected = results.enumerate().filter_map(|(at, result)| Some((at, result.err()?))).collect();
         self.react();
+        scheduler(self);
 
         let snapshot = self.checkpoint_is_due().then(|| self.take_checkpoint());
         let header = Header {
@@ -171,12 +177,8 @@ impl Ledger {
         self.advance_epochs();
         let (cx, safety, _, out) = self.parts();
         safety.cancel_unwanted(cx, out);
-        self.dispatch();
-        self.end_jobs();
-        let (cx, safety, _, out) = self.parts();
         safety.grant_permits(cx, out);
         self.dispatch();
-        self.open_jobs();
     }
 
     fn advance_epochs(&mut self) {

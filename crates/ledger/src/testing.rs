@@ -14,7 +14,7 @@ use qm_primitives::{Digest, FULL_CREW, NODES, NodeId, NodeSet, Time, Word, encod
 use qm_proof::{Params, Roots, SlotCommitments};
 use qm_protocol::*;
 
-use crate::{Applied, Ledger, OpenJob, PairKey};
+use crate::{Applied, Ledger, OpenJob, PairKey, Proposal, Rejection};
 
 /// The time from one block to the next. A slot lasts a second.
 pub const BLOCK_TIME: Duration = Duration::from_millis(50);
@@ -45,6 +45,8 @@ pub struct Stage {
     pub hold: fn(&Job) -> bool,
     /// No node posts the notices that this picks.
     pub keeps_back: fn(&Says) -> bool,
+    /// Whether the ledger's own scheduler runs. If not, only [`Stage::propose`] opens or ends a job.
+    pub is_scheduled: bool,
     /// The traders below this send packets.
     pub senders: u32,
     /// What runs say of their transfers.
@@ -89,6 +91,7 @@ impl Stage {
             miscommitters: NodeSet::EMPTY,
             hold: |_| false,
             keeps_back: |_| false,
+            is_scheduled: true,
             covered: true,
             keys: BTreeMap::new(),
         }
@@ -108,13 +111,19 @@ impl Stage {
     /// Applies and certifies a block of just these transactions.
     pub fn block(&mut self, transactions: Vec<Transaction>) -> Applied {
         let block = Arc::new(Block { time: self.now, transactions });
-        let applied = self.ledger.apply(&block);
+        let applied =
+            if self.is_scheduled { self.ledger.apply(&block) } else { self.ledger.apply_with(&block, |_| {}) };
         let certificate = self.certify(applied.header.clone());
         self.snapshots
             .extend(applied.snapshot.clone().map(|state| Snapshot { certificate: certificate.clone(), state }));
         self.blocks.push(FinalBlock { certificate, block });
         self.now = self.now + BLOCK_TIME;
         applied
+    }
+
+    /// Makes a proposal, as a scheduler would.
+    pub fn propose(&mut self, proposal: Proposal) -> Result<(), Rejection> {
+        self.ledger.propose(proposal)
     }
 
     /// A quorum's signatures on any header.

@@ -179,6 +179,7 @@ impl Model for Attempts {
         });
         self.record(&mut world, event)?;
         world.ledger.react();
+        world.ledger.schedule_jobs();
         world.observe();
         Some(world)
     }

@@ -110,18 +110,14 @@ impl Scheduler {
 }
 
 impl Ledger {
-    /// Ends the jobs that are over, or that cannot finish.
-    pub(crate) fn end_jobs(&mut self) {
+    /// Ends the jobs that are over or cannot finish, and opens those that are wanted, first what traders wait for.
+    pub(crate) fn schedule_jobs(&mut self) {
         while let Some(ending) = self.view().next_ending() {
             self.with_scheduler(|scheduler, ledger| scheduler.on_ending(ledger.cx(), &ending));
             if !self.is_admitted(ending.proposal) {
-                return;
+                break;
             }
         }
-    }
-
-    /// Opens the jobs that are wanted, first those that traders wait for.
-    pub(crate) fn open_jobs(&mut self) {
         while let Some(proposal) = self.view().next_for_slots()
             && self.is_admitted(proposal)
         {}

@@ -21,7 +21,7 @@ fn accuse(both: [Signed<Receipt>; 2]) -> Transaction {
     Transaction::Evidence(FIRST, Evidence::TwoReceipts(Box::new(both)))
 }
 
-fn equivocation(stage: &Stage, seat: usize) -> Transaction {
+pub fn equivocation(stage: &Stage, seat: usize) -> Transaction {
     accuse(receipts(stage, seat, |it| it.root = Digest::default()))
 }
 

@@ -8,8 +8,11 @@ mod chain;
 mod epochs;
 mod evidence;
 mod follower;
+mod hostile;
 mod openings;
 mod proofs;
+mod proposals;
+mod scheduling;
 mod silence;
 mod stock;
 

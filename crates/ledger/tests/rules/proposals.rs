@@ -1,0 +1,223 @@
+//! What `safety` refuses a scheduler, one rule at a time. Each refusal stands beside a proposal that is admitted.
+
+use qm_ledger::Proposal::{self, Accept, Attempt, End, Inquire, Join, MakeSheet, MakeTape, Prove, Refuse};
+use qm_ledger::testing::{Stage, node, nodes};
+use qm_market::Slot;
+use qm_mpc::{Crew, JobId, Mode};
+use qm_primitives::{Digest, NodeSet};
+use qm_protocol::{Failure, Refusal, Says};
+
+use crate::*;
+
+const ALL: NodeSet = NodeSet::ALL;
+
+fn robust(members: NodeSet) -> Crew {
+    Crew { members, mode: Mode::Vouched }
+}
+
+/// A venue whose stock was made by `makers`, with this many slots sealed and nothing done about them.
+fn unscheduled(makers: NodeSet, sealed: u64) -> Stage {
+    let mut stage = Stage::new(|it| (it.terms.deadline_slots, it.terms.backlog_slots) = (100, 3));
+    stage.up = makers;
+    let mut stage = stage.open();
+    (stage.is_scheduled, stage.up) = (false, ALL);
+    stage.slots(sealed);
+    stage
+}
+
+fn tape(stage: &Stage) -> JobId {
+    stage.ledger.tapes(FIRST).next().unwrap().id
+}
+
+#[track_caller]
+fn admits_only(stage: &mut Stage, good: Proposal, bad: &[Proposal]) -> JobId {
+    bad.iter().for_each(|&bad| assert!(stage.propose(bad).is_err(), "{bad:?}"));
+    assert_eq!(stage.propose(good), Ok(()));
+    stage.ledger.jobs().last().map_or(JobId(0), |work| work.job.id)
+}
+
+/// Runs the next slot that is waiting, to its result.
+fn run(stage: &mut Stage, crew: Crew) {
+    let slot = stage.ledger.waiting().next().unwrap().slot;
+    stage.propose(Attempt(slot, crew, tape(stage))).unwrap();
+    stage.step();
+}
+
+/// The whole crew asks for the job's permit. Says whether it was given.
+fn ask(stage: &mut Stage, job: JobId) -> bool {
+    let crew = stage.ledger.job(job).unwrap().job.crew.members;
+    stage.block(crew.iter().map(|node| stage.says(FIRST, node, Says::AskPermit(job, Digest::default()))).collect());
+    stage.ledger.job(job).is_some_and(|work| work.permit.is_some())
+}
+
+/// Opens a job, gets its permit and ends it. Says whether it was guarded.
+fn waste_an_opening(stage: &mut Stage, proposal: Proposal) -> bool {
+    let job = admits_only(stage, proposal, &[]);
+    assert!(ask(stage, job));
+    stage.propose(End(job)).unwrap();
+    stage.ledger.failed_job(job).unwrap().work.guarded
+}
+
+#[test]
+fn an_attempt_is_for_the_first_slot_that_waits_on_an_unused_tape_by_five_or_by_three_that_can_prove() {
+    let mut stage = unscheduled(nodes(0..5), 2);
+    let (first, sheet) = (tape(&stage), stage.ledger.sheet_of(Slot(0)).unwrap().id);
+    let bad = [
+        Attempt(Slot(1), robust(ALL), first),
+        Refuse(Slot(1), Refusal::Deadline),
+        Attempt(Slot(0), robust(ALL), sheet),
+        Attempt(Slot(0), robust(nodes(0..4)), first),
+        Attempt(Slot(0), Crew::whole(nodes(0..2)), first),
+        Attempt(Slot(0), Crew::whole(nodes(0..4)), first),
+        Attempt(Slot(0), Crew::whole(nodes([0, 1, 6])), first),
+    ];
+    let job = admits_only(&mut stage, Attempt(Slot(0), robust(nodes(2..7)), first), &bad);
+    admits_only(&mut stage, End(job), &[Refuse(Slot(0), Refusal::Deadline), Accept(job), End(JobId(1 << 20))]);
+    let second = Attempt(Slot(0), Crew::whole(nodes(0..3)), tape(&stage));
+    admits_only(&mut stage, second, &[Attempt(Slot(0), robust(ALL), first)]);
+}
+
+#[test]
+fn no_attempt_is_made_without_three_receipts_or_by_a_node_that_has_lost_its_seat() {
+    let mut stage = unscheduled(ALL, 0);
+    stage.up = nodes(0..2);
+    stage.slots(1);
+    let attempt = Attempt(Slot(0), robust(ALL), tape(&stage));
+    admits_only(&mut stage, Refuse(Slot(0), Refusal::TooFewNodes), &[attempt]);
+
+    stage.up = ALL;
+    stage.slots(1);
+    let evidence = crate::evidence::equivocation(&stage, 6);
+    accept(&mut stage, evidence);
+    let [with, without] = [ALL, nodes(0..6)].map(|crew| Attempt(Slot(1), robust(crew), tape(&stage)));
+    admits_only(&mut stage, without, &[with, MakeTape(FIRST, ALL)]);
+}
+
+#[test]
+fn a_robust_crew_runs_one_slot_ahead_and_only_behind_another() {
+    let mut stage = unscheduled(ALL, 3);
+    stage.propose(Attempt(Slot(0), robust(ALL), tape(&stage))).unwrap();
+    let [good, bad] = [robust(ALL), Crew::whole(nodes(0..3))].map(|crew| Attempt(Slot(1), crew, tape(&stage)));
+    admits_only(&mut stage, good, &[bad]);
+    assert!(stage.propose(Attempt(Slot(2), robust(ALL), tape(&stage))).is_err());
+}
+
+#[test]
+fn only_the_triple_that_made_a_candidate_runs_on_it_and_three_ahead_at_most() {
+    let (mut stage, triple) = (unscheduled(ALL, 5), Crew::whole(nodes(0..3)));
+    stage.hold = |job| is_proof(&job.task);
+    stage.propose(Attempt(Slot(0), triple, tape(&stage))).unwrap();
+    assert!(stage.propose(Attempt(Slot(1), triple, tape(&stage))).is_err(), "there is no candidate yet");
+    for slot in (1..4).map(Slot) {
+        stage.step();
+        let [good, other, larger] =
+            [triple, Crew::whole(nodes(1..4)), robust(ALL)].map(|it| Attempt(slot, it, tape(&stage)));
+        admits_only(&mut stage, good, &[other, larger]);
+    }
+    stage.step();
+    assert!(stage.propose(Attempt(Slot(4), triple, tape(&stage))).is_err());
+}
+
+#[test]
+fn no_attempt_is_made_while_too_many_results_lack_proofs_counting_those_to_come() {
+    let mut stage = unscheduled(ALL, 5);
+    (0..3).for_each(|_| run(&mut stage, robust(ALL)));
+    stage.propose(Attempt(Slot(3), robust(ALL), tape(&stage))).unwrap();
+    assert!(stage.propose(Attempt(Slot(4), robust(ALL), tape(&stage))).is_err());
+}
+
+#[test]
+fn preprocessing_takes_five_and_a_join_three_that_have_committed() {
+    let mut stage = unscheduled(nodes(0..5), 1);
+    admits_only(&mut stage, MakeTape(FIRST, nodes(0..5)), &[MakeTape(FIRST, nodes(0..4)), MakeTape(Epoch(1), ALL)]);
+    admits_only(&mut stage, MakeSheet(Slot(9), nodes(0..5)), &[MakeSheet(Slot(9), nodes(0..4))]);
+    let item = tape(&stage);
+    admits_only(&mut stage, Join(item, nodes(2..7)), &[Join(item, nodes(0..5)), Join(item, nodes([0, 1, 2, 6]))]);
+    assert!(stage.propose(Join(item, ALL)).is_err(), "two joins at once would give two sets of commitments");
+}
+
+#[test]
+fn a_proof_is_of_a_final_result_by_three_that_have_committed_and_one_at_a_time() {
+    let mut stage = unscheduled(nodes(0..5), 2);
+    run(&mut stage, robust(ALL));
+    let bad = [Prove(Slot(1), nodes(0..3)), Prove(Slot(0), nodes(0..4)), Prove(Slot(0), nodes([0, 1, 6]))];
+    admits_only(&mut stage, Prove(Slot(0), nodes(0..3)), &bad);
+    assert!(stage.propose(Prove(Slot(0), nodes(1..4))).is_err());
+    stage.slots(1);
+    assert!(stage.ledger.slot(Slot(0)).unwrap().proof.is_some() && stage.propose(Prove(Slot(0), nodes(0..3))).is_err());
+}
+
+#[test]
+fn an_inquiry_takes_five_and_a_job_that_was_spoilt() {
+    let mut stage = unscheduled(ALL, 1);
+    let attempt = Attempt(Slot(0), Crew::whole(nodes(0..3)), tape(&stage));
+    let job = admits_only(&mut stage, attempt, &[]);
+    stage.propose(End(job)).unwrap();
+    assert!(stage.propose(Inquire(job, ALL)).is_err());
+    let spoilt = stage.says(FIRST, node(0), Says::Failed(job, Failure::Spoilt(nodes([1]))));
+    accept(&mut stage, spoilt);
+    admits_only(&mut stage, Inquire(job, nodes(0..5)), &[Inquire(job, nodes(0..4))]);
+    assert!(stage.propose(Inquire(job, ALL)).is_err());
+}
+
+/// Two results that share a tape, which has this many of its nine openings left. Its reserve is four: two proofs, and
+/// two for corrupt nodes.
+fn two_results_on_a_tape_with(left: u8) -> (Stage, JobId) {
+    let mut stage = unscheduled(ALL, 3);
+    let shared = tape(&stage);
+    (0..2).for_each(|_| run(&mut stage, robust(ALL)));
+    for _ in left..8 {
+        assert!(!waste_an_opening(&mut stage, Prove(Slot(0), nodes(0..3))));
+    }
+    assert_eq!(stage.ledger.stock_item(shared).unwrap().openings, 9 - left);
+    (stage, shared)
+}
+
+#[test]
+fn the_last_openings_of_a_commitment_go_one_at_a_time() {
+    for (left, second_is_permitted) in [(7, true), (6, false)] {
+        let (mut stage, _) = two_results_on_a_tape_with(left);
+        let [first, second] = [0, 1].map(|slot| admits_only(&mut stage, Prove(Slot(slot), nodes(0..3)), &[]));
+        assert!(ask(&mut stage, first));
+        assert_eq!(ask(&mut stage, second), second_is_permitted);
+        assert!(stage.ledger.job(second).is_some(), "it waits for its turn");
+    }
+}
+
+#[test]
+fn a_job_that_was_opened_with_slack_gets_no_permit_once_that_is_gone() {
+    let (mut stage, shared) = two_results_on_a_tape_with(5);
+    let unguarded = admits_only(&mut stage, Prove(Slot(1), nodes(0..3)), &[]);
+    assert!(!waste_an_opening(&mut stage, Prove(Slot(0), nodes(0..3))));
+    assert!(!ask(&mut stage, unguarded));
+    assert!(stage.ledger.job(unguarded).is_none());
+    assert_eq!(stage.ledger.stock_item(shared).unwrap().openings, 5);
+}
+
+#[test]
+fn a_reserve_goes_only_to_guarded_jobs_and_to_none_while_one_awaits_its_salvage() {
+    let (mut stage, shared) = two_results_on_a_tape_with(4);
+    let other = admits_only(&mut stage, Prove(Slot(1), nodes(0..3)), &[]);
+    assert!(waste_an_opening(&mut stage, Prove(Slot(0), nodes(0..3))));
+    assert!(!ask(&mut stage, other));
+    assert!([0, 1].iter().all(|&slot| stage.propose(Prove(Slot(slot), nodes(0..3))).is_err()));
+    assert_eq!(stage.ledger.stock_item(shared).unwrap().openings, 6);
+}
+
+#[test]
+fn a_candidate_never_touches_a_reserve() {
+    let mut stage = unscheduled(ALL, 2);
+    run(&mut stage, robust(ALL));
+    (0..4).for_each(|_| assert!(!waste_an_opening(&mut stage, Prove(Slot(0), nodes(0..3)))));
+    let [good, bad] = [robust(ALL), Crew::whole(nodes(0..3))].map(|crew| Attempt(Slot(1), crew, tape(&stage)));
+    admits_only(&mut stage, good, &[bad]);
+}
+
+#[test]
+fn a_join_keeps_an_opening_for_each_member_that_has_yet_to_join() {
+    let mut stage = unscheduled(nodes(0..5), 1);
+    let item = tape(&stage);
+    let guarded = [(); 3].map(|()| waste_an_opening(&mut stage, Join(item, ALL)));
+    assert_eq!(guarded, [false, false, true]);
+    assert!(stage.propose(Join(item, ALL)).is_err(), "it awaits its salvage");
+}

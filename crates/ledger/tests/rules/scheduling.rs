@@ -1,0 +1,75 @@
+//! Whom the scheduler names. `crates/sim/tests/venue/liveness.rs` has the same with real nodes.
+
+use qm_ledger::testing::{Stage, node, nodes};
+use qm_market::Slot;
+use qm_mpc::Mode;
+use qm_primitives::{NodeId, NodeSet};
+use qm_protocol::{Failure, Says};
+
+use crate::*;
+
+#[test]
+fn in_a_split_one_seal_ends_the_run_and_the_triple_lies_on_one_side() {
+    for side in NodeSet::ALL.subsets(3) {
+        let mut stage = Stage::opened();
+        stage.hold = |job| job.crew.members.len() > 3;
+        next_job(&mut stage, is_run);
+        stage.cut_off = side;
+        stage.until(|ledger| ledger.next_seal() == Slot(2));
+        let crew = next_job(&mut stage, is_run).job.crew.members;
+        assert!(crew == side || (crew.len() == 3 && (crew & side).is_empty()), "{side:?}: {crew:?}");
+        stage.slots(3);
+        assert_eq!(stage.refusals(), []);
+    }
+}
+
+#[test]
+fn two_nodes_that_say_that_they_hear_nobody_cut_only_their_own_links() {
+    let mut stage = Stage::opened();
+    stage.cut_off = nodes([1, 4]);
+    assert_eq!(next_job(&mut stage, is_run).job.crew.mode, Mode::Vouched);
+    assert_eq!(next_job(&mut stage, is_tape).job.crew.members, NodeSet::ALL - stage.cut_off);
+}
+
+#[test]
+fn a_member_that_was_itself_waiting_passes_the_blame_on() {
+    let mut stage = Stage::opened();
+    stage.hold = |job| is_tape(&job.task);
+    for victim in [0, 1] {
+        let making = next_job(&mut stage, is_tape).job;
+        let awaited = |member: NodeId| nodes([if member == node(victim) { 6 } else { victim }]);
+        let report = |member| stage.says(FIRST, member, Says::Failed(making.id, Failure::Stalled(awaited(member))));
+        stage.block((making.crew.members - nodes([6])).iter().map(report).collect());
+        stage.until(|ledger| ledger.job(making.id).is_none());
+    }
+    assert!(!next_job(&mut stage, is_tape).job.crew.members.contains(node(6)));
+}
+
+/// Two nodes hold up every making that they are in for as long as an honest member will wait, with a second's work on
+/// top, and have it look as if the honest members had kept each other waiting. `docs/protocol.md` states this stock.
+#[test]
+fn a_stock_of_112_outlasts_two_nodes_that_adapt_and_frame_the_others() {
+    let mut stage = Stage::new(|it| (it.terms.opening_stock_slots, it.terms.stock_slots) = (112, 112)).open();
+    let corrupt = nodes([0, 1]);
+    stage.hold = |job| Task::commits_to_stock(job.id) && !(job.crew.members & nodes([0, 1])).is_empty();
+    let mut least = usize::MAX;
+    while stage.ledger.next_seal() < Slot(400) {
+        let is_due = |work: &&OpenJob| stage.now.since(work.job.opened) >= stage.ledger.patience(work) * 4 / 3;
+        let mut reports = Vec::new();
+        for work in stage.ledger.jobs().filter(|work| (stage.hold)(&work.job) && work.gave_up.is_empty()).filter(is_due)
+        {
+            let honest = work.job.crew.members - corrupt;
+            reports.extend(
+                honest.iter().map(|it| stage.says(FIRST, it, Says::Failed(work.job.id, Failure::Stalled(honest)))),
+            );
+        }
+        if reports.is_empty() {
+            stage.step()
+        } else {
+            stage.block(reports)
+        };
+        least = least.min(stage.ledger.tapes(FIRST).count());
+    }
+    assert_eq!(stage.refusals(), []);
+    assert!(least < 40, "the attack is too weak to test the bound: {least} tapes were always left");
+}
