@@ -44,6 +44,8 @@ the time, and most name their commit. [docs/](../docs) says how things are now, 
 | [consensus](consensus.md) | What a block costs, and how a validator restarts without voting twice |
 | [seals](seals.md) | A seal carries one table, and each receipt's differences from it |
 | [choosing-crews](choosing-crews.md) | Crews are chosen from conflicts, and not from accusations |
+| [scheduling](scheduling.md) | Links from receipts, one allowance of waiting for each job, and a search that two nodes cannot stretch |
+| [ledger-parts](ledger-parts.md) | The ledger in four parts, so that safety does not rest on the scheduler |
 | [silence](silence.md) | Silence is one gap, counted in the ledger's own beats |
 | [clients-as-witnesses](clients-as-witnesses.md) | A client brings a node's conflicting receipts to the ledger, even past its relays |
 | [wrong-tapes](wrong-tapes.md) | Validators replay a wrong tape beside the blocks, and post their findings |

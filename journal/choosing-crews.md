@@ -1,5 +1,7 @@
 # Crews are chosen from conflicts, not from accusations
 
+*The first scheduler. [scheduling.md](scheduling.md) says what replaced it.*
+
 **The problem.** Most jobs need every member, so one corrupt node can end them, and it can blame anyone. Each failed run
 burns a tape. Each failed proof may burn one of a commitment's 9 openings, of which 3 are needed.
 

@@ -116,7 +116,8 @@ impl View<'_> {
         let opened = |kind| self.own.since_seal.iter().filter(|&&making| making == (epoch, kind)).count();
         let has_room =
             |kind| opened(kind) < a_slot && self.makings(epoch).filter(|it| it.0 == kind).count() < MAX_MAKING;
-        let is_short = tapes_lacking + opened(Kind::Tape) > 1 || sheets_lacking.len() + opened(Kind::Sheet) > 1;
+        let has_spent_more = self.tapes_in_sight(epoch) + 1 < safety.tapes_wanted(cx, epoch) + opened(Kind::Tape);
+        let is_short = has_spent_more || sheets_lacking.len() + opened(Kind::Sheet) > 1;
         let crew = self.preprocessing_crew(self.present(epoch), is_short || safety.backlog() > USUAL_BACKLOG)?;
         if tapes_lacking > 0 && has_room(Kind::Tape) {
             return Some(Proposal::MakeTape(epoch, crew));

@@ -1,0 +1,51 @@
+# A scheduler with one allowance for each job
+
+**The problem.** At caed1e9 a job failed when a member had waited six slots *in one round*. A node that sent each message 3 s late
+never tripped that, so a making took a minute, all eight under way were its own, and 106 slots in a row were refused. It could also hold
+a slot's sheet until 4 s after the close, and then choose whether the slot happened. In a split, the run ended on the first three reports
+of a stall, and the three that had not yet reported looked clean. An inquiry named the five that were present, and a liar among them
+used up its three tries. Each fault lay between two timers that had been tuned against each other.
+
+## Who can reach whom
+| option | why, or why not |
+| --- | --- |
+| infer it from who waited for whom | [built before](choosing-crews.md#when-the-nodes-are-split-three-from-four). A cut in mid-round makes nodes wait for their own side too |
+| a notice whenever a link changes | as soon as possible, but the notices come one by one, which is the same fault again |
+| a ping and its echo before each close | it measures delay too, but a loaded machine would then lose its full crew just when it can least afford a triple |
+| **heartbeats, and a list of who was heard in each receipt** | built. One seal brings all seven lists. It costs a byte a receipt, and a split is seen at the first close that is three quarters of a slot after it |
+
+Silence is counted in the node's own heartbeats, so one that wakes from a pause does not say that it hears nobody.
+
+## When a job is late
+A deadline on the ledger's clock was the first plan. On paper it fails twice. If it adapts to how long makings take, two nodes raise it
+little by little. If it is fixed, then by Little's law eight makings on a machine that can do 1.5 a slot take 5.3 slots each, so making up
+lost stock would itself miss the deadline, and every job would be thrown away. So the allowance is on **waiting**, summed over the job, and a
+member's own work is free. A slow machine stretches the deadline, and a slow peer cannot. It doubles only when the venue is about to stop anyway.
+
+**A wrong turn.** The allowance is longest for the opening stock, and at first it shrank from there with each tape. A node that dragged from slot 0
+kept it at 24 slots, and drained a stock of 12. Four simulated attacks found that at once.
+
+## Whom to blame
+Waiting is transitive: a node that is late towards one member makes all the rest wait for that member. We looked for a rule that never
+marks a link between two honest nodes, and found none.
+
+| rule | how two nodes beat it |
+| --- | --- |
+| the report from the earliest round stands | it is right for a job that has stopped. In one that crawls, they release their messages just before the reports are made |
+| a wait is excused by the other end's own waiting | they are late towards two members in alternate rounds, and all totals come out alike |
+| each message says how long its sender was held, as in QUIC | they claim to have been held, and tell each peer another story. What is left is a dispute among three, not two |
+| a deadline for each round | sound, but a making's rounds differ a hundredfold in their work, and it is forty timers in place of one |
+
+So the bound does not rest on blame at all. **The crew that failed is itself the dispute**, and is not tried again while the stock is short. Reports
+only order the search, with the blame passed on where it can be. Against nodes that are merely late that finds them at the first try. Against
+perfect framing it takes 22 tries, which a test plays for every pair. At 5 slots a try, the stock must be 112.
+
+Going on with "the five that last succeeded" was the other candidate. When all seven have just succeeded, so has every five, the attackers among them.
+What serves the same end is to heed every remembered mark while the stock is short, so that a node gets its next chance only from a full stock.
+
+## Inquiries
+An inquiry now names everybody, present or not, and nobody gives up on it. Counting only the tries "that had five honest members" was the
+alternative, but the ledger cannot know that.
+
+## What it came to
+The rules that decide anything about scheduling were in nine files, mixed with those of safety. They are now `ledger/src/scheduling`.
