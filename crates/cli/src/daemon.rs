@@ -84,6 +84,9 @@ pub struct RunConsole {
     /// Where to serve the pages. They are public, and need no token
     #[arg(long, default_value = CONSOLE_ADDRESS)]
     pub listen: String,
+    /// An archive's public.json. The evidence of slashings from before the console started comes from there
+    #[arg(long = "archive", value_name = "CARD")]
+    pub archives: Vec<PathBuf>,
     /// Where to serve /metrics and /health
     #[arg(long)]
     pub monitor: Option<String>,
@@ -144,7 +147,16 @@ impl Premises {
         let relays = if self.relays.is_empty() { usual_relays(&venue, account) } else { self.relays.clone() };
         let relays = relays.into_iter().map(RelayId).collect();
         let (via, send_lead) = (config.via, self.send_lead_ms.or(config.send_lead_ms).map(Duration::from_millis));
-        let setup = Setup { venue, secrets, folder: folder.data(), relays, via, send_lead, meter: Meter::default() };
+        let setup = Setup {
+            venue,
+            secrets,
+            folder: folder.data(),
+            relays,
+            archives: folder.archives()?,
+            via,
+            send_lead,
+            meter: Meter::default(),
+        };
         Ok(Opened { account, setup, access: Access { token, names: self.host_names.clone() }, listener })
     }
 
@@ -172,6 +184,7 @@ impl Premises {
                         let readings = [
                             ("relays", "Links up to relays", status.relays as u64),
                             ("proved", "The last slot whose proof was checked", status.proved.unwrap_or(0)),
+                            ("slots_missing", "Slots that only an archive can supply", status.missing_slots),
                         ];
                         let alarm = status.alarm.map(|_| "the account has been wronged: see `alarm` in /v1/status");
                         let trouble = alarm.or((!status.ready).then_some("not in touch with the venue"));
@@ -247,10 +260,11 @@ impl RunConsole {
     pub async fn start(&self) -> Result<Serving> {
         let (venue, meter) = (read_venue(&self.genesis)?, Meter::default());
         let (gauges, console) = (Gauges::serve(&venue, &meter, self.monitor.as_deref())?, Console::new(venue));
+        let archives = self.archives.iter().map(|card| crate::operate::read_archive(card)).collect::<Result<_>>()?;
         let mut serving = start_serving(http::listen(&self.listen).await?, console.routes())?;
-        serving
-            .tasks
-            .spawn(async move { Err(console.follow(meter, |height| gauges.set(height, None, &[])).await.into()) });
+        serving.tasks.spawn(async move {
+            Err(console.follow(archives, meter, |height| gauges.set(height, None, &[])).await.into())
+        });
         Ok(serving)
     }
 

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use qm_protocol::{Secrets, Venue};
+use qm_protocol::{Endpoint, Secrets, Venue};
 use qm_selftest::Extent;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -29,6 +29,17 @@ pub struct Config {
     pub guests: Option<usize>,
     /// For a trader or a maker: how many milliseconds before each close it sends. By default, half a slot.
     pub send_lead_ms: Option<u64>,
+    /// The `public.json` of each archive that it may call, from the folder.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub archives: Vec<PathBuf>,
+    /// For how long a node keeps proofs, and a validator blocks, for an archive that is away. By default, an hour.
+    pub keep_minutes: Option<u32>,
+    /// The most that a validator's blocks may take on disk, however recent they are. By default, 20.
+    pub keep_gb: Option<u32>,
+    /// Where an archive keeps its record: `s3://BUCKET/PREFIX`, or a folder. By default, `data`.
+    pub store: Option<String>,
+    /// For how long an archive keeps proofs, if that is longer than the genesis file says.
+    pub keep_proofs_hours: Option<u32>,
     /// For a validator, when a third or more have lost their disks: start again together with all the others.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub recover: bool,
@@ -71,6 +82,11 @@ impl Folder {
     /// Reads and checks the genesis file that the configuration names.
     pub fn venue(&self) -> Result<Arc<Venue>> {
         read_venue(&self.0.join(self.config()?.genesis))
+    }
+
+    /// Reads the cards of the archives that the configuration names.
+    pub fn archives(&self) -> Result<Vec<Endpoint>> {
+        self.config()?.archives.iter().map(|card| crate::operate::read_archive(&self.0.join(card))).collect()
     }
 
     /// Reads the key file: a seed in hex on each line. A server has one, and a process of simulated traders has many.

@@ -33,6 +33,8 @@ struct Latest {
     height: u64,
     moved: Option<Instant>,
     trouble: Option<&'static str>,
+    /// It counts once there is no other trouble.
+    alarm: Option<&'static str>,
     folder: Option<PathBuf>,
 }
 
@@ -67,6 +69,16 @@ impl Gauges {
         latest.readings.extend(all.map(|(name, help, value)| ((name, help), value)));
     }
 
+    /// Adds readings that come from beside the core.
+    pub fn add(&self, readings: &[Reading]) {
+        self.latest().readings.extend(readings.iter().map(|&(name, help, value)| ((name, help), value)));
+    }
+
+    /// Raises or clears an alarm that comes from beside the core.
+    pub fn raise(&self, alarm: Option<&'static str>) {
+        self.latest().alarm = alarm;
+    }
+
     fn health(&self) -> Health {
         if let Some(free) = self.free_bytes().filter(|&free| free < LEAST_FREE_BYTES) {
             return Err(format!("the disk has only {} MB left: make room", free >> 20));
@@ -75,7 +87,7 @@ impl Gauges {
         match latest.moved.map(|moved| moved.elapsed()) {
             None => Err("no block has come yet: check the validators, and the links to them".into()),
             Some(still) if still > self.patience => Err(format!("no block has come for {} s", still.as_secs())),
-            Some(_) => latest.trouble.map_or(Ok(()), |trouble| Err(trouble.into())),
+            Some(_) => latest.trouble.or(latest.alarm).map_or(Ok(()), |trouble| Err(trouble.into())),
         }
     }
 

@@ -1,5 +1,6 @@
 //! The commands of the `quillmark` program.
 
+mod archive;
 mod audit;
 mod capture;
 mod client;
@@ -84,6 +85,8 @@ enum Command {
     Relay(Home),
     /// Run a validator
     Validator(Home),
+    /// Run an archive: it keeps the venue's history, and serves it to auditors and to whoever was away
+    Archive(Home),
     /// One process of a staged venue, which its host may harm
     #[command(hide = true)]
     Perform { machine: PathBuf, member: stage::Member },
@@ -129,7 +132,10 @@ impl Command {
     fn is_service(&self) -> bool {
         use Command::{Audit, Console, Maker, Node, Perform, Prices, Relay, Trader, Validator};
         matches!(self, Node(_) | Relay(_) | Validator(_) | Perform { .. } | Trader(_) | Maker(_))
-            || matches!(self, Self::Collude(_) | Console(_) | Prices(_) | Audit(audit::Audit { follow: true, .. }))
+            || matches!(
+                self,
+                Self::Archive(_) | Self::Collude(_) | Console(_) | Prices(_) | Audit(audit::Audit { follow: true, .. })
+            )
     }
 
     fn run_until_signal(self) -> Result<()> {
@@ -173,6 +179,7 @@ impl Command {
             Self::Collude(home) => stage::collude(Folder(home.folder)).await,
             Self::Relay(home) => Server::open(Folder(home.folder), Extent::Protocol)?.run_relay(|relay| relay).await,
             Self::Validator(home) => Server::open(Folder(home.folder), Extent::WithCircuit)?.run_validator().await,
+            Self::Archive(home) => archive::run_archive(Folder(home.folder)).await,
             Self::Perform { machine, member } => stage::perform(&machine, member).await,
         }
     }

@@ -4,21 +4,26 @@ use std::fs::DirBuilder;
 use std::net::TcpListener;
 use std::os::unix::fs::DirBuilderExt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use qm_net::{FolderDisk, Settings, Shell};
 use qm_node::Node;
-use qm_primitives::SMALL_CREW;
-use qm_protocol::{Core, Endpoint, Secrets, Venue};
+use qm_primitives::{SMALL_CREW, Time};
+use qm_protocol::{Core, Endpoint, Progress, Secrets, Venue};
 use qm_relay::Relay;
 use qm_selftest::Extent;
 use tracing::info;
 
+use crate::archive::Watch;
 use crate::folder::{Config, Folder, read_venue_for};
 use crate::gauges::Gauges;
 
 /// A relay is open to every trader, and the other servers only to a few auditors.
 const RELAY_GUESTS: usize = 16_384;
+const KEEP_MINUTES: u32 = 60;
+/// A relay whose last block is older than this is catching up.
+const RELAY_LAG: Duration = Duration::from_secs(3);
 
 /// A server's folder, read and checked.
 pub struct Server {
@@ -60,7 +65,11 @@ impl Server {
         ensure!(!is_taken, "this folder's key is a validator's or a relay's: a node needs a folder of its own");
         let gauges = self.take_place("node", venue.genesis.nodes.iter().map(|node| &node.endpoint))?;
         let disk = Arc::new(FolderDisk::open(self.folder.data())?);
-        let node = Node::new(venue.clone(), self.secrets, disk, qm_node::Config::default(), rand::random())?;
+        let config = qm_node::Config {
+            keep_proofs_slots: self.keep(&gauges, |progress| progress.proofs)?,
+            ..Default::default()
+        };
+        let node = Node::new(venue.clone(), self.secrets, disk, config, rand::random())?;
         let mut shell = Shell::start(wrap(node), self.settings)?;
         let terms = &venue.genesis.terms;
         loop {
@@ -107,7 +116,9 @@ impl Server {
                     ("nodes_linked", "Links up to nodes", status.nodes as u64),
                 ];
                 let cut_off = (status.nodes < SMALL_CREW).then_some("this relay reaches fewer than three nodes");
-                gauges.set(status.height, cut_off, &readings);
+                let behind = (status.behind > RELAY_LAG)
+                    .then_some("this relay is still reading the ledger, or that has stalled");
+                gauges.set(status.height, cut_off.or(behind), &readings);
             }
         }
     }
@@ -119,9 +130,26 @@ impl Server {
         let (host, port) = qm_validator::consensus_address(self.settings.listen.as_deref().unwrap_or_default())?;
         TcpListener::bind(format!("{host}:{port}"))
             .with_context(|| format!("cannot listen on {host}:{port}: a validator needs the port after its own too"))?;
-        let config = qm_validator::Config { recover: self.config.recover, ..Default::default() };
+        let config = qm_validator::Config {
+            keep_slots: self.keep(&gauges, |progress| progress.blocks)?,
+            keep_bytes: self
+                .config
+                .keep_gb
+                .map_or(qm_validator::Config::default().keep_bytes, |gb| u64::from(gb) << 30),
+            recover: self.config.recover,
+        };
         let process = qm_validator::Process::start(venue, &self.secrets, &self.folder.data(), config, self.settings)?;
         Err(process.serve_with(|height| gauges.set(height, None, &[])).await.into())
+    }
+
+    /// Says for how many slots the server keeps its part of the history, and starts to watch that an archive has it.
+    fn keep(&self, gauges: &Gauges, kept: fn(Progress) -> Time) -> Result<u64> {
+        let minutes = self.config.keep_minutes.unwrap_or(KEEP_MINUTES);
+        ensure!(minutes > 0, "keep_minutes: at least 1");
+        let keep = Duration::from_secs(60 * u64::from(minutes));
+        let watch = Watch { kept, keep, archives: self.folder.archives()?, file: self.folder.data().join("archived") };
+        watch.start(&self.venue, &self.settings, gauges.clone())?;
+        Ok((keep.as_millis() as u64).div_ceil(self.venue.genesis.terms.slot_ms.into()))
     }
 
     /// Chooses where to listen, and starts the monitor.

@@ -9,12 +9,17 @@ use qm_market::{Balances, Holding, TraderId};
 use qm_protocol::{Keyring, Secrets};
 use tempfile::TempDir;
 
+use crate::archive::run_archive;
 use crate::daemon::{
     CONSOLE_ADDRESS, FIX_ADDRESS, FIX_NAME, MAKER_ADDRESS, Premises, RunConsole, RunMaker, RunTrader, TRADER_ADDRESS,
 };
 use crate::folder::{Config, Folder, read_text};
+use crate::operate::Card;
 use crate::stage::{Fault, Host, Layout, MarketSize, Staging, Workload, prepare};
 use crate::status_line::StatusLine;
+
+/// From the folder of any other process.
+const ARCHIVE_CARD: &str = "../../archive/public.json";
 
 #[derive(clap::Args)]
 pub struct Up {
@@ -62,6 +67,9 @@ impl LocalVenue {
         let scratch = tempfile::Builder::new().prefix("quillmark-").tempdir()?;
         let staging = Staging { peak: Some(size.rate + workload.own_traders), ..staging };
         let folder = prepare(workload, &layout, &staging, keyring, dir.unwrap_or(scratch.path()))?.remove(0);
+        if staging.archive.is_some() {
+            make_archive(&folder.with_file_name("archive"), layout.spare_port())?;
+        }
         let trader = (TraderId(size.traders), keyring.trader(size.traders as usize));
         Ok(Self { host: Host::start(&folder)?, trader, folder, _layout: layout, _scratch: scratch })
     }
@@ -71,6 +79,7 @@ impl Up {
     pub async fn run(self) -> Result<()> {
         let (staging, keyring) =
             (Staging::with_slots_of(self.slot_ms.unwrap_or_else(local_slot_ms)), Keyring::new(&rand::random()));
+        let staging = Staging { archive: Some(ARCHIVE_CARD.into()), ..staging };
         let mut local = LocalVenue::play(&self.workload(), &keyring, self.size, staging, self.dir.as_deref())?;
         let folder = std::path::absolute(&local.folder)?;
         println!("The genesis file, and each process's folder and log: {}", folder.display());
@@ -80,10 +89,18 @@ impl Up {
             }
         }
 
+        let archive_folder = folder.with_file_name("archive");
+        let mut archive = tokio::task::JoinSet::new();
+        archive.spawn(run_archive(Folder(archive_folder.clone())));
+
         self.make_homes(&folder, &keyring)?;
         let premises = |name, usual| Premises::at(folder.join(name), free_or_any(usual));
-        let console =
-            RunConsole { genesis: folder.join("genesis.json"), listen: free_or_any(CONSOLE_ADDRESS), monitor: None };
+        let console = RunConsole {
+            genesis: folder.join("genesis.json"),
+            listen: free_or_any(CONSOLE_ADDRESS),
+            archives: vec![archive_folder.join("public.json")],
+            monitor: None,
+        };
         let mut console = console.start().await?;
         let trader = RunTrader {
             premises: premises("trader", TRADER_ADDRESS),
@@ -105,6 +122,7 @@ impl Up {
         println!("  trader      http://{}/#{}", trader.address, token.expose());
         println!("  FIX 4.4     {}, as {FIX_NAME}, with trader/token as the password", fix.trim());
         println!("  maker       http://{}/openapi.json", maker.address);
+        println!("  archive     {}, which `audit` reads", archive_folder.display());
         println!(
             "Their folders are `trader` and `maker`. `spare-trader` and `spare-maker` are funded, and yours to run."
         );
@@ -117,6 +135,7 @@ impl Up {
         loop {
             tokio::select! {
                 stepped = local.host.step() => stepped?,
+                Some(failed) = archive.join_next() => return failed?.context("the archive"),
                 failed = console.run() => return failed.context("the console"),
                 failed = trader.run() => return failed.context("the trader's daemon"),
                 failed = maker.run() => return failed.context("the maker's daemon"),
@@ -144,7 +163,8 @@ impl Up {
     }
 
     fn make_homes(&self, folder: &Path, keyring: &Keyring) -> Result<()> {
-        let config = Config { genesis: "../genesis.json".into(), ..Config::default() };
+        let config =
+            Config { genesis: "../genesis.json".into(), archives: vec![ARCHIVE_CARD.into()], ..Config::default() };
         for (nth, prefix) in ["", "spare-"].into_iter().enumerate() {
             let (trader, maker) = (self.size.traders as usize + nth, usize::from(self.size.makers) + nth);
             Folder::create(folder.join(format!("{prefix}trader")), &config, &[keyring.trader(trader)])?;
@@ -152,6 +172,25 @@ impl Up {
         }
         Ok(std::fs::write(folder.join("maker/rules.toml"), include_str!("../../../examples/rules.toml"))?)
     }
+}
+
+fn make_archive(folder: &Path, port: u16) -> Result<()> {
+    anyhow::ensure!(
+        !folder.exists(),
+        "{} is left from another run: remove it, or choose another folder",
+        folder.display()
+    );
+    let (secrets, [address, monitor]) =
+        (Secrets::from_seed(&rand::random()), [0, 1].map(|nth| format!("127.0.0.1:{}", port + nth)));
+    let card = serde_json::to_string_pretty(&Card::Archive(secrets.endpoint(&address)))?;
+    let config = Config {
+        genesis: "../local/genesis.json".into(),
+        listen: Some(address),
+        monitor: Some(monitor),
+        ..Config::default()
+    };
+    Folder::create(folder.to_owned(), &config, &[secrets])?;
+    Ok(std::fs::write(folder.join("public.json"), card)?)
 }
 
 /// Waits until the desk takes orders, and there are quotes for them.

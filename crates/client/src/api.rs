@@ -9,9 +9,9 @@ use std::sync::Arc;
 
 use qm_market::{Account, Board, MakerId, Order, OrderError, Outcome, Rule, RuleError, Slot, TraderId};
 use qm_primitives::{Digest, Time, Word};
-use qm_protocol::{Committee, Grievance, RelayId, Slashing, Ticker, Transaction, Verdict};
+use qm_protocol::{ArchiveId, Committee, Grievance, RelayId, Slashing, Ticker, Transaction, Verdict};
 
-use crate::{JournalWork, KeyWork};
+use crate::{JournalWork, KeyWork, RecallWork};
 
 /// What passes between a client and whatever embeds it.
 #[derive(Debug)]
@@ -24,6 +24,8 @@ pub enum Note {
     Internal(KeyWork),
     /// Between the client and the worker that has its disk.
     Journal(JournalWork),
+    /// Between the client and the worker that checks what archives send.
+    Recall(RecallWork),
 }
 
 /// What a client can be told to do.
@@ -82,9 +84,12 @@ pub enum Report {
     /// Nothing was heard of this slot by its deadline. Its orders may have filled, so **do not send them again**.
     /// [`Report::Settled`] follows when the client is back in touch.
     Unknown(Slot),
-    /// The client was away for longer than its relays keep slots, and goes on after these. Its statements show what
-    /// it holds, and an auditor with its viewing key can list what it missed.
-    Lost(Range<Slot>),
+    /// No relay has these slots, and no archive has supplied them in time, so the client goes on after them. Their orders
+    /// may have filled. It keeps asking its archives, and an embedder that stores them as [`Config::gaps`](crate::Config)
+    /// has it do so after a restart too.
+    Missing(Range<Slot>),
+    /// Slots from an archive, in place of all other reports on them. They are the next in order, or were missing.
+    Recovered(Arc<Recovered>),
     /// The ledger has recorded this slot's proof, and every account's fingerprint in it is its own.
     Proved(Slot),
     /// This slot's proof is not about the true order and outcome of these accounts. Three or more nodes are corrupt,
@@ -131,6 +136,37 @@ pub struct Settled {
     pub traders: Vec<TraderOutcome>,
     /// One for each of its makers that took part, in their order. None did in a refused slot.
     pub makers: Vec<MakerOutcome>,
+}
+
+/// What one answer from an archive came to.
+#[derive(Clone, Debug, Default)]
+pub struct Recovered {
+    /// In order.
+    pub slots: Vec<Recalled>,
+    /// Missing slots in which nothing happened to any account: the ledger was down, or none had been admitted.
+    pub void: Vec<Range<Slot>>,
+}
+
+/// One slot from an archive.
+#[derive(Clone, Debug)]
+pub struct Recalled {
+    /// How it ended.
+    pub settled: Settled,
+    /// Its quotes, if [`Config::boards`](crate::Config) asks for them.
+    pub board: Option<Arc<Board>>,
+    /// Each is an [alarm](Trouble::alarm).
+    pub alarms: Vec<Trouble>,
+    /// What its fingerprints showed, unless it was refused.
+    pub proof: Option<Checked>,
+}
+
+/// As the reports of the same names. A slot is unchecked once its proof has expired.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the reports say it")]
+pub enum Checked {
+    Proved,
+    Mismatch(Vec<Account>),
+    Unchecked,
 }
 
 /// One trader's slot.
@@ -193,6 +229,8 @@ pub enum Declined {
 pub enum Trouble {
     #[error("relay {} sent {fault}", relay.0)]
     Relay { relay: RelayId, fault: RelayFault },
+    #[error("archive {} sent {fault}", archive.0)]
+    Archive { archive: ArchiveId, fault: RelayFault },
     #[error("relay {} says: {complaint}", relay.0)]
     Complaint { relay: RelayId, complaint: Grievance },
     #[error("this machine's clock is behind the ledger's, so its packets would be late and are not sent")]
@@ -221,7 +259,7 @@ impl Trouble {
     }
 }
 
-/// What no honest relay sends.
+/// What no honest relay or archive sends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum RelayFault {

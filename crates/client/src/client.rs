@@ -7,7 +7,9 @@ use std::time::Duration;
 use qm_market::{Account, MakerId, Order, Slot, TraderId};
 use qm_primitives::{Signature, Time, VerifyingKey};
 use qm_protocol::{ACCOUNTS_PER_MESSAGE, Action, Core, Disk, Event, LedgerMessage, MAX_NAMED, Mandate, Message};
-use qm_protocol::{Half, Peer, Position, RelayId, Schedule, Secrets, Subject, ToRelay, Transaction, Venue};
+use qm_protocol::{
+    Endpoint, FromArchive, Half, Peer, Position, RelayId, Schedule, Secrets, Subject, ToRelay, Transaction, Venue,
+};
 use rayon::prelude::*;
 
 use crate::inbox::{Inbox, Places};
@@ -15,11 +17,12 @@ use crate::journal::Journal;
 use crate::keys::{EpochKeys, Epochs, GRAIN, KeyWork, Wallet};
 use crate::outbox::{Outbox, Sent};
 use crate::quotes::Quoted;
+use crate::recall::Recalling;
 use crate::rules::{Doubts, Unsigned};
 use crate::sending::Pending;
 use crate::witness::Witness;
 use crate::words::SaltKey;
-use crate::{Command, Declined, Note, Out, Report, Timetable, Trouble};
+use crate::{Command, Declined, Gaps, Note, Out, Report, Timetable, Trouble};
 
 /// The most transactions that wait for a link to come up.
 const MAX_UNSENT: usize = 4096;
@@ -33,6 +36,13 @@ pub struct Config {
     /// last, and so gets each exactly once whatever has happened to the client's disk. Without it the client goes on
     /// from where its disk says, or else from the present.
     pub resume: Option<Slot>,
+    /// With nowhere to resume from, it reports all that came before too: a few slots in order, and the rest as
+    /// [missing](Report::Missing). For an embedder that may have lost its records.
+    pub whole_history: bool,
+    /// The slots before `resume` that the embedder still lacks.
+    pub gaps: Gaps,
+    /// Where it asks for the slots that its relays no longer have.
+    pub archives: Vec<Endpoint>,
     /// Fetches every slot's rules in full, which a maker needs to price its fills. Relays send them to makers alone.
     pub boards: bool,
     /// Sends orders that are out of the venue's bounds, for it to answer `invalid`, rather than declining them.
@@ -47,6 +57,9 @@ impl Default for Config {
         Self {
             relays: vec![RelayId(0), RelayId(1)],
             resume: None,
+            whole_history: false,
+            gaps: Gaps::default(),
+            archives: Vec::new(),
             boards: false,
             send_invalid_orders: false,
             send_lead: None,
@@ -103,6 +116,7 @@ pub struct Client {
     pub(crate) ledger_time: Time,
     pub(crate) quoted: Quoted,
     pub(crate) witness: Witness,
+    pub(crate) recalling: Recalling,
     /// When to ask the relays again, until there is a clock.
     pub(crate) ask_at: Time,
     unsent: Vec<Transaction>,
@@ -179,6 +193,7 @@ impl Client {
             ledger_time: Time(0),
             quoted: Quoted::default(),
             witness: Witness::new(venue.trader_capacity(), wallet.accounts.len(), &entropy),
+            recalling: Recalling::new(config.gaps.clone()),
             ask_at: Time(0),
             unsent: Vec::new(),
             doubts: BTreeMap::new(),
@@ -294,6 +309,7 @@ impl Client {
         match event {
             Event::Start => {
                 self.journal.iter_mut().for_each(|journal| journal.start(out));
+                self.start_recalling(out);
                 out.extend(self.relays.keys().map(|&relay| {
                     let endpoint = self.venue.genesis.relays[usize::from(relay.0)].clone();
                     Action::Know { peer: Peer::Relay(relay), endpoint, dial: true }
@@ -307,6 +323,12 @@ impl Client {
             }
             Event::Disconnected(Peer::Relay(relay)) => self.link(now, relay, false, out),
             Event::Message(Peer::Relay(relay), message) => self.hear(now, relay, message, out),
+            Event::Connected { peer: Peer::Archive(archive), .. } => self.recalling.link(archive, true),
+            Event::Disconnected(Peer::Archive(archive)) => self.recalling.link(archive, false),
+            Event::Message(Peer::Archive(archive), Message::FromArchive(FromArchive::Recalled(answer))) => {
+                self.recalling.hear(archive, answer, out);
+            }
+            Event::Note(Note::Recall(work)) => self.recalling.take_checked(work, out),
             Event::Note(Note::Command(command)) => self.obey(now, command, out),
             Event::Note(Note::Internal(KeyWork(keys))) => {
                 out.push(report(Report::Ready(keys.committee.clone())));

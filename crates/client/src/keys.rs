@@ -69,7 +69,7 @@ pub(crate) struct EpochKeys {
 }
 
 impl EpochKeys {
-    fn new(venue: &Venue, wallet: &Wallet, committee: Arc<Committee>) -> Result<Self, KeyError> {
+    pub fn new(venue: &Venue, wallet: &Wallet, committee: Arc<Committee>) -> Result<Self, KeyError> {
         let many = wallet.accounts.len() >= TABLES_FROM_ACCOUNTS;
         let held = wallet.accounts.par_iter().zip(&wallet.secrets).with_min_len(GRAIN);
         let tables = many.then(|| PairTables::new(&committee.keys)).transpose()?;

@@ -12,6 +12,7 @@
 //! | as the relays answer | checks receipts, paths, the certificate and the nonces | `hearing`, `inbox` |
 //! | once it has them all | unmasks every account's outcome | `reading` |
 //! | once the slot is proved | checks every account's fingerprint | `settling` |
+//! | if no relay has a slot | asks an archive for it | `recall`, `gaps` |
 //! | if a node's receipts disagree | brings them to the ledger | `witness` |
 //!
 //! Only the second line depends on an order, and it touches no link and no disk. What is sent, and when, follows from
@@ -21,6 +22,7 @@
 mod api;
 mod client;
 mod feed;
+mod gaps;
 mod hearing;
 mod inbox;
 mod journal;
@@ -28,6 +30,7 @@ mod keys;
 mod outbox;
 mod quotes;
 mod reading;
+mod recall;
 mod rules;
 mod sending;
 mod settling;
@@ -39,8 +42,10 @@ mod words;
 pub use api::*;
 pub use client::{Client, Config, SetupError};
 pub use feed::Feed;
+pub use gaps::Gaps;
 pub use journal::JournalWork;
 pub use keys::KeyWork;
+pub use recall::RecallWork;
 pub use tally::Tally;
 pub use timetable::Timetable;
 

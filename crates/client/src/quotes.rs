@@ -1,9 +1,11 @@
 //! Checking quotes against the hashes that the ledger has certified.
 
+use std::sync::Arc;
+
 use qm_ledger::Quotes;
-use qm_market::Slot;
+use qm_market::{Board, Slot};
 use qm_primitives::Digest;
-use qm_protocol::{Bulletin, Certificate, Ticker};
+use qm_protocol::{Bulletin, Certificate, Ticker, Venue};
 
 use crate::client::report;
 use crate::{Client, Out, RelayFault, Report};
@@ -53,18 +55,31 @@ impl Client {
         encoded: &[u8],
         out: &mut Out,
     ) -> Result<(), RelayFault> {
-        let last_seal = certificate.header.bulletins.iter().rev().find_map(|bulletin| match *bulletin {
-            Bulletin::Sealed { slot, quotes, .. } => Some((slot, quotes)),
-            _ => None,
-        });
-        let (slot, digest) = last_seal.filter(|_| self.config.boards).ok_or(RelayFault::Board)?;
+        let (slot, digest) = last_seal(certificate).filter(|_| self.config.boards).ok_or(RelayFault::Board)?;
         if self.quoted.last_board < Some(slot) {
-            certificate.verify(&self.venue).map_err(|_| RelayFault::Certificate)?;
-            let quotes = borsh::from_slice::<Quotes>(encoded).ok().filter(|quotes| quotes.digest() == digest);
-            let board = quotes.ok_or(RelayFault::Board)?.board(&self.venue.genesis.limits);
+            out.push(report(Report::Board(slot, board_of(&self.venue, certificate, digest, encoded)?)));
             self.quoted.last_board = Some(slot);
-            out.push(report(Report::Board(slot, board.into())));
         }
         Ok(())
     }
+}
+
+/// The last slot that a header seals, and the hash of its quotes.
+pub(crate) fn last_seal(certificate: &Certificate) -> Option<(Slot, Digest)> {
+    certificate.header.bulletins.iter().rev().find_map(|bulletin| match *bulletin {
+        Bulletin::Sealed { slot, quotes, .. } => Some((slot, quotes)),
+        _ => None,
+    })
+}
+
+/// Checks a certificate, and quotes against a hash in it.
+pub(crate) fn board_of(
+    venue: &Venue,
+    certificate: &Certificate,
+    digest: Digest,
+    encoded: &[u8],
+) -> Result<Arc<Board>, RelayFault> {
+    certificate.verify(venue).map_err(|_| RelayFault::Certificate)?;
+    let quotes = borsh::from_slice::<Quotes>(encoded).ok().filter(|quotes| quotes.digest() == digest);
+    Ok(quotes.ok_or(RelayFault::Board)?.board(&venue.genesis.limits).into())
 }

@@ -8,7 +8,7 @@ use qm_primitives::Time;
 use qm_protocol::{PacketWords, Roster, Subject, Verdict};
 use rayon::prelude::*;
 
-use crate::inbox::{View, count_receipts};
+use crate::inbox::{Inbox, View, count_receipts};
 use crate::keys::{EpochKeys, GRAIN};
 use crate::outbox::Sent;
 use crate::{Client, MakerOutcome, Settled, TraderOutcome, Trouble, words};
@@ -35,14 +35,26 @@ struct Opened<'a> {
 impl Client {
     /// What is needed to report a slot, once it has all come.
     pub(crate) fn reading(&self, slot: Slot) -> Option<Reading<'_>> {
-        let (inbox, sent) = (self.inboxes.get(&slot)?, self.sent.get(&slot));
+        let inbox = self.inboxes.get(&slot)?;
+        let keys = if let Some(Verdict::Result { epoch, .. }) = inbox.verdict { self.epochs.keys(epoch) } else { None };
+        self.reading_of(slot, inbox, keys)
+    }
+
+    /// The same, from any inbox. A result needs the `keys` of its epoch.
+    pub(crate) fn reading_of<'a>(
+        &'a self,
+        slot: Slot,
+        inbox: &'a Inbox,
+        keys: Option<&'a Arc<EpochKeys>>,
+    ) -> Option<Reading<'a>> {
+        let sent = self.sent.get(&slot);
         let [packet_places, outcome_places] = [Subject::Packets, Subject::Outcomes].map(|it| &self.places[it as usize]);
         let verdict = inbox.verdict.as_ref()?;
         let result = match *verdict {
             Verdict::Refused(_) => None,
-            Verdict::Result { epoch, roster, packets, outcomes, .. } => Some(Opened {
+            Verdict::Result { roster, packets, outcomes, .. } => Some(Opened {
                 roster,
-                keys: self.epochs.keys(epoch)?,
+                keys: keys?,
                 nonces: inbox.nonces.as_ref()?,
                 packets: inbox.view(packet_places, packets),
                 outcomes: inbox.view(outcome_places, outcomes),

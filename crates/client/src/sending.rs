@@ -25,7 +25,7 @@ use std::time::Duration;
 
 use qm_market::{Account, Slot};
 use qm_primitives::Time;
-use qm_protocol::{ACCOUNTS_PER_MESSAGE, Epoch, Event, Message, Schedule, ToRelay};
+use qm_protocol::{ACCOUNTS_PER_MESSAGE, CATCH_UP_SLOTS, Epoch, Event, Message, Schedule, ToRelay};
 use sync_wrapper::SyncWrapper;
 
 use crate::client::{Clock, report};
@@ -79,6 +79,11 @@ impl Client {
     /// Starts the clock, on hearing of the first committee.
     pub(crate) fn start_clock(&mut self, now: Time, schedule: Schedule, out: &mut Out) {
         self.next = self.resume_from().unwrap_or(schedule.open_slot(now));
+        if self.config.whole_history && self.config.resume.is_none() {
+            // An earlier run's last orders may be too recent for any archive.
+            self.next = Slot(schedule.open_slot(now).0.saturating_sub(CATCH_UP_SLOTS));
+            self.leave_gap(Slot(0)..self.next, out);
+        }
         self.next_unknown = self.next;
         let timetable = Timetable::new(schedule, self.config.send_lead);
         let listening_until = now + schedule.slot_length();
@@ -127,6 +132,7 @@ impl Client {
             if now < timetable.freeze_time(slot) {
                 self.outbox.prepare(self.epochs.keys_for(slot).map(|keys| &**keys));
                 self.check_fingerprints(out);
+                self.read_recalled(now, out);
                 self.give_up(now, schedule, out);
             } else {
                 self.pending.frozen = Some((timetable.send_time(slot), self.freeze(now, schedule).into()));
@@ -168,6 +174,7 @@ impl Client {
             None => self.skip_to(schedule.open_slot(now).max(slot.next()), &mut reports),
         }
         self.end_turn(now, &mut frozen);
+        self.ask_archives(now, &mut frozen);
         for evidence in self.witness.step(&self.venue, &mut frozen) {
             self.to_relays(evidence, &mut frozen);
         }

@@ -3,6 +3,7 @@
 //! Whether a slot can be reported depends only on what is public. Every account's outcome is then unmasked, and every
 //! account's fingerprint checked, order or no order.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use qm_market::{Account, Slot};
@@ -11,12 +12,14 @@ use qm_protocol::{CATCH_UP_SLOTS, MAX_NAMED, Refusal, Roster, Schedule, Subject,
 use rayon::prelude::*;
 
 use crate::client::report;
-use crate::inbox::count_receipts;
+use crate::inbox::{Inbox, count_receipts};
 use crate::keys::{EpochKeys, GRAIN};
 use crate::{Client, Out, Placed, RelayFault, Report, Trouble, words};
 
 /// How long the client waits for a silent relay before it takes the others' word that a slot is no longer kept.
 const PATIENCE_SLOTS: u32 = 60;
+/// How long it then goes on with what its archives supply, before it leaves the rest for later.
+const RECALL_PATIENCE_SLOTS: u32 = 20;
 /// The last slots of an outage are each reported as any other slot is.
 const OUTAGE_SLOTS_ONE_BY_ONE: u64 = 1024;
 
@@ -93,7 +96,12 @@ impl Client {
         self.relays.values_mut().flat_map(|state| &mut state.kept_from).for_each(|(_, since)| *since = now);
     }
 
-    fn move_on(&mut self, next: Slot, out: &mut Out) {
+    pub(crate) fn leave_gap(&mut self, slots: Range<Slot>, out: &mut Out) {
+        self.recalling.gaps.insert(slots.clone());
+        out.push(report(Report::Missing(slots)));
+    }
+
+    pub(crate) fn move_on(&mut self, next: Slot, out: &mut Out) {
         self.inboxes.range_mut(self.next..next).for_each(|(_, inbox)| inbox.trim());
         self.next = next;
         self.sent = self.sent.split_off(&next);
@@ -113,8 +121,11 @@ impl Client {
     }
 
     pub(crate) fn check_fingerprints(&mut self, out: &mut Out) {
-        let checked =
-            Vec::from_iter(self.unproved.iter().filter_map(|(&slot, keys)| Some((slot, self.mismatches(slot, keys)?))));
+        let checked = Vec::from_iter(
+            self.unproved
+                .iter()
+                .filter_map(|(&slot, keys)| Some((slot, self.mismatches(slot, self.inboxes.get(&slot)?, keys)?))),
+        );
         for (slot, wrong) in checked {
             self.unproved.remove(&slot);
             self.inboxes.remove(&slot);
@@ -123,8 +134,7 @@ impl Client {
     }
 
     /// The accounts whose fingerprints, orders or outcomes are not their own, once all have been shown.
-    fn mismatches(&self, slot: Slot, keys: &EpochKeys) -> Option<Vec<Account>> {
-        let inbox = self.inboxes.get(&slot)?;
+    pub(crate) fn mismatches(&self, slot: Slot, inbox: &Inbox, keys: &EpochKeys) -> Option<Vec<Account>> {
         let (commitments, nonces) = (inbox.commitments.as_ref()?, inbox.nonces.as_ref()?);
         let Some(Verdict::Result { roster, .. }) = inbox.verdict else { return None };
         let view = inbox.view(&self.places[Subject::Fingerprints as usize], commitments.fingerprints);
@@ -165,8 +175,13 @@ impl Client {
         let believed =
             claims.clone().count() == self.relays.len() || claims.clone().any(|(_, since)| since + patience < now);
         let kept_from = claims.map(|(slot, _)| slot.min(schedule.open_slot(now))).min().filter(|_| believed);
-        if let Some(kept_from) = kept_from.filter(|&slot| slot > self.next) {
-            out.push(report(Report::Lost(self.next..kept_from)));
+        let kept_from = kept_from.filter(|&slot| slot > self.next);
+        self.recalling.behind_since = kept_from.map(|_| self.recalling.behind_since.unwrap_or(now));
+        let recall_patience = terms.span(if self.config.archives.is_empty() { 0 } else { RECALL_PATIENCE_SLOTS });
+        if let Some(kept_from) = kept_from
+            && self.recalling.behind_since.take_if(|since| *since + recall_patience <= now).is_some()
+        {
+            self.leave_gap(self.next..kept_from, out);
             self.move_on(kept_from, out);
             self.deliver(now, out);
         }

@@ -7,7 +7,7 @@ use qm_primitives::Word;
 use crate::{MakerOutcome, TraderOutcome};
 
 /// What one account knows of its balances. Give it the account's outcome of every slot, in order, and start a new one
-/// after [`Report::Lost`](crate::Report::Lost).
+/// after [`Report::Missing`](crate::Report::Missing).
 ///
 /// It follows the account's own trades at once. The venue states one balance in each result, so a deposit or a
 /// withdrawal shows within two more results than there are assets, and a tally that knew nothing knows all by then.

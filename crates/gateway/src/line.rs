@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use qm_client::{Command, Report, Tally, Timetable};
+use qm_client::{Checked, Command, Recalled, Report, Tally, Timetable};
 use qm_market::{Account, Board, Holding, Slot};
 use qm_primitives::Time;
 use qm_protocol::{Refusal, RelayId, Ticker, Venue, Verdict};
@@ -59,6 +59,7 @@ impl Line {
             sent: None,
             settled: None,
             proved: None,
+            missing_slots: 0,
             symbols: listing.symbols.clone(),
             decimals: listing.decimals,
             trouble: None,
@@ -98,12 +99,37 @@ impl Line {
         self.hear(now, report);
         keeper.hear(self, now, report);
         // The keeper may still have been holding earlier slots, so this comes after it.
-        if let Report::Lost(slots) = report
-            && self.mark.next < Some(slots.end)
-        {
-            self.mark.next = Some(slots.end);
-            self.tally = Tally::new(&self.listing.limits, None);
+        match report {
+            Report::Missing(slots) if self.mark.next < Some(slots.end) => {
+                self.mark.gaps.insert(slots.start.max(self.mark.next.unwrap_or_default())..slots.end);
+                self.mark.next = Some(slots.end);
+                self.tally = Tally::new(&self.listing.limits, None);
+            }
+            Report::Recovered(recovered) => {
+                for recalled in &recovered.slots {
+                    keeper.recall(self, now, recalled);
+                    self.recall(recalled);
+                }
+                recovered.void.iter().for_each(|slots| _ = self.mark.gaps.remove(slots));
+            }
+            _ => {}
         }
+    }
+
+    fn recall(&mut self, Recalled { settled, alarms, proof, .. }: &Recalled) {
+        let slot = settled.slot;
+        self.unproved.remove(&slot);
+        self.status.settled = self.status.settled.max(Some(slot.0));
+        alarms.iter().for_each(|alarm| self.alarm(alarm.to_string()));
+        match proof {
+            Some(Checked::Proved) => self.status.proved = self.status.proved.max(Some(slot.0)),
+            Some(Checked::Mismatch(_)) => self.mismatch(slot),
+            Some(Checked::Unchecked) | None => {}
+        }
+    }
+
+    fn mismatch(&mut self, slot: Slot) {
+        self.alarm(format!("slot {slot}'s proof is not about this account's own order and outcome"));
     }
 
     /// Takes note of what is public in a report.
@@ -134,11 +160,14 @@ impl Line {
             }
             Report::Mismatch(slot, _) => {
                 self.unproved.remove(slot);
-                self.alarm(format!("slot {slot}'s proof is not about this account's own order and outcome"));
+                self.mismatch(*slot);
             }
-            Report::Lost(slots) => {
+            // To new records all earlier slots are missing, and that is no trouble.
+            Report::Missing(slots) if self.mark.next.is_some() => {
                 self.unproved.retain(|slot| !slots.contains(slot));
-                self.trouble(now, format!("the relays no longer have slots {} to {}", slots.start, slots.end.0 - 1));
+                let (first, last) = (slots.start, slots.end.0 - 1);
+                let advice = "Their outcomes will follow once one of those in `archives` does";
+                self.trouble(now, format!("no relay or archive has supplied slots {first} to {last}. {advice}"));
             }
             Report::Board(slot, board) => {
                 self.boards.insert(*slot, board.clone());
@@ -177,9 +206,14 @@ impl Line {
 
     /// Whether a settled slot is new to the records, which from now on count it as theirs.
     pub(crate) fn enter(&mut self, slot: Slot) -> bool {
-        let is_new = self.mark.next <= Some(slot);
+        let is_new = self.mark.next <= Some(slot) || !self.mark.gaps.remove(&(slot..slot.next())).is_empty();
         self.mark.next = self.mark.next.max(Some(slot.next()));
         is_new
+    }
+
+    /// Whether a slot that has been entered is the latest. Only then does it bear on the balances.
+    pub(crate) fn is_latest(&self, slot: Slot) -> bool {
+        self.mark.next == Some(slot.next())
     }
 
     /// The number for a new entry.
@@ -217,7 +251,13 @@ impl Line {
 
     pub(crate) fn status(&self) -> Status {
         let ready = !self.links.is_empty() && self.status.sent.is_some();
-        Status { ready, relays: self.links.len(), alarm: self.mark.alarm.clone(), ..self.status.clone() }
+        Status {
+            ready,
+            relays: self.links.len(),
+            missing_slots: self.mark.gaps.count(),
+            alarm: self.mark.alarm.clone(),
+            ..self.status.clone()
+        }
     }
 
     pub(crate) fn holdings(&self) -> Holdings {

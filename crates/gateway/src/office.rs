@@ -43,6 +43,8 @@ pub struct Setup {
     pub folder: PathBuf,
     /// The relays that it uses, all at once.
     pub relays: Vec<RelayId>,
+    /// Where it asks for the slots that its relays no longer have.
+    pub archives: Vec<qm_protocol::Endpoint>,
     /// For some of the addresses in the genesis file, what to dial instead, such as a proxy.
     pub via: BTreeMap<String, String>,
     /// How long before each close it sends, if not half a slot.
@@ -69,6 +71,9 @@ pub enum SetupError {
 pub trait Keeper: Send + 'static {
     /// Takes in a report, after the line has.
     fn hear(&mut self, line: &mut Line, now: Time, report: &Report);
+
+    /// Takes in a slot from an archive. It may be older than those that it has heard of.
+    fn recall(&mut self, line: &mut Line, now: Time, recalled: &qm_client::Recalled);
 }
 
 /// A handle on the thread. It stops, with its client, when the last clone is dropped.
@@ -107,6 +112,9 @@ impl<K: Keeper> Office<K> {
         let config = Config {
             relays: setup.relays.clone(),
             resume: line.resume(),
+            whole_history: true,
+            gaps: line.mark.gaps.clone(),
+            archives: setup.archives.clone(),
             boards: matches!(account, Account::Maker(_)),
             send_lead: setup.send_lead,
             ..Config::default()

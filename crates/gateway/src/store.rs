@@ -53,6 +53,8 @@ pub struct Mark {
     pub owner: String,
     /// The first slot that is not in them.
     pub next: Option<Slot>,
+    /// The slots before `next` that are not in them either.
+    pub gaps: qm_client::Gaps,
     /// The first result whose proof is awaited. It is the same with orders and without.
     pub unproved: Option<Slot>,
     /// Before `next`, if all were known.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use qm_client::{Command, Report, Settled, Timetable};
+use qm_client::{Checked, Command, Recalled, Recovered, Report, Settled, Timetable};
 use qm_ledger::testing::Stage;
 use qm_market::{Account, Slot};
 use qm_mpc::JobId;
@@ -68,6 +68,17 @@ impl<K: Keeper> Rig<K> {
 
     /// Reports a slot's result, with whatever `fill_in` adds.
     pub fn settle(&mut self, slot: u64, fill_in: impl FnOnce(&mut Settled)) {
+        self.hear(Report::Settled(self.result(slot, fill_in).into()));
+    }
+
+    /// The same, from an archive, and proved.
+    pub fn recover(&mut self, slot: u64, fill_in: impl FnOnce(&mut Settled)) {
+        let settled = self.result(slot, fill_in);
+        let slots = vec![Recalled { settled, board: None, alarms: Vec::new(), proof: Some(Checked::Proved) }];
+        self.hear(Report::Recovered(Arc::new(Recovered { slots, void: Vec::new() })));
+    }
+
+    fn result(&self, slot: u64, fill_in: impl FnOnce(&mut Settled)) -> Settled {
         let (digest, roster) = (Digest([7; 32]), Roster { traders: 6, makers: 2 });
         let verdict = Verdict::Result {
             claim: digest,
@@ -80,6 +91,6 @@ impl<K: Keeper> Rig<K> {
         let mut settled =
             Settled { slot: Slot(slot), verdict, digest, heard: self.now, traders: vec![], makers: vec![] };
         fill_in(&mut settled);
-        self.hear(Report::Settled(settled.into()));
+        settled
     }
 }

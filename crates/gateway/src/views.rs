@@ -29,6 +29,8 @@ pub struct Status {
     pub settled: Option<u64>,
     /// The last slot whose proof it has checked its own outcome against.
     pub proved: Option<u64>,
+    /// How many earlier slots it has yet to learn the outcome of, which takes an archive.
+    pub missing_slots: u64,
     /// The assets.
     pub symbols: Vec<String>,
     /// The most digits that a price has after the point.

@@ -4,6 +4,9 @@
 //! and compares the header that it gets with the certified one. So a source can only withhold, and it asks several:
 //! two at a time, and the next in turn in place of one that falls silent or behind.
 //!
+//! A source that lacks the next block offers a checkpoint instead. A follower that needs only the state takes it. One
+//! that [keeps history](Follower::keeping_history) asks the others first, so that no one source can make a hole in it.
+//!
 //! It also sees its owner's transactions onto the ledger. Each goes to every source, and again now and then, until
 //! the follower's own ledger shows that it has been applied or never can be.
 
@@ -24,6 +27,10 @@ const STREAMS: usize = 2;
 const SILENCE: Duration = Duration::from_millis(500);
 /// The longest that it is given, when no source sends anything. A snapshot may be on its way.
 const LONGEST_SILENCE: Duration = Duration::from_secs(2);
+/// A follower that keeps history takes an offered checkpoint, whoever has yet to answer, after this long without a block.
+const OFFER_PATIENCE: Duration = Duration::from_secs(3);
+/// Once enough have offered one, the rest have this long to supply all the blocks, however many they are sending.
+const DISSENT_PATIENCE: Duration = Duration::from_secs(1);
 const RESEND: Duration = Duration::from_millis(300);
 /// A follower whose last block is older than this is catching up.
 const FRESH: Duration = Duration::from_secs(1);
@@ -47,7 +54,10 @@ pub struct Follower {
     applied: Option<Time>,
     /// When it first asked, or last changed all its sources.
     asked: Option<Time>,
-    skips_history: bool,
+    /// What it asks for while it has no block.
+    opening: LedgerMessage,
+    /// How many sources must have offered a checkpoint before it jumps to one.
+    offers_needed: usize,
 }
 
 #[derive(Debug)]
@@ -56,6 +66,8 @@ struct Source {
     connected: bool,
     /// If blocks are expected from it: when it was asked, or last sent a recent one.
     heard: Option<Time>,
+    /// The checkpoint that it has sent in place of blocks that are still needed, and when.
+    offer: Option<(Arc<Snapshot>, Time)>,
 }
 
 #[derive(Debug)]
@@ -86,7 +98,8 @@ impl Follower {
 
     /// Goes on from `ledger`, asking `sources`, which are validators or relays. The owner keeps links to them up.
     pub fn new(ledger: Ledger, sources: impl IntoIterator<Item = Peer>) -> Self {
-        let sources = sources.into_iter().map(|peer| Source { peer, connected: false, heard: None }).collect();
+        let sources =
+            sources.into_iter().map(|peer| Source { peer, connected: false, heard: None, offer: None }).collect();
         Self {
             ledger,
             checkpoint: None,
@@ -97,13 +110,25 @@ impl Follower {
             pending: Vec::new(),
             applied: None,
             asked: None,
-            skips_history: false,
+            opening: LedgerMessage::Follow(1),
+            offers_needed: 1,
         }
     }
 
     /// Asks to start from a checkpoint, where that saves reading blocks.
     pub fn skipping_history(self) -> Self {
-        Self { skips_history: true, ..self }
+        Self { opening: LedgerMessage::Follow(0), ..self }
+    }
+
+    /// Asks validators to start from a checkpoint that has this many results after it.
+    pub fn starting_back(self, results: u32) -> Self {
+        Self { opening: LedgerMessage::Rewind(results), ..self }
+    }
+
+    /// Jumps over blocks only once all but `dissent` of its sources have said that they lack them, or none supplies them
+    /// in time. With no dissent, one source can hold it back by feeding it slowly what the others lack.
+    pub fn keeping_history(self, dissent: usize) -> Self {
+        Self { offers_needed: self.sources.len().saturating_sub(dissent).max(1), ..self }
     }
 
     /// The ledger after the last block that it has.
@@ -153,7 +178,7 @@ impl Follower {
     /// A link is up. It ignores peers that are not its sources.
     pub fn connected<N>(&mut self, now: Time, peer: Peer, out: &mut Vec<Action<N>>) {
         let Some(source) = self.sources.iter_mut().find(|source| source.peer == peer) else { return };
-        (source.connected, source.heard) = (true, None);
+        (source.connected, source.heard, source.offer) = (true, None, None);
         self.pending.iter().for_each(|it| send(vec![peer], LedgerMessage::Submit(it.transaction.clone()), out));
         self.ask(now, out);
     }
@@ -185,15 +210,52 @@ impl Follower {
                 None
             }
             LedgerMessage::Snapshot(snapshot) if may_jump && snapshot.certificate.header.height > height => {
-                self.ledger = Ledger::restore(Arc::clone(self.ledger.venue()), &snapshot).ok()?;
-                self.ahead = self.ahead.split_off(&(self.ledger.height() + 1));
-                (source.heard, self.applied) = (Some(now), Some(now));
-                self.checkpoint = Some(Arc::clone(&snapshot));
-                Some(Followed::Restored(snapshot))
+                snapshot.verify(self.ledger.venue()).ok()?;
+                let since = source.offer.as_ref().map_or(now, |&(_, since)| since);
+                source.offer = Some((snapshot, since));
+                if self.offers_needed == 1 { self.jump(now) } else { None }
             }
             // A source's word that a transaction is rejected is not taken: it may be hostile, or behind.
             _ => None,
         }
+    }
+
+    /// Jumps to the oldest checkpoint on offer.
+    fn jump(&mut self, now: Time) -> Option<Followed> {
+        let mut offers = Vec::new();
+        for source in &mut self.sources {
+            if let Some((snapshot, _)) = source.offer.take() {
+                offers.push(snapshot);
+                source.heard = source.heard.map(|_| now);
+            }
+        }
+        offers.sort_by_key(|snapshot| snapshot.certificate.header.height);
+        // One that chose where to start is made to read all that the validators have by no single offer.
+        let is_rewinding = self.ledger.height() == 0 && matches!(self.opening, LedgerMessage::Rewind(_));
+        let snapshot = offers.get(if is_rewinding { offers.len().saturating_sub(1) / 2 } else { 0 })?.clone();
+        self.ledger = Ledger::restore(Arc::clone(self.ledger.venue()), &snapshot).ok()?;
+        self.ahead = self.ahead.split_off(&(self.ledger.height() + 1));
+        (self.applied, self.silence) = (Some(now), SILENCE);
+        self.checkpoint = Some(Arc::clone(&snapshot));
+        Some(Followed::Restored(snapshot))
+    }
+
+    /// When to give up waiting for the blocks that a checkpoint was offered for.
+    fn jump_at(&self) -> Option<Time> {
+        let offered = self.sources.iter().filter_map(|source| Some(source.offer.as_ref()?.1));
+        let (first, last) = offered.clone().min().zip(offered.clone().max())?;
+        let has_dissent = self.sources.iter().any(|source| source.connected && source.offer.is_none());
+        Some(match (offered.count() >= self.offers_needed, has_dissent) {
+            (true, false) => last,
+            (true, true) => last + DISSENT_PATIENCE,
+            (false, _) => self.applied.map_or(first, |at| at.max(first)) + OFFER_PATIENCE,
+        })
+    }
+
+    /// When to turn from a source to the next, if blocks are expected from it.
+    fn drop_at(&self, source: &Source) -> Option<Time> {
+        let heard = source.heard?;
+        Some(source.offer.as_ref().map_or(heard + self.silence, |&(_, since)| since))
     }
 
     /// Takes a block without its bodies, and asks for the whole unless they are `held`. Call [`Follower::advance`]
@@ -207,6 +269,10 @@ impl Follower {
         out: &mut Vec<Action<N>>,
     ) {
         let (at, height) = (abridged.0.certificate.header.height, self.ledger.height());
+        // A source whose checkpoint has not been taken has nothing else that helps.
+        if self.sources.iter().any(|source| source.peer == peer && source.offer.is_some()) {
+            return;
+        }
         let is_lacking = |follower: &Self| at > height && !follower.ahead.contains_key(&at);
         // One that is not needed still shows that its source is alive.
         let block = if is_lacking(self) { abridged.restore(held) } else { Some(abridged.0) };
@@ -229,6 +295,9 @@ impl Follower {
             return Vec::new();
         }
         (self.applied, self.silence) = (Some(now), SILENCE);
+        for source in &mut self.sources {
+            source.offer.take_if(|(snapshot, _)| snapshot.certificate.header.height <= applied.header.height);
+        }
         if let Some(state) = applied.snapshot {
             self.checkpoint = Some(Arc::new(Snapshot { certificate: next.certificate.clone(), state }));
         }
@@ -245,8 +314,8 @@ impl Follower {
 
     /// When it next wants [`Follower::tick`].
     pub fn wake_at(&self) -> Option<Time> {
-        let silences = self.sources.iter().filter_map(|source| Some(source.heard? + self.silence));
-        let stuck = self.stuck_at();
+        let silences = self.sources.iter().filter_map(|source| self.drop_at(source));
+        let stuck = self.stuck_at().into_iter().chain(self.jump_at());
         silences.chain(stuck).chain(self.pending.iter().map(|pending| pending.resend)).min()
     }
 
@@ -254,15 +323,24 @@ impl Follower {
     pub fn tick<N>(&mut self, now: Time, out: &mut Vec<Action<N>>) -> Vec<Followed> {
         let stuck = self.stuck_at().is_some_and(|at| at <= now);
         for source in &mut self.sources {
+            if source.offer.is_some() && source.heard.take().is_some() {
+                // It would go on with the blocks after its checkpoint.
+                send(vec![source.peer], LedgerMessage::Follow(u64::MAX), out);
+            }
             source.heard.take_if(|heard| stuck || *heard + self.silence <= now);
         }
         if stuck {
             (self.asked, self.silence) = (Some(now), (2 * self.silence).min(LONGEST_SILENCE));
         }
+        let mut followed = Vec::new();
+        if self.jump_at().is_some_and(|at| at <= now) {
+            self.sources.iter_mut().for_each(|source| source.heard = None);
+            followed.extend(self.jump(now));
+        }
         self.ask(now, out);
 
         // A ledger that is behind may find fault with a transaction that is good at the tip.
-        let (peers, caught_up, mut followed) = (self.connected_peers(), self.is_caught_up(now), Vec::new());
+        let (peers, caught_up) = (self.connected_peers(), self.is_caught_up(now));
         self.pending.retain_mut(|pending| {
             if pending.resend > now {
                 return true;
@@ -293,11 +371,14 @@ impl Follower {
             let at = self.turn;
             self.turn = (at + 1) % self.sources.len();
             let source = &mut self.sources[at];
-            if source.connected && source.heard.is_none() {
+            if source.connected && source.heard.is_none() && source.offer.is_none() {
                 source.heard = Some(now);
                 self.asked.get_or_insert(now);
-                let from = if self.skips_history && self.ledger.height() == 0 { 0 } else { self.ledger.height() + 1 };
-                send(vec![source.peer], LedgerMessage::Follow(from), out);
+                let request = match self.ledger.height() {
+                    0 => self.opening.clone(),
+                    height => LedgerMessage::Follow(height + 1),
+                };
+                send(vec![source.peer], request, out);
             }
         }
     }

@@ -16,7 +16,7 @@ use crate::safety::{Proposal, Safety};
 use crate::scheduling::Scheduler;
 
 /// A checkpoint is due after this many slots, or this many blocks. It waits for a quiet moment, but not twice as long.
-const CHECKPOINT_SLOTS: u64 = 30;
+pub const CHECKPOINT_SLOTS: u64 = 30;
 const CHECKPOINT_BLOCKS: u64 = 2048;
 
 /// The ledger after some block. A clone shares everything large.

@@ -32,7 +32,7 @@ pub mod testing;
 
 pub use accountability::{AwayMark, Bond, FinishedRun, OpenAccusation, OpenDemand, WINDOW_TOLERANCES};
 pub use follower::{Followed, Follower};
-pub use ledger::{Applied, Ledger, RestoreError};
+pub use ledger::{Applied, CHECKPOINT_SLOTS, Ledger, RestoreError};
 pub use registry::{Ceremony, EpochRecord, Instructed, PairKey, Quotes, SettledTransfer};
 pub use rejection::Rejection;
 pub use safety::{

@@ -9,7 +9,7 @@ pub const STATE_PREFIX: &str = "state-";
 /// The choices that are each operator's own.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// How many slots a proof is kept for.
+    /// For how many slots of trading a proof is kept, for archives that are away.
     pub keep_proofs_slots: u64,
     /// The shortest round that it sends in stripes.
     pub striped_from_words: usize,
@@ -17,6 +17,6 @@ pub struct Config {
 
 impl Default for Config {
     fn default() -> Self {
-        Self { keep_proofs_slots: 300, striped_from_words: qm_mpc::STRIPED_FROM_WORDS }
+        Self { keep_proofs_slots: 3600, striped_from_words: qm_mpc::STRIPED_FROM_WORDS }
     }
 }

@@ -32,7 +32,7 @@ pub(crate) fn prune(cx: &mut Context, store: &mut Store) {
     let (runs, states) = runs_in_use(ledger);
     // A tape is proved long before the slot that uses it, and that slot's proof stands on it.
     let keep_slots = config.keep_proofs_slots.saturating_add(cx.own.venue.genesis.terms.stock_slots.into());
-    store.sweep(cx, |label| {
+    store.sweep(cx, keep_slots, |label| {
         let tape = JobId(label.number);
         match label.kind {
             Kind::State => runs.contains(&tape) || states.contains(&tape),
@@ -45,10 +45,7 @@ pub(crate) fn prune(cx: &mut Context, store: &mut Store) {
                 let is_unspent = ledger.stock_item(tape).is_some_and(|item| item.assigned.is_none());
                 is_being_made || is_unspent || runs.contains(&tape) || states.contains(&tape)
             }
-            Kind::Proof => {
-                let is_of_stock = || ledger.stock().flat_map(|item| &item.makings).any(|it| it.proof == label.digest);
-                label.number.saturating_add(keep_slots) >= ledger.next_seal().0 || is_of_stock()
-            }
+            Kind::Proof => ledger.stock().flat_map(|item| &item.makings).any(|it| it.proof == label.digest),
         }
     });
 }

@@ -4,6 +4,7 @@
 //! [`Receipt`] for its [`PacketTable`]. The ledger records a [`Seal`] and opens a [`Job`] to run it. The crew signs a
 //! [`Claim`], which becomes the [`SlotResult`]. A [`Certificate`] carries the [`Verdict`] to the trader.
 
+mod archive;
 mod block;
 mod bodies;
 mod disk;
@@ -26,6 +27,7 @@ mod transaction;
 mod venue;
 mod viewing;
 
+pub use archive::*;
 pub use block::*;
 pub use bodies::*;
 pub use disk::*;

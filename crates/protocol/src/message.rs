@@ -7,7 +7,7 @@ use qm_market::Slot;
 use qm_mpc::{Handover, JobId, Point, Reveal};
 use qm_primitives::{Digest, Signature, Signed, Statement};
 
-use crate::{Abridged, Body, Epoch, Receipt};
+use crate::{Abridged, Body, Epoch, FromArchive, Receipt, ToArchive};
 use crate::{FinalBlock, FullReceipt, PacketBatch, SlotResult, Snapshot, ToClient, ToRelay, Transaction};
 
 /// One frame on a link.
@@ -51,6 +51,10 @@ pub enum Message {
     Handover(Epoch, Handover),
     /// From a node to the other nodes, by the clock, so that each can say in its receipt whom it hears.
     Heartbeat,
+    /// From anyone to an archive.
+    ToArchive(ToArchive),
+    /// Its answer.
+    FromArchive(FromArchive),
 }
 
 /// A node's request for the keys that it was dealt.
@@ -78,12 +82,16 @@ pub enum LedgerMessage {
     Follow(u64),
     /// The next block.
     Block(FinalBlock),
-    /// Sent in place of blocks that are no longer kept.
+    /// Sent in place of blocks that are no longer kept. It is the oldest from which the sender can go on, unless the
+    /// follower needs only the state.
     Snapshot(Arc<Snapshot>),
     /// Between validators: the sender's signature on the header at this height.
     Attest(u64, Signature),
     /// The next block, from a validator to a node or a relay. One that cannot restore it asks to follow from there.
     Abridged(Abridged),
+    /// Asks a validator to start with the latest snapshot that has at least this many results after it, or else as far
+    /// back as it can, and to go on as after [`LedgerMessage::Follow`].
+    Rewind(u32),
 }
 
 impl Message {
@@ -108,6 +116,7 @@ impl Message {
             | Self::Fetched(..)
             | Self::Wanted(_) => None,
             Self::KeysWanted(_) | Self::Handover(..) => None,
+            Self::ToArchive(_) | Self::FromArchive(_) => None,
         }
     }
 }

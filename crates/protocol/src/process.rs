@@ -18,6 +18,10 @@ pub struct ValidatorId(pub u8);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct RelayId(pub u16);
 
+/// An archive's place among those that one process has been told of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ArchiveId(pub u8);
+
 /// The other end of a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Peer {
@@ -27,6 +31,8 @@ pub enum Peer {
     Validator(ValidatorId),
     /// A relay.
     Relay(RelayId),
+    /// An archive.
+    Archive(ArchiveId),
     /// Any other caller: a client or an auditor. The number names the connection, and is never used again.
     Guest(u64),
 }
@@ -124,6 +130,7 @@ impl fmt::Display for Peer {
             Self::Node(node) => node.fmt(f),
             Self::Validator(id) => write!(f, "validator{}", id.0),
             Self::Relay(id) => write!(f, "relay{}", id.0),
+            Self::Archive(id) => write!(f, "archive{}", id.0),
             Self::Guest(id) => write!(f, "guest{id}"),
         }
     }

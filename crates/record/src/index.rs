@@ -72,7 +72,7 @@ impl Index {
     }
 
     fn shards(&self) -> io::Result<Vec<u64>> {
-        Ok(self.store.list(self.folder)?.iter().filter_map(|name| name.parse().ok()).collect())
+        self.store.numbers(self.folder)
     }
 
     fn entries(&self, shard: u64) -> io::Result<Vec<Entry>> {

@@ -10,8 +10,9 @@
 //! | `committees/<epoch>` | a certificate that announces that epoch's committee |
 //! | `proofs/<hash>` | a proof, named by the hash that the ledger has for it |
 //! | `evidence/<node>-<offence>-<height>` | the evidence file of one slashing |
+//! | `wanted/<height>`, `missing/<height>` | proofs that an archive has [yet to fetch](Wanted), and those that it gave up |
 //!
-//! Every object is written whole or not at all, and only the manifest ever changes. So a writer may be killed at any
+//! Every object is written whole or not at all. So a writer may be killed at any
 //! moment, and a reader needs no lock.
 //!
 //! **Nothing that is read here has been checked.** Names only say where to look. A reader that holds the genesis file
@@ -23,5 +24,5 @@ mod store;
 mod writer;
 
 pub use index::Entry;
-pub use record::{Manifest, Record, Segment};
+pub use record::{Manifest, Record, Segment, Wanted};
 pub use writer::{Writer, proofs_of};

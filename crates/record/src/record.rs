@@ -7,7 +7,7 @@ use std::{fmt, fs, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;
-use qm_primitives::{Digest, encode};
+use qm_primitives::{Digest, Time, encode};
 use qm_protocol::{Certificate, Epoch, FinalBlock, Slashing, Snapshot, Venue};
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +16,8 @@ use crate::store::Store;
 
 const MANIFEST: &str = "manifest.json";
 const GENESIS: &str = "genesis.json";
+const WANTED: &str = "wanted";
+const MISSING: &str = "missing";
 const FORMAT: u32 = 1;
 
 /// A record's object store. Clones share it, and every call blocks.
@@ -51,6 +53,17 @@ pub struct Segment {
     pub quotes: Vec<(Slot, Vec<u8>)>,
     /// The proofs that no later result stands on, and that so expire with these blocks.
     pub expiring: Vec<Digest>,
+}
+
+/// Proofs that an archive has yet to fetch.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Wanted {
+    /// The first block of the segment that names them.
+    pub height: u64,
+    /// That block's time.
+    pub time: Time,
+    /// Their hashes.
+    pub proofs: Vec<Digest>,
 }
 
 impl Record {
@@ -232,6 +245,38 @@ impl Record {
         self.store.remove(&proof_name(digest))
     }
 
+    /// Files a list of proofs to fetch.
+    pub fn put_wanted(&self, list: &Wanted) -> io::Result<()> {
+        self.store.put(&list_name(WANTED, list.height), encode(list))
+    }
+
+    /// The heights of those lists, in order.
+    pub fn wanted_heights(&self) -> io::Result<Vec<u64>> {
+        self.store.numbers(WANTED)
+    }
+
+    /// One of those lists.
+    pub fn wanted(&self, height: u64) -> io::Result<Option<Wanted>> {
+        self.read(&list_name(WANTED, height))
+    }
+
+    /// Deletes a list. The proofs that are `left` in it are set aside as missing.
+    pub fn close_wanted(&self, left: &Wanted) -> io::Result<()> {
+        if !left.proofs.is_empty() {
+            self.store.put(&list_name(MISSING, left.height), encode(left))?;
+        }
+        self.store.remove(&list_name(WANTED, left.height))
+    }
+
+    /// Makes the proofs that were set aside wanted again.
+    pub fn retry_missing(&self) -> io::Result<()> {
+        for height in self.store.numbers(MISSING)? {
+            self.put_wanted(&self.read_listed(&list_name(MISSING, height))?)?;
+            self.store.remove(&list_name(MISSING, height))?;
+        }
+        Ok(())
+    }
+
     /// Where within a record the evidence file is, for a slashing in the block at this height.
     pub fn evidence_name(height: u64, slashing: &Slashing) -> String {
         format!("evidence/{}-{}-{height}", slashing.node, slashing.offence.name())
@@ -289,4 +334,8 @@ fn committee_name(epoch: Epoch) -> String {
 
 fn proof_name(digest: &Digest) -> String {
     format!("proofs/{digest}")
+}
+
+fn list_name(folder: &str, height: u64) -> String {
+    format!("{folder}/{height:012}")
 }

@@ -62,6 +62,11 @@ impl Store {
         Ok(names)
     }
 
+    /// The same, for a folder whose names are numbers of one width.
+    pub fn numbers(&self, folder: &str) -> io::Result<Vec<u64>> {
+        Ok(self.list(folder)?.iter().filter_map(|name| name.parse().ok()).collect())
+    }
+
     fn run<T, F>(&self, name: &str, request: impl FnOnce(Arc<dyn ObjectStore>, Path) -> F) -> io::Result<T>
     where
         T: Send + 'static,

@@ -33,6 +33,12 @@ impl Writer {
 
     /// Adds the next block, which `ledger` has just applied. A full segment is written at once.
     pub fn push(&mut self, block: FinalBlock, ledger: &Ledger) -> io::Result<()> {
+        self.add(block, ledger)?;
+        if self.is_full() { self.flush() } else { Ok(()) }
+    }
+
+    /// The same, for a caller that has something to store before each segment, and so flushes by itself.
+    pub fn add(&mut self, block: FinalBlock, ledger: &Ledger) -> io::Result<()> {
         for bulletin in &block.certificate.header.bulletins {
             match *bulletin {
                 Bulletin::Committee(ref committee) if self.committee < Some(committee.epoch) => {
@@ -55,15 +61,12 @@ impl Writer {
         self.bytes += borsh::object_length(&block)?;
         self.segment.blocks.push(block);
         self.next_seal.1 = ledger.next_seal();
-        if self.bytes >= SEGMENT_BYTES || self.segment.blocks.len() >= SEGMENT_BLOCKS {
-            self.flush()?;
-        }
         Ok(())
     }
 
-    /// Whether every block that it was given is in the record.
-    pub fn is_flushed(&self) -> bool {
-        self.segment.blocks.is_empty()
+    /// Whether the blocks that it holds are enough for a segment.
+    pub fn is_full(&self) -> bool {
+        self.bytes >= SEGMENT_BYTES || self.segment.blocks.len() >= SEGMENT_BLOCKS
     }
 
     /// Writes the blocks that it holds.

@@ -1,7 +1,7 @@
 //! A relay fans packets in, and receipts and outcomes out. It is trusted for nothing, and holds no secret.
 //!
-//! It keeps nothing on disk either: after a restart it reads the ledger again, and the ledger has every packet,
-//! outcome and nonce.
+//! It keeps nothing on disk either: after a restart it reads the ledger again, from as far back as it keeps slots, and
+//! the ledger has every packet, outcome and nonce.
 //!
 //! - `guests`, `mandates` and `serving` deal with clients, and `intake` takes their packets to the nodes.
 //! - `reading` and `gathering` turn what the ledger and the nodes say into the items that `archive` sends out.
@@ -53,6 +53,8 @@ pub enum Note {
 pub struct Status {
     /// The last block that it has applied.
     pub height: u64,
+    /// How old that block is.
+    pub behind: std::time::Duration,
     /// How many guests are connected.
     pub links: usize,
     /// How many accounts they carry.

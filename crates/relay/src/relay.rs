@@ -69,8 +69,10 @@ pub(crate) fn spend(left: &mut u32) -> Result<(), Grievance> {
 impl Relay {
     /// A relay that knows only the genesis file.
     pub fn new(venue: Arc<Venue>, config: Config) -> Self {
+        // It reads again all that it would have kept, so that its restart is no gap to a client that was away.
+        let follower = Follower::of_validators(venue.clone(), 0).starting_back(config.retention_slots);
         Self {
-            follower: Follower::of_validators(venue.clone(), 0),
+            follower: follower.keeping_history(venue.genesis.validators.len() - venue.quorum()),
             shelf: Shelf::default(),
             guests: Guests::default(),
             linked: NodeSet::EMPTY,
@@ -163,6 +165,7 @@ impl Relay {
         let (links, accounts) = self.guests.counts();
         out.push(Action::Report(Note::Status(Status {
             height: self.follower.ledger().height(),
+            behind: now.since(self.follower.ledger().time()),
             links,
             accounts,
             nodes: self.linked.len(),

@@ -27,8 +27,6 @@ pub(crate) const MAKERS: u16 = 3;
 pub(crate) const ASSETS: u8 = 2;
 /// Low enough that orders often find no lane.
 const PEAK_ORDERS: u32 = 4;
-/// About as many as a calm slot has.
-const BLOCKS_PER_SLOT: u64 = 30;
 
 /// A process of the venue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -213,7 +211,7 @@ impl Cast {
             }
             Role::Validator(_) => {
                 let mut config = qm_validator::Config::default();
-                config.keep_blocks = plan.history_slots.map(|slots| slots * BLOCKS_PER_SLOT).or(config.keep_blocks);
+                config.keep_slots = plan.history_slots.unwrap_or(config.keep_slots);
                 let core = Validator::new(venue, secrets.identity, disk, config);
                 self.launch(world, plan, role, core.expect("the validator is in the genesis file"));
             }

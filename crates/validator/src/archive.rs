@@ -2,20 +2,25 @@
 //!
 //! A file holds one snapshot, or a run of consecutive blocks, and is named by its first height. Consensus has each
 //! block on disk before it is final and keeps it until it is here, so nobody has to wait for these writes.
+//!
+//! History is dropped a checkpoint at a time, oldest first. Its age is counted in checkpoints and not by the clock, so
+//! an outage of any length costs none of it.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
+use qm_ledger::CHECKPOINT_SLOTS;
 use qm_primitives::{Time, encode};
-use qm_protocol::{Action, Core, Disk, Event, FinalBlock, Peer, Snapshot, disk_trouble};
+use qm_protocol::{Action, Bulletin, Core, Disk, Event, FinalBlock, Peer, Snapshot, Verdict, disk_trouble};
 
-use crate::Note;
+use crate::{Config, Note};
 
 const BLOCKS: &str = "blocks-";
 const SNAPSHOT: &str = "snapshot-";
 /// The older one serves if the newer turns out to be damaged.
-const KEPT_SNAPSHOTS: usize = 2;
+const LEAST_SNAPSHOTS: usize = 2;
 
 /// Passes between the core and its archive.
 #[derive(Debug)]
@@ -28,8 +33,12 @@ pub(crate) enum Errand {
     /// All that it takes to get back to this height is on disk.
     Written(u64),
     Read(Peer, u64),
-    /// The blocks from that height to the end of their file. There are none if it is gone.
+    /// As a read of the first block, but it may start as late as leaves this many results.
+    Rewind(Peer, u32),
+    /// The blocks from that height to the end of their file.
     Found(Peer, u64, Vec<FinalBlock>),
+    /// The oldest snapshot that can stand in for the blocks from that height, which are gone or not needed.
+    Instead(Peer, u64, Option<Arc<Snapshot>>),
 }
 
 impl From<Errand> for Note {
@@ -41,77 +50,134 @@ impl From<Errand> for Note {
 #[derive(Clone)]
 pub(crate) struct Archive {
     disk: Arc<dyn Disk>,
-    keep_blocks: Option<u64>,
+    config: Config,
+    /// By first height.
+    blocks: BTreeMap<u64, File>,
+    snapshots: BTreeMap<u64, File>,
 }
 
-fn name(kind: &str, height: u64) -> String {
-    format!("{kind}{height:020}")
+/// What a file's name says besides its height, so that none has to be read to choose what to keep or to send.
+#[derive(Clone, Copy)]
+struct File {
+    bytes: u64,
+    results: u64,
+}
+
+fn name(kind: &str, height: u64, File { bytes, results }: File) -> String {
+    format!("{kind}{height:020}-{bytes}-{results}")
+}
+
+fn list(disk: &dyn Disk, kind: &str) -> io::Result<BTreeMap<u64, File>> {
+    let parse = |name: &String| {
+        let mut numbers = name.strip_prefix(kind)?.split('-').map(|number| number.parse().ok());
+        Some((numbers.next()??, File { bytes: numbers.next()??, results: numbers.next()?? }))
+    };
+    Ok(disk.list(kind)?.iter().filter_map(parse).collect())
 }
 
 impl Archive {
-    pub fn new(disk: Arc<dyn Disk>, keep_blocks: Option<u64>) -> Self {
-        Self { disk, keep_blocks }
+    pub fn open(disk: Arc<dyn Disk>, config: Config) -> io::Result<Self> {
+        Ok(Self { blocks: list(&*disk, BLOCKS)?, snapshots: list(&*disk, SNAPSHOT)?, disk, config })
     }
 
-    /// Newest first, and not yet checked.
-    pub fn snapshots(&self) -> io::Result<impl Iterator<Item = Snapshot>> {
-        Ok(self.heights(SNAPSHOT)?.into_iter().rev().filter_map(|height| self.read(SNAPSHOT, height)))
+    /// The snapshots at `height` and after, oldest first, and not yet checked.
+    pub fn snapshots_from(&self, height: u64) -> impl DoubleEndedIterator<Item = Snapshot> {
+        self.snapshots.range(height..).filter_map(|(&height, &file)| self.read(&name(SNAPSHOT, height, file)))
     }
 
     /// The blocks from `height` to the end of their file, not yet checked.
-    pub fn blocks_from(&self, height: u64) -> io::Result<Vec<FinalBlock>> {
-        let first = self.heights(BLOCKS)?.into_iter().rfind(|&first| first <= height);
-        let mut blocks: Vec<FinalBlock> = first.and_then(|first| self.read(BLOCKS, first)).unwrap_or_default();
+    pub fn blocks_from(&self, height: u64) -> Vec<FinalBlock> {
+        let holding = self.blocks.range(..=height).next_back();
+        let blocks = holding.and_then(|(&first, &file)| self.read(&name(BLOCKS, first, file)));
+        let mut blocks: Vec<FinalBlock> = blocks.unwrap_or_default();
         blocks.retain(|block| block.certificate.header.height >= height);
-        Ok(blocks)
+        blocks
     }
 
     /// Removes what lies beyond a damaged file, which would hide the files that take its place.
-    pub fn forget_after(&self, height: u64) -> io::Result<()> {
-        for kind in [BLOCKS, SNAPSHOT] {
-            for later in self.heights(kind)?.into_iter().filter(|&first| first > height) {
-                self.disk.remove(&name(kind, later))?;
-            }
-        }
-        Ok(())
+    pub fn forget_after(&mut self, height: u64) -> io::Result<()> {
+        let (blocks, snapshots) = (self.blocks.split_off(&(height + 1)), self.snapshots.split_off(&(height + 1)));
+        self.remove(BLOCKS, blocks)?;
+        self.remove(SNAPSHOT, snapshots)
     }
 
-    fn heights(&self, kind: &str) -> io::Result<Vec<u64>> {
-        Ok(self.disk.list(kind)?.iter().filter_map(|name| name.strip_prefix(kind)?.parse().ok()).collect())
+    fn remove(&self, kind: &str, files: impl IntoIterator<Item = (u64, File)>) -> io::Result<()> {
+        files.into_iter().try_for_each(|(height, file)| self.disk.remove(&name(kind, height, file)))
     }
 
     /// A file that cannot be read is as good as absent: peers have the same.
-    fn read<T: BorshDeserialize>(&self, kind: &str, height: u64) -> Option<T> {
-        T::try_from_slice(&self.disk.read(&name(kind, height)).ok()??).ok()
+    fn read<T: BorshDeserialize>(&self, name: &str) -> Option<T> {
+        T::try_from_slice(&self.disk.read(name).ok()??).ok()
     }
 
-    /// Drops old snapshots, and the blocks that neither a restart nor the retention needs.
-    fn prune(&self, height: u64) -> io::Result<()> {
-        let snapshots = self.heights(SNAPSHOT)?;
-        let (old, kept) = snapshots.split_at(snapshots.len().saturating_sub(KEPT_SNAPSHOTS));
-        old.iter().try_for_each(|&old| self.disk.remove(&name(SNAPSHOT, old)))?;
-        let (Some(keep), Some(&oldest_snapshot)) = (self.keep_blocks, kept.first()) else { return Ok(()) };
-        let last_unneeded = oldest_snapshot.min(height.saturating_sub(keep));
-        let files = self.heights(BLOCKS)?;
-        let mut unneeded = files.windows(2).take_while(|pair| pair[1] <= last_unneeded + 1);
-        unneeded.try_for_each(|pair| self.disk.remove(&name(BLOCKS, pair[0])))
+    fn write(&self, kind: &str, height: u64, bytes: &[u8], results: u64) -> io::Result<File> {
+        let file = File { bytes: bytes.len() as u64, results };
+        self.disk.write(&name(kind, height, file), bytes).map(|()| file)
     }
 
-    fn run(&self, errand: Errand) -> io::Result<Option<Errand>> {
+    /// Drops all that comes before the oldest snapshot that is still wanted.
+    fn prune(&mut self) -> io::Result<()> {
+        let most = usize::try_from(self.config.keep_slots.div_ceil(CHECKPOINT_SLOTS)).unwrap_or(usize::MAX);
+        let (mut bytes, mut end, mut oldest) = (0, u64::MAX, None);
+        for (nth, (&height, snapshot)) in self.snapshots.iter().rev().enumerate() {
+            bytes += snapshot.bytes + self.blocks.range(height + 1..=end).map(|(_, file)| file.bytes).sum::<u64>();
+            if nth >= LEAST_SNAPSHOTS && (nth > most || bytes > self.config.keep_bytes) {
+                oldest = Some(end);
+                break;
+            }
+            end = height;
+        }
+        let Some(oldest) = oldest else { return Ok(()) };
+        // A snapshot ends a file of blocks.
+        let blocks = Vec::from_iter(self.blocks.extract_if(..=oldest, |_, _| true));
+        let snapshots = Vec::from_iter(self.snapshots.extract_if(..oldest, |_, _| true));
+        self.remove(SNAPSHOT, snapshots)?;
+        self.remove(BLOCKS, blocks)
+    }
+
+    /// The height of the latest snapshot that has this many results after it.
+    fn snapshot_before(&self, results: u32) -> Option<u64> {
+        let (mut files, mut after) = (self.blocks.iter().rev().peekable(), 0);
+        self.snapshots.keys().rev().copied().find(|&height| {
+            after +=
+                std::iter::from_fn(|| files.next_if(|(first, _)| **first > height)).map(|it| it.1.results).sum::<u64>();
+            after >= u64::from(results)
+        })
+    }
+
+    fn read_for(&self, peer: Peer, height: u64) -> Errand {
+        let blocks = self.blocks_from(height);
+        if blocks.is_empty() {
+            Errand::Instead(peer, height, self.snapshots_from(height).next().map(Arc::new))
+        } else {
+            Errand::Found(peer, height, blocks)
+        }
+    }
+
+    fn run(&mut self, errand: Errand) -> io::Result<Option<Errand>> {
         Ok(match errand {
             Errand::WriteBlocks(blocks) => {
                 let (Some(first), Some(last)) = (blocks.first(), blocks.last()) else { return Ok(None) };
-                self.disk.write(&name(BLOCKS, first.certificate.header.height), &encode(&blocks))?;
+                let bulletins = blocks.iter().flat_map(|block| &block.certificate.header.bulletins);
+                let results = bulletins.filter(|it| matches!(it, Bulletin::Verdict(_, Verdict::Result { .. }))).count();
+                let height = first.certificate.header.height;
+                let file = self.write(BLOCKS, height, &encode(&blocks), results as u64)?;
+                self.blocks.insert(height, file);
                 Some(Errand::Written(last.certificate.header.height))
             }
             Errand::WriteSnapshot(snapshot) => {
                 let height = snapshot.certificate.header.height;
-                self.disk.write(&name(SNAPSHOT, height), &encode(&*snapshot))?;
-                self.prune(height)?;
+                let file = self.write(SNAPSHOT, height, &encode(&*snapshot), 0)?;
+                self.snapshots.insert(height, file);
+                self.prune()?;
                 Some(Errand::Written(height))
             }
-            Errand::Read(peer, height) => Some(Errand::Found(peer, height, self.blocks_from(height)?)),
-            Errand::Written(_) | Errand::Found(..) => None,
+            Errand::Read(peer, height) => Some(self.read_for(peer, height)),
+            Errand::Rewind(peer, results) => Some(match self.snapshot_before(results) {
+                Some(height) => Errand::Instead(peer, 1, self.snapshots_from(height).next().map(Arc::new)),
+                None => self.read_for(peer, 1),
+            }),
+            Errand::Written(_) | Errand::Found(..) | Errand::Instead(..) => None,
         })
     }
 }

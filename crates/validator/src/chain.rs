@@ -36,13 +36,13 @@ impl CatchUp {
 }
 
 /// The newest snapshot that checks out, and then every block that follows from it.
-pub(crate) fn reload(venue: &Arc<Venue>, archive: &Archive) -> io::Result<(Ledger, Option<Arc<Snapshot>>)> {
+pub(crate) fn reload(venue: &Arc<Venue>, archive: &mut Archive) -> io::Result<(Ledger, Option<Arc<Snapshot>>)> {
     let restore = |snapshot| Some((Ledger::restore(venue.clone(), &snapshot).ok()?, Some(Arc::new(snapshot))));
     let (mut ledger, snapshot) =
-        archive.snapshots()?.find_map(restore).unwrap_or_else(|| (Ledger::new(venue.clone()), None));
+        archive.snapshots_from(0).rev().find_map(restore).unwrap_or_else(|| (Ledger::new(venue.clone()), None));
     loop {
         let height = ledger.height();
-        for block in archive.blocks_from(height + 1)? {
+        for block in archive.blocks_from(height + 1) {
             if !block.verify(venue).is_ok_and(|header| header.parent == ledger.head()) {
                 break;
             }

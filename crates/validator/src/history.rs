@@ -53,12 +53,15 @@ pub(crate) struct History {
     paced_until: BTreeMap<Peer, Time>,
 }
 
+#[derive(Default)]
 struct Follower {
     next: u64,
     /// The archive is looking for its blocks.
     reading: bool,
     /// It has no use for blocks that a snapshot can stand in for.
     wants_state: bool,
+    /// It needs only so many of the latest results, and has not been told where they start.
+    rewind: Option<u32>,
 }
 
 fn weight(block: &FinalBlock) -> usize {
@@ -103,7 +106,7 @@ impl History {
         let at_tip = self.followers.iter_mut().filter(|(_, follower)| follower.next == self.height);
         let mut at_tip: Vec<Peer> = at_tip
             .map(|(&peer, follower)| {
-                follower.next += 1;
+                (follower.next, follower.rewind) = (follower.next + 1, None);
                 peer
             })
             .collect();
@@ -155,9 +158,14 @@ impl History {
     }
 
     pub fn follow(&mut self, peer: Peer, from: u64) {
-        let follower = self.followers.entry(peer).or_insert(Follower { next: 0, reading: false, wants_state: false });
-        follower.next = from.max(1);
+        let follower = self.followers.entry(peer).or_default();
+        (follower.next, follower.rewind) = (from.max(1), None);
         follower.wants_state = from == 0 || matches!(peer, Peer::Node(_) | Peer::Validator(_));
+    }
+
+    pub fn rewind(&mut self, peer: Peer, results: u32) {
+        self.follow(peer, 1);
+        self.followers.entry(peer).and_modify(|follower| follower.rewind = Some(results));
     }
 
     pub fn forget(&mut self, peer: Peer) {
@@ -171,22 +179,31 @@ impl History {
                 self.writes_waiting -= 1;
                 out.push(Action::Report(Note::Reply(Reply::Stored(height))));
             }
-            Errand::Found(peer, height, blocks) => {
-                let Some(follower) = self.followers.get_mut(&peer) else { return };
-                follower.reading = false;
-                if follower.next != height {
-                    // It has asked for something else meanwhile, and pays for both.
-                    self.charge(now, peer, FILE_BYTES);
-                } else if !blocks.is_empty() {
-                    blocks.into_iter().for_each(|block| self.send_block(now, peer, weight(&block), block, out));
-                } else if !self.send_snapshot(now, peer, 0, out) {
+            Errand::Found(peer, height, blocks) if self.is_awaited(now, peer, height) => {
+                blocks.into_iter().for_each(|block| self.send_block(now, peer, weight(&block), block, out));
+            }
+            Errand::Instead(peer, height, oldest) if self.is_awaited(now, peer, height) => {
+                let wants_state = self.followers.get(&peer).is_some_and(|follower| follower.wants_state);
+                if !self.send_snapshot(now, peer, if wants_state { self.snapshot.clone() } else { oldest }, 0, out) {
                     // A file is damaged. The follower will turn to another validator.
                     self.charge(now, peer, FILE_BYTES);
                     self.forget(peer);
                 }
             }
-            Errand::WriteBlocks(_) | Errand::WriteSnapshot(_) | Errand::Read(..) => {}
+            _ => {}
         }
+    }
+
+    /// Ends a follower's read, and says whether it still wants what was read.
+    fn is_awaited(&mut self, now: Time, peer: Peer, height: u64) -> bool {
+        let Some(follower) = self.followers.get_mut(&peer) else { return false };
+        follower.reading = false;
+        let is_awaited = follower.next == height && follower.rewind.is_none();
+        if !is_awaited {
+            // It has asked for something else meanwhile, and pays for both.
+            self.charge(now, peer, FILE_BYTES);
+        }
+        is_awaited
     }
 
     /// Does whatever is due.
@@ -216,17 +233,24 @@ impl History {
 
     fn feed(&mut self, now: Time, peer: Peer, next: u64, out: &mut Out) {
         if self.followers.get(&peer).is_some_and(|follower| follower.wants_state)
-            && self.send_snapshot(now, peer, SNAPSHOT_SAVES_BLOCKS, out)
+            && self.send_snapshot(now, peer, self.snapshot.clone(), SNAPSHOT_SAVES_BLOCKS, out)
         {
             return;
         }
+        let Some(follower) = self.followers.get_mut(&peer) else { return };
         let index = self.recent.len().checked_sub((self.height - next) as usize + 1);
-        if let Some((block, bytes)) = index.and_then(|index| self.recent.get(index)).cloned() {
-            self.send_block(now, peer, bytes, block, out);
-        } else if let Some(follower) = self.followers.get_mut(&peer) {
-            follower.reading = true;
-            self.charge(now, peer, FILE_BYTES / 16);
-            out.push(Action::Tell(ARCHIVE, Errand::Read(peer, next).into()));
+        // Without a snapshot there is nowhere to start but the first block, which may not be on disk yet.
+        match (
+            follower.rewind.take().filter(|_| self.snapshot.is_some()),
+            index.and_then(|index| self.recent.get(index)).cloned(),
+        ) {
+            (None, Some((block, bytes))) => self.send_block(now, peer, bytes, block, out),
+            (rewind, _) => {
+                follower.reading = true;
+                self.charge(now, peer, FILE_BYTES / 16);
+                let errand = rewind.map_or(Errand::Read(peer, next), |results| Errand::Rewind(peer, results));
+                out.push(Action::Tell(ARCHIVE, errand.into()));
+            }
         }
     }
 
@@ -234,9 +258,16 @@ impl History {
         self.send(now, peer, block.certificate.header.height, bytes, LedgerMessage::Block(block), out);
     }
 
-    /// Sends the snapshot, if it is at least `saving` blocks beyond the one that `peer` needs.
-    fn send_snapshot(&mut self, now: Time, peer: Peer, saving: u64, out: &mut Out) -> bool {
-        let (Some(snapshot), Some(follower)) = (self.snapshot.clone(), self.followers.get(&peer)) else { return false };
+    /// Sends a snapshot, if it is at least `saving` blocks beyond the one that `peer` needs.
+    fn send_snapshot(
+        &mut self,
+        now: Time,
+        peer: Peer,
+        snapshot: Option<Arc<Snapshot>>,
+        saving: u64,
+        out: &mut Out,
+    ) -> bool {
+        let (Some(snapshot), Some(follower)) = (snapshot, self.followers.get(&peer)) else { return false };
         let height = snapshot.certificate.header.height;
         let helps = height >= follower.next + saving;
         if helps {

@@ -27,16 +27,17 @@ use crate::{ArchiveNote, Out, Reply, Request};
 /// What a validator's operator may choose.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// How many of the latest blocks to keep for followers, or `None` to keep them all. Those since the last snapshot
-    /// but one are always kept.
-    pub keep_blocks: Option<u64>,
+    /// For how many slots of running time blocks are kept, for archives and relays that were away.
+    pub keep_slots: u64,
+    /// The most that they may take on disk. Those since the last snapshot but one are always kept.
+    pub keep_bytes: u64,
     /// Start again together with all the others, as a third or more have lost their disks.
     pub recover: bool,
 }
 
 impl Default for Config {
     fn default() -> Self {
-        Self { keep_blocks: Some(4096), recover: false }
+        Self { keep_slots: 3600, keep_bytes: 20 << 30, recover: false }
     }
 }
 
@@ -98,8 +99,8 @@ impl Validator {
     pub fn new(venue: Arc<Venue>, key: SigningKey, disk: Arc<dyn Disk>, config: Config) -> Result<Self, StartError> {
         let me = venue.genesis.validators.iter().position(|validator| validator.key == key.public());
         let me = ValidatorId(me.and_then(|me| u8::try_from(me).ok()).ok_or(StartError::NotAValidator)?);
-        let archive = Archive::new(disk, config.keep_blocks);
-        let (ledger, snapshot) = reload(&venue, &archive)?;
+        let mut archive = Archive::open(disk, config)?;
+        let (ledger, snapshot) = reload(&venue, &mut archive)?;
         Ok(Self {
             history: History::new(ledger.height(), snapshot),
             sealing: Sealing::new(Time::default(), ledger.next_seal()),
@@ -166,6 +167,7 @@ impl Validator {
     fn receive(&mut self, now: Time, peer: Peer, message: Message, out: &mut Out) {
         match (peer, message) {
             (_, Message::Ledger(LedgerMessage::Follow(height))) => self.history.follow(peer, height),
+            (_, Message::Ledger(LedgerMessage::Rewind(results))) => self.history.rewind(peer, results),
             (Peer::Validator(signer), Message::Ledger(LedgerMessage::Attest(height, signature))) => {
                 self.attestations.attest(&self.venue, self.ledger.height(), height, signer, signature);
             }

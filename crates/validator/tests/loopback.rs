@@ -84,7 +84,7 @@ impl Cluster {
     fn start(&mut self, index: usize) {
         let secrets = self.keyring.validator(index);
         let settings = Settings::new(secrets.identity.clone(), self.venue.id).cable(self.cables[index].clone());
-        let config = Config { keep_blocks: None, recover: self.recover };
+        let config = Config { recover: self.recover, ..Config::default() };
         let process = Process::start(self.venue.clone(), &secrets, &self.folder(index), config, settings).unwrap();
         self.running[index] = Some(tokio::spawn(process.serve()));
     }

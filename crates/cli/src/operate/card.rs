@@ -14,6 +14,7 @@ pub enum Party {
     Node,
     Validator,
     Relay,
+    Archive,
     Custodian,
     Prices,
     Trader,
@@ -27,6 +28,7 @@ pub enum Card {
     Node(Operator),
     Validator(Endpoint),
     Relay(Endpoint),
+    Archive(Endpoint),
     Custodian(AccountKeys),
     Prices(AccountKeys),
     Trader(AccountKeys),
@@ -39,10 +41,13 @@ impl Card {
             (Party::Node, Some(address)) => Self::Node(secrets.operator(address)),
             (Party::Validator, Some(address)) => Self::Validator(secrets.endpoint(address)),
             (Party::Relay, Some(address)) => Self::Relay(secrets.endpoint(address)),
-            (Party::Node | Party::Validator | Party::Relay, None) => {
+            (Party::Archive, Some(address)) => Self::Archive(secrets.endpoint(address)),
+            (Party::Node | Party::Validator | Party::Relay | Party::Archive, None) => {
                 bail!("a server needs --address HOST:PORT, where the others will call it")
             }
-            (_, Some(_)) => bail!("only a node, a validator or a relay has an address: leave out --address"),
+            (_, Some(_)) => {
+                bail!("only a node, a validator, a relay or an archive has an address: leave out --address")
+            }
             (Party::Custodian, None) => Self::Custodian(secrets.account_keys()),
             (Party::Prices, None) => Self::Prices(secrets.account_keys()),
             (Party::Trader, None) => Self::Trader(secrets.account_keys()),
@@ -65,4 +70,9 @@ impl Card {
 pub fn read_as<T>(path: &Path, role: &str, pick: impl FnOnce(Card) -> Option<T>) -> Result<T> {
     pick(Card::read(path)?)
         .with_context(|| format!("{} is for another role: give one from `quillmark keygen {role}`", path.display()))
+}
+
+/// Reads an archive's card.
+pub fn read_archive(path: &Path) -> Result<Endpoint> {
+    read_as(path, "archive", |card| if let Card::Archive(endpoint) = card { Some(endpoint) } else { None })
 }

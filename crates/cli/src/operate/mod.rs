@@ -11,6 +11,7 @@ mod keygen;
 mod prices;
 mod status;
 
+pub use card::{Card, read_archive};
 pub use consent::GiveConsent;
 pub use custodian::Custodian;
 pub use description::MakeGenesis;

@@ -124,7 +124,7 @@ impl Crowd {
             }
             Report::Proved(slot) => self.diary.iter_mut().for_each(|diary| diary.proved(client, slot)),
             Report::Mismatch(slot, accounts) => bail!("slot {slot}'s proof has wrong fingerprints for {accounts:?}"),
-            Report::Lost(slots) => bail!("the relays no longer have slots {} to {}", slots.start, slots.end),
+            Report::Missing(slots) => bail!("the relays no longer have slots {} to {}", slots.start, slots.end),
             Report::Refused(slots) if self.diary.is_some() => {
                 bail!("the ledger was down for too long to record slots {} to {}", slots.start, slots.end)
             }

@@ -85,6 +85,12 @@ impl Layout {
         Ok(Self { machines: vec![machine], _claim: Some(claim) })
     }
 
+    /// A port that a local venue has claimed, and that none of its members uses. The next is free too.
+    pub fn spare_port(&self) -> u16 {
+        let machine = &self.machines[0];
+        machine.first_port + PORTS_A_SERVER * machine.members.iter().filter(|it| it.role.is_server()).count() as u16
+    }
+
     /// How many processes have this role.
     pub fn count(&self, role: Role) -> usize {
         self.machines.iter().flat_map(|machine| &machine.members).filter(|member| member.role == role).count()

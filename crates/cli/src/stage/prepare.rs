@@ -21,6 +21,12 @@ use super::part::sync_tree;
 use super::{Cue, Fault, Layout, Member, Role, Workload};
 use crate::folder::{Config, Folder, read_text};
 
+/// All seven nodes may share one disk here, so they keep far less than the usual hour.
+const PROOF_MINUTES: u32 = 3;
+const BLOCK_MINUTES: u32 = 12;
+/// For how long the archive of a trial keeps proofs.
+const TRIAL_PROOF_MS: u32 = 10 * 60_000;
+
 /// The choices that a workload leaves open.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Staging {
@@ -45,6 +51,9 @@ pub struct Staging {
     /// Has each process write down its traffic, even if the run is not recorded.
     #[arg(skip)]
     pub count_traffic: bool,
+    /// The card of the archive that servers are to watch, if the venue has one.
+    #[arg(skip)]
+    pub archive: Option<PathBuf>,
 }
 
 impl Staging {
@@ -58,6 +67,7 @@ impl Staging {
             threads: None,
             own_connections: false,
             count_traffic: false,
+            archive: None,
         }
     }
 }
@@ -145,6 +155,8 @@ pub fn prepare(
                 genesis: "../genesis.json".into(),
                 monitor: machine.port(member).map(|port| format!("127.0.0.1:{}", port + 2)),
                 threads: staging.threads,
+                archives: staging.archive.iter().cloned().collect(),
+                keep_minutes: Some(if member.role == Role::Node { PROOF_MINUTES } else { BLOCK_MINUTES }),
                 guests: (member.role == Role::Relay).then_some(workload.traders.len() + workload.makers.len() + 2_000),
                 ..Config::default()
             };
@@ -164,7 +176,10 @@ fn blueprint(workload: &Workload, layout: &Layout, staging: &Staging, peak: u32)
     let spreads = workload.cues.iter().flat_map(|cue| cue.rules.values().flatten()).flat_map(|rule| rule.books());
     let max_spread = spreads.map(|(_, terms)| terms.spread.unsigned_abs()).fold(workload.limits.max_spread, u32::max);
     let (traders, makers) = (workload.traders.len() as u32, workload.makers.len() as u16);
-    let terms = Terms::new(staging.slot_ms);
+    let mut terms = Terms::new(staging.slot_ms);
+    if staging.archive.is_some() {
+        terms.keep_proofs_slots = TRIAL_PROOF_MS.div_ceil(staging.slot_ms);
+    }
     let limits = Limits { max_spread, ..workload.limits };
     let shape = Shape::for_peak(traders, makers, limits.assets, peak)?;
     Ok(Blueprint {

@@ -73,7 +73,7 @@ impl Order {
             }
             (OrderState::Filled, _) => Ok(()),
             (OrderState::Unfilled, _) => std::process::exit(NOT_FILLED),
-            _ => bail!("the outcome is lost: see `quillmark balances`, or audit a record with the viewing key"),
+            _ => bail!("the outcome cannot be read: stop trading, and keep the daemon's folder"),
         }
     }
 }

@@ -50,7 +50,7 @@ pub fn outcome(ticket: &Ticket) -> (&'static str, String) {
         OrderState::Queued => ("queued", String::new()),
         OrderState::Placed => ("placed", String::new()),
         OrderState::Unknown => ("unknown", "no word yet. It may have filled, so do not replace it".into()),
-        OrderState::Lost => ("lost", "the relays no longer have its slot. It may have filled".into()),
+        OrderState::Lost => ("lost", "its outcome cannot be read: three or more nodes are corrupt".into()),
         OrderState::Unfilled => ("unfilled", ticket.reason.map(|reason| reason.to_string()).unwrap_or_default()),
         OrderState::Filled => {
             let (price, maker) = (or_dash(&ticket.price), ticket.maker.unwrap_or_default());

@@ -4,6 +4,7 @@
 #![cfg(test)]
 
 mod collusion;
+mod history;
 mod mistakes;
 mod secrets;
 mod site;
@@ -61,6 +62,7 @@ fn balances_outlast_a_rotation_of_keys_and_the_replacement_of_an_ejected_node() 
     assert_eq!(status["slashings"].as_array().unwrap().len(), 1);
     site.until("the auditor to check the evidence", || site.gauge("auditor", "slashings") == 1);
     assert!(status["nodes"].as_array().unwrap().iter().all(|node| node["bond"] == 1_000_000));
+    history::outlives_crashes_and_a_lost_disk(&mut site, "carol");
 }
 
 fn start(site: &mut Site) {

@@ -17,7 +17,7 @@ pub const PROGRAM: &str = env!("CARGO_BIN_EXE_quillmark");
 const DESCRIPTION: &str = include_str!("../../../../deploy/venue.toml");
 /// Only a failure waits this long.
 pub const PATIENCE: Duration = Duration::from_secs(240);
-const PORTS: u16 = 80;
+const PORTS: u16 = 100;
 /// Our own code says all that it can, for `secrets` to read.
 const LOG_LEVELS: &str = "info,commonware=warn,qm_=trace,quillmark=trace";
 
@@ -84,6 +84,7 @@ impl Site {
         site.install(PROGRAM.as_ref());
 
         let others = [
+            ("archive", "archive"),
             ("custodian", "custodian"),
             ("prices", "prices"),
             ("trader", "alice"),
@@ -103,13 +104,14 @@ impl Site {
     /// Makes a party's folder, and publishes its public part as `<name>.json`.
     pub fn keygen(&mut self, role: &str, name: &str) {
         let port = self.give_ports(name);
-        let is_server = ["node", "validator", "relay"].contains(&role);
+        let is_server = ["node", "validator", "relay", "archive"].contains(&role);
         let address = if is_server { format!("--address 127.0.0.1:{port}") } else { String::new() };
         let public = self.ok(&format!("keygen {role} {name} {address} --monitor 127.0.0.1:{}", port + 2));
         self.write(&format!("{name}.json"), &public);
         // They all share one machine.
         let config = format!("{name}/config.toml");
-        self.write(&config, &format!("threads = 1\n{}", self.read(&config)));
+        let archives = if role == "archive" { "" } else { "archives = [\"../archive.json\"]\n" };
+        self.write(&config, &format!("threads = 1\n{archives}{}", self.read(&config)));
     }
 
     /// Returns the first of a new party's ports.
@@ -212,6 +214,7 @@ impl Site {
     /// Starts the servers in the runbook's order, and the founding accounts' daemons.
     pub fn open(&mut self) {
         servers().for_each(|(role, name)| self.start_unit(role, &name));
+        self.start_unit("archive", "archive");
         self.start_clients();
     }
 

@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used, reason = "these are tests")]
 
 mod alarms;
+mod archives;
 mod bad_input;
 mod hostile_relay;
 mod privacy;

@@ -81,7 +81,7 @@ struct SlashingRow<'a> {
     node: String,
     offence: &'static str,
     amount: u64,
-    /// Both are missing if the console did not see the blocks that it rests on.
+    /// Both are missing if the console did not see the blocks that it rests on, and no archive has supplied the file.
     explanation: Option<&'a str>,
     evidence: Option<&'a str>,
 }
@@ -185,6 +185,10 @@ impl Chronicle {
         let name = format!("{}-{}-{}", slashing.node, slashing.offence.name(), dossier.certificate.header.height);
         self.dossiers.push(Filed { slashing, name, explanation, bytes: dossier.to_bytes().into() });
         self.dossiers.drain(..self.dossiers.len().saturating_sub(KEPT_DOSSIERS));
+    }
+
+    pub fn has_evidence(&self, slashing: &Slashing) -> bool {
+        self.dossiers.iter().any(|filed| filed.slashing == *slashing)
     }
 
     pub fn evidence(&self, name: &str) -> Option<Bytes> {

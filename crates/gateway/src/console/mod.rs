@@ -9,16 +9,18 @@ use axum::extract::{Path, State};
 use axum::http::header;
 use axum::response::IntoResponse;
 use axum::{Json, Router, middleware, routing::get};
-use qm_audit::Clerk;
+use qm_audit::{Clerk, Dossier};
 use qm_net::{Halted, Meter, Settings, Shell};
 use qm_primitives::SigningKey;
-use qm_protocol::Venue;
+use qm_protocol::{Endpoint, Venue};
 use tracing::warn;
 
 use self::chronicle::Chronicle;
 use self::reader::{Read, Reader};
 use crate::http::pages;
 use crate::{Code, Problem};
+
+const WAITING_DOSSIERS: usize = 256;
 
 /// What the pages show. Clones share it.
 #[derive(Clone)]
@@ -47,28 +49,41 @@ impl Console {
             .layer(middleware::map_response(pages::confine))
     }
 
-    /// Follows the ledger until it is dropped, and tells `on_block` each height.
-    pub async fn follow(&self, meter: Meter, on_block: impl Fn(u64)) -> Halted {
+    /// Follows the ledger until it is dropped, and tells `on_block` each height. Older evidence comes from `archives`.
+    pub async fn follow(&self, archives: Vec<Endpoint>, meter: Meter, on_block: impl Fn(u64)) -> Halted {
         let settings = Settings { meter, ..Settings::new(SigningKey::from_seed(&rand::random()), self.venue.id) };
-        let mut reader = match Shell::start(Reader::new(self.venue.clone()), settings) {
+        let mut reader = match Shell::start(Reader::new(self.venue.clone(), archives), settings) {
             Ok(reader) => reader,
             Err(error) => return Halted(error.to_string()),
         };
+        // Checking a wrong tape replays its making, which takes a while.
+        let (console, (to_check, unchecked)) = (self.clone(), std::sync::mpsc::sync_channel(WAITING_DOSSIERS));
+        std::thread::spawn(move || unchecked.into_iter().for_each(|dossier| console.file(&dossier)));
         let mut clerk = Clerk::new(&self.venue);
         loop {
-            let Read { block, ledger } = match reader.report().await {
-                Ok(read) => *read,
+            let dossiers = match reader.report().await {
+                Ok(Read::Block(read)) => {
+                    let (block, ledger) = *read;
+                    self.chronicle().read(&block.certificate.header, &ledger);
+                    on_block(ledger.height());
+                    clerk.observe(&block)
+                }
+                Ok(Read::Evidence(dossier)) => vec![*dossier],
                 Err(halted) => return halted,
             };
-            self.chronicle().read(&block.certificate.header, &ledger);
-            on_block(ledger.height());
-            for dossier in clerk.observe(&block) {
-                // Checking a wrong tape replays its making, which takes a while.
-                let console = self.clone();
-                tokio::task::spawn_blocking(move || match dossier.verify(&console.venue) {
-                    Ok(_) => console.chronicle().file(&dossier, dossier.explain(&console.venue)),
-                    Err(error) => warn!(%error, "this console did not see enough of the ledger to show a slashing"),
-                });
+            // An archive will offer again whatever there is no room for.
+            dossiers.into_iter().for_each(|dossier| _ = to_check.try_send(dossier));
+        }
+    }
+
+    fn file(&self, dossier: &Dossier) {
+        if self.chronicle().has_evidence(&dossier.slashing) {
+            return;
+        }
+        match dossier.verify(&self.venue) {
+            Ok(_) => self.chronicle().file(dossier, dossier.explain(&self.venue)),
+            Err(error) => {
+                warn!(%error, "the evidence of a slashing is incomplete or false: an archive may have it whole")
             }
         }
     }

@@ -1,31 +1,78 @@
-//! A core that follows the ledger through the relays.
+//! A core that follows the ledger through the relays, and asks archives for the evidence from before its time.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
+use qm_audit::Dossier;
 use qm_ledger::{Followed, Follower, Ledger};
 use qm_primitives::Time;
-use qm_protocol::{Action, Core, Event, FinalBlock, Message, Peer, RelayId, Venue};
+use qm_protocol::{
+    Action, ArchiveId, Core, Endpoint, Event, FinalBlock, FromArchive, Message, Peer, RelayId, ToArchive, Venue,
+};
 
-/// A block that has been checked, and the ledger after it.
-pub struct Read {
-    pub block: FinalBlock,
-    pub ledger: Ledger,
+const ASK_EVERY: Duration = Duration::from_secs(2);
+/// After so many requests it starts again from the first block, as an archive may have filled a hole.
+const REQUESTS_IN_A_PASS: u32 = 300;
+
+/// What a reader reports.
+pub enum Read {
+    /// A block that has been checked, and the ledger after it.
+    Block(Box<(FinalBlock, Ledger)>),
+    /// An evidence file from an archive. It has not been checked.
+    Evidence(Box<Dossier>),
 }
 
-pub struct Reader(Follower);
+pub struct Reader {
+    follower: Follower,
+    archives: Vec<Endpoint>,
+    /// For each archive: the height of the last evidence that it sent, and whether it owes an answer.
+    read_through: BTreeMap<Peer, (u64, bool)>,
+    requests: u32,
+    ask_at: Time,
+}
 
 impl Reader {
-    pub fn new(venue: Arc<Venue>) -> Self {
+    pub fn new(venue: Arc<Venue>, archives: Vec<Endpoint>) -> Self {
         let relays = (0..venue.genesis.relays.len()).map(|relay| Peer::Relay(RelayId(relay as u16)));
-        Self(Follower::new(Ledger::new(venue), relays))
+        let follower = Follower::new(Ledger::new(venue), relays);
+        Self { follower, archives, read_through: BTreeMap::new(), requests: 0, ask_at: Time(0) }
+    }
+
+    fn consult_archives(&mut self, now: Time, event: &Event<Read>, out: &mut Vec<Action<Read>>) {
+        let archives = (0..=u8::MAX).map(|id| Peer::Archive(ArchiveId(id))).zip(&self.archives);
+        match event {
+            Event::Start => {
+                out.extend(archives.map(|(peer, it)| Action::Know { peer, endpoint: it.clone(), dial: true }))
+            }
+            Event::Tick if self.ask_at <= now => {
+                (self.ask_at, self.requests) = (now + ASK_EVERY, (self.requests + 1) % REQUESTS_IN_A_PASS);
+                for (peer, _) in archives {
+                    let after =
+                        self.read_through.get(&peer).filter(|_| self.requests > 0).map_or(0, |&(after, _)| after);
+                    self.read_through.insert(peer, (after, true));
+                    out.push(Action::Send(vec![peer], Message::ToArchive(ToArchive::Evidence(after))));
+                }
+            }
+            Event::Message(peer, Message::FromArchive(FromArchive::Evidence(files))) => {
+                let Some((after, is_owed @ true)) = self.read_through.get_mut(peer) else { return };
+                *is_owed = false;
+                for dossier in files.iter().filter_map(|file| Dossier::from_bytes(file).ok()) {
+                    *after = dossier.certificate.header.height.max(*after);
+                    out.push(Action::Report(Read::Evidence(Box::new(dossier))));
+                }
+            }
+            _ => {}
+        }
     }
 }
 
 impl Core for Reader {
-    type Note = Box<Read>;
+    type Note = Read;
 
     fn handle(&mut self, now: Time, event: Event<Self::Note>, out: &mut Vec<Action<Self::Note>>) {
-        let follower = &mut self.0;
+        self.consult_archives(now, &event, out);
+        let follower = &mut self.follower;
         let mut followed = Vec::new();
         match event {
             Event::Start => {
@@ -45,7 +92,7 @@ impl Core for Reader {
         loop {
             for step in followed {
                 if let Followed::Block(block) = step {
-                    out.push(Action::Report(Box::new(Read { block, ledger: follower.ledger().clone() })));
+                    out.push(Action::Report(Read::Block(Box::new((block, follower.ledger().clone())))));
                 }
             }
             followed = follower.advance(now, out);
@@ -56,6 +103,6 @@ impl Core for Reader {
     }
 
     fn wake_at(&self) -> Option<Time> {
-        self.0.wake_at()
+        self.follower.wake_at().into_iter().chain([self.ask_at]).min()
     }
 }

@@ -9,8 +9,9 @@
 //! earlier life sent it. Silence, a missing receipt and a timeout are never grounds.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
-use qm_client::{Command, Declined, Report, Settled};
+use qm_client::{Checked, Command, Declined, Recalled, Report, Settled};
 use qm_market::{Order, Outcome, Slot, Status, TraderId};
 use qm_primitives::Time;
 use qm_protocol::Verdict;
@@ -57,7 +58,8 @@ impl Blotter {
             let in_use = || Code::IdInUse.because("that id names an order with other terms: give this one a new id");
             return same.then_some((known, false)).ok_or_else(in_use);
         }
-        if self.open.values().filter(|(_, ticket)| ticket.state.is_working()).count() >= MAX_WORKING {
+        let is_waiting = |ticket: &Ticket| ticket.state.is_working() && !line.mark.gaps.contains(Slot(ticket.slot));
+        if self.open.values().filter(|(_, ticket)| is_waiting(ticket)).count() >= MAX_WORKING {
             let advice = format!("{MAX_WORKING} orders are working, and one goes in each slot: wait for one to end");
             return Err(Code::TooMany.because(advice));
         }
@@ -127,6 +129,18 @@ impl Blotter {
         self.change(line, slot, |ticket| ticket.proof = ticket.proof.map(|_| proof));
     }
 
+    fn open_in(&self, slots: &Range<Slot>) -> Vec<Slot> {
+        self.open.keys().copied().filter(|slot| slots.contains(slot)).collect()
+    }
+
+    fn refuse(&mut self, line: &mut Line, slots: &Range<Slot>) {
+        for slot in self.open_in(slots) {
+            self.change(line, slot, |ticket| {
+                (ticket.state, ticket.reason) = (OrderState::Unfilled, Some(Reason::Refused))
+            });
+        }
+    }
+
     /// The slot had gone before the client got the order. That was no try, so the order's span moves with it, unless
     /// the daemon has been asleep.
     fn too_late(&mut self, line: &mut Line, now: Time, slot: Slot) {
@@ -143,7 +157,9 @@ impl Blotter {
     fn settle(&mut self, line: &mut Line, now: Time, settled: &Settled) {
         let slot = settled.slot;
         let Some(own) = settled.traders.first() else { return self.advance(line, slot, OrderState::Lost, 0) };
-        line.tally.add_trader(slot, own);
+        if line.is_latest(slot) {
+            line.tally.add_trader(slot, own);
+        }
         let proof = matches!(settled.verdict, Verdict::Result { .. }).then_some(Proof::Pending);
         let sent = self.open.remove(&slot);
         // The slot may hold an order that these records lack, if they are an old copy.
@@ -189,23 +205,28 @@ impl Keeper for Blotter {
                 trouble.alarm().into_iter().for_each(|(slot, _)| self.conclude(line, slot, Proof::Mismatch));
             }
             Report::Unchecked(slot) => self.conclude(line, slot, Proof::Unchecked),
-            Report::Refused(ref slots) => {
-                for slot in Vec::from_iter(self.open.range(slots.clone()).map(|(&slot, _)| slot)) {
-                    self.change(line, slot, |ticket| {
-                        (ticket.state, ticket.reason) = (OrderState::Unfilled, Some(Reason::Refused));
-                    });
-                }
-            }
-            Report::Lost(ref slots) => {
-                for slot in
-                    Vec::from_iter(self.open.range(..slots.end).map(|(&slot, _)| slot).filter(|it| slots.contains(it)))
-                {
-                    self.advance(line, slot, OrderState::Lost, 0);
+            Report::Refused(ref slots) => self.refuse(line, slots),
+            Report::Recovered(ref recovered) => recovered.void.iter().for_each(|slots| self.refuse(line, slots)),
+            Report::Missing(ref slots) => {
+                for slot in self.open_in(slots) {
+                    self.advance(line, slot, OrderState::Unknown, 0);
                     self.conclude(line, slot, Proof::Unchecked);
                 }
             }
             _ => {}
         }
+    }
+
+    fn recall(&mut self, line: &mut Line, now: Time, Recalled { settled, alarms, proof, .. }: &Recalled) {
+        if line.enter(settled.slot) {
+            self.settle(line, now, settled);
+        }
+        let proof = match proof {
+            Some(Checked::Proved) => Proof::Proved,
+            Some(Checked::Unchecked) | None if alarms.is_empty() => Proof::Unchecked,
+            _ => Proof::Mismatch,
+        };
+        self.conclude(line, settled.slot, proof);
     }
 }
 

@@ -160,12 +160,31 @@ fn an_order_that_just_misses_its_slot_takes_the_next_but_not_one_long_after() {
 }
 
 #[test]
-fn an_order_whose_slot_is_gone_is_lost_and_never_sent_again() {
+fn an_order_whose_slot_is_missing_is_never_sent_again_and_ends_when_an_archive_supplies_it() {
     let mut rig = rig();
     rig.submit(request("a", 3600)).unwrap();
     let mut rig = rig.crash(900);
-    rig.hear(Report::Lost(Slot(9)..Slot(600)));
-    assert_eq!((rig.ticket("a").state, rig.ticket("a").done, rig.slots_ordered()), (OrderState::Lost, true, vec![]));
+    rig.hear(Report::Missing(Slot(9)..Slot(600)));
+    rig.settle(600, |_| {});
+    let mut rig = rig.crash(901);
+    assert_eq!(
+        (rig.ticket("a").state, rig.ticket("a").done, rig.slots_ordered()),
+        (OrderState::Unknown, false, vec![])
+    );
+    assert_eq!(rig.line.status().missing_slots, 591);
+
+    let order = request("a", 3600).order(&rig.line.listing).unwrap();
+    let outcome = Outcome {
+        status: Status::Filled,
+        fill: Some(qm_market::Fill { price: order.limit, maker: qm_market::MakerId(1) }),
+    };
+    let own = qm_client::TraderOutcome { trader: ME, order: Some(order), outcome, receipts: 7, statement: None };
+    for _twice in 0..2 {
+        rig.recover(10, |settled| settled.traders.push(own));
+    }
+    let ticket = rig.ticket("a");
+    assert_eq!((ticket.state, ticket.proof, ticket.done), (OrderState::Filled, Some(Proof::Proved), true));
+    assert_eq!((rig.line.mark.entries, rig.line.status().missing_slots, rig.line.mark.next), (1, 590, Some(Slot(601))));
 }
 
 #[test]

@@ -115,8 +115,7 @@ pub enum OrderState {
     Filled,
     /// It did not trade, and never will.
     Unfilled,
-    /// The daemon was away for longer than its relays keep slots. It may have filled: an audit with the viewing key
-    /// tells.
+    /// Its outcome is not one that the market can give, so three or more nodes are corrupt. The alarm is raised.
     Lost,
 }
 

@@ -31,6 +31,7 @@ impl Daemon {
             secrets: stage.keyring.trader(0),
             folder: folder.path().join("data"),
             relays: vec![RelayId(0)],
+            archives: Vec::new(),
             via: Default::default(),
             send_lead: None,
             meter: Default::default(),
@@ -102,7 +103,7 @@ fn a_bad_order_is_told_what_to_change() {
 fn every_described_path_exists_and_needs_the_token() {
     let daemon = Daemon::start();
     let description = daemon.description();
-    assert_eq!(description["paths"].as_object().unwrap().len(), 10);
+    assert_eq!(description["paths"].as_object().unwrap().len(), 9);
     for (path, methods) in description["paths"].as_object().unwrap() {
         for method in methods.as_object().unwrap().keys() {
             let request = daemon.request(&format!("{} {}", method.to_uppercase(), path.replace("{id}", "a")), "");
@@ -219,6 +220,7 @@ fn a_daemon_dials_its_proxy_and_never_the_relay_itself() {
         secrets: stage.keyring.trader(0),
         folder: folder.path().join("data"),
         relays: vec![RelayId(0)],
+        archives: Vec::new(),
         via: [(listed, instead)].into(),
         send_lead: None,
         meter: Default::default(),

@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use qm_client::{Command, Report, Settled};
-use qm_market::{Asset, Holding, MakerId, Rule, Side, Slot};
+use qm_client::{Command, Recalled, Report, Settled};
+use qm_market::{Asset, Board, Holding, MakerId, Rule, Side, Slot};
 use qm_primitives::Time;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -166,15 +166,14 @@ impl Quoter {
             }
             self.unpriced.pop_front();
             if line.enter(settled.slot) {
-                self.read(line, &settled);
+                let board = line.boards.get(&settled.slot).cloned();
+                self.read(line, &settled, board);
             }
         }
     }
 
-    fn read(&mut self, line: &mut Line, settled: &Settled) {
+    fn read(&mut self, line: &mut Line, settled: &Settled, board: Option<Arc<Board>>) {
         let Some(own) = settled.makers.first() else { return };
-        let board = line.boards.get(&settled.slot).cloned();
-        line.tally.add_maker(settled.slot, own, board.as_deref());
         for traded in &own.report.lines {
             let quote = board.as_ref().and_then(|board| board.quote(traded.book, self.maker));
             let fill = Fill {
@@ -189,6 +188,10 @@ impl Quoter {
             line.entries.push(Entry::new(fill.number, None, &fill));
             line.events.push(Event::Fill(fill));
         }
+        if !line.is_latest(settled.slot) {
+            return;
+        }
+        line.tally.add_maker(settled.slot, own, board.as_deref());
         let needs = board.map(|board| board.needs(self.maker));
         let shortfall = |&holding: &Holding| Shortfall {
             holding: line.listing.holding(holding).to_owned(),
@@ -205,7 +208,7 @@ impl Keeper for Quoter {
             Report::Settled(settled) => self.unpriced.push_back(settled.clone()),
             // What was in flight may have gone with the link.
             Report::Link(_, true) => self.sent.clear(),
-            Report::Lost(_) => self.read_reports(line, true),
+            Report::Missing(_) => self.read_reports(line, true),
             Report::Rejected(_, why) => line.trouble(now, format!("a relay rejected some rules: {why}")),
             _ => {}
         }
@@ -217,6 +220,15 @@ impl Keeper for Quoter {
         if self.told != gist {
             self.told = gist;
             line.events.push(Event::Rules(view));
+        }
+    }
+
+    fn recall(&mut self, line: &mut Line, _: Time, Recalled { settled, board, .. }: &Recalled) {
+        if line.mark.next <= Some(settled.slot) {
+            self.read_reports(line, true);
+        }
+        if line.enter(settled.slot) {
+            self.read(line, settled, board.clone());
         }
     }
 }

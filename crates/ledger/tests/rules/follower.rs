@@ -152,3 +152,32 @@ fn a_transaction_is_sent_again_until_it_is_applied() {
     assert!(matches!(followed[..], [Followed::Block(_), Followed::Ended(ended, None)] if ended == id));
     assert!(!follower.is_pending(&id));
 }
+
+#[test]
+fn a_follower_that_keeps_history_jumps_only_when_nobody_supplies_the_blocks_and_then_least_far() {
+    let (mut stage, mut out) = (Stage::opened(), Vec::<Action<()>>::new());
+    stage.slots(65);
+    let start = || {
+        let mut follower = Follower::of_validators(Arc::clone(&stage.venue), 0).keeping_history(1);
+        (0..4).for_each(|id| follower.connected(stage.now, validator(id), &mut Vec::<Action<()>>::new()));
+        follower
+    };
+    let offer = |follower: &mut Follower, from, nth: usize, out: &mut Vec<Action<()>>| {
+        follower.receive(stage.now, validator(from), LedgerMessage::Snapshot(Arc::new(stage.snapshots[nth].clone())));
+        follower.tick(stage.now, out);
+        follower.ledger().height()
+    };
+    let [early, late] = [0, 1].map(|nth| stage.snapshots[nth].certificate.header.height);
+
+    let mut follower = start();
+    assert_eq!(offer(&mut follower, 0, 1, &mut out), 0);
+    assert!(sent(&mut out).contains(&(vec![validator(2)], LedgerMessage::Follow(1))));
+    assert_eq!([(1, 0), (2, 1), (3, 1)].map(|(from, nth)| offer(&mut follower, from, nth, &mut out)), [0, 0, early]);
+
+    let mut follower = start();
+    offer(&mut follower, 1, 1, &mut out);
+    let after = |seconds| stage.now + Duration::from_secs(seconds);
+    give(&mut follower, after(2), &stage.blocks[0], &mut out);
+    let heights = [4, 5].map(|seconds| (follower.tick(after(seconds), &mut out), follower.ledger().height()).1);
+    assert_eq!(heights, [1, late]);
+}

@@ -5,6 +5,7 @@
 //! that hash, so an old, empty or damaged disk costs only time.
 
 mod goods;
+mod proofs;
 mod search;
 mod serve;
 
@@ -13,6 +14,7 @@ use std::io;
 use std::sync::Arc;
 
 pub(crate) use goods::{Goods, Kind, Label};
+use proofs::KeptProofs;
 use qm_mpc::{JobId, Part, RunWords};
 use qm_primitives::{Digest, NodeId};
 use qm_protocol::{Disk, Urgency};
@@ -25,6 +27,8 @@ use crate::context::Context;
 pub(crate) struct Store {
     in_memory: BTreeMap<Digest, (Label, Goods)>,
     on_disk: BTreeMap<Digest, Label>,
+    /// They are on disk too.
+    proofs: KeptProofs,
     writing: BTreeMap<Digest, (Label, Later<()>)>,
     searches: BTreeMap<Digest, Search>,
     /// What has been asked for since the last sweep.
@@ -38,7 +42,21 @@ impl Store {
     /// Takes stock of the disk.
     pub fn open(disk: &dyn Disk) -> io::Result<Self> {
         let labels = disk.list("")?.into_iter().filter_map(|name| Label::from_file_name(&name));
-        Ok(Self { on_disk: labels.map(|label| (label.digest, label)).collect(), ..Self::default() })
+        let mut store = Self::default();
+        labels.for_each(|label| store.file(label));
+        Ok(store)
+    }
+
+    fn file(&mut self, label: Label) {
+        if label.kind == Kind::Proof {
+            self.proofs.insert(label);
+        } else {
+            self.on_disk.insert(label.digest, label);
+        }
+    }
+
+    fn filed(&self, digest: &Digest) -> Option<&Label> {
+        self.on_disk.get(digest).or_else(|| self.proofs.get(digest))
     }
 
     /// The goods, if they are in memory. If not, they are looked for as long as each pass asks again.
@@ -78,7 +96,7 @@ impl Store {
     /// Takes goods into memory, and starts to write them if they are of a kind that is kept on disk.
     pub fn put(&mut self, cx: &mut Context, label: Label, goods: Goods, urgency: Urgency) {
         let digest = label.digest;
-        if label.kind.is_durable() && !self.on_disk.contains_key(&digest) && !self.writing.contains_key(&digest) {
+        if label.kind.is_durable() && self.filed(&digest).is_none() && !self.writing.contains_key(&digest) {
             let (disk, goods) = (cx.own.disk.clone(), goods.clone());
             let write = move || disk.write(&label.file_name(), &goods.encode());
             self.writing.insert(digest, (label, cx.disk_chore(urgency, write)));
@@ -95,12 +113,12 @@ impl Store {
 
     /// Whether the goods would survive a power cut.
     pub fn is_on_disk(&self, digest: &Digest) -> bool {
-        self.on_disk.contains_key(digest) || self.writing.get(digest).is_some_and(|(_, write)| write.get().is_some())
+        self.filed(digest).is_some() || self.writing.get(digest).is_some_and(|(_, write)| write.get().is_some())
     }
 
     /// Whether the goods are here, in memory or on disk.
     pub fn has(&self, digest: &Digest) -> bool {
-        self.in_memory.contains_key(digest) || self.on_disk.contains_key(digest)
+        self.in_memory.contains_key(digest) || self.filed(digest).is_some()
     }
 
     /// Whether the goods are being read or fetched. That is given up unless each pass asks for them again.
@@ -121,10 +139,10 @@ impl Store {
     }
 
     /// Ends a pass. Memory keeps what was asked for, and the states and words that are `live`. The disk keeps all
-    /// that is `live`.
-    pub fn sweep(&mut self, cx: &mut Context, live: impl Fn(&Label) -> bool) {
+    /// that is `live`, and the proofs of `proof_slots` slots.
+    pub fn sweep(&mut self, cx: &mut Context, proof_slots: u64, live: impl Fn(&Label) -> bool) {
         let written = self.writing.extract_if(.., |_, (_, write)| write.get().is_some());
-        self.on_disk.extend(written.map(|(digest, (label, _))| (digest, label)));
+        Vec::from_iter(written).into_iter().for_each(|(_, (label, _))| self.file(label));
 
         let wanted = std::mem::take(&mut self.wanted);
         self.searches.retain(|digest, _| wanted.contains(digest));
@@ -133,14 +151,14 @@ impl Store {
             !wanted.contains(digest) && !is_soon_needed && !self.writing.contains_key(digest)
         };
         let spare = Vec::from_iter(self.in_memory.extract_if(.., is_spare));
-        let dead =
-            Vec::from_iter(self.on_disk.extract_if(.., |digest, label| !wanted.contains(digest) && !live(label)));
+        let dead = self.on_disk.extract_if(.., |digest, label| !wanted.contains(digest) && !live(label));
+        let dead = Vec::from_iter(dead.map(|(_, label)| label).chain(self.proofs.expire(proof_slots, &live)));
         if !spare.is_empty() || !dead.is_empty() {
             let disk = cx.own.disk.clone();
             cx.disk_chore(Urgency::Background, move || {
                 // Giving megabytes back to the system is slow too.
                 drop(spare);
-                dead.iter().try_for_each(|(_, label)| disk.remove(&label.file_name()))
+                dead.iter().try_for_each(|label| disk.remove(&label.file_name()))
             });
         }
     }

@@ -37,7 +37,7 @@ impl Store {
     /// Starts to answer a fetch. A peer that has too many under way gets no answer, and will ask again.
     pub fn on_fetch(&mut self, cx: &mut Context, from: Peer, digest: Digest) {
         let held = self.in_memory.get(&digest);
-        let label = held.map(|(label, _)| label).or(self.on_disk.get(&digest));
+        let label = held.map(|(label, _)| label).or(self.filed(&digest));
         let Some(&label) = label.filter(|label| label.kind == Kind::Proof || matches!(from, Peer::Node(_))) else {
             return cx.send([from], Message::Fetched(digest, None));
         };

@@ -57,7 +57,7 @@ pub fn nothing_is_amiss(record: &Record, broken: &mut Vec<Broken>) {
     for (client, reports) in record.reports.iter().filter(|(client, _)| !record.plan.is_corrupt(**client)) {
         for (_, report) in reports {
             let is_alarm = match report {
-                Report::Mismatch(..) | Report::Lost(_) => true,
+                Report::Mismatch(..) | Report::Missing(_) => true,
                 Report::Trouble(Trouble::Relay { relay, .. }) => !record.plan.is_corrupt(Role::Relay(relay.0.into())),
                 Report::Trouble(trouble) => trouble.alarm().is_some(),
                 _ => false,

@@ -239,3 +239,12 @@ fn schedules_of_mixed_faults_keep_every_promise() {
 fn schedules_of_mixed_faults_keep_every_promise_when_slots_overlap() {
     schedules_keep_every_promise(Plan::drawn_with_costs, "--costs ");
 }
+
+#[test]
+fn relays_that_restart_in_turn_in_a_venue_that_has_pruned_leave_no_hole_for_clients_that_were_away() {
+    let plan = Plan { history_slots: Some(60), ..Plan::calm(23, 140) }
+        .with(95_100..135_000, [Role::Traders(0), Role::Makers], KILL)
+        .with(126_000..126_100, [Role::Relay(0)], KILL)
+        .with(130_000..130_100, [Role::Relay(1)], KILL);
+    assert_eq!(keeps_its_promises(&plan).refused(), []);
+}

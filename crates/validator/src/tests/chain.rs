@@ -14,8 +14,8 @@ use crate::pool::{MAX_IN_A_BLOCK, Pool};
 const GUEST: Peer = Peer::Guest(1);
 const SECOND: Duration = Duration::from_secs(1);
 
-fn bench(keep_blocks: Option<u64>) -> Bench {
-    Bench::new(&Stage::new(|_| {}), Config { keep_blocks, recover: false })
+fn bench(keep_slots: Option<u64>) -> Bench {
+    Bench::new(&Stage::new(|_| {}), Config { keep_slots: keep_slots.unwrap_or(u64::MAX), ..Config::default() })
 }
 
 fn references(bench: &Bench, key: &SigningKey, price: u32) -> Transaction {
@@ -170,7 +170,7 @@ fn a_validator_with_an_old_or_damaged_disk_fetches_what_it_lacks() {
 
 #[test]
 fn old_blocks_give_way_to_a_snapshot() {
-    let mut bench = bench(Some(100));
+    let mut bench = bench(Some(1));
     let snapshots = |bench: &Bench| bench.seats[0].disk.list("snapshot").unwrap();
     let mut used = Vec::new();
     for _ in 0..4 {
@@ -251,4 +251,16 @@ fn a_full_disk_stops_one_validator_with_a_clear_reason() {
     let reason = bench.seats[2].halted.as_deref().unwrap();
     assert!(reason.starts_with("cannot keep the ledger's blocks on disk: no storage space"), "{reason}");
     assert_serves_from(&mut bench, 0, 1);
+}
+
+#[test]
+fn history_is_kept_by_checkpoints_within_a_bound_and_a_guest_is_offered_the_oldest() {
+    let oldest = |keep_slots, keep_bytes| {
+        let mut bench = Bench::new(&Stage::new(|_| {}), Config { keep_slots, keep_bytes, recover: false });
+        bench.run_until(|bench| bench.chain.len() > 4 * 2048 + 20);
+        follow(&mut bench, GUEST, 0, 1);
+        bench.run(SECOND);
+        heights(&bench, GUEST)[0]
+    };
+    assert_eq!([oldest(60, u64::MAX), oldest(3600, 0)], [(2 * 2048, true), (3 * 2048, true)]);
 }

@@ -20,9 +20,9 @@ pub struct Backstage {
     pub blocks: Vec<FinalBlock>,
     /// While it is set, no block is made.
     pub frozen: bool,
-    /// Blocks up to the latest snapshot are not served.
-    pub pruning: bool,
-    snapshot: Option<Arc<Snapshot>>,
+    /// Blocks up to the last snapshot at or before this height are not served.
+    pub pruned: u64,
+    snapshots: Vec<Arc<Snapshot>>,
     validators: Vec<SigningKey>,
     pub pool: Vec<Transaction>,
     /// What goes into the next block.
@@ -37,8 +37,8 @@ impl Backstage {
             ledger: Ledger::new(venue),
             blocks: Vec::new(),
             frozen: false,
-            pruning: false,
-            snapshot: None,
+            pruned: 0,
+            snapshots: Vec::new(),
             validators: (0..3).map(|i| keyring.validator(i).identity).collect(),
             pool: Vec::new(),
             proposed: Vec::new(),
@@ -62,7 +62,7 @@ impl Backstage {
         let signatures = (0..).zip(&self.validators).map(sign).collect();
         let certificate = Certificate { header: applied.header, signatures };
         if let Some(state) = applied.snapshot {
-            self.snapshot = Some(Arc::new(Snapshot { certificate: certificate.clone(), state }));
+            self.snapshots.push(Arc::new(Snapshot { certificate: certificate.clone(), state }));
         }
         self.blocks.push(FinalBlock { certificate, block: block.into() });
         self.proposed = self.nodes.work(now, &self.ledger);
@@ -95,6 +95,9 @@ impl Core for Mouth {
             (_, Event::Message(peer, Message::Ledger(LedgerMessage::Follow(from)))) => {
                 _ = self.links.insert(peer, Some(from))
             }
+            (_, Event::Message(peer, Message::Ledger(LedgerMessage::Rewind(_)))) => {
+                _ = self.links.insert(peer, Some(1))
+            }
             (_, Event::Message(_, Message::Ledger(LedgerMessage::Submit(new)))) if !stage.pool.contains(&new) => {
                 stage.pool.push(new)
             }
@@ -111,9 +114,8 @@ impl Core for Mouth {
                 out.extend(mine.map(|(_, message)| Action::Send(self.links.keys().copied().collect(), message)));
                 for (&peer, next) in &mut self.links {
                     let Some(next) = next else { continue };
-                    let mut pruned =
-                        stage.snapshot.iter().filter(|it| stage.pruning && it.certificate.header.height > *next + 8);
-                    if let Some(snapshot) = pruned.next().cloned() {
+                    let oldest = stage.snapshots.iter().rfind(|it| it.certificate.header.height <= stage.pruned);
+                    if let Some(snapshot) = oldest.filter(|it| it.certificate.header.height >= *next).cloned() {
                         *next = snapshot.certificate.header.height + 1;
                         out.push(Action::Send(vec![peer], Message::Ledger(LedgerMessage::Snapshot(snapshot))));
                     }

@@ -101,6 +101,12 @@ impl Rig {
         self.backstage.lock().unwrap()
     }
 
+    /// Has the validators drop all that comes before their latest checkpoint.
+    pub fn prune(&self) {
+        let mut backstage = self.backstage();
+        backstage.pruned = backstage.ledger.height();
+    }
+
     pub fn start_relay(&mut self, relay: usize, config: qm_relay::Config) {
         self.world.start(self.relays[relay], Relay::new(self.venue.clone(), config));
     }

@@ -1,0 +1,171 @@
+//! The archive's core, and its workers.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use qm_primitives::{Digest, NODES, NodeId, Time, VerifyingKey};
+use qm_protocol::{
+    Action, Core, Event, FromArchive, Message, Peer, Progress, RelayId, ToArchive, Urgency, Venue, WorkerId,
+};
+use qm_record::Record;
+
+use crate::copier::Copier;
+use crate::expiry::Expiry;
+use crate::proofs::{Proofs, WRITERS};
+use crate::recall::Cache;
+use crate::serving::{Reader, SERVERS, Serving};
+use crate::{Config, Note, Out, Status};
+
+const EXPIRY: WorkerId = WorkerId(0);
+const STATUS_EVERY: Duration = Duration::from_secs(2);
+
+/// What passes between the core and its workers.
+#[derive(Debug)]
+pub enum Errand {
+    /// A proof to store, which matches its hash.
+    Store(Digest, Arc<Vec<u8>>),
+    /// That proof is in the record.
+    Stored(Digest),
+    /// A guest's request.
+    Serve(Peer, Box<Message>),
+    /// This worker has answered one.
+    Served(WorkerId),
+    /// No proof is awaited for the blocks up to this height. The ledger's clock shows this time.
+    Expire(u64, Time),
+}
+
+/// The core of `quillmark archive`.
+pub struct Archive {
+    venue: Arc<Venue>,
+    record: Record,
+    config: Config,
+    copier: Copier,
+    proofs: Proofs,
+    serving: Serving,
+    /// Whom it knows as the holder of each seat.
+    seats: [Option<VerifyingKey>; NODES],
+    status_at: Time,
+}
+
+impl Archive {
+    /// Goes on from whatever `record` holds, which it reads back to its last checkpoint.
+    pub fn new(venue: Arc<Venue>, record: Record, config: Config) -> io::Result<Self> {
+        // A hostile validator must not be able to hold it back by feeding it slowly. What it jumps is filled later.
+        let dissent = venue.genesis.validators.len() - venue.quorum() + config.peers.len();
+        let copier = Copier::open(venue.clone(), record.clone(), config.clone(), (u64::MAX, u64::MAX), dissent)?;
+        Ok(Self {
+            proofs: Proofs::open(record.clone(), config.keep_proofs)?,
+            serving: Serving::default(),
+            seats: [None; NODES],
+            status_at: Time(0),
+            venue,
+            record,
+            config,
+            copier,
+        })
+    }
+
+    fn start(&self, out: &mut Out) {
+        for (id, endpoint) in (0..).zip(&self.venue.genesis.relays).take(2) {
+            out.push(Action::Know { peer: Peer::Relay(RelayId(id)), endpoint: endpoint.clone(), dial: true });
+        }
+        let expiry = Expiry::new(self.record.clone(), self.config.keep_proofs);
+        out.push(Action::Spawn(EXPIRY, Urgency::Now, Box::new(expiry)));
+        out.extend(WRITERS.map(|id| Action::Spawn(id, Urgency::Now, Box::new(ProofWriter(self.record.clone())))));
+        let cache = Cache::default();
+        for id in SERVERS {
+            let reader = Reader { id, venue: self.venue.clone(), record: self.record.clone(), cache: cache.clone() };
+            out.push(Action::Spawn(id, Urgency::Background, Box::new(reader)));
+        }
+    }
+
+    /// Keeps a link to whoever now holds each seat.
+    fn know_nodes(&mut self, out: &mut Out) {
+        for (node, operator) in NodeId::all().zip(&self.copier.ledger().latest_epoch().nodes) {
+            if self.seats[node.index()].replace(operator.endpoint.key) != Some(operator.endpoint.key) {
+                out.push(Action::Know { peer: Peer::Node(node), endpoint: operator.endpoint.clone(), dial: true });
+            }
+        }
+    }
+
+    fn progress(&self) -> Progress {
+        let blocks = self.copier.stored.1;
+        Progress { blocks, proofs: self.proofs.awaited_since(blocks) }
+    }
+
+    fn step(&mut self, now: Time, event: Event<Note>, out: &mut Out) -> io::Result<()> {
+        match &event {
+            Event::Start => self.start(out),
+            Event::Connected { peer, .. } => self.proofs.connected(*peer),
+            Event::Disconnected(peer) => {
+                self.proofs.disconnected(*peer);
+                self.serving.forget(*peer);
+            }
+            _ => {}
+        }
+        match event {
+            Event::Message(peer, Message::ToArchive(ToArchive::Progress)) => {
+                out.push(Action::Send(vec![peer], Message::FromArchive(FromArchive::Progress(self.progress()))));
+            }
+            Event::Message(peer, message) if Serving::is_request(&message) => self.serving.ask(peer, message, out),
+            Event::Message(peer, Message::Fetched(digest, bytes)) => self.proofs.fetched(peer, digest, bytes, out),
+            Event::Note(Note::Internal(Errand::Stored(digest))) => self.proofs.stored(digest)?,
+            Event::Note(Note::Internal(Errand::Served(worker))) => self.serving.served(worker, out),
+            event => self.copier.handle(now, event, out)?,
+        }
+        self.copier.lists.drain(..).for_each(|list| self.proofs.want(now, list));
+        self.know_nodes(out);
+        self.proofs.advance(now, out)?;
+        if self.status_at <= now {
+            self.status_at = now + STATUS_EVERY;
+            let (height, time) = self.copier.stored;
+            out.push(Action::Tell(EXPIRY, Note::Internal(Errand::Expire(self.proofs.through(height), time))));
+            let (proofs_wanted, proofs_missing) = self.proofs.counts();
+            let status = Status { height, progress: self.progress(), proofs_wanted, proofs_missing };
+            out.push(Action::Report(Note::Status(status)));
+        }
+        Ok(())
+    }
+}
+
+impl Core for Archive {
+    type Note = Note;
+
+    fn handle(&mut self, now: Time, event: Event<Note>, out: &mut Out) {
+        if let Err(error) = self.step(now, event, out) {
+            out.push(halt(&error));
+        }
+    }
+
+    fn wake_at(&self) -> Option<Time> {
+        [self.copier.wake_at(), self.proofs.wake_at(), Some(self.status_at)].into_iter().flatten().min()
+    }
+}
+
+pub(crate) fn halt(error: &io::Error) -> Action<Note> {
+    Action::Halt(format!("cannot keep the record: {error}"))
+}
+
+struct ProofWriter(Record);
+
+impl Core for ProofWriter {
+    type Note = Note;
+
+    fn handle(&mut self, _: Time, event: Event<Note>, out: &mut Out) {
+        if let Event::Note(Note::Internal(Errand::Store(digest, bytes))) = event {
+            out.push(match self.0.put_proof(&digest, Arc::unwrap_or_clone(bytes)) {
+                Ok(()) => Action::Report(Note::Internal(Errand::Stored(digest))),
+                Err(error) => halt(&error),
+            });
+        }
+    }
+
+    fn wake_at(&self) -> Option<Time> {
+        None
+    }
+
+    fn name(&self) -> &'static str {
+        "proofs"
+    }
+}

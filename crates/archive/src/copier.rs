@@ -1,0 +1,229 @@
+//! Following the ledger into the record.
+//!
+//! Every block is verified and executed before it is stored, so a record holds only what the validators certified and
+//! the rules bear out.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use qm_audit::Clerk;
+use qm_ledger::{Followed, Follower, Ledger};
+use qm_market::Slot;
+use qm_primitives::{Digest, Time};
+use qm_protocol::{Action, ArchiveId, Bulletin, Event, FinalBlock, Message, Peer, Snapshot, ValidatorId, Venue};
+use qm_record::{Record, Wanted, Writer, proofs_of};
+
+use crate::{Config, Note, Out};
+
+/// Blocks wait this long for more to join their segment.
+const FLUSH_AFTER: Duration = Duration::from_secs(2);
+/// One checkpoint is stored in this many slots. A reader executes at most so many to get to the slot that it wants.
+const SNAPSHOT_SLOTS: u64 = 300;
+/// The evidence of a silence is drawn from earlier headers. After a restart, those of so many tolerances are read again.
+const LOOK_BACK_TOLERANCES: u64 = 100;
+/// Neighbouring results stand on the same tape, whose proofs are asked for once.
+const RECENT_PROOFS: usize = 64;
+
+pub(crate) struct Copier {
+    record: Record,
+    config: Config,
+    follower: Follower,
+    clerk: Clerk,
+    writer: Writer,
+    /// The last block that it is to copy.
+    until: u64,
+    /// The next slot to be sealed, at the last checkpoint that was stored.
+    snapshot_slot: Slot,
+    /// What the blocks in the writer name.
+    wanted: Option<Wanted>,
+    recent_proofs: VecDeque<Digest>,
+    flush_at: Option<Time>,
+    /// The height and time of the last block in the writer, and of the last in the record.
+    taken: (u64, Time),
+    pub stored: (u64, Time),
+    /// The lists of proofs that it has stored, for its owner to take.
+    pub lists: Vec<Wanted>,
+}
+
+impl Copier {
+    /// Goes on from the last block that the record has up to `from`, as far as `until`. It jumps to a checkpoint once all
+    /// but `dissent` of its sources say that they lack the next block.
+    pub fn open(
+        venue: Arc<Venue>,
+        record: Record,
+        config: Config,
+        (from, until): (u64, u64),
+        dissent: usize,
+    ) -> io::Result<Self> {
+        let mut ledger = match record.snapshot_up_to(from)? {
+            Some(snapshot) => Ledger::restore(venue.clone(), &snapshot).map_err(io::Error::other)?,
+            None => Ledger::new(venue.clone()),
+        };
+        let (snapshot_slot, mut clerk) = (ledger.next_seal(), Clerk::new(&venue));
+        let look_back = LOOK_BACK_TOLERANCES * u64::from(venue.genesis.terms.tolerance_slots);
+        let first = record.segment_of(Slot(snapshot_slot.0.saturating_sub(look_back)))?.map_or(1, |entry| entry.first);
+        for block in record.blocks_from(first.min(ledger.height() + 1))? {
+            let block = block?;
+            let header = &block.certificate.header;
+            if header.height > from.min(ledger.height() + 1) {
+                break;
+            }
+            if header.height > ledger.height() && ledger.apply(&block.block).header != *header {
+                return Err(io::Error::other(format!("block {} in {record} is damaged", header.height)));
+            }
+            clerk.observe(&block);
+        }
+
+        let sources = Vec::from_iter(sources(&venue, &config).map(|(peer, _)| peer));
+        let (writer, reached) = (Writer::new(record.clone(), &ledger), (ledger.height(), ledger.time()));
+        Ok(Self {
+            follower: Follower::new(ledger, sources).keeping_history(dissent),
+            record,
+            config,
+            clerk,
+            writer,
+            until,
+            snapshot_slot,
+            wanted: None,
+            recent_proofs: VecDeque::new(),
+            flush_at: None,
+            taken: reached,
+            stored: reached,
+            lists: Vec::new(),
+        })
+    }
+
+    /// Whether it has got to the last block that it was to copy, or has had to jump past it.
+    pub fn is_done(&self) -> bool {
+        self.height() >= self.until
+    }
+
+    /// The ledger after the last block that it has executed.
+    pub fn ledger(&self) -> &Ledger {
+        self.follower.ledger()
+    }
+
+    /// That block's height.
+    pub fn height(&self) -> u64 {
+        self.follower.ledger().height()
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        self.follower.wake_at().into_iter().chain(self.flush_at).min()
+    }
+
+    /// Takes any event. Those that are not about its sources change nothing.
+    pub fn handle(&mut self, now: Time, event: Event<Note>, out: &mut Out) -> io::Result<()> {
+        let mut followed = Vec::new();
+        match event {
+            Event::Start => {
+                let sources = sources(self.follower.ledger().venue(), &self.config);
+                out.extend(sources.map(|(peer, endpoint)| Action::Know {
+                    peer,
+                    endpoint: endpoint.clone(),
+                    dial: true,
+                }));
+            }
+            Event::Tick => followed = self.follower.tick(now, out),
+            Event::Connected { peer, .. } => self.follower.connected(now, peer, out),
+            Event::Disconnected(peer) => self.follower.disconnected(now, peer, out),
+            Event::Message(peer, Message::Ledger(message)) => {
+                followed.extend(self.follower.receive(now, peer, message))
+            }
+            Event::Message(..) | Event::Note(_) => {}
+        }
+        loop {
+            for step in followed {
+                match step {
+                    Followed::Block(block) => self.take_block(now, block)?,
+                    Followed::Restored(snapshot) => self.take_jump(&snapshot, out)?,
+                    Followed::Ended(..) => {}
+                }
+            }
+            followed = if self.is_done() { Vec::new() } else { self.follower.advance(now, out) };
+            if followed.is_empty() {
+                break;
+            }
+        }
+        if self.is_done() || self.flush_at.is_some_and(|at| at <= now) {
+            self.flush()?;
+        }
+        Ok(())
+    }
+
+    fn take_block(&mut self, now: Time, block: FinalBlock) -> io::Result<()> {
+        let (ledger, header) = (self.follower.ledger(), &block.certificate.header);
+        for dossier in self.clerk.observe(&block) {
+            self.record.put_evidence(&Record::evidence_name(header.height, &dossier.slashing), dossier.to_bytes())?;
+        }
+        let wanted = self.wanted.get_or_insert(Wanted { height: header.height, time: header.time, proofs: Vec::new() });
+        for bulletin in &header.bulletins {
+            if let Bulletin::Proved { slot, .. } = *bulletin
+                && now.since(header.time) < self.config.keep_proofs
+            {
+                let mut proofs = proofs_of(ledger, slot);
+                proofs.retain(|proof| !self.recent_proofs.contains(proof));
+                self.recent_proofs.extend(&proofs);
+                self.recent_proofs.drain(..self.recent_proofs.len().saturating_sub(RECENT_PROOFS));
+                wanted.proofs.extend(proofs);
+            }
+        }
+        let is_snapshot_due =
+            header.checkpoint.is_some() && ledger.next_seal().0 >= self.snapshot_slot.0 + SNAPSHOT_SLOTS;
+        self.taken = (header.height, header.time);
+        self.flush_at.get_or_insert(now + FLUSH_AFTER);
+        self.writer.add(block, ledger)?;
+        if is_snapshot_due || self.writer.is_full() {
+            self.flush()?;
+        }
+        match self.follower.checkpoint().cloned() {
+            Some(snapshot) if is_snapshot_due => self.put_snapshot(&snapshot),
+            _ => Ok(()),
+        }
+    }
+
+    fn take_jump(&mut self, snapshot: &Snapshot, out: &mut Out) -> io::Result<()> {
+        self.flush()?;
+        if self.is_done() {
+            return Ok(());
+        }
+        tracing::warn!(
+            from = self.stored.0 + 1,
+            to = self.height(),
+            "nobody supplied these blocks: going on after them"
+        );
+        self.put_snapshot(snapshot)?;
+        // A committee's only header may be among those, and this one repeats it.
+        for bulletin in &snapshot.certificate.header.bulletins {
+            if let Bulletin::Committee(committee) = bulletin {
+                self.record.put_committee(committee.epoch, &snapshot.certificate)?;
+            }
+        }
+        self.writer = Writer::new(self.record.clone(), self.follower.ledger());
+        out.push(Action::Report(Note::Jumped));
+        Ok(())
+    }
+
+    fn put_snapshot(&mut self, snapshot: &Snapshot) -> io::Result<()> {
+        self.snapshot_slot = self.follower.ledger().next_seal();
+        self.record.put_snapshot(self.snapshot_slot, snapshot)
+    }
+
+    pub fn flush(&mut self) -> io::Result<()> {
+        if let Some(wanted) = self.wanted.take().filter(|wanted| !wanted.proofs.is_empty()) {
+            self.record.put_wanted(&wanted)?;
+            self.lists.push(wanted);
+        }
+        self.writer.flush()?;
+        (self.stored, self.flush_at) = (self.taken, None);
+        Ok(())
+    }
+}
+
+/// The validators come first, as they have a block seconds before another archive does.
+fn sources<'a>(venue: &'a Venue, config: &'a Config) -> impl Iterator<Item = (Peer, &'a qm_protocol::Endpoint)> {
+    let validators = (0..=u8::MAX).map(|id| Peer::Validator(ValidatorId(id))).zip(&venue.genesis.validators);
+    validators.chain((0..=u8::MAX).map(|id| Peer::Archive(ArchiveId(id))).zip(&config.peers))
+}

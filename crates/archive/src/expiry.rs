@@ -1,0 +1,88 @@
+//! Deleting old proofs, and keeping the manifest up to date. This worker is its only writer.
+//!
+//! Each segment lists the proofs that no later result stands on. They go once its last block is older, by the ledger's
+//! clock, than the time for which proofs are kept. The manifest stops promising them first.
+
+use std::io;
+use std::time::Duration;
+
+use qm_primitives::Time;
+use qm_protocol::{Bulletin, Core, Event};
+use qm_record::{Manifest, Record};
+
+use crate::archive::{Errand, halt};
+use crate::{Note, Out};
+
+const SEGMENTS_AT_ONCE: usize = 64;
+
+pub(crate) struct Expiry {
+    record: Record,
+    keep: Duration,
+    /// As it is in the record, once it has been read.
+    manifest: Option<Manifest>,
+    /// Nothing expires before the ledger's clock shows this.
+    due: Time,
+}
+
+impl Expiry {
+    pub fn new(record: Record, keep: Duration) -> Self {
+        Self { record, keep, manifest: None, due: Time(0) }
+    }
+
+    fn expire(&mut self, through: u64, ledger_time: Time) -> io::Result<()> {
+        let stored = self.manifest.take().map_or_else(|| self.record.manifest(), Ok)?;
+        let keep_proofs_seconds = Some(self.keep.as_secs());
+        let mut manifest = Manifest { keep_proofs_seconds, proofs_through_height: through, ..stored.clone() };
+        let (mut expired, mut expired_through) = (Vec::new(), manifest.expired_through_height);
+        let segments = (self.due <= ledger_time).then(|| self.record.segments_from(expired_through + 1)).transpose()?;
+        for entry in segments.into_iter().flatten().take(SEGMENTS_AT_ONCE) {
+            let entry = entry?;
+            let segment = match self.record.segment(entry) {
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                    tracing::error!(%error, "delete it, and it will be copied again");
+                    Default::default()
+                }
+                segment => segment?,
+            };
+            let headers = segment.blocks.iter().map(|block| &block.certificate.header);
+            self.due = headers.clone().next_back().map_or(self.due, |last| last.time + self.keep);
+            if self.due > ledger_time || entry.last > through {
+                break;
+            }
+            for bulletin in headers.flat_map(|header| &header.bulletins) {
+                if let Bulletin::Proved { slot, .. } = bulletin {
+                    manifest.proofs_from_slot = manifest.proofs_from_slot.max(slot.0 + 1);
+                }
+            }
+            expired.extend(segment.expiring);
+            expired_through = entry.last;
+        }
+        if manifest != stored {
+            self.record.put_manifest(&manifest)?;
+        }
+        expired.iter().try_for_each(|proof| self.record.remove_proof(proof))?;
+        // This goes into the record with the next change. A restart before then deletes the same again.
+        self.manifest = Some(Manifest { expired_through_height: expired_through, ..manifest });
+        Ok(())
+    }
+}
+
+impl Core for Expiry {
+    type Note = Note;
+
+    fn handle(&mut self, _: Time, event: Event<Note>, out: &mut Out) {
+        if let Event::Note(Note::Internal(Errand::Expire(through, ledger_time))) = event
+            && let Err(error) = self.expire(through, ledger_time)
+        {
+            out.push(halt(&error));
+        }
+    }
+
+    fn wake_at(&self) -> Option<Time> {
+        None
+    }
+
+    fn name(&self) -> &'static str {
+        "expiry"
+    }
+}

@@ -1,0 +1,143 @@
+//! Answering guests: clients, auditors, consoles and other archives.
+//!
+//! Requests wait in one queue, in which each link may have a few, and every answer is bounded. So a greedy guest slows the
+//! others' answers, and never the copying, which has threads of its own.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+use qm_primitives::Time;
+use qm_protocol::{Action, Core, Event, FromArchive, LedgerMessage, Message, Peer, ToArchive, Venue, WorkerId};
+use qm_record::Record;
+
+use crate::archive::Errand;
+use crate::recall::{Cache, recall};
+use crate::{Note, Out};
+
+pub(crate) const SERVERS: [WorkerId; 4] = [WorkerId(5), WorkerId(6), WorkerId(7), WorkerId(8)];
+const WAITING_PER_LINK: usize = 8;
+const WAITING_BYTES: usize = 64 << 20;
+/// A follower gets this much for each request, and asks again when the blocks stop.
+const BATCH_BYTES: usize = 16 << 20;
+const BATCH_BLOCKS: usize = 2048;
+const EVIDENCE_FILES: usize = 32;
+
+#[derive(Default)]
+pub(crate) struct Serving {
+    /// Each with its length.
+    waiting: VecDeque<(Peer, Message, usize)>,
+    busy: Vec<WorkerId>,
+}
+
+impl Serving {
+    pub fn is_request(message: &Message) -> bool {
+        matches!(message, Message::ToArchive(_) | Message::Fetch(_) | Message::Ledger(LedgerMessage::Follow(_)))
+    }
+
+    /// A request that there is no room for gets no answer, and will be made again.
+    pub fn ask(&mut self, peer: Peer, request: Message, out: &mut Out) {
+        let is_follow = |message: &Message| matches!(message, Message::Ledger(_));
+        if is_follow(&request) {
+            self.waiting.retain(|(other, earlier, _)| *other != peer || !is_follow(earlier));
+        }
+        let own = self.waiting.iter().filter(|(other, ..)| *other == peer).count();
+        if own < WAITING_PER_LINK && self.waiting.iter().map(|(.., bytes)| bytes).sum::<usize>() < WAITING_BYTES {
+            let bytes = borsh::object_length(&request).unwrap_or_default();
+            self.waiting.push_back((peer, request, bytes));
+        }
+        self.dispatch(out);
+    }
+
+    pub fn served(&mut self, worker: WorkerId, out: &mut Out) {
+        self.busy.retain(|other| *other != worker);
+        self.dispatch(out);
+    }
+
+    pub fn forget(&mut self, peer: Peer) {
+        self.waiting.retain(|(other, ..)| *other != peer);
+    }
+
+    fn dispatch(&mut self, out: &mut Out) {
+        while let Some(worker) = SERVERS.into_iter().find(|worker| !self.busy.contains(worker))
+            && let Some((peer, request, _)) = self.waiting.pop_front()
+        {
+            self.busy.push(worker);
+            out.push(Action::Tell(worker, Note::Internal(Errand::Serve(peer, Box::new(request)))));
+        }
+    }
+}
+
+/// A worker that answers from the record.
+pub(crate) struct Reader {
+    pub id: WorkerId,
+    pub venue: Arc<Venue>,
+    pub record: Record,
+    pub cache: Cache,
+}
+
+impl Reader {
+    fn answer(&self, request: Message) -> io::Result<Vec<Message>> {
+        Ok(match request {
+            Message::Fetch(digest) => vec![Message::Fetched(digest, self.record.proof(&digest)?)],
+            Message::Ledger(LedgerMessage::Follow(height)) => {
+                self.blocks(height.max(1))?.into_iter().map(Message::Ledger).collect()
+            }
+            Message::ToArchive(ToArchive::Recall(request)) => {
+                let recalled = recall(&self.venue, &self.record, &self.cache, &request)?;
+                vec![Message::FromArchive(FromArchive::Recalled(recalled))]
+            }
+            Message::ToArchive(ToArchive::Evidence(after)) => {
+                vec![Message::FromArchive(FromArchive::Evidence(self.evidence(after)?))]
+            }
+            _ => Vec::new(),
+        })
+    }
+
+    /// The blocks from `height` as far as the next hole, or else the checkpoint that ends the hole.
+    fn blocks(&self, height: u64) -> io::Result<Vec<LedgerMessage>> {
+        let (mut batch, mut bytes) = (Vec::new(), 0);
+        for (block, expected) in self.record.blocks_from(height)?.take(BATCH_BLOCKS).zip(height..=u64::MAX) {
+            let block = block?;
+            if block.certificate.header.height != expected && batch.is_empty() {
+                batch.extend(self.record.snapshot_from(height)?.map(|it| LedgerMessage::Snapshot(Arc::new(it))));
+            }
+            if block.certificate.header.height != expected || bytes >= BATCH_BYTES {
+                break;
+            }
+            bytes += borsh::object_length(&block)?;
+            batch.push(LedgerMessage::Block(block));
+        }
+        Ok(batch)
+    }
+
+    /// Slashings in one block are never parted, as the next request will start after it.
+    fn evidence(&self, after: u64) -> io::Result<Vec<Vec<u8>>> {
+        let mut names = self.record.evidence_names()?;
+        names.retain(|&(height, _)| height > after);
+        let last = names.get(EVIDENCE_FILES).map_or(u64::MAX, |&(height, _)| height);
+        let files = names.iter().take_while(|(height, _)| *height <= last).map(|(_, name)| self.record.evidence(name));
+        files.filter_map(Result::transpose).collect()
+    }
+}
+
+impl Core for Reader {
+    type Note = Note;
+
+    fn handle(&mut self, _: Time, event: Event<Note>, out: &mut Out) {
+        let Event::Note(Note::Internal(Errand::Serve(peer, request))) = event else { return };
+        match self.answer(*request) {
+            Ok(answers) => out.extend(answers.into_iter().map(|answer| Action::Send(vec![peer], answer))),
+            Err(error) => tracing::warn!(%error, "cannot read the record for a guest"),
+        }
+        out.push(Action::Report(Note::Internal(Errand::Served(self.id))));
+    }
+
+    fn wake_at(&self) -> Option<Time> {
+        None
+    }
+
+    fn name(&self) -> &'static str {
+        "serving"
+    }
+}

@@ -1,0 +1,247 @@
+//! Archives on virtual time, behind servers that hand out a staged venue's history. How clients fare with one is tested
+//! with the client, and a real process in the runbook's test.
+
+#![allow(clippy::unwrap_used, reason = "these are tests")]
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use qm_archive::{Archive, Config, Filler};
+use qm_audit::Dossier;
+use qm_ledger::Ledger;
+use qm_ledger::testing::{Stage, node};
+use qm_market::Slot;
+use qm_mpc::JobId;
+use qm_primitives::{Digest, SigningKey, Time, encode};
+use qm_protocol::*;
+use qm_record::{Record, proofs_of};
+use qm_sim::world::{Happening, MachineId, Weather, World};
+
+/// What the servers have.
+struct Held {
+    blocks: Vec<FinalBlock>,
+    snapshots: Vec<Snapshot>,
+    /// By validator: it has no block up to this height.
+    pruned: [u64; 4],
+    proofs: BTreeMap<Digest, Vec<u8>>,
+}
+
+/// A validator, which gives out each block once its time has come, or a node. Of those only node 6 has proofs, node 0
+/// sends false ones, and node 1 never answers.
+struct Server {
+    me: Peer,
+    held: Arc<Mutex<Held>>,
+    followers: BTreeMap<Peer, u64>,
+    feed_at: Time,
+}
+
+impl Core for Server {
+    type Note = ();
+
+    fn handle(&mut self, now: Time, event: Event<()>, out: &mut Vec<Action<()>>) {
+        let held = self.held.lock().unwrap();
+        match (self.me, event) {
+            (_, Event::Message(peer, Message::Ledger(LedgerMessage::Follow(from)))) => {
+                _ = self.followers.insert(peer, from)
+            }
+            (Peer::Node(node), Event::Message(peer, Message::Fetch(digest))) if node.index() != 1 => {
+                let proof = held.proofs.get(&digest).filter(|_| node.index() == 6).cloned();
+                let proof = proof.or((node.index() == 0).then(|| b"false".to_vec()));
+                out.push(Action::Send(vec![peer], Message::Fetched(digest, proof.map(Arc::new))));
+            }
+            (Peer::Validator(id), Event::Tick) => {
+                self.feed_at = now + Duration::from_millis(50);
+                for (&peer, next) in &mut self.followers {
+                    let (pruned, mut send) =
+                        (held.pruned[usize::from(id.0)], |it| out.push(Action::Send(vec![peer], Message::Ledger(it))));
+                    if *next <= pruned {
+                        let oldest = held.snapshots.iter().find(|it| it.certificate.header.height == pruned).unwrap();
+                        send(LedgerMessage::Snapshot(Arc::new(oldest.clone())));
+                        *next = pruned + 1;
+                    }
+                    for block in
+                        held.blocks.iter().skip(*next as usize - 1).take_while(|it| it.block.time <= now).take(60)
+                    {
+                        send(LedgerMessage::Block(block.clone()));
+                        *next += 1;
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn wake_at(&self) -> Option<Time> {
+        matches!(self.me, Peer::Validator(_)).then_some(self.feed_at)
+    }
+}
+
+struct Scene {
+    stage: Stage,
+    world: World,
+    held: Arc<Mutex<Held>>,
+    /// The proofs that each result stands on, and when it was proved.
+    results: BTreeMap<Slot, (Time, Vec<Digest>)>,
+    archives: u8,
+}
+
+impl Scene {
+    /// A venue of 100 slots, in which node 5 equivocates. The clock is at its first block.
+    fn new() -> Self {
+        let mut stage = Stage::opened();
+        stage.slots(3);
+        let first = stage.receipt(Slot(0), node(5)).receipt;
+        let second =
+            stage.keyring.node(5).identity.sign(&stage.venue.id, Receipt { root: Digest::default(), ..first.body });
+        stage.block(vec![Transaction::Evidence(Epoch(0), Evidence::TwoReceipts(Box::new([first, second])))]);
+        stage.slots(97);
+
+        let (mut ledger, mut results) = (Ledger::new(stage.venue.clone()), BTreeMap::new());
+        for block in &stage.blocks {
+            for bulletin in ledger.apply(&block.block).header.bulletins {
+                if let Bulletin::Proved { slot, .. } = bulletin {
+                    results.insert(slot, (ledger.time(), proofs_of(&ledger, slot)));
+                }
+            }
+        }
+        let proofs = (0..10_000).map(|job| encode(&JobId(job))).map(|proof| (proof_digest(&proof), proof)).collect();
+        let held = Held { blocks: stage.blocks.clone(), snapshots: stage.snapshots.clone(), pruned: [0; 4], proofs };
+        let (held, mut world) = (Arc::new(Mutex::new(held)), World::new(1, stage.blocks[0].block.time, Weather::FAIR));
+        let genesis = &stage.venue.genesis;
+        let nodes = (0..).zip(&genesis.nodes).map(|(seat, it)| (Peer::Node(node(seat)), it.endpoint.key));
+        for (me, key) in
+            nodes.chain((0..).zip(&genesis.validators).map(|(id, it)| (Peer::Validator(ValidatorId(id)), it.key)))
+        {
+            let machine = world.add_machine(key);
+            world.start(machine, Server { me, held: held.clone(), followers: BTreeMap::new(), feed_at: Time(0) });
+        }
+        Self { stage, world, held, results, archives: 0 }
+    }
+
+    fn machine(&mut self) -> (MachineId, Endpoint) {
+        self.archives += 1;
+        let key = SigningKey::from_seed(&[self.archives; 32]).public();
+        (self.world.add_machine(key), Endpoint { key, address: "archive:1".into() })
+    }
+
+    fn record(&self) -> Record {
+        Record::in_memory(&self.stage.venue).unwrap()
+    }
+
+    fn config(&self) -> Config {
+        Config::new(&self.stage.venue)
+    }
+
+    fn start(&mut self, machine: MachineId, record: &Record, config: &Config) {
+        self.world.start(machine, Archive::new(self.stage.venue.clone(), record.clone(), config.clone()).unwrap());
+    }
+
+    fn run_for(&mut self, ms: u64) {
+        let end = self.world.now() + Duration::from_millis(ms);
+        while let happenings = self.world.run_until(end)
+            && !happenings.is_empty()
+        {
+            if let Some(Happening::Halt(_, why)) = happenings.iter().find(|it| matches!(it, Happening::Halt(..))) {
+                panic!("{why}");
+            }
+        }
+    }
+
+    fn run_past_the_end(&mut self) {
+        self.run_for(self.stage.now.since(self.world.now()).as_millis() as u64 + 300_000);
+    }
+
+    fn checkpoint(&self, nth: usize) -> u64 {
+        self.stage.snapshots[nth].certificate.header.height
+    }
+
+    /// Checks that a record has every block and the evidence, and just the proofs that its manifest promises.
+    #[track_caller]
+    fn assert_whole(&self, record: &Record) {
+        assert!(record.blocks_from(1).unwrap().map(Result::unwrap).eq(self.stage.blocks.iter().cloned()));
+        let names = record.evidence_names().unwrap();
+        let dossier = Dossier::from_bytes(&record.evidence(&names[0].1).unwrap().unwrap()).unwrap();
+        assert_eq!(dossier.verify(&self.stage.venue).unwrap().node, node(5));
+
+        let manifest = record.manifest().unwrap();
+        assert_eq!(
+            (manifest.proofs_through_height, record.wanted_heights().unwrap()),
+            (self.stage.ledger.height(), vec![])
+        );
+        let promised = self.results.range(Slot(manifest.proofs_from_slot)..).flat_map(|(_, (_, proofs))| proofs);
+        let all = self.results.values().flat_map(|(_, proofs)| proofs);
+        let kept = all.filter(|digest| record.proof(digest).unwrap().is_some_and(|it| proof_digest(&it) == **digest));
+        assert_eq!(BTreeSet::from_iter(kept), BTreeSet::from_iter(promised));
+    }
+
+    /// Kills the archive every few seconds, and keeps proofs for 40 of them.
+    fn keep_through_crashes(&mut self, record: &Record) {
+        let ((machine, _), config) = (self.machine(), Config { keep_proofs: Duration::from_secs(40), ..self.config() });
+        for life in 0..22 {
+            self.start(machine, record, &config);
+            self.run_for(1500 + 371 * life % 4300);
+            self.world.kill(machine);
+            self.run_for(137 * life % 1500);
+        }
+        self.start(machine, record, &config);
+        self.run_past_the_end();
+        self.assert_whole(record);
+        let first_kept = Slot(record.manifest().unwrap().proofs_from_slot);
+        let age = |slot| self.stage.ledger.time().since(self.results.range(slot..).next().unwrap().1.0).as_secs();
+        assert!(age(Slot(first_kept.0 - 1)) >= 40 && age(first_kept) < 50, "{}", age(first_kept));
+    }
+}
+
+#[test]
+fn an_archive_that_is_killed_again_and_again_keeps_every_block_and_proofs_for_their_time() {
+    let mut scene = Scene::new();
+    scene.keep_through_crashes(&scene.record());
+}
+
+#[test]
+#[ignore = "needs an S3 server: .ci/run starts one, and sets QUILLMARK_TEST_BUCKET and the AWS variables"]
+fn the_same_holds_in_an_s3_bucket() {
+    let (mut scene, bucket) = (Scene::new(), std::env::var("QUILLMARK_TEST_BUCKET").unwrap());
+    let location = format!("s3://{bucket}/venues/{}", Time::now().0);
+    scene.keep_through_crashes(&Record::create(&location, &scene.stage.venue).unwrap());
+    assert_eq!(Record::open(&location).unwrap().tip().unwrap().as_ref(), scene.stage.blocks.last());
+}
+
+#[test]
+fn validators_that_lack_old_blocks_make_no_hole_while_two_have_them() {
+    let mut scene = Scene::new();
+    scene.run_past_the_end();
+    scene.held.lock().unwrap().pruned = [scene.checkpoint(2), scene.checkpoint(1), 0, 0];
+    let ((machine, _), record) = (scene.machine(), scene.record());
+    scene.start(machine, &record, &scene.config());
+    scene.run_past_the_end();
+    scene.assert_whole(&record);
+}
+
+#[test]
+fn a_hole_and_its_proofs_are_filled_from_another_archive() {
+    let mut scene = Scene::new();
+    let ((first, endpoint), whole) = (scene.machine(), scene.record());
+    scene.start(first, &whole, &scene.config());
+    scene.run_past_the_end();
+    let [early, late] = [1, 2].map(|nth| scene.checkpoint(nth));
+    scene.held.lock().unwrap().pruned = [late, early, late, late];
+    scene.held.lock().unwrap().proofs.clear();
+
+    // It gives up every proof, and is told of the other archive only later.
+    let ((second, _), record) = (scene.machine(), scene.record());
+    scene.start(second, &record, &scene.config());
+    scene.run_for(4 * 3_600_000);
+    let holes = record.holes_after(0).unwrap();
+    assert_eq!((holes.len(), holes[0].start, record.wanted_heights().unwrap()), (1, 1, vec![]));
+
+    let config = Config { peers: vec![endpoint], ..scene.config() };
+    scene.start(second, &record, &config);
+    let (machine, _) = scene.machine();
+    scene
+        .world
+        .start(machine, Filler::new(scene.stage.venue.clone(), record.clone(), config, holes[0].clone()).unwrap());
+    scene.run_for(3_600_000);
+    scene.assert_whole(&record);
+}

@@ -1,0 +1,207 @@
+//! `quillmark archive`, and the alarm that a server raises when its archives fall behind.
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use qm_archive::{Archive, Filler, Note, Status};
+use qm_net::{Settings, Shell, write_atomically};
+use qm_primitives::{SigningKey, Time};
+use qm_protocol::{Action, ArchiveId, Core, Endpoint, Event, FromArchive, Message, Peer, Progress, ToArchive, Venue};
+use qm_record::Record;
+use tokio::sync::Notify;
+use tokio::task::spawn_blocking;
+use tracing::{info, warn};
+
+use crate::folder::Folder;
+use crate::gauges::Gauges;
+use crate::server::allow_many_sockets;
+
+/// Every client of a relay may call at once.
+const GUESTS: usize = 16_384;
+/// A hole that nobody could fill is tried again this often.
+const FILL_EVERY: Duration = Duration::from_secs(300);
+/// An archive that is further behind than this is unhealthy.
+const MOST_LAG: Duration = Duration::from_secs(60);
+const ASK_EVERY: Duration = Duration::from_secs(5);
+const REMEMBER_EVERY: Duration = Duration::from_secs(60);
+
+/// Runs an archive until it cannot keep its record.
+pub async fn run_archive(folder: Folder) -> Result<()> {
+    let (config, venue, secrets) = (folder.config()?, folder.venue()?, folder.secrets()?);
+    let address = config.listen.clone().context("config.toml needs `listen`: `quillmark keygen archive` writes it")?;
+    let mut choices = qm_archive::Config { peers: folder.archives()?, ..qm_archive::Config::new(&venue) };
+    if let Some(hours) = config.keep_proofs_hours {
+        let (keep, least) = (Duration::from_secs(3600 * u64::from(hours)), choices.keep_proofs);
+        ensure!(keep >= least, "keep_proofs_hours: the genesis file promises {} s", least.as_secs());
+        choices.keep_proofs = keep;
+    }
+    allow_many_sockets();
+    let mut settings = Settings::new(secrets.identity, venue.id).listen(&address);
+    (settings.bounds.guests, settings.via) = (config.guests.unwrap_or(GUESTS), config.via);
+    let gauges = Gauges::serve(&venue, &settings.meter, config.monitor.as_deref())?;
+
+    let location = match config.store {
+        Some(bucket) if bucket.starts_with("s3://") => bucket,
+        store => {
+            let path = store.map_or(folder.data(), |path| folder.0.join(path));
+            gauges.watch_disk(path.clone());
+            path.to_string_lossy().into_owned()
+        }
+    };
+    info!(role = "archive", address, store = location, venue = %venue.id, "starting");
+    let opening = (venue.clone(), choices.clone(), location.clone());
+    let opened = spawn_blocking(move || {
+        let (venue, choices, location) = opening;
+        let record = Record::create(&location, &venue)?;
+        Archive::new(venue, record.clone(), choices).map(|archive| (record, archive))
+    });
+    let (record, archive) = opened.await?.with_context(|| format!("cannot use {location}"))?;
+
+    let (jumped, via) = (Notify::new(), settings.via.clone());
+    let mut shell = Shell::start(archive, settings)?;
+    let tend = async {
+        loop {
+            match shell.report().await? {
+                Note::Status(status) => show(&gauges, status),
+                Note::Jumped => jumped.notify_one(),
+                Note::Finished | Note::Internal(_) => {}
+            }
+        }
+    };
+    let guest = || Settings { via: via.clone(), ..Settings::new(SigningKey::from_seed(&rand::random()), venue.id) };
+    let fill = async {
+        let mut whole_through = 0;
+        loop {
+            for hole in holes(&record, &mut whole_through, &gauges).await? {
+                info!(from = hole.start, to = hole.end - 1, "asking for blocks that the record lacks");
+                let (venue, record, choices) = (venue.clone(), record.clone(), choices.clone());
+                let filler = spawn_blocking(move || Filler::new(venue, record, choices, hole)).await??;
+                let mut filler = Shell::start(filler, guest())?;
+                while !matches!(filler.report().await?, Note::Finished) {}
+            }
+            for hole in holes(&record, &mut whole_through, &gauges).await? {
+                warn!(from = hole.start, to = hole.end - 1, "nobody has these blocks: name an archive that does");
+            }
+            if tokio::time::timeout(FILL_EVERY, jumped.notified()).await.is_ok() {
+                // A hole shows once there are blocks after it.
+                tokio::time::sleep(ASK_EVERY).await;
+            }
+        }
+    };
+    tokio::select! {
+        failed = tend => failed,
+        failed = fill => failed,
+    }
+}
+
+/// The record's holes, of which there are none up to `whole_through`.
+async fn holes(record: &Record, whole_through: &mut u64, gauges: &Gauges) -> Result<Vec<Range<u64>>> {
+    let (record, after) = (record.clone(), *whole_through);
+    let look = move || Ok::<_, std::io::Error>((record.last_segment()?, record.holes_after(after)?));
+    let (last, holes) = spawn_blocking(look).await?.context("cannot list the record")?;
+    *whole_through = holes.first().map_or(last.map_or(0, |entry| entry.last), |hole| hole.start - 1);
+    let missing = holes.iter().map(|hole| hole.end - hole.start).sum();
+    gauges.add(&[("blocks_missing", "Blocks before its last that the archive lacks", missing)]);
+    Ok(holes)
+}
+
+fn show(gauges: &Gauges, status: Status) {
+    let [blocks, proofs] = [status.progress.blocks, status.progress.proofs].map(|time| Time::now().since(time));
+    let readings = [
+        ("blocks_behind_seconds", "The age of the last block that is stored", blocks.as_secs()),
+        ("proofs_behind_seconds", "The age of the oldest proof that is awaited", proofs.as_secs()),
+        ("proofs_wanted", "Proofs that are being fetched", status.proofs_wanted as u64),
+        ("proofs_missing", "Proofs that nobody would supply, since it started", status.proofs_missing),
+    ];
+    let catching_up = (blocks > MOST_LAG).then_some("this archive is more than a minute behind the ledger");
+    let unsupplied = (proofs > MOST_LAG).then_some("a proof has not come for a minute: check the links to the nodes");
+    gauges.set(status.height, catching_up.or(unsupplied), &readings);
+}
+
+/// A server's watch on the archives that its operator has named. It takes their word, as it only decides whom to wake.
+pub struct Watch {
+    /// What the server keeps, of the two things that an archive reports on.
+    pub kept: fn(Progress) -> Time,
+    /// For how long it keeps that.
+    pub keep: Duration,
+    pub archives: Vec<Endpoint>,
+    /// Holds the best progress so far, so that a restart does not silence the alarm.
+    pub file: PathBuf,
+}
+
+impl Watch {
+    /// Raises the alarm once a quarter of what the server keeps is in no archive.
+    pub fn start(self, venue: &Arc<Venue>, settings: &Settings, gauges: Gauges) -> Result<()> {
+        let guest =
+            Settings { via: settings.via.clone(), ..Settings::new(SigningKey::from_seed(&rand::random()), venue.id) };
+        let mut asker = Shell::start(Asker { archives: self.archives.clone(), ask_at: Time(0) }, guest)?;
+        let remembered = std::fs::read(&self.file).ok().and_then(|bytes| borsh::from_slice(&bytes).ok());
+        let (mut archived, mut remember_at) = (remembered.unwrap_or_else(Time::now), Time(0));
+        tokio::spawn(async move {
+            let mut was_raised = false;
+            loop {
+                let heard = tokio::time::timeout(ASK_EVERY, asker.report()).await;
+                let now = Time::now();
+                if let Ok(Ok(progress)) = heard {
+                    archived = archived.max((self.kept)(progress).min(now));
+                }
+                if remember_at <= now {
+                    remember_at = now + REMEMBER_EVERY;
+                    let file = self.file.clone();
+                    // A failing disk has an alarm of its own.
+                    spawn_blocking(move || write_atomically(&file, &[&qm_primitives::encode(&archived)]));
+                }
+                let unarchived = now.since(archived);
+                let is_raised = unarchived > self.keep / 4;
+                if is_raised && !std::mem::replace(&mut was_raised, true) {
+                    warn!(seconds = unarchived.as_secs(), kept_seconds = self.keep.as_secs(), "{UNARCHIVED}");
+                }
+                was_raised = is_raised;
+                gauges.add(&[
+                    ("unarchived_seconds", "How much of what this server keeps is in no archive", unarchived.as_secs()),
+                    ("kept_seconds", "For how long this server keeps it", self.keep.as_secs()),
+                ]);
+                gauges.raise(is_raised.then_some(UNARCHIVED));
+            }
+        });
+        Ok(())
+    }
+}
+
+const UNARCHIVED: &str = "history that no archive has will soon be pruned: start an archive, and name it in `archives`";
+
+/// Asks each archive how far it has got, and reports the answers.
+struct Asker {
+    archives: Vec<Endpoint>,
+    ask_at: Time,
+}
+
+impl Core for Asker {
+    type Note = Progress;
+
+    fn handle(&mut self, now: Time, event: Event<Progress>, out: &mut Vec<Action<Progress>>) {
+        let archives = (0..=u8::MAX).map(|id| Peer::Archive(ArchiveId(id))).zip(&self.archives);
+        let ask = |peers| Action::Send(peers, Message::ToArchive(ToArchive::Progress));
+        match event {
+            Event::Start => {
+                out.extend(archives.map(|(peer, it)| Action::Know { peer, endpoint: it.clone(), dial: true }))
+            }
+            Event::Connected { peer, .. } => out.push(ask(vec![peer])),
+            Event::Tick => {
+                self.ask_at = now + ASK_EVERY;
+                out.push(ask(archives.map(|(peer, _)| peer).collect()));
+            }
+            Event::Message(_, Message::FromArchive(FromArchive::Progress(progress))) => {
+                out.push(Action::Report(progress))
+            }
+            _ => {}
+        }
+    }
+
+    fn wake_at(&self) -> Option<Time> {
+        Some(self.ask_at)
+    }
+}

@@ -1,0 +1,311 @@
+//! Getting from an archive the slots that no relay has.
+//!
+//! 1. A relay says that it no longer keeps the client's next slot. The client asks its archives, and reports what they
+//!    supply in order, as it would have.
+//! 2. If that takes too long it goes on from where the relays can, so that it can trade. The slots in between become a
+//!    **gap**. So do all those before its start, for an embedder that has no records.
+//! 3. It goes on asking for its gaps, for as long as it has any, and reports each slot when it comes.
+//!
+//! **What it asks for, and when, does not depend on any order.** It asks for every slot that it lacks, for all its
+//! accounts, at the send point. A worker checks each answer without unmasking anything, and the outcomes are read at the
+//! next draft time, well clear of the freeze. An archive can only withhold, so the client asks them in turn.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use qm_market::{Board, Slot};
+use qm_primitives::Time;
+use qm_protocol::{Action, ArchiveId, Bulletin, Core, Epoch, Event, Message, Peer, RECALL_SLOTS, Recall, RelayId};
+use qm_protocol::{Subject, ToArchive, ToClient, Urgency, Venue, Verdict, WorkerId};
+
+use crate::client::report;
+use crate::inbox::{Inbox, Places};
+use crate::keys::{EpochKeys, Epochs, Wallet};
+use crate::quotes::{board_of, last_seal};
+use crate::{Checked, Client, Gaps, Note, Out, Recalled, Recovered, RelayFault, Report, Trouble};
+
+const CHECKER: WorkerId = WorkerId(u64::MAX - 1);
+/// After this many slots without an answer the next archive is asked as well, and after this many the same one again.
+const TURN_SLOTS: u32 = 3;
+const ANSWER_SLOTS: u32 = 60;
+/// How long it rests, once no archive has had anything for any gap.
+const REST_SLOTS: u32 = 30;
+/// No true answer has more.
+const MAX_MESSAGES: usize = 12 * RECALL_SLOTS as usize;
+
+/// The client's dealings with its archives.
+#[derive(Default)]
+pub(crate) struct Recalling {
+    pub gaps: Gaps,
+    /// Since when the relays have been believed that the next slot is gone.
+    pub behind_since: Option<Time>,
+    /// Those that are linked, and what each has been asked and has not answered.
+    links: BTreeMap<ArchiveId, Option<(Range<Slot>, Time)>>,
+    is_calling: bool,
+    /// How many requests it has made, and how many since one last brought anything.
+    turn: usize,
+    fruitless: usize,
+    /// It makes no request before this, or while an answer is being checked or waits to be read.
+    ask_at: Time,
+    checking: usize,
+    checked: Vec<Vec<Past>>,
+}
+
+/// An archive's answer, on its way to the client's worker or back from it.
+pub struct RecallWork(Work);
+
+enum Work {
+    Check(ArchiveId, Range<Slot>, Vec<ToClient>),
+    Checked(ArchiveId, Result<Vec<Past>, RelayFault>),
+}
+
+impl std::fmt::Debug for RecallWork {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("RecallWork(..)")
+    }
+}
+
+/// What has been verified, in order of slot.
+enum Past {
+    Outage(Range<Slot>),
+    Slot(Slot, Box<Inbox>, Option<Arc<EpochKeys>>, Option<Arc<Board>>),
+}
+
+impl Recalling {
+    pub fn new(gaps: Gaps) -> Self {
+        Self { gaps, ..Self::default() }
+    }
+
+    pub fn link(&mut self, archive: ArchiveId, up: bool) {
+        _ = if up { self.links.insert(archive, None) } else { self.links.remove(&archive) };
+    }
+
+    /// Passes an answer to the worker, if one was due.
+    pub fn hear(&mut self, archive: ArchiveId, answer: Vec<ToClient>, out: &mut Out) {
+        if let Some((slots, _)) = self.links.get_mut(&archive).and_then(Option::take) {
+            self.checking += 1;
+            out.push(Action::Tell(CHECKER, Note::Recall(RecallWork(Work::Check(archive, slots, answer)))));
+        }
+    }
+
+    pub fn take_checked(&mut self, RecallWork(work): RecallWork, out: &mut Out) {
+        let Work::Checked(archive, checked) = work else { return };
+        (self.checking, self.ask_at) = (self.checking - 1, Time(0));
+        match checked {
+            Ok(past) => self.checked.push(past),
+            Err(fault) => out.push(report(Report::Trouble(Trouble::Archive { archive, fault }))),
+        }
+    }
+
+    /// Turn about, the end of the latest gap, which matters most to a client that has lost its disk, and each gap from its
+    /// start, which is where one that was away had its last orders.
+    fn gap_to_ask_for(&self, round: usize) -> Option<Range<Slot>> {
+        let (gaps, latest) = (self.gaps.ranges(), self.gaps.ranges().last()?);
+        Some(if round.is_multiple_of(2) {
+            Slot(latest.end.0.saturating_sub(RECALL_SLOTS)).max(latest.start)..latest.end
+        } else {
+            gaps[round / 2 % gaps.len()].clone()
+        })
+    }
+}
+
+impl Client {
+    pub(crate) fn start_recalling(&self, out: &mut Out) {
+        if !self.config.archives.is_empty() {
+            let checker = Checker {
+                places: Subject::ALL.map(|subject| Places::new(&self.venue, &self.wallet, subject)),
+                venue: self.venue.clone(),
+                wallet: self.wallet.clone(),
+                keys: BTreeMap::new(),
+            };
+            out.push(Action::Spawn(CHECKER, Urgency::Background, Box::new(checker)));
+        }
+    }
+
+    /// Adds to what leaves at the send point. It has links to its archives only while it lacks something.
+    pub(crate) fn ask_archives(&mut self, now: Time, out: &mut Out) {
+        let (recalling, terms) = (&mut self.recalling, &self.venue.genesis.terms);
+        let is_behind = self.relays.values().any(|state| state.kept_from.is_some());
+        let lacks = is_behind || !recalling.gaps.ranges().is_empty();
+        if std::mem::replace(&mut recalling.is_calling, lacks) != lacks {
+            for (id, endpoint) in (0..=u8::MAX).zip(&self.config.archives) {
+                let peer = Peer::Archive(ArchiveId(id));
+                out.push(Action::Know { peer, endpoint: endpoint.clone(), dial: lacks });
+                out.extend((!lacks).then_some(Action::Hangup(peer)));
+            }
+        }
+        let is_free =
+            |asked: &Option<(_, Time)>| asked.as_ref().is_none_or(|(_, at)| *at + terms.span(ANSWER_SLOTS) < now);
+        let free = Vec::from_iter(recalling.links.iter().filter(|(_, asked)| is_free(asked)).map(|(&id, _)| id));
+        if free.is_empty() || now < recalling.ask_at || recalling.checking > 0 || !recalling.checked.is_empty() {
+            return;
+        }
+        // A relay that only claims to lack the next slot must not keep the gaps from their turn.
+        let (archive, round) = (free[recalling.turn % free.len()], recalling.turn / free.len());
+        let is_turn_of_next = is_behind && (recalling.behind_since.is_some() || round.is_multiple_of(2));
+        let gap = recalling.gap_to_ask_for(if is_behind { round / 2 } else { round }).filter(|_| !is_turn_of_next);
+        let Some(slots) = gap.or(is_behind.then_some(self.next..self.outbox.slot())) else { return };
+        if recalling.fruitless > 2 * self.config.archives.len() * (recalling.gaps.ranges().len() + 1) {
+            (recalling.fruitless, recalling.ask_at) = (0, now + terms.span(REST_SLOTS));
+            return;
+        }
+        (recalling.turn, recalling.fruitless) = (recalling.turn + 1, recalling.fruitless + 1);
+        recalling.ask_at = now + terms.span(TURN_SLOTS);
+        recalling.links.insert(archive, Some((slots.clone(), now)));
+        let request = Recall { slots, accounts: self.wallet.accounts.clone(), boards: self.config.boards };
+        out.push(Action::Send(vec![Peer::Archive(archive)], Message::ToArchive(ToArchive::Recall(request))));
+    }
+
+    /// Reads and reports the answers that have been checked.
+    pub(crate) fn read_recalled(&mut self, now: Time, out: &mut Out) {
+        let (mut batch, lacked) = (Recovered::default(), (self.next, self.recalling.gaps.count()));
+        let flush = |batch: &mut Recovered, out: &mut Out| {
+            if !batch.slots.is_empty() || !batch.void.is_empty() {
+                out.push(report(Report::Recovered(Arc::new(std::mem::take(batch)))));
+            }
+        };
+        for past in std::mem::take(&mut self.recalling.checked).into_iter().flatten() {
+            match past {
+                Past::Outage(slots) => {
+                    batch.void.extend(self.recalling.gaps.remove(&slots));
+                    if slots.contains(&self.next) {
+                        flush(&mut batch, out);
+                        self.outages.insert(slots.start, slots.end);
+                        self.deliver(now, out);
+                    }
+                }
+                Past::Slot(slot, mut inbox, keys, board) if slot == self.next || self.recalling.gaps.contains(slot) => {
+                    let Some(reading) = self.reading_of(slot, &inbox, keys.as_ref()) else { continue };
+                    let (settled, alarms) = reading.read(now);
+                    inbox.wronged.extend(alarms.iter().filter_map(Trouble::alarm).map(|(_, account)| account));
+                    let proof = keys.map(|keys| match self.mismatches(slot, &inbox, &keys) {
+                        None => Checked::Unchecked,
+                        Some(wrong) if wrong.is_empty() => Checked::Proved,
+                        Some(wrong) => Checked::Mismatch(wrong),
+                    });
+                    batch.void.extend(self.recalling.gaps.remove(&self.before_admission(slot, &settled.verdict)));
+                    batch.slots.push(Recalled { settled, board, alarms, proof });
+                    self.recalling.gaps.remove(&(slot..slot.next()));
+                    if slot == self.next {
+                        self.overtake(slot, out);
+                        self.move_on(slot.next(), out);
+                    }
+                }
+                Past::Slot(..) => {}
+            }
+        }
+        flush(&mut batch, out);
+        if lacked != (self.next, self.recalling.gaps.count()) {
+            self.recalling.fruitless = 0;
+            self.deliver(now, out);
+        }
+    }
+
+    /// The slots in which this result shows that none of the accounts took part. A roster is fixed when its slot's stock is
+    /// made, which is not always in order of slot.
+    fn before_admission(&self, slot: Slot, verdict: &Verdict) -> Range<Slot> {
+        let is_absent = matches!(*verdict, Verdict::Result { roster, .. } if self.taking_part(roster).next().is_none());
+        let terms = &self.venue.genesis.terms;
+        let margin = 2 * u64::from(terms.stock_slots.max(terms.opening_stock_slots));
+        Slot(0)..Slot(if is_absent { slot.0.saturating_sub(margin) } else { 0 })
+    }
+}
+
+/// The worker that verifies an archive's answers, as the client does a relay's messages.
+struct Checker {
+    venue: Arc<Venue>,
+    wallet: Arc<Wallet>,
+    places: [Places; 3],
+    /// Those of the last answer's committees.
+    keys: BTreeMap<Epoch, Arc<EpochKeys>>,
+}
+
+impl Checker {
+    fn check(&mut self, asked: &Range<Slot>, answer: Vec<ToClient>) -> Result<Vec<Past>, RelayFault> {
+        if answer.len() > MAX_MESSAGES {
+            return Err(RelayFault::Unexpected);
+        }
+        let (mut epochs, mut inboxes, mut past) = (Epochs::default(), BTreeMap::<Slot, Inbox>::new(), BTreeMap::new());
+        for message in &answer {
+            let ToClient::Certificate(certificate) = message else { continue };
+            for bulletin in &certificate.verify(&self.venue).map_err(|_| RelayFault::Certificate)?.bulletins {
+                match *bulletin {
+                    Bulletin::Committee(ref committee) => epochs.learn(committee),
+                    Bulletin::Skipped(ref slots) => _ = past.insert(slots.start, Past::Outage(slots.clone())),
+                    Bulletin::Verdict(slot, ref verdict) if asked.contains(&slot) => {
+                        inboxes.entry(slot).or_default().verdict = Some(verdict.clone());
+                    }
+                    Bulletin::Proved { slot, commitments, .. } if asked.contains(&slot) => {
+                        inboxes.entry(slot).or_default().commitments = Some(commitments);
+                    }
+                    _ => {}
+                }
+            }
+        }
+
+        // An inbox tells its sources apart, and here there is only one.
+        let (source, mut boards) = (RelayId(0), BTreeMap::new());
+        for message in answer {
+            match message {
+                ToClient::Receipts(slot, receipts) => {
+                    let Some(inbox) = inboxes.get_mut(&slot) else { continue };
+                    // A block may hold a false seal beside the true one. A receipt only adds to a count.
+                    receipts.iter().for_each(|receipt| _ = inbox.take_receipt(&self.venue, &epochs, slot, receipt));
+                }
+                ToClient::Openings(openings) => {
+                    let Some(inbox) = inboxes.get_mut(&openings.slot) else { continue };
+                    inbox.take_openings(source, &self.wallet, &self.places[openings.subject as usize], &openings)?;
+                }
+                ToClient::Nonces(slot, nonces) => {
+                    let Some(inbox) = inboxes.get_mut(&slot) else { continue };
+                    inbox.offer_nonces(source, nonces);
+                    if !inbox.check_nonces(&epochs).is_empty() {
+                        return Err(RelayFault::Nonces);
+                    }
+                }
+                ToClient::Quotes(certificate, encoded) => {
+                    let (slot, digest) = last_seal(&certificate).ok_or(RelayFault::Board)?;
+                    boards.insert(slot, board_of(&self.venue, &certificate, digest, &encoded)?);
+                }
+                _ => {}
+            }
+        }
+
+        self.keys.retain(|&epoch, _| epochs.committee(epoch).is_some());
+        for (slot, inbox) in inboxes {
+            let keys = match inbox.verdict {
+                Some(Verdict::Result { epoch, .. }) if inbox.nonces.is_some() => self.keys_of(&epochs, epoch),
+                _ => None,
+            };
+            past.insert(slot, Past::Slot(slot, Box::new(inbox), keys, boards.remove(&slot)));
+        }
+        Ok(past.into_values().collect())
+    }
+
+    fn keys_of(&mut self, epochs: &Epochs, epoch: Epoch) -> Option<Arc<EpochKeys>> {
+        if !self.keys.contains_key(&epoch) {
+            let keys = EpochKeys::new(&self.venue, &self.wallet, epochs.committee(epoch)?.clone()).ok()?;
+            self.keys.insert(epoch, Arc::new(keys));
+        }
+        self.keys.get(&epoch).cloned()
+    }
+}
+
+impl Core for Checker {
+    type Note = Note;
+
+    fn handle(&mut self, _: Time, event: Event<Note>, out: &mut Out) {
+        if let Event::Note(Note::Recall(RecallWork(Work::Check(archive, asked, answer)))) = event {
+            out.push(Action::Report(Note::Recall(RecallWork(Work::Checked(archive, self.check(&asked, answer))))));
+        }
+    }
+
+    fn wake_at(&self) -> Option<Time> {
+        None
+    }
+
+    fn name(&self) -> &'static str {
+        "recall"
+    }
+}

@@ -1,0 +1,211 @@
+//! Clients that lack slots which no relay has, with a real archive.
+
+use qm_archive::{Archive, Note};
+use qm_client::{Checked, Config, Gaps, Recalled, RelayFault, Report, Trouble};
+use qm_market::{Account, MakerId, Slot, Status};
+use qm_primitives::Time;
+use qm_protocol::{
+    Action, ArchiveId, Core, Endpoint, Epoch, Event, FromArchive, MemoryDisk, Message, Subject, ToClient,
+};
+use qm_record::Record;
+use qm_sim::world::MachineId;
+
+use crate::rig::{ASK, Rig, buy};
+
+/// An archive, or one of its workers, whose answers to clients pass through a function.
+struct Lying(Box<dyn Core<Note = Note>>, fn(&mut Vec<ToClient>));
+
+impl Core for Lying {
+    type Note = Note;
+
+    fn handle(&mut self, now: Time, event: Event<Note>, out: &mut Vec<Action<Note>>) {
+        let mut honest = Vec::new();
+        self.0.handle(now, event, &mut honest);
+        for mut action in honest {
+            match action {
+                Action::Spawn(id, urgency, worker) => {
+                    action = Action::Spawn(id, urgency, Box::new(Self(worker, self.1)))
+                }
+                Action::Send(_, Message::FromArchive(FromArchive::Recalled(ref mut answer))) => self.1(answer),
+                _ => {}
+            }
+            out.push(action);
+        }
+    }
+
+    fn wake_at(&self) -> Option<Time> {
+        self.0.wake_at()
+    }
+}
+
+/// A venue whose relays keep four slots.
+fn forgetful() -> Rig {
+    let mut rig = Rig::new();
+    (0..2).for_each(|relay| rig.start_relay(relay, qm_relay::Config { retention_slots: 4 }));
+    rig
+}
+
+fn start_archive(rig: &mut Rig, tamper: fn(&mut Vec<ToClient>)) -> (MachineId, Endpoint) {
+    let (machine, record) = (rig.machine(), Record::in_memory(&rig.venue).unwrap());
+    let archive = Archive::new(rig.venue.clone(), record, qm_archive::Config::new(&rig.venue)).unwrap();
+    rig.world.start(machine, Lying(Box::new(archive), tamper));
+    (machine, Endpoint { key: rig.link_key(machine), address: "archive:1".into() })
+}
+
+fn recalled(rig: &Rig, machine: MachineId) -> Vec<&Recalled> {
+    let batches = rig.picked(machine, |it| if let Report::Recovered(batch) = it { Some(&batch.slots) } else { None });
+    batches.into_iter().flatten().collect()
+}
+
+/// The slots that a client has reported by either way, in the order in which it did.
+fn reported(rig: &Rig, machine: MachineId) -> Vec<u64> {
+    let slots = rig.picked(machine, |report| match report {
+        Report::Settled(settled) => Some(vec![settled.slot.0]),
+        Report::Recovered(batch) => Some(batch.slots.iter().map(|it| it.settled.slot.0).collect()),
+        _ => None,
+    });
+    slots.concat()
+}
+
+fn recalled_fills(rig: &Rig, machine: MachineId) -> Vec<(u64, Option<Checked>)> {
+    let filled = recalled(rig, machine).into_iter().filter(|it| it.settled.traders[0].outcome.status == Status::Filled);
+    filled.map(|it| (it.settled.slot.0, it.proof.clone())).collect()
+}
+
+fn missing(rig: &Rig, machine: MachineId) -> Gaps {
+    let mut gaps = Gaps::default();
+    rig.picked(machine, |it| if let Report::Missing(slots) = it { Some(slots.clone()) } else { None })
+        .into_iter()
+        .for_each(|slots| gaps.insert(slots));
+    gaps
+}
+
+#[track_caller]
+fn assert_each_once(mut slots: Vec<u64>, end: u64) {
+    slots.sort_unstable();
+    assert_eq!(slots, Vec::from_iter(0..end));
+}
+
+/// Trader 0 sends an order for slot 1, and is then cut off until slot 20.
+fn leave_with_an_order(rig: &mut Rig, archives: Vec<Endpoint>, disk: Option<&MemoryDisk>) -> MachineId {
+    let alice = rig.alice(Config { archives, ..Config::default() }, disk);
+    rig.order(alice, 1, buy(1));
+    rig.run_to(1, -100);
+    rig.world.set_side(alice, 1);
+    rig.run_to(20, 200);
+    rig.world.set_side(alice, 0);
+    alice
+}
+
+#[test]
+fn a_trader_that_was_away_for_longer_than_relays_keep_slots_hears_of_each_in_order() {
+    let mut rig = forgetful();
+    let (_, archive) = start_archive(&mut rig, |_| {});
+    let alice = leave_with_an_order(&mut rig, vec![archive], None);
+    rig.run_to(35, -100);
+    assert_eq!(reported(&rig, alice), Vec::from_iter(0..35));
+    assert_eq!(recalled_fills(&rig, alice), [(1, Some(Checked::Proved))]);
+    assert_eq!((recalled(&rig, alice)[0].settled.traders[0].receipts, missing(&rig, alice).count()), (7, 0));
+    assert!(rig.troubles(alice).is_empty());
+}
+
+#[test]
+fn while_the_archive_is_down_a_trader_goes_on_and_the_missing_slots_come_later_even_after_a_restart() {
+    let (mut rig, disk) = (forgetful(), MemoryDisk::default());
+    let (machine, archive) = start_archive(&mut rig, |_| {});
+    let alice = leave_with_an_order(&mut rig, vec![archive.clone()], Some(&disk));
+    rig.world.set_side(machine, 2);
+    rig.order(alice, 46, buy(2));
+    rig.run_to(47, -100);
+    assert_eq!(rig.statuses(alice), [(46, Status::Filled)]);
+    assert!(missing(&rig, alice).contains(Slot(1)));
+
+    let config =
+        Config { archives: vec![archive], resume: Some(Slot(47)), gaps: missing(&rig, alice), ..Config::default() };
+    rig.start(alice, rig.traders(0..1), config, Some(&disk));
+    rig.world.set_side(machine, 0);
+    rig.run_to(62, -100);
+    assert_eq!(recalled_fills(&rig, alice), [(1, Some(Checked::Proved))]);
+    assert!(recalled(&rig, alice).iter().all(|it| it.alarms.is_empty()));
+    assert_each_once(reported(&rig, alice), 62);
+}
+
+#[test]
+fn a_trader_and_a_maker_that_have_lost_their_disks_learn_all_that_they_did_in_every_epoch() {
+    let mut rig = forgetful();
+    let (_, archive) = start_archive(&mut rig, |_| {});
+    let (alice, maker) = (rig.alice(Config::default(), None), rig.lone_maker());
+    [1, 14, 39].into_iter().for_each(|slot| rig.order(alice, slot, buy(3)));
+    rig.run_to(2, 0);
+    rig.instruct(qm_protocol::Command::NewEpoch(Vec::new()));
+    rig.run_to(39, -100);
+    assert_eq!(rig.backstage().ledger.epoch_of(Slot(14)).epoch, Epoch(1));
+
+    rig.reports.clear();
+    let config = Config { archives: vec![archive], whole_history: true, ..Config::default() };
+    rig.start(alice, rig.traders(0..1), config.clone(), None);
+    rig.start(maker, vec![(Account::Maker(MakerId(0)), rig.keyring.maker(0))], Config { boards: true, ..config }, None);
+    rig.run_to(55, -100);
+    [alice, maker].into_iter().for_each(|machine| assert_each_once(reported(&rig, machine), 55));
+    let fills = recalled_fills(&rig, alice).into_iter().map(|(slot, _)| slot);
+    let mut fills = Vec::from_iter(fills.chain(rig.statuses(alice).into_iter().map(|(slot, _)| slot)));
+    fills.sort_unstable();
+    assert_eq!(fills, [1, 14, 39]);
+
+    let old = recalled(&rig, maker).into_iter().find(|it| it.settled.slot == Slot(1)).unwrap();
+    let traded = &old.settled.makers[0].report.lines[0];
+    let price = old.board.as_ref().unwrap().quote(traded.book, MakerId(0)).unwrap().price;
+    assert_eq!((traded.lots.0, price, &old.proof), (3, ASK, &Some(Checked::Proved)));
+}
+
+#[test]
+fn an_archive_that_lies_or_withholds_is_passed_over_for_one_that_does_not() {
+    fn bend_outcomes(answer: &mut [ToClient]) {
+        for message in answer {
+            if let ToClient::Openings(openings) = message
+                && openings.subject == Subject::Outcomes
+            {
+                openings.bytes[0] ^= 1;
+            }
+        }
+    }
+    fn forge_certificate(answer: &mut [ToClient]) {
+        if let Some(ToClient::Certificate(certificate)) = answer.first_mut() {
+            std::sync::Arc::make_mut(certificate).header.height += 1;
+        }
+    }
+    let mut rig = forgetful();
+    let tricks: [fn(&mut Vec<ToClient>); 4] = [|it| bend_outcomes(it), |it| forge_certificate(it), Vec::clear, |_| {}];
+    let archives = tricks.map(|trick| start_archive(&mut rig, trick).1);
+    let alice = leave_with_an_order(&mut rig, archives.into(), None);
+    rig.run_to(60, -100);
+    assert_eq!(recalled_fills(&rig, alice), [(1, Some(Checked::Proved))]);
+    assert_each_once(reported(&rig, alice), 60);
+    for (id, fault) in [(0, RelayFault::Path), (1, RelayFault::Certificate)] {
+        assert!(rig.troubles(alice).contains(&&Trouble::Archive { archive: ArchiveId(id), fault }));
+    }
+}
+
+#[test]
+fn what_a_client_asks_of_an_archive_and_when_is_the_same_whatever_its_orders() {
+    let observe = |ordered: &[u64]| {
+        let mut rig = forgetful();
+        let (machine, archive) = start_archive(&mut rig, |_| {});
+        let config = Config { archives: vec![archive], ..Config::default() };
+        let alice = rig.alice(config.clone(), None);
+        ordered.iter().for_each(|&slot| rig.order(alice, slot, buy(1)));
+        rig.world.tap();
+        rig.run_to(2, -100);
+        rig.world.set_side(alice, 1);
+        rig.run_to(12, 200);
+        rig.world.set_side(alice, 0);
+        rig.run_to(22, 0);
+        rig.start(alice, rig.traders(0..1), Config { whole_history: true, ..config }, None);
+        rig.run_to(32, 0);
+        assert_eq!(recalled_fills(&rig, alice).is_empty(), ordered.is_empty());
+        let own = Vec::from_iter(rig.world.trace().iter().filter(|it| it.from == alice || it.to == alice).cloned());
+        assert!(own.iter().any(|sent| sent.to == machine));
+        own
+    };
+    assert!(observe(&[]) == observe(&[1, 2, 5, 20]));
+}

@@ -1,0 +1,57 @@
+//! What is asked of an archive, besides blocks and proofs, which are asked for as of any other server.
+//!
+//! An archive is in no genesis file, and is trusted for nothing: all that it hands on is certified, or is an opening under
+//! a certified root. It holds only what is public, so it answers anyone.
+
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qm_market::{Account, Slot};
+use qm_primitives::Time;
+
+use crate::ToClient;
+
+/// The most slots that an archive recalls in one answer.
+pub const RECALL_SLOTS: u64 = 256;
+
+/// A question for an archive.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ToArchive {
+    /// Asks what a relay would have sent these accounts.
+    Recall(Recall),
+    /// Asks for the evidence files of the next few slashings after the block at this height.
+    Evidence(u64),
+    /// Asks how far it has got.
+    Progress,
+}
+
+/// The slots that a client lacks. Which they are follows from when it was away, and never from its orders.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Recall {
+    /// The archive answers for the first few of these that it has.
+    pub slots: Range<Slot>,
+    /// All the client's accounts, in order.
+    pub accounts: Vec<Account>,
+    /// Whether it wants each slot's quotes too.
+    pub boards: bool,
+}
+
+/// An archive's answer.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum FromArchive {
+    /// The committees, and then each slot's certificates, receipts, openings and nonces, in order of slot.
+    Recalled(Vec<ToClient>),
+    /// Evidence files, oldest first.
+    Evidence(Vec<Vec<u8>>),
+    /// How far it has got.
+    Progress(Progress),
+}
+
+/// How far an archive says that it has got, by the ledger's clock. It is only its word.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Progress {
+    /// The time of the last block that it has stored.
+    pub blocks: Time,
+    /// It awaits no proof of a result that was proved before this.
+    pub proofs: Time,
+}
