@@ -10,8 +10,7 @@ use qm_fuzz::toy::{nodes, second_slot};
 use qm_fuzz::{Choices, bend_bytes, rehash};
 use qm_mpc::testing::Network;
 use qm_mpc::{Crew, Fault, Inquiry, JobId, Kind, Link, Mode, Part, Payload, Session, Setup};
-use qm_primitives::merkle::Path;
-use qm_primitives::{Digest, NodeId, NodeSet, Words};
+use qm_primitives::{Digest, NodeId, NodeSet, encode};
 use qm_proof::ProvedSlot;
 use qm_proof::testing::{Conduct, World};
 
@@ -19,8 +18,6 @@ const PROOF: JobId = JobId(1000);
 const INQUIRY: JobId = JobId(1001);
 
 type Start<'a> = &'a dyn Fn(Setup) -> Session<ProvedSlot>;
-/// What a guarded prover announces: each block's cap, salts and paths.
-type Paths = Vec<(Vec<Digest>, Words, Vec<Path>)>;
 
 /// Plays the proof up to its permit, with `forged` in place of prover 0's part in that round. Prover 0 then confirms
 /// whatever the others do. Gives nothing if they stop before that.
@@ -103,7 +100,12 @@ fn prepare() -> impl FnMut(&mut Choices) {
 
     move |choices| {
         let forged = choices.one_in(2).then(|| {
-            announcing(&mut |bytes| bend_bytes(bytes, |it| borsh::from_reader::<_, Paths>(it).map(drop), choices))
+            announcing(&mut |bytes| {
+                let hashes: Vec<Digest> = bytes.as_chunks().0.iter().copied().map(Digest).collect();
+                let bent =
+                    bend_bytes(encode(&hashes), |it| borsh::from_reader::<_, Vec<Digest>>(it).map(drop), choices);
+                bent[size_of::<u32>()..].to_vec()
+            })
         });
         let Some(failed) = forged.map_or(Some(failed.clone()), |it| abandon(&world, &start, Some(&it))) else { return };
         for result in settle(&world, inquire(&world, &start, &failed), sent, choices) {
@@ -112,6 +114,9 @@ fn prepare() -> impl FnMut(&mut Choices) {
                 Err(Fault::Exposed(exposed)) => assert_eq!(exposed, nodes([0]), "an honest prover is exposed"),
                 Err(_) => {}
             }
+        }
+        for evidence in world.accused.lock().unwrap().drain(..) {
+            assert_eq!(evidence.verify(&world.params, &world.dealer.committee).map(NodeSet::from), Ok(nodes([0])));
         }
     }
 }

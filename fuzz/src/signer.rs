@@ -149,7 +149,7 @@ pub fn parts(message: &mut qm_mpc::Message) -> &mut [Part] {
 pub fn rehash(part: &mut Part) {
     match (&part.payload, part.header.body.kind) {
         (Payload::Words(words), _) => part.header.body.hashes = hash_chunks(words),
-        (Payload::Bytes(bytes), Kind::Announce) => part.header.body.hashes = vec![hash_bytes(bytes)],
+        (Payload::Bytes(bytes), Kind::Announce) => part.header.body.hashes = hash_bytes(bytes),
         _ => {}
     }
 }

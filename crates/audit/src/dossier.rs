@@ -159,7 +159,7 @@ fn describe(evidence: &Evidence) -> String {
             return format!("It signed two different results for one attempt at slot {}.", both[0].0.slot);
         }
         Evidence::Proof(proof) => {
-            return format!("In job {} it signed a response that its own committed column contradicts.", proof.job().0);
+            return format!("In job {} it {}.", proof.job().0, proof.charge());
         }
         Evidence::Engine(engine) => engine,
     };

@@ -13,6 +13,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use p3_field::integers::QuotientMap;
 use p3_field::{PackedValue, PrimeCharacteristicRing, PrimeField32};
 use qm_mpc::Shares;
 use qm_primitives::merkle::{self, Path, Tree};
@@ -87,7 +88,7 @@ impl Shape {
     }
 
     /// The words of salt in each leaf.
-    fn salt(self) -> usize {
+    pub fn salt(self) -> usize {
         if self.secret { SALT } else { 0 }
     }
 }
@@ -224,6 +225,43 @@ impl Commitment {
 }
 
 impl Opening {
+    /// The bytes of a cap, and of a query's column, salt and path, if each column and salt has this many words in all.
+    pub fn lengths(params: &Params, words: usize) -> (usize, usize) {
+        let leaves = subtree_leaves(params);
+        let hashes = |count: usize| count * size_of::<Digest>();
+        (hashes(params.columns() / leaves), size_of::<u32>() * words + hashes(leaves.ilog2() as usize))
+    }
+
+    /// Writes the cap, and then each query's column, salt and path. No length is written, so that one query can be
+    /// read without the others.
+    pub fn write(&self, out: &mut Vec<u8>) {
+        let Paths { cap, salts, below } = &self.paths;
+        out.extend(cap.iter().flat_map(|hash| hash.0));
+        for (at, path) in below.iter().enumerate() {
+            for words in [&self.columns, salts] {
+                let len = words.len() / below.len();
+                out.extend(words[at * len..][..len].iter().flat_map(|word| word.as_canonical_u32().to_le_bytes()));
+            }
+            out.extend(path.0.iter().flat_map(|hash| hash.0));
+        }
+    }
+
+    /// Reads a cap and any whole number of queries, as written for a block of this shape. `None` if a word is not in
+    /// the field.
+    pub fn read(params: &Params, shape: Shape, cap: &[u8], queries: &[u8]) -> Option<Self> {
+        let hashes = |bytes: &[u8]| Vec::from_iter(bytes.as_chunks().0.iter().copied().map(Digest));
+        let (mut columns, mut salts, mut below) = (Vec::new(), Vec::new(), Vec::new());
+        for mut query in queries.chunks_exact(Self::lengths(params, shape.rows() + shape.salt()).1.max(1)) {
+            for (words, len) in [(&mut columns, shape.rows()), (&mut salts, shape.salt())] {
+                for &bytes in query.split_off(..size_of::<u32>() * len)?.as_chunks().0 {
+                    words.push(Word::from_canonical_checked(u32::from_le_bytes(bytes))?);
+                }
+            }
+            below.push(Path(hashes(query)));
+        }
+        Some(Self { columns: columns.into(), paths: Paths { cap: hashes(cap), salts: salts.into(), below } })
+    }
+
     /// Each column's words, summed with these weights.
     pub fn combine(&self, weights: &[Ext]) -> impl Iterator<Item = Ext> + use<'_> {
         let rows = weights.len().max(1);

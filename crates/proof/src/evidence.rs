@@ -1,4 +1,5 @@
-//! Evidence that a node's response differs from its own columns.
+//! Evidence against a prover, and the rule for a response that differs from its own columns. The rule for columns that
+//! do not fit their commitment is in [`crate::showing`].
 //!
 //! With its columns, each prover signs a **pledge**: that its share of the response is a given combination of the rows
 //! under its roots. One column that says otherwise convicts it, with no other witness, so this works in a small crew.
@@ -13,6 +14,7 @@ use qm_primitives::{Digest, NodeId, Signed, Statement, Word, Words};
 
 use crate::Params;
 use crate::commitment::{Opening, Shape, evaluate};
+use crate::showing::FalseOpening;
 use crate::vector::{DEGREE, Ext, View, elements};
 
 /// What a prover says of its own share of the response.
@@ -28,9 +30,18 @@ pub(crate) struct Pledge {
     pub response: Digest,
 }
 
-/// Proof that a node committed to one thing and responded for another. It holds only words that its crew saw anyway.
+/// Proof that a prover lied. It holds only columns whose opening the ledger had counted, and that the crew saw anyway.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Evidence {
+pub enum Evidence {
+    /// It committed to one thing, and responded for another.
+    Response(Box<BrokenPledge>),
+    /// It signed columns or paths that do not parse, or do not fit its commitment.
+    Opening(Box<FalseOpening>),
+}
+
+/// A pledge, and one column that says otherwise.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BrokenPledge {
     pub(crate) pledge: Signed<Pledge>,
     pub(crate) row_weights: Words,
     pub(crate) response: Words,
@@ -46,17 +57,40 @@ impl Statement for Pledge {
 impl Evidence {
     /// The job in which the node lied.
     pub fn job(&self) -> JobId {
-        self.pledge.body.job
+        match self {
+            Self::Response(broken) => broken.pledge.body.job,
+            Self::Opening(opening) => opening.header().job,
+        }
     }
 
     /// The node that it accuses.
     pub fn accused(&self) -> NodeId {
-        self.pledge.body.author
+        match self {
+            Self::Response(broken) => broken.pledge.body.author,
+            Self::Opening(opening) => opening.header().author,
+        }
     }
 
     /// Checks the evidence, and names the culprit.
     pub fn verify(&self, params: &Params, committee: &Committee) -> Result<NodeId, Unproven> {
-        let identity = &committee.identities[self.accused().index()];
+        match self {
+            Self::Response(broken) => broken.verify(params, committee),
+            Self::Opening(opening) => opening.verify(params, committee),
+        }
+    }
+
+    /// What the accused did, in plain words.
+    pub fn charge(&self) -> &'static str {
+        match self {
+            Self::Response(_) => "signed a response that its own committed column contradicts",
+            Self::Opening(opening) => opening.charge(),
+        }
+    }
+}
+
+impl BrokenPledge {
+    pub(crate) fn verify(&self, params: &Params, committee: &Committee) -> Result<NodeId, Unproven> {
+        let identity = &committee.identities[self.pledge.body.author.index()];
         let pledge = self.pledge.verify(&committee.venue, identity).map_err(|_| Unproven::Signature)?;
         let (column, rows) = ([self.column as usize], pledge.blocks.iter().map(|(shape, _)| shape.rows()));
         let mut blocks = pledge.blocks.iter().zip(&self.openings);

@@ -23,6 +23,7 @@ mod params;
 mod prover;
 mod roots;
 mod rules;
+mod showing;
 mod statement;
 mod sumcheck;
 #[cfg(feature = "testing")]
@@ -34,12 +35,13 @@ mod vector;
 mod verifier;
 
 pub use commitment::Leaves;
-pub use evidence::Evidence;
+pub use evidence::{BrokenPledge, Evidence};
 pub use fingerprint::{Fingerprint, FingerprintWeights, fingerprints};
 pub use params::Params;
 pub use prover::{Holding, ParentState, ProvedSlot, ProvedStock, Prover, SlotWitness, replay_tape};
 use qm_primitives::NodeId;
 pub use roots::{Roots, SlotCommitments};
+pub use showing::FalseOpening;
 pub use statement::{Parent, Setting, SlotStatement, Stock};
 
 /// What is wrong with a proof.

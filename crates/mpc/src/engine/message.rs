@@ -11,7 +11,11 @@ use rayon::prelude::*;
 /// Shares are hashed this many at a time, so that evidence needs only a small part of a round.
 pub const CHUNK_WORDS: usize = 4096;
 
+/// The same for an announcement's bytes.
+pub const CHUNK_BYTES: usize = 4 * CHUNK_WORDS;
+
 const CHUNK_KEY: &[u8; 32] = b"quillmark chunk of words........";
+const BYTES_KEY: &[u8; 32] = b"quillmark chunk of bytes........";
 
 /// The name of one piece of joint work. The ledger never uses one twice.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -64,7 +68,7 @@ pub struct Header {
     pub transcript: Digest,
     /// What the round is for.
     pub kind: Kind,
-    /// The hash of each chunk of the author's words, or the one hash of its bytes.
+    /// The hash of each chunk of the author's words, or [of its bytes](hash_bytes).
     pub hashes: Vec<Digest>,
 }
 
@@ -150,7 +154,7 @@ impl Header {
 
     /// Whether `bytes` are what the author announced.
     pub fn announces(&self, bytes: &[u8]) -> bool {
-        self.kind == Kind::Announce && self.hashes == [hash_bytes(bytes)]
+        self.kind == Kind::Announce && self.hashes == hash_bytes(bytes)
     }
 
     /// Whether the two are for the same round of the same job, and follow from the same transcript.
@@ -223,7 +227,15 @@ pub(crate) fn hash_of_chunks(hashes: &[Digest]) -> Digest {
     Digest::of("quillmark words", hashes)
 }
 
-/// What a header holds for an announcement of these bytes.
-pub fn hash_bytes(bytes: &[u8]) -> Digest {
-    Digest(blake3::Hasher::new_derive_key("quillmark announcement").update(bytes).finalize().into())
+/// What a header holds for an announcement of these bytes: the hash of their length, and then that of each chunk.
+pub fn hash_bytes(bytes: &[u8]) -> Vec<Digest> {
+    [hash_length(bytes.len())].into_iter().chain(bytes.chunks(CHUNK_BYTES).map(hash_byte_chunk)).collect()
+}
+
+pub(crate) fn hash_length(bytes: usize) -> Digest {
+    Digest::of("quillmark announcement length", &bytes)
+}
+
+pub(crate) fn hash_byte_chunk(bytes: &[u8]) -> Digest {
+    Digest(blake3::keyed_hash(BYTES_KEY, bytes).into())
 }

@@ -29,6 +29,7 @@ mod session;
 mod stripes;
 mod vouch;
 
+pub use exchange::{after_gathering, after_terms};
 pub use link::{Announcement, Link};
 pub use message::*;
 pub use polynomial::Opening;

@@ -23,7 +23,7 @@ pub struct Opening {
     pub words: Words,
     /// Their [`hash_words`](super::hash_words).
     pub digest: Digest,
-    /// In a whole crew, every member's header, checked. Otherwise empty.
+    /// In a whole crew or an inquiry, the headers that fit, checked. Otherwise empty.
     pub headers: Vec<Signed<Header>>,
     pub(super) basis: Basis,
 }
@@ -59,7 +59,11 @@ impl Basis {
 impl Opening {
     /// A node's shares of the words: for a member of a whole crew, the very ones that it signed for.
     pub fn share(&self, node: NodeId) -> Vec<Word> {
-        (0..self.words.len().div_ceil(CHUNK_WORDS)).flat_map(|chunk| self.basis.share(node, chunk)).collect()
+        (0..self.words.len().div_ceil(CHUNK_WORDS)).flat_map(|chunk| self.chunk(node, chunk)).collect()
+    }
+
+    pub(crate) fn chunk(&self, node: NodeId, chunk: usize) -> Vec<Word> {
+        self.basis.share(node, chunk)
     }
 }
 

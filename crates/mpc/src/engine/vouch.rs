@@ -123,7 +123,9 @@ impl Exchange {
         let is_wrong = |&node: &NodeId| round.shares(node).is_some_and(|shares| !polynomial.has_shares(node, shares));
         self.wrong = self.wrong | doubtful.iter().filter(is_wrong).collect();
 
-        let headers = round.parts.iter().flatten().filter(|_| whole).map(|part| part.header.clone()).collect();
+        let are_checked = self.setup.place().1.mode == Mode::Whole;
+        let witnesses = if are_checked { fitting } else { NodeSet::EMPTY };
+        let headers = witnesses.iter().filter_map(|node| round.header(node).cloned()).collect();
         let (words, basis) = (std::mem::take(&mut polynomial.words), polynomial.basis.clone());
         let opening = Opening { words, digest: polynomial.digest, headers, basis };
         round.truth = Some(polynomial);

@@ -1,11 +1,13 @@
 //! Proof that a node lied or equivocated in a job, which anyone can check.
 
 mod demand;
+mod excerpt;
 mod share;
 mod tape;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use demand::{Demand, Owed};
+pub use excerpt::{Excerpt, Testimony};
 use qm_primitives::{NodeId, Signed};
 pub use share::WrongShare;
 pub use tape::{Making, VoidTape, WrongTape};

@@ -1,15 +1,15 @@
 //! The response and the columns, steps 6 to 8 of [`crate::verifier`], and each member's check of the others.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use qm_mpc::{Fault, hash_words};
-use qm_primitives::{Digest, NodeId, NodeSet, SMALL_CREW, Signed, Words, encode};
+use qm_primitives::{Digest, NodeId, NodeSet, SMALL_CREW, Words};
 use rayon::prelude::*;
 
 use super::Prover;
 use crate::Evidence;
 use crate::claim::Reduced;
 use crate::commitment::{Commitment, Opening, Shape};
-use crate::evidence::{Pledge, first_difference};
+use crate::evidence::{BrokenPledge, Pledge, first_difference};
+use crate::showing::{Showing, Terms};
 use crate::statement::Instance;
 use crate::vector::{Vector, View, flatten};
 use crate::verifier::{Openings, Proof};
@@ -24,13 +24,6 @@ pub(crate) struct Argued {
     pub reduced: Reduced,
 }
 
-/// What a member announces once the opening is permitted. Each member works out the public columns for itself.
-#[derive(BorshSerialize, BorshDeserialize)]
-struct Showing {
-    pledge: Signed<Pledge>,
-    secret: Vec<Opening>,
-}
-
 /// What follows from the crew's shares of the response.
 pub(crate) struct Drawn {
     values: Words,
@@ -41,8 +34,9 @@ pub(crate) struct Drawn {
 /// The columns that the crew has shown.
 pub(crate) struct Shown {
     drawn: Drawn,
-    /// Each member's pledge, and its opening of each block.
-    members: Vec<(Signed<Pledge>, Vec<Opening>)>,
+    showing: Showing,
+    /// Each member's opening of each block.
+    members: Vec<Vec<Opening>>,
 }
 
 impl Argued {
@@ -61,14 +55,33 @@ impl Argued {
     }
 
     /// Each block's shape, and the root that the member at `rank` has for it.
-    pub(super) fn roots_of(&self, rank: usize) -> impl Iterator<Item = (Shape, Digest)> {
+    fn roots_of(&self, rank: usize) -> impl Iterator<Item = (Shape, Digest)> {
         self.shapes().zip(self.instance.blocks.iter().map(move |held| held.roots[rank]).chain([self.kits[rank]]))
     }
 
-    /// What the member at `rank` must pledge, if its share of the response is `share`.
-    fn pledge(&self, job: qm_mpc::JobId, (rank, author): (usize, NodeId), share: &Words) -> Pledge {
+    /// What each member must announce, if these are their shares of the response.
+    pub(super) fn terms(&self, job: qm_mpc::JobId, shares: &[Words], drawn: &Drawn, has_columns: bool) -> Terms {
         let row_weights = hash_words(&flatten(self.reduced.row_weights.iter().copied()));
-        Pledge { job, author, blocks: self.roots_of(rank).collect(), row_weights, response: hash_words(share) }
+        let pledge = |(rank, author): (usize, NodeId)| Pledge {
+            job,
+            author,
+            blocks: self.roots_of(rank).collect(),
+            row_weights,
+            response: hash_words(&shares[rank]),
+        };
+        let pledges = self.instance.crew.iter().enumerate().map(pledge).collect();
+        Terms { has_columns, queries: drawn.queries.clone(), pledges }
+    }
+
+    /// A member's opening of each block, from its `secret` ones. Each node works out the public ones for itself.
+    pub(super) fn with_public(&self, secret: Vec<Opening>, public: &[Opening]) -> Option<Vec<Opening>> {
+        let (mut secret, mut public) = (secret.into_iter(), public.iter().cloned());
+        self.shapes().map(|shape| if shape.secret { secret.next() } else { public.next() }).collect()
+    }
+
+    /// This node's blocks of one kind.
+    pub(super) fn own_blocks(&self, secret: bool) -> impl Iterator<Item = &Commitment> {
+        self.blocks.iter().filter(move |commitment| commitment.block.shape(&self.instance.params).secret == secret)
     }
 
     fn shapes(&self) -> impl Iterator<Item = Shape> {
@@ -76,8 +89,8 @@ impl Argued {
     }
 
     /// Puts the proof together.
-    pub fn into_proof(self, Shown { drawn, members }: Shown) -> Proof {
-        self.assemble(drawn, &Vec::from_iter(members.into_iter().map(|(_, openings)| openings)))
+    pub fn into_proof(self, Shown { drawn, members, .. }: Shown) -> Proof {
+        self.assemble(drawn, &members)
     }
 
     /// The same, from each member's opening of each block.
@@ -102,9 +115,9 @@ impl Prover<'_> {
         }
         let drawn = argued.draw(&shares);
         if self.link.is_guarded() {
-            let paths = self.announce_paths(&argued, &drawn.queries).await?;
+            let paths = self.announce_paths(&argued, &shares, &drawn).await?;
             if self.link.announcements_are_fixed() {
-                let members = self.salvage(&argued, &drawn.queries, paths).await?;
+                let members = self.salvage(&argued, &paths).await?;
                 return Ok(argued.assemble(drawn, &members));
             }
         }
@@ -132,49 +145,77 @@ impl Prover<'_> {
         let (params, me) = (self.setting.params, self.link.me());
         self.link.permit().await?;
 
-        let own: Vec<_> = argued.blocks.par_iter().map(|block| block.open(&params, &drawn.queries)).collect();
-        let rank = argued.instance.crew.iter().take_while(|&node| node != me).count();
-        let secret =
-            own.iter().zip(argued.shapes()).filter(|(_, shape)| shape.secret).map(|(opening, _)| opening.clone());
-        let pledge = self.link.sign(argued.pledge(self.link.job(), (rank, me), &shares[rank]));
-        let announcements = self.link.announce(encode(&Showing { pledge, secret: secret.collect() })).await?;
-        let read = |announcement: &qm_mpc::Announcement| {
-            let Showing { pledge, secret } = borsh::from_slice(&announcement.bytes).ok()?;
-            let mut secret = secret.into_iter();
-            let each = own.iter().zip(argued.shapes());
-            let openings = each.map(|(public, shape)| if shape.secret { secret.next() } else { Some(public.clone()) });
-            Some((pledge, openings.collect::<Option<_>>()?))
+        let open = |secret| {
+            let blocks = Vec::from_iter(argued.own_blocks(secret));
+            Vec::from_par_iter(blocks.into_par_iter().map(|block| block.open(&params, &drawn.queries)))
         };
-        let members =
-            announcements.iter().map(|theirs| read(theirs).ok_or(Fault::Spoilt(theirs.header.body.author.into())));
-        Ok(Shown { drawn, members: members.collect::<Result<_, _>>()? })
+        let (secret, public) = rayon::join(|| open(true), || open(false));
+        let terms = argued.terms(self.link.job(), shares, &drawn, true);
+        let rank = argued.instance.crew.iter().take_while(|&node| node != me).count();
+        // Columns under any other roots would convict this node.
+        if !argued.blocks.iter().map(Commitment::root).eq(terms.pledges[rank].blocks.iter().map(|&(_, root)| root)) {
+            return Err(Fault::Unfit("this node's commitments are not those that the statement names"));
+        }
+        let mut own = self.link.sign(terms.pledges[rank].clone()).signature.0.to_vec();
+        secret.iter().for_each(|opening| opening.write(&mut own));
+        let showing = self.announce_on(terms, own).await?;
+        let read = |rank| argued.with_public(showing.openings(&params, rank)?, &public);
+        let members = self.read_each(&showing, None, read).map_err(Fault::Spoilt)?;
+        Ok(Shown { drawn, showing, members })
+    }
+
+    /// Announces this node's bytes, and gives the crew's.
+    pub(super) async fn announce_on(&mut self, terms: Terms, own: Vec<u8>) -> Result<Showing, Fault> {
+        let before = self.link.transcript();
+        let announcements = self.link.announce_on_terms(terms.digest(), own).await?;
+        Ok(Showing { before, terms, announcements })
+    }
+
+    /// What `read` makes of each member's announcement. If it makes nothing of some, it accuses and names them.
+    pub(super) fn read_each<T>(
+        &self,
+        showing: &Showing,
+        salvage: Option<&qm_mpc::Opening>,
+        read: impl Fn(usize) -> Option<T>,
+    ) -> Result<Vec<T>, NodeSet> {
+        let (mut members, mut accused) = (Vec::new(), NodeSet::EMPTY);
+        for (rank, pledge) in showing.terms.pledges.iter().enumerate() {
+            match read(rank) {
+                Some(member) => members.push(member),
+                None => {
+                    let evidence = showing.evidence(&self.setting.params, self.link.committee(), rank, salvage);
+                    evidence.into_iter().for_each(self.accuse);
+                    accused.insert(pledge.author);
+                }
+            }
+        }
+        if accused.is_empty() { Ok(members) } else { Err(accused) }
     }
 
     /// Checks each member's columns against its roots and its share of the response. The shares lie on one polynomial
     /// and meet the claim, so the proof then verifies.
     fn check_members(&self, argued: &Argued, shares: &[Words], shown: &Shown) -> Result<(), Fault> {
         let (params, queries) = (&self.setting.params, &shown.drawn.queries);
-        let (job, committee, accuse) = (self.link.job(), self.link.committee(), self.accuse);
+        let (committee, accuse) = (self.link.committee(), self.accuse);
         let is_sound = |(rank, node): (usize, NodeId)| {
-            let ((pledge, openings), share) = (&shown.members[rank], &shares[rank]);
-            let mut blocks = pledge.body.blocks.iter().zip(openings);
-            let well_formed = pledge.verify(&committee.venue, &committee.identities[node.index()])
-                == Ok(&argued.pledge(job, (rank, node), share))
-                && blocks.all(|((shape, root), opening)| {
-                    opening.paths.show(params, root, *shape, queries, &opening.columns)
-                });
-            if !well_formed {
+            let (openings, share) = (&shown.members[rank], &shares[rank]);
+            let pledge = shown.showing.pledge(rank).filter(|pledge| {
+                pledge.verify(&committee.venue, &committee.identities[node.index()]).is_ok()
+                    && shown.showing.fits(params, rank, openings)
+            });
+            let Some(pledge) = pledge else {
+                shown.showing.evidence(params, committee, rank, None).into_iter().for_each(accuse);
                 return false;
-            }
+            };
             let row_weights = &argued.reduced.row_weights;
             let Some(at) = first_difference(params, row_weights, share, queries, openings) else { return true };
-            accuse(Evidence {
-                pledge: pledge.clone(),
+            accuse(Evidence::Response(Box::new(BrokenPledge {
+                pledge,
                 row_weights: flatten(row_weights.iter().copied()).into(),
                 response: share.clone(),
                 column: queries[at] as u32,
                 openings: openings.iter().map(|opening| opening.only(at)).collect(),
-            });
+            })));
             false
         };
         let members: Vec<_> =

@@ -6,72 +6,54 @@
 //!
 //! If the job then fails, an inquiry plays it again up to the same queries, opens those same columns, and puts the
 //! very proof together that the crew would have made. That uses no more of any padding. If a member's true columns do
-//! not fit its paths, it committed to something else or announced false paths, and every inquirer sees that.
+//! not fit its paths, it committed to something else or announced false paths, and what the inquirers have
+//! signed [convicts it](crate::showing).
 
-use qm_mpc::{Announcement, Fault};
-use qm_primitives::{NodeSet, Word, encode};
+use qm_mpc::Fault;
+use qm_primitives::Words;
 
 use super::Prover;
-use super::opening::Argued;
-use crate::commitment::{Commitment, Opening, Paths, SALT};
+use super::opening::{Argued, Drawn};
+use crate::commitment::{Commitment, Opening};
+use crate::showing::Showing;
 
 impl Prover<'_> {
-    /// Tells the crew the paths to `queries` in the secret blocks, and gives every member's.
+    /// Tells the crew the paths to the queries in the secret blocks, and gives every member's.
     pub(super) async fn announce_paths(
         &mut self,
         argued: &Argued,
-        queries: &[usize],
-    ) -> Result<Vec<Vec<Paths>>, Fault> {
-        // Two liars in a triple can move the queries and leave the opened words as they are. An inquiry must then fall
-        // out of step, or it would open other columns than were counted, and find fault with the third member's paths.
-        self.link.absorb(&Vec::from_iter(queries.iter().map(|&query| query as u64)));
-        let (params, are_given) = (&self.setting.params, self.link.announcements_are_fixed());
-        let secret = argued.blocks.iter().filter(|it| it.block.shape(params).secret && !are_given);
-        let own = encode(&Vec::from_iter(secret.map(|block| block.unsalted_paths(params, queries))));
-        let own_length = own.len();
+        shares: &[Words],
+        drawn: &Drawn,
+    ) -> Result<Showing, Fault> {
+        let (params, mut own) = (self.setting.params, Vec::new());
+        if !self.link.announcements_are_fixed() {
+            for block in argued.own_blocks(true) {
+                Opening { columns: Words::default(), paths: block.unsalted_paths(&params, &drawn.queries) }
+                    .write(&mut own);
+            }
+        }
+        // Two liars in a triple can move the queries and leave the opened words as they are. The terms hold the queries,
+        // so an inquiry then falls out of step. It would otherwise open other columns than were counted, and find fault
+        // with the third member's paths.
+        let showing = self.announce_on(argued.terms(self.link.job(), shares, drawn, false), own).await?;
         // A longer announcement might be left out of the record, and no inquiry could then get past it.
-        let read = |Announcement { header, bytes }: &Announcement| {
-            let paths = borsh::from_slice(bytes).ok().filter(|_| are_given || bytes.len() == own_length);
-            paths.ok_or(Fault::Spoilt(header.body.author.into()))
-        };
-        self.link.announce(own).await?.iter().map(read).collect()
+        self.read_each(&showing, None, |rank| showing.openings(&params, rank)).map_err(Fault::Spoilt)?;
+        Ok(showing)
     }
 
     /// In an inquiry, gives what each member of the failed crew should have shown.
-    pub(super) async fn salvage(
-        &mut self,
-        argued: &Argued,
-        queries: &[usize],
-        paths: Vec<Vec<Paths>>,
-    ) -> Result<Vec<Vec<Opening>>, Fault> {
-        let (params, mut shares) = (&self.setting.params, Vec::new());
-        for Commitment { block, .. } in argued.blocks.iter().filter(|it| it.block.shape(params).secret) {
-            shares.extend(block.columns(params, queries).iter().copied().chain(block.salts_at(queries)));
+    pub(super) async fn salvage(&mut self, argued: &Argued, paths: &Showing) -> Result<Vec<Vec<Opening>>, Fault> {
+        let (params, queries, mut shares) = (self.setting.params, &paths.terms.queries, Vec::new());
+        for Commitment { block, .. } in argued.own_blocks(true) {
+            shares.extend(block.columns(&params, queries).iter().copied().chain(block.salts_at(queries)));
         }
         let opened = self.link.salvage(shares).await?;
 
-        let public = |it: &Commitment| (!it.block.shape(params).secret).then(|| it.open(params, queries));
-        let public = Vec::from_iter(argued.blocks.iter().map(public));
-        let openings_of = |rank, mut shares: &[Word], paths: Vec<Paths>| -> Option<Vec<Opening>> {
-            let mut paths = paths.into_iter();
-            let each = argued.roots_of(rank).zip(&public).map(|((shape, root), public)| {
-                if public.is_some() {
-                    return public.clone();
-                }
-                let mut take = |each: usize| shares.split_off(..each * queries.len()).map(|words| words.to_vec());
-                let (columns, salts) = (take(shape.rows())?, take(SALT)?);
-                let paths = paths.next()?.salted(salts.into());
-                paths.show(params, &root, shape, queries, &columns).then(|| Opening { columns: columns.into(), paths })
-            });
-            each.collect()
+        let public = Vec::from_iter(argued.own_blocks(false).map(|block| block.open(&params, queries)));
+        let read = |rank: usize| {
+            let secret = paths.salvaged(&params, rank, &opened.share(paths.terms.pledges[rank].author))?;
+            argued.with_public(secret, &public).filter(|openings| paths.fits(&params, rank, openings))
         };
-        let (mut members, mut exposed) = (Vec::new(), NodeSet::EMPTY);
-        for ((rank, node), paths) in argued.instance.crew.iter().enumerate().zip(paths) {
-            match openings_of(rank, &opened.share(node), paths) {
-                Some(openings) => members.push(openings),
-                None => exposed.insert(node),
-            }
-        }
-        if exposed.is_empty() { Ok(members) } else { Err(Fault::Exposed(exposed)) }
+        self.read_each(paths, Some(&opened), read).map_err(Fault::Exposed)
     }
 }

@@ -11,7 +11,7 @@ use qm_primitives::{Words, encode};
 use super::*;
 use crate::claim::{KIT_ROWS, Reduced};
 use crate::commitment::{Block, Opening, SALT, Shape};
-use crate::evidence::Pledge;
+use crate::evidence::{BrokenPledge, Pledge};
 use crate::layout::Layout;
 use crate::prover::Argued;
 use crate::vector::{DEGREE, flatten};
@@ -21,6 +21,11 @@ use crate::{Evidence, Holding, Prover, Rejected, Stock, replay_tape};
 fn convicted(world: &World) -> NodeSet {
     let accused = std::mem::take(&mut *world.accused.lock().unwrap());
     accused.iter().map(|evidence| evidence.verify(&world.params, &world.dealer.committee).unwrap()).collect()
+}
+
+fn broken_pledge(world: &World) -> BrokenPledge {
+    let Evidence::Response(broken) = world.accused.lock().unwrap()[0].clone() else { panic!("another charge") };
+    *broken
 }
 
 /// Makes a sheet in which `liars` commit to a wrong pad.
@@ -93,7 +98,7 @@ fn a_response_that_differs_from_its_own_columns_convicts_in_a_triple_and_a_true_
     let prove = |world: &World| world.prove_slot(nodes(&[1, 4, 6]), &play, &run, Conduct::Honest).map(drop);
     // The first word of a response is padding, so this lie passes the check of the sum.
     assert_eq!(prove(&with_lie(&honest, liar, openings_in(&honest, prove) - 1)), Err(Fault::Spoilt(liar)));
-    let evidence = honest.accused.lock().unwrap()[0].clone();
+    let evidence = broken_pledge(&honest);
     assert_eq!(convicted(&honest), liar);
 
     let (committee, identity) = (&honest.dealer.committee, &honest.dealer.identities[4]);
@@ -102,25 +107,25 @@ fn a_response_that_differs_from_its_own_columns_convicts_in_a_triple_and_a_true_
     let mut pledge = evidence.pledge.body.clone();
     pledge.response = hash_words(&response);
     let innocent =
-        Evidence { pledge: identity.sign(&committee.venue, pledge), response: response.into(), ..evidence.clone() };
+        BrokenPledge { pledge: identity.sign(&committee.venue, pledge), response: response.into(), ..evidence.clone() };
     assert_eq!(innocent.verify(&SMALL, committee), Err(Unproven::Innocent));
     let bytes = encode(&innocent);
     for at in 0..bytes.len() {
         let mut framed = bytes.clone();
         framed[at] ^= 1 << (at / 4 % 8);
         assert!(
-            !borsh::from_slice::<Evidence>(&framed).is_ok_and(|framed| framed.verify(&SMALL, committee).is_ok()),
+            !borsh::from_slice::<BrokenPledge>(&framed).is_ok_and(|framed| framed.verify(&SMALL, committee).is_ok()),
             "byte {at}"
         );
     }
     // A corrupt node may sign anything, and that must not upset whoever checks it.
     let empty = Pledge { blocks: Vec::new(), row_weights: hash_words(&[]), ..innocent.pledge.body.clone() };
     let (pledge, row_weights) = (identity.sign(&committee.venue, empty), Words::default());
-    let absurd = Evidence { pledge, row_weights, column: u32::MAX, openings: Vec::new(), ..innocent.clone() };
+    let absurd = BrokenPledge { pledge, row_weights, column: u32::MAX, openings: Vec::new(), ..innocent.clone() };
     assert_eq!(absurd.verify(&SMALL, committee), Err(Unproven::Words));
     let other_weights =
         Words::from(flatten(crate::vector::elements(&innocent.row_weights).map(|weight| weight.double())));
-    assert_eq!(Evidence { row_weights: other_weights, ..innocent }.verify(&SMALL, committee), Err(Unproven::Words));
+    assert_eq!(BrokenPledge { row_weights: other_weights, ..innocent }.verify(&SMALL, committee), Err(Unproven::Words));
 }
 
 #[test]
@@ -177,7 +182,7 @@ fn a_void_tapes_seeds_convict_the_sender_of_any_wrong_message_of_degree_four_and
 }
 
 /// The evidence against a prover of a slot, if all its words were zero.
-fn blank_evidence(params: &Params, circuit: &qm_circuit::Circuit, like: &Evidence) -> Evidence {
+fn blank_evidence(params: &Params, circuit: &qm_circuit::Circuit, like: &BrokenPledge) -> BrokenPledge {
     let Layout { masks, state, pads, words, .. } = Layout::of(circuit);
     let secret = [masks, state, pads, state].map(|words| Shape::secret(params, words));
     let kit = Shape { rows: KIT_ROWS as u32, secret: true };
@@ -192,7 +197,13 @@ fn blank_evidence(params: &Params, circuit: &qm_circuit::Circuit, like: &Evidenc
     pledge.body.blocks = shapes.iter().map(|&shape| (shape, Default::default())).collect();
     let (rows, openings) =
         (shapes.iter().map(|shape| shape.rows()).sum::<usize>(), shapes.iter().map(opening).collect());
-    Evidence { pledge, row_weights: zeros(DEGREE * rows), response: zeros(DEGREE * params.row()), column: 0, openings }
+    BrokenPledge {
+        pledge,
+        row_weights: zeros(DEGREE * rows),
+        response: zeros(DEGREE * params.row()),
+        column: 0,
+        openings,
+    }
 }
 
 /// A slot proof opens the most blocks. Real evidence from a small one shows that the blank has the right length.
@@ -205,7 +216,7 @@ fn evidence_from_a_proof_is_under_a_megabyte_at_full_size() {
     world.wire =
         Arc::new(move |node, count, shares| shares[0] += Word::from_bool((node.index(), count) == (0, response)));
     world.prove_slot(provers, &play, &run, Conduct::Honest).unwrap_err();
-    let real = world.accused.lock().unwrap()[0].clone();
+    let real = broken_pledge(&world);
     assert_eq!(encode(&blank_evidence(&SMALL, &world.circuit, &real)).len(), encode(&real).len());
 
     let shape = qm_matching::Shape::for_peak(40_000, 120, 32, 500).unwrap();

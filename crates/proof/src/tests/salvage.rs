@@ -3,9 +3,10 @@
 use std::fmt::Debug;
 
 use qm_mpc::testing::Network;
-use qm_mpc::{Crew, Fault, Inquiry, JobId, Link, Mode, Part, Session, Setup, point};
+use qm_mpc::{Crew, Fault, Inquiry, JobId, Kind, Link, Mode, Part, Session, Setup, Unproven, point};
 use qm_primitives::Digest;
 
+use super::showing::{false_opening, no_bit_turns_it_true, turned_on};
 use super::*;
 use crate::{Holding, Prover, Stock};
 
@@ -94,13 +95,14 @@ fn five_nodes_make_the_very_proof_that_was_permitted_and_none_that_was_not() {
 }
 
 #[test]
-fn so_they_do_for_a_join_unless_a_member_committed_to_something_else_and_then_they_name_it() {
+fn so_they_do_for_a_join_unless_a_member_committed_to_something_else_and_then_they_convict_it() {
     let world = world(SMALL);
     let (sheet, crew) = (world.make_sheet(nodes(&[0, 1, 2, 3, 4]), 0).unwrap(), nodes(&[0, 1, 2, 5, 6]));
     let join = |mut link: Link, liars: NodeSet| {
         let (world, sheet) = (world.clone(), sheet.clone());
         async move {
-            let (me, setting, accuse) = (link.me(), world.setting(), drop);
+            let (me, setting) = (link.me(), world.setting());
+            let accuse = |evidence| world.accused.lock().unwrap().push(evidence);
             let (prss, pads, made) = (world.prss(me, link.job()), world.pads(me, 0), world.prss(me, sheet.job));
             let mut prover = Prover { setting, link: &mut link, prss: &prss, accuse: &accuse, leaves: Vec::new() };
             let holding = Holding::Sheet(0, &pads, &made);
@@ -120,7 +122,18 @@ fn so_they_do_for_a_join_unless_a_member_committed_to_something_else_and_then_th
     );
 
     let abandoned = abandon(&world, crew, |link| join(link, nodes(&[5])));
+    assert_eq!(abandoned.inquire(&world, None, honest), Err(Fault::Stopped));
+    assert_eq!(*world.accused.lock().unwrap(), [], "no column is shown unless its opening was counted");
     assert_eq!(abandoned.inquire(&world, Some(abandoned.transcript), honest), Err(Fault::Exposed(nodes(&[5]))));
+    let (accused, committee) = (world.accused.lock().unwrap().clone(), &world.dealer.committee);
+    let convicted = accused.iter().map(|evidence| evidence.verify(&SMALL, committee).map(NodeId::index));
+    assert_eq!(Vec::from_iter(convicted), [Ok(5); 5]);
+
+    let announced = abandoned.record.iter().filter(|part| part.header.body.kind == Kind::Announce);
+    let paths = announced.rev().take(crew.len()).filter(|part| part.header.body.author.index() != 5);
+    let false_charges = Vec::from_iter(paths.map(|part| turned_on(&false_opening(&accused[0]), part)));
+    assert!(false_charges.iter().all(|charge| charge.verify(&SMALL, committee) == Err(Unproven::Innocent)));
+    no_bit_turns_it_true(&world, &false_charges[0]);
 }
 
 #[test]

@@ -28,6 +28,7 @@ mod scene;
 mod scribbler;
 mod scripted;
 mod shirker;
+mod smudger;
 mod smuggler;
 mod snubber;
 mod splitter;
@@ -60,6 +61,8 @@ pub enum Misbehaviour {
     LieOnTape,
     /// A node sends wrong shares in slot proofs.
     LieInProof,
+    /// A node signs columns that do not parse.
+    Smudge,
     /// A node sends right shares to some peers, and wrong ones to the others.
     TwoFaced,
     /// A node makes a tape's making look unlucky.
@@ -151,6 +154,7 @@ impl Misbehaviour {
         match self {
             Self::Lie | Self::LieInProof | Self::Tilt => &[Offence::WrongShare],
             Self::LieOnTape | Self::FeignBadLuck => &[Offence::WrongTape],
+            Self::Smudge => &[Offence::WrongTape, Offence::WrongShare],
             Self::TwoFaced => &[Offence::WrongShare, Offence::Equivocation],
             Self::Equivocate | Self::Flatter(_) | Self::VoteTwice => &[Offence::Equivocation],
             _ => &[],
@@ -171,6 +175,7 @@ impl Misbehaviour {
             Self::VoteTwice => Box::new(double_voter::DoubleVoter),
             Self::Shirk => Box::new(shirker::Shirker),
             Self::Quit => Box::new(quitter::Quitter::default()),
+            Self::Smudge => Box::new(smudger::Smudger::default()),
             Self::Snub => Box::new(snubber::Snubber),
             Self::Dawdle => Box::new(dawdler::Dawdler),
             Self::Drag(tactic, ms) => Box::new(dragger::Dragger::new(tactic, ms)),

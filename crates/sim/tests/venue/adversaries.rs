@@ -59,6 +59,13 @@ fn a_liar_keeps_to_the_truth_that_it_told_in_a_run_when_that_run_is_inquired_int
 }
 
 #[test]
+fn a_node_that_signs_columns_which_do_not_parse_loses_its_bond_and_costs_no_slot() {
+    let record = costs_no_slot(&attack(stocked(4, 4), Role::nodes([5]), Misbehaviour::Smudge));
+    assert_eq!(offences(&record), [(5, Offence::WrongTape)]);
+    assert!(record.dossiers[0].explain(record.ledger.venue()).contains("columns or paths of the wrong length"));
+}
+
+#[test]
 fn a_node_that_signs_two_results_loses_its_bond_and_costs_no_slot() {
     let record = costs_no_slot(&attack(Plan::calm(4, 4), Role::nodes([5]), Misbehaviour::VoteTwice));
     assert_eq!(offences(&record), [(5, Offence::Equivocation)]);

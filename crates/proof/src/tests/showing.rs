@@ -1,0 +1,80 @@
+//! Columns that do not parse or fit convict their signer, and nothing that an honest member signs does.
+
+use qm_mpc::{Announcement, Crew, Excerpt, Fault, Kind, Part, Payload, Unproven, hash_bytes};
+use qm_primitives::encode;
+
+use super::*;
+use crate::{Evidence, FalseOpening};
+
+type Change = dyn Fn(&mut Vec<u8>);
+
+pub fn false_opening(evidence: &Evidence) -> FalseOpening {
+    let Evidence::Opening(opening) = evidence else { panic!("another charge") };
+    (**opening).clone()
+}
+
+/// The same charge, against whoever announced `part`.
+pub fn turned_on(charge: &FalseOpening, Part { header, payload }: &Part) -> FalseOpening {
+    let Payload::Bytes(bytes) = payload else { panic!("not an announcement") };
+    let (mut charge, all) = (charge.clone(), 0..bytes.len());
+    charge.excerpt = Excerpt::new(&Announcement { header: header.clone(), bytes: bytes.clone() }, &[all]);
+    charge
+}
+
+#[test]
+fn a_prover_that_changes_its_columns_in_any_way_is_convicted_and_the_same_charge_fails_against_the_others() {
+    let world = world(SMALL);
+    let ((_, play), crew, liar) = (two_slots(&world), Crew::whole(nodes(&[1, 4, 6])), NodeId::new(4).unwrap());
+    let (run, committee) = (honest_run(&world, &play), &world.dealer.committee);
+    // Gives the announcements of the honest members. The liar's last is the one that is changed.
+    let prove = |last_round: u32, change: &Change| {
+        let program = |link| world.clone().slot_program(link, play.clone(), run.clone(), Conduct::Honest);
+        let (mut network, mut honest) = (world.dealer.start(world.next_job(), crew, program), Vec::new());
+        network.settle_with(|mut envelope| {
+            match envelope.message.part_mut().filter(|part| part.header.body.kind == Kind::Announce) {
+                Some(part) if envelope.from != liar => honest.push(part.clone()),
+                Some(part) if part.header.body.round == last_round => {
+                    let Payload::Bytes(bytes) = &mut part.payload else { unreachable!() };
+                    change(Arc::make_mut(bytes));
+                    part.header.body.hashes = hash_bytes(bytes);
+                    part.sign_again(&world.venue, &world.dealer.identities[liar.index()]);
+                }
+                _ => {}
+            }
+            vec![envelope]
+        });
+        (honest, network.results().pop_first().unwrap().1.map(drop))
+    };
+    let (honest, result) = prove(u32::MAX, &|_| {});
+    assert_eq!((result, world.accused.lock().unwrap().len()), (Ok(()), 0));
+    let Some(Part { header, payload: Payload::Bytes(columns) }) = honest.last() else { panic!("no columns") };
+    let (round, len) = (header.body.round, columns.len());
+
+    let mut changes: Vec<Box<Change>> =
+        vec![Box::new(Vec::clear), Box::new(|bytes| bytes.push(0)), Box::new(|bytes| bytes[64..].fill(0xff))];
+    // Every fourth byte's top bit takes a word out of the field.
+    changes.extend((3..len).step_by(len / 40).map(|at| Box::new(move |bytes: &mut Vec<u8>| bytes[at] ^= 0x80) as _));
+    for (nth, change) in changes.iter().enumerate() {
+        let (honest, result) = prove(round, change);
+        let accused = std::mem::take(&mut *world.accused.lock().unwrap());
+        assert_eq!((result, accused.len()), (Err(Fault::Spoilt(liar.into())), 2), "change {nth}");
+        assert_eq!(accused[0].verify(&SMALL, committee), Ok(liar));
+        for part in &honest {
+            let why = if part.header.body.round == round { Unproven::Innocent } else { Unproven::Place };
+            assert_eq!(turned_on(&false_opening(&accused[0]), part).verify(&SMALL, committee), Err(why));
+        }
+        if nth == 2 {
+            no_bit_turns_it_true(&world, &turned_on(&false_opening(&accused[0]), &honest[honest.len() - 1]));
+        }
+    }
+}
+
+pub fn no_bit_turns_it_true(world: &World, false_charge: &FalseOpening) {
+    let bytes = encode(false_charge);
+    for at in 0..bytes.len() {
+        let mut framed = bytes.clone();
+        framed[at] ^= 1 << (at / 4 % 8);
+        let convicts = |framed: FalseOpening| framed.verify(&SMALL, &world.dealer.committee).is_ok();
+        assert!(!borsh::from_slice(&framed).is_ok_and(convicts), "byte {at}");
+    }
+}
