@@ -96,7 +96,7 @@ fn prepare() -> impl FnMut(&mut Choices) {
     let forged = announcing(&mut |bytes| [&bytes[..8], &[!bytes[8]], &bytes[9..]].concat());
     let mut network = inquire(&world, &start, &abandon(&world, &start, Some(&forged)).expect("they cannot tell yet"));
     network.settle();
-    assert_eq!(network.results().pop_last().unwrap().1, Err(Fault::Exposed(nodes([0]))));
+    assert_eq!(network.results().pop_last().unwrap().1, Err(Fault::Spoilt(nodes([0]))));
 
     move |choices| {
         let forged = choices.one_in(2).then(|| {
@@ -109,11 +109,7 @@ fn prepare() -> impl FnMut(&mut Choices) {
         });
         let Some(failed) = forged.map_or(Some(failed.clone()), |it| abandon(&world, &start, Some(&it))) else { return };
         for result in settle(&world, inquire(&world, &start, &failed), sent, choices) {
-            match result {
-                Ok(proved) => assert!(proved == right, "an honest inquirer has another proof"),
-                Err(Fault::Exposed(exposed)) => assert_eq!(exposed, nodes([0]), "an honest prover is exposed"),
-                Err(_) => {}
-            }
+            assert!(result.is_err() || result.is_ok_and(|proved| proved == right), "an honest inquirer has another proof");
         }
         for evidence in world.accused.lock().unwrap().drain(..) {
             assert_eq!(evidence.verify(&world.params, &world.dealer.committee).map(NodeSet::from), Ok(nodes([0])));

@@ -4,15 +4,17 @@
 //! certified headers in which the node is missing. That no late receipt came between them rests on the validators,
 //! who certified the slashing; an [`Auditor`](crate::Auditor) checks that too, from all the blocks.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_ledger::WINDOW_TOLERANCES;
 use qm_market::Slot;
 use qm_mpc::Unproven;
-use qm_primitives::{NodeSet, Time, encode};
-use qm_protocol::{Bulletin, Certificate, CertificateError, Evidence, FinalBlock, Ground, Header, Offence};
+use qm_primitives::{NodeId, NodeSet, SMALL_CREW, encode};
+use qm_protocol::{Bulletin, Call, Certificate, CertificateError, Evidence, FinalBlock, Ground, Header, Offence};
 use qm_protocol::{Slashing, Transaction, Venue};
 
 const MAGIC: &[u8] = b"quillmark evidence 1\n";
@@ -92,16 +94,22 @@ impl Dossier {
     fn verify_silence(&self, venue: &Venue) -> Result<(), DossierError> {
         let headers = self.exhibits.iter().map(|exhibit| exhibit.verify(venue)).collect::<Result<Vec<_>, _>>()?;
         let in_order = headers.is_sorted_by(|a, b| a.height < b.height);
-        let all_shown =
-            headers.iter().all(|it| it.height <= self.certificate.header.height && shows(it, &self.slashing));
+        let all_shown = headers.iter().all(|header| {
+            header.height <= self.certificate.header.height && shown(header, &self.slashing).next().is_some()
+        });
         let terms = &venue.genesis.terms;
         let needed = match self.slashing.ground {
             Ground::Gap(_) => terms.tolerance_slots + 1,
             Ground::Absences(_) => terms.tolerance_slots * WINDOW_TOLERANCES / 2 + 1,
             _ => 1,
         };
-        let long_enough = headers.len() >= needed as usize && self.span() >= terms.span(terms.tolerance_slots);
+        let long_enough = self.shown() >= needed as usize && self.span() >= terms.span(terms.tolerance_slots);
         (in_order && all_shown && long_enough).then_some(()).ok_or(DossierError::NoSilence)
+    }
+
+    /// How many seals, absences or calls the exhibits hold against the node.
+    fn shown(&self) -> usize {
+        self.exhibits.iter().flat_map(|exhibit| shown(&exhibit.header, &self.slashing)).count()
     }
 
     /// From the first exhibit to the slashing.
@@ -112,27 +120,31 @@ impl Dossier {
     /// What it shows, in plain words. It must have been verified.
     pub fn explain(&self, venue: &Venue) -> String {
         let Slashing { slot, epoch, node, offence, amount, ground } = self.slashing;
-        let (terms, seconds, shown) = (&venue.genesis.terms, self.span().as_secs_f64(), self.exhibits.len());
+        let (terms, seconds, shown) = (&venue.genesis.terms, self.span().as_secs_f64(), self.shown());
         let tolerance = terms.tolerance_slots;
         let what = match (&self.evidence, ground) {
             (Some(evidence), _) => describe(evidence),
             (None, Ground::Gap(from)) => format!(
                 "It gave no receipt from slot {from} to slot {slot}. {shown} certified seals, over {seconds:.1} seconds, \
-                 lack it. The tolerance is {tolerance} slots."
+                 lack it, and have three or more other nodes. The tolerance is {tolerance} slots."
             ),
-            (None, Ground::Unanswered(owed)) if owed.is_account() => format!(
-                "Job {} failed while waiting for it, and the ledger called on it to speak. {seconds:.1} seconds later it \
+            (None, Ground::Unanswered(Call::Account(job))) => format!(
+                "Job {} failed with no word from it, and the ledger called on it to speak. {seconds:.1} seconds later it \
                  had said nothing. The tolerance is {tolerance} slots.",
-                owed.job.0
+                job.0
             ),
-            (None, Ground::Unanswered(owed)) => format!(
+            (None, Ground::Unanswered(Call::Nonces(slot))) => format!(
+                "The result of slot {slot} was final, and the ledger called on it for its nonces. {seconds:.1} seconds \
+                 later it had neither released them nor said that it had lost its keys. The tolerance is {tolerance} slots."
+            ),
+            (None, Ground::Unanswered(Call::Header(owed))) => format!(
                 "Its message for round {} of job {} was demanded on the ledger, and {seconds:.1} seconds later it had \
                  not answered. The tolerance is {tolerance} slots.",
                 owed.round, owed.job.0
             ),
             (None, _) => format!(
-                "{shown} certified headers, over {seconds:.0} seconds, name it as absent. That is more than half of {} \
-                 slots.",
+                "Certified headers, over {seconds:.0} seconds, name it as absent from {shown} slots. That is more than \
+                 half of {}.",
                 tolerance * WINDOW_TOLERANCES
             ),
         };
@@ -140,6 +152,10 @@ impl Dossier {
             Offence::WrongShare => "sent a wrong share",
             Offence::WrongTape => "sent a wrong message while stock was being made",
             Offence::Equivocation => "signed two conflicting statements",
+            // No fine is over a tenth.
+            Offence::Silence if amount > terms.bond / 10 => {
+                "was silent for longer than the tolerance, until it was replaced"
+            }
             Offence::Silence => "was silent for longer than the tolerance",
         };
         format!(
@@ -176,16 +192,16 @@ fn describe(evidence: &Evidence) -> String {
     format!("For round {} of job {} it signed {what}.", engine.accused().body.round, engine.job().0)
 }
 
-/// Whether a header is one of those that a slashing for silence rests on.
-fn shows(header: &Header, slashing: &Slashing) -> bool {
+/// A header's bulletins on which a slashing for silence rests.
+fn shown<'a>(header: &'a Header, slashing: &'a Slashing) -> impl Iterator<Item = &'a Bulletin> {
     let since = |from: Slot, slot: &Slot| (from..=slashing.slot).contains(slot);
-    header.bulletins.iter().any(|bulletin| match (slashing.ground, bulletin) {
+    header.bulletins.iter().filter(move |bulletin| match (slashing.ground, bulletin) {
         (Ground::Gap(from), Bulletin::Sealed { slot, receipts, .. }) => {
-            since(from, slot) && !receipts.contains(slashing.node)
+            since(from, slot) && receipts.len() >= SMALL_CREW && !receipts.contains(slashing.node)
         }
-        (Ground::Absences(from), Bulletin::Absent(slot, nodes)) => since(from, slot) && nodes.contains(slashing.node),
-        (Ground::Unanswered(owed), Bulletin::Demanded(epoch, nodes, demanded)) => {
-            (slashing.epoch, owed) == (*epoch, *demanded) && nodes.contains(slashing.node)
+        (Ground::Absences(from), Bulletin::Absent(slot, node)) => since(from, slot) && *node == slashing.node,
+        (Ground::Unanswered(call), Bulletin::Demanded(epoch, nodes, made)) => {
+            (slashing.epoch, call) == (*epoch, *made) && nodes.contains(slashing.node)
         }
         _ => false,
     })
@@ -194,30 +210,44 @@ fn shows(header: &Header, slashing: &Slashing) -> bool {
 /// Reads the blocks as they come, and draws up a dossier for each slashing.
 #[derive(Debug)]
 pub struct Clerk {
-    /// The recent headers in which some node is missing.
-    exhibits: VecDeque<Certificate>,
+    /// For each node, the recent headers that could be cited against it: of seals, of absences and of calls.
+    exhibits: BTreeMap<(NodeId, Exhibit), VecDeque<Arc<Certificate>>>,
     most: usize,
-    slot: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Exhibit {
+    Seal,
+    Absence,
+    Call,
 }
 
 impl Clerk {
     /// Has seen nothing. It can show a silence only if it sees all of it.
     pub fn new(venue: &Venue) -> Self {
-        let terms = &venue.genesis.terms;
-        let most = 4 * terms.tolerance_slots as usize * WINDOW_TOLERANCES as usize;
-        Self { exhibits: VecDeque::new(), most, slot: terms.span(1) }
+        Self { exhibits: BTreeMap::new(), most: (venue.genesis.terms.tolerance_slots * WINDOW_TOLERANCES) as usize }
     }
 
     /// Takes the next block.
     pub fn observe(&mut self, block: &FinalBlock) -> Vec<Dossier> {
         let bulletins = &block.certificate.header.bulletins;
-        let misses_someone = |bulletin: &Bulletin| match bulletin {
-            Bulletin::Sealed { receipts, .. } => *receipts != NodeSet::ALL,
-            other => matches!(other, Bulletin::Absent(..) | Bulletin::Demanded(..)),
-        };
-        if bulletins.iter().any(misses_someone) {
-            self.exhibits.push_back(block.certificate.clone());
-            self.exhibits.drain(..self.exhibits.len().saturating_sub(self.most));
+        let certificate = LazyCell::new(|| Arc::new(block.certificate.clone()));
+        for bulletin in bulletins {
+            let (nodes, kind) = match *bulletin {
+                Bulletin::Sealed { receipts, .. } if receipts.len() >= SMALL_CREW => {
+                    (NodeSet::ALL - receipts, Exhibit::Seal)
+                }
+                Bulletin::Absent(_, node) => (node.into(), Exhibit::Absence),
+                Bulletin::Demanded(_, nodes, _) => (nodes, Exhibit::Call),
+                _ => continue,
+            };
+            for node in nodes.iter() {
+                let kept = self.exhibits.entry((node, kind)).or_default();
+                if !kept.back().is_some_and(|last| Arc::ptr_eq(last, &certificate)) {
+                    kept.push_back(Arc::clone(&certificate));
+                    kept.drain(..kept.len().saturating_sub(self.most));
+                }
+            }
         }
         let slashings = bulletins.iter().filter_map(|it| if let Bulletin::Slashed(it) = it { Some(it) } else { None });
         slashings.map(|slashing| self.draw_up(block, slashing)).collect()
@@ -226,12 +256,15 @@ impl Clerk {
     fn draw_up(&self, block: &FinalBlock, slashing: &Slashing) -> Dossier {
         let mut brought = block.block.transactions.iter().filter_map(Transaction::evidence);
         let evidence = brought.find(|&(_, id)| slashing.ground == Ground::Evidence(id)).map(|(it, _)| it.clone());
-        let mut exhibits: Vec<_> = self.exhibits.iter().filter(|it| shows(&it.header, slashing)).cloned().collect();
-        // A ledger that catches up seals many slots at once. A few for each slot's length are enough to show a gap.
-        if matches!(slashing.ground, Ground::Gap(_)) {
-            let (mut seen, quarter) = (BTreeSet::new(), (self.slot / 4).as_micros());
-            exhibits.retain(|it| seen.insert(it.header.time.since(Time::default()).as_micros() / quarter));
-        }
+        let kind = match slashing.ground {
+            Ground::Gap(_) => Some(Exhibit::Seal),
+            Ground::Absences(_) => Some(Exhibit::Absence),
+            Ground::Unanswered(_) => Some(Exhibit::Call),
+            _ => None,
+        };
+        let kept = kind.and_then(|kind| self.exhibits.get(&(slashing.node, kind))).into_iter().flatten();
+        let cited = kept.filter(|exhibit| shown(&exhibit.header, slashing).next().is_some());
+        let exhibits = cited.map(|exhibit| Certificate::clone(exhibit)).collect();
         Dossier { slashing: slashing.clone(), certificate: block.certificate.clone(), evidence, exhibits }
     }
 }

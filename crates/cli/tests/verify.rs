@@ -9,13 +9,14 @@ use std::sync::Arc;
 
 use qm_audit::{Clerk, Dossier};
 use qm_ledger::testing::{Stage, node, nodes};
+use qm_market::Slot;
 use qm_matching::Matching;
 use qm_mpc::testing::Dealer;
 use qm_mpc::{Header, JobId, Kind};
-use qm_primitives::{Digest, Word};
+use qm_primitives::{Digest, NodeSet, Word};
 use qm_proof::Params;
 use qm_proof::testing::{Conduct, State, World, pledge_again};
-use qm_protocol::{Blueprint, Epoch, Evidence, Genesis, Says, Transaction};
+use qm_protocol::{Blueprint, Call, Epoch, Evidence, Genesis, Says, Transaction};
 use qm_sim::adversary::Misbehaviour;
 use qm_sim::{Harm, Plan, Role, simulate};
 
@@ -68,7 +69,7 @@ fn staged(play: impl FnOnce(&mut Stage), words: [&str; 2]) {
     let mut stage = Stage::new(secure).open();
     play(&mut stage);
     let mut clerk = Clerk::new(&stage.venue);
-    let dossier = stage.blocks.iter().flat_map(|block| clerk.observe(block)).next();
+    let dossier = stage.blocks.iter().flat_map(|block| clerk.observe(block)).last();
     is_explained(&dossier.expect("it is slashed"), &stage.venue.genesis, words);
 }
 
@@ -116,6 +117,37 @@ fn too_many_absences() {
         }
     };
     staged(play, ["was silent for longer than the tolerance", "name it as absent"]);
+}
+
+#[test]
+fn nonces_that_it_kept_back() {
+    let play = |stage: &mut Stage| {
+        stage.mute = NodeSet::ALL;
+        stage.slots(1);
+        stage.senders = 0;
+        stage.slots(3);
+        let lost = |seat| stage.says(Epoch(0), node(seat), Says::Answer(Call::Nonces(Slot(0)), None));
+        stage.block([0, 2, 3, 4, 5, 6].map(lost).into());
+        stage.slots(4);
+    };
+    staged(play, ["was silent for longer than the tolerance", "neither released them nor said that it had lost"]);
+}
+
+#[test]
+fn silence_until_it_is_replaced() {
+    let play = |stage: &mut Stage| {
+        (stage.senders, stage.up) = (0, NodeSet::ALL - node(1).into());
+        stage.slots(130);
+        let newcomer = stage.keyring.node(7);
+        let replace = qm_protocol::Command::NewEpoch(vec![(node(1), newcomer.operator("127.0.0.1:9"))]);
+        stage.block(vec![stage.instruct(replace, &[newcomer])]);
+    };
+    staged(play, ["until it was replaced", "took 900000 of its bond"]);
+}
+
+#[test]
+fn columns_that_do_not_parse() {
+    after(Harm::Misbehave(Misbehaviour::Smudge), 3, ["sent a wrong", "columns or paths of the wrong length"]);
 }
 
 #[test]

@@ -4,7 +4,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use qm_mpc::JobId;
 use qm_primitives::{NodeId, NodeSet, Time, VerifyingKey};
 use qm_protocol::{Bulletin, Epoch, Terms, Venue};
 
@@ -57,16 +56,14 @@ pub(crate) enum Effect {
     Appointed(VerifyingKey),
     /// This operator is to lose its seat.
     Ejected(VerifyingKey),
+    /// The custodian has given another operator the seat that this one held in this epoch.
+    Replaced(Epoch, NodeId),
     /// A seat on the latest committee has lost its operator.
     Vacated(NodeId),
     /// A job has made what it was to make.
     Succeeded(Box<OpenJob>),
     /// A job has made nothing.
     Failed(Box<OpenJob>),
-    /// What a job would have made is no longer of use.
-    Cancelled(JobId),
-    /// An inquiry has found that these members committed to something wrong.
-    Exposed(Epoch, NodeSet),
     /// This attempt's result is final.
     Settled(Arc<Attempt>),
     /// The nonces are out that show what became of a transfer.

@@ -162,7 +162,7 @@ impl Ledger {
         let quotes = self.state.registry.quotes.seal(seal.slot, self.venue.genesis.terms.reference_life_slots);
         let (cx, safety, accountability, out) = self.parts();
         safety.record_seal(cx, seal, quotes, out);
-        accountability.take_attendance(cx, safety, cx.registry.epoch_of(seal.slot).epoch, seal.slot, seal.nodes(), out);
+        accountability.take_attendance(cx, safety, seal, out);
         self.with_scheduler(|scheduler, ledger| scheduler.on_seal(ledger, seal));
     }
 
@@ -175,9 +175,19 @@ impl Ledger {
     /// Draws the consequences of a block's transactions, and of its time.
     pub(crate) fn react(&mut self) {
         self.advance_epochs();
+        self.skip_outage();
         let (cx, safety, _, out) = self.parts();
-        safety.cancel_unwanted(cx, out);
+        safety.cancel_unwanted(cx);
         safety.grant_permits(cx, out);
+        self.dispatch();
+    }
+
+    /// The slots that are skipped bring no checkpoint nearer. A relay that restarts from the last one must still read
+    /// the block that refuses them.
+    fn skip_outage(&mut self) {
+        let (cx, safety, _, out) = self.parts();
+        let skipped = safety.skip_outage(cx, out);
+        self.state.checkpoint.1.0 += skipped;
         self.dispatch();
     }
 

@@ -30,7 +30,7 @@ mod scheduling;
 #[cfg(feature = "testing")]
 pub mod testing;
 
-pub use accountability::{AwayMark, Bond, FinishedRun, OpenAccusation, OpenDemand, WINDOW_TOLERANCES};
+pub use accountability::{AwayMark, Bond, Demandable, FINED_AGAIN_MS, OpenAccusation, OpenCall, WINDOW_TOLERANCES};
 pub use follower::{Followed, Follower};
 pub use ledger::{Applied, CHECKPOINT_SLOTS, Ledger, RestoreError};
 pub use registry::{Ceremony, EpochRecord, Instructed, PairKey, Quotes, SettledTransfer};

@@ -33,8 +33,8 @@ impl Ledger {
             Says::Failed(job, failure) => safety.check_failure(epoch, node, *job, failure),
             Says::Release(slot, reveal) => safety.check_release(cx, *slot, reveal),
             Says::Away(nonce) => accountability.check_away(key, nonce),
-            Says::Demand(demand) => accountability.check_demand(cx, safety, epoch, node, demand),
-            Says::Answer(owed, header) => accountability.check_answer(cx, node, owed, header.as_ref()),
+            Says::Demand(demand) => accountability.check_demand(cx, epoch, node, demand),
+            Says::Answer(call, header) => accountability.check_answer(cx, (epoch, node), *call, header.as_ref()),
             Says::Accuse(evidence) => accountability.check_accusation(cx, epoch, node, evidence),
         }
     }
@@ -49,10 +49,15 @@ impl Ledger {
             Says::AskPermit(job, transcript) => safety.record_ask(node, *job, *transcript),
             Says::Done(job, product) => safety.record_done(cx, node, *job, product, out),
             Says::Failed(job, failure) => safety.record_failure(cx, node, *job, *failure),
-            Says::Release(slot, reveal) => safety.record_release(cx, *slot, reveal, out),
-            Says::Away(nonce) => accountability.record_away(cx, safety, node, *nonce),
-            Says::Demand(demand) => accountability.record_demand(cx, safety, epoch, node, demand, out),
-            Says::Answer(owed, header) => accountability.record_answer(cx, safety, epoch, node, owed, header.is_some()),
+            Says::Release(slot, reveal) => {
+                safety.record_release(cx, *slot, reveal, out);
+                accountability.note_release(cx, safety, *slot);
+            }
+            Says::Away(nonce) => accountability.record_away(cx, safety, node, *nonce, out),
+            Says::Demand(demand) => accountability.record_demand(cx, epoch, demand, out),
+            Says::Answer(call, header) => {
+                accountability.record_answer(cx, safety, (epoch, node), *call, header.is_some(), out);
+            }
             Says::Accuse(evidence) => accountability.record_accusation(epoch, node, evidence),
         }
         self.with_scheduler(|scheduler, ledger| scheduler.on_notice(ledger, notice));

@@ -2,15 +2,17 @@
 
 use std::sync::Arc;
 
+use std::collections::BTreeMap;
+
 use qm_market::{Account, Holding, MakerId, Slot};
 use qm_mpc::{JobId, Revealed, Scope};
 use qm_primitives::{NodeId, Signed, VerifyingKey};
-use qm_protocol::{AccountKeys, Epoch, Job, Receipt, Roster, Schedule, Slashing, SlotResult};
+use qm_protocol::{AccountKeys, Epoch, Receipt, Roster, Schedule, Slashing, SlotResult};
 
 use crate::registry::scope;
 use crate::{
-    Attempt, Bond, EpochRecord, FailedJob, FinishedRun, HiddenState, Instructed, Ledger, OpenAccusation, OpenDemand,
-    OpenJob, Rejection, SettledTransfer, SlotRecord, StockItem,
+    Attempt, Bond, Demandable, EpochRecord, FailedJob, HiddenState, Instructed, Ledger, OpenAccusation, OpenJob,
+    Rejection, SettledTransfer, SlotRecord, StockItem,
 };
 
 /// From `registry`.
@@ -227,19 +229,9 @@ impl Ledger {
         self.state.accountability.slashings()
     }
 
-    /// The demands that somebody has still to answer.
-    pub fn demands(&self) -> impl Iterator<Item = &OpenDemand> {
-        self.state.accountability.demands()
-    }
-
-    /// The runs that have succeeded, and can still be demanded.
-    pub fn finished_runs(&self) -> impl Iterator<Item = &FinishedRun> {
-        self.state.accountability.finished_runs()
-    }
-
-    /// A job whose messages can be demanded now.
-    pub fn demandable(&self, id: JobId) -> Option<&Job> {
-        self.state.accountability.demandable(self.cx(), &self.state.safety, id)
+    /// The jobs whose headers can be demanded now.
+    pub fn demandable(&self) -> &BTreeMap<JobId, Demandable> {
+        self.state.accountability.demandable()
     }
 
     /// The accusation that validators are to check now. They go one at a time, as one finding often settles the rest.

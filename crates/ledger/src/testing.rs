@@ -39,8 +39,10 @@ pub struct Stage {
     pub cut_off: NodeSet,
     /// A whole crew with any of these in it reports its job spoilt: a proof after its permit, as late as can be.
     pub spoilers: NodeSet,
-    /// An inquiry exposes these, and so salvages no job that they were in.
+    /// An inquiry convicts these, and so salvages no job that they were in.
     pub miscommitters: NodeSet,
+    /// These give their receipts, and neither answer a call nor release a nonce.
+    pub mute: NodeSet,
     /// Nobody works on the jobs that this picks.
     pub hold: fn(&Job) -> bool,
     /// No node posts the notices that this picks.
@@ -89,6 +91,7 @@ impl Stage {
             cut_off: NodeSet::EMPTY,
             spoilers: NodeSet::EMPTY,
             miscommitters: NodeSet::EMPTY,
+            mute: NodeSet::EMPTY,
             hold: |_| false,
             keeps_back: |_| false,
             is_scheduled: true,
@@ -171,11 +174,11 @@ impl Stage {
 
     /// Every refusal so far.
     pub fn refusals(&self) -> Vec<(u64, Refusal)> {
-        let refusal = |it: &Bulletin| match *it {
-            Bulletin::Verdict(slot, Verdict::Refused(why)) => Some((slot.0, why)),
-            _ => None,
+        let refusal = |(slot, verdict): (Slot, &Verdict)| match *verdict {
+            Verdict::Refused(why) => Some((slot.0, why)),
+            Verdict::Result { .. } => None,
         };
-        self.bulletins().filter_map(refusal).collect()
+        self.blocks.iter().flat_map(|block| block.certificate.header.verdicts()).filter_map(refusal).collect()
     }
 
     /// The secrets of whoever holds a seat. Replacements are the keyring's nodes 7 to 9.
@@ -261,7 +264,7 @@ impl Stage {
     pub fn product(&self, work: &OpenJob) -> Product {
         if let Some(salvaged) = self.ledger.state.safety.salvaged_by(work) {
             let exposed = salvaged.job.crew.members & self.miscommitters;
-            return if exposed.is_empty() { self.product(salvaged) } else { Product::Exposed(exposed) };
+            return if exposed.is_empty() { self.product(salvaged) } else { Product::Nothing };
         }
         let (name, crew) = (|id| Digest::of("staged", &id), work.job.crew.members);
         let proof = proof_digest(&encode(&work.job.id));
@@ -292,13 +295,30 @@ impl Stage {
         }
         for record in self.ledger.slots().filter(|it| it.is_settled() && !it.missing_nonces().is_empty()) {
             let (epoch, purpose) = (record.epoch, Purpose::Nonce(record.attempt.as_ref().unwrap().tape));
-            let team: NodeSet = (self.up & self.ledger.cx().members(epoch)).iter().take(3).collect();
+            let team: NodeSet = ((self.up - self.mute) & self.ledger.cx().members(epoch)).iter().take(3).collect();
             let release =
                 |it| Says::Release(record.slot, self.keys[&(epoch, it)].reveal(purpose, PairSet::led_by(it, team)));
             said.extend(team.iter().map(|node| (epoch, node, release(node))));
         }
+        for node in (self.up - self.mute).iter() {
+            let calls = self.ledger.bond_of(latest.epoch, node).unwrap().calls().iter();
+            let accounts = calls.filter(|open| matches!(open.call, Call::Account(_)));
+            said.extend(accounts.map(|open| (open.epoch, node, Says::Answer(open.call, None))));
+        }
         said.retain(|(.., says)| !(self.keeps_back)(says));
-        said.into_iter().map(|(epoch, node, says)| self.says(epoch, node, says)).collect()
+        let salvaged = self.ledger.jobs().filter(|work| !(self.hold)(&work.job));
+        let salvaged = salvaged.filter_map(|work| self.ledger.state.safety.salvaged_by(work));
+        let exposed = salvaged.flat_map(|work| (work.job.crew.members & self.miscommitters).iter());
+        let evidence = exposed.map(|node| self.equivocation(node));
+        evidence.chain(said.into_iter().map(|(epoch, node, says)| self.says(epoch, node, says))).collect()
+    }
+
+    /// Evidence against a node. Nothing is committed to here, so it stands in for a salvage's too.
+    pub fn equivocation(&self, node: NodeId) -> Transaction {
+        let first = self.receipt(self.ledger.next_seal(), node).receipt;
+        let (epoch, other) = (first.body.epoch, Receipt { root: Digest::default(), ..first.body.clone() });
+        let second = self.operator(epoch, node).identity.sign(&self.venue.id, other);
+        Transaction::Evidence(epoch, Evidence::TwoReceipts(Box::new([first, second])))
     }
 
     fn job_notice(&self, work: &OpenJob, node: NodeId) -> Option<Says> {

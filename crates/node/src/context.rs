@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::BorshSerialize;
-use qm_ledger::{EpochRecord, Ledger};
+use qm_ledger::{EpochRecord, Ledger, OpenCall};
 use qm_market::Slot;
 use qm_primitives::{Digest, NodeId, NodeSet, Time};
 use qm_protocol::{Action, Core, Disk, Epoch, Evidence, Message, Notice, Peer, RelayId, Says, Secrets, Transaction};
@@ -65,7 +65,7 @@ pub(crate) struct Context<'a> {
     pub out: &'a mut Vec<Action<Note>>,
 }
 
-impl Context<'_> {
+impl<'a> Context<'a> {
     /// The length of this many slots.
     pub fn slots(&self, count: u32) -> Duration {
         self.own.venue.genesis.terms.span(count)
@@ -101,6 +101,11 @@ impl Context<'_> {
     /// Whether this node sits on an epoch's committee, and has not been ejected.
     pub fn serves(&self, record: &EpochRecord) -> bool {
         seat_in(record, &self.own.secrets) == Some(self.seat) && record.members().contains(self.seat)
+    }
+
+    /// The calls on this node that it has not answered.
+    pub fn calls(&self) -> &'a [OpenCall] {
+        self.ledger.bond(&self.own.secrets.identity.public()).map_or(&[], |bond| bond.calls())
     }
 
     pub fn linked_nodes(&self) -> NodeSet {

@@ -226,7 +226,7 @@ impl Duties {
             self.is_ready =
                 self.has_had_state && cx.serves(serving) && self.keys.are_ready(&cx.own.venue, serving.epoch);
             self.receipts.pass(cx, mark, self.is_ready, self.heartbeats.heard(cx));
-            self.demands.pass(cx, &self.jobs);
+            self.demands.pass(cx, &self.keys, &self.jobs);
             self.void_tapes.pass(cx, &self.keys, &self.jobs);
             if self.is_ready {
                 upkeep::fetch_tapes(cx, &mut self.store);

@@ -63,7 +63,7 @@ impl Receipts {
         if ready && self.may_sign(cx, mark, next) {
             self.sign_at_close(cx, next);
         }
-        // A node that is not ready stays a slot behind. That counts as an absence, and not as a gap.
+        // A node that is not ready stays a slot behind. That keeps it out of crews, and is no gap.
         let late = next.0.checked_sub(if ready { 1 } else { 2 }).map(Slot);
         if let Some(slot) = late.filter(|&slot| self.may_sign(cx, mark, slot) && is_owed(cx, slot)) {
             let receipt = self.sign(cx, slot).0.receipt.clone();

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;
-use qm_mpc::{Owed, PairKeys};
+use qm_mpc::{JobId, Owed, PairKeys};
 use qm_primitives::{Digest, NODES, NodeId, NodeSet, Signature, Statement, Time};
 use qm_proof::SlotCommitments;
 
@@ -98,10 +98,10 @@ pub enum Bulletin {
         /// What each party checks its fingerprint against.
         commitments: SlotCommitments,
     },
-    /// These nodes are called on to put one of their messages on the ledger.
-    Demanded(Epoch, NodeSet, Owed),
-    /// These nodes' receipts for an earlier slot had still not come when this one was sealed, or were excused.
-    Absent(Slot, NodeSet),
+    /// These nodes are called on, and must answer within the tolerance.
+    Demanded(Epoch, NodeSet, Call),
+    /// This node has given an excuse in place of its work in this slot.
+    Absent(Slot, NodeId),
     /// The committee that some evidence in this block was checked against, so that the header shows it alone.
     Accused(Arc<Bench>),
     /// A node has lost some or all of its bond.
@@ -178,12 +178,23 @@ pub struct Slashing {
 pub enum Ground {
     /// The transaction with this id, in the same block.
     Evidence(Digest),
-    /// Nothing came from the node for this slot or any since.
+    /// Nothing came from the node for this slot or any since. The gap may have begun earlier.
     Gap(Slot),
     /// Since this slot the node has been absent from more than half the slots.
     Absences(Slot),
-    /// It did not answer this demand.
-    Unanswered(Owed),
+    /// It has not answered this call.
+    Unanswered(Call),
+}
+
+/// What a node can be called on for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Call {
+    /// Its header for one round of a job.
+    Header(Owed),
+    /// Any word at all, as this job has failed and it has said nothing.
+    Account(JobId),
+    /// Its nonces for a slot whose result is final.
+    Nonces(Slot),
 }
 
 /// A header, signed by more than two thirds of the validators.

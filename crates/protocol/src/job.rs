@@ -114,8 +114,6 @@ pub enum Product {
     },
     /// A rerun or an inquiry has run its course.
     Nothing,
-    /// An inquiry has found that these members of a guarded job committed to something wrong.
-    Exposed(NodeSet),
 }
 
 /// The hash that the ledger knows a proof by, and that it is fetched by.

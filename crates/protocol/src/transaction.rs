@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::{Account, Asset, MakerId, Price, Rule, Slot, Transfer};
-use qm_mpc::{Complaint, Dealing, Demand, JobId, Owed, Pair, Point, Reveal};
+use qm_mpc::{Complaint, Dealing, Demand, JobId, Pair, Point, Reveal};
 use qm_primitives::{Digest, NodeId, Signature, Signed, Statement};
 
-use crate::{AccountKeys, Epoch, Evidence, Failure, Operator, Product, Receipt, Seal, SlotResult, ValidatorId};
+use crate::{AccountKeys, Call, Epoch, Evidence, Failure, Operator, Product, Receipt, Seal, SlotResult, ValidatorId};
 
 /// One entry in a block. Applying an entry that is invalid, or applying one twice, changes nothing.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -157,10 +157,11 @@ pub enum Says {
     Failed(JobId, Failure),
     /// Nonces of the tape of a slot whose result is final.
     Release(Slot, Reveal),
-    /// It demands other nodes' messages, in a job that has not succeeded or a full crew's run that just has.
+    /// It demands other nodes' headers, in a whole crew's job that has just failed or a full crew's run that has just
+    /// succeeded.
     Demand(Demand),
-    /// The message of its own that was demanded, or word that it no longer has it, which counts as an absence.
-    Answer(Owed, Option<Signed<qm_mpc::Header>>),
+    /// The header that it was called on for, or word that it has nothing to give: no such header, or no keys.
+    Answer(Call, Option<Signed<qm_mpc::Header>>),
     /// Evidence that [needs a replay](Evidence::needs_replay). If it is false, no more is taken from this node.
     Accuse(Evidence),
 }

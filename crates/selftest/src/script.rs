@@ -108,14 +108,21 @@ fn fail(stage: &mut Stage) {
     stage.hold = |job| matches!(job.task, Task::Run(_) | Task::MakeTape(_));
     stage.step();
     for job in Vec::from_iter(stage.ledger.jobs().map(|work| work.job.clone()).filter(stage.hold)) {
-        let headers = Vec::from_iter((0..7).map(|seat| header(stage, job.id, seat, Kind::Shares, 7)));
-        let demand = Demand { accused: nodes([5, 6]), headers: headers[..5].to_vec() };
-        let answer = demand.owed().map(|owed| (5, Says::Answer(owed, Some(headers[5].clone()))));
-        let stalled = (0..3).map(|seat| (seat, Says::Failed(job.id, Failure::Stalled(nodes([6])))));
-        let notices = [(0, Says::Demand(demand))].into_iter().chain(answer).chain(stalled);
-        stage.block(notices.map(|(seat, says)| stage.says(FIRST, node(seat), says)).collect());
+        let stalled = |seat| stage.says(FIRST, node(seat), Says::Failed(job.id, Failure::Stalled(nodes([6]))));
+        stage.block((0..3).map(stalled).collect());
     }
     stage.hold = |_| false;
+    stage.slots(2);
+
+    // Two headers of a run that has succeeded are demanded, and one is given.
+    let runs = stage.ledger.demandable().values().filter(|ended| matches!(ended.job.task, Task::Run(_)));
+    for job in Vec::from_iter(runs.map(|ended| ended.job.id)) {
+        let headers = Vec::from_iter((0..7).map(|seat| header(stage, job, seat, Kind::Shares, 7)));
+        let demand = Demand { accused: nodes([5, 6]), headers: headers[..5].to_vec() };
+        let answer = demand.owed().map(|owed| (5, Says::Answer(Call::Header(owed), Some(headers[5].clone()))));
+        let notices = [(0, Says::Demand(demand))].into_iter().chain(answer);
+        stage.block(notices.map(|(seat, says)| stage.says(FIRST, node(seat), says)).collect());
+    }
     stage.slots(5);
 }
 

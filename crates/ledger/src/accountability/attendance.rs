@@ -1,34 +1,26 @@
-//! Silence, counted so that only a node's own gap can cost it anything.
+//! What one node owes the ledger, and when that becomes silence.
 //!
-//! The unit is the **beat**: a seal, but at most one in each slot's length of ledger time. So a ledger that stalls
-//! counts nothing, and one that catches up counts no faster than the clock. No node's clock is used.
+//! 1. A node owes a **receipt** for each slot, and an **answer** to each call. A receipt pays for all slots up to its
+//!    own, however late it comes.
+//! 2. A node is **silent** while it has a debt that is older than the tolerance. That is fined when it begins, and
+//!    again for each six minutes that it lasts.
+//! 3. An away notice, or the answer "I have none", **excuses** a debt. The slots that it excuses are **absences**. Being
+//!    absent from over half of sixty tolerances is fined too, or a node could send only excuses for ever.
 //!
-//! - A receipt, sealed or late, ends a node's gap up to that slot. An away notice ends it altogether.
-//! - A gap is silence once its first receipt is more than the tolerance overdue, and again after each further
-//!   tolerance.
-//! - A beat is an absence if the previous one's receipt has still not come, or was excused. More than half of the last
-//!   sixty tolerances' beats being absences is silence too, or a node could send only away notices for ever.
+//! Age is counted in **beats**: seals with three or more receipts, at most one in each slot's length of ledger time.
+//! Three receipts include an honest node's, so the ledger was within reach. An outage of the ledger or of five nodes
+//! therefore counts nothing, and a ledger that catches up counts no faster than the clock. No node's clock is used.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;
-use qm_protocol::Ground;
+use qm_protocol::{Call, Epoch, Ground, Terms};
 
 /// Absences are remembered for this many tolerances.
 pub const WINDOW_TOLERANCES: u32 = 60;
-
-/// A node's latest away notice.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct AwayMark {
-    /// The notice's nonce.
-    pub nonce: [u8; 16],
-    /// The block that it came in. No earlier life of the node can have worked on a job that was opened in this block
-    /// or a later one.
-    pub height: u64,
-    /// The first slot that no earlier life can have signed a receipt for. It owes none before this.
-    pub first_slot: Slot,
-}
+/// A silence that goes on is fined again after this long.
+pub const FINED_AGAIN_MS: u32 = 360_000;
 
 /// Counts beats.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -39,7 +31,7 @@ pub(crate) struct Metronome {
 }
 
 impl Metronome {
-    /// Whether a seal that is recorded while `open` is the open slot is a beat.
+    /// Whether a seal of three receipts that is recorded while `open` is the open slot is a beat.
     pub fn strikes(&mut self, open: Slot) -> bool {
         let strikes = self.last < Some(open);
         self.last = self.last.max(Some(open));
@@ -48,26 +40,39 @@ impl Metronome {
     }
 }
 
-/// What one node owes.
+/// A call that a node has not answered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct OpenCall {
+    /// The committee on which it was called.
+    pub epoch: Epoch,
+    /// What is asked of it.
+    pub call: Call,
+    /// The last beat before the call.
+    pub(super) beat: u64,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Attendance {
     /// The first slot for which it has given neither a receipt nor an excuse.
     pub owes_from: Slot,
-    /// The slots of the beats in its present gap that it has not been slashed for.
+    /// The slots of the beats that it owes receipts for: the latest, and no more than it takes to show silence.
     gap: VecDeque<Slot>,
-    excused: bool,
-    /// The number and slot of each beat in the window that was an absence.
-    absences: VecDeque<(u64, Slot)>,
+    /// Oldest first.
+    pub calls: Vec<OpenCall>,
+    /// The beat at which its present silence was last fined.
+    fined: Option<u64>,
+    absences: BTreeSet<Slot>,
+}
+
+/// A debt is overdue in this many beats. The first and last may each be anywhere in their slots, so it takes two more
+/// than the tolerance to be sure of spanning it.
+fn overdue_beats(terms: &Terms) -> u64 {
+    u64::from(terms.tolerance_slots) + 2
 }
 
 impl Attendance {
     pub fn absences(&self) -> usize {
         self.absences.len()
-    }
-
-    /// Whether the next beat will be an absence.
-    pub fn is_absent(&self) -> bool {
-        self.excused || !self.gap.is_empty()
     }
 
     /// A receipt for `slot` is on the ledger.
@@ -76,38 +81,58 @@ impl Attendance {
         self.gap.retain(|&missed| missed > slot);
     }
 
-    /// It cannot give what it owes for the slots before `first_slot`, and says so.
-    pub fn excuse(&mut self, first_slot: Slot) {
-        self.owes_from = self.owes_from.max(first_slot);
-        self.gap.retain(|&missed| missed >= first_slot);
-        self.excused = true;
+    /// It has restarted, and cannot give what it owes for `last_excused` or earlier. Gives the slots that it is absent
+    /// from: that one, and those of its gap unless that has been fined.
+    pub fn excuse(&mut self, last_excused: Slot, terms: &Terms) -> Vec<Slot> {
+        let mut absent = if self.has_long_gap(terms) { Vec::new() } else { Vec::from(self.gap.clone()) };
+        absent.push(last_excused);
+        self.hear(last_excused);
+        self.calls.clear();
+        absent
     }
 
-    /// Counts beat number `beat`, the seal of `slot`. Gives the ground for a slashing, if there is one.
-    pub fn beat(&mut self, beat: u64, slot: Slot, sealed_receipt: bool, tolerance: u32) -> Option<Ground> {
-        let (tolerance, window) = (tolerance as usize, u64::from(tolerance) * u64::from(WINDOW_TOLERANCES));
-        if self.is_absent() {
-            self.absences.push_back((beat, slot));
+    /// Says whether the absence is new.
+    pub fn count_absence(&mut self, slot: Slot) -> bool {
+        self.absences.insert(slot)
+    }
+
+    fn has_long_gap(&self, terms: &Terms) -> bool {
+        self.gap.len() as u64 >= overdue_beats(terms)
+    }
+
+    /// What shows that it is silent after this beat, if it is.
+    pub fn silence(&self, beat: u64, terms: &Terms) -> Option<Ground> {
+        if self.has_long_gap(terms) {
+            return Some(Ground::Gap(self.gap[0]));
         }
-        self.excused = false;
-        self.absences.pop_front_if(|&mut (at, _)| at + window <= beat);
-        if sealed_receipt {
-            self.hear(slot);
-        } else if slot >= self.owes_from {
+        let oldest = self.calls.first()?;
+        (beat >= oldest.beat + overdue_beats(terms)).then_some(Ground::Unanswered(oldest.call))
+    }
+
+    /// Counts beat number `beat`, the seal of `slot`, whose receipts have been heard. Gives the ground for a fine, if
+    /// one is due.
+    pub fn beat(&mut self, beat: u64, slot: Slot, terms: &Terms) -> Option<Ground> {
+        if slot >= self.owes_from {
+            if self.has_long_gap(terms) {
+                self.gap.pop_front();
+            }
             self.gap.push_back(slot);
         }
+        let window = u64::from(terms.tolerance_slots) * u64::from(WINDOW_TOLERANCES);
+        self.absences.retain(|absent| absent.0 + window > slot.0);
 
-        // The first and last beats may each be anywhere in their slots, so it takes two more to span a tolerance.
-        let ground = if self.gap.len() >= tolerance + 2 {
-            self.gap.drain(..tolerance).next().map(Ground::Gap)
-        } else {
-            let too_many = self.absences.len() as u64 > window / 2;
-            self.absences.front().filter(|_| too_many).map(|&(_, first)| Ground::Absences(first))
-        };
-        // One offence is punished once.
-        if ground.is_some() {
-            self.absences.clear();
+        if let Some(ground) = self.silence(beat, terms) {
+            let fined_again = u64::from(FINED_AGAIN_MS.div_ceil(terms.slot_ms));
+            if self.fined.is_some_and(|fined| beat < fined + fined_again) {
+                return None;
+            }
+            self.fined = Some(beat);
+            return Some(ground);
         }
-        ground
+        self.fined = None;
+        if self.absences.len() as u64 <= window / 2 {
+            return None;
+        }
+        std::mem::take(&mut self.absences).pop_first().map(Ground::Absences)
     }
 }

@@ -1,25 +1,22 @@
 //! Bonds, and the ways to lose them.
 //!
-//! A bond belongs to an identity key, and so follows its operator from epoch to epoch. Evidence takes all that is left
-//! of it, and silence a tenth. An operator with nothing left is ejected, and can lose nothing more.
+//! A bond belongs to an identity key, and so follows its operator from epoch to epoch. Evidence of a lie or an
+//! equivocation takes all that is left of it, and ejects the operator. Nothing else ejects: see [`super::silence`].
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;
-use qm_primitives::{NodeId, NodeSet, Time, VerifyingKey};
-use qm_protocol::{Bench, Bulletin, Epoch, Evidence, Genesis, Ground, Offence, Receipt, Slashing};
+use qm_primitives::{NodeId, Time, VerifyingKey};
+use qm_protocol::{Bench, Bulletin, Epoch, Evidence, Genesis, Ground, Offence, Slashing};
 
 use super::Accountability;
-use super::attendance::{Attendance, Metronome, WINDOW_TOLERANCES};
+use super::attendance::{Attendance, OpenCall, WINDOW_TOLERANCES};
 use crate::context::{Context, Effect};
 use crate::rejection::{Checked, obsolete_if, valid_if};
 use crate::safety::Safety;
 use crate::{AwayMark, Rejection};
-
-/// Replaying an away notice older than these costs its node one absence.
-const KEPT_NONCES: usize = 1024;
 
 /// What an operator has at stake.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -32,8 +29,9 @@ pub struct Bond {
     pub away: Option<AwayMark>,
     /// Whether it has brought false evidence that needed a replay.
     pub accused_falsely: bool,
-    nonces: VecDeque<[u8; 16]>,
-    attendance: Attendance,
+    /// Of its latest away notices.
+    pub(super) nonces: VecDeque<[u8; 16]>,
+    pub(super) attendance: Attendance,
     /// Since when no epoch in use has had the operator in a seat.
     retired: Option<Time>,
 }
@@ -58,6 +56,11 @@ impl Bond {
         self.attendance.owes_from
     }
 
+    /// The calls that it has not answered, oldest first.
+    pub fn calls(&self) -> &[OpenCall] {
+        &self.attendance.calls
+    }
+
     /// Its recent absences.
     pub fn absences(&self) -> usize {
         self.attendance.absences()
@@ -67,15 +70,14 @@ impl Bond {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(super) struct Bonds {
     by_key: BTreeMap<VerifyingKey, Bond>,
-    metronome: Metronome,
-    /// At most eleven for each operator.
+    /// At most seven for each operator.
     slashings: Vec<Slashing>,
 }
 
 impl Bonds {
     pub fn new(genesis: &Genesis) -> Self {
         let by_key = genesis.nodes.iter().map(|node| (node.endpoint.key, Bond::new(genesis.terms.bond))).collect();
-        Self { by_key, metronome: Metronome::default(), slashings: Vec::new() }
+        Self { by_key, slashings: Vec::new() }
     }
 }
 
@@ -99,6 +101,11 @@ impl Accountability {
         self.bonds.by_key.get_mut(&cx.key_of(epoch, node)?)
     }
 
+    /// The bond of a seat that is known to have one.
+    pub(super) fn seated(&mut self, cx: Context, epoch: Epoch, node: NodeId) -> &mut Bond {
+        self.bond_mut(cx, epoch, node).expect("every operator of a known epoch has posted a bond")
+    }
+
     pub fn post_bond(&mut self, cx: Context, key: VerifyingKey) {
         self.bonds.by_key.insert(key, Bond::new(cx.terms().bond));
     }
@@ -113,84 +120,6 @@ impl Accountability {
         for (_, bond) in self.bonds.by_key.iter_mut().filter(|(key, _)| !seated.contains(key)) {
             bond.released = now.since(*bond.retired.get_or_insert(now)) >= lock;
         }
-    }
-
-    pub fn hear(&mut self, cx: Context, epoch: Epoch, node: NodeId, slot: Slot) {
-        if let Some(bond) = self.bond_mut(cx, epoch, node) {
-            bond.attendance.hear(slot);
-        }
-    }
-
-    pub fn check_away(&self, key: &VerifyingKey, nonce: &[u8; 16]) -> Checked {
-        obsolete_if(self.bond(key).is_some_and(|bond| bond.nonces.contains(nonce)), "that away notice has been applied")
-    }
-
-    pub fn record_away(&mut self, cx: Context, safety: &Safety, node: NodeId, nonce: [u8; 16]) {
-        let first_slot = if cx.registry.schedule().is_some() { safety.next_seal().next() } else { Slot(0) };
-        let mark = AwayMark { nonce, height: cx.height, first_slot };
-        let Some(bond) = self.bond_mut(cx, cx.registry.latest_epoch().epoch, node) else { return };
-        if bond.nonces.len() == KEPT_NONCES {
-            bond.nonces.pop_front();
-        }
-        bond.nonces.push_back(nonce);
-        bond.away = Some(mark);
-        if first_slot > Slot(0) {
-            bond.attendance.excuse(first_slot);
-        }
-        self.demands.excuse(node);
-    }
-
-    /// Counts an absence against a node that has no answer to a demand.
-    pub fn count_absence(&mut self, cx: Context, epoch: Epoch, node: NodeId) {
-        if let Some(bond) = self.bond_mut(cx, epoch, node) {
-            bond.attendance.excuse(Slot(0));
-        }
-    }
-
-    pub fn away_height(&self, cx: Context, epoch: Epoch, node: NodeId) -> Option<u64> {
-        Some(self.bond_of(cx, epoch, node)?.away?.height)
-    }
-
-    pub fn beats(&self) -> u64 {
-        self.bonds.metronome.beats
-    }
-
-    /// Counts a seal towards silence.
-    pub fn take_attendance(
-        &mut self,
-        cx: Context,
-        safety: &Safety,
-        epoch: Epoch,
-        slot: Slot,
-        receipts: NodeSet,
-        out: &mut Vec<Effect>,
-    ) {
-        self.demands.seal(receipts);
-        let open = cx.registry.schedule().map_or(slot, |schedule| schedule.open_slot(cx.time));
-        if !self.bonds.metronome.strikes(open) {
-            return receipts.iter().for_each(|node| self.hear(cx, epoch, node, slot));
-        }
-        let (beat, tolerance) = (self.bonds.metronome.beats, cx.terms().tolerance_slots);
-        let is_absent = |&node: &NodeId| self.bond_of(cx, epoch, node).is_some_and(|bond| bond.attendance.is_absent());
-        let absent: NodeSet = cx.members(epoch).iter().filter(is_absent).collect();
-        if !absent.is_empty() {
-            out.push(Bulletin::Absent(slot, absent).into());
-        }
-        for node in cx.members(epoch).iter() {
-            let attendance = self.bond_mut(cx, epoch, node).map(|bond| &mut bond.attendance);
-            let by_gap = attendance.and_then(|it| it.beat(beat, slot, receipts.contains(node), tolerance));
-            // The slashing names the epoch that the demand's bulletin does, or its evidence file would not verify.
-            let by_demand = || self.overdue_demand(cx, node).map(|(epoch, owed)| (epoch, Ground::Unanswered(owed)));
-            if let Some((epoch, ground)) = by_gap.map(|ground| (epoch, ground)).or_else(by_demand) {
-                self.demands.excuse(node);
-                self.slash(cx, safety, (epoch, node), Offence::Silence, ground, out);
-            }
-        }
-    }
-
-    pub fn check_late_receipt(&self, cx: Context, &Receipt { epoch, slot, node, .. }: &Receipt) -> Checked {
-        let heard = self.bond_of(cx, epoch, node).is_some_and(|bond| slot < bond.owes_from());
-        obsolete_if(heard, "the ledger has that receipt, a later one, or an excuse")
     }
 
     pub fn check_evidence(&self, cx: Context, epoch: Epoch, evidence: &Evidence) -> Checked {
@@ -217,17 +146,12 @@ impl Accountability {
     ) {
         let bench = cx.registry.epoch(epoch).map(|it| Bench { epoch, nodes: it.nodes.clone(), keys: it.keys.clone() });
         out.extend(bench.map(|bench| Bulletin::Accused(Arc::new(bench)).into()));
-        self.slash(
-            cx,
-            safety,
-            (epoch, evidence.accused()),
-            evidence.offence(),
-            Ground::Evidence(evidence.id(epoch)),
-            out,
-        );
+        let (node, offence, ground) = (evidence.accused(), evidence.offence(), Ground::Evidence(evidence.id(epoch)));
+        self.convict(cx, safety, (epoch, node), offence, ground, out);
     }
 
-    fn slash(
+    /// Takes all that is left of a bond, and the seat.
+    fn convict(
         &mut self,
         cx: Context,
         safety: &Safety,
@@ -236,14 +160,14 @@ impl Accountability {
         ground: Ground,
         out: &mut Vec<Effect>,
     ) {
-        let most = if offence == Offence::Silence { cx.terms().bond.div_ceil(10) } else { u64::MAX };
-        let Some(bond) = self.bond_mut(cx, epoch, node) else { return };
-        let amount = bond.left.min(most);
-        bond.left -= amount;
-        if bond.left == 0 {
-            out.extend(cx.key_of(epoch, node).map(Effect::Ejected));
-        }
-        let slashing = Slashing { slot: safety.last_sealed(), epoch, node, offence, amount, ground };
+        let bond = self.seated(cx, epoch, node);
+        let amount = std::mem::take(&mut bond.left);
+        bond.attendance.calls.clear();
+        out.extend(cx.key_of(epoch, node).map(Effect::Ejected));
+        self.record_slashing(cx, Slashing { slot: safety.last_sealed(), epoch, node, offence, amount, ground }, out);
+    }
+
+    pub(super) fn record_slashing(&mut self, cx: Context, slashing: Slashing, out: &mut Vec<Effect>) {
         self.bonds.slashings.push(slashing.clone());
         out.push(Bulletin::Slashed(slashing).into());
         self.prune_accusations(cx);

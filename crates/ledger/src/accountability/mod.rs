@@ -6,18 +6,23 @@
 mod accusations;
 pub(crate) mod attendance;
 mod bonds;
-mod demands;
+mod calls;
+mod silence;
+
+use std::collections::BTreeMap;
 
 pub use accusations::OpenAccusation;
-pub use attendance::{AwayMark, WINDOW_TOLERANCES};
+use attendance::Metronome;
+pub use attendance::{FINED_AGAIN_MS, OpenCall, WINDOW_TOLERANCES};
 pub use bonds::Bond;
 use bonds::Bonds;
 use borsh::{BorshDeserialize, BorshSerialize};
-use demands::Demands;
-pub use demands::{FinishedRun, OpenDemand};
-use qm_mpc::Mode;
+pub use calls::Demandable;
+use qm_market::Slot;
+use qm_mpc::{JobId, Mode};
 use qm_primitives::NodeSet;
 use qm_protocol::{Epoch, Genesis, Offence, Task};
+pub use silence::AwayMark;
 
 use crate::context::{Context, Effect};
 use crate::safety::Safety;
@@ -25,32 +30,41 @@ use crate::safety::Safety;
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Accountability {
     bonds: Bonds,
-    demands: Demands,
+    metronome: Metronome,
+    /// The nodes in the last seal that said that they hear enough peers to finish a run.
+    in_touch: NodeSet,
+    demandable: BTreeMap<JobId, Demandable>,
+    /// The nonces of earlier slots have been called for, if they needed to be.
+    nonces_called_before: Slot,
     /// Oldest first, and at most one by each seat against each other.
     accusations: Vec<OpenAccusation>,
 }
 
 impl Accountability {
     pub fn new(genesis: &Genesis) -> Self {
-        Self { bonds: Bonds::new(genesis), demands: Demands::default(), accusations: Vec::new() }
+        Self {
+            bonds: Bonds::new(genesis),
+            metronome: Metronome::default(),
+            in_touch: NodeSet::EMPTY,
+            demandable: BTreeMap::new(),
+            nonces_called_before: Slot(0),
+            accusations: Vec::new(),
+        }
     }
 
     /// Takes note of what has happened in the other parts.
     pub fn observe(&mut self, cx: Context, safety: &Safety, effect: &Effect, out: &mut Vec<Effect>) {
         match effect {
             Effect::Appointed(key) => self.post_bond(cx, *key),
-            Effect::Vacated(seat) => self.demands.excuse(*seat),
-            Effect::Cancelled(job) => self.demands.close(*job),
-            Effect::Succeeded(work) => {
-                self.demands.close(work.job.id);
-                if matches!(work.job.task, Task::Run(_)) && work.job.crew.mode == Mode::Vouched {
-                    self.remember_finished_run(cx, safety, work);
-                }
+            Effect::Replaced(epoch, seat) => self.settle_up(cx, safety, *epoch, *seat, out),
+            Effect::Succeeded(work) if matches!(work.job.task, Task::Run(_)) && work.job.crew.mode == Mode::Vouched => {
+                self.allow_demands(cx, safety, work);
             }
-            Effect::Failed(work) => self.call_to_account(cx, safety, work, out),
-            // Five nodes' word is no evidence, so it costs no bond. But three of them are honest, so it costs the seat.
-            Effect::Exposed(epoch, nodes) => {
-                out.extend(nodes.iter().filter_map(|node| cx.key_of(*epoch, node)).map(Effect::Ejected));
+            Effect::Failed(work) => {
+                self.call_to_account(cx, safety, work, out);
+                if work.job.crew.mode == Mode::Whole {
+                    self.allow_demands(cx, safety, work);
+                }
             }
             _ => {}
         }
@@ -63,7 +77,7 @@ impl Accountability {
     }
 
     pub fn prune(&mut self, cx: Context, safety: &Safety) {
-        self.prune_demands(cx, safety);
+        self.prune_demandable(cx);
         self.release_bonds(cx, safety);
         self.prune_accusations(cx);
     }

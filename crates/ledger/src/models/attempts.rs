@@ -125,10 +125,13 @@ impl World {
             if let Bulletin::Proved { slot, .. } = bulletin {
                 self.told_too_soon |= self.verdicts.iter().all(|&(decided, _)| decided != slot);
             }
-            let Bulletin::Verdict(slot, verdict) = bulletin else { continue };
-            let is_claimed = |it: &&Arc<Attempt>| matches!(verdict, Verdict::Result { claim, .. } if claim == result_of(it).claim.digest());
-            let proved = self.ledger.slot(slot).is_some_and(|record| record.proof.is_some());
-            self.verdicts.push((slot, self.attempts.values().find(is_claimed).map(|attempt| (attempt.job, proved))));
+            let Some((slots, verdict)) = bulletin.verdicts() else { continue };
+            let is_claimed = |it: &&Arc<Attempt>| matches!(*verdict, Verdict::Result { claim, .. } if claim == result_of(it).claim.digest());
+            for slot in (slots.start.0..slots.end.0).map(Slot) {
+                let proved = self.ledger.slot(slot).is_some_and(|record| record.proof.is_some());
+                self.verdicts
+                    .push((slot, self.attempts.values().find(is_claimed).map(|attempt| (attempt.job, proved))));
+            }
         }
     }
 

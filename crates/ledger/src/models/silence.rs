@@ -1,6 +1,7 @@
 //! One node, against a ledger that seals whenever it likes: late, in bursts, or not at all.
 
 use qm_market::Slot;
+use qm_protocol::Terms;
 use stateright::{Checker, Model, Property};
 
 use crate::accountability::attendance::{Attendance, Metronome};
@@ -11,8 +12,14 @@ const TICKS_PER_SLOT: u64 = 3;
 const SLOTS: u64 = 7;
 
 struct Silence {
-    /// What the rules are told the tolerance is.
-    tolerance: u32,
+    terms: Terms,
+}
+
+impl Silence {
+    /// Rules that are told of this tolerance.
+    fn new(tolerance: u64) -> Self {
+        Self { terms: Terms { tolerance_slots: tolerance as u32, ..Terms::new(1000) } }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -43,10 +50,11 @@ impl World {
         self.unheard.clear();
     }
 
-    fn seal(&mut self, with_receipt: bool, tolerance: u32) {
+    fn seal(&mut self, with_receipt: bool, terms: &Terms) {
         let (slot, window) = (self.next_seal, self.now / TICKS_PER_SLOT);
         self.next_seal += 1;
         if with_receipt {
+            self.attendance.hear(Slot(slot));
             self.heard(slot);
         } else if Slot(slot) >= self.attendance.owes_from {
             self.owed.push((slot, self.now));
@@ -54,12 +62,9 @@ impl World {
             self.unheard.dedup();
         }
         if !self.metronome.strikes(Slot(window + 1)) {
-            if with_receipt {
-                self.attendance.hear(Slot(slot));
-            }
             return;
         }
-        if self.attendance.beat(self.metronome.beats, Slot(slot), with_receipt, tolerance).is_some() {
+        if self.attendance.beat(self.metronome.beats, Slot(slot), terms).is_some() {
             // Only time in which the ledger was sealing counts, as the node could not have been heard in a stall.
             let mut running: Vec<_> = self.owed.iter().map(|&(_, at)| at / TICKS_PER_SLOT).collect();
             running.dedup();
@@ -80,6 +85,9 @@ impl Model for Silence {
     }
 
     fn actions(&self, world: &World, events: &mut Vec<Event>) {
+        if world.slashed {
+            return;
+        }
         events.extend((world.now + 1 < SLOTS * TICKS_PER_SLOT).then_some(Event::Tick));
         if world.next_seal * TICKS_PER_SLOT <= world.now {
             events.extend([true, false].map(|with_receipt| Event::Seal { with_receipt }));
@@ -91,13 +99,13 @@ impl Model for Silence {
         let mut world = world.clone();
         match event {
             Event::Tick => world.now += 1,
-            Event::Seal { with_receipt } => world.seal(with_receipt, self.tolerance),
+            Event::Seal { with_receipt } => world.seal(with_receipt, &self.terms),
             Event::LateReceipt(slot) => {
                 world.attendance.hear(Slot(slot));
                 world.heard(slot);
             }
             Event::Away => {
-                world.attendance.excuse(Slot(world.next_seal + 1));
+                world.attendance.excuse(Slot(world.next_seal), &self.terms);
                 world.heard(world.next_seal);
             }
         }
@@ -115,13 +123,13 @@ impl Model for Silence {
 
 #[test]
 fn however_the_ledger_stalls_a_node_is_slashed_just_for_a_gap_over_the_tolerance() {
-    let checker = Silence { tolerance: TOLERANCE as u32 }.checker().spawn_dfs().join();
+    let checker = Silence::new(TOLERANCE).checker().spawn_dfs().join();
     println!("{} states", checker.unique_state_count());
     checker.assert_properties();
 }
 
 #[test]
 fn the_model_catches_a_rule_that_is_one_beat_too_strict() {
-    let checker = Silence { tolerance: TOLERANCE as u32 - 1 }.checker().spawn_dfs().join();
+    let checker = Silence::new(TOLERANCE - 1).checker().spawn_dfs().join();
     checker.assert_any_discovery("only a gap over the tolerance is slashed");
 }

@@ -122,6 +122,7 @@ impl Registry {
         let (epoch, mut nodes, mut vacant) = (Epoch(latest.epoch.0 + 1), latest.nodes.clone(), latest.out);
         let barred = latest.ceremony.barred - newcomers.iter().map(|&(seat, _)| seat).collect();
         for (seat, operator) in newcomers {
+            out.push(Effect::Replaced(self.latest_epoch().epoch, *seat));
             self.unseat(nodes[seat.index()].endpoint.key, out);
             self.operators.insert(operator.endpoint.key);
             out.push(Effect::Appointed(operator.endpoint.key));

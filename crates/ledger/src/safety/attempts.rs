@@ -237,7 +237,7 @@ impl Safety {
     }
 
     /// Ends an attempt as if it had failed, so that a member may still say that it was spoilt.
-    fn end_attempt(&mut self, cx: Context, attempt: &Attempt, out: &mut Vec<Effect>) {
+    pub(super) fn end_attempt(&mut self, cx: Context, attempt: &Attempt, out: &mut Vec<Effect>) {
         let running = self.jobs().find(|work| work.attempt.as_ref().is_some_and(|it| it.job == attempt.job));
         running.map(|work| work.job.id).into_iter().for_each(|id| self.fail(cx, id, out));
         self.forget_attempt(cx, attempt.slot);

@@ -112,12 +112,8 @@ impl Safety {
     pub fn check_done(&self, epoch: Epoch, node: NodeId, id: JobId, product: &Product) -> Checked {
         let work = self.job_awaiting(epoch, node, id)?;
         early_if(opens_columns(&work.job.task) && work.permit.is_none(), "that job has no permit")?;
-        let salvaged = self.salvaged_by(work).filter(|_| *product != Product::Nothing);
-        let work = salvaged.unwrap_or(work);
+        let work = self.salvaged_by(work).filter(|_| *product != Product::Nothing).unwrap_or(work);
         match (&work.job.task, product) {
-            (_, Product::Exposed(nodes)) if salvaged.is_some() => {
-                valid_if(!nodes.is_empty() && work.job.crew.members.covers(*nodes), "only members can be exposed")
-            }
             (Task::MakeTape(_) | Task::MakeSheet(..) | Task::Join(_), Product::Stock { words, roots, .. }) => {
                 self.check_stock(&work.job, words, roots)
             }
@@ -149,7 +145,6 @@ impl Safety {
                 self.count_served(played);
                 self.record_proof(cx, played, *commitments, *proof, out);
             }
-            Product::Exposed(nodes) => out.push(Effect::Exposed(played.job.epoch, *nodes)),
             Product::Nothing => {}
         }
         match work.job.task {
@@ -163,10 +158,9 @@ impl Safety {
     }
 
     /// Ends, with no blame on anyone, the jobs whose products are no longer of use.
-    pub fn cancel_unwanted(&mut self, cx: Context, out: &mut Vec<Effect>) {
+    pub fn cancel_unwanted(&mut self, cx: Context) {
         for id in Vec::from_iter(self.jobs().filter(|work| !self.is_wanted(cx, &work.job)).map(|work| work.job.id)) {
             self.jobs.remove(&id);
-            out.push(Effect::Cancelled(id));
         }
     }
 

@@ -161,6 +161,28 @@ impl Safety {
         self.slots.insert(slot, record);
     }
 
+    /// Once the next slot to be sealed is past its deadline, refuses every slot that has closed, and says how many.
+    /// Sealing them in turn would take a round trip to the nodes for each, and so make recovery as long as one likes.
+    pub fn skip_outage(&mut self, cx: Context, out: &mut Vec<Effect>) -> u64 {
+        let Some(schedule) = cx.registry.schedule() else { return 0 };
+        let (first, open) = (self.next_seal, schedule.open_slot(cx.time));
+        if cx.time < schedule.close(first) + cx.span(cx.terms().deadline_slots) {
+            return 0;
+        }
+        // The sealed slots that have no verdict are further past their deadlines still.
+        for attempt in Vec::from_iter(self.chain().rev().map(|(_, attempt)| Arc::clone(attempt))) {
+            self.end_attempt(cx, &attempt, out);
+        }
+        for (_, record) in self.slots.range_mut(self.next_verdict..) {
+            record.refusal.get_or_insert(Refusal::Deadline);
+        }
+        self.settle_in_order(cx, out);
+        assert_eq!(self.next_verdict, first);
+        (self.next_seal, self.next_verdict) = (open, open);
+        out.push(Bulletin::Skipped(first..open).into());
+        open.0 - first.0
+    }
+
     pub fn prune_slots(&mut self) {
         let next = self.next_verdict;
         self.slots.retain(|slot, record| slot.0 + KEPT_SLOTS >= next.0 || record.is_in_backlog());

@@ -114,8 +114,14 @@ impl View<'_> {
             _ => 3,
         };
         let opened = |kind| self.own.since_seal.iter().filter(|&&making| making == (epoch, kind)).count();
-        let has_room =
-            |kind| opened(kind) < a_slot && self.makings(epoch).filter(|it| it.0 == kind).count() < MAX_MAKING;
+        // After an outage even the next slots have no sheets, and those cannot wait for a ration.
+        let is_imminent =
+            |slot: &Slot| slot.0 < safety.next_seal().0 + u64::from(cx.terms().deadline_slots.min(level as u32 / 2));
+        let has_room = |kind| {
+            let is_in_ration =
+                opened(kind) < a_slot || kind == Kind::Sheet && sheets_lacking.first().is_some_and(is_imminent);
+            is_in_ration && self.makings(epoch).filter(|it| it.0 == kind).count() < MAX_MAKING
+        };
         let has_spent_more = self.tapes_in_sight(epoch) + 1 < safety.tapes_wanted(cx, epoch) + opened(Kind::Tape);
         let is_short = has_spent_more || sheets_lacking.len() + opened(Kind::Sheet) > 1;
         let crew = self.preprocessing_crew(self.present(epoch), is_short || safety.backlog() > USUAL_BACKLOG)?;

@@ -233,8 +233,9 @@ fn a_ledger_that_stalled_refuses_the_slots_that_are_past_their_deadline_and_spen
     let mut stage = Stage::opened();
     stage.slots(1);
     stage.now = stage.now + Duration::from_secs(20);
-    stage.until(|ledger| ledger.next_verdict() == Slot(12));
-    assert_eq!(stage.refusals(), Vec::from_iter((1..12).map(|slot| (slot, Refusal::Deadline))));
+    stage.step();
+    let skipped = (2..22).map(|slot| (slot, Refusal::Outage));
+    assert_eq!(stage.refusals(), Vec::from_iter([(1, Refusal::Deadline)].into_iter().chain(skipped)));
     assert_eq!(stage.ledger.tapes(FIRST).count(), 8);
     stage.until(|ledger| ledger.next_verdict() == Slot(26));
     assert!(stage.refusals().iter().all(|&(slot, _)| slot < 23));

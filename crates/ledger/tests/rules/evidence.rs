@@ -2,11 +2,9 @@ use std::sync::Arc;
 
 use qm_ledger::testing::{Stage, node, nodes};
 use qm_market::Slot;
-use qm_mpc::{Crew, Demand, Header, JobId, Kind, Mode, VoidTape, WrongShare, WrongTape, hash_chunks};
+use qm_mpc::{Crew, Header, JobId, Kind, VoidTape, WrongShare, WrongTape, hash_chunks};
 use qm_primitives::{Digest, NodeSet, Signed, Word};
-use qm_protocol::{
-    Accusation, Command, Evidence, Failure, Finding, Ground, Offence, Receipt, Says, Transaction, ValidatorId,
-};
+use qm_protocol::{Accusation, Command, Evidence, Failure, Finding, Offence, Receipt, Says, Transaction, ValidatorId};
 
 use crate::*;
 
@@ -26,7 +24,7 @@ pub fn equivocation(stage: &Stage, seat: usize) -> Transaction {
 }
 
 /// Every honest node's share is 7: the constant polynomial.
-fn header(stage: &Stage, job: JobId, seat: usize, kind: Kind, share: u32) -> Signed<Header> {
+pub fn header(stage: &Stage, job: JobId, seat: usize, kind: Kind, share: u32) -> Signed<Header> {
     let hashes = hash_chunks(&[Word::new(share)]);
     let header = Header { job, round: 0, author: node(seat), transcript: Digest::default(), kind, hashes };
     stage.operator(FIRST, node(seat)).identity.sign(&stage.venue.id, header)
@@ -171,91 +169,6 @@ fn an_accusation_is_settled_by_two_validators_and_one_corrupt_one_can_neither_fr
     }
 }
 
-/// Node 0 demands the first message of nodes 5 and 6 in a run that then fails.
-fn demanded() -> (Stage, Demand) {
-    let mut stage = Stage::opened();
-    stage.hold = |job| job.task == Task::Run(Slot(0));
-    demanded_on(stage)
-}
-
-fn demanded_on(mut stage: Stage) -> (Stage, Demand) {
-    let job = next_job(&mut stage, is_run).job.id;
-    let demand = Demand {
-        accused: nodes([5, 6]),
-        headers: (0..5).map(|seat| header(&stage, job, seat, Kind::Shares, 7)).collect(),
-    };
-    let thin = Demand { headers: demand.headers[..2].to_vec(), ..demand.clone() };
-    assert!(
-        is_invalid(&stage, &stage.says(FIRST, node(0), Says::Demand(thin))),
-        "two nodes cannot demand the impossible"
-    );
-    let notice = stage.says(FIRST, node(0), Says::Demand(demand.clone()));
-    accept(&mut stage, notice);
-    (stage, demand)
-}
-
-#[test]
-fn a_demand_that_goes_unanswered_is_silence_once() {
-    let (mut stage, demand) = demanded();
-    let owed = demand.owed().unwrap();
-    let answer =
-        |by, of| stage.says(FIRST, node(by), Says::Answer(owed, Some(header(&stage, owed.job, of, Kind::Shares, 7))));
-    assert!(is_invalid(&stage, &answer(6, 5)));
-    let answer = answer(5, 5);
-    accept(&mut stage, answer);
-    assert!(is_obsolete(&stage, &stage.says(FIRST, node(1), Says::Demand(demand))));
-    stage.slots(11);
-    assert_eq!(stage.ledger.slashings(), []);
-    stage.slots(15);
-    assert_eq!(
-        Vec::from_iter(stage.ledger.slashings().iter().map(|it| (it.node, it.ground))),
-        [(node(6), Ground::Unanswered(owed))]
-    );
-}
-
-#[test]
-fn an_unanswered_demand_is_charged_to_its_own_epoch_though_a_new_one_has_begun() {
-    let mut stage = Stage::opened();
-    let rotate = stage.instruct(Command::NewEpoch(Vec::new()), &[]);
-    accept(&mut stage, rotate);
-    stage.until(|ledger| ledger.epoch_of(Slot(ledger.next_seal().0 + 4)).epoch != FIRST);
-    stage.hold = |job| is_run(&job.task) && job.epoch == FIRST;
-    let (mut stage, _) = demanded_on(stage);
-    stage.until(|ledger| !ledger.slashings().is_empty());
-    let slashing = &stage.ledger.slashings()[0];
-    assert_ne!(stage.ledger.epoch_of(slashing.slot).epoch, FIRST);
-    assert!(matches!((slashing.epoch, slashing.ground), (FIRST, Ground::Unanswered(_))), "{slashing:?}");
-}
-
-#[test]
-fn a_node_that_no_longer_has_a_demanded_message_can_say_so() {
-    let (mut stage, demand) = demanded();
-    let forgot = stage.says(FIRST, node(5), Says::Answer(demand.owed().unwrap(), None));
-    stage.block(vec![forgot, stage.says(FIRST, node(6), Says::Away([0; 16]))]);
-    stage.slots(15);
-    assert_eq!(stage.ledger.slashings(), []);
-}
-
-#[test]
-fn those_who_are_said_to_stall_a_job_are_called_to_account_and_any_answer_is_free() {
-    let mut stage = Stage::opened();
-    stage.hold = |job| is_tape(&job.task) && job.slot == Slot(0);
-    let job = next_job(&mut stage, is_tape).job.id;
-    let stalled = stage.says(FIRST, node(0), Says::Failed(job, Failure::Stalled(nodes([5, 6]))));
-    accept(&mut stage, stalled);
-    stage.until(|ledger| ledger.job(job).is_none());
-    stage.hold = |_| false;
-    let owed = qm_mpc::Owed::account_of(job);
-    let answer = stage.says(FIRST, node(5), Says::Answer(owed, None));
-    accept(&mut stage, answer);
-    stage.slots(11);
-    assert_eq!(stage.ledger.slashings(), []);
-    stage.slots(15);
-    let taken = Vec::from_iter(stage.ledger.slashings().iter().map(|it| (it.node, it.ground)));
-    assert_eq!(taken, [(node(6), Ground::Unanswered(owed))]);
-    assert_eq!(stage.ledger.bond_of(FIRST, node(5)).unwrap().absences(), 0);
-}
-
 #[test]
 fn stalled_makings_are_void_too_but_only_eight_at_a_time() {
     let mut stage = Stage::opened();
@@ -270,29 +183,4 @@ fn stalled_makings_are_void_too_but_only_eight_at_a_time() {
         void.push(stage.ledger.failed_job(job.id).unwrap().is_void());
     }
     assert_eq!(void, [&[true; 8][..], &[false; 2]].concat());
-}
-
-/// With one node down, two can end a run when they like. They keep their shares from a third, so that it is behind.
-#[test]
-fn two_nodes_that_end_each_run_cannot_run_up_the_absences_of_one_that_it_left_behind() {
-    let mut stage = Stage::new(|blueprint| blueprint.terms.tolerance_slots = 2).open();
-    stage.up = nodes(0..6);
-    stage.hold = |job| is_run(&job.task) && job.crew.mode == Mode::Vouched;
-    stage.slots(2);
-    let is_hopeless = |work: &&OpenJob| is_run(&work.job.task) && work.job.crew.members == nodes(0..6);
-    let mut demands = 0;
-    while stage.ledger.next_seal() < Slot(130) {
-        let Some(job) = stage.ledger.jobs().filter(is_hopeless).map(|work| work.job.id).next() else {
-            stage.step();
-            continue;
-        };
-        let headers = (0..5).map(|seat| header(&stage, job, seat, Kind::Shares, 7)).collect();
-        let demand = Demand { accused: nodes([5]), headers };
-        stage.block([0, 1].map(|seat| stage.says(FIRST, node(seat), Says::Failed(job, Failure::Unable))).into());
-        let answer = stage.says(FIRST, node(5), Says::Answer(demand.owed().unwrap(), None));
-        assert_eq!(stage.block(vec![stage.says(FIRST, node(0), Says::Demand(demand)), answer]).rejected, []);
-        demands += 1;
-    }
-    assert!(demands > 100, "{demands}");
-    assert!(stage.ledger.slashings().iter().all(|it| it.node == node(6)));
 }

@@ -4,6 +4,7 @@
 
 mod accounts;
 mod attempts;
+mod calls;
 mod chain;
 mod epochs;
 mod evidence;

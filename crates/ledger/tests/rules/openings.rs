@@ -1,7 +1,7 @@
 use qm_ledger::testing::{Stage, node, nodes};
 use qm_market::Slot;
 use qm_primitives::NodeSet;
-use qm_protocol::{Failure, Product, Says, Task};
+use qm_protocol::{Failure, Says, Task};
 
 use crate::*;
 
@@ -54,7 +54,8 @@ fn so_it_is_if_two_of_the_five_makers_also_commit_to_something_else() {
         stage.slots(3);
         (stage.up, stage.senders) = (NodeSet::ALL, 0);
         stage.until(|ledger| ledger.backlog() == 0);
-        assert!(miscommitters.covers(stage.ledger.latest_epoch().out) && stage.ledger.slashings().is_empty());
+        let slashed = NodeSet::from_iter(stage.ledger.slashings().iter().map(|it| it.node));
+        assert!(miscommitters.covers(slashed) && stage.ledger.latest_epoch().out == slashed);
     }
 }
 
@@ -88,24 +89,13 @@ fn a_salvage_is_tried_for_as_long_as_it_takes_and_spends_no_opening() {
 }
 
 #[test]
-fn four_nodes_cannot_have_a_member_exposed_and_an_ordinary_inquiry_makes_nothing() {
-    let exposed =
-        |stage: &Stage, job, seat| stage.says(FIRST, node(seat), Says::Done(job, Product::Exposed(nodes([0]))));
+fn an_ordinary_inquiry_makes_nothing() {
     let mut stage = Stage::opened();
     stage.hold = |job| is_inquiry(&job.task);
     stage.spoilers = nodes([0]);
     let ordinary = next_job(&mut stage, is_inquiry).job.id;
-    assert!(is_invalid(&stage, &exposed(&stage, ordinary, 1)));
     let proof = stage.product(&stage.ledger.failed_jobs().find(|it| is_proof(&it.work.job.task)).unwrap().work);
     assert!(is_invalid(&stage, &stage.says(FIRST, node(1), Says::Done(ordinary, proof))));
-
-    let mut stage = Stage::new(|it| it.proof.openings = 5).open();
-    stage.hold = |job| is_inquiry(&job.task);
-    spoilt_until_guarded(&mut stage);
-    let salvage = next_job(&mut stage, is_inquiry).job.id;
-    assert_eq!(stage.block((1..5).map(|seat| exposed(&stage, salvage, seat)).collect()).rejected, []);
-    stage.slots(3);
-    assert_eq!(stage.ledger.latest_epoch().out, NodeSet::EMPTY);
 }
 
 #[test]

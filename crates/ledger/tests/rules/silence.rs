@@ -1,9 +1,9 @@
 use std::time::Duration;
 
-use qm_ledger::testing::{Stage, node, nodes};
+use qm_ledger::testing::{BLOCK_TIME, Stage, node, nodes};
 use qm_market::Slot;
 use qm_primitives::NodeSet;
-use qm_protocol::{Ground, Offence, Says, Transaction};
+use qm_protocol::{Bulletin, Command, Ground, Offence, Refusal, Says, Terms, Transaction, Verdict};
 
 use crate::*;
 
@@ -13,24 +13,93 @@ fn gap(stage: &mut Stage, slots: u64) {
     stage.up = NodeSet::ALL;
 }
 
+/// A venue in which nobody trades, so that slots go by quickly.
+fn idle(adjust: impl FnOnce(&mut Terms)) -> Stage {
+    let mut stage = Stage::new(|it| adjust(&mut it.terms)).open();
+    stage.senders = 0;
+    stage
+}
+
+/// When node 6 was fined, and how much. Nobody else may have been.
+fn fines(stage: &Stage) -> Vec<(u64, u64)> {
+    let slashings = stage.ledger.slashings();
+    assert!(slashings.iter().all(|it| (it.node, it.offence) == (node(6), Offence::Silence)), "{slashings:?}");
+    slashings.iter().map(|it| (it.slot.0, it.amount)).collect()
+}
+
+fn replace_node_6(stage: &mut Stage) {
+    let newcomer = stage.keyring.node(7);
+    let operator = newcomer.operator("127.0.0.1:9");
+    let instruction = stage.instruct(Command::NewEpoch(vec![(node(6), operator)]), &[newcomer]);
+    accept(stage, instruction);
+}
+
 #[test]
-fn a_gap_within_the_tolerance_costs_nothing_and_a_longer_one_a_tenth_for_each_tolerance() {
-    for (slots, tenths) in [(6, 0), (11, 0), (12, 1), (21, 1), (22, 2)] {
-        let mut stage = Stage::opened();
-        stage.slots(1);
-        gap(&mut stage, slots);
-        stage.slots(2);
-        let taken = stage.ledger.slashings().iter().map(|it| (it.node, it.offence, it.amount));
-        assert_eq!(Vec::from_iter(taken), vec![(node(6), Offence::Silence, 100_000); tenths], "a gap of {slots}");
+fn a_gap_within_the_tolerance_costs_nothing_and_each_longer_one_a_tenth() {
+    for (slots, tenths) in [(6, 0), (11, 0), (12, 1), (100, 1)] {
+        let mut stage = idle(|_| {});
+        for _ in 0..2 {
+            stage.slots(1);
+            gap(&mut stage, slots);
+        }
+        let expected = [(12, 100_000), (slots + 13, 100_000)];
+        assert_eq!(fines(&stage), expected[..2 * tenths], "gaps of {slots}");
     }
 }
 
 #[test]
-fn a_node_that_stays_silent_loses_exactly_its_bond_and_is_ejected() {
-    let mut stage = Stage::new(|it| (it.terms.tolerance_slots, it.terms.bond) = (2, 1005)).open();
-    gap(&mut stage, 30);
-    assert_eq!(stage.ledger.slashings().iter().map(|it| it.amount).sum::<u64>(), 1005);
-    assert_eq!((stage.ledger.slashings().len(), stage.ledger.latest_epoch().out), (10, nodes([6])));
+fn a_long_gap_costs_a_tenth_for_each_six_minutes_up_to_half_and_its_node_then_serves_at_once() {
+    let mut stage = idle(|terms| (terms.slot_ms, terms.bond) = (4000, 1009));
+    stage.up = nodes(0..6);
+    stage.slots(500);
+    assert_eq!(fines(&stage), [(11, 100), (101, 100), (191, 100), (281, 100), (371, 100), (461, 4)]);
+    (stage.up, stage.senders) = (NodeSet::ALL, 6);
+    stage.until(|ledger| ledger.jobs().any(|work| work.job.crew.members.contains(node(6))));
+    assert!(stage.ledger.next_seal() <= Slot(503));
+}
+
+#[test]
+fn an_operator_that_is_silent_when_it_is_replaced_loses_the_rest_and_one_that_is_not_loses_nothing_more() {
+    for (last_gap, rest) in [(11, None), (12, Some(800_000))] {
+        let mut stage = idle(|_| {});
+        gap(&mut stage, 12);
+        stage.slots(1);
+        gap(&mut stage, last_gap);
+        replace_node_6(&mut stage);
+        stage.slots(15);
+        assert_eq!(fines(&stage).get(2).map(|&(_, amount)| amount), rest);
+        assert_eq!(stage.ledger.bond_of(FIRST, node(6)).unwrap().left, if rest.is_some() { 0 } else { 900_000 });
+    }
+}
+
+#[test]
+fn nothing_is_counted_while_fewer_than_three_nodes_are_heard() {
+    let mut stage = idle(|_| {});
+    stage.up = nodes(0..2);
+    for nonce in 0..30 {
+        stage.slots(1);
+        stage.block(vec![stage.says(FIRST, node(6), Says::Away([nonce; 16]))]);
+    }
+    stage.slots(100);
+    assert_eq!((fines(&stage), stage.ledger.bond_of(FIRST, node(6)).unwrap().absences()), (vec![], 0));
+    stage.up = nodes(0..3);
+    stage.slots(11);
+    assert_eq!(fines(&stage), []);
+    stage.slots(1);
+    assert_eq!(NodeSet::from_iter(stage.ledger.slashings().iter().map(|it| it.node)), nodes(3..7));
+}
+
+#[test]
+fn receipts_that_come_just_within_the_tolerance_are_neither_a_gap_nor_absences_however_long_that_goes_on() {
+    let mut stage = idle(|terms| terms.tolerance_slots = 3);
+    stage.up = nodes(0..6);
+    stage.slots(3);
+    for slot in 0..200 {
+        stage.slots(1);
+        let late = Transaction::LateReceipt(stage.receipt(Slot(slot), node(6)).receipt);
+        accept(&mut stage, late);
+    }
+    assert_eq!((fines(&stage), stage.ledger.bond_of(FIRST, node(6)).unwrap().absences()), (vec![], 0));
 }
 
 #[test]
@@ -50,11 +119,11 @@ fn a_late_receipt_or_an_away_notice_ends_a_gap() {
 
 #[test]
 fn a_ledger_that_stalls_and_catches_up_counts_only_the_time_that_it_ran() {
-    let mut stage = Stage::opened();
+    let mut stage = idle(|terms| terms.tolerance_slots = 2);
     stage.slots(1);
-    (stage.now, stage.up) = (stage.now + Duration::from_secs(100), nodes(0..6));
-    stage.until(|ledger| ledger.next_seal() == Slot(100));
-    assert_eq!(stage.ledger.slashings(), []);
+    (stage.now, stage.up) = (stage.now + Duration::from_secs(4), nodes(0..6));
+    stage.until(|ledger| ledger.next_seal() == Slot(7));
+    assert_eq!(fines(&stage), []);
 }
 
 #[test]
@@ -69,15 +138,57 @@ fn pausing_for_three_slots_in_every_ten_costs_nothing_however_long_it_goes_on() 
 }
 
 #[test]
-fn sending_only_away_notices_is_silence_in_the_end() {
-    let mut stage = Stage::new(|it| it.terms.tolerance_slots = 2).open();
-    (stage.senders, stage.up) = (0, nodes(0..6));
-    for nonce in 0..62 {
-        stage.block(vec![stage.says(FIRST, node(6), Says::Away([nonce; 16]))]);
+fn sending_only_away_notices_is_silence_in_the_end_however_they_are_spaced() {
+    for (every, fined_in) in [(1, 61), (2, 61), (4, 61)] {
+        let mut stage = idle(|terms| terms.tolerance_slots = 2);
         stage.slots(1);
+        stage.up = nodes(0..6);
+        for nonce in 0..100 / every {
+            stage.block(vec![stage.says(FIRST, node(6), Says::Away([nonce; 16]))]);
+            stage.slots(every.into());
+        }
+        assert_eq!(fines(&stage), [(fined_in, 100_000)]);
+        assert_eq!(stage.ledger.slashings()[0].ground, Ground::Absences(Slot(1)));
     }
-    assert_eq!(
-        Vec::from_iter(stage.ledger.slashings().iter().map(|it| (it.slot, it.ground))),
-        [(Slot(60), Ground::Absences(Slot(0)))]
-    );
+}
+
+#[test]
+fn absences_from_half_the_slots_are_free_and_a_gap_that_was_fined_is_not_counted_again() {
+    let mut stage = idle(|terms| terms.tolerance_slots = 2);
+    gap(&mut stage, 100);
+    for nonce in 0..100 {
+        stage.block(vec![stage.says(FIRST, node(6), Says::Away([nonce; 16]))]);
+        stage.slots(2);
+    }
+    assert_eq!(fines(&stage), [(3, 100_000)]);
+}
+
+#[test]
+fn the_slots_of_an_outage_are_all_refused_in_one_block_and_trading_goes_on_from_the_present() {
+    let mut stage = Stage::opened();
+    stage.slots(2);
+    stage.hold = |job| is_run(&job.task) && job.slot == Slot(2);
+    stage.slots(1);
+    let year = 365 * 86_400;
+    stage.now = stage.now + Duration::from_secs(year);
+    let header = stage.block(Vec::new()).header;
+    let ended = header.bulletins.iter().filter_map(Bulletin::verdicts).map(|(slots, it)| (slots, it.clone()));
+    let refused = [(Slot(2)..Slot(3), Refusal::Deadline), (Slot(3)..Slot(year + 4), Refusal::Outage)];
+    assert_eq!(Vec::from_iter(ended), refused.map(|(slots, why)| (slots, Verdict::Refused(why))));
+    assert!(is_obsolete(&stage, &stage.seal(Slot(year + 3), NodeSet::ALL)));
+
+    stage.slots(4);
+    assert!(stage.ledger.slots().filter(|record| record.slot > Slot(year)).all(|record| record.is_settled()));
+    assert_eq!((stage.ledger.next_verdict(), fines(&stage)), (Slot(year + 8), vec![]));
+    assert_eq!(stage.snapshots.len(), 0, "a relay that restarts would not see the refusals");
+}
+
+#[test]
+fn no_slot_is_skipped_before_its_deadline() {
+    let mut stage = Stage::opened();
+    stage.now = stage.ledger.schedule().unwrap().close(Slot(5)) - BLOCK_TIME;
+    stage.block(Vec::new());
+    assert_eq!(stage.ledger.next_seal(), Slot(0));
+    stage.block(Vec::new());
+    assert_eq!(stage.ledger.next_seal(), Slot(6));
 }

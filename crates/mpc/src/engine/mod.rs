@@ -43,9 +43,6 @@ pub enum Fault {
     /// At least one of these members sent something wrong.
     #[error("one of {0:?} sent something wrong")]
     Spoilt(NodeSet),
-    /// An inquiry has opened the true columns, and they are not what these members of the failed crew committed to.
-    #[error("{0:?} committed to something wrong")]
-    Exposed(NodeSet),
     /// A random word was zero. It happens to about one honest making in a thousand at full size, and a liar can feign
     /// it.
     #[error("a random word was zero")]

@@ -21,7 +21,7 @@ pub struct Demand {
 }
 
 /// The header that a demand is for. This is all that the ledger must keep.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Owed {
     /// The job.
     pub job: JobId,
@@ -57,16 +57,6 @@ impl Demand {
 }
 
 impl Owed {
-    /// No header, but any word at all about a job. No round has this number.
-    pub fn account_of(job: JobId) -> Self {
-        Self { job, round: u32::MAX, transcript: Default::default() }
-    }
-
-    /// Whether it is [`Owed::account_of`] its job.
-    pub fn is_account(&self) -> bool {
-        *self == Self::account_of(self.job)
-    }
-
     /// Checks an answer, and names the node that it clears. If the header is wrong, it is now evidence.
     pub fn verify_answer(&self, committee: &Committee, answer: &Signed<Header>) -> Result<NodeId, Unproven> {
         let header = signed(committee, answer)?;

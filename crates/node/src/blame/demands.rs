@@ -1,21 +1,19 @@
-//! Demanding, on the ledger, a message that a member kept back, and answering such demands.
+//! Demanding, on the ledger, a message that a member kept back, and answering the ledger's calls.
 //!
 //! A node that still gives receipts and only withholds its part in jobs is caught this way. It must put its header on
 //! the ledger, where a wrong one is evidence, or admit an absence, or be slashed for silence.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use qm_ledger::OpenDemand;
+use qm_ledger::OpenCall;
 use qm_mpc::{Demand, Header, JobId, Owed};
 use qm_primitives::{Signed, Time};
-use qm_protocol::{Block, Failure, Says, Transaction};
+use qm_protocol::{Block, Call, Epoch, Failure, Says, Transaction};
 
 use crate::context::Context;
 use crate::jobs::{Jobs, Order, Post};
+use crate::keys::Keys;
 
-/// How long a node that is still working on a job takes to reach the round that is demanded, before it gives up.
-/// Without this, liars could run up a slower node's absences by demanding each round the moment that five have signed.
-const CATCH_UP_SLOTS: u32 = 2;
 /// How long after a run has succeeded a member's missing header is demanded. In a healthy run none is missing by then,
 /// so healthy slots do not differ in their traffic.
 const GRACE_SLOTS: u32 = 2;
@@ -51,7 +49,7 @@ impl Demands {
                 Says::Demand(demand) if demand.accused.contains(cx.seat) => {
                     self.on_demand(cx, demand);
                 }
-                Says::Answer(owed, Some(header)) => {
+                Says::Answer(Call::Header(owed), Some(header)) => {
                     if let Some(worker) = jobs.post(owed.job).and_then(|post| post.worker) {
                         cx.tell(worker, Order::Overhear(header.clone()));
                     }
@@ -63,19 +61,19 @@ impl Demands {
 
     /// A block may also hold demands that the ledger rejected, and one of those must not stand in for a good one.
     fn on_demand(&mut self, cx: &Context, demand: &Demand) -> Option<()> {
-        let open = cx.ledger.demands().find(|open| Some(open.owed) == demand.owed() && open.owing.contains(cx.seat))?;
-        demand.verify(&cx.ledger.signers(open.epoch)?, cx.ledger.demandable(open.owed.job)?.crew).ok()?;
-        self.debts.entry(open.owed).or_insert_with(|| Debt::new(Some(demand.clone()), cx.now));
+        let owed = demand.owed()?;
+        let open = cx.calls().iter().find(|open| open.call == Call::Header(owed))?;
+        demand.verify(&cx.ledger.signers(open.epoch)?, cx.ledger.demandable().get(&owed.job)?.job.crew).ok()?;
+        self.debts.entry(owed).or_insert_with(|| Debt::new(Some(demand.clone()), cx.now));
         Some(())
     }
 
-    /// A session has found something to demand. Nodes that give no receipts are being counted silent already.
+    /// A session has found something to demand.
     pub fn on_found(&mut self, cx: &mut Context, mut demand: Demand) {
-        let Some(job) = demand.owed().and_then(|owed| cx.ledger.demandable(owed.job)) else { return };
-        let finished = cx.ledger.finished_runs().find(|run| run.job.id == job.id);
-        demand.accused = demand.accused & finished.map_or(cx.ledger.present(job.epoch), |run| run.steady);
+        let Some(ended) = demand.owed().and_then(|owed| cx.ledger.demandable().get(&owed.job)) else { return };
+        demand.accused = demand.accused & ended.members;
         if !demand.accused.is_empty() {
-            cx.say(job.epoch, Says::Demand(demand));
+            cx.say(ended.job.epoch, Says::Demand(demand));
         }
     }
 
@@ -85,20 +83,29 @@ impl Demands {
         }
     }
 
-    pub fn pass(&mut self, cx: &mut Context, jobs: &Jobs) {
-        let (ledger, seat) = (cx.ledger, cx.seat);
-        let owing = Vec::from_iter(ledger.demands().filter(|demand| demand.owing.contains(seat)));
-        self.debts.retain(|owed, _| owing.iter().any(|demand| demand.owed == *owed));
-        for demand in owing {
-            self.debts.entry(demand.owed).or_insert_with(|| Debt::new(None, cx.now)).pay(cx, jobs, demand);
+    pub fn pass(&mut self, cx: &mut Context, keys: &Keys, jobs: &Jobs) {
+        let (ledger, calls) = (cx.ledger, cx.calls());
+        self.debts.retain(|&owed, _| calls.iter().any(|open| open.call == Call::Header(owed)));
+        for &OpenCall { epoch, call, .. } in calls {
+            match call {
+                Call::Header(owed) => {
+                    self.debts.entry(owed).or_insert_with(|| Debt::new(None, cx.now)).pay(cx, jobs, epoch, owed);
+                }
+                // With its keys it releases them unasked, until the ledger has them.
+                Call::Nonces(slot) if keys.of_node(epoch).is_some() && ledger.slot(slot).is_some() => {}
+                Call::Nonces(_) | Call::Account(_) => cx.say(epoch, Says::Answer(call, None)),
+            }
         }
 
         self.searched.retain(|&job| jobs.post(job).is_some());
         let stalled = |failure: &Failure| matches!(failure, Failure::Stalled(_));
-        let failed = ledger.failed_jobs().filter(|failed| failed.work.gave_up.values().any(stalled));
-        // What was only slow gets some time in which to come.
-        let failed = failed.map(|failed| (failed.work.job.id, 1));
-        for (id, grace_slots) in failed.chain(ledger.finished_runs().map(|run| (run.job.id, GRACE_SLOTS))) {
+        for &id in ledger.demandable().keys() {
+            // What was only slow gets some time in which to come.
+            let grace_slots = match ledger.failed_job(id) {
+                Some(failed) if failed.work.gave_up.values().any(stalled) => 1,
+                Some(_) => continue,
+                None => GRACE_SLOTS,
+            };
             let Some((worker, closed)) = jobs.post(id).and_then(|post| post.worker.zip(post.closed)) else { continue };
             if cx.is_due(closed + cx.slots(grace_slots)) && self.searched.insert(id) {
                 cx.tell(worker, Order::FindDemand);
@@ -108,15 +115,17 @@ impl Demands {
 }
 
 impl Debt {
-    fn pay(&mut self, cx: &mut Context, jobs: &Jobs, open: &OpenDemand) {
-        let worker = jobs.post(open.owed.job).and_then(|post| post.worker);
-        let is_at_it = cx.ledger.job(open.owed.job).is_some() || jobs.post(open.owed.job).is_some_and(Post::is_working);
-        let may_yet_sign = is_at_it && !cx.is_due(self.since + cx.slots(CATCH_UP_SLOTS));
+    fn pay(&mut self, cx: &mut Context, jobs: &Jobs, epoch: Epoch, owed: Owed) {
+        let (post, call) = (jobs.post(owed.job), Call::Header(owed));
+        let (worker, is_working) = (post.and_then(|post| post.worker), post.is_some_and(Post::is_working));
+        // A node that is still at work gets half the tolerance in which to reach the round. Its links may be slow, and
+        // liars could otherwise run up its absences by demanding each round the moment that five have signed.
+        let give_up_at = self.since + cx.slots(cx.own.venue.genesis.terms.tolerance_slots) / 2;
         match (&self.answer, worker.zip(self.demand.as_ref())) {
-            (Some(Some(header)), _) => cx.say(open.epoch, Says::Answer(open.owed, Some(header.clone()))),
-            (Some(None), _) | (_, None) if !may_yet_sign => cx.say(open.epoch, Says::Answer(open.owed, None)),
+            (Some(Some(header)), _) => cx.say(epoch, Says::Answer(call, Some(header.clone()))),
+            (Some(None), _) | (_, None) if !is_working => cx.say(epoch, Says::Answer(call, None)),
             // A worker that is too busy to answer must not cost the node its bond.
-            _ if cx.is_due(self.since + cx.slots(CATCH_UP_SLOTS)) => cx.say(open.epoch, Says::Answer(open.owed, None)),
+            _ if cx.is_due(give_up_at) => cx.say(epoch, Says::Answer(call, None)),
             (_, Some((worker, demand))) if cx.repeat(&mut self.ask_at, cx.slots(1) / 4) => {
                 cx.tell(worker, Order::Answer(demand.clone()));
             }

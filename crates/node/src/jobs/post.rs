@@ -6,7 +6,7 @@ use qm_ledger::OpenJob;
 use qm_mpc::{Fault, JobId, Mode, Part};
 use qm_primitives::{Digest, NodeSet, Time};
 use qm_protocol::{
-    Action, Body, Claim, Failure, Job, Message, Peer, Product, Says, SlotResult, Task, Urgency, WorkerId,
+    Action, Body, Call, Claim, Failure, Job, Message, Peer, Product, Says, SlotResult, Task, Urgency, WorkerId,
 };
 
 use super::member::{Order, Progress};
@@ -130,10 +130,6 @@ impl Post {
     fn on_end(&mut self, cx: &mut Context, store: &mut Store, result: Result<Made, Fault>) {
         match result {
             Err(Fault::Stopped) if self.was_stopped => {}
-            Err(Fault::Exposed(nodes)) => {
-                tracing::warn!(job = self.job.id.0, ?nodes, "an inquiry has exposed a wrong commitment");
-                self.report = Some(Report::Done(Product::Exposed(nodes)));
-            }
             // An inquiry that salvages no proof has run its course when it has gone as far as it may.
             Ok(Made { report: Report::Vote(_), .. }) | Err(Fault::Stopped | Fault::Spoilt(_))
                 if matches!(self.job.task, Task::Inquire(_)) =>
@@ -144,7 +140,7 @@ impl Post {
             Err(fault) => {
                 tracing::warn!(job = self.job.id.0, task = ?self.job.task, "a job has failed: {fault}");
                 self.failure = Some(match fault {
-                    Fault::Spoilt(nodes) | Fault::Exposed(nodes) => Failure::Spoilt(nodes),
+                    Fault::Spoilt(nodes) => Failure::Spoilt(nodes),
                     // Whoever opens a slice can put a zero in it. Only the void tape's seeds tell that from chance.
                     Fault::Unlucky => Failure::Spoilt(NodeSet::EMPTY),
                     Fault::Stopped | Fault::Unfit(_) => Failure::Unable,
@@ -225,7 +221,8 @@ impl Post {
             cx.say(self.job.epoch, Says::Failed(id, failure));
         }
         let is_candidate = ledger.chain().any(|(_, attempt)| attempt.job == id);
-        let is_demanded = ledger.demands().any(|demand| demand.owed.job == id) || ledger.demandable(id).is_some();
+        let is_called = cx.calls().iter().any(|open| matches!(open.call, Call::Header(owed) if owed.job == id));
+        let is_demanded = is_called || ledger.demandable().contains_key(&id);
         let slots = if failed.is_some() { cx.own.venue.genesis.terms.tolerance_slots + 1 } else { LINGER_SLOTS };
         if !is_candidate && !is_demanded && cx.is_due(closed + cx.slots(slots)) {
             cx.out.extend(self.worker.take().map(Action::Stop));

@@ -160,7 +160,7 @@ impl Prover<'_> {
         secret.iter().for_each(|opening| opening.write(&mut own));
         let showing = self.announce_on(terms, own).await?;
         let read = |rank| argued.with_public(showing.openings(&params, rank)?, &public);
-        let members = self.read_each(&showing, None, read).map_err(Fault::Spoilt)?;
+        let members = self.read_each(&showing, None, read)?;
         Ok(Shown { drawn, showing, members })
     }
 
@@ -177,7 +177,7 @@ impl Prover<'_> {
         showing: &Showing,
         salvage: Option<&qm_mpc::Opening>,
         read: impl Fn(usize) -> Option<T>,
-    ) -> Result<Vec<T>, NodeSet> {
+    ) -> Result<Vec<T>, Fault> {
         let (mut members, mut accused) = (Vec::new(), NodeSet::EMPTY);
         for (rank, pledge) in showing.terms.pledges.iter().enumerate() {
             match read(rank) {
@@ -189,7 +189,7 @@ impl Prover<'_> {
                 }
             }
         }
-        if accused.is_empty() { Ok(members) } else { Err(accused) }
+        if accused.is_empty() { Ok(members) } else { Err(Fault::Spoilt(accused)) }
     }
 
     /// Checks each member's columns against its roots and its share of the response. The shares lie on one polynomial

@@ -37,7 +37,7 @@ impl Prover<'_> {
         // with the third member's paths.
         let showing = self.announce_on(argued.terms(self.link.job(), shares, drawn, false), own).await?;
         // A longer announcement might be left out of the record, and no inquiry could then get past it.
-        self.read_each(&showing, None, |rank| showing.openings(&params, rank)).map_err(Fault::Spoilt)?;
+        self.read_each(&showing, None, |rank| showing.openings(&params, rank))?;
         Ok(showing)
     }
 
@@ -54,6 +54,6 @@ impl Prover<'_> {
             let secret = paths.salvaged(&params, rank, &opened.share(paths.terms.pledges[rank].author))?;
             argued.with_public(secret, &public).filter(|openings| paths.fits(&params, rank, openings))
         };
-        self.read_each(paths, Some(&opened), read).map_err(Fault::Exposed)
+        self.read_each(paths, Some(&opened), read)
     }
 }

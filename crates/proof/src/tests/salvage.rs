@@ -124,7 +124,7 @@ fn so_they_do_for_a_join_unless_a_member_committed_to_something_else_and_then_th
     let abandoned = abandon(&world, crew, |link| join(link, nodes(&[5])));
     assert_eq!(abandoned.inquire(&world, None, honest), Err(Fault::Stopped));
     assert_eq!(*world.accused.lock().unwrap(), [], "no column is shown unless its opening was counted");
-    assert_eq!(abandoned.inquire(&world, Some(abandoned.transcript), honest), Err(Fault::Exposed(nodes(&[5]))));
+    assert_eq!(abandoned.inquire(&world, Some(abandoned.transcript), honest), Err(Fault::Spoilt(nodes(&[5]))));
     let (accused, committee) = (world.accused.lock().unwrap().clone(), &world.dealer.committee);
     let convicted = accused.iter().map(|evidence| evidence.verify(&SMALL, committee).map(NodeId::index));
     assert_eq!(Vec::from_iter(convicted), [Ok(5); 5]);

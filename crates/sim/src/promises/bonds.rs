@@ -1,16 +1,21 @@
-//! A node that lies, equivocates or goes silent loses its bond. No honest node is slashed for gaps under the tolerance.
+//! A node that lies or equivocates loses its bond, and one that goes silent loses some. No honest node is slashed for a
+//! slow link, or for gaps under the tolerance. Silence never ends the venue.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use qm_market::Slot;
 use qm_mpc::Mode;
-use qm_primitives::{NodeId, NodeSet};
+use qm_primitives::{NodeId, NodeSet, SMALL_CREW};
 use qm_protocol::{Epoch, Offence, Slashing};
 
 use super::promise;
 use crate::adversary::Misbehaviour;
 use crate::plan::SLOT_MS;
 use crate::{Broken, Fault, Harm, Record, Role};
+
+/// A gap costs a tenth of the bond, and at most another for each of these.
+const ANOTHER_TENTH_MS: u64 = 360_000;
 
 fn offender(record: &Record, slashing: &Slashing) -> Role {
     let is_new =
@@ -27,20 +32,26 @@ fn tolerance(record: &Record) -> u64 {
     record.ledger.venue().genesis.terms.tolerance_slots.into()
 }
 
+/// How many of these slots were sealed with three receipts. With fewer, or with no seal, nothing may be counted.
+fn slots_heard(record: &Record, slots: Range<u64>) -> u64 {
+    let is_heard = |&slot: &u64| record.slots.get(&Slot(slot)).is_some_and(|it| it.receipts.len() >= SMALL_CREW);
+    slots.filter(is_heard).count() as u64
+}
+
 /// A node that gives its receipts is silent from the end of the first job that it has left to others: one that failed
 /// for want of it, or a run that was finished without it.
 fn is_plain_silence(record: &Record, fault: &Fault) -> bool {
-    let long = tolerance(record) + 5;
+    let (first, end) = (fault.ms.start / SLOT_MS, fault.ms.end / SLOT_MS);
+    let is_long = |from: u64| slots_heard(record, from..end) >= tolerance(record) + 5;
     match (fault.harm, fault.role) {
         (Harm::Misbehave(Misbehaviour::Shirk), Role::Node(seat)) => {
-            let (first, end) = (fault.ms.start / SLOT_MS, fault.ms.end / SLOT_MS);
-            let is_in_time = |slot| record.finished_in.get(slot).is_some_and(|finished| finished.0 + long <= end);
+            let is_in_time = |slot| record.finished_in.get(slot).is_some_and(|finished| is_long(finished.0));
             let mut runs = record.runs.iter().filter(|(slot, _)| first <= slot.0 && is_in_time(*slot));
-            let stalled = |(ended, by): &(Slot, NodeSet)| by.contains(seat) && first < ended.0 && ended.0 + long <= end;
+            let stalled = |(ended, by): &(Slot, NodeSet)| by.contains(seat) && first < ended.0 && is_long(ended.0);
             runs.any(|(_, (attempt, _))| attempt.crew.mode == Mode::Vouched && attempt.crew.members.contains(seat))
                 || record.stalls.values().any(stalled)
         }
-        (harm, _) => harm.silences() && (fault.ms.end - fault.ms.start) / SLOT_MS >= long,
+        (harm, _) => harm.silences() && is_long(first),
     }
 }
 
@@ -59,6 +70,35 @@ pub fn only_offenders_are_slashed(record: &Record, broken: &mut Vec<Broken>) {
         let is_guilty = record.plan.faults_of(role).any(|fault| did_it(fault.harm))
             || slashing.offence == Offence::Silence && longest_gap_slots(record, role) >= tolerance(record);
         promise!(broken, "no honest node is slashed", is_guilty, "{slashing:?}");
+    }
+}
+
+pub fn silence_never_ends_the_venue(record: &Record, broken: &mut Vec<Broken>) {
+    const LIMITED: &str = "silence costs only so much";
+    let (plan, bond) = (&record.plan, record.ledger.venue().genesis.terms.bond);
+    for seat in NodeId::all() {
+        let own = record.slashings.iter().filter(|slashing| offender(record, slashing) == Role::Node(seat));
+        let (mut fines, lies): (Vec<_>, Vec<_>) = own.partition(|slashing| slashing.offence == Offence::Silence);
+        let gaps = plan.faults_of(Role::Node(seat)).filter(|fault| fault.harm.silences());
+        if let Some((slot, _)) = plan.new_epoch.filter(|(_, replaced)| replaced.contains(seat)) {
+            // One that is silent until it is replaced loses the rest.
+            let stayed_silent = gaps.clone().any(|gap| gap.ms.end + 2 * SLOT_MS >= slot * SLOT_MS);
+            fines.pop_if(|last| stayed_silent && last.amount >= bond / 2);
+        } else {
+            let has_seat = record.ledger.latest_epoch().members().contains(seat);
+            promise!(
+                broken,
+                "only a lie or an equivocation ejects",
+                has_seat || !lies.is_empty(),
+                "{seat} was ejected"
+            );
+        }
+        let is_counted = |gap: &&Fault| {
+            slots_heard(record, gap.ms.start / SLOT_MS..gap.ms.end / SLOT_MS + 1) + 1 >= tolerance(record)
+        };
+        let tenths: u64 = gaps.filter(is_counted).map(|gap| 1 + (gap.ms.end - gap.ms.start) / ANOTHER_TENTH_MS).sum();
+        let lost: u64 = fines.iter().map(|slashing| slashing.amount).sum();
+        promise!(broken, LIMITED, lost <= tenths.min(5) * bond / 10, "{seat} lost {lost} of {bond}");
     }
 }
 
@@ -91,7 +131,7 @@ pub fn offenders_are_slashed(record: &Record, broken: &mut Vec<Broken>) {
         let lost: u64 = own.map(|slashing| slashing.amount).sum();
         if record.plan.faults_of(role).any(is_plain_offence) && has_witnesses {
             promise!(broken, CAUGHT, lost == record.ledger.venue().genesis.terms.bond, "{role:?} lost {lost}");
-        } else if record.plan.faults_of(role).any(|fault| is_plain_silence(record, fault)) && !ledger_stalls {
+        } else if record.plan.faults_of(role).any(|fault| is_plain_silence(record, fault)) {
             promise!(broken, CAUGHT, lost > 0, "{role:?} was silent, and lost nothing");
         }
     }

@@ -1,4 +1,4 @@
-//! The venue keeps trading, and silence does not end it. A venue that refuses every slot breaks no other promise.
+//! The venue keeps trading. A venue that refuses every slot breaks no other promise.
 //!
 //! The rules are those of `scripts/check.py`. A refusal is judged by the worst moment from thirty seconds before the
 //! slot's close until its deadline:
@@ -18,8 +18,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use qm_market::Slot;
-use qm_primitives::{FULL_CREW, NODES, NodeId, NodeSet, SMALL_CREW};
-use qm_protocol::{Epoch, Offence, Refusal, Verdict};
+use qm_primitives::{FULL_CREW, NODES, SMALL_CREW};
+use qm_protocol::{Epoch, Refusal, Verdict};
 
 use super::{promise, service};
 use crate::cast::TRADER_CLIENTS;
@@ -28,8 +28,6 @@ use crate::{Broken, Harm, Record, Role};
 
 const RECOVERY_MS: u64 = 30_000;
 const LOST_AT_A_TAKEOVER: usize = 2;
-/// A gap costs a tenth of the bond, and at most another for each of these.
-const ANOTHER_TENTH_MS: u64 = 360_000;
 
 /// What the venue is up against at some moment, the mildest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -162,29 +160,5 @@ pub fn trading_resumes(record: &Record, broken: &mut Vec<Broken>) {
             let is_in_time = first.is_some_and(|at| at <= time(after.end));
             promise!(broken, "trading resumes", is_in_time, "{client:?} waited {took:?} after the return at {back} ms");
         }
-    }
-}
-
-/// How many of the slots that closed in this time were sealed with three receipts. With fewer, nothing may be counted.
-fn slots_heard(record: &Record, ms: &Range<u64>) -> usize {
-    let closed = record.slots.range(Slot(ms.start / SLOT_MS)..=Slot(ms.end / SLOT_MS));
-    closed.filter(|(_, slot)| slot.receipts.len() >= SMALL_CREW).count()
-}
-
-pub fn silence_never_ends_the_venue(record: &Record, broken: &mut Vec<Broken>) {
-    const LIMITED: &str = "silence costs only so much";
-    let (plan, terms) = (&record.plan, &record.ledger.venue().genesis.terms);
-    let replaced = plan.new_epoch.map_or(NodeSet::EMPTY, |(_, seats)| seats);
-    for seat in NodeId::all().filter(|&seat| !replaced.contains(seat)) {
-        let own = record.slashings.iter().filter(|slashing| slashing.node == seat);
-        let (silent, other): (Vec<_>, Vec<_>) = own.partition(|slashing| slashing.offence == Offence::Silence);
-        let lost: u64 = silent.iter().map(|slashing| slashing.amount).sum();
-        let gaps = plan.faults_of(Role::Node(seat)).filter(|fault| fault.harm.silences());
-        let counted = gaps.filter(|gap| slots_heard(record, &gap.ms) + 1 >= terms.tolerance_slots as usize);
-        let tenths: u64 = counted.map(|gap| 1 + (gap.ms.end - gap.ms.start) / ANOTHER_TENTH_MS).sum();
-        promise!(broken, LIMITED, lost <= tenths.min(5) * terms.bond / 10, "{seat} lost {lost} of {}", terms.bond);
-
-        let has_seat = record.ledger.latest_epoch().members().contains(seat);
-        promise!(broken, "only a lie or an equivocation ejects", has_seat || !other.is_empty(), "{seat} was ejected");
     }
 }

@@ -44,10 +44,10 @@ impl Record {
         service::one_result_in_order(self, &mut broken);
         market::answers_follow_the_rules(self, &mut broken);
         bonds::only_offenders_are_slashed(self, &mut broken);
+        bonds::silence_never_ends_the_venue(self, &mut broken);
         service::answers_come_in_time(self, &mut broken);
         service::nothing_is_amiss(self, &mut broken);
         if self.plan.strict {
-            liveness::silence_never_ends_the_venue(self, &mut broken);
             liveness::no_slot_is_refused_needlessly(self, &mut broken);
         }
         self.unfinished(&mut broken);

@@ -3,7 +3,7 @@
 use qm_client::{Report, Trouble};
 use qm_market::{Slot, Status};
 use qm_primitives::{NodeId, NodeSet};
-use qm_protocol::{Epoch, Ground, Offence};
+use qm_protocol::{Call, Epoch, Ground, Offence};
 use qm_sim::adversary::Misbehaviour;
 use qm_sim::{Demand, Harm, Plan, Record, Role};
 
@@ -100,7 +100,7 @@ fn so_it_is_among_three_where_it_is_called_to_account() {
     let plan = attack(stocked(23, 18), Role::nodes([0]), Misbehaviour::Shirk);
     let record = keeps_its_promises(&plan.with(0..18_000, Role::nodes(3..7), Harm::Pause));
     let ground = record.slashings.iter().find(|slashing| slashing.node == node(0)).map(|slashing| slashing.ground);
-    assert!(matches!(ground, Some(Ground::Unanswered(owed)) if owed.is_account()), "{ground:?}");
+    assert!(matches!(ground, Some(Ground::Unanswered(Call::Account(_)))), "{ground:?}");
 }
 
 /// It is absent from more than half of sixty tolerances, which here are short.

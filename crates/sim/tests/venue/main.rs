@@ -7,6 +7,7 @@ mod faults;
 mod keeping_up;
 mod planted;
 mod privacy;
+mod silence;
 mod traps;
 mod witnesses;
 

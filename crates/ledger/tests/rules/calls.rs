@@ -1,0 +1,210 @@
+use qm_ledger::testing::{Stage, node, nodes};
+use qm_market::Slot;
+use qm_mpc::{Demand, JobId, Kind, Mode, Purpose};
+use qm_primitives::NodeSet;
+use qm_protocol::{Call, Command, Failure, Ground, Says};
+
+use crate::evidence::header;
+use crate::*;
+
+fn fined(stage: &Stage) -> Vec<(usize, Ground)> {
+    stage.ledger.slashings().iter().map(|it| (it.node.index(), it.ground)).collect()
+}
+
+fn absences(stage: &Stage, seat: usize) -> usize {
+    stage.ledger.bond_of(FIRST, node(seat)).unwrap().absences()
+}
+
+fn called(stage: &Stage, call: Call) -> NodeSet {
+    let owes = |&node: &_| stage.ledger.bond_of(FIRST, node).unwrap().calls().iter().any(|open| open.call == call);
+    NodeSet::ALL.iter().filter(owes).collect()
+}
+
+/// For the first header of nodes 5 and 6 in a full crew's run.
+fn demand(stage: &Stage, job: JobId) -> Demand {
+    Demand { accused: nodes([5, 6]), headers: (0..5).map(|seat| header(stage, job, seat, Kind::Shares, 7)).collect() }
+}
+
+fn demanding(stage: &Stage, seat: usize, demand: &Demand) -> Transaction {
+    stage.says(FIRST, node(seat), Says::Demand(demand.clone()))
+}
+
+fn finished_run(stage: &mut Stage) -> Demand {
+    let job = next_job(stage, is_run).job.id;
+    let demand = demand(stage, job);
+    assert!(is_obsolete(stage, &demanding(stage, 0, &demand)), "the run is still going on");
+    stage.until(|ledger| ledger.job(job).is_none());
+    demand
+}
+
+/// Node 0 makes that demand, when the next run has succeeded.
+fn demanded(stage: &mut Stage) -> Call {
+    let demand = finished_run(stage);
+    let thin = Demand { headers: demand.headers[..2].to_vec(), ..demand.clone() };
+    assert!(is_invalid(stage, &demanding(stage, 0, &thin)), "two nodes cannot demand the impossible");
+    let notice = demanding(stage, 0, &demand);
+    accept(stage, notice);
+    assert!(is_obsolete(stage, &demanding(stage, 1, &demand)));
+    Call::Header(demand.owed().unwrap())
+}
+
+#[test]
+fn a_demand_that_goes_unanswered_is_one_silence_until_it_is_answered() {
+    let mut stage = Stage::opened();
+    let call @ Call::Header(owed) = demanded(&mut stage) else { unreachable!() };
+    let answer = |stage: &Stage, by, of| {
+        stage.says(FIRST, node(by), Says::Answer(call, Some(header(stage, owed.job, of, Kind::Shares, 7))))
+    };
+    assert!(is_invalid(&stage, &answer(&stage, 6, 5)) && is_obsolete(&stage, &answer(&stage, 4, 4)));
+    let [prompt, late] = [5, 6].map(|seat| answer(&stage, seat, seat));
+    accept(&mut stage, prompt);
+    stage.slots(11);
+    assert_eq!(fined(&stage), []);
+    stage.slots(1);
+    assert_eq!(fined(&stage), [(6, Ground::Unanswered(call))]);
+    let second = demanded(&mut stage);
+    assert_eq!(called(&stage, second), nodes([5]), "a silent node is not called again");
+
+    stage.block(vec![late, stage.says(FIRST, node(5), Says::Answer(second, None))]);
+    let third = demanded(&mut stage);
+    stage.slots(30);
+    assert_eq!(fined(&stage)[1..], [5, 6].map(|seat| (seat, Ground::Unanswered(third))));
+}
+
+#[test]
+fn an_unanswered_demand_is_charged_to_its_own_epoch_though_a_new_one_has_begun() {
+    let mut stage = Stage::opened();
+    let rotate = stage.instruct(Command::NewEpoch(Vec::new()), &[]);
+    accept(&mut stage, rotate);
+    stage.until(|ledger| ledger.epoch_of(Slot(ledger.next_seal().0 + 4)).epoch != FIRST);
+    demanded(&mut stage);
+    stage.until(|ledger| !ledger.slashings().is_empty());
+    let slashing = &stage.ledger.slashings()[0];
+    assert_ne!(stage.ledger.epoch_of(slashing.slot).epoch, FIRST);
+    assert!(matches!((slashing.epoch, slashing.ground), (FIRST, Ground::Unanswered(_))), "{slashing:?}");
+}
+
+#[test]
+fn a_node_that_no_longer_has_a_demanded_message_can_say_so_for_one_absence() {
+    let mut stage = Stage::opened();
+    let call = demanded(&mut stage);
+    let forgot = stage.says(FIRST, node(5), Says::Answer(call, None));
+    stage.block(vec![forgot, stage.says(FIRST, node(6), Says::Away([0; 16]))]);
+    stage.slots(15);
+    assert_eq!((fined(&stage), [4, 5, 6].map(|seat| absences(&stage, seat))), (vec![], [0, 1, 1]));
+}
+
+#[test]
+fn no_header_is_demanded_of_a_node_that_has_restarted_or_missed_a_seal_nor_after_three_slots() {
+    let away = |stage: &mut Stage| _ = stage.block(vec![stage.says(FIRST, node(6), Says::Away([0; 16]))]);
+    let miss = |stage: &mut Stage| {
+        stage.up = nodes(0..6);
+        stage.slots(1);
+    };
+    for (excuse, is_during_the_run) in [away, miss].into_iter().flat_map(|excuse| [(excuse, true), (excuse, false)]) {
+        let mut stage = Stage::opened();
+        stage.hold = |job| is_run(&job.task);
+        let job = next_job(&mut stage, is_run).job.id;
+        if is_during_the_run {
+            excuse(&mut stage);
+        }
+        stage.hold = |_| false;
+        stage.until(|ledger| ledger.job(job).is_none());
+        if !is_during_the_run {
+            excuse(&mut stage);
+        }
+        let demand = demand(&stage, job);
+        stage.block(vec![demanding(&stage, 0, &demand)]);
+        assert_eq!(called(&stage, Call::Header(demand.owed().unwrap())), nodes([5]));
+    }
+
+    let mut stage = Stage::opened();
+    let demand = finished_run(&mut stage);
+    stage.slots(2);
+    assert_eq!(stage.ledger.check(&demanding(&stage, 0, &demand)), Ok(()));
+    stage.slots(1);
+    assert!(is_obsolete(&stage, &demanding(&stage, 0, &demand)));
+}
+
+#[test]
+fn those_who_said_nothing_of_a_failed_job_are_called_to_account_and_any_answer_is_free() {
+    let mut stage = Stage::opened();
+    stage.mute = nodes([0, 6]);
+    stage.hold = |job| is_tape(&job.task) && job.slot == Slot(0);
+    let job = next_job(&mut stage, is_tape).job.id;
+    let stalled = stage.says(FIRST, node(0), Says::Failed(job, Failure::Unable));
+    accept(&mut stage, stalled);
+    stage.until(|ledger| ledger.job(job).is_none());
+    stage.hold = |_| false;
+    assert_eq!(called(&stage, Call::Account(job)), nodes(1..7));
+
+    // All had signed that they were ready, so each has its next header.
+    let ready =
+        Demand { accused: nodes([5]), headers: (0..7).map(|seat| header(&stage, job, seat, Kind::Ready, 7)).collect() };
+    assert_eq!(stage.ledger.check(&demanding(&stage, 0, &ready)), Ok(()));
+    stage.slots(11);
+    assert_eq!(fined(&stage), []);
+    stage.slots(15);
+    assert_eq!((fined(&stage), absences(&stage, 5)), (vec![(6, Ground::Unanswered(Call::Account(job)))], 0));
+}
+
+/// With one node down, two can end a run when they like. They keep their shares from a third, so that it is behind.
+#[test]
+fn two_nodes_that_end_each_run_cannot_run_up_the_absences_of_one_that_it_left_behind() {
+    let mut stage = Stage::new(|blueprint| blueprint.terms.tolerance_slots = 2).open();
+    stage.up = nodes(0..6);
+    stage.hold = |job| is_run(&job.task) && job.crew.mode == Mode::Vouched;
+    stage.slots(2);
+    let is_hopeless = |work: &&OpenJob| is_run(&work.job.task) && work.job.crew.members == nodes(0..6);
+    let mut demands = 0;
+    while stage.ledger.next_seal() < Slot(130) {
+        let Some(job) = stage.ledger.jobs().filter(is_hopeless).map(|work| work.job.id).next() else {
+            stage.step();
+            continue;
+        };
+        let demand = demanding(&stage, 0, &demand(&stage, job));
+        let quit = [0, 1].map(|seat| stage.says(FIRST, node(seat), Says::Failed(job, Failure::Unable)));
+        stage.block([&[demand.clone()][..], &quit].concat());
+        stage.block(vec![demand]);
+        let calls = stage.ledger.bond_of(FIRST, node(5)).unwrap().calls().iter();
+        stage.block(calls.map(|open| stage.says(FIRST, node(5), Says::Answer(open.call, None))).collect());
+        demands += 1;
+    }
+    assert!(demands > 100, "{demands}");
+    assert!(stage.ledger.slashings().iter().all(|it| it.node == node(6)) && absences(&stage, 5) == 0);
+}
+
+#[test]
+fn nonces_that_are_kept_back_are_called_for_and_having_lost_the_keys_is_an_answer() {
+    let mut stage = Stage::opened();
+    stage.mute = nodes(2..7);
+    stage.slots(1);
+    (stage.senders, stage.mute) = (0, NodeSet::ALL);
+    let call = Call::Nonces(Slot(0));
+    stage.slots(2);
+    assert_eq!(called(&stage, call), NodeSet::EMPTY);
+    stage.slots(1);
+    assert_eq!(called(&stage, call), nodes(2..7), "the first two have released theirs");
+
+    let lost = stage.says(FIRST, node(5), Says::Answer(call, None));
+    accept(&mut stage, lost);
+    stage.slots(12);
+    assert_eq!(fined(&stage), [2, 3, 4, 6].map(|seat| (seat, Ground::Unanswered(call))));
+    assert_eq!(absences(&stage, 5), 1);
+
+    let tape = stage.ledger.slot(Slot(0)).unwrap().attempt.as_ref().unwrap().tape;
+    let nonces = stage.reveals(FIRST, Purpose::Nonce(tape)).remove(2);
+    let release = stage.says(FIRST, node(2), Says::Release(Slot(0), nonces));
+    accept(&mut stage, release);
+    assert_eq!(called(&stage, call), NodeSet::EMPTY, "any holder's release pays for all");
+}
+
+#[test]
+fn the_nonces_of_a_candidate_or_a_refused_slot_are_never_called_for() {
+    let mut stage = Stage::opened();
+    (stage.up, stage.mute) = (nodes(0..3), NodeSet::ALL);
+    stage.hold = |job| is_proof(&job.task);
+    stage.slots(9);
+    assert!(!stage.refusals().is_empty());
+    assert!(!stage.bulletins().any(|it| matches!(it, qm_protocol::Bulletin::Demanded(.., Call::Nonces(_)))));
+}

@@ -1,0 +1,72 @@
+//! Slow links and outages take no honest bond, and end nothing for good.
+
+use qm_market::Slot;
+use qm_primitives::NodeId;
+use qm_protocol::{Epoch, Offence, Refusal, Verdict};
+use qm_sim::{Harm, Plan, Record, Role};
+
+use crate::{KILL, keeps_its_promises, seats};
+
+fn loses_nothing(plan: Plan, lag_ms: u64) -> Record {
+    let lasting = 1500..plan.slots * 1000;
+    let record =
+        keeps_its_promises(&Plan { stock_slots: 12, ..plan }.with(lasting, Role::nodes([2]), Harm::Lag(lag_ms)));
+    let bond = record.ledger.bond_of(Epoch(0), NodeId::new(2).expect("it is a seat")).expect("it has a bond");
+    assert_eq!((&record.slashings, bond.absences(), record.refused()), (&vec![], 0, vec![]));
+    record
+}
+
+/// The window for absences is sixty tolerances, and half of it must pass.
+#[test]
+fn a_node_that_is_two_seconds_late_loses_nothing_and_delays_one_seal() {
+    let record = loses_nothing(Plan { tolerance_slots: Some(2), ..Plan::calm(71, 70) }, 2000);
+    let close = |slot: Slot| record.ledger.schedule().unwrap().close(slot);
+    assert_eq!(record.slots.values().filter(|it| it.sealed.since(close(it.slot)).as_millis() > 100).count(), 1);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn so_it_is_for_a_thousand_slots() {
+    loses_nothing(Plan::calm(72, 1000), 2000);
+}
+
+#[test]
+fn nor_does_one_whose_delay_is_nearly_the_whole_tolerance() {
+    loses_nothing(Plan::calm(73, 26), 9500);
+}
+
+#[test]
+fn nor_do_two_that_are_split_from_the_rest_for_longer_than_absences_are_allowed() {
+    let plan = Plan { tolerance_slots: Some(2), stock_slots: 12, ..Plan::calm(77, 70) };
+    let plan = plan.with(1500..70_000, Role::nodes(0..2), Harm::SplitFromNodes(1));
+    let record = keeps_its_promises(&plan.with(1500..70_000, Role::nodes(2..7), Harm::SplitFromNodes(2)));
+    assert_eq!(record.slashings, []);
+}
+
+/// How long after `back_ms` the first slot closed that has a result.
+fn resumed_after_ms(record: &Record, back_ms: u64) -> u64 {
+    record.runs.keys().map(|slot| slot.0 * 1000).find(|&close| close >= back_ms).expect("trading resumes") - back_ms
+}
+
+#[test]
+fn five_nodes_that_are_cut_off_for_long_lose_nothing_and_trade_again() {
+    let record = keeps_its_promises(&Plan::calm(74, 4).with(2500..125_000, Role::nodes(0..5), Harm::Partition(1)));
+    assert!(record.slashings.is_empty() && resumed_after_ms(&record, 125_000) <= 5000);
+}
+
+#[test]
+fn four_that_are_dead_for_long_lose_a_tenth_each_and_serve_at_once() {
+    let record = keeps_its_promises(&Plan::calm(75, 4).with(2500..130_000, Role::nodes(0..4), KILL));
+    let fines = Vec::from_iter(record.slashings.iter().map(|it| (it.node.index(), it.offence, it.amount)));
+    assert_eq!(fines, [0, 1, 2, 3].map(|seat| (seat, Offence::Silence, 100_000)));
+    assert!(resumed_after_ms(&record, 130_000) <= 5000);
+    assert!(record.runs.values().next_back().unwrap().0.crew.members.covers(seats(&[0, 1, 2, 3])));
+}
+
+#[test]
+fn after_everything_was_down_for_a_quarter_of_an_hour_each_slot_is_refused_and_trading_resumes_at_once() {
+    let everything = Role::nodes(0..7).chain((0..4).map(Role::Validator)).chain((0..2).map(Role::Relay));
+    let record = keeps_its_promises(&Plan::calm(76, 4).with(2500..900_000, everything, KILL));
+    assert!(record.slashings.is_empty() && resumed_after_ms(&record, 900_000) <= 5000);
+    assert!(record.verdicts[4..900].iter().all(|(_, verdict)| *verdict == Verdict::Refused(Refusal::Outage)));
+}
