@@ -31,6 +31,13 @@ groups:
       - alert: SlotsRefused
         expr: quillmark_refusing == 1
         for: 5s
+      - alert: FloorLow
+        expr: 4 * quillmark_floor < quillmark_traders_connected
+        for: 1m
+      - alert: FloorFalling
+        expr: quillmark_floor_to_come < quillmark_floor
+      - alert: KeysOld
+        expr: quillmark_keys_age_slots > 2 * quillmark_rotation_slots + 4 * quillmark_tapes_wanted + 100
       - alert: ReferenceStale
         expr: quillmark_stale_references > 0
         for: 10s

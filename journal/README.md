@@ -27,6 +27,8 @@ the time, and most name their commit. [docs/](../docs) says how things are now, 
 | [pseudorandom-words](pseudorandom-words.md) | How keys become shares, quickly and without bias |
 | [sending-ahead](sending-ahead.md) | Large gates' shares travel while the wire would be idle |
 | [clients-as-witnesses](clients-as-witnesses.md) | How a client brings evidence past its relays, without 40,000 doing so at once |
+| [rotation](rotation.md) | Keys change daily at no cost in stock, leave nothing behind, and what two corrupt nodes on each side of a change can read |
+| [handover](handover.md) | A seat's keys pass to its new operator, so that two who stay cannot wedge a handover |
 | [lost-keys](lost-keys.md) | A node that has lost its disk gets its keys back from their other holders |
 
 ## The proof
@@ -69,6 +71,7 @@ the time, and most name their commit. [docs/](../docs) says how things are now, 
 | [the-archive](the-archive.md) | History is kept by anyone who likes, and clients that were away read it back without giving an order away |
 | [fix](fix.md) | FIX has a session layer of our own |
 | [operating](operating.md) | Commands for parties who do not trust each other |
+| [last-resort](last-resort.md) | Three operators open the balances of a dead venue, against the commitments that its proofs left |
 | [first-use](first-use.md) | What broke when the documents were followed, what two cores take, and why background work runs at nice 10 |
 
 ## Speed, in the order of the work

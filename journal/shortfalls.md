@@ -33,7 +33,6 @@ Next, in order of what we expect from each:
 ## Recovery
 - Three or four nodes stop trading after two to four proofs in a row have failed after their permits, as the openings that are left are kept for five.
 - With two of four validators' disks lost, the ledger may start again only on all four operators' word, and with three it cannot.
-- Rotating keys makes a second stock. Machines with no slack for that refuse slots meanwhile.
 - Nobody can have a slashing undone. The simulator once found a way in which all seven honest nodes were slashed. There may be others.
 
 ## Testing

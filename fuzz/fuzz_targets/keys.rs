@@ -19,7 +19,7 @@ fn prepare() -> impl FnMut(&mut Choices) {
     let holder = pair.holders().iter().next().unwrap();
     let place = DealingPlace { scope: dealer.keys.scope, pair, dealer: holder };
     let secret = ExchangeSecret::from_seed(&[1; 32]);
-    let deal_to = |secret: &ExchangeSecret| Dealing::new(&place, &[secret.public(); NODES], &[3; 32]).unwrap();
+    let deal_to = |secret: &ExchangeSecret| Dealing::new(&place, &[Some(secret.public()); NODES], &[3; 32]).unwrap();
     let (right, wrong) = (deal_to(&secret), deal_to(&ExchangeSecret::from_seed(&[2; 32])));
     let complaint: Complaint = wrong.open(&place, holder, &secret).unwrap().unwrap_err();
 

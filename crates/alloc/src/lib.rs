@@ -8,6 +8,9 @@
 //! Left at that, each class would stay as large as it had ever been, and every burst would add to the process for good.
 //! So the program calls [`Reusing::release_idle`] now and then.
 //!
+//! Small blocks are the system's, and are wiped when they are freed or moved. A key is wiped when it is dropped, but a
+//! growing list, a rebalanced tree or the buffer of a hash would otherwise leave copies that outlast its epoch.
+//!
 //! This is the only unsafe code in the project.
 
 #![allow(unsafe_code, reason = "an allocator cannot be written without it")]
@@ -136,8 +139,14 @@ unsafe impl GlobalAlloc for Reusing {
     }
 
     unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
-        // SAFETY: it came from the system, with this layout.
-        let Some(class) = class_of(layout) else { return unsafe { System.dealloc(pointer, layout) } };
+        let Some(class) = class_of(layout) else {
+            // SAFETY: the block is ours again, and came from the system with this layout.
+            return unsafe {
+                pointer.write_bytes(0, layout.size());
+                // Without this the compiler drops a write to memory that is about to be freed.
+                System.dealloc(std::hint::black_box(pointer), layout);
+            };
+        };
         if self.kept_bytes() > MAX_KEPT_BYTES {
             // SAFETY: it was mapped with its class's size.
             unsafe { libc::munmap(pointer.cast(), size_of_class(class)) };
@@ -154,9 +163,7 @@ unsafe impl GlobalAlloc for Reusing {
         // SAFETY: the caller promises that this is a valid layout.
         let new = unsafe { Layout::from_size_align_unchecked(size, old.align()) };
         match (class_of(old), class_of(new)) {
-            // SAFETY: it came from the system, with this layout, and stays the system's.
-            (None, None) => unsafe { System.realloc(pointer, old, size) },
-            (from, to) if from == to => pointer,
+            (Some(from), Some(to)) if from == to => pointer,
             // SAFETY: the two blocks are distinct, and each has room for what is copied.
             _ => unsafe {
                 let moved = self.alloc(new);

@@ -216,9 +216,11 @@ impl Viewer {
         let receipts = packet.map_or(0, |(_, receipts)| receipts);
         let answered = |outcome| Vec::from_iter(order.map(|order| Activity::Order { order, receipts, outcome }));
 
+        let is_refused = record.verdict.as_ref().is_none_or(|verdict| verdict.refusal().is_some());
+        let unserved = if is_refused { Status::Refused } else { Status::Missed };
         let covered = record.attempt.as_ref().is_some_and(|attempt| attempt.roster.covers(account));
         let (Some(result), Some(nonces), true) = (&record.result, ledger.nonces(slot), covered) else {
-            return Ok(answered(Outcome::unfilled(if record.is_settled() { Status::Missed } else { Status::Refused })));
+            return Ok(answered(Outcome::unfilled(unserved)));
         };
         let masked = result.outcomes.get(matching.outcome_range(party)).ok_or(Garbled)?;
         let masks = keys.outcome_masks(&nonces, masked.len());
@@ -230,11 +232,11 @@ impl Viewer {
         match account {
             Account::Trader(trader) => {
                 let (mut outcome, _) = matching.read_outcome(&words)?;
-                let served = order.filter(|_| record.packets.get(trader).is_some());
+                let served = order.filter(|_| !is_refused && record.packets.get(trader).is_some());
                 if !follows_rules(&board, served, outcome) {
                     return Err(ViewError::Rules);
                 }
-                outcome.status = if served.is_some() { outcome.status } else { Status::Missed };
+                outcome.status = if served.is_some() { outcome.status } else { unserved };
                 Ok(answered(outcome))
             }
             Account::Maker(maker) => read_report(ledger, maker, &words, &board),

@@ -77,6 +77,8 @@ enum Command {
     Custodian(operate::Custodian),
     /// Sign for a withdrawal from your own account, or for a seat as a node
     Consent(operate::GiveConsent),
+    /// Have three operators give the custodian every final balance, when the venue is over
+    LastResort(operate::LastResort),
     /// Sign reference prices, and put them on the ledger
     Prices(operate::Prices),
     /// Run a compute node
@@ -174,6 +176,7 @@ impl Command {
             Self::Status(status) => status.run().await,
             Self::Custodian(custodian) => custodian.run().await,
             Self::Consent(consent) => consent.run().await,
+            Self::LastResort(last_resort) => last_resort.run().await,
             Self::Prices(prices) => prices.run().await,
             Self::Node(home) => Server::open(Folder(home.folder), Extent::WithCircuit)?.run_node(|node| node).await,
             Self::Collude(home) => stage::collude(Folder(home.folder)).await,

@@ -13,6 +13,8 @@ use qm_primitives::{SMALL_CREW, Time};
 use qm_protocol::{Core, Endpoint, Progress, Secrets, Venue};
 use qm_relay::Relay;
 use qm_selftest::Extent;
+use rand::TryRng;
+use rand::rngs::SysRng;
 use tracing::info;
 
 use crate::archive::Watch;
@@ -69,7 +71,9 @@ impl Server {
             keep_proofs_slots: self.keep(&gauges, |progress| progress.proofs)?,
             ..Default::default()
         };
-        let node = Node::new(venue.clone(), self.secrets, disk, config, rand::random())?;
+        // Not `rand::random`, whose generator keeps a key in this process from which its earlier output follows.
+        let entropy = |seed: &mut [u8; 32]| SysRng.try_fill_bytes(seed).expect("the system gives random bytes");
+        let node = Node::new(venue.clone(), self.secrets, disk, config, Box::new(entropy))?;
         let mut shell = Shell::start(wrap(node), self.settings)?;
         let terms = &venue.genesis.terms;
         loop {
@@ -79,6 +83,15 @@ impl Server {
                     ("tapes", "Unused tapes in stock", status.tapes as u64),
                     ("tapes_wanted", "The stock that the genesis file asks for", u64::from(terms.stock_slots)),
                     ("epoch", "The epoch that is serving", status.epoch.0.into()),
+                    ("keys_age_slots", "The age of the oldest keys that are still in use", status.epoch_age_slots),
+                    ("rotation_slots", "How long an epoch should serve", terms.rotation_slots.into()),
+                    ("traders_connected", "Traders that had a packet in the last slot", status.traders as u64),
+                    ("floor", "The fewest traders among whom orders are served", status.floor.into()),
+                    (
+                        "floor_to_come",
+                        "The floor, once any announced change holds",
+                        status.coming_floor.unwrap_or(status.floor).into(),
+                    ),
                     ("nodes_answering", "Nodes whose receipts for the last slot have come", status.answering as u64),
                     ("receipts_owed", "Sealed slots that lack this node's receipt", status.receipts_owed),
                     ("refusing", "Whether the last slot was refused", status.is_refusing.into()),

@@ -20,12 +20,15 @@ const LOCAL: &[&str] = &[
     "quillmark client salt",
     "quillmark client salt key",
     "quillmark client turn",
-    "quillmark node randomness",
+    "quillmark dealing seed",
     "quillmark record",
     "quillmark replay seed",
     "quillmark said",
     "quillmark seating",
     "quillmark version",
+    // Only the last resort's commands sign these, when no venue is running and no bond is at stake.
+    "quillmark request for balances",
+    "quillmark share of balances",
 ];
 
 fn genesis() -> Genesis {

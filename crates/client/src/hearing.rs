@@ -114,7 +114,11 @@ impl Client {
             }
             Bulletin::Ticker(slot, _) => self.quoted.is_news(*slot),
             Bulletin::Slashed(_) => !self.slashings.contains(&height),
-            Bulletin::Sealed { .. } | Bulletin::Demanded(..) | Bulletin::Absent(..) | Bulletin::Accused(_) => false,
+            Bulletin::Floor(_)
+            | Bulletin::Sealed { .. }
+            | Bulletin::Demanded(..)
+            | Bulletin::Absent(..)
+            | Bulletin::Accused(_) => false,
         }
     }
 
@@ -148,7 +152,11 @@ impl Client {
                     self.witness.hear_of(slashing);
                     out.push(report(Report::Slashed(slashing.clone())));
                 }
-                Bulletin::Sealed { .. } | Bulletin::Demanded(..) | Bulletin::Absent(..) | Bulletin::Accused(_) => {}
+                Bulletin::Floor(_)
+                | Bulletin::Sealed { .. }
+                | Bulletin::Demanded(..)
+                | Bulletin::Absent(..)
+                | Bulletin::Accused(_) => {}
             }
         }
         if header.bulletins.iter().any(|bulletin| matches!(bulletin, Bulletin::Slashed(_))) {

@@ -150,11 +150,12 @@ impl Reading<'_> {
         let (wallet, sealed) = (&self.client.wallet, self.sealed(index));
         let read = self.unmasked(index).map(|words| self.client.venue.matching.read_outcome(&words));
         let (outcome, statement) = read.transpose().map_err(|_| wallet.accounts[index])?.unzip();
-        let absent = Outcome::unfilled(if self.result.is_some() { Status::Missed } else { Status::Refused });
+        let is_served = self.verdict.refusal().is_none();
+        let absent = Outcome::unfilled(if is_served { Status::Missed } else { Status::Refused });
         Ok(TraderOutcome {
             trader: wallet.traders[index],
             order: self.order(index),
-            outcome: outcome.filter(|_| sealed.is_some()).unwrap_or(absent),
+            outcome: outcome.filter(|_| is_served && sealed.is_some()).unwrap_or(absent),
             receipts: count_receipts(&self.receipts, index, sealed.or(self.own(index))),
             statement,
         })

@@ -81,6 +81,7 @@ impl<K: Keeper> Rig<K> {
     fn result(&self, slot: u64, fill_in: impl FnOnce(&mut Settled)) -> Settled {
         let (digest, roster) = (Digest([7; 32]), Roster { traders: 6, makers: 2 });
         let verdict = Verdict::Result {
+            below_floor: false,
             claim: digest,
             epoch: Epoch(0),
             tape: JobId(0),

@@ -99,7 +99,7 @@ impl Ledger {
             Transaction::Rules(rules) => registry.check_rules(cx.venue, safety.next_seal(), rules),
             Transaction::References(references) => registry.check_references(cx.venue, safety.next_seal(), references),
             Transaction::Instruction { instruction, consents } => {
-                registry.check_instruction(cx.venue, instruction, consents, safety.is_handed_over(cx))
+                registry.check_instruction(cx.venue, instruction, consents)
             }
             Transaction::Evidence(epoch, evidence) => accountability.check_evidence(cx, *epoch, evidence),
             Transaction::Finding(finding) => accountability.check_finding(cx, finding),
@@ -149,7 +149,12 @@ impl Ledger {
             Transaction::Rules(rules) => self.state.registry.quotes.queue_rules(&rules.body),
             Transaction::References(references) => self.state.registry.quotes.queue_references(&references.body),
             Transaction::Instruction { instruction, .. } => {
-                self.state.registry.record_instruction(&instruction.body, &mut self.effects);
+                self.state.registry.record_instruction(
+                    &self.venue,
+                    self.state.time,
+                    &instruction.body,
+                    &mut self.effects,
+                );
             }
             Transaction::Evidence(epoch, evidence) => accountability.record_evidence(cx, safety, *epoch, evidence, out),
             Transaction::Finding(finding) => accountability.record_finding(cx, safety, &finding.body, out),
@@ -192,11 +197,16 @@ impl Ledger {
     }
 
     fn advance_epochs(&mut self) {
+        let (holding, next_seal) = (self.state.safety.holding_epoch(self.cx()), self.next_seal());
+        self.state.registry.rotate_if_due(&self.venue, holding, next_seal, &mut self.effects);
         self.state.registry.advance_ceremony(&self.venue, self.state.time);
         let latest = self.latest_epoch();
-        if latest.committee.is_none() && self.state.safety.has_opening_stock(self.cx(), latest.epoch) {
+        if latest.committee.is_none()
+            && latest.ceremony.is_complete
+            && (self.schedule().is_some() || self.state.safety.has_opening_stock(self.cx(), latest.epoch))
+        {
             let State { time, registry, safety, .. } = &mut self.state;
-            registry.announce_committee(&self.venue, *time, safety.next_seal(), &mut self.effects);
+            registry.announce_committee(&self.venue, *time, safety.first_unstocked(), &mut self.effects);
         }
     }
 
@@ -231,6 +241,8 @@ impl Ledger {
         let (cx, safety, accountability, _) = self.parts();
         safety.prune(cx, |epoch| accountability.convicted(epoch));
         accountability.prune(cx, safety);
+        let in_use = self.epochs_in_use().map(|record| record.epoch).collect();
+        self.state.registry.prune_epochs(&in_use);
     }
 
     pub(crate) fn cx(&self) -> Context<'_> {

@@ -25,8 +25,8 @@ impl Ledger {
         obsolete_if(record.out.contains(node), "the node has been ejected or replaced")?;
 
         match says {
-            Says::EpochKey(_) | Says::Deal(..) | Says::Accept(..) | Says::Complain(..) => {
-                registry.check_ceremony(cx.venue, epoch, node, says, safety.is_handed_over(cx))
+            Says::EpochKey(_) | Says::Deal(..) | Says::Accept(..) | Says::Complain(..) | Says::Ready => {
+                registry.check_ceremony(cx.venue, epoch, node, says)
             }
             Says::AskPermit(job, _) => safety.check_ask(epoch, node, *job),
             Says::Done(job, product) => safety.check_done(epoch, node, *job, product),
@@ -43,8 +43,8 @@ impl Ledger {
         let Notice { epoch, node, ref says } = *notice;
         let (cx, safety, accountability, out) = self.parts();
         match says {
-            Says::EpochKey(_) | Says::Deal(..) | Says::Accept(..) | Says::Complain(..) => {
-                self.state.registry.record_ceremony(self.state.time, epoch, node, says, &mut self.effects);
+            Says::EpochKey(_) | Says::Deal(..) | Says::Accept(..) | Says::Complain(..) | Says::Ready => {
+                self.state.registry.record_ceremony(self.state.time, epoch, node, says);
             }
             Says::AskPermit(job, transcript) => safety.record_ask(node, *job, *transcript),
             Says::Done(job, product) => safety.record_done(cx, node, *job, product, out),

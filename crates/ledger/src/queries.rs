@@ -22,7 +22,22 @@ impl Ledger {
         self.state.registry.schedule()
     }
 
-    /// Every epoch so far, by number.
+    /// The fewest traders among whom orders are served in `slot`, which must not yet have its verdict.
+    pub fn floor_of(&self, slot: Slot) -> u32 {
+        self.state.registry.floor_of(slot)
+    }
+
+    /// A change of the floor that has been announced, and does not yet hold for the next slot to be sealed.
+    pub fn coming_floor(&self) -> Option<qm_protocol::Floor> {
+        self.state.registry.coming_floor(self.next_seal())
+    }
+
+    /// The operator that may have a seat's keys for an epoch: the one that sits on it, or else its successor.
+    pub fn key_holder(&self, epoch: Epoch, seat: NodeId) -> Option<&VerifyingKey> {
+        self.state.registry.key_holder(epoch, seat)
+    }
+
+    /// The epochs that are in use, and the 32 before the latest, in order.
     pub fn epochs(&self) -> &[EpochRecord] {
         self.state.registry.epochs()
     }

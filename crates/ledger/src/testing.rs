@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use qm_market::{Balances, Limits, Slot, TraderId};
 use qm_matching::Shape;
-use qm_mpc::{Dealing, Mode, NodeKeys, Pair, PairSet, PartyKeys, Point, Purpose, Reveal, Revealed};
+use qm_mpc::{Dealing, ExchangeSecret, Mode, NodeKeys, Pair, PairSet, PartyKeys, Point, Purpose, Reveal, Revealed};
 use qm_primitives::{Digest, FULL_CREW, NODES, NodeId, NodeSet, Time, Word, encode};
 use qm_proof::{Params, Roots, SlotCommitments};
 use qm_protocol::*;
@@ -187,6 +187,21 @@ impl Stage {
         self.operators.iter().find(|secrets| secrets.exchange.public() == exchange).unwrap()
     }
 
+    /// The seed of the key that a seat posts for an epoch.
+    pub fn epoch_seed(epoch: Epoch, node: NodeId) -> [u8; 32] {
+        Digest::of("staged epoch key", &(epoch, node)).0
+    }
+
+    /// That key.
+    pub fn epoch_key(epoch: Epoch, node: NodeId) -> ExchangeSecret {
+        ExchangeSecret::from_seed(&Self::epoch_seed(epoch, node))
+    }
+
+    /// A seat's keys for an epoch.
+    pub fn keys(&self, epoch: Epoch, node: NodeId) -> &NodeKeys {
+        &self.keys[&(epoch, node)]
+    }
+
     /// A node's notice.
     pub fn says(&self, epoch: Epoch, node: NodeId, says: Says) -> Transaction {
         Transaction::Notice(self.operator(epoch, node).identity.sign(&self.venue.id, Notice { epoch, node, says }))
@@ -289,6 +304,10 @@ impl Stage {
         for node in (self.up & latest.members()).iter().filter(|_| latest.keys.is_none()) {
             said.extend(self.ceremony_notices(node).into_iter().map(|says| (latest.epoch, node, says)));
         }
+        for record in self.ledger.epochs_in_use().filter(|record| record.keys.is_some()) {
+            let unready = (self.up & record.members()) - record.ceremony.ready;
+            said.extend(unready.iter().map(|node| (record.epoch, node, Says::Ready)));
+        }
         for work in self.ledger.jobs().filter(|work| !(self.hold)(&work.job)) {
             let members = (work.job.crew.members & self.up).iter().filter(|&node| !work.has_reported(node));
             said.extend(members.filter_map(|node| Some((work.job.epoch, node, self.job_notice(work, node)?))));
@@ -336,42 +355,44 @@ impl Stage {
         }
     }
 
-    /// Each node's key for an epoch is just its exchange key.
     fn ceremony_notices(&self, node: NodeId) -> Vec<Says> {
         let (epoch, ceremony) = (self.ledger.latest_epoch().epoch, &self.ledger.latest_epoch().ceremony);
-        if ceremony.pairs.is_empty() && !ceremony.posted.contains(node) {
-            return vec![Says::EpochKey(self.operator(epoch, node).exchange.public())];
+        if !ceremony.posted().contains(node) {
+            return vec![Says::EpochKey(Self::epoch_key(epoch, node).public())];
         }
         let turns =
             Pair::all().zip(&ceremony.pairs).filter(|(pair, turn)| (pair.holders() - turn.accepted).contains(node));
         let notice = |(pair, turn): (Pair, &PairKey)| match &turn.dealing {
-            Some(dealing) => Some(Says::Accept(pair, dealing.key)),
-            None => (turn.dealer == node).then(|| Says::Deal(pair, self.deal(pair, &ceremony.exchange))),
+            Some(dealing) => dealing.recipients(pair).contains(node).then_some(Says::Accept(pair, dealing.key)),
+            None => (turn.dealer == node)
+                .then(|| Says::Deal(pair, self.deal(pair, &self.ledger.latest_epoch().recipients()))),
         };
         turns.filter_map(notice).collect()
     }
 
     /// What the present dealer for `pair` would deal, to holders with these keys.
-    pub fn deal(&self, pair: Pair, exchange: &[Point; NODES]) -> Dealing {
+    pub fn deal(&self, pair: Pair, exchange: &[Option<Point>; NODES]) -> Dealing {
         let record = self.ledger.latest_epoch();
         let place = record.ceremony.place(self.ledger.scope(record.epoch), pair).unwrap();
         Dealing::new(&place, exchange, &Digest::of("staged dealing", &place).0).unwrap()
     }
 
-    /// Every node, up or not, finds its keys on the ledger, unless it was cheated.
+    /// Every seat, up or not, gets its keys: from the ledger, or from another holder.
     fn open_dealings(&mut self) {
         let record = self.ledger.latest_epoch();
         let Some(public) = record.keys.as_ref().filter(|_| !self.keys.contains_key(&(record.epoch, node(0)))) else {
             return;
         };
+        let secret = |pair: Pair| {
+            let dealing = record.ceremony.pairs[pair.index()].dealing.as_ref().unwrap();
+            let place = record.ceremony.place(public.scope, pair).unwrap();
+            let open = |node| dealing.open(&place, node, &Self::epoch_key(record.epoch, node)).ok()?.ok();
+            (pair, pair.holders().iter().find_map(open).unwrap())
+        };
+        let secrets = Vec::from_iter(Pair::all().map(secret));
         for node in NodeId::all() {
-            let secret = |pair: Pair| {
-                let dealing = record.ceremony.pairs[pair.index()].dealing.as_ref().unwrap();
-                let place = record.ceremony.place(public.scope, pair).unwrap();
-                Some((pair, dealing.open(&place, node, &self.operator(record.epoch, node).exchange).unwrap().ok()?))
-            };
-            let keys = NodeKeys::new(node, public.clone(), PairSet::held_by(node).iter().filter_map(secret));
-            self.keys.extend(keys.map(|keys| ((record.epoch, node), keys)));
+            let held = secrets.iter().filter(|(pair, _)| pair.holders().contains(node)).cloned();
+            self.keys.insert((record.epoch, node), NodeKeys::new(node, public.clone(), held).unwrap());
         }
     }
 }

@@ -60,6 +60,11 @@ impl FolderDisk {
         Ok(Self { folder, ahead: Mutex::default() })
     }
 
+    /// Opens a folder to read it, and changes nothing: its owner may be running.
+    pub fn inspect(folder: &Path) -> io::Result<Self> {
+        fs::read_dir(folder).map(|_| Self { folder: folder.into(), ahead: Mutex::default() })
+    }
+
     /// A name may hold slashes, but never leads out of the folder.
     fn path(&self, name: &str) -> io::Result<PathBuf> {
         let plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_./".contains(&byte));

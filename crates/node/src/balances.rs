@@ -1,66 +1,159 @@
-//! Reading the hidden balances, for a test that owns three nodes' keys. No node ever does this.
+//! The last resort: reading the final balances out of a venue that is over. No running node does this.
+//!
+//! Each operator works out a [`BalanceShare`] from its own disk, with no peer and no validator. It holds the operator's
+//! share of the masks of one state, and no key, so it opens no order, outcome or other state. Any three give the
+//! balances, and each is checked against the commitments on the ledger.
+//!
+//! A state keeps its last slot's trades apart from the balances before them, and adding the two takes a product, which
+//! three nodes cannot compute without preprocessing. So whoever gets three shares also learns that one slot's trades.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use qm_ledger::Ledger;
-use qm_market::{Account, Balances};
-use qm_mpc::{NodeKeys, unmask_state};
-use qm_primitives::SMALL_CREW;
+use borsh::{BorshDeserialize, BorshSerialize};
+use qm_ledger::{Attempt, Ledger, SettledTransfer, SlotRecord};
+use qm_market::{Account, Balances, Slot};
+use qm_mpc::{Collector, NodeKeys, PairSet, Purpose, Reveal};
+use qm_primitives::{NodeId, NodeSet, SMALL_CREW, Word, Words};
+use qm_proof::MaskShare;
 use qm_protocol::{Disk, Epoch, Secrets};
 
-use crate::context::seat_in;
-use crate::keys::{open_dealings, read_epoch_key};
+use crate::context::seat_of;
+use crate::keys::keys_on_disk;
 use crate::store::{Goods, Label};
+
+/// What one operator gives towards the balances after the ledger's last result.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct BalanceShare {
+    /// The operator's seat.
+    pub seat: NodeId,
+    /// `None` if no slot has had a result, so that the balances are those of the genesis file.
+    pub masks: Option<MaskShare>,
+    /// The masked state, which is no secret. Five nodes had it on disk before its result was final.
+    state: Option<Words>,
+    /// The release keys of final results whose transfers still have no verdict.
+    releases: BTreeMap<Slot, Reveal>,
+}
+
+/// How a venue stood after its last result.
+#[derive(Debug)]
+pub struct FinalBalances {
+    /// Every account's.
+    pub balances: Vec<(Account, Balances)>,
+    /// The transfers that these balances take in, and whose verdicts never reached the ledger.
+    pub late_verdicts: Vec<SettledTransfer>,
+    /// The seats whose shares were wrong, and were left out.
+    pub wrong: NodeSet,
+}
 
 /// Why the balances could not be read.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum BalancesError {
-    #[error("a node's disk could not be read: {0}")]
+    #[error("the node's disk could not be read: {0}")]
     Disk(#[from] io::Error),
-    #[error("fewer than three of the nodes have the keys of the state's epoch")]
-    TooFewKeys,
-    #[error("none of the nodes has the ledger's latest state on its disk")]
+    #[error("this key has no seat at the venue")]
+    NoSeat,
+    #[error("this node does not have the keys of epoch {}", .0.0)]
+    NoKeys(Epoch),
+    #[error("it takes three operators' shares")]
+    TooFewShares,
+    #[error("no three of the shares fit the commitments on the ledger{}", blame(*.0))]
+    WrongShares(NodeSet),
+    #[error("none of these operators has the last state on its disk")]
     NoState,
+    #[error("these shares do not give the verdicts on the transfers of slot {0}")]
+    NoVerdicts(Slot),
     #[error("the state does not unmask to balances")]
     Garbled,
 }
 
-/// Every account's balances after the ledger's last result.
+fn blame(wrong: NodeSet) -> String {
+    wrong.iter().map(|seat| format!(", and that of {seat} is wrong")).collect()
+}
+
+impl BalanceShare {
+    /// The share of the operator with these secrets and this disk. It may have been ejected.
+    pub fn new(ledger: &Ledger, secrets: &Secrets, disk: &dyn Disk) -> Result<Self, BalancesError> {
+        let (venue, seat) = (ledger.venue(), seat_of(ledger, secrets).ok_or(BalancesError::NoSeat)?);
+        let keys = |epoch| -> Result<NodeKeys, BalancesError> {
+            let record = ledger.epoch(epoch).ok_or(BalancesError::NoKeys(epoch))?;
+            keys_on_disk(record, seat, disk)?.ok_or(BalancesError::NoKeys(epoch))
+        };
+        let mut share = Self { seat, masks: None, state: None, releases: BTreeMap::new() };
+        let hidden = ledger.hidden_state();
+        if let Some(((epoch, tape), label)) = hidden.tape.zip(Label::of_state(hidden)) {
+            share.masks = Some(MaskShare::new(&venue.setting(), &keys(epoch)?.prss(tape)));
+            let on_disk = disk.read(&label.file_name())?.and_then(|bytes| label.check(venue, Arc::new(bytes)));
+            if let Some(Goods::State(words)) = on_disk {
+                share.state = Some(words);
+            }
+        }
+        for (record, attempt) in awaiting_verdicts(ledger) {
+            if let Ok(keys) = keys(attempt.epoch) {
+                share.releases.insert(record.slot, keys.reveal(Purpose::Nonce(attempt.tape), PairSet::ALL));
+            }
+        }
+        Ok(share)
+    }
+}
+
+impl FinalBalances {
+    /// Puts together the shares of different seats. It needs three that are right, among any number that are not.
+    pub fn from_shares(ledger: &Ledger, shares: &[BalanceShare]) -> Result<Self, BalancesError> {
+        let (values, wrong) = unmask(ledger, shares)?;
+        let held = ledger.venue().matching.balances(&values, &ledger.hidden_state().seating);
+        let mut held = held.map_err(|_| BalancesError::Garbled)?;
+        let balances = ledger.accounts().map(|(account, _)| (account, held.of(account).clone())).collect();
+        let mut late_verdicts = Vec::new();
+        for (record, attempt) in awaiting_verdicts(ledger) {
+            let verdicts = verdicts(ledger, record, attempt, shares).ok_or(BalancesError::NoVerdicts(record.slot))?;
+            let settled = |(&instructed, took_effect)| SettledTransfer { instructed, slot: record.slot, took_effect };
+            late_verdicts.extend(attempt.transfers.iter().zip(verdicts).map(settled));
+        }
+        Ok(Self { balances, late_verdicts, wrong })
+    }
+}
+
+/// The values of the last state, and the seats whose shares were wrong.
+fn unmask(ledger: &Ledger, shares: &[BalanceShare]) -> Result<(Vec<Word>, NodeSet), BalancesError> {
+    let (venue, hidden) = (ledger.venue(), ledger.hidden_state());
+    let Some((_, tape)) = hidden.tape else { return Ok((venue.opening_state(), NodeSet::EMPTY)) };
+    let masks = BTreeMap::from_iter(shares.iter().filter_map(|share| Some((share.seat, share.masks.as_ref()?))));
+    if masks.len() < SMALL_CREW {
+        return Err(BalancesError::TooFewShares);
+    }
+    let roots = &ledger.stock_item(tape).expect("the ledger keeps the tape of the balances").roots;
+    let opened = venue.setting().open_masks(roots, &Vec::from_iter(masks));
+    let opened = opened.map_err(|error| BalancesError::WrongShares(error.wrong))?;
+    let mut states = shares.iter().filter_map(|share| share.state.as_ref());
+    let state = states.find(|words| qm_mpc::hash_words(words) == hidden.digest).ok_or(BalancesError::NoState)?;
+    Ok((state.iter().zip(opened.masks.iter()).map(|(&word, &mask)| word - mask).collect(), opened.wrong))
+}
+
+/// The final results that applied transfers, and whose release keys are not all on the ledger.
+fn awaiting_verdicts(ledger: &Ledger) -> impl Iterator<Item = (&SlotRecord, &Attempt)> {
+    let counts = |record: &&SlotRecord| record.is_settled() && Some(record.slot) <= ledger.hidden_state().slot;
+    let unreleased = ledger.slots().filter(counts).filter(|record| !record.missing_nonces().is_empty());
+    let attempts = unreleased.filter_map(|record| Some((record, record.attempt.as_deref()?)));
+    attempts.filter(|(_, attempt)| !attempt.transfers.is_empty())
+}
+
+fn verdicts(ledger: &Ledger, record: &SlotRecord, attempt: &Attempt, shares: &[BalanceShare]) -> Option<Vec<bool>> {
+    let mut collector = Collector::new(ledger.epoch(attempt.epoch)?.keys.as_ref()?, Purpose::Nonce(attempt.tape));
+    for reveal in record.nonces.iter().chain(shares.iter().filter_map(|share| share.releases.get(&record.slot))) {
+        // A wrong one adds nothing.
+        _ = collector.add(reveal);
+    }
+    Some(attempt.transfer_verdicts(ledger.venue(), &record.result.as_ref()?.outcomes, &collector.revealed()?))
+}
+
+/// Every account's balances, for a test that owns the nodes' keys and disks. It takes the last resort's own way.
 pub fn read_balances(
     ledger: &Ledger,
     nodes: &[(Secrets, Arc<dyn Disk>)],
 ) -> Result<Vec<(Account, Balances)>, BalancesError> {
-    let (venue, state) = (ledger.venue(), ledger.hidden_state());
-    let values = match state.tape.zip(Label::of_state(state)) {
-        None => venue.opening_state(),
-        Some(((epoch, tape), label)) => {
-            let keys = three_keys(ledger, epoch, nodes)?;
-            let files = nodes.iter().filter_map(|(_, disk)| disk.read(&label.file_name()).ok()?);
-            let Some(Goods::State(words)) = files.into_iter().find_map(|bytes| label.check(venue, Arc::new(bytes)))
-            else {
-                return Err(BalancesError::NoState);
-            };
-            unmask_state(venue.circuit(), keys.each_ref(), tape, &words).to_vec()
-        }
-    };
-    let mut held = venue.matching.balances(&values, &state.seating).map_err(|_| BalancesError::Garbled)?;
-    Ok(ledger.accounts().map(|(account, _)| (account, held.of(account).clone())).collect())
-}
-
-fn three_keys(
-    ledger: &Ledger,
-    epoch: Epoch,
-    nodes: &[(Secrets, Arc<dyn Disk>)],
-) -> Result<[NodeKeys; SMALL_CREW], BalancesError> {
-    let (record, mut keys) = (ledger.epoch(epoch).ok_or(BalancesError::TooFewKeys)?, Vec::new());
-    for (secrets, disk) in nodes {
-        let on_file = read_epoch_key(&**disk, epoch)?;
-        keys.extend(
-            seat_in(record, secrets).and_then(|seat| open_dealings(record, seat, secrets, on_file.as_ref()).ok()),
-        );
-    }
-    keys.truncate(SMALL_CREW);
-    keys.try_into().map_err(|_| BalancesError::TooFewKeys)
+    let shares = nodes.iter().filter_map(|(secrets, disk)| BalanceShare::new(ledger, secrets, &**disk).ok());
+    FinalBalances::from_shares(ledger, &Vec::from_iter(shares)).map(|read| read.balances)
 }

@@ -20,3 +20,7 @@ impl Default for Config {
         Self { keep_proofs_slots: 3600, striped_from_words: qm_mpc::STRIPED_FROM_WORDS }
     }
 }
+
+/// Fills a seed with secret random bytes. Each epoch's keys come from such a seed, and are erased with the epoch. So the
+/// source must keep nothing from which an earlier or a later seed follows: a real node asks the operating system.
+pub type Entropy = Box<dyn FnMut(&mut [u8; 32]) + Send>;

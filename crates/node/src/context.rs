@@ -13,13 +13,16 @@ use qm_protocol::{Action, Core, Disk, Epoch, Evidence, Message, Notice, Peer, Re
 use qm_protocol::{Body, Urgency, ValidatorId, Venue, WorkerId, bears, disk_trouble};
 use zeroize::Zeroizing;
 
-use crate::Config;
 use crate::chore::{Chore, Later};
 use crate::jobs::Order;
 use crate::note::{Inner, Note};
+use crate::{Config, Entropy};
 
 /// The follower sees a notice onto the ledger. If the ledger still wants it after this long, it is handed over again.
 const SAY_AGAIN: Duration = Duration::from_secs(1);
+
+/// It is boxed, so that moving it leaves no copy behind.
+pub(crate) type Seed = Box<Zeroizing<[u8; 32]>>;
 
 /// What a node is started with. Workers share it.
 pub(crate) struct Own {
@@ -27,20 +30,17 @@ pub(crate) struct Own {
     pub secrets: Secrets,
     pub disk: Arc<dyn Disk>,
     pub config: Config,
-    pub entropy: Zeroizing<[u8; 32]>,
-}
-
-impl Own {
-    /// A secret that no other life of the node has, and that its identity key does not give.
-    pub fn random(&self, purpose: &impl BorshSerialize) -> Zeroizing<[u8; 32]> {
-        Zeroizing::new(Digest::of("quillmark node randomness", &(*self.entropy, purpose)).0)
-    }
 }
 
 /// The seat that an operator was given in an epoch.
 pub(crate) fn seat_in(record: &EpochRecord, secrets: &Secrets) -> Option<NodeId> {
     let key = secrets.identity.public();
     NodeId::all().find(|seat| record.nodes[seat.index()].endpoint.key == key)
+}
+
+/// An operator's seat. No key ever has two.
+pub(crate) fn seat_of(ledger: &Ledger, secrets: &Secrets) -> Option<NodeId> {
+    ledger.epochs().iter().rev().find_map(|record| seat_in(record, secrets))
 }
 
 /// What the contexts of successive events have in common.
@@ -62,10 +62,18 @@ pub(crate) struct Context<'a> {
     pub seat: NodeId,
     pub ledger: &'a Ledger,
     pub outbox: &'a mut Outbox,
+    pub entropy: &'a mut Entropy,
     pub out: &'a mut Vec<Action<Note>>,
 }
 
 impl<'a> Context<'a> {
+    /// A fresh secret, which nothing else that the node holds can give again.
+    pub fn random(&mut self) -> Seed {
+        let mut seed = Seed::default();
+        (self.entropy)(&mut seed);
+        seed
+    }
+
     /// The length of this many slots.
     pub fn slots(&self, count: u32) -> Duration {
         self.own.venue.genesis.terms.span(count)

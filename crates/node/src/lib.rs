@@ -13,6 +13,7 @@
 //! | `jobs` | its part in makings, runs, proofs and inquiries |
 //! | `blame` | demands, answers, and the search for whoever spoilt a tape |
 //! | `store`, `upkeep` | states, tapes, words and proofs: keeping, fetching, serving and pruning them |
+//! | `balances` | not a duty: the last resort, in which three operators give up their shares of the final balances |
 //!
 //! `docs/node.md` tells the same story at more length.
 
@@ -34,7 +35,7 @@ mod release;
 mod store;
 mod upkeep;
 
-pub use balances::{BalancesError, read_balances};
-pub use config::{Config, KEYS_PREFIX, STATE_PREFIX};
+pub use balances::{BalanceShare, BalancesError, FinalBalances, read_balances};
+pub use config::{Config, Entropy, KEYS_PREFIX, STATE_PREFIX};
 pub use node::Node;
 pub use note::{Note, Private, Status};

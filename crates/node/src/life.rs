@@ -21,7 +21,7 @@ impl Life {
     /// Where this life's right to sign begins, once the ledger has its notice.
     pub fn mark(&mut self, cx: &mut Context) -> Option<AwayMark> {
         let (nonce, notice) = self.notice.get_or_insert_with(|| {
-            let random = cx.own.random(&"away");
+            let random = cx.random();
             let nonce = std::array::from_fn(|i| random[i]);
             let notice = Notice { epoch: Epoch(0), node: cx.seat, says: Says::Away(nonce) };
             (nonce, Transaction::Notice(cx.own.secrets.identity.sign(&cx.own.venue.id, notice)))

@@ -8,10 +8,9 @@ use qm_ledger::{Followed, Follower};
 use qm_primitives::{NODES, NodeId, Time};
 use qm_protocol::LedgerMessage;
 use qm_protocol::{Action, Core, Disk, Endpoint, Event, Message, Peer, RelayId, Secrets, ValidatorId, Venue, Verdict};
-use zeroize::Zeroizing;
 
 use crate::blame::{Demands, VoidTapes};
-use crate::context::{Context, Outbox, Own, seat_in};
+use crate::context::{Context, Outbox, Own, seat_of};
 use crate::heartbeats::Heartbeats;
 use crate::jobs::{Jobs, Progress};
 use crate::keys::Keys;
@@ -21,7 +20,7 @@ use crate::note::{Inner, Note, Private, Status};
 use crate::receipts::Receipts;
 use crate::release::Releases;
 use crate::store::Store;
-use crate::{Config, upkeep};
+use crate::{Config, Entropy, upkeep};
 
 const STATUS_EVERY: Duration = Duration::from_millis(500);
 
@@ -32,6 +31,7 @@ pub struct Node {
     own: Arc<Own>,
     follower: Follower,
     outbox: Outbox,
+    entropy: Entropy,
     duties: Duties,
     /// Whom the shell has been told holds each seat.
     known: [Option<Endpoint>; NODES],
@@ -56,21 +56,20 @@ struct Duties {
 }
 
 impl Node {
-    /// A node that will start from whatever `disk` holds, even nothing. `entropy` must be secret, and fresh at every
-    /// start.
+    /// A node that will start from whatever `disk` holds, even nothing.
     pub fn new(
         venue: Arc<Venue>,
         secrets: Secrets,
         disk: Arc<dyn Disk>,
         config: Config,
-        entropy: [u8; 32],
+        entropy: Entropy,
     ) -> io::Result<Self> {
         let duties = Duties { store: Store::open(&*disk)?, ..Duties::default() };
         let key = secrets.identity.public();
         let first_source = venue.genesis.nodes.iter().position(|node| node.endpoint.key == key).unwrap_or_default();
         let follower = Follower::of_validators(venue.clone(), first_source);
-        let own = Arc::new(Own { venue, secrets, disk, config, entropy: Zeroizing::new(entropy) });
-        Ok(Self { own, follower, outbox: Outbox::default(), duties, known: Default::default() })
+        let own = Arc::new(Own { venue, secrets, disk, config });
+        Ok(Self { own, follower, outbox: Outbox::default(), entropy, duties, known: Default::default() })
     }
 
     /// The ledger, as far as the node has followed it.
@@ -80,13 +79,13 @@ impl Node {
 
     /// A newcomer has no seat until it has read of its appointment.
     fn seat(&self) -> Option<NodeId> {
-        self.ledger().epochs().iter().rev().find_map(|record| seat_in(record, &self.own.secrets))
+        seat_of(self.ledger(), &self.own.secrets)
     }
 
     fn with_duties(&mut self, now: Time, out: &mut Actions, work: impl FnOnce(&mut Duties, &mut Context)) {
         let Some(seat) = self.seat() else { return };
-        let ledger = self.follower.ledger();
-        work(&mut self.duties, &mut Context { now, own: &self.own, seat, ledger, outbox: &mut self.outbox, out });
+        let Self { own, follower, outbox, entropy, duties, .. } = self;
+        work(duties, &mut Context { now, own, seat, ledger: follower.ledger(), outbox, entropy, out });
         for transaction in self.outbox.transactions.drain(..) {
             self.follower.submit(now, transaction, out);
         }
@@ -216,6 +215,7 @@ impl Duties {
 
     /// What traders are waiting for comes first.
     fn pass(&mut self, cx: &mut Context) {
+        self.keys.erase_unused(cx);
         if let Some(mark) = self.life.mark(cx) {
             self.keys.pass(cx);
             self.releases.pass(cx, &self.keys);
@@ -223,8 +223,7 @@ impl Duties {
             self.jobs.pass(cx, mark, &self.keys, &self.lotteries, &mut self.store);
             self.has_had_state |= upkeep::fetch_state(cx, &mut self.store);
             let serving = cx.ledger.epoch_of(cx.ledger.next_seal());
-            self.is_ready =
-                self.has_had_state && cx.serves(serving) && self.keys.are_ready(&cx.own.venue, serving.epoch);
+            self.is_ready = self.has_had_state && cx.serves(serving) && self.keys.are_ready(cx.ledger, serving.epoch);
             self.receipts.pass(cx, mark, self.is_ready, self.heartbeats.heard(cx));
             self.demands.pass(cx, &self.keys, &self.jobs);
             self.void_tapes.pass(cx, &self.keys, &self.jobs);
@@ -249,12 +248,19 @@ impl Duties {
             epoch,
             answering: ledger.present(epoch).len(),
             receipts_owed: bond.map_or(0, |bond| ledger.next_seal().0.saturating_sub(bond.owes_from().0)),
-            is_refusing: matches!(last_verdict, Some(Verdict::Refused(_))),
+            is_refusing: last_verdict.and_then(Verdict::refusal).is_some(),
             seat: cx.serves(ledger.latest_epoch()).then_some(cx.seat),
             ready: self.is_ready,
             height: ledger.height(),
             next_seal: ledger.next_seal(),
-            tapes: ledger.tapes(epoch).count(),
+            tapes: ledger.epochs_in_use().map(|record| ledger.tapes(record.epoch).count()).sum(),
+            traders: ledger.slots().next_back().map_or(0, |record| record.packets.count()),
+            floor: ledger.floor_of(ledger.next_seal()),
+            coming_floor: ledger.coming_floor().map(|floor| floor.traders),
+            epoch_age_slots: ledger
+                .epochs_in_use()
+                .find_map(|it| it.first_slot())
+                .map_or(0, |first| ledger.next_seal().0.saturating_sub(first.0)),
             backlog: ledger.backlog(),
             jobs: self.jobs.working(),
             bond: bond.map_or(0, |bond| bond.left),

@@ -38,8 +38,16 @@ pub struct Status {
     pub receipts_owed: u64,
     /// Whether the last verdict was a refusal.
     pub is_refusing: bool,
-    /// The unused tapes of the epoch that is serving.
+    /// The unused tapes of every epoch.
     pub tapes: usize,
+    /// The traders that had a packet in the last slot.
+    pub traders: usize,
+    /// The fewest among whom orders are served.
+    pub floor: u32,
+    /// What that is about to become, if the custodian has changed it.
+    pub coming_floor: Option<u32>,
+    /// How long ago the oldest keys that are still in use began to serve.
+    pub epoch_age_slots: u64,
     /// The results that lack their proofs.
     pub backlog: usize,
     /// The jobs that it is working on.

@@ -11,6 +11,7 @@
 //! | `verifier` | how that claim is checked |
 //! | `prover` | how a crew computes its messages on shares |
 //! | `fingerprint`, `evidence` | a party's own check, and blame |
+//! | `state_masks` | opening a state's masks against their commitments, when the venue is over |
 
 mod claim;
 mod code;
@@ -24,6 +25,7 @@ mod prover;
 mod roots;
 mod rules;
 mod showing;
+mod state_masks;
 mod statement;
 mod sumcheck;
 #[cfg(feature = "testing")]
@@ -42,6 +44,7 @@ pub use prover::{Holding, ParentState, ProvedSlot, ProvedStock, Prover, SlotWitn
 use qm_primitives::NodeId;
 pub use roots::{Roots, SlotCommitments};
 pub use showing::FalseOpening;
+pub use state_masks::{MaskShare, OpenedMasks, TooFewRightShares};
 pub use statement::{Parent, Setting, SlotStatement, Stock};
 
 /// What is wrong with a proof.

@@ -76,6 +76,8 @@ pub enum Bulletin {
     /// A committee takes over. It is announced some slots ahead, so that every client has its new pads in time.
     /// Each header with a checkpoint repeats the committees that are still in use, oldest first.
     Committee(Arc<Committee>),
+    /// The custodian has changed the floor of traders.
+    Floor(Floor),
     /// A slot is sealed.
     Sealed {
         /// The slot.
@@ -121,6 +123,15 @@ impl Bulletin {
             _ => None,
         }
     }
+}
+
+/// The fewest traders among whom orders are served.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Floor {
+    /// The first slot that it holds for.
+    pub from: Slot,
+    /// How many.
+    pub traders: u32,
 }
 
 /// One epoch's nodes and keys.

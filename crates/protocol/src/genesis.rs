@@ -85,8 +85,12 @@ pub struct Terms {
     pub opening_stock_slots: u32,
     /// The stock that nodes keep.
     pub stock_slots: u32,
-    /// A slot with fewer traders in it is refused, so that nobody can be singled out.
+    /// A slot with fewer traders in it serves no order, so that nobody can be singled out. The custodian may change it.
     pub floor_traders: u32,
+    /// How long after it is announced a new floor takes effect.
+    pub floor_notice_slots: u32,
+    /// New keys are made once an epoch has served this long.
+    pub rotation_slots: u32,
     /// What each operator stands to lose.
     pub bond: u64,
 }
@@ -106,6 +110,8 @@ impl Terms {
             opening_stock_slots: 120,
             stock_slots: 120,
             floor_traders: 2,
+            floor_notice_slots: slots_in(3_600_000, 1),
+            rotation_slots: slots_in(86_400_000, 1),
             bond: 1_000_000,
         }
     }

@@ -74,6 +74,8 @@ pub enum Verdict {
         tape: JobId,
         /// The accounts that took part.
         roster: crate::Roster,
+        /// The slot was run with no packets, for its transfers alone. Every order in it is refused.
+        below_floor: bool,
         /// The Merkle root of the packets that were in the slot.
         packets: Digest,
         /// The Merkle root of the masked outcomes.
@@ -84,6 +86,14 @@ pub enum Verdict {
 }
 
 impl Verdict {
+    /// Why the slot served no order, if it served none.
+    pub fn refusal(&self) -> Option<Refusal> {
+        match *self {
+            Self::Result { below_floor, .. } => below_floor.then_some(Refusal::BelowFloor),
+            Self::Refused(refusal) => Some(refusal),
+        }
+    }
+
     /// One hash for what became of `slot`, which everybody who saw the verdict agrees on.
     pub fn digest(&self, slot: Slot) -> Digest {
         Digest::of("quillmark verdict", &(slot, self))

@@ -121,6 +121,8 @@ pub enum Command {
     Transfer(Transfer),
     /// Starts a new epoch, with new keys. These seats go to new operators, who have posted their bonds.
     NewEpoch(Vec<(NodeId, Operator)>),
+    /// Changes the floor of traders, after the notice that the terms ask for.
+    SetFloor(u32),
 }
 
 /// Something that a node tells the ledger.
@@ -145,6 +147,8 @@ pub enum Says {
     Accept(Pair, Point),
     /// Its part of a dealing is wrong.
     Complain(Pair, Complaint),
+    /// It holds its keys for this epoch, and has agreed keys with every account.
+    Ready,
     /// It has started afresh, and cannot know what it signed before. This conflicts with nothing, and stands in for
     /// its receipts up to the next slot to be sealed. The notice may name any epoch, as the node may not know which it
     /// is. The nonce tells it from those of the node's earlier lives.

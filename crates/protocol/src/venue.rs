@@ -119,6 +119,8 @@ impl Terms {
         need(self.deadline_slots > 0, "terms.deadline_slots: at least 1")?;
         need(self.tolerance_slots > 0, "terms.tolerance_slots: at least 1")?;
         need(self.reference_life_slots > 0, "terms.reference_life_slots: at least 1")?;
+        need(self.floor_notice_slots > 0, "terms.floor_notice_slots: at least 1")?;
+        need(self.rotation_slots > 0, "terms.rotation_slots: at least 1")?;
         need(self.backlog_slots > 0, "terms.backlog_slots: at least 1")?;
         need(
             (1..=self.stock_slots).contains(&self.opening_stock_slots),

@@ -161,7 +161,11 @@ impl Relay {
                     let slot = self.follower.ledger().next_verdict();
                     self.archive.entry(slot).into_iter().for_each(|record| record.settlement.items.push(item.clone()));
                 }
-                Bulletin::Demanded(..) | Bulletin::Absent(..) | Bulletin::Accused(_) | Bulletin::Ticker(..) => {}
+                Bulletin::Floor(_)
+                | Bulletin::Demanded(..)
+                | Bulletin::Absent(..)
+                | Bulletin::Accused(_)
+                | Bulletin::Ticker(..) => {}
             }
         }
         let last = ended.last().map(|&(slot, _)| slot);

@@ -95,11 +95,12 @@ fn answer_for_keys(dealer: &Dealer, answers: &mut Answers) -> Option<()> {
     let (exchange, own) = (&secrets.exchange, secrets.exchange.public());
     answers.add("keys", &(&dealer.keys, secrets.account_keys(), ViewingKey::new(&dealer.keys, exchange).ok()?));
     answers.add("keys", &Handover::new(dealer.node(first), second, &own, &[0; 32]).ok()?);
+    answers.add("keys", &Ciphertext::new(&own, b"a share", &[0; 32]).ok()?);
 
     // Its parts are encrypted to other keys than the holders', so it draws a complaint.
     let pair = Pair::all().find(|pair| pair.holders().covers(seats(0..2)))?;
     let place = DealingPlace { scope: dealer.keys.scope, pair, dealer: first };
-    let dealing = Dealing::new(&place, &[dealer.keys.points[0]; _], &[0; 32]).ok()?;
+    let dealing = Dealing::new(&place, &[Some(dealer.keys.points[0]); _], &[0; 32]).ok()?;
     answers.add("keys", &(&dealing, dealing.open(&place, second, exchange).ok()?.err()?));
 
     let mac_key = exchange.mac_key(&dealer.committee.venue, &dealer.keys.points[0]).ok()?;

@@ -28,6 +28,7 @@ fn staged() -> Stage {
         let terms = &mut blueprint.terms;
         (terms.opening_stock_slots, terms.stock_slots) = (4, 4);
         (terms.tolerance_slots, terms.reference_life_slots) = (3, 4);
+        terms.floor_notice_slots = 2;
     });
     stage.step();
     deal_falsely(&mut stage);
@@ -48,9 +49,9 @@ fn deal_falsely(stage: &mut Stage) -> Option<()> {
     let (pair, ceremony) = (Pair::of(node(5), node(6))?, &stage.ledger.latest_epoch().ceremony);
     let place = ceremony.place(stage.ledger.scope(FIRST), pair)?;
     let (victim, mut keys) = ((pair.holders() - place.dealer.into()).iter().next()?, ceremony.exchange);
-    keys[victim.index()] = stage.keyring.node(9).exchange.public();
+    keys[victim.index()] = Some(stage.keyring.node(9).exchange.public());
     let dealing = stage.deal(pair, &keys);
-    let complaint = dealing.open(&place, victim, &stage.operator(FIRST, victim).exchange).ok()?.err()?;
+    let complaint = dealing.open(&place, victim, &Stage::epoch_key(FIRST, victim)).ok()?.err()?;
     let deal = stage.says(FIRST, place.dealer, Says::Deal(pair, dealing));
     stage.block(vec![deal, stage.says(FIRST, victim, Says::Complain(pair, complaint))]);
     Some(())
@@ -91,6 +92,9 @@ fn trade(stage: &mut Stage) {
     transfer(stage, trader, lots, 1, Direction::Deposit, &[]);
     stage.slots(2);
     stage.senders = 6;
+    for floor in [1, 3] {
+        stage.block(vec![stage.instruct(Command::SetFloor(floor), &[])]);
+    }
 }
 
 /// Nodes are late, restart, fall silent, spoil jobs and stall them.

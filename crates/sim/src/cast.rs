@@ -13,6 +13,8 @@ use qm_proof::Params;
 use qm_protocol::{Blueprint, Core, Disk, Keyring, MemoryDisk, Schedule, Secrets, Venue};
 use qm_relay::Relay;
 use qm_validator::Validator;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::adversary::{Loot, Misbehaviour, Scripted, tampered, tilted};
 use crate::world::{MachineId, World};
@@ -114,6 +116,7 @@ impl Cast {
         blueprint.proof.openings = plan.openings;
         blueprint.terms.tolerance_slots = plan.tolerance_slots.unwrap_or(blueprint.terms.tolerance_slots);
         blueprint.terms.opening_stock_slots = plan.stock_slots;
+        blueprint.terms.rotation_slots = plan.rotation_slots.unwrap_or(blueprint.terms.rotation_slots);
         blueprint.terms.stock_slots = plan.stock_slots;
         blueprint.traders = (0..TRADERS as usize - 1).map(|i| opening_balances(i, 20_000)).collect();
         blueprint.makers = (0..MAKERS.into()).map(|i| opening_balances(i, 1_000_000)).collect();
@@ -206,7 +209,8 @@ impl Cast {
                 let tilts = plan.faults_of(role).any(|fault| fault.harm == Harm::Misbehave(Misbehaviour::Tilt));
                 let program = if tilts { tilted } else { tampered };
                 let venue = if self.tampered == Some(role) { Arc::new(program(&venue)) } else { venue };
-                let core = Node::new(venue, secrets, disk, config, entropy);
+                let mut rng = ChaCha8Rng::from_seed(entropy);
+                let core = Node::new(venue, secrets, disk, config, Box::new(move |seed| rng.fill_bytes(seed)));
                 self.launch(world, plan, role, core.expect("a disk in memory can be read"));
             }
             Role::Validator(_) => {

@@ -49,6 +49,8 @@ pub struct Plan {
     pub latecomers: NodeSet,
     /// The slot in which the custodian starts a new epoch, and the seats that it gives to new operators.
     pub new_epoch: Option<(u64, NodeSet)>,
+    /// How long an epoch serves, if not for a day.
+    pub rotation_slots: Option<u32>,
     /// How many slots' proofs and blocks are kept, if not as many as usual. Every disk is then weighed in every slot.
     pub history_slots: Option<u64>,
     /// Whether to keep what an observer of every link sees.
@@ -151,6 +153,7 @@ impl Plan {
             demand: Demand::Mixed,
             latecomers: NodeSet::EMPTY,
             new_epoch: None,
+            rotation_slots: None,
             history_slots: None,
             tapped: false,
             catch_all: false,

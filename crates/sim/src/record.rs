@@ -82,7 +82,7 @@ pub struct Record {
     pub salvages: BTreeSet<JobId>,
     /// How many stripes with any words in them nodes sent.
     pub stripes: usize,
-    /// At each seal: the unused tapes, and the results that lack their proofs.
+    /// At each seal: the unused tapes of every epoch, and the results that lack their proofs.
     pub levels: Vec<(usize, usize)>,
     /// How many demands the ledger took.
     pub demands: usize,
@@ -169,8 +169,8 @@ impl Record {
                         self.finished_in.insert(slot, self.last_closed());
                     }
                 }
-                Bulletin::Sealed { slot, .. } => {
-                    let tapes = self.ledger.tapes(self.ledger.epoch_of(slot).epoch).count();
+                Bulletin::Sealed { .. } => {
+                    let tapes = self.ledger.epochs_in_use().map(|it| self.ledger.tapes(it.epoch).count()).sum();
                     self.levels.push((tapes, self.ledger.backlog()));
                 }
                 Bulletin::Proved { slot, .. } => self.proved.push(slot),

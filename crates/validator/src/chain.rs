@@ -36,7 +36,7 @@ impl CatchUp {
 }
 
 /// The newest snapshot that checks out, and then every block that follows from it.
-pub(crate) fn reload(venue: &Arc<Venue>, archive: &mut Archive) -> io::Result<(Ledger, Option<Arc<Snapshot>>)> {
+pub(crate) fn reload(venue: &Arc<Venue>, archive: &Archive) -> io::Result<(Ledger, Option<Arc<Snapshot>>)> {
     let restore = |snapshot| Some((Ledger::restore(venue.clone(), &snapshot).ok()?, Some(Arc::new(snapshot))));
     let (mut ledger, snapshot) =
         archive.snapshots_from(0).rev().find_map(restore).unwrap_or_else(|| (Ledger::new(venue.clone()), None));
@@ -51,10 +51,14 @@ pub(crate) fn reload(venue: &Arc<Venue>, archive: &mut Archive) -> io::Result<(L
             }
         }
         if ledger.height() == height {
-            archive.forget_after(height)?;
             return Ok((ledger, snapshot));
         }
     }
+}
+
+/// The ledger as far as a validator's disk certifies it. The disk is left as it is.
+pub fn read_ledger(venue: &Arc<Venue>, disk: Arc<dyn qm_protocol::Disk>) -> io::Result<Ledger> {
+    reload(venue, &Archive::open(disk, crate::Config::default())?).map(|(ledger, _)| ledger)
 }
 
 fn disagreement(height: u64) -> String {

@@ -32,6 +32,7 @@ mod tests;
 mod validator;
 
 pub use archive::ArchiveNote;
+pub use chain::read_ledger;
 pub use ordering::{Reply, Request};
 pub use process::{Process, ProcessError, consensus_address, run};
 pub use validator::{Config, Note, StartError, Validator};

@@ -100,7 +100,8 @@ impl Validator {
         let me = venue.genesis.validators.iter().position(|validator| validator.key == key.public());
         let me = ValidatorId(me.and_then(|me| u8::try_from(me).ok()).ok_or(StartError::NotAValidator)?);
         let mut archive = Archive::open(disk, config)?;
-        let (ledger, snapshot) = reload(&venue, &mut archive)?;
+        let (ledger, snapshot) = reload(&venue, &archive)?;
+        archive.forget_after(ledger.height())?;
         Ok(Self {
             history: History::new(ledger.height(), snapshot),
             sealing: Sealing::new(Time::default(), ledger.next_seal()),

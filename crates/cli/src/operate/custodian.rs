@@ -13,7 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 use qm_ledger::{Instructed, Ledger, SettledTransfer};
 use qm_market::{Account, Direction, MakerId, Slot, TraderId, Transfer};
 use qm_primitives::{NodeId, SigningKey, VerifyingKey};
-use qm_protocol::{Command, Epoch, Instruction, Operator, Transaction, Venue};
+use qm_protocol::{Command, Epoch, Floor, Instruction, Operator, Transaction, Venue};
 
 use super::card::Card;
 use super::consent::{Amount, Consent, Seats, describe};
@@ -64,7 +64,9 @@ enum Task {
     },
     /// List the transfers that are waiting, and the latest verdicts
     Transfers,
-    /// Have the nodes make new keys, and seat any new operators
+    /// Change the fewest traders among whom orders are served. It takes effect after the notice in the genesis file
+    Floor { traders: u32 },
+    /// Have the nodes make new keys now, and seat any new operators
     NewEpoch {
         #[command(flatten)]
         seats: Seats,
@@ -107,6 +109,7 @@ impl Custodian {
                 session.transfer(Some(consent.number), transfer, &[consent]).await
             }
             Task::Transfers => session.list_transfers(),
+            Task::Floor { traders } => session.set_floor(traders).await,
             Task::NewEpoch { seats, consents } => {
                 let consents = consents.iter().map(|path| Consent::read(path)).collect::<Result<Vec<_>>>()?;
                 session.new_epoch(seats.read()?, &consents).await
@@ -208,21 +211,28 @@ impl Session {
         Ok(())
     }
 
+    async fn set_floor(&mut self, traders: u32) -> Result<()> {
+        self.instruct(None, Command::SetFloor(traders), &[], &[]).await?;
+        if let Some(Floor { from, traders }) = self.reader.ledger.coming_floor() {
+            println!("The floor will be {traders} traders from slot {from}.");
+        }
+        Ok(())
+    }
+
     async fn new_epoch(&mut self, newcomers: Vec<(NodeId, Operator)>, consents: &[Consent]) -> Result<()> {
         let signers = Vec::from_iter(newcomers.iter().map(|(_, operator)| operator.endpoint.key));
         let number = consents.first().map(|consent| consent.number);
         self.instruct(number, Command::NewEpoch(newcomers), &signers, consents).await?;
         let epoch = self.reader.ledger.latest_epoch().epoch;
         if self.waits {
-            let Epoch(number) = epoch;
-            let ended = |it: &Ledger| if it.latest_epoch().epoch > epoch { Ok(()) } else { handover(it) };
-            self.reader.until(ended).await?;
-            let latest = self.reader.ledger.latest_epoch();
-            ensure!(latest.epoch == epoch, "epoch {number} was overtaken by a later one: see `quillmark status`");
-            println!(
-                "Epoch {number} has taken over, with {} nodes. The balances are under its keys.",
-                latest.members().len()
-            );
+            // A later epoch may get there first, with the same operators.
+            let taken_over = |it: &Ledger| match it.hidden_state().tape {
+                Some((holding, _)) if holding >= epoch => Ok(holding),
+                _ => handover(it).map(|()| epoch),
+            };
+            let holding = self.reader.until(taken_over).await?;
+            let nodes = self.reader.ledger.epoch(holding).map_or(0, |record| record.members().len());
+            println!("Epoch {} has taken over, with {nodes} nodes. The balances are under its keys.", holding.0);
         }
         Ok(())
     }
@@ -282,13 +292,16 @@ fn is_on_record(ledger: &Ledger, instructed: &Instructed) -> bool {
 /// Whether the latest epoch holds the balances, and if not, how far it has got.
 pub(super) fn handover(ledger: &Ledger) -> Result<(), String> {
     let record = ledger.latest_epoch();
-    let (Epoch(number), wanted) = (record.epoch, ledger.venue().genesis.terms.opening_stock_slots);
+    let (Epoch(number), ceremony) = (record.epoch, &record.ceremony);
+    let holding = ledger.hidden_state().tape.map_or(ledger.epoch_of(ledger.next_verdict()).epoch, |(epoch, _)| epoch);
     match (&record.keys, record.first_slot()) {
-        _ if ledger.hidden_state().tape.is_some_and(|(epoch, _)| epoch == record.epoch) => Ok(()),
-        (None, _) => {
-            Err(format!("epoch {number} is making its keys: {} nodes have begun", record.ceremony.posted.len()))
+        (None, _) => Err(format!("epoch {number} is making its keys: {} nodes have begun", ceremony.posted().len())),
+        (_, None) if ceremony.is_complete => {
+            let (made, wanted) = (ledger.tapes(record.epoch).count(), ledger.venue().genesis.terms.opening_stock_slots);
+            Err(format!("epoch {number} has made {made} of {wanted} tapes"))
         }
-        (_, None) => Err(format!("epoch {number} has made {} of {wanted} tapes", ledger.tapes(record.epoch).count())),
-        (_, Some(first)) => Err(format!("epoch {number} serves from slot {first}, and awaits its first result")),
+        (_, None) => Err(format!("epoch {number} has its keys, and {} nodes are ready", ceremony.ready.len())),
+        (_, Some(first)) if holding < record.epoch => Err(format!("epoch {number} takes over in slot {first}")),
+        _ => Ok(()),
     }
 }

@@ -8,6 +8,7 @@ mod consent;
 mod custodian;
 mod description;
 mod keygen;
+mod last_resort;
 mod prices;
 mod status;
 
@@ -16,5 +17,6 @@ pub use consent::GiveConsent;
 pub use custodian::Custodian;
 pub use description::MakeGenesis;
 pub use keygen::Keygen;
+pub use last_resort::LastResort;
 pub use prices::Prices;
 pub use status::ShowStatus;

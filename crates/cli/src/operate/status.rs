@@ -42,6 +42,12 @@ struct Status {
     coming: Option<String>,
     traders: u32,
     makers: u16,
+    /// The traders that had a packet in the last slot.
+    connected: usize,
+    /// The fewest among whom orders are served.
+    floor: u32,
+    /// A change that the custodian has announced: its first slot, and the new floor.
+    coming_floor: Option<(u64, u32)>,
     next_instruction: u64,
     transfers_waiting: usize,
     /// The crews of the latest result, proof and tape.
@@ -126,13 +132,16 @@ impl Status {
             coming: handover(ledger).err(),
             traders: ledger.roster().traders,
             makers: ledger.roster().makers,
+            connected: ledger.slots().next_back().map_or(0, |record| record.packets.count()),
+            floor: ledger.floor_of(ledger.next_seal()),
+            coming_floor: ledger.coming_floor().map(|floor| (floor.from.0, floor.traders)),
             next_instruction: ledger.next_instruction(),
             transfers_waiting: ledger.queued_transfers().len(),
             run_by: numbers(results().find_map(|record| Some(record.attempt.as_ref()?.crew.members))),
             proved_by: numbers(proving.map(|it| it.job.crew.members).or(proved)),
             stock_made_by: numbers(last_tape.and_then(|item| Some(item.makings.first()?.crew))),
             open_jobs: ledger.jobs().count(),
-            tapes: ledger.tapes(serving).count(),
+            tapes: ledger.epochs_in_use().map(|record| ledger.tapes(record.epoch).count()).sum(),
             sheets: ledger.stock().filter(|item| item.sheet_of >= Some(ledger.next_seal())).count(),
             stock_wanted: venue.genesis.terms.stock_slots,
             backlog: ledger.backlog(),
@@ -154,13 +163,25 @@ impl Status {
             raise("NodeSilent", *state == "silent", format!("node{seat} is not answering"));
         }
         let Some(last) = ledger.slots().rev().find(|record| record.verdict.is_some()) else { return alarms };
-        if let Some(Verdict::Refused(why)) = last.verdict {
-            raise("SlotsRefused", true, format!("slot {} was refused, as {why}", last.slot));
+        if let Some(why) = last.verdict.as_ref().and_then(Verdict::refusal) {
+            raise("SlotsRefused", true, format!("slot {} served no order, as {why}", last.slot));
+        }
+        let Self { floor, connected, .. } = *self;
+        let detail = format!("relays could narrow the {connected} traders who are connected down to {floor}");
+        raise("FloorLow", 4 * (floor as usize) < connected, detail);
+        if let Some((from, traders)) = self.coming_floor {
+            raise("FloorFalling", traders < floor, format!("from slot {from}, {traders} traders will be enough"));
+        }
+        // A rotation takes a ceremony and a turn of the stock, and the old keys serve the last proofs after that.
+        let terms = &ledger.venue().genesis.terms;
+        let usual = 2 * u64::from(terms.rotation_slots) + 4 * u64::from(terms.stock_slots) + 100;
+        if let Some((record, first)) = ledger.epochs_in_use().find_map(|it| Some((it, it.first_slot()?))) {
+            let detail = format!("the keys of epoch {} have been in use since slot {first}", record.epoch.0);
+            raise("KeysOld", ledger.next_seal().0 > first.0 + usual, detail);
         }
         let answering = self.nodes.iter().filter(|node| node.state == "answering").count();
         raise("SmallCrew", answering < FULL_CREW, format!("{answering} nodes answer, so no stock is being made"));
-        // An epoch that is about to hand over lets its tapes run down.
-        let left = if self.coming.is_some() { self.sheets } else { self.tapes.min(self.sheets) };
+        let left = self.tapes.min(self.sheets);
         raise("StockLow", 2 * left < self.stock_wanted as usize, format!("the stock will last {left} slots"));
         let is_behind = 2 * self.backlog > self.backlog_limit as usize;
         raise("ProofsBehind", is_behind, format!("{} results have no proof", self.backlog));
@@ -204,6 +225,14 @@ impl fmt::Display for Status {
             f,
             "accounts  {traders} traders, {makers} makers. {waiting} transfers waiting. Next instruction {next}"
         )?;
+        let change = self.coming_floor.map(|(from, traders)| format!(", and {traders} from slot {from}"));
+        writeln!(
+            f,
+            "floor     {} traders{}. {} are connected",
+            self.floor,
+            change.unwrap_or_default(),
+            self.connected
+        )?;
         let [run, proof, stock] = [&self.run_by, &self.proved_by, &self.stock_made_by].map(|seats| crew(seats));
         writeln!(f, "crews     last run by {run}; proof by {proof}; tape by {stock}. {} jobs open", self.open_jobs)?;
         writeln!(f, "stock     {tapes} tapes and {sheets} sheets, of {}", self.stock_wanted)?;
@@ -218,5 +247,49 @@ impl fmt::Display for Status {
         }
         self.alarms.iter().try_for_each(|Alarm { name, detail }| writeln!(f, "ALARM     {name}: {detail}"))?;
         if self.alarms.is_empty() { writeln!(f, "no alarms") } else { Ok(()) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qm_ledger::testing::Stage;
+    use qm_market::Balances;
+    use qm_matching::Shape;
+    use qm_protocol::Command;
+
+    use super::*;
+
+    fn raises(stage: &Stage, name: &str) -> bool {
+        Status::of(&stage.ledger, false).alarms.iter().any(|alarm| alarm.name == name)
+    }
+
+    #[test]
+    fn a_floor_under_a_quarter_of_those_connected_is_an_alarm_and_so_is_notice_of_a_lower_one() {
+        let mut stage = Stage::new(|blueprint| {
+            (blueprint.shape, blueprint.traders) =
+                (Shape::for_peak(12, 3, 2, 2).unwrap(), vec![Balances::default(); 12]);
+            blueprint.terms.floor_notice_slots = 2;
+        })
+        .open();
+        for (connected, is_low) in [(8, false), (9, true)] {
+            stage.senders = connected;
+            stage.slots(1);
+            assert_eq!(raises(&stage, "FloorLow"), is_low);
+        }
+        stage.block(vec![stage.instruct(Command::SetFloor(3), &[])]);
+        assert!(raises(&stage, "FloorLow") && !raises(&stage, "FloorFalling"));
+        stage.slots(4);
+        stage.block(vec![stage.instruct(Command::SetFloor(2), &[])]);
+        assert!(!raises(&stage, "FloorLow") && raises(&stage, "FloorFalling"));
+    }
+
+    #[test]
+    fn a_rotation_that_does_not_come_is_an_alarm() {
+        let mut stage = Stage::new(|blueprint| blueprint.terms.rotation_slots = 5).open();
+        stage.hold = |job| job.task == Task::Prove(qm_market::Slot(0));
+        stage.slots(100);
+        assert!(!raises(&stage, "KeysOld"));
+        stage.slots(50);
+        assert!(raises(&stage, "KeysOld"), "a result that has no proof keeps its epoch's keys in use");
     }
 }

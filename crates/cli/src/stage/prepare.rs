@@ -39,6 +39,9 @@ pub struct Staging {
     /// Tapes and sheets to make before slot 0, and to keep [default: what the faults will need]
     #[arg(long)]
     pub stock: Option<u32>,
+    /// Make new keys whenever an epoch has served this many slots [default: a day's]
+    #[arg(long, value_name = "SLOTS")]
+    pub rotation: Option<u32>,
     /// How far into its first slot a fault begins, in percent. The default catches the slot before in mid-run
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(0..100))]
     pub fault_phase: u32,
@@ -63,6 +66,7 @@ impl Staging {
             slot_ms,
             peak: None,
             stock: None,
+            rotation: None,
             fault_phase: 10,
             threads: None,
             own_connections: false,
@@ -189,6 +193,7 @@ fn blueprint(workload: &Workload, layout: &Layout, staging: &Staging, peak: u32)
         terms: Terms {
             opening_stock_slots: stock,
             stock_slots: stock,
+            rotation_slots: staging.rotation.unwrap_or(terms.rotation_slots),
             floor_traders: Terms::usual_floor(traders),
             // A replay keeps the proofs of its last ten results, and an auditor excuses no more than this allows.
             keep_proofs_slots: if layout.count(Role::Recorder) > 0 { 10 } else { terms.keep_proofs_slots },

@@ -4,14 +4,20 @@
 #![cfg(test)]
 
 mod collusion;
+mod erasure;
 mod history;
+mod last_resort;
 mod mistakes;
 mod secrets;
 mod site;
 mod upgrade;
 
+use std::collections::BTreeSet;
+
+use qm_protocol::Epoch;
 use serde_json::Value;
 
+use crate::erasure::EpochSecrets;
 use crate::site::Site;
 
 #[test]
@@ -40,8 +46,7 @@ fn balances_outlast_a_rotation_of_keys_and_the_replacement_of_an_ejected_node() 
     // A crash costs nothing.
     site.start_unit("node", "node1");
     site.until_healthy("node1");
-    assert!(site.ok("custodian custodian new-epoch").contains("Epoch 1 has taken over, with 7 nodes"));
-    site.until("the old epoch's key to be erased", || !site.path("node0/data/keys-0").exists());
+    rotate(&site);
 
     secrets::none_reach_a_log_or_a_metric(&site);
     eject_node3(&mut site);
@@ -53,6 +58,7 @@ fn balances_outlast_a_rotation_of_keys_and_the_replacement_of_an_ejected_node() 
     assert!(withdraw(&site, "carol", "1499.80 cash"));
     assert!(withdraw(&site, "carol", "10 ACME"));
     assert!(withdraw(&site, "maker", "5001007.71 cash"));
+    raise_the_floor_above_the_traders(&site);
     assert!(!withdraw(&site, "bob", "41 ACME"));
     assert!(withdraw(&site, "bob", "40 ACME"));
     assert!(site.ok("custodian custodian transfers").contains("and verified"));
@@ -63,6 +69,35 @@ fn balances_outlast_a_rotation_of_keys_and_the_replacement_of_an_ejected_node() 
     site.until("the auditor to check the evidence", || site.gauge("auditor", "slashings") == 1);
     assert!(status["nodes"].as_array().unwrap().iter().all(|node| node["bond"] == 1_000_000));
     history::outlives_crashes_and_a_lost_disk(&mut site, "carol");
+
+    let table = last_resort::read_balances_from_the_dead(&mut site, ["node1", "newcomer", "node6"]);
+    let held =
+        ["trader0,cash,99992.49", "trader0,BOLT,1", "trader1,cash,400.00", "maker0,ACME,49990", "maker0,BOLT,49999"];
+    assert_eq!(BTreeSet::from_iter(table.lines().skip(1)), held.into());
+}
+
+/// Node 0 has run since it dealt, and node 1 has read its keys from disk.
+fn rotate(site: &Site) {
+    let stolen = [0, 1].map(|seat| EpochSecrets::steal(site, seat, Epoch(0)));
+    assert!(stolen.iter().all(|secrets| secrets.in_memory(site).len() >= 60), "the search finds keys that are in use");
+    assert!(site.ok("custodian custodian new-epoch").contains("Epoch 1 has taken over, with 7 nodes"));
+    for (seat, secrets) in stolen.iter().enumerate() {
+        site.until("the old epoch's key to be erased", || !site.path(&format!("node{seat}/data/keys-0")).exists());
+        let slot = site.gauge("node0", "next_seal");
+        site.until("its last jobs to be forgotten", || site.gauge("node0", "next_seal") >= slot + 3);
+        assert_eq!(secrets.in_memory(site), [""; 0]);
+    }
+}
+
+/// No order is served from then on, and withdrawals still are.
+fn raise_the_floor_above_the_traders(site: &Site) {
+    assert!(site.ok("custodian custodian floor 4").contains("The floor will be 4 traders from slot"));
+    site.until("the floor to hold", || site.status()["floor"] == 4);
+    site.write("consent", &site.ok("consent bob withdraw 100.00 cash"));
+    let (_, out, _) = site.run("order buy 1 ACME --limit 101.00 --json --daemon alice", "");
+    assert!(out.contains("refused"), "{out}");
+    assert!(site.ok("custodian custodian withdraw bob.json 100.00 cash --consent consent").contains("Covered"));
+    assert!(site.ok("status").contains("too few traders"));
 }
 
 fn start(site: &mut Site) {
@@ -135,7 +170,9 @@ fn replace_node3(site: &mut Site) {
     let new_epoch = "custodian custodian new-epoch --seat node3=newcomer.json";
     site.refuses(new_epoch, "must consent");
     site.write("consent", &site.ok("consent newcomer join --seat node3=newcomer.json"));
-    assert!(site.ok(&format!("{new_epoch} --consent consent")).contains("Epoch 2 has taken over, with 7 nodes"));
+    assert!(site.ok(&format!("{new_epoch} --consent consent")).contains("has taken over, with 7 nodes"));
+    site.until("the rotations that follow an ejection", || site.status()["coming"].is_null());
+    assert!(site.status()["epoch"].as_u64() >= Some(3));
     site.until_healthy("newcomer");
     site.until("the newcomer to help run a slot", || site.status()["run_by"].as_array().unwrap().contains(&3.into()));
 }

@@ -95,7 +95,10 @@ impl Site {
         parties.iter().for_each(|(role, name)| site.keygen(role, name));
         let slot_ms = if is_small_machine() { 2000 } else { 1000 };
         let description = DESCRIPTION.replace("slot_ms = 1000", &format!("slot_ms = {slot_ms}"));
-        site.write("venue.toml", &description.replace("\nstock_slots = 120", &format!("\n{terms}\nstock_slots = 5")));
+        site.write(
+            "venue.toml",
+            &description.replace("\nstock_slots = 120", &format!("\n{terms}\nstock_slots = 5\nfloor_notice_slots = 3")),
+        );
         site.ok("genesis venue.toml");
         parties.iter().for_each(|(_, name)| site.hand_genesis_to(name));
         site
@@ -246,6 +249,10 @@ impl Site {
         kill_process(Pid::from_child(child), Signal::TERM).unwrap();
         assert!(child.wait().unwrap().success(), "{name} failed");
         self.stop(name);
+    }
+
+    pub fn process_id(&self, name: &str) -> u32 {
+        self.running[name].0.id()
     }
 
     /// Those that have a process.

@@ -80,7 +80,7 @@ fn retire_node3(site: &mut Site) {
     site.until("the newcomer to follow the ledger", || site.monitor("newcomer", "/health").contains("no seat"));
     site.write("consent", &site.ok("consent newcomer join --seat node3=newcomer.json"));
     let done = site.ok("custodian custodian new-epoch --seat node3=newcomer.json --consent consent");
-    assert!(done.contains("Epoch 2 has taken over, with 7 nodes"));
+    assert!(done.contains("has taken over, with 7 nodes"));
     site.terminate("node3");
     site.until_healthy("newcomer");
 }

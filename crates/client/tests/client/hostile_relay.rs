@@ -182,7 +182,7 @@ fn one_relays_word_that_slots_are_gone_skips_none() {
 
 #[test]
 fn a_stale_committee_costs_orders_only_if_both_relays_hide_the_new_one() {
-    for (hostile, status) in [(1, Status::Filled), (2, Status::Refused)] {
+    for (hostile, statuses) in [(1, &[(12, Status::Filled)][..]), (2, &[])] {
         let mut rig = Rig::new();
         let is_new = |bulletin: &Bulletin| matches!(bulletin, Bulletin::Committee(it) if it.epoch.0 > 0);
         for relay in 0..hostile {
@@ -196,7 +196,16 @@ fn a_stale_committee_costs_orders_only_if_both_relays_hide_the_new_one() {
         rig.run_to(0, 400);
         rig.instruct(qm_protocol::Command::NewEpoch(Vec::new()));
         rig.run_to(12, 400);
-        assert_eq!(rig.statuses(alice), [(12, status)]);
+        assert_eq!(rig.statuses(alice), statuses);
+        // The balances are handed over with no packets, and a client that lacks the committee cannot read that result.
+        if hostile == 2 {
+            let verdict = rig.backstage().ledger.slot(Slot(12)).unwrap().verdict.clone().unwrap();
+            assert_eq!(verdict.refusal(), Some(Refusal::BelowFloor));
+            rig.run_to(18, 400);
+            assert!(
+                rig.picked(alice, |it| if let Report::Unknown(slot) = it { Some(slot.0) } else { None }).contains(&12)
+            );
+        }
     }
 }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::{Account, Direction, Holding, MakerId, Slot, TraderId, Transfer};
-use qm_primitives::{Signature, Signed, VerifyingKey};
+use qm_primitives::{Signature, Signed, Time, VerifyingKey};
 use qm_protocol::{AccountKeys, Command, Genesis, Instruction, Roster, Venue};
 
 use super::Registry;
@@ -152,13 +152,7 @@ impl Registry {
             || self.accounts(venue).any(|(_, keys)| keys.identity == *key)
     }
 
-    pub fn check_instruction(
-        &self,
-        venue: &Venue,
-        signed: &Signed<Instruction>,
-        consents: &[Signature],
-        is_handed_over: bool,
-    ) -> Checked {
+    pub fn check_instruction(&self, venue: &Venue, signed: &Signed<Instruction>, consents: &[Signature]) -> Checked {
         let instruction = &signed.body;
         obsolete_if(
             instruction.sequence < self.next_instruction(),
@@ -170,8 +164,9 @@ impl Registry {
         let must_consent = match &instruction.command {
             Command::Admit(account, keys) => self.check_admission(venue, *account, keys).map(|()| Vec::new())?,
             Command::Transfer(transfer) => self.check_transfer(venue, transfer)?.into_iter().collect(),
+            Command::SetFloor(traders) => self.check_floor(venue, *traders).map(|()| Vec::new())?,
             Command::NewEpoch(newcomers) => {
-                self.check_new_epoch(venue, newcomers, is_handed_over)?;
+                self.check_new_epoch(venue, newcomers)?;
                 newcomers.iter().map(|(_, operator)| operator.endpoint.key).collect()
             }
         };
@@ -207,7 +202,7 @@ impl Registry {
         Ok((direction == Direction::Withdrawal).then_some(owner.identity))
     }
 
-    pub fn record_instruction(&mut self, instruction: &Instruction, out: &mut Vec<Effect>) {
+    pub fn record_instruction(&mut self, venue: &Venue, now: Time, instruction: &Instruction, out: &mut Vec<Effect>) {
         let accounts = &mut self.accounts;
         accounts.next_instruction += 1;
         match &instruction.command {
@@ -220,6 +215,7 @@ impl Registry {
                 accounts.queued.push(Instructed { sequence: instruction.sequence, transfer: *transfer });
             }
             Command::NewEpoch(newcomers) => self.record_new_epoch(newcomers, out),
+            Command::SetFloor(traders) => self.record_floor(venue, now, *traders, out),
         }
     }
 }

@@ -1,15 +1,16 @@
 //! Making an epoch's 21 keys.
 //!
-//! Each node posts a key for this epoch's dealings to be encrypted to. Dealing starts when all have, or five have and
-//! the rest have had their time. A node that posted none is dealt to under its operator's exchange key, so it finds its
-//! keys when it comes back.
+//! 1. Each node posts a fresh key, for this epoch's dealings to be encrypted to. Nothing is ever dealt under any other
+//!    key, so a node that is ejected, or whose notice is held back, is simply dealt nothing. Dealing starts when all
+//!    have posted, or five have and the rest have had their time.
+//! 2. For each pair, the holders take turns to deal. A turn ends if the dealer is slow, if too few accept, or at once
+//!    on a complaint, which anyone can check. A key is settled when three holders accept it, so one of them is honest,
+//!    and the other recipients have accepted too or have had their time.
+//! 3. A holder that was left out or cheated asks the other holders for what it lacks, as it would after losing its disk.
+//!    Each node says that it is **ready** once it has its 15 keys, and has agreed keys with every account. The ceremony
+//!    is complete when five are, so that three honest nodes hold all 21, and the rest are too or have had their time.
 //!
-//! For each pair, the holders take turns to deal. A turn ends if the dealer is slow, if too few accept, or at once on a
-//! complaint, which anyone can check. A key is settled when three holders accept it, so one of them is honest, and the
-//! others have accepted too or have had their time. Two holders, dead or hostile, can only delay that.
-//!
-//! A holder that was away may complain after the keys are made. They are in use by then, so that starts a new epoch.
-//! A dealer that has been shown to cheat never deals again, so two nodes can cause no more than two such epochs.
+//! Two nodes, dead or hostile, can only delay this.
 
 use std::time::Duration;
 
@@ -20,18 +21,21 @@ use qm_primitives::{FULL_CREW, NODES, NodeId, NodeSet, SMALL_CREW, Time};
 use crate::Rejection;
 use crate::rejection::{Checked, early_if, obsolete_if, valid_if};
 
-/// How far an epoch's keys have come. It is kept afterwards, for a node that has lost its disk.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// How far an epoch's keys have come. It is kept while they are in use, for a node that restarts.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Ceremony {
-    /// What each node's parts are encrypted to. It no longer changes once dealing has started.
-    pub exchange: [Point; NODES],
-    /// The nodes that have posted a key for this epoch.
-    pub posted: NodeSet,
+    /// The key that each node has posted for this epoch.
+    pub exchange: [Option<Point>; NODES],
     /// By [`Pair::index`]. Empty until dealing starts.
     pub pairs: Vec<PairKey>,
+    /// The nodes that have said that they are ready.
+    pub ready: NodeSet,
+    /// Whether enough are ready for the epoch's preprocessing to start.
+    pub is_complete: bool,
     five_posted: Option<Time>,
-    /// Those that have been shown to deal wrongly, in this epoch or an earlier one. They get no further turn.
-    pub(crate) barred: NodeSet,
+    five_ready: Option<Time>,
+    /// Those that have been shown to deal wrongly. They get no further turn.
+    barred: NodeSet,
 }
 
 /// The current try at one pair's key.
@@ -48,8 +52,9 @@ pub struct PairKey {
 }
 
 impl Ceremony {
-    pub(crate) fn new(exchange: [Point; NODES]) -> Self {
-        Self { exchange, posted: NodeSet::EMPTY, pairs: Vec::new(), five_posted: None, barred: NodeSet::EMPTY }
+    /// The nodes that have posted a key for this epoch.
+    pub fn posted(&self) -> NodeSet {
+        NodeId::all().filter(|node| self.exchange[node.index()].is_some()).collect()
     }
 
     /// Where the current dealing for `pair` is bound to, once dealing has started.
@@ -57,15 +62,10 @@ impl Ceremony {
         Some(DealingPlace { scope, pair, dealer: self.pairs.get(pair.index())?.dealer })
     }
 
-    pub(crate) fn check_epoch_key(&self, node: NodeId, key: &Point) -> Checked {
-        obsolete_if(self.posted.contains(node), "the node has posted its key for this epoch")?;
-        obsolete_if(!self.pairs.is_empty(), "dealing has started")?;
+    /// A key may come after dealing has started, or two corrupt nodes among the first five could stop it for good.
+    pub(super) fn check_epoch_key(&self, node: NodeId, key: &Point) -> Checked {
+        obsolete_if(self.posted().contains(node), "the node has posted its key for this epoch")?;
         valid_if(key.is_usable(), "the epoch key is not a point")
-    }
-
-    pub(crate) fn record_epoch_key(&mut self, node: NodeId, key: Point) {
-        self.exchange[node.index()] = key;
-        self.posted.insert(node);
     }
 
     fn turn(&self, node: NodeId, pair: Pair) -> Checked<&PairKey> {
@@ -73,75 +73,92 @@ impl Ceremony {
         self.pairs.get(pair.index()).ok_or(Rejection::Early("dealing has not started"))
     }
 
-    pub(crate) fn check_deal(&self, scope: Scope, node: NodeId, pair: Pair, dealing: &Dealing) -> Checked {
-        let turn = self.turn(node, pair)?;
-        obsolete_if(turn.dealer != node || turn.dealing.is_some(), "it is not this node's turn to deal")?;
-        dealing.verify(&DealingPlace { scope, pair, dealer: node }).map_err(Rejection::invalid)?;
+    pub(super) fn check_deal(&self, place: &DealingPlace, dealing: &Dealing, members: NodeSet) -> Checked {
+        let turn = self.turn(place.dealer, place.pair)?;
+        obsolete_if(turn.dealer != place.dealer || turn.dealing.is_some(), "it is not this node's turn to deal")?;
+        dealing.verify(place).map_err(Rejection::invalid)?;
+        let recipients = dealing.recipients(place.pair);
+        valid_if(self.posted().covers(recipients), "it deals to a node that has posted no key")?;
+        obsolete_if(!members.covers(recipients), "it deals to a node that has been ejected")?;
         let mut others = self.pairs.iter().filter_map(|other| other.dealing.as_ref());
         valid_if(others.all(|other| other.key != dealing.key), "another pair has that key")
     }
 
-    pub(crate) fn record_deal(&mut self, pair: Pair, dealing: &Dealing, now: Time) {
+    pub(super) fn record_deal(&mut self, pair: Pair, dealing: &Dealing, now: Time) {
         let turn = &mut self.pairs[pair.index()];
         (turn.dealing, turn.accepted, turn.since) = (Some(dealing.clone()), turn.dealer.into(), now);
     }
 
-    pub(crate) fn check_accept(&self, node: NodeId, pair: Pair, key: &Point) -> Checked {
+    pub(super) fn check_accept(&self, node: NodeId, pair: Pair, key: &Point) -> Checked {
         let turn = self.turn(node, pair)?;
         early_if(turn.dealing.is_none(), "nothing has been dealt for that pair")?;
         obsolete_if(turn.dealing.as_ref().is_some_and(|it| it.key != *key), "that dealing has been replaced")?;
         obsolete_if(turn.accepted.contains(node), "the node has accepted that dealing")
     }
 
-    pub(crate) fn record_accept(&mut self, node: NodeId, pair: Pair) {
-        self.pairs[pair.index()].accepted.insert(node);
-    }
-
-    pub(crate) fn check_complaint(&self, scope: Scope, node: NodeId, pair: Pair, complaint: &Complaint) -> Checked {
+    pub(super) fn check_complaint(&self, scope: Scope, node: NodeId, pair: Pair, complaint: &Complaint) -> Checked {
         let turn = self.turn(node, pair)?;
         let dealing = turn.dealing.as_ref().ok_or(Rejection::Obsolete("that dealing has been replaced"))?;
-        let place = DealingPlace { scope, pair, dealer: turn.dealer };
-        complaint.verify(&place, dealing, node, &self.exchange[node.index()]).map_err(Rejection::invalid)
+        let key = self.exchange[node.index()].ok_or_else(|| Rejection::invalid("the node has posted no key"))?;
+        complaint
+            .verify(&DealingPlace { scope, pair, dealer: turn.dealer }, dealing, node, &key)
+            .map_err(Rejection::invalid)
     }
 
-    pub(crate) fn record_complaint(&mut self, pair: Pair, now: Time) {
-        let turn = &mut self.pairs[pair.index()];
-        self.barred.insert(turn.dealer);
-        turn.pass(pair, self.posted - self.barred, now);
-    }
-
-    /// The dealing stays, as the other holders may need to find their keys in it again.
-    pub(crate) fn record_late_complaint(&mut self, pair: Pair) {
+    pub(super) fn record_complaint(&mut self, pair: Pair, members: NodeSet, now: Time) {
         self.barred.insert(self.pairs[pair.index()].dealer);
+        let dealers = (self.posted() & members) - self.barred;
+        self.pairs[pair.index()].pass(pair, dealers, now);
     }
 
-    /// Moves on where time has run out, and gives the public keys once all are settled.
-    pub(crate) fn advance(&mut self, members: NodeSet, now: Time, patience: Duration) -> Option<[Point; PAIRS]> {
-        let posted = self.posted & members;
-        if self.pairs.is_empty() && posted.len() >= FULL_CREW {
-            let five_posted = *self.five_posted.get_or_insert(now);
-            if posted == members || now.since(five_posted) >= patience {
-                self.pairs = Pair::all().filter_map(|pair| PairKey::first(pair, posted - self.barred, now)).collect();
-            }
+    /// Moves the dealing on where time has run out, and gives the public keys once all are settled.
+    pub(super) fn advance_dealing(
+        &mut self,
+        members: NodeSet,
+        now: Time,
+        patience: Duration,
+    ) -> Option<[Point; PAIRS]> {
+        let posted = self.posted() & members;
+        let dealers = posted - self.barred;
+        if self.pairs.is_empty() && are_enough(posted, members, &mut self.five_posted, now, patience) {
+            self.pairs = Pair::all().map(|pair| PairKey::first(pair, dealers, now)).collect();
         }
         let mut settled = Vec::new();
         for (pair, turn) in Pair::all().zip(&mut self.pairs) {
             let timed_out = now.since(turn.since) >= patience;
-            if turn.accepted.len() >= SMALL_CREW && (timed_out || turn.accepted.covers(pair.holders() & posted)) {
+            let recipients = turn.dealing.as_ref().map_or(NodeSet::EMPTY, |dealing| dealing.recipients(pair));
+            if turn.accepted.len() >= SMALL_CREW && (timed_out || turn.accepted.covers(recipients & members)) {
                 settled.extend(turn.dealing.as_ref().map(|dealing| dealing.key));
             } else if timed_out {
-                turn.pass(pair, self.posted - self.barred, now);
+                turn.pass(pair, dealers, now);
             }
         }
         settled.try_into().ok()
     }
+
+    /// A node that posted no key is not waited for a second time.
+    pub(super) fn advance_readiness(&mut self, members: NodeSet, now: Time, patience: Duration) {
+        let awaited = self.posted() & members;
+        self.is_complete |= are_enough(self.ready & members, awaited, &mut self.five_ready, now, patience);
+    }
+}
+
+/// Whether five nodes have `answered`, and the rest of the `awaited` have too or have had their time.
+fn are_enough(
+    answered: NodeSet,
+    awaited: NodeSet,
+    five_since: &mut Option<Time>,
+    now: Time,
+    patience: Duration,
+) -> bool {
+    answered.len() >= FULL_CREW && (now.since(*five_since.get_or_insert(now)) >= patience || answered.covers(awaited))
 }
 
 impl PairKey {
-    /// Any five nodes include three of a pair's holders, and at most two are barred.
-    fn first(pair: Pair, dealers: NodeSet, now: Time) -> Option<Self> {
-        let dealer = (pair.holders() & dealers).iter().cycle().nth(pair.index()).or(pair.holders().iter().next())?;
-        Some(Self { dealer, dealing: None, accepted: NodeSet::EMPTY, since: now })
+    fn first(pair: Pair, dealers: NodeSet, now: Time) -> Self {
+        let dealer = (pair.holders() & dealers).iter().cycle().nth(pair.index());
+        let dealer = dealer.expect("any five nodes include three of a pair's holders");
+        Self { dealer, dealing: None, accepted: NodeSet::EMPTY, since: now }
     }
 
     fn pass(&mut self, pair: Pair, dealers: NodeSet, now: Time) {

@@ -1,15 +1,24 @@
 //! Committees, and the change from one to the next.
 //!
-//! A new epoch makes its keys and a first stock of tapes while the old one trades. Its committee is then announced,
-//! for a slot far enough ahead that every client can derive its new pads. Its first run starts from a state under the
-//! old epoch's masks, so only operators who sit on both committees work on that one.
+//! A new epoch makes its keys while the old one trades. It is then announced for the first slot that has no
+//! preprocessing yet, so the stock turns over into the new keys at the usual pace, and nothing is made twice. Its first
+//! run starts from a state under the old epoch's masks. That is the **handover**.
+//!
+//! Shares belong to seats, and so do keys: whoever takes a seat over is given that seat's keys for the epochs in use.
+//! So a handover has all seven seats to draw on, like any other run, and two of them cannot stop it.
+//!
+//! The handover opens sums of old and new shares. Whoever knows a seat's new keys, and what any member was sent in that
+//! run, can work out that seat's old share of the balances. So privacy needs at most two corrupt seats in two
+//! consecutive epochs *together*, and it takes two handovers for an operator that has left to stop counting.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;
-use qm_mpc::{PairKeys, Scope};
+use qm_mpc::{DealingPlace, PairKeys, Point, Scope};
 use qm_primitives::{NODES, NodeId, NodeSet, SMALL_CREW, Time, VerifyingKey};
 use qm_protocol::{Bulletin, Committee, Epoch, Genesis, Operator, Says, Schedule, Venue};
 
@@ -20,6 +29,9 @@ use crate::{Ceremony, Rejection};
 
 /// What a process that holds many traders' keys needs for each, to derive its pads for a new committee.
 const NOTICE_PER_TRADER: Duration = Duration::from_micros(100);
+
+/// An epoch that is out of use is remembered until this many more have begun, so that evidence can still be brought.
+const KEPT_EPOCHS: u32 = 32;
 
 /// One committee, from its appointment on.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -44,13 +56,24 @@ impl EpochRecord {
     }
 
     fn new(epoch: Epoch, nodes: [Operator; NODES], out: NodeSet) -> Self {
-        let ceremony = Ceremony::new(nodes.each_ref().map(|node| node.exchange));
-        Self { epoch, nodes, out, ceremony, keys: None, committee: None }
+        Self { epoch, nodes, out, ceremony: Ceremony::default(), keys: None, committee: None }
     }
 
     /// The seats that are not out.
     pub fn members(&self) -> NodeSet {
         NodeSet::ALL - self.out
+    }
+
+    /// The keys that its dealings are encrypted to.
+    pub fn recipients(&self) -> [Option<Point>; NODES] {
+        let mut keys = self.ceremony.exchange;
+        self.out.iter().for_each(|seat| keys[seat.index()] = None);
+        keys
+    }
+
+    /// The members that can make its preprocessing. There are none until its ceremony is complete.
+    pub fn ready(&self) -> NodeSet {
+        if self.ceremony.is_complete { self.ceremony.ready & self.members() } else { NodeSet::EMPTY }
     }
 
     /// The first slot that it serves, once that is fixed.
@@ -59,15 +82,24 @@ impl EpochRecord {
     }
 }
 
+/// The rotations that are owed because an operator has left with keys.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct Departure {
+    /// The last epoch that it can have been dealt keys in.
+    epoch: Epoch,
+    /// How many more times the balances must pass to a later one.
+    handovers_owed: u8,
+}
+
 impl Registry {
-    /// Every epoch so far, by number.
+    /// The epochs that are in use or recent, in order.
     pub fn epochs(&self) -> &[EpochRecord] {
         &self.epochs
     }
 
     /// One epoch.
     pub fn epoch(&self, epoch: Epoch) -> Option<&EpochRecord> {
-        self.epochs.get(epoch.0 as usize)
+        self.epochs.iter().rfind(|record| record.epoch == epoch)
     }
 
     /// The epoch that was appointed last. Its operators are the ones to keep links with.
@@ -93,16 +125,33 @@ impl Registry {
     }
 
     pub fn known_epoch(&self, epoch: Epoch) -> Checked<&EpochRecord> {
-        self.epoch(epoch).ok_or(Rejection::Early("that epoch has not begun"))
+        early_if(epoch > self.latest_epoch().epoch, "that epoch has not begun")?;
+        self.epoch(epoch).ok_or(Rejection::Obsolete("that epoch is long over"))
     }
 
     pub fn members(&self, epoch: Epoch) -> NodeSet {
         self.epoch(epoch).map_or(NodeSet::EMPTY, EpochRecord::members)
     }
 
-    pub fn check_new_epoch(&self, venue: &Venue, newcomers: &[(NodeId, Operator)], is_handed_over: bool) -> Checked {
-        let serving = self.epoch_of(Slot(u64::MAX));
-        early_if(!is_handed_over, "the last new committee has not yet taken over")?;
+    /// The slots that an epoch serves, as far as is known.
+    pub fn slots_of(&self, epoch: Epoch) -> Range<u64> {
+        let is_to_open = self.schedule.is_none() && epoch == self.latest_epoch().epoch;
+        let first = if is_to_open { Some(Slot(0)) } else { self.epoch(epoch).and_then(EpochRecord::first_slot) };
+        let end = self.epochs.iter().filter(|record| record.epoch > epoch).find_map(EpochRecord::first_slot);
+        first.map_or(0..0, |first| first.0..end.map_or(u64::MAX, |end| end.0))
+    }
+
+    /// The operator that may have a seat's keys for an epoch: the one that sits on it, or else its successor, once a
+    /// committee with that one has been announced.
+    pub fn key_holder(&self, epoch: Epoch, seat: NodeId) -> Option<&VerifyingKey> {
+        let record = self.epoch(epoch)?;
+        let inherits = |later: &&EpochRecord| later.epoch > epoch && later.committee.is_some();
+        let mut committees = std::iter::once(record).chain(self.epochs.iter().filter(inherits));
+        committees.find(|it| it.members().contains(seat)).map(|it| &it.nodes[seat.index()].endpoint.key)
+    }
+
+    /// The custodian need not wait for the last new epoch to take over, so it can always get past one that is stuck.
+    pub fn check_new_epoch(&self, venue: &Venue, newcomers: &[(NodeId, Operator)]) -> Checked {
         valid_if(newcomers.is_sorted_by(|a, b| a.0 < b.0), "list each seat once, in order")?;
         for (at, (_, operator)) in newcomers.iter().enumerate() {
             let key = operator.endpoint.key;
@@ -112,15 +161,14 @@ impl Registry {
             valid_if(operator.endpoint.has_port(), "a new operator's address is not host:port")?;
         }
         let replaced: NodeSet = newcomers.iter().map(|&(seat, _)| seat).collect();
-        let staying = serving.members() - replaced;
+        let staying = self.members(self.holding) - replaced;
         valid_if(staying.len() >= SMALL_CREW, "three operators must stay, to carry the balances over")
     }
 
-    /// An epoch that has not been announced is given up, so the custodian can get past one that is stuck.
+    /// An epoch that has not been announced is given up.
     pub fn record_new_epoch(&mut self, newcomers: &[(NodeId, Operator)], out: &mut Vec<Effect>) {
         let latest = self.latest_epoch();
         let (epoch, mut nodes, mut vacant) = (Epoch(latest.epoch.0 + 1), latest.nodes.clone(), latest.out);
-        let barred = latest.ceremony.barred - newcomers.iter().map(|&(seat, _)| seat).collect();
         for (seat, operator) in newcomers {
             out.push(Effect::Replaced(self.latest_epoch().epoch, *seat));
             self.unseat(nodes[seat.index()].endpoint.key, out);
@@ -129,57 +177,52 @@ impl Registry {
             nodes[seat.index()] = operator.clone();
             vacant.remove(*seat);
         }
-        let mut record = EpochRecord::new(epoch, nodes, vacant);
-        record.ceremony.barred = barred;
-        self.epochs.push(record);
+        self.epochs.push(EpochRecord::new(epoch, nodes, vacant));
     }
 
     /// Takes an operator off every committee that it sits on.
     pub fn unseat(&mut self, key: VerifyingKey, out: &mut Vec<Effect>) {
         let seat_in = |record: &EpochRecord| NodeId::all().find(|it| record.nodes[it.index()].endpoint.key == key);
         out.extend(seat_in(self.latest_epoch()).map(Effect::Vacated));
+        let departure = Departure { epoch: self.latest_epoch().epoch, handovers_owed: 2 };
         for record in &mut self.epochs {
-            record.out = record.out | seat_in(record).into_iter().collect();
+            if let Some(seat) = seat_in(record).filter(|&seat| !record.out.contains(seat)) {
+                record.out.insert(seat);
+                self.departure = departure;
+            }
         }
     }
 
     /// Checks a node's message in the making of an epoch's keys.
-    pub fn check_ceremony(
-        &self,
-        venue: &Venue,
-        epoch: Epoch,
-        node: NodeId,
-        says: &Says,
-        is_handed_over: bool,
-    ) -> Checked {
+    pub fn check_ceremony(&self, venue: &Venue, epoch: Epoch, node: NodeId, says: &Says) -> Checked {
         let (record, scope) = (self.known_epoch(epoch)?, scope(venue, epoch));
         let ceremony = &record.ceremony;
-        if let (Says::Complain(pair, complaint), Some(_)) = (says, &record.keys) {
-            obsolete_if(epoch != self.latest_epoch().epoch, "a later epoch has been started")?;
-            ceremony.check_complaint(scope, node, *pair, complaint)?;
-            return self.check_new_epoch(venue, &[], is_handed_over);
+        obsolete_if(!self.is_viable(epoch), "that epoch has been given up")?;
+        if *says == Says::Ready {
+            early_if(record.keys.is_none(), "that epoch has no keys")?;
+            return obsolete_if(ceremony.ready.contains(node), "the node has said that it is ready");
         }
-        obsolete_if(record.keys.is_some() || !self.is_viable(epoch), "that epoch's keys are no longer being made")?;
-        match says {
-            Says::EpochKey(key) => ceremony.check_epoch_key(node, key),
-            Says::Deal(pair, dealing) => ceremony.check_deal(scope, node, *pair, dealing),
-            Says::Accept(pair, key) => ceremony.check_accept(node, *pair, key),
-            Says::Complain(pair, complaint) => ceremony.check_complaint(scope, node, *pair, complaint),
+        obsolete_if(record.keys.is_some(), "that epoch's keys have been made")?;
+        match *says {
+            Says::EpochKey(ref key) => ceremony.check_epoch_key(node, key),
+            Says::Deal(pair, ref dealing) => {
+                ceremony.check_deal(&DealingPlace { scope, pair, dealer: node }, dealing, record.members())
+            }
+            Says::Accept(pair, ref key) => ceremony.check_accept(node, pair, key),
+            Says::Complain(pair, ref complaint) => ceremony.check_complaint(scope, node, pair, complaint),
             _ => unreachable!("that is not part of a ceremony"),
         }
     }
 
-    pub fn record_ceremony(&mut self, now: Time, epoch: Epoch, node: NodeId, says: &Says, out: &mut Vec<Effect>) {
-        let EpochRecord { ceremony, keys, .. } = &mut self.epochs[epoch.0 as usize];
+    pub fn record_ceremony(&mut self, now: Time, epoch: Epoch, node: NodeId, says: &Says) {
+        let record = self.epochs.iter_mut().rfind(|record| record.epoch == epoch).expect("the notice was checked");
+        let (members, ceremony) = (record.members(), &mut record.ceremony);
         match says {
-            Says::EpochKey(key) => ceremony.record_epoch_key(node, *key),
+            Says::EpochKey(key) => ceremony.exchange[node.index()] = Some(*key),
             Says::Deal(pair, dealing) => ceremony.record_deal(*pair, dealing, now),
-            Says::Accept(pair, _) => ceremony.record_accept(node, *pair),
-            Says::Complain(pair, _) if keys.is_some() => {
-                ceremony.record_late_complaint(*pair);
-                self.record_new_epoch(&[], out);
-            }
-            Says::Complain(pair, _) => ceremony.record_complaint(*pair, now),
+            Says::Accept(pair, _) => ceremony.pairs[pair.index()].accepted.insert(node),
+            Says::Complain(pair, _) => ceremony.record_complaint(*pair, members, now),
+            Says::Ready => ceremony.ready.insert(node),
             _ => unreachable!("that is not part of a ceremony"),
         }
     }
@@ -189,25 +232,53 @@ impl Registry {
         epoch == self.latest_epoch().epoch || self.epoch(epoch).is_some_and(|record| record.committee.is_some())
     }
 
-    /// Moves the latest epoch's ceremony on where time has run out.
-    pub fn advance_ceremony(&mut self, venue: &Venue, now: Time) {
-        let terms = &venue.genesis.terms;
-        if let Some(record) = self.epochs.last_mut().filter(|record| record.keys.is_none()) {
-            let points = record.ceremony.advance(record.members(), now, terms.span(terms.tolerance_slots));
-            record.keys = points.map(|points| PairKeys { scope: scope(venue, record.epoch), points });
+    /// Takes note of the epoch whose keys the balances are under, and starts another if that one is the latest and has
+    /// served its time, or if an operator has lately left.
+    pub fn rotate_if_due(&mut self, venue: &Venue, holding: Epoch, next_seal: Slot, out: &mut Vec<Effect>) {
+        if holding > self.holding.max(self.departure.epoch) {
+            self.departure.handovers_owed = self.departure.handovers_owed.saturating_sub(1);
+        }
+        self.holding = holding;
+        let Some(first) = self.latest_epoch().first_slot().filter(|_| holding == self.latest_epoch().epoch) else {
+            return;
+        };
+        let has_served_its_time = next_seal.0 >= first.0 + u64::from(venue.genesis.terms.rotation_slots);
+        if has_served_its_time || self.departure.handovers_owed > 0 {
+            self.record_new_epoch(&[], out);
         }
     }
 
-    /// Fixes the first slot of the latest epoch, which has its opening stock.
-    pub fn announce_committee(&mut self, venue: &Venue, now: Time, next_seal: Slot, out: &mut Vec<Effect>) {
+    /// Moves the latest epoch's ceremony on where time has run out.
+    pub fn advance_ceremony(&mut self, venue: &Venue, now: Time) {
+        let patience = venue.genesis.terms.span(venue.genesis.terms.tolerance_slots);
+        let record = self.epochs.last_mut().expect("the latest epoch is kept");
+        if record.keys.is_none() {
+            let points = record.ceremony.advance_dealing(record.members(), now, patience);
+            record.keys = points.map(|points| PairKeys { scope: scope(venue, record.epoch), points });
+        }
+        record.ceremony.advance_readiness(record.members(), now, patience);
+    }
+
+    /// Forgets the dealings of the epochs that are not `in_use`, and in the end the epochs themselves.
+    pub fn prune_epochs(&mut self, in_use: &BTreeSet<Epoch>) {
+        let latest = self.latest_epoch().epoch;
+        self.epochs.retain(|record| in_use.contains(&record.epoch) || latest.0 - record.epoch.0 <= KEPT_EPOCHS);
+        for record in self.epochs.iter_mut().filter(|record| !in_use.contains(&record.epoch)) {
+            record.ceremony.pairs = Vec::new();
+        }
+    }
+
+    /// Fixes the first slot of the latest epoch: `unstocked`, or later if clients need the time to derive their pads.
+    pub fn announce_committee(&mut self, venue: &Venue, now: Time, unstocked: Slot, out: &mut Vec<Effect>) {
         let terms = &venue.genesis.terms;
         let ready = now + terms.span(2) + Duration::from_secs(1) + NOTICE_PER_TRADER * self.roster(venue).traders;
-        let (schedule, first_slot) = match self.schedule {
-            None => (Schedule { first_close: whole_millisecond(ready), slot_ms: terms.slot_ms }, Slot(0)),
-            // The sheets of the first slots are still to be made.
-            Some(schedule) => {
-                (schedule, schedule.open_slot(ready + terms.span(terms.tolerance_slots) / 2).max(next_seal.next()))
+        let (schedule, first_slot) = match (self.schedule, self.epoch_of(Slot(u64::MAX)).first_slot()) {
+            // The first slots' preprocessing is still to be made, too.
+            (Some(schedule), Some(earlier)) => {
+                let noticed = schedule.open_slot(ready + terms.span(terms.tolerance_slots) / 2);
+                (schedule, noticed.max(unstocked).max(earlier.next()))
             }
+            _ => (Schedule { first_close: whole_millisecond(ready), slot_ms: terms.slot_ms }, Slot(0)),
         };
         let Some(record) = self.epochs.last_mut() else { return };
         let Some(keys) = record.keys.clone() else { return };

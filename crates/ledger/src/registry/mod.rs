@@ -1,10 +1,11 @@
-//! Who takes part, and under which keys: accounts, committees and their key ceremonies, and reference prices.
+//! Who takes part, and under which keys: accounts, committees and their key ceremonies, the floor of traders, and reference prices.
 //!
 //! It reads no other part of the ledger.
 
 mod accounts;
 mod ceremony;
 mod epochs;
+mod floor;
 mod quotes;
 
 use std::collections::BTreeSet;
@@ -13,10 +14,12 @@ use accounts::Accounts;
 pub use accounts::{Instructed, SettledTransfer};
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use ceremony::{Ceremony, PairKey};
+use epochs::Departure;
 pub use epochs::EpochRecord;
 pub(crate) use epochs::scope;
+use qm_market::Slot;
 use qm_primitives::VerifyingKey;
-use qm_protocol::{Genesis, Schedule};
+use qm_protocol::{Epoch, Floor, Genesis, Schedule};
 use quotes::QuoteBook;
 pub use quotes::Quotes;
 
@@ -25,8 +28,13 @@ use crate::context::Effect;
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Registry {
     schedule: Option<Schedule>,
-    /// By number.
+    /// In order.
     epochs: Vec<EpochRecord>,
+    /// The epoch whose keys the balances are under.
+    holding: Epoch,
+    departure: Departure,
+    /// The latest floors of traders, in order.
+    floors: Vec<Floor>,
     /// The identity key of every operator that has ever been given a seat.
     operators: BTreeSet<VerifyingKey>,
     accounts: Accounts,
@@ -38,6 +46,9 @@ impl Registry {
         Self {
             schedule: None,
             epochs: vec![EpochRecord::first(genesis)],
+            holding: Epoch(0),
+            departure: Departure::default(),
+            floors: vec![Floor { from: Slot(0), traders: genesis.terms.floor_traders }],
             operators: genesis.nodes.iter().map(|node| node.endpoint.key).collect(),
             accounts: Accounts::new(genesis),
             quotes: QuoteBook::default(),

@@ -18,7 +18,7 @@ use qm_protocol::{Claim, Epoch, PacketTable, Roster, Task, Venue};
 use super::Safety;
 use crate::context::{Context, Effect};
 use crate::rejection::{Checked, valid_if};
-use crate::{Instructed, OpenJob, Quotes, Rejection, SlotRecord, StockItem};
+use crate::{Instructed, OpenJob, Quotes, Rejection, SlotRecord};
 
 /// The most candidates that a triple runs ahead of. So one failure burns at most this many tapes besides its own.
 const MAX_CANDIDATES: usize = 3;
@@ -61,6 +61,8 @@ pub struct Attempt {
     pub sheet: JobId,
     /// The accounts that both cover. Any other trader's packet counts as cover.
     pub roster: Roster,
+    /// Too few of them sent packets to hide each other. It then reads no packet, and only applies its transfers.
+    pub below_floor: bool,
     /// The balances that it starts from. While it `follows` a run, only their slot and tape are known.
     pub parent: HiddenState,
     /// The run that will leave those balances, until its result is recorded. See [`Attempt::after`].
@@ -111,11 +113,6 @@ impl Safety {
         self.undecided().filter_map(|record| Some((record, record.attempt.as_ref()?)))
     }
 
-    /// The nodes that have the keys for an attempt and for its parent.
-    pub fn holders(&self, cx: Context, attempt: &Attempt) -> NodeSet {
-        cx.members(attempt.epoch) & attempt.parent.tape.map_or(NodeSet::ALL, |(epoch, _)| cx.members(epoch))
-    }
-
     /// The record of `slot`, which must be the next to need an attempt or a refusal.
     pub(super) fn first_waiting(&self, slot: Slot) -> Checked<&SlotRecord> {
         let first = self.waiting().next().filter(|record| record.slot == slot);
@@ -150,29 +147,23 @@ impl Safety {
         if self.has_slack(cx, item) { self.makers_of(item) } else { NodeSet::EMPTY }
     }
 
-    /// The accounts that would take part in a slot on this tape, unless too few of them sent packets to hide each other.
-    pub fn roster_above_floor(&self, cx: Context, record: &SlotRecord, tape: &StockItem) -> Option<Roster> {
-        let (roster, floor) =
-            (tape.roster.common(self.sheet_of(cx, record.slot)?.roster), cx.terms().floor_traders as usize);
-        let taking_part = record.packets.packets().take_while(|(trader, _)| trader.0 < roster.traders);
-        (taking_part.take(floor).count() == floor).then_some(roster)
-    }
-
     /// Opens an attempt at a slot, and takes its tape out of the stock for good.
     pub(super) fn start_attempt(&mut self, cx: Context, slot: Slot, crew: Crew, tape: JobId) -> Checked {
         let record = self.first_waiting(slot)?;
         let (epoch, packets, quotes) = (record.epoch, record.packets.clone(), record.quotes.clone());
         let unused = self.tapes(epoch).find(|item| item.id == tape);
         let unused = unused.ok_or_else(|| Rejection::invalid("a tape serves one attempt, in its own epoch"))?;
-        let sheet = self.sheet_of(cx, slot).ok_or_else(|| Rejection::invalid("the slot has no sheet"))?.id;
-        let roster =
-            self.roster_above_floor(cx, record, unused).ok_or_else(|| Rejection::invalid("too few traders"))?;
+        let sheet = self.sheet_of(cx, slot).ok_or_else(|| Rejection::invalid("the slot has no sheet"))?;
+        let (roster, sheet) = (unused.roster.common(sheet.roster), sheet.id);
+        // Only traders who take part hide each other.
+        let taking_part = packets.packets().take_while(|(trader, _)| trader.0 < roster.traders);
+        let floor = cx.registry.floor_of(slot) as usize;
+        let below_floor = taking_part.take(floor).count() < floor;
         valid_if(record.receipts.len() >= SMALL_CREW, "too few nodes signed for the slot")?;
         valid_if(!self.is_backlogged(cx), "too many results lack their proofs")?;
         valid_if(self.may_follow(crew), "that crew may not follow the last attempt")?;
         let parent = self.next_parent();
-        let holders = cx.members(epoch) & parent.map_or(NodeSet::ALL, |(epoch, _)| cx.members(epoch));
-        valid_if(holders.covers(crew.members), "the crew must hold the keys of the slot and of its balances")?;
+        valid_if(cx.members(epoch).covers(crew.members), "the crew must sit on the slot's committee")?;
         match crew.mode {
             Mode::Vouched => valid_if(crew.members.len() >= FULL_CREW, "a robust crew has five members or more")?,
             Mode::Whole => {
@@ -201,6 +192,7 @@ impl Safety {
             tape,
             sheet,
             roster,
+            below_floor,
             parent,
             follows,
             packets,

@@ -137,7 +137,7 @@ impl Safety {
             // A member that has lost its bond for anything else may only be covering for the one that lied.
             let convicted = !(convicted(job.epoch) & job.crew.members).is_empty();
             let is_moot = if failed.awaits_salvage() { !self.is_wanted(cx, job) } else { convicted };
-            if failed.inquiries_left > 0 && (is_moot || self.inquirers(cx, &failed.work).len() < FULL_CREW) {
+            if failed.inquiries_left > 0 && (is_moot || cx.members(failed.work.job.epoch).len() < FULL_CREW) {
                 self.close_inquiry(id);
             } else if failed.inquiries_left == 0 && cx.since(failed.ended) >= cx.tolerance() * memory {
                 self.failed.remove(&id);

@@ -3,12 +3,12 @@
 
 use std::sync::Arc;
 
-use qm_market::Board;
+use qm_market::{Board, TraderId};
 use qm_matching::{PACKET_WORDS, Sealed, SealedError};
 use qm_mpc::{JobId, PartyKeys, Revealed};
 use qm_primitives::{Digest, NodeSet, Word, Words};
 use qm_proof::{Parent, SlotStatement};
-use qm_protocol::{SlotResult, Venue};
+use qm_protocol::{PacketWords, SlotResult, Venue};
 
 use crate::{Attempt, OpenJob, ProofRoots, SlotRecord};
 
@@ -35,11 +35,16 @@ pub struct ProofInputs {
 }
 
 impl Attempt {
+    /// The packets that its run reads.
+    pub fn served_packets(&self) -> impl Iterator<Item = (TraderId, PacketWords)> {
+        self.packets.packets().take_while(|(trader, _)| !self.below_floor && trader.0 < self.roster.traders)
+    }
+
     /// Its inputs, given the hash that draws the slot's lotteries. The ledger admits nothing that makes this fail.
     pub fn inputs(&self, venue: &Venue, lottery: Digest) -> Result<RunInputs, SealedError> {
         let mut present = vec![false; venue.trader_capacity()];
         let mut packets = vec![[Word::default(); PACKET_WORDS]; venue.trader_capacity()];
-        for (trader, words) in self.packets.packets().take_while(|(trader, _)| trader.0 < self.roster.traders) {
+        for (trader, words) in self.served_packets() {
             (present[trader.0 as usize], packets[trader.0 as usize]) = (true, words.map(Word::new));
         }
         let public = venue.matching.public_inputs(&Sealed {
@@ -60,7 +65,7 @@ impl Attempt {
     }
 
     /// Whether each of its transfers took effect. Words that say neither, which no proof could show, count as no.
-    pub(crate) fn transfer_verdicts(&self, venue: &Venue, outcomes: &Words, nonces: &Revealed) -> Vec<bool> {
+    pub fn transfer_verdicts(&self, venue: &Venue, outcomes: &Words, nonces: &Revealed) -> Vec<bool> {
         let party = venue.matching.public_party();
         let masked = outcomes.get(venue.matching.outcome_range(party)).unwrap_or_default();
         let words = PartyKeys::public(party).outcome_masks(nonces, masked.len()).unmask(masked);

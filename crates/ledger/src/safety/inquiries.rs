@@ -23,15 +23,10 @@ impl Safety {
     pub(super) fn start_inquiry(&mut self, cx: Context, id: JobId, members: NodeSet) -> Checked {
         let failed = self.failed_job(id).filter(|failed| failed.inquiries_left > 0);
         let work = &failed.ok_or_else(|| Rejection::invalid("that job awaits no inquiry"))?.work;
-        valid_if(members.len() >= FULL_CREW && self.inquirers(cx, work).covers(members), "an inquiry takes five")?;
+        valid_if(members.len() >= FULL_CREW && cx.members(work.job.epoch).covers(members), "an inquiry takes five")?;
         valid_if(self.jobs().all(|it| it.job.task != Task::Inquire(id)), "that job is being played again")?;
         self.open_job(cx, work.job.epoch, Task::Inquire(id), Crew { members, mode: Mode::Vouched });
         Ok(())
-    }
-
-    /// The nodes that have the keys to play a job again.
-    pub fn inquirers(&self, cx: Context, work: &OpenJob) -> NodeSet {
-        work.attempt.as_ref().map_or(cx.members(work.job.epoch), |attempt| self.holders(cx, attempt))
     }
 
     pub fn close_inquiry(&mut self, id: JobId) {

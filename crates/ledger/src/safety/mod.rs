@@ -22,7 +22,7 @@ mod results;
 mod slots;
 mod stock;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub use attempts::{Attempt, HiddenState};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -120,16 +120,15 @@ impl Safety {
     pub fn epochs_in_use<'a>(&self, cx: Context<'a>) -> impl Iterator<Item = &'a EpochRecord> + use<'a> {
         let of_stock = self.stock.values().map(|item| item.epoch);
         let of_jobs = self.jobs.values().chain(self.failed.values().map(|failed| &failed.work));
+        let needed = BTreeSet::from_iter(of_stock.chain(of_jobs.map(|work| work.job.epoch)));
         let serving = cx.registry.epoch_of(self.next_verdict).epoch;
-        let oldest = of_stock.chain(of_jobs.map(|work| work.job.epoch)).fold(serving, Epoch::min);
-        cx.registry.epochs().iter().filter(move |record| record.epoch >= oldest)
+        let has_future = move |epoch| epoch >= serving && cx.registry.is_viable(epoch);
+        cx.registry.epochs().iter().filter(move |record| needed.contains(&record.epoch) || has_future(record.epoch))
     }
 
-    /// Whether the last committee to be announced has taken over, and holds the balances.
-    pub fn is_handed_over(&self, cx: Context) -> bool {
-        let serving = cx.registry.epoch_of(Slot(u64::MAX));
-        serving.first_slot().is_none_or(|first| first <= self.next_verdict)
-            && self.hidden.tape.is_none_or(|(epoch, _)| epoch == serving.epoch)
+    /// The epoch whose keys the balances are under. The opening balances are under none, so any that serves has them.
+    pub fn holding_epoch(&self, cx: Context) -> Epoch {
+        self.hidden.tape.map_or_else(|| cx.registry.epoch_of(self.next_verdict).epoch, |(epoch, _)| epoch)
     }
 
     /// Forgets what is finished with. An inquiry is not needed once a member of the failed crew is `convicted`.

@@ -54,7 +54,7 @@ impl Safety {
 
     /// The nodes that could prove an attempt.
     pub fn provers(&self, cx: Context, attempt: &Attempt) -> NodeSet {
-        attempt.stock().fold(self.holders(cx, attempt), |provers, item| provers & self.makers_of(item))
+        attempt.stock().fold(cx.members(attempt.epoch), |provers, item| provers & self.makers_of(item))
     }
 
     /// The attempts whose results are final, and whose proofs can be started now, oldest first.

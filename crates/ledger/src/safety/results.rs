@@ -112,12 +112,16 @@ impl Safety {
     }
 
     fn settle(&mut self, cx: Context, attempt: &Arc<Attempt>, claim: &Claim, out: &mut Vec<Effect>) {
-        let Attempt { epoch, slot, tape, roster, .. } = **attempt;
+        let Attempt { epoch, slot, tape, roster, below_floor, .. } = **attempt;
         self.hidden = attempt.state(cx.venue, claim);
         out.push(Effect::Settled(Arc::clone(attempt)));
         self.hand_on(cx, attempt.job);
         let (packets, outcomes) = (attempt.packets.root(), claim.outcomes);
-        self.give_verdict(cx, Verdict::Result { claim: claim.digest(), epoch, tape, roster, packets, outcomes }, out);
+        self.give_verdict(
+            cx,
+            Verdict::Result { claim: claim.digest(), epoch, tape, roster, below_floor, packets, outcomes },
+            out,
+        );
         self.announce_proof(slot, out);
     }
 

@@ -93,17 +93,22 @@ impl Safety {
         self.stock_item(item).map_or(NodeSet::EMPTY, StockItem::makers)
     }
 
-    /// A later epoch's sheets wait until its first slot is fixed.
+    /// Whether the venue can open with this epoch.
     pub fn has_opening_stock(&self, cx: Context, epoch: Epoch) -> bool {
         let level = cx.terms().opening_stock_slots;
-        let has_sheets = || (0..level.into()).all(|slot| self.sheet_of(cx, Slot(slot)).is_some());
-        self.tapes(epoch).count() >= level as usize && (cx.registry.schedule().is_some() || has_sheets())
+        self.tapes(epoch).count() >= level as usize && (0..level.into()).all(|it| self.sheet_of(cx, Slot(it)).is_some())
+    }
+
+    /// The first slot that is not sealed, and from which on no sheet is made or being made.
+    pub fn first_unstocked(&self) -> Slot {
+        let coming = self.jobs().filter_map(|work| work.job.task.sheet_slot());
+        self.stock().filter_map(|item| item.sheet_of).chain(coming).fold(self.next_seal, Slot::max).next()
     }
 
     /// Whether what a job would make is still of any use.
     pub fn is_wanted(&self, cx: Context, job: &Job) -> bool {
         match job.task {
-            Task::MakeTape(_) => self.tapes_wanted(cx, job.epoch) > 0,
+            Task::MakeTape(_) => self.has_slots_left(cx, job.epoch),
             Task::MakeSheet(slot, _) => slot >= self.next_verdict && cx.registry.epoch_of(slot).epoch == job.epoch,
             Task::Join(item) => self.stock_item(item).is_some(),
             Task::Inquire(failed) => self.failed_job(failed).is_some_and(|failed| failed.inquiries_left > 0),
@@ -111,16 +116,21 @@ impl Safety {
         }
     }
 
-    /// How many unused tapes an epoch should have.
-    pub fn tapes_wanted(&self, cx: Context, epoch: Epoch) -> usize {
-        let successor = cx.registry.epochs().iter().skip(epoch.0 as usize + 1).find_map(|record| record.first_slot());
-        let slots_left = successor.map_or(u64::MAX, |first| first.0.saturating_sub(self.next_verdict.0));
-        if cx.registry.is_viable(epoch) { slots_left.min(cx.terms().stock_slots.into()) as usize } else { 0 }
+    /// How many unused tapes an epoch needs for a stock of `level` slots: one for each of its own among those. While it
+    /// is running out it keeps a few more, for attempts that fail.
+    pub fn tapes_wanted(&self, cx: Context, epoch: Epoch, level: usize) -> usize {
+        let (slots, next) = (cx.registry.slots_of(epoch), self.next_verdict.0);
+        let covered = slots.end.min(next + level as u64).saturating_sub(slots.start.max(next)) as usize;
+        (covered + if slots.contains(&next) { level.div_ceil(16) } else { 0 }).min(level)
+    }
+
+    fn has_slots_left(&self, cx: Context, epoch: Epoch) -> bool {
+        cx.registry.slots_of(epoch).end > self.next_verdict.0
     }
 
     /// Opens the making of a tape, or of the sheet for a slot, for every account admitted so far.
     pub(super) fn start_making(&mut self, cx: Context, epoch: Epoch, sheet_of: Option<Slot>, crew: NodeSet) -> Checked {
-        valid_if(cx.registry.known_epoch(epoch)?.keys.is_some(), "that epoch has no keys")?;
+        valid_if(cx.registry.known_epoch(epoch)?.ceremony.is_complete, "that epoch's keys are not ready")?;
         check_preprocessing_crew(cx, epoch, crew)?;
         let roster = cx.registry.roster(cx.venue);
         let task = sheet_of.map_or(Task::MakeTape(roster), |slot| Task::MakeSheet(slot, roster));
@@ -191,7 +201,7 @@ impl Safety {
         in_use.extend(self.hidden.tape.map(|(_, tape)| tape));
         let has_future = |item: &StockItem| match item.sheet_of {
             Some(slot) => slot >= self.next_verdict && cx.registry.epoch_of(slot).epoch == item.epoch,
-            None => item.assigned.is_none() && self.tapes_wanted(cx, item.epoch) > 0,
+            None => item.assigned.is_none() && self.has_slots_left(cx, item.epoch),
         };
         let spent: Vec<_> =
             self.stock().filter(|it| !in_use.contains(&it.id) && !has_future(it)).map(|it| it.id).collect();

@@ -13,7 +13,6 @@ use qm_primitives::{FULL_CREW, NodeSet, SMALL_CREW};
 use qm_protocol::{Epoch, Task};
 
 use super::View;
-use crate::context::Context;
 use crate::safety::RESERVED_OPENINGS;
 use crate::{Attempt, Proposal, SlotRecord, StockItem};
 
@@ -37,11 +36,11 @@ pub(super) enum Kind {
     Sheet,
 }
 
-/// What a proposal would make, and in which epoch, if it counts against a slot's ration.
-pub(super) fn making(cx: Context, proposal: Proposal) -> Option<(Epoch, Kind)> {
+/// What a proposal would make, if it counts against a slot's ration. In a rotation both epochs share that.
+pub(super) fn making(proposal: Proposal) -> Option<Kind> {
     match proposal {
-        Proposal::MakeTape(epoch, _) => Some((epoch, Kind::Tape)),
-        Proposal::MakeSheet(slot, _) => Some((cx.registry.epoch_of(slot).epoch, Kind::Sheet)),
+        Proposal::MakeTape(..) => Some(Kind::Tape),
+        Proposal::MakeSheet(..) => Some(Kind::Sheet),
         _ => None,
     }
 }
@@ -52,16 +51,15 @@ impl View<'_> {
         if self.cx.since(self.own.failed_at) < self.cx.span(1) / 8 {
             return None;
         }
-        let mut with_keys = self.safety.epochs_in_use(self.cx).filter(|record| record.keys.is_some());
         self.next_proof()
-            .or_else(|| with_keys.find_map(|record| self.next_for_stock(record.epoch)))
+            .or_else(|| self.safety.epochs_in_use(self.cx).find_map(|it| self.next_for_stock(it.epoch, it.ready())))
             .or_else(|| self.next_inquiry())
     }
 
     /// Whether the venue is about to refuse slots, for want of stock or of proofs.
     pub(super) fn is_starving(self) -> bool {
         let terms = self.cx.terms();
-        let tapes = self.safety.tapes(self.cx.registry.epoch_of(self.safety.next_seal()).epoch).count();
+        let tapes = self.safety.stock().filter(|item| item.sheet_of.is_none() && item.assigned.is_none()).count();
         tapes <= terms.stock_slots as usize / 16 || self.safety.backlog() >= terms.backlog_slots as usize
     }
 
@@ -92,15 +90,13 @@ impl View<'_> {
         self.is_behind() || self.cx.since(self.own.pace.behind_at) < self.cx.span(CALM_SLOTS)
     }
 
-    fn next_for_stock(self, epoch: Epoch) -> Option<Proposal> {
+    fn next_for_stock(self, epoch: Epoch, ready: NodeSet) -> Option<Proposal> {
         let (cx, safety) = (self.cx, self.safety);
         // Half the stock may be spent to let runs catch up. But a robust crew that has stalled waits for a tape.
-        let is_serving = cx.registry.epoch_of(safety.next_verdict()).epoch == epoch;
-        let yields = self.is_behind() && is_serving && self.own.stalled.is_none();
+        let yields = self.is_behind() && self.own.stalled.is_none();
         let level = cx.terms().stock_slots as usize / if yields { 2 } else { 1 };
         // Slots that are sealed and waiting will take tapes, and their share of the making is not put off until then.
-        let wanted =
-            safety.tapes_wanted(cx, epoch).min(level) + safety.waiting().filter(|it| it.epoch == epoch).count();
+        let wanted = safety.tapes_wanted(cx, epoch, level) + safety.waiting().filter(|it| it.epoch == epoch).count();
         let tapes_lacking = wanted.saturating_sub(self.tapes_in_sight(epoch));
         let covered = self.sheets_in_sight(epoch);
         let ahead = (safety.next_seal().0..).take(level).map(Slot);
@@ -113,7 +109,7 @@ impl View<'_> {
             usual if usual > cx.span(1) / 4 => 2,
             _ => 3,
         };
-        let opened = |kind| self.own.since_seal.iter().filter(|&&making| making == (epoch, kind)).count();
+        let opened = |kind| self.own.since_seal.iter().filter(|&&making| making == kind).count();
         // After an outage even the next slots have no sheets, and those cannot wait for a ration.
         let is_imminent =
             |slot: &Slot| slot.0 < safety.next_seal().0 + u64::from(cx.terms().deadline_slots.min(level as u32 / 2));
@@ -122,9 +118,11 @@ impl View<'_> {
                 opened(kind) < a_slot || kind == Kind::Sheet && sheets_lacking.first().is_some_and(is_imminent);
             is_in_ration && self.makings(epoch).filter(|it| it.0 == kind).count() < MAX_MAKING
         };
-        let has_spent_more = self.tapes_in_sight(epoch) + 1 < safety.tapes_wanted(cx, epoch) + opened(Kind::Tape);
+        let usual = safety.tapes_wanted(cx, epoch, cx.terms().stock_slots as usize);
+        let has_spent_more = self.tapes_in_sight(epoch) + 1 < usual + opened(Kind::Tape);
         let is_short = has_spent_more || sheets_lacking.len() + opened(Kind::Sheet) > 1;
-        let crew = self.preprocessing_crew(self.present(epoch), is_short || safety.backlog() > USUAL_BACKLOG)?;
+        let crew =
+            self.preprocessing_crew(self.present(epoch) & ready, is_short || safety.backlog() > USUAL_BACKLOG)?;
         if tapes_lacking > 0 && has_room(Kind::Tape) {
             return Some(Proposal::MakeTape(epoch, crew));
         }
@@ -204,7 +202,7 @@ impl View<'_> {
             return None;
         }
         let awaiting = safety.failed_jobs().filter(|failed| failed.inquiries_left > 0);
-        let with_crews = awaiting.map(|failed| (failed, safety.inquirers(self.cx, &failed.work)));
+        let with_crews = awaiting.map(|failed| (failed, self.cx.members(failed.work.job.epoch)));
         let possible = with_crews.filter(|&(failed, crew)| {
             self.own.links.cliques(crew & self.present(failed.work.job.epoch), FULL_CREW).next().is_some()
         });

@@ -46,7 +46,7 @@ impl View<'_> {
         let started = |node| self.accountability.away_height(self.cx, epoch, node);
         // A newcomer gives no receipts until its committee takes over, so it is taken to answer once it has spoken.
         let sealing = self.cx.registry.epoch_of(self.safety.last_sealed());
-        let has_spoken = |&node: &NodeId| started(node).is_some() || record.ceremony.posted.contains(node);
+        let has_spoken = |&node: &NodeId| started(node).is_some() || record.ceremony.posted().contains(node);
         let newcomers = sealing.out.iter().filter(|_| sealing.epoch < epoch).filter(has_spoken).collect();
         let just_back = NodeId::all().filter(|&node| started(node) == Some(self.cx.height)).collect();
         (record.members() & (self.own.links.reported | newcomers)) - just_back

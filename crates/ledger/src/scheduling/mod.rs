@@ -45,7 +45,7 @@ pub(crate) struct Scheduler {
     /// When a job last failed.
     failed_at: Time,
     /// The makings that were proposed since the last seal.
-    since_seal: Vec<(Epoch, background::Kind)>,
+    since_seal: Vec<background::Kind>,
 }
 
 /// All that a decision may read.
@@ -124,8 +124,7 @@ impl Ledger {
         while let Some(proposal) = self.view().next_in_background()
             && self.is_admitted(proposal)
         {
-            let making = background::making(self.cx(), proposal);
-            self.state.scheduler.since_seal.extend(making);
+            self.state.scheduler.since_seal.extend(background::making(proposal));
         }
     }
 

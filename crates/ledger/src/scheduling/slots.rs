@@ -118,13 +118,20 @@ impl<'a> View<'a> {
         !has_stalled && self.own.links.cliques(present, FULL_CREW).next().is_some()
     }
 
+    /// A slot below the floor is still run if transfers are waiting, or the balances are under an earlier epoch's keys.
+    fn is_of_no_use(self, record: &SlotRecord) -> bool {
+        record.packets.count() < self.cx.registry.floor_of(record.slot) as usize
+            && self.cx.registry.queued_transfers().is_empty()
+            && self.safety.holding_epoch(self.cx) == record.epoch
+    }
+
     fn plan(self, record: &SlotRecord) -> Result<(Crew, JobId), Hitch> {
         let (cx, safety) = (self.cx, self.safety);
         let refuse_if = |holds, refusal| if holds { Err(Hitch::Refuse(refusal)) } else { Ok(()) };
         let parent = safety.next_parent();
-        let present = self.present(record.epoch) & parent.map_or(NodeSet::ALL, |(epoch, _)| cx.members(epoch));
+        let present = self.present(record.epoch);
         refuse_if(record.receipts.len() < SMALL_CREW, Refusal::TooFewNodes)?;
-        refuse_if(record.packets.count() < cx.terms().floor_traders as usize, Refusal::BelowFloor)?;
+        refuse_if(self.is_of_no_use(record), Refusal::BelowFloor)?;
         refuse_if(safety.is_backlogged(cx), Refusal::Backlog)?;
         refuse_if(self.time_left(record).is_zero() || record.tried.len() >= MAX_ATTEMPTS, Refusal::Deadline)?;
         refuse_if(present.len() < SMALL_CREW, Refusal::TooFewNodes)?;
@@ -147,7 +154,6 @@ impl<'a> View<'a> {
         if !safety.may_follow(crew) || would_starve_proofs {
             return Err(Hitch::Wait);
         }
-        refuse_if(safety.roster_above_floor(cx, record, tape).is_none(), Refusal::BelowFloor)?;
         let is_futile_retry = !record.tried.is_empty() && self.is_in_the_way(record, self.own.pace.usual(crew.mode));
         refuse_if(self.time_left(record) <= self.time_needed(crew.mode) || is_futile_retry, Refusal::Deadline)?;
         Ok((crew, tape.id))

@@ -74,14 +74,6 @@ fn slots_with_too_few_traders_or_nodes_are_refused_and_spend_no_tape() {
 }
 
 #[test]
-fn traders_who_cannot_yet_take_part_do_not_count_towards_the_floor() {
-    let mut stage = Stage::new(|blueprint| blueprint.terms.floor_traders = 7).open();
-    stage.senders = 8;
-    stage.slots(1);
-    assert_eq!(stage.refusals(), [(0, Refusal::BelowFloor)]);
-}
-
-#[test]
 fn a_slot_without_a_result_is_refused_at_its_deadline_and_its_late_result_is_worthless() {
     let mut stage = Stage::opened();
     stage.hold = |job| job.task == Task::Run(Slot(0));

@@ -1,7 +1,9 @@
+use qm_ledger::Ledger;
 use qm_ledger::testing::{Stage, node, nodes};
+use qm_market::Slot;
 use qm_mpc::Pair;
 use qm_primitives::NodeSet;
-use qm_protocol::{Command, Says};
+use qm_protocol::{Command, Evidence, FullReceipt, PacketTable, Says};
 
 use crate::*;
 
@@ -35,13 +37,13 @@ fn a_true_complaint_replaces_the_dealer_and_a_false_one_changes_nothing() {
     let place = ceremony.place(stage.ledger.scope(FIRST), pair).unwrap();
     let [victim, other, ..] = Vec::from_iter((pair.holders() - place.dealer.into()).iter())[..] else { unreachable!() };
     let mut wrong_keys = ceremony.exchange;
-    wrong_keys[victim.index()] = stage.keyring.node(9).exchange.public();
+    wrong_keys[victim.index()] = Some(stage.keyring.node(9).exchange.public());
     let dealing = stage.deal(pair, &wrong_keys);
     assert!(is_obsolete(&stage, &stage.says(FIRST, other, Says::Deal(pair, dealing.clone()))));
     let deal = stage.says(FIRST, place.dealer, Says::Deal(pair, dealing.clone()));
     accept(&mut stage, deal);
 
-    let complaint = dealing.open(&place, victim, &stage.operator(FIRST, victim).exchange).unwrap().unwrap_err();
+    let complaint = dealing.open(&place, victim, &Stage::epoch_key(FIRST, victim)).unwrap().unwrap_err();
     assert!(is_invalid(&stage, &stage.says(FIRST, other, Says::Complain(pair, complaint.clone()))));
     assert!(is_invalid(&stage, &stage.says(FIRST, node(6), Says::Accept(pair, dealing.key))));
     let complain = stage.says(FIRST, victim, Says::Complain(pair, complaint));
@@ -57,14 +59,13 @@ fn keys_rotate_with_no_slot_refused_and_the_old_ones_fall_out_of_use() {
     let rotate = stage.instruct(Command::NewEpoch(Vec::new()), &[]);
     accept(&mut stage, rotate);
     stage.until(|ledger| ledger.latest_epoch().committee.is_some());
-    assert!(is_early(&stage, &stage.instruct(Command::NewEpoch(Vec::new()), &[])));
     stage.slots(25);
     assert_eq!((stage.refusals(), stage.ledger.backlog(), stage.ledger.slashings()), (vec![], 0, &[][..]));
     assert_eq!(Vec::from_iter(stage.ledger.epochs_in_use().map(|record| record.epoch)), [Epoch(1)]);
 }
 
 #[test]
-fn a_newcomer_needs_to_consent_and_takes_no_part_in_the_run_that_reads_the_old_masks() {
+fn a_newcomer_needs_to_consent_and_is_given_its_seats_old_keys_for_the_handover() {
     let mut stage = Stage::opened();
     stage.slots(2);
     let newcomer = stage.keyring.node(7);
@@ -77,22 +78,175 @@ fn a_newcomer_needs_to_consent_and_takes_no_part_in_the_run_that_reads_the_old_m
     );
     let appointment = stage.instruct(appoint(newcomer.operator("new:1")), &[newcomer]);
     accept(&mut stage, appointment);
+    assert_eq!(stage.ledger.key_holder(FIRST, node(0)), None, "its committee may never serve");
+    stage.until(|ledger| ledger.latest_epoch().committee.is_some());
+    assert_eq!(stage.ledger.key_holder(FIRST, node(0)), Some(&stage.keyring.node(7).identity.public()));
 
     stage.until(|ledger| ledger.jobs().any(|work| is_run(&work.job.task) && work.job.epoch == Epoch(1)));
-    assert_eq!(next_job(&mut stage, is_run).job.crew.members, nodes(1..7));
-    assert!(!next_job(&mut stage, is_proof).job.crew.members.contains(node(0)));
     assert_eq!(next_job(&mut stage, is_run).job.crew.members, NodeSet::ALL);
     stage.slots(15);
     assert_eq!((stage.refusals(), stage.ledger.backlog(), stage.ledger.slashings()), (vec![], 0, &[][..]));
 }
 
+fn holding(ledger: &Ledger) -> Option<Epoch> {
+    ledger.hidden_state().tape.map(|(epoch, _)| epoch)
+}
+
+/// Gives some seats to the keyring's nodes from `first` on.
+fn replacement(stage: &Stage, seats: NodeSet, first: usize) -> Transaction {
+    let secrets = Vec::from_iter((first..).take(seats.len()).map(|index| stage.keyring.node(index)));
+    let newcomers = seats.iter().zip(&secrets).map(|(seat, secrets)| (seat, secrets.operator("new:1")));
+    stage.instruct(Command::NewEpoch(newcomers.collect()), &secrets)
+}
+
 #[test]
-fn an_epoch_that_is_stuck_can_be_replaced() {
-    let mut stage = Stage::opened();
-    stage.hold = |job| job.epoch == Epoch(1);
-    for _ in 0..2 {
+fn an_epoch_that_is_stuck_before_or_after_its_announcement_can_be_replaced() {
+    for is_announced in [false, true] {
+        let mut stage = Stage::opened();
+        stage.slots(2);
+        stage.hold = |job| job.epoch == Epoch(1);
         stage.block(vec![stage.instruct(Command::NewEpoch(Vec::new()), &[])]);
-        stage.slots(15);
+        stage.slots(if is_announced { 15 } else { 0 });
+        assert_eq!(stage.ledger.latest_epoch().committee.is_some(), is_announced);
+        let another = stage.instruct(Command::NewEpoch(Vec::new()), &[]);
+        accept(&mut stage, another);
+        stage.slots(20);
+        assert_eq!(holding(&stage.ledger), Some(Epoch(2)));
+        assert!(is_announced || stage.refusals().is_empty());
     }
-    assert_eq!((stage.ledger.hidden_state().tape.unwrap().0, stage.refusals()), (Epoch(2), vec![]));
+}
+
+#[test]
+fn three_who_hold_the_balances_must_stay_however_many_epochs_are_started() {
+    let mut stage = Stage::opened();
+    stage.slots(2);
+    assert!(is_invalid(&stage, &replacement(&stage, nodes(0..5), 7)));
+    let three = replacement(&stage, nodes(0..3), 7);
+    accept(&mut stage, three);
+    stage.until(|ledger| ledger.latest_epoch().committee.is_some());
+    assert!(is_invalid(&stage, &replacement(&stage, nodes(3..5), 10)));
+    assert_eq!(stage.ledger.check(&replacement(&stage, nodes(0..4), 10)), Ok(()));
+}
+
+fn eject(stage: &mut Stage, seat: usize) {
+    let (slot, epoch) = (Slot(0), stage.ledger.latest_epoch().epoch);
+    let identity = &stage.operator(epoch, node(seat)).identity;
+    let sign = |traders| {
+        FullReceipt::sign(&stage.venue.id, identity, epoch, slot, node(seat), PacketTable::new(traders).into())
+    };
+    let evidence = Evidence::TwoReceipts(Box::new([sign(8).receipt, sign(800).receipt]));
+    accept(stage, Transaction::Evidence(epoch, evidence));
+}
+
+#[test]
+fn an_ejected_node_is_dealt_nothing_and_the_keys_are_rotated_twice() {
+    let mut stage = Stage::opened();
+    stage.slots(2);
+    eject(&mut stage, 3);
+    assert_eq!(stage.ledger.key_holder(FIRST, node(3)), None);
+    stage.until(|ledger| ledger.latest_epoch().keys.is_some());
+    let record = stage.ledger.latest_epoch();
+    assert_eq!((record.epoch, stage.ledger.key_holder(record.epoch, node(3))), (Epoch(1), None));
+    for (pair, turn) in Pair::all().zip(&record.ceremony.pairs) {
+        assert_eq!(turn.dealing.as_ref().unwrap().recipients(pair), pair.holders() - node(3).into());
+    }
+    stage.slots(50);
+    assert_eq!((holding(&stage.ledger), stage.ledger.latest_epoch().epoch), (Some(Epoch(2)), Epoch(2)));
+    assert_eq!(stage.refusals(), []);
+}
+
+#[test]
+fn a_node_that_is_ejected_in_a_ceremony_is_dealt_no_more_and_that_epoch_counts_as_its_own() {
+    let mut stage = Stage::opened();
+    stage.slots(2);
+    stage.block(vec![stage.instruct(Command::NewEpoch(Vec::new()), &[])]);
+    stage.until(|ledger| !ledger.latest_epoch().ceremony.pairs.is_empty());
+    let (pair, ceremony) = (Pair::of(node(0), node(1)).unwrap(), stage.ledger.latest_epoch().ceremony.clone());
+    let dealer = ceremony.pairs[pair.index()].dealer;
+    eject(&mut stage, if dealer == node(3) { 4 } else { 3 });
+    assert!(is_obsolete(&stage, &stage.says(Epoch(1), dealer, Says::Deal(pair, stage.deal(pair, &ceremony.exchange)))));
+    stage.slots(70);
+    assert_eq!((holding(&stage.ledger), stage.ledger.latest_epoch().epoch), (Some(Epoch(3)), Epoch(3)));
+}
+
+#[test]
+fn a_node_whose_key_is_held_back_is_not_dealt_to_under_its_lasting_one() {
+    let mut stage = Stage::new(|_| {});
+    stage.up = nodes(0..6);
+    stage.until(|ledger| !ledger.latest_epoch().ceremony.pairs.is_empty());
+    let (pair, record) = (Pair::of(node(0), node(1)).unwrap(), stage.ledger.latest_epoch());
+    let (dealer, mut keys) = (record.ceremony.pairs[pair.index()].dealer, record.recipients());
+    assert_eq!(keys[6].replace(record.nodes[6].exchange), None);
+    assert!(is_invalid(&stage, &stage.says(FIRST, dealer, Says::Deal(pair, stage.deal(pair, &keys)))));
+}
+
+#[test]
+fn two_of_the_first_five_to_post_cannot_stop_the_ceremony() {
+    let mut stage = Stage::new(|_| {});
+    stage.up = nodes(0..5);
+    stage.until(|ledger| !ledger.latest_epoch().ceremony.pairs.is_empty());
+    stage.up = nodes(2..7);
+    stage.open();
+}
+
+#[test]
+fn an_epoch_is_announced_only_when_five_nodes_are_ready() {
+    let mut stage = Stage::opened();
+    stage.block(vec![stage.instruct(Command::NewEpoch(Vec::new()), &[])]);
+    assert!(is_early(&stage, &stage.says(Epoch(1), node(0), Says::Ready)));
+    stage.until(|ledger| ledger.latest_epoch().keys.is_some());
+    stage.up = nodes(0..4);
+    stage.slots(12);
+    assert!(stage.ledger.latest_epoch().committee.is_none() && stage.ledger.latest_epoch().ready().is_empty());
+    stage.up = nodes(0..5);
+    stage.until(|ledger| ledger.latest_epoch().committee.is_some());
+    assert_eq!(stage.ledger.latest_epoch().ready(), nodes(0..5));
+}
+
+#[test]
+fn a_rotation_throws_no_sheet_away_and_leaves_three_nodes_their_whole_stock() {
+    let mut stage =
+        Stage::new(|blueprint| (blueprint.terms.opening_stock_slots, blueprint.terms.stock_slots) = (20, 20)).open();
+    stage.block(vec![stage.instruct(Command::NewEpoch(Vec::new()), &[])]);
+    stage.until(|ledger| ledger.latest_epoch().committee.is_some());
+    assert!(stage.ledger.latest_epoch().first_slot() >= Some(Slot(20)));
+    stage.slots(10);
+    stage.up = nodes(0..3);
+    stage.slots(18);
+    assert_eq!((holding(&stage.ledger), stage.refusals()), (Some(Epoch(1)), vec![]));
+}
+
+#[test]
+fn keys_rotate_on_schedule_with_two_nodes_down_and_no_slot_refused() {
+    let mut stage = Stage::new(|blueprint| blueprint.terms.rotation_slots = 30).open();
+    stage.up = nodes(2..7);
+    stage.slots(29);
+    assert_eq!(stage.ledger.latest_epoch().epoch, FIRST);
+    stage.slots(1);
+    assert_eq!(stage.ledger.latest_epoch().epoch, Epoch(1));
+    stage.slots(25);
+    assert_eq!((holding(&stage.ledger), stage.refusals()), (Some(Epoch(1)), vec![]));
+}
+
+#[test]
+fn the_state_does_not_grow_with_the_number_of_epochs() {
+    let mut stage = Stage::new(|blueprint| {
+        let terms = &mut blueprint.terms;
+        (terms.rotation_slots, terms.tolerance_slots, terms.opening_stock_slots, terms.stock_slots) = (1, 2, 3, 3);
+    });
+    let mut largest_until = |epoch| {
+        stage.snapshots.clear();
+        stage.until(|ledger| ledger.latest_epoch().epoch == Epoch(epoch));
+        stage.snapshots.iter().map(|snapshot| snapshot.state.len()).max().unwrap()
+    };
+    let [_, earlier, later] = [34, 52, 70].map(&mut largest_until);
+    // An epoch that is remembered takes 2 KB.
+    assert!(later < earlier + 10_000, "from {earlier} bytes to {later}");
+    assert_eq!((stage.ledger.epochs().len(), stage.refusals()), (34, vec![]));
+    let stale = stage
+        .keyring
+        .node(0)
+        .identity
+        .sign(&stage.venue.id, qm_protocol::Notice { epoch: FIRST, node: node(0), says: Says::Ready });
+    assert!(is_obsolete(&stage, &Transaction::Notice(stale)));
 }

@@ -101,7 +101,7 @@ impl Witness {
                 assert_eq!(ledger.stock_item(attempt.tape).unwrap().sheet_of, None);
                 assert_eq!(ledger.stock_item(attempt.sheet).unwrap().sheet_of, Some(attempt.slot));
                 assert!(if mode == Mode::Vouched { members.len() >= 5 } else { members.len() == 3 });
-                assert!(attempt.packets.count() >= 2, "a trader was served alone");
+                assert!(attempt.served_packets().count() != 1, "a trader was served alone");
                 let unproved = ledger.chain().filter(|(_, it)| it.slot < attempt.slot && it.crew.mode == Mode::Whole);
                 assert!(unproved.into_iter().all(|(_, it)| it.crew == attempt.crew), "others work on a doubtful state");
                 Vec::new()

@@ -1,6 +1,6 @@
 //! Making one pair's key through the ledger.
 //!
-//! One of the five holders picks `k`, and posts `K` with `k` encrypted to each holder. Nothing is lost if that holder
+//! One of the five holders picks `k`, and posts `K` with `k` encrypted to each holder that has posted a key. Nothing is lost if that holder
 //! is corrupt: the key only has to be secret from its own pair, and when that pair is corrupt the holders are not.
 //!
 //! The dealer proves that it knows `k`, or it could copy another pair's `K` and have that pair's key revealed through
@@ -8,7 +8,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use curve25519_dalek::{RistrettoPoint, Scalar};
-use qm_primitives::{Digest, FULL_CREW, NODES, NodeId};
+use qm_primitives::{Digest, FULL_CREW, NODES, NodeId, NodeSet};
 use zeroize::Zeroizing;
 
 use super::curve::{LogProof, hash_to_scalar};
@@ -31,11 +31,13 @@ pub struct Dealing {
     /// `K`.
     pub key: Point,
     ephemeral: Point,
-    /// In the order of the holders.
-    sealed: [[u8; 32]; FULL_CREW],
+    sealed: Parts,
     knows_key: LogProof,
     knows_ephemeral: LogProof,
 }
+
+/// In the order of the holders. One that has posted no key has no part.
+type Parts = [Option<[u8; 32]>; FULL_CREW];
 
 /// A holder's proof that its part of a dealing is wrong. It lets anyone decrypt that part.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -46,28 +48,33 @@ pub struct Complaint {
 
 /// One pair's `k`.
 #[derive(Clone)]
-pub struct PairSecret(pub(super) Zeroizing<Scalar>);
+pub struct PairSecret(pub(crate) Zeroizing<Scalar>);
 
 opaque_debug!(PairSecret);
 
 impl Dealing {
     /// Picks a key from a secret `seed`. `exchange` has the nodes' keys for this epoch, of which the pair's own two
     /// are not read.
-    pub fn new(place: &DealingPlace, exchange: &[Point; NODES], seed: &[u8; 32]) -> Result<Self, KeyError> {
+    pub fn new(place: &DealingPlace, exchange: &[Option<Point>; NODES], seed: &[u8; 32]) -> Result<Self, KeyError> {
         let [key, ephemeral] = [0u8, 1].map(|i| hash_to_scalar("quillmark dealt secret", &(seed, place, i)));
-        let mut sealed = [key.to_bytes(); FULL_CREW];
+        let mut sealed = Parts::default();
         for (part, holder) in sealed.iter_mut().zip(place.pair.holders().iter()) {
-            let shared = exchange[holder.index()].decompress()? * *ephemeral;
-            *part = cipher(place, holder, &shared.into(), part);
+            let Some(recipient) = exchange[holder.index()] else { continue };
+            *part = Some(cipher(place, holder, &(recipient.decompress()? * *ephemeral).into(), key.as_bytes()));
         }
         Ok(Self::prove(place, &key, &ephemeral, sealed))
     }
 
-    fn prove(place: &DealingPlace, key: &Scalar, ephemeral: &Scalar, sealed: [[u8; 32]; FULL_CREW]) -> Self {
+    fn prove(place: &DealingPlace, key: &Scalar, ephemeral: &Scalar, sealed: Parts) -> Self {
         let [public, ephemeral_public] = [key, ephemeral].map(|secret| RistrettoPoint::mul_base(secret).into());
         let claim = claim(place, &public, &ephemeral_public, &sealed);
         let [knows_key, knows_ephemeral] = [key, ephemeral].map(|secret| LogProof::new(&claim, secret, None));
         Self { key: public, ephemeral: ephemeral_public, sealed, knows_key, knows_ephemeral }
+    }
+
+    /// The holders of `pair`, whose dealing this is, that it has a part for.
+    pub fn recipients(&self, pair: Pair) -> NodeSet {
+        pair.holders().iter().zip(&self.sealed).filter_map(|(holder, part)| part.and(Some(holder))).collect()
     }
 
     /// Checks all that can be checked without a holder's secret.
@@ -98,7 +105,8 @@ impl Dealing {
 
     fn decrypt(&self, place: &DealingPlace, holder: NodeId, shared: &Point) -> Result<Option<PairSecret>, KeyError> {
         let at = place.pair.holders().iter().position(|node| node == holder).ok_or(KeyError::Pairs)?;
-        let key = Scalar::from_canonical_bytes(cipher(place, holder, shared, &self.sealed[at])).into_option();
+        let part = self.sealed[at].ok_or(KeyError::Pairs)?;
+        let key = Scalar::from_canonical_bytes(cipher(place, holder, shared, &part)).into_option();
         Ok(key.filter(|key| Point::from(RistrettoPoint::mul_base(key)) == self.key).map(|key| PairSecret(key.into())))
     }
 }
@@ -126,7 +134,7 @@ impl Complaint {
     }
 }
 
-fn claim(place: &DealingPlace, key: &Point, ephemeral: &Point, sealed: &[[u8; 32]; FULL_CREW]) -> Digest {
+fn claim(place: &DealingPlace, key: &Point, ephemeral: &Point, sealed: &Parts) -> Digest {
     Digest::of("quillmark dealing", &(place, key, ephemeral, sealed))
 }
 

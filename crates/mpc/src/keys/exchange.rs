@@ -13,7 +13,7 @@ use super::{KeyError, Point};
 /// The secret half of an exchange key.
 #[derive(Clone)]
 pub struct ExchangeSecret {
-    pub(super) scalar: Zeroizing<Scalar>,
+    pub(crate) scalar: Zeroizing<Scalar>,
     public: Point,
 }
 

@@ -12,6 +12,7 @@
 //! | `Hash(lottery, slot)` | the slot's lotteries | everybody, once the seal is final |
 
 mod accounts;
+mod ciphertext;
 mod curve;
 mod dealing;
 mod exchange;
@@ -22,6 +23,7 @@ mod party;
 mod reveal;
 
 pub use accounts::{Accounts, OutcomeShares};
+pub use ciphertext::Ciphertext;
 pub use curve::Point;
 pub use dealing::{Complaint, Dealing, DealingPlace, PairSecret};
 pub use exchange::{ExchangeSecret, MacKey, MacTable, Possession, Tag};

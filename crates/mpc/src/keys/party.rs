@@ -17,7 +17,7 @@ pub const BLINDER_WORDS: usize = 4;
 #[derive(Clone)]
 pub struct PartyKeys {
     party: usize,
-    keys: Box<[PartyKey; PAIRS]>,
+    pub(crate) keys: Box<[PartyKey; PAIRS]>,
     pub(crate) hook: Hook,
 }
 

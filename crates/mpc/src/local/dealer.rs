@@ -44,7 +44,7 @@ impl Dealer {
         let epoch_keys: [_; NODES] = std::array::from_fn(|node| ExchangeSecret::from_seed(&secret("epoch", node)));
         let dealings = Pair::each(|pair| {
             let place = DealingPlace { scope, pair, dealer: pair.holders().iter().next().expect("five holders") };
-            let exchange = epoch_keys.each_ref().map(ExchangeSecret::public);
+            let exchange = epoch_keys.each_ref().map(|key| Some(key.public()));
             (place, Dealing::new(&place, &exchange, &secret("dealing", pair.index())).expect("usable keys"))
         });
         let keys = PairKeys { scope, points: dealings.each_ref().map(|(_, dealing)| dealing.key) };

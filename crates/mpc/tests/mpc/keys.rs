@@ -43,7 +43,7 @@ fn three_nodes_hold_every_key_and_two_miss_one() {
 
 #[test]
 fn a_dealing_cannot_be_changed_or_copied_to_another_place() {
-    let (place, dealing) = (place(), Dealing::new(&place(), &exchange(), &[9; 32]).unwrap());
+    let (place, dealing) = (place(), Dealing::new(&place(), &exchange().map(Some), &[9; 32]).unwrap());
     assert_eq!(dealing.verify(&place), Ok(()));
     assert!(mutants(&dealing).all(|dealing| dealing.verify(&place).is_err()));
     assert!(mutants(&place).all(|place| dealing.verify(&place).is_err()));
@@ -54,7 +54,7 @@ fn a_dealing_cannot_be_changed_or_copied_to_another_place() {
 fn a_wrong_part_gives_a_complaint_and_a_right_one_cannot() {
     let (place, mut wrong_keys) = (place(), exchange());
     wrong_keys[3] = secret(99).public();
-    let [good, bad] = [exchange(), wrong_keys].map(|keys| Dealing::new(&place, &keys, &[9; 32]).unwrap());
+    let [good, bad] = [exchange(), wrong_keys].map(|keys| Dealing::new(&place, &keys.map(Some), &[9; 32]).unwrap());
     assert!(bad.open(&place, node(2), &secret(2)).unwrap().is_ok());
     let complaint = bad.open(&place, node(3), &secret(3)).unwrap().unwrap_err();
     assert_eq!(complaint.verify(&place, &bad, node(3), &exchange()[3]), Ok(()));
@@ -64,6 +64,16 @@ fn a_wrong_part_gives_a_complaint_and_a_right_one_cannot() {
     // Node 3 decrypts the wrong part on purpose, to get a well-formed complaint about a right dealing.
     let unfounded = good.open(&place, node(2), &secret(3)).unwrap().unwrap_err();
     assert_eq!(unfounded.verify(&place, &good, node(3), &exchange()[3]), Err(KeyError::Unfounded));
+}
+
+#[test]
+fn a_holder_without_a_key_gets_no_part_and_has_nothing_to_complain_of() {
+    let (place, mut keys) = (place(), exchange().map(Some));
+    keys[3] = None;
+    let dealing = Dealing::new(&place, &keys, &[9; 32]).unwrap();
+    assert_eq!(dealing.recipients(place.pair), place.pair.holders() - node(3).into());
+    assert_eq!(dealing.open(&place, node(3), &secret(3)).err(), Some(KeyError::Pairs));
+    assert!(dealing.open(&place, node(2), &secret(2)).unwrap().is_ok());
 }
 
 #[test]

@@ -3,6 +3,7 @@
 #![cfg(test)]
 
 mod blame;
+mod handover;
 mod keys;
 mod runs;
 mod stripes;

@@ -1,7 +1,8 @@
-//! Getting an epoch's keys back from the other nodes, and giving them to one that asks.
+//! Getting an epoch's keys from their other holders, and giving them to a node that asks.
 //!
-//! A request is signed by the operator who held the seat in that epoch, and names a key that is new in this life. Nodes
-//! answer only for epochs that are still in use, so a stolen identity key opens no epoch that has been erased.
+//! A node asks if it has lost its disk, was left out of a dealing or cheated in it, or has taken over a seat whose old
+//! keys are still in use. The request is signed by the operator that the ledger entitles to them, and names a fresh
+//! key. Nodes answer only for epochs that are still in use, so a stolen identity key opens no epoch that has been erased.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,43 +12,42 @@ use qm_mpc::{ExchangeSecret, Handover, NodeKeys, Pair, PairSecret};
 use qm_primitives::{NODES, NodeId, Signed, Time};
 use qm_protocol::{KeysWanted, Message, Urgency};
 
-use super::epoch_key;
+use super::epoch_key::KeyFile;
 use crate::context::Context;
 
 const ASK_AGAIN: Duration = Duration::from_millis(500);
 /// No node is answered more often than this.
 const ANSWER_AGAIN: Duration = Duration::from_millis(250);
 
-/// A node that has lost an epoch's keys.
+/// A node that lacks some of an epoch's keys.
 pub(super) struct Asking {
     secret: ExchangeSecret,
-    received: BTreeMap<Pair, PairSecret>,
+    held: BTreeMap<Pair, PairSecret>,
     ask_at: Option<Time>,
 }
 
 impl Asking {
-    pub fn new(cx: &Context, record: &EpochRecord) -> Self {
-        tracing::warn!(epoch = record.epoch.0, "this node has lost its keys, and is asking the others for them");
-        let secret = ExchangeSecret::from_seed(&cx.own.random(&("keys wanted", record.epoch)));
-        Self { secret, received: BTreeMap::new(), ask_at: None }
+    pub fn new(cx: &mut Context, record: &EpochRecord, held: BTreeMap<Pair, PairSecret>) -> Box<Self> {
+        tracing::warn!(epoch = record.epoch.0, "this node lacks some of its keys, and is asking the others for them");
+        Box::new(Self { secret: ExchangeSecret::from_seed(&cx.random()), held, ask_at: None })
     }
 
     pub fn on_handover(&mut self, seat: NodeId, record: &EpochRecord, handover: &Handover) {
-        self.received.extend(record.keys.iter().flat_map(|public| handover.open(public, seat, &self.secret)));
+        self.held.extend(record.keys.iter().flat_map(|public| handover.open(public, seat, &self.secret)));
     }
 
     /// Asks until it has all 15. It then files them, or one lost disk after another would leave nobody to ask.
     pub fn pass(&mut self, cx: &mut Context, record: &EpochRecord) -> Option<NodeKeys> {
         let (own, epoch) = (cx.own.clone(), record.epoch);
-        if let Ok(keys) = NodeKeys::new(cx.seat, record.keys.clone()?, self.received.clone()) {
-            tracing::info!(epoch = epoch.0, "this node has its keys back");
-            let filed = keys.clone();
-            cx.disk_chore(Urgency::Now, move || epoch_key::file_keys(&own, epoch, &filed));
+        if let Ok(keys) = NodeKeys::new(cx.seat, record.keys.clone()?, self.held.clone()) {
+            tracing::info!(epoch = epoch.0, "this node has been given its keys");
+            let (filed, seed) = (keys.clone(), cx.random());
+            cx.disk_chore(Urgency::Now, move || KeyFile::keep(&*own.disk, &filed, &seed));
             return Some(keys);
         }
         if cx.repeat(&mut self.ask_at, ASK_AGAIN) {
             let wanted = own.secrets.identity.sign(&own.venue.id, KeysWanted { epoch, key: self.secret.public() });
-            cx.send_to_nodes(record.members(), Message::KeysWanted(wanted));
+            cx.send_to_nodes(cx.ledger.latest_epoch().members(), Message::KeysWanted(wanted));
         }
         None
     }
@@ -59,25 +59,17 @@ pub(super) struct Giving([Option<Time>; NODES]);
 
 impl Giving {
     /// The link's word for who is asking is not enough: the seat may have a new operator.
-    pub fn answer(
-        &mut self,
-        cx: &mut Context,
-        record: &EpochRecord,
-        keys: &NodeKeys,
-        node: NodeId,
-        wanted: &Signed<KeysWanted>,
-    ) {
-        let (last, operator) = (&mut self.0[node.index()], &record.nodes[node.index()]);
+    pub fn answer(&mut self, cx: &mut Context, keys: &NodeKeys, node: NodeId, wanted: &Signed<KeysWanted>) {
+        let (last, KeysWanted { epoch, key }) = (&mut self.0[node.index()], wanted.body.clone());
         if last.is_some_and(|at| (at..at + ANSWER_AGAIN).contains(&cx.now)) {
             return;
         }
         *last = Some(cx.now);
-        if record.members().contains(node)
-            && wanted.verify(&cx.own.venue.id, &operator.endpoint.key).is_ok()
-            && let Ok(handover) = Handover::new(keys, node, &wanted.body.key, &cx.own.random(&"handover"))
+        if cx.ledger.key_holder(epoch, node).is_some_and(|holder| wanted.verify(&cx.own.venue.id, holder).is_ok())
+            && let Ok(handover) = Handover::new(keys, node, &key, &cx.random())
         {
-            tracing::warn!(%node, epoch = record.epoch.0, "handing keys back to a node that says it has lost them");
-            cx.send_to_nodes(node.into(), Message::Handover(record.epoch, handover));
+            tracing::warn!(%node, epoch = epoch.0, "handing keys to a node that says it lacks them");
+            cx.send_to_nodes(node.into(), Message::Handover(epoch, handover));
         }
     }
 }

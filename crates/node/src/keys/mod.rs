@@ -1,26 +1,23 @@
 //! A node's keys, for every epoch that is in use.
 //!
-//! All of them follow from the ledger, the operator's secrets, and one file for each epoch. A node that has lost that
-//! file gets the keys back from their other holders.
+//! All of them follow from the ledger and one file for each epoch. A node that lacks any gets them from their other
+//! holders.
 
 mod ceremony;
 mod epoch_key;
 mod handover;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-pub(crate) use ceremony::open_dealings;
-pub(crate) use epoch_key::read_epoch_key;
 use qm_ledger::{EpochRecord, Ledger};
 use qm_market::{Account, MakerId, TraderId};
 use qm_mpc::{Accounts, Handover, MacKey, NodeKeys, Point};
 use qm_primitives::{NodeId, Signed};
-use qm_protocol::{Epoch, KeysWanted, Roster, Says, Urgency, Venue};
+use qm_protocol::{Disk, Epoch, KeysWanted, Roster, Says, Urgency, Venue};
 use rayon::prelude::*;
 
-use self::ceremony::NoKeys;
 use self::epoch_key::KeyFile;
 use self::handover::{Asking, Giving};
 use crate::chore::Later;
@@ -34,19 +31,15 @@ pub(crate) struct Keys {
     /// By trader.
     macs: Arc<Vec<MacKey>>,
     more_macs: Option<Later<Arc<Vec<MacKey>>>>,
-    /// The keys of earlier epochs have been erased.
-    oldest: Epoch,
+    /// The epochs that were in use when keys were last erased.
+    in_use: BTreeSet<Epoch>,
 }
 
 struct EpochKeys {
-    /// What this epoch's dealings are encrypted to, unless the file is lost.
-    secret: Later<Option<KeyFile>>,
-    /// `Some(None)` if the keys are made and this node cannot open them.
-    node: Option<Option<NodeKeys>>,
-    /// If it cannot because it was cheated.
-    complaint: Option<Says>,
-    /// If it cannot because the file is lost.
-    asking: Option<Asking>,
+    file: Later<Option<Box<KeyFile>>>,
+    node: Option<NodeKeys>,
+    /// While the keys are made, and this node lacks some.
+    asking: Option<Box<Asking>>,
     giving: Giving,
     agreed: Option<Agreed>,
     agreeing: Option<Later<Agreed>>,
@@ -62,7 +55,7 @@ struct Agreed {
 impl Keys {
     /// This node's 15 secrets.
     pub fn of_node(&self, epoch: Epoch) -> Option<&NodeKeys> {
-        self.epochs.get(&epoch)?.node.as_ref()?.as_ref()
+        self.epochs.get(&epoch)?.node.as_ref()
     }
 
     /// The keys that it shares with accounts, once they cover `roster`.
@@ -76,21 +69,29 @@ impl Keys {
         &self.macs
     }
 
-    /// Whether it could take packets and do jobs in an epoch. It need not have caught up with the latest admissions.
-    pub fn are_ready(&self, venue: &Venue, epoch: Epoch) -> bool {
-        self.of_accounts(epoch, NOBODY).is_some() && self.macs.len() >= venue.genesis.traders.len()
+    /// Whether it could take packets and do jobs in an epoch, starting from the ledger's balances. It need not have
+    /// caught up with the latest admissions.
+    pub fn are_ready(&self, ledger: &Ledger, epoch: Epoch) -> bool {
+        self.of_accounts(epoch, NOBODY).is_some()
+            && self.macs.len() >= ledger.venue().genesis.traders.len()
+            && ledger.hidden_state().tape.is_none_or(|(holding, _)| self.of_node(holding).is_some())
+    }
+
+    /// An epoch never comes back into use, so this is safe even on a ledger that is behind.
+    pub fn erase_unused(&mut self, cx: &mut Context) {
+        let in_use = BTreeSet::from_iter(cx.ledger.epochs_in_use().map(|record| record.epoch));
+        if in_use != self.in_use {
+            self.epochs.retain(|epoch, _| in_use.contains(epoch));
+            self.in_use.clone_from(&in_use);
+            let (disk, latest) = (cx.own.disk.clone(), cx.ledger.latest_epoch().epoch);
+            cx.disk_chore(Urgency::Background, move || epoch_key::erase(&*disk, &in_use, latest));
+        }
     }
 
     pub fn pass(&mut self, cx: &mut Context) {
-        let in_use = Vec::from_iter(cx.ledger.epochs_in_use());
-        if let Some(oldest) = in_use.first().map(|record| record.epoch).filter(|&oldest| oldest > self.oldest) {
-            self.oldest = oldest;
-            self.epochs = self.epochs.split_off(&oldest);
-            let disk = cx.own.disk.clone();
-            cx.disk_chore(Urgency::Background, move || epoch_key::erase_before(&*disk, oldest));
-        }
-        for record in in_use {
-            if cx.serves(record) {
+        let own_key = cx.own.secrets.identity.public();
+        for record in cx.ledger.epochs_in_use() {
+            if cx.ledger.key_holder(record.epoch, cx.seat) == Some(&own_key) {
                 self.epochs.entry(record.epoch).or_insert_with(|| EpochKeys::new(cx, record)).advance(cx, record);
             }
         }
@@ -99,10 +100,8 @@ impl Keys {
 
     pub fn on_keys_wanted(&mut self, cx: &mut Context, node: NodeId, wanted: &Signed<KeysWanted>) {
         let epoch = wanted.body.epoch;
-        if let Some((EpochKeys { node: Some(Some(keys)), giving, .. }, record)) =
-            self.epochs.get_mut(&epoch).zip(cx.ledger.epoch(epoch))
-        {
-            giving.answer(cx, record, keys, node, wanted);
+        if let Some(EpochKeys { node: Some(keys), giving, .. }) = self.epochs.get_mut(&epoch) {
+            giving.answer(cx, keys, node, wanted);
         }
     }
 
@@ -137,52 +136,55 @@ impl Keys {
 
 impl EpochKeys {
     fn new(cx: &mut Context, record: &EpochRecord) -> Self {
-        let (own, seat, record) = (cx.own.clone(), cx.seat, record.clone());
-        let secret = cx.disk_chore(Urgency::Now, move || epoch_key::read_or_make(&own, seat, &record));
-        Self {
-            secret,
-            node: None,
-            complaint: None,
-            asking: None,
-            giving: Giving::default(),
-            agreed: None,
-            agreeing: None,
-        }
+        let (disk, epoch) = (cx.own.disk.clone(), record.epoch);
+        let seed = ceremony::takes_key(record, cx.seat).then(|| cx.random());
+        let file = cx.disk_chore(Urgency::Now, move || match (KeyFile::read(&*disk, epoch)?, seed) {
+            (None, Some(seed)) => KeyFile::create(&*disk, epoch, &seed).map(Some),
+            (on_disk, _) => Ok(on_disk),
+        });
+        Self { file, node: None, asking: None, giving: Giving::default(), agreed: None, agreeing: None }
     }
 
     fn advance(&mut self, cx: &mut Context, record: &EpochRecord) {
-        let Some(on_file) = self.secret.get() else { return };
-        let secret = on_file.as_ref().map(|file| &file.secret);
-        if record.keys.is_none() {
-            return ceremony::take_part(cx, record, secret);
-        }
-        let keys = self.node.get_or_insert_with(|| {
-            let keys = open_dealings(record, cx.seat, &cx.own.secrets, on_file.as_ref());
-            match &keys {
-                Ok(_) => {}
-                Err(NoKeys::EpochKeyLost) => self.asking = Some(Asking::new(cx, record)),
-                Err(error) => {
-                    tracing::error!(epoch = record.epoch.0, "this node cannot serve until the next epoch: {error}");
-                    self.complaint = ceremony::late_complaint(cx, record, secret);
-                }
+        let Some(file) = self.file.get() else { return };
+        let Some(public) = &record.keys else {
+            return file.iter().for_each(|file| ceremony::take_part(cx, record, file));
+        };
+        if self.node.is_none() && self.asking.is_none() {
+            let held = file.as_ref().map(|file| file.secrets(record, cx.seat)).unwrap_or_default();
+            match NodeKeys::new(cx.seat, public.clone(), held.clone()) {
+                Ok(keys) => self.node = Some(keys),
+                Err(_) => self.asking = Some(Asking::new(cx, record, held)),
             }
-            keys.ok()
-        });
+        }
         if let Some(given) = self.asking.as_mut().and_then(|asking| asking.pass(cx, record)) {
-            (*keys, self.asking) = (Some(given), None);
+            (self.node, self.asking) = (Some(given), None);
         }
-        if let Some(complaint) = self.complaint.as_ref().filter(|_| record.epoch == cx.ledger.latest_epoch().epoch) {
-            cx.say(record.epoch, complaint.clone());
+        // A seat's new operator needs its old keys only for the masks of the balances.
+        if cx.serves(record) {
+            self.agree_with_accounts(cx, record);
         }
+    }
+
+    fn agree_with_accounts(&mut self, cx: &mut Context, record: &EpochRecord) {
         if let Some(agreed) = self.agreeing.as_ref().and_then(Later::get) {
             tracing::info!(epoch = record.epoch.0, traders = agreed.roster.traders, "keys agreed with all accounts");
             (self.agreed, self.agreeing) = (Some(agreed.clone()), None);
         }
+        if self.agreed.is_some() && !record.ceremony.ready.contains(cx.seat) {
+            cx.say(record.epoch, Says::Ready);
+        }
         let is_behind = self.agreed.as_ref().is_none_or(|agreed| agreed.roster != cx.ledger.roster());
-        if let Some(keys) = keys.as_ref().filter(|_| is_behind && self.agreeing.is_none()) {
+        if let Some(keys) = self.node.as_ref().filter(|_| is_behind && self.agreeing.is_none()) {
             self.agreeing = Some(agree(cx, keys.clone(), self.agreed.clone()));
         }
     }
+}
+
+/// A seat's keys for an epoch, if its disk and the ledger give them all.
+pub(crate) fn keys_on_disk(record: &EpochRecord, seat: NodeId, disk: &dyn Disk) -> std::io::Result<Option<NodeKeys>> {
+    let (Some(file), Some(public)) = (KeyFile::read(disk, record.epoch)?, &record.keys) else { return Ok(None) };
+    Ok(NodeKeys::new(seat, public.clone(), file.secrets(record, seat)).ok())
 }
 
 /// Agrees keys with the accounts that `earlier` lacks. That is 15 multiplications on the curve for each.

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use qm_ledger::testing::{Stage, node};
 use qm_market::Slot;
-use qm_node::{Config, Node, Note};
-use qm_primitives::{NodeId, NodeSet, Time};
+use qm_node::{Config, KEYS_PREFIX, Node, Note};
+use qm_primitives::{Digest, NodeId, NodeSet, Time};
 use qm_protocol::{
-    Action, Body, Core, Event, FullReceipt, LedgerMessage, MemoryDisk, Message, Peer, Receipt, Seal, Task,
+    Action, Body, Core, Disk, Event, FullReceipt, LedgerMessage, MemoryDisk, Message, Peer, Receipt, Seal, Task,
 };
 use qm_protocol::{Transaction, ValidatorId};
 
@@ -44,6 +44,10 @@ impl Bench {
     }
 
     pub fn on(stage: Stage, disk: MemoryDisk) -> Self {
+        // The stage has acted for this seat so far.
+        for record in stage.ledger.epochs().iter().filter(|record| record.ceremony.posted().contains(seat())) {
+            disk.write(&format!("{KEYS_PREFIX}{}", record.epoch.0), &Stage::epoch_seed(record.epoch, seat())).unwrap();
+        }
         let node = Self::new_node(&stage, &disk, 0);
         let (sent, submitted, clock) = (Vec::new(), Vec::new(), |time| time);
         let mut bench = Self {
@@ -64,7 +68,9 @@ impl Bench {
 
     fn new_node(stage: &Stage, disk: &MemoryDisk, life: u8) -> Node {
         let secrets = stage.keyring.node(seat().index());
-        Node::new(stage.venue.clone(), secrets, Arc::new(disk.clone()), Config::default(), [life; 32]).unwrap()
+        let mut draws = 0u64..;
+        let entropy = Box::new(move |seed: &mut [u8; 32]| *seed = Digest::of("entropy", &(life, draws.next())).0);
+        Node::new(stage.venue.clone(), secrets, Arc::new(disk.clone()), Config::default(), entropy).unwrap()
     }
 
     fn connect(&mut self) {

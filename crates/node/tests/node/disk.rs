@@ -21,7 +21,7 @@ fn the_epoch_key_is_on_file_before_it_is_posted_and_a_later_life_uses_it() {
     stage.up = Default::default();
     let mut bench = Bench::on(stage, MemoryDisk::default());
     bench.run(500);
-    assert_eq!(bench.stage.ledger.latest_epoch().ceremony.posted.len(), 1);
+    assert_eq!(bench.stage.ledger.latest_epoch().ceremony.posted().len(), 1);
     let key = |bench: &Bench| bench.disk.read(&bench.disk.list(KEYS_PREFIX).unwrap()[0]).unwrap();
     let first = key(&bench);
     bench.restart();
@@ -44,5 +44,5 @@ fn a_guest_is_served_proofs_only_and_a_state_that_nobody_needs_is_pruned() {
         .filter_map(|(_, it)| if let Message::Fetched(_, it) = it { Some(it.as_deref().cloned()) } else { None });
     assert_eq!(Vec::from_iter(answers), [None, Some(b"proof".to_vec())]);
     bench.run(500);
-    assert_eq!(bench.disk.list("").unwrap(), [format!("proof-000000000000-{}", digests[1])]);
+    assert_eq!(bench.disk.list("").unwrap(), [format!("{KEYS_PREFIX}0"), format!("proof-000000000000-{}", digests[1])]);
 }

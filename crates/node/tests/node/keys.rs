@@ -1,28 +1,59 @@
-//! A node that was cheated in the making of keys, and one that is asked for them.
+//! A node that was left out or cheated in the making of keys, and one that is asked for them.
 
 use std::collections::BTreeSet;
 
 use qm_ledger::testing::{Stage, node, nodes};
-use qm_mpc::{ExchangeSecret, Pair};
+use qm_mpc::{ExchangeSecret, Handover, Pair};
 use qm_protocol::{Epoch, Event, KeysWanted, MemoryDisk, Message, Peer, Says};
 
 use crate::bench::{Bench, seat};
 
+/// Has the staged nodes answer the node's last request for keys.
+fn hand_over_keys(bench: &mut Bench) {
+    let wanted =
+        |(_, message): &(_, Message)| if let Message::KeysWanted(it) = message { Some(it.body.clone()) } else { None };
+    let KeysWanted { epoch, key } = bench.sent.iter().rev().find_map(wanted).expect("it asks");
+    for giver in nodes(0..3).iter() {
+        let handover = Handover::new(bench.stage.keys(epoch, giver), seat(), &key, &[giver.index() as u8; 32]).unwrap();
+        bench.give(Event::Message(Peer::Node(giver), Message::Handover(epoch, handover)));
+    }
+}
+
+fn is_ready(bench: &Bench) -> bool {
+    bench.stage.ledger.latest_epoch().ceremony.ready.contains(seat())
+}
+
 #[test]
-fn a_node_that_was_dealt_a_false_key_while_away_gets_a_new_epoch_in_which_the_cheat_does_not_deal() {
+fn a_node_that_was_away_for_the_dealing_is_dealt_nothing_and_gets_its_keys_from_the_others() {
     let mut stage = Stage::new(|_| {});
     (stage.up, stage.senders) = (nodes(0..6), 0);
+    let mut bench = Bench::on(stage.open(), MemoryDisk::default());
+    let pairs = Pair::all().zip(&bench.stage.ledger.latest_epoch().ceremony.pairs);
+    assert!(pairs.into_iter().all(|(pair, turn)| !turn.dealing.as_ref().unwrap().recipients(pair).contains(seat())));
+    bench.run(1000);
+    assert!(!is_ready(&bench));
+    hand_over_keys(&mut bench);
+    bench.run(500);
+    assert!(is_ready(&bench));
+}
+
+#[test]
+fn a_node_that_was_dealt_a_false_key_while_away_gets_the_true_one_from_the_others() {
+    let mut stage = Stage::new(|_| {});
+    stage.senders = 0;
     stage.until(|ledger| !ledger.latest_epoch().ceremony.pairs.is_empty());
+    stage.up = nodes(0..6);
     let (pair, ceremony) = (Pair::of(node(0), node(1)).unwrap(), stage.ledger.latest_epoch().ceremony.clone());
     let (cheat, mut wrong_keys) = (ceremony.pairs[pair.index()].dealer, ceremony.exchange);
-    wrong_keys[seat().index()] = stage.keyring.node(9).exchange.public();
+    wrong_keys[seat().index()] = Some(stage.keyring.node(9).exchange.public());
     stage.block(vec![stage.says(Epoch(0), cheat, Says::Deal(pair, stage.deal(pair, &wrong_keys)))]);
 
     let mut bench = Bench::on(stage.open(), MemoryDisk::default());
-    bench.run(2000);
-    let latest = bench.stage.ledger.latest_epoch();
-    assert_eq!(latest.epoch, Epoch(1));
-    assert!(latest.keys.is_some() && latest.ceremony.pairs.iter().all(|turn| turn.dealer != cheat));
+    bench.run(1000);
+    assert!(!is_ready(&bench));
+    hand_over_keys(&mut bench);
+    bench.run(500);
+    assert!(is_ready(&bench) && bench.stage.ledger.latest_epoch().epoch == Epoch(0));
 }
 
 #[test]

@@ -39,7 +39,7 @@ pub struct Prover<'a> {
 
 /// The secret blocks. Each has its own padding and salts.
 #[derive(Clone, Copy)]
-enum Secret {
+pub(crate) enum Secret {
     Masks,
     StateMasks,
     Pads,
@@ -48,7 +48,7 @@ enum Secret {
 
 impl Secret {
     /// `prss` is that of the job that made the block, so a node that commits late, or again, gets the same block.
-    fn block(self, params: &Params, prss: &Prss, words: Shares) -> Block {
+    pub(crate) fn block(self, params: &Params, prss: &Prss, words: Shares) -> Block {
         let padding =
             prss.random(Label("padding", self as u64), Shape::secret(params, words.len()).rows() * params.padding());
         Block { words, padding, salts: prss.random(Label("salts", self as u64), params.columns() * SALT) }

@@ -42,7 +42,12 @@ pub fn answers_follow_the_rules(record: &Record, broken: &mut Vec<Broken>) {
 
         let order_of = |trader| told.get(&trader).and_then(|told| told.order);
         let takes_part = |trader| trader < attempt.roster.traders && attempt.packets.get(TraderId(trader)).is_some();
-        let present: Vec<_> = (0..TRADERS).map(takes_part).collect();
+        let mut present: Vec<_> = (0..TRADERS).map(takes_part).collect();
+        let is_served = present.iter().filter(|&&it| it).count() >= venue.genesis.terms.floor_traders as usize;
+        if !is_served {
+            present.fill(false);
+        }
+        let absent = Outcome::unfilled(if is_served { Status::Missed } else { Status::Refused });
         let sealed = Sealed {
             slot,
             board: &attempt.board(venue),
@@ -56,7 +61,7 @@ pub fn answers_follow_the_rules(record: &Record, broken: &mut Vec<Broken>) {
         };
         for (&trader, told) in &told {
             let index = trader.0 as usize;
-            let due = if present[index] { answers.outcomes[index] } else { Outcome::unfilled(Status::Missed) };
+            let due = if present[index] { answers.outcomes[index] } else { absent };
             let [was, right] = [told.outcome, due].map(|it| (it.status, it.fill.map(|fill| (fill.maker, fill.price))));
             promise!(broken, RULES, told.outcome == due, "slot {slot} told {trader} {was:?}, not {right:?}");
         }

@@ -3,7 +3,6 @@
 
 use qm_client::{Report, Trouble};
 use qm_market::Slot;
-use qm_primitives::NodeSet;
 use qm_protocol::Epoch;
 
 use super::promise;
@@ -74,9 +73,10 @@ pub fn the_venue_recovers(record: &Record, broken: &mut Vec<Broken>) {
     let Some((attempt, _)) = record.runs.get(&last).filter(|_| last.0 * SLOT_MS > plan.healed_ms()) else {
         return promise!(broken, RECOVERS, false, "the last verdict is {:?}", record.verdicts.last());
     };
-    let epoch = Epoch(plan.new_epoch.is_some().into());
-    let members = ledger.epoch(epoch).map_or(NodeSet::ALL, |epoch| epoch.members());
-    let is_whole = attempt.epoch == epoch && attempt.crew.members.covers(members);
+    // The ledger starts epochs of its own too, so the custodian's is known by its operators.
+    let (serving, latest) = (ledger.epoch_of(last), ledger.latest_epoch());
+    let has_handed_over = serving.nodes == latest.nodes && (plan.new_epoch.is_none() || serving.epoch > Epoch(0));
+    let is_whole = has_handed_over && attempt.crew.members.covers(serving.members()) && !attempt.below_floor;
     promise!(broken, RECOVERS, is_whole, "slot {last} was run by {:?} of {:?}", attempt.crew, attempt.epoch);
 
     for slot in record.runs.keys().filter(|slot| slot.0 < plan.slots) {

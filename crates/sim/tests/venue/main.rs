@@ -5,6 +5,7 @@ mod audit;
 mod evidence;
 mod faults;
 mod keeping_up;
+mod keys;
 mod planted;
 mod privacy;
 mod silence;

@@ -1,0 +1,219 @@
+//! The last resort: any three operators give the custodian every final balance, from their own disks.
+//!
+//! The custodian signs a request, which names one state and a key. Each operator answers with its
+//! [share](qm_node::BalanceShare) of that state, encrypted to that key and signed. Nothing has to be running: each
+//! party can read the ledger from a copy of a validator's data, which it checks against the genesis file.
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use qm_gateway::Listing;
+use qm_ledger::{Instructed, Ledger};
+use qm_market::{Direction, Holding, Transfer};
+use qm_mpc::{Ciphertext, Point};
+use qm_net::{FolderDisk, write_atomically};
+use qm_node::{BalanceShare, FinalBalances};
+use qm_primitives::{Digest, NodeId, Signed, Statement, encode};
+use qm_protocol::{Command, Instruction, Secrets, Venue};
+use zeroize::Zeroizing;
+
+use super::consent::describe;
+use crate::folder::{Folder, read_text};
+use crate::reader::Reader;
+
+#[derive(clap::Args)]
+pub struct LastResort {
+    #[command(subcommand)]
+    step: Step,
+    /// Read the ledger from a copy of a validator's data folder. Give several, and the one that is furthest on is used
+    /// [default: ask the validators, of which one is enough]
+    #[arg(long, global = true, value_name = "DATA")]
+    ledger: Vec<PathBuf>,
+}
+
+#[derive(clap::Subcommand)]
+enum Step {
+    /// For the custodian: print a request for the operators' shares of the final balances
+    Request {
+        /// The custodian's folder
+        folder: PathBuf,
+    },
+    /// For a node's operator: answer the request. The share holds no key, and only the custodian can read it
+    Share {
+        /// The node's folder
+        folder: PathBuf,
+        /// What the custodian's `last-resort request` printed
+        request: PathBuf,
+        /// The file to write
+        #[arg(long)]
+        out: PathBuf,
+    },
+    /// For the custodian: check three or more shares, and print every balance as CSV
+    Balances {
+        /// The custodian's folder
+        folder: PathBuf,
+        /// What the operators' `last-resort share` wrote
+        shares: Vec<PathBuf>,
+    },
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Request {
+    /// The hash of the masked state.
+    state: Digest,
+    /// What the shares are to be encrypted to.
+    key: Point,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Answer {
+    state: Digest,
+    seat: NodeId,
+    share: Ciphertext,
+}
+
+impl Statement for Request {
+    const DOMAIN: &'static str = "quillmark request for balances";
+}
+
+impl Statement for Answer {
+    const DOMAIN: &'static str = "quillmark share of balances";
+}
+
+impl LastResort {
+    pub async fn run(self) -> Result<()> {
+        let (Step::Request { folder } | Step::Share { folder, .. } | Step::Balances { folder, .. }) = &self.step;
+        let folder = Folder(folder.clone());
+        let (venue, secrets) = (folder.venue()?, folder.secrets()?);
+        let is_custodian = secrets.identity.public() == venue.genesis.custodian;
+        ensure!(
+            is_custodian || matches!(self.step, Step::Share { .. }),
+            "{} does not hold this venue's custodian key",
+            folder.0.display()
+        );
+        let ledger = read_ledger(&venue, &self.ledger).await?;
+        match ledger.hidden_state().slot {
+            Some(slot) => eprintln!("At block {} of the ledger, the last result is slot {slot}'s.", ledger.height()),
+            None => eprintln!("At block {} of the ledger, no slot has had a result.", ledger.height()),
+        }
+        match &self.step {
+            Step::Request { .. } => request(&ledger, &secrets),
+            Step::Share { request, out, .. } => share(&ledger, &folder, &secrets, request, out),
+            Step::Balances { shares, .. } => balances(&ledger, &secrets, shares),
+        }
+    }
+}
+
+async fn read_ledger(venue: &Arc<Venue>, copies: &[PathBuf]) -> Result<Ledger> {
+    let read = |data: &PathBuf| {
+        let ledger =
+            FolderDisk::inspect(&data.join("ledger")).and_then(|disk| qm_validator::read_ledger(venue, Arc::new(disk)));
+        let ledger = ledger.with_context(|| format!("cannot read {}", data.display()))?;
+        ensure!(ledger.height() > 0, "{} holds no block of this venue's ledger", data.display());
+        Ok(ledger)
+    };
+    let on_disk = copies.iter().map(read).collect::<Result<Vec<_>>>()?;
+    match on_disk.into_iter().max_by_key(Ledger::height) {
+        Some(ledger) => Ok(ledger),
+        None => Ok(Reader::connect_even_if_stalled(venue).await.context("without validators, give --ledger")?.ledger),
+    }
+}
+
+fn request(ledger: &Ledger, custodian: &Secrets) -> Result<()> {
+    for (record, _) in ledger.chain() {
+        eprintln!(
+            "WARNING: slot {} was under way. If any validator got further, it may have a result, and traders may have seen it.",
+            record.slot
+        );
+    }
+    let request = Request { state: ledger.hidden_state().digest, key: custodian.exchange.public() };
+    println!("{}", hex::encode(encode(&custodian.identity.sign(&ledger.venue().id, request))));
+    Ok(())
+}
+
+fn share(ledger: &Ledger, folder: &Folder, operator: &Secrets, request: &Path, out: &Path) -> Result<()> {
+    let (venue, state) = (ledger.venue(), ledger.hidden_state().digest);
+    let signed = hex::decode(read_text(request)?.trim()).ok().and_then(|bytes| borsh::from_slice(&bytes).ok());
+    let signed: Signed<Request> = signed.with_context(|| format!("{} is not a request", request.display()))?;
+    let request = signed.verify(&venue.id, &venue.genesis.custodian).context("the request is not the custodian's")?;
+    ensure!(
+        request.state == state,
+        "the request is for other balances than the last on this ledger. If the venue is still trading, give no share"
+    );
+    let share = BalanceShare::new(ledger, operator, &FolderDisk::inspect(&folder.data())?)?;
+    let encrypted = Ciphertext::new(&request.key, &Zeroizing::new(encode(&share)), &rand::random())?;
+    let answer = operator.identity.sign(&venue.id, Answer { state, seat: share.seat, share: encrypted });
+    write_atomically(out, &[&encode(&answer)])?;
+    eprintln!("{} is the share of {}. Hand it to the custodian.", out.display(), share.seat);
+    Ok(())
+}
+
+fn read_share(ledger: &Ledger, custodian: &Secrets, path: &Path) -> Result<BalanceShare> {
+    let signed: Signed<Answer> = borsh::from_slice(&std::fs::read(path)?).context("it is not a share")?;
+    let Answer { state, seat, share } = &signed.body;
+    let mut operators = ledger.epochs().iter().map(|record| &record.nodes[seat.index()].endpoint.key);
+    ensure!(operators.any(|key| signed.verify(&ledger.venue().id, key).is_ok()), "it is not signed by {seat}");
+    ensure!(*state == ledger.hidden_state().digest, "{seat} gave it for other balances than the last on this ledger");
+    let share = borsh::from_slice::<BalanceShare>(&share.open(&custodian.exchange)?).ok();
+    share.filter(|share| share.seat == *seat).with_context(|| format!("{seat} signed something that is not its share"))
+}
+
+fn balances(ledger: &Ledger, custodian: &Secrets, paths: &[PathBuf]) -> Result<()> {
+    let mut shares = Vec::new();
+    for path in paths {
+        match read_share(ledger, custodian, path) {
+            Ok(share) => shares.push(share),
+            Err(error) => eprintln!("WARNING: {} is left out: {error:#}.", path.display()),
+        }
+    }
+    let read = FinalBalances::from_shares(ledger, &shares).context("get a share from another operator")?;
+    read.wrong.iter().for_each(|seat| eprintln!("WARNING: the share of {seat} is wrong, and is left out."));
+
+    let (venue, listing) = (ledger.venue(), Listing::of(&ledger.venue().genesis));
+    let holdings = || Holding::all(venue.genesis.limits.assets);
+    let mut csv = String::from("account,holding,amount\n");
+    for (account, held) in &read.balances {
+        let account = account.to_string().replace(' ', "");
+        for holding in holdings().filter(|&holding| held.get(holding) > 0) {
+            writeln!(csv, "{account},{},{}", listing.holding(holding), listing.amount(holding, held.get(holding)))?;
+        }
+    }
+    crate::output::print(&csv)?;
+
+    let in_words = |&Instructed { sequence, transfer }: &Instructed| {
+        describe(venue, &Instruction { sequence, command: Command::Transfer(transfer) })
+    };
+    for settled in &read.late_verdicts {
+        let fate = if settled.took_effect { "done, and is in these balances" } else { "NOT COVERED" };
+        eprintln!("{}: {fate}.", in_words(&settled.instructed));
+    }
+    ledger.queued_transfers().iter().for_each(|it| eprintln!("{}: never applied.", in_words(it)));
+    for (holding, expected) in expected_totals(ledger, &read) {
+        let sum: u64 = read.balances.iter().map(|(_, held)| held.get(holding)).sum();
+        let [name, sum_text, expected_text] =
+            [listing.holding(holding), &listing.amount(holding, sum), &listing.amount(holding, expected)];
+        ensure!(
+            sum == expected,
+            "the balances of {name} add up to {sum_text}, and the ledger's total is {expected_text}"
+        );
+    }
+    eprintln!("The shares fit the commitments on the ledger, and the balances add up to its totals.");
+    Ok(())
+}
+
+/// The ledger counts a deposit from when it is queued, and a withdrawal from when its verdict is out.
+fn expected_totals(ledger: &Ledger, read: &FinalBalances) -> BTreeMap<Holding, u64> {
+    let goes = |direction| move |it: &Transfer| it.direction == direction;
+    let unapplied = ledger.queued_transfers().iter().map(|it| it.transfer).filter(goes(Direction::Deposit));
+    let applied = read.late_verdicts.iter().filter(|it| it.took_effect).map(|it| it.instructed.transfer);
+    let holdings = Holding::all(ledger.venue().genesis.limits.assets);
+    let mut totals = BTreeMap::from_iter(holdings.map(|holding| (holding, ledger.total(holding))));
+    for transfer in unapplied.chain(applied.filter(goes(Direction::Withdrawal))) {
+        totals.entry(transfer.holding).and_modify(|total| *total = total.saturating_sub(transfer.amount));
+    }
+    totals
+}

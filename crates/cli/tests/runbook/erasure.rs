@@ -1,0 +1,75 @@
+//! Once an epoch is erased, a thief who reads all of a running node's memory finds none of its keys.
+
+use std::collections::HashMap;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use qm_ledger::Ledger;
+use qm_mpc::testing::Exposed;
+use qm_mpc::{ExchangeSecret, PairSet, PartyKeys};
+use qm_net::FolderDisk;
+use qm_primitives::NodeId;
+use qm_protocol::{Disk, Epoch, Secrets, Venue};
+
+use crate::site::Site;
+
+/// Half of a key. AES takes no more.
+type Piece = [u8; 16];
+
+/// What one node knows of one epoch: the seed in its file, its 15 secrets, and the keys that it shares with Alice.
+pub struct EpochSecrets {
+    node: String,
+    pieces: HashMap<Piece, &'static str>,
+}
+
+fn ledger(site: &Site) -> Ledger {
+    let venue = Arc::new(Venue::from_json(&site.read("genesis.json")).unwrap());
+    qm_validator::read_ledger(&venue, Arc::new(FolderDisk::inspect(&site.path("validator0/data/ledger")).unwrap()))
+        .unwrap()
+}
+
+impl EpochSecrets {
+    pub fn steal(site: &Site, seat: usize, epoch: Epoch) -> Self {
+        let (node, seat, ledger) = (format!("node{seat}"), NodeId::new(seat).unwrap(), ledger(site));
+        let disk = FolderDisk::inspect(&site.path(&node).join("data")).unwrap();
+        let file = disk.read(&format!("{}{}", qm_node::KEYS_PREFIX, epoch.0)).unwrap().unwrap();
+        let (seed, record) = (*file.first_chunk().unwrap(), ledger.epoch(epoch).unwrap());
+        let (exchange, public) = (ExchangeSecret::from_seed(&seed), record.keys.as_ref().unwrap());
+        let alice = Secrets::from_seed(&hex::FromHex::from_hex(site.read("alice/key").trim()).unwrap());
+        let of_alice = PartyKeys::new(public, 0, &alice.exchange).unwrap().exposed();
+
+        let mut keys = vec![(seed, "the seed"), (exchange.exposed()[0], "the epoch key")];
+        for pair in PairSet::held_by(seat).iter() {
+            let place = record.ceremony.place(public.scope, pair).unwrap();
+            let dealing = record.ceremony.pairs[pair.index()].dealing.as_ref().unwrap();
+            keys.push((dealing.open(&place, seat, &exchange).unwrap().unwrap().exposed()[0], "a pair's secret"));
+            keys.push((of_alice[pair.index()], "a key of Alice's"));
+        }
+        let pieces = keys.iter().flat_map(|(key, what)| key.as_chunks().0.iter().map(move |&piece| (piece, *what)));
+        Self { node, pieces: pieces.collect() }
+    }
+
+    /// Each piece that is in the node's memory now, and where.
+    pub fn in_memory(&self, site: &Site) -> Vec<String> {
+        let process = format!("/proc/{}", site.process_id(&self.node));
+        let (memory, mut found) = (File::open(format!("{process}/mem")).unwrap(), Vec::new());
+        let mut may_start = vec![false; 1 << 16];
+        self.pieces.keys().for_each(|piece| may_start[usize::from(piece[0]) << 8 | usize::from(piece[1])] = true);
+        for map in fs::read_to_string(format!("{process}/maps")).unwrap().lines().filter(|it| it.contains(" rw-p ")) {
+            let (from, to) = map.split(' ').next().unwrap().split_once('-').unwrap();
+            let [from, to] = [from, to].map(|address| u64::from_str_radix(address, 16).unwrap());
+            let mut bytes = vec![0; (to - from) as usize];
+            // A thread may have ended since the list was read.
+            _ = memory.read_exact_at(&mut bytes, from);
+            for (at, window) in bytes.array_windows::<16>().enumerate() {
+                if may_start[usize::from(window[0]) << 8 | usize::from(window[1])]
+                    && let Some(what) = self.pieces.get(window)
+                {
+                    found.push(format!("{what}, {} bytes from the end of {map}", bytes.len() - at));
+                }
+            }
+        }
+        found
+    }
+}
