@@ -31,8 +31,26 @@ groups:
       - alert: SlotsRefused
         expr: quillmark_refusing == 1
         for: 5s
+      - alert: FloorLow
+        expr: 4 * quillmark_floor < quillmark_traders_connected
+        for: 1m
+      - alert: FloorFalling
+        expr: quillmark_floor_to_come < quillmark_floor
+      - alert: KeysOld
+        expr: quillmark_keys_age_slots > 2 * quillmark_rotation_slots + 4 * quillmark_tapes_wanted + 100
       - alert: ReferenceStale
         expr: quillmark_stale_references > 0
         for: 10s
       - alert: DiskLow
         expr: quillmark_disk_free_bytes < 5e9
+      - alert: Unarchived
+        expr: 4 * quillmark_unarchived_seconds > quillmark_kept_seconds
+      - alert: ArchiveBehind
+        expr: quillmark_blocks_behind_seconds > 60 or quillmark_proofs_behind_seconds > 60
+        for: 2m
+      - alert: ArchiveIncomplete
+        expr: quillmark_blocks_missing > 0 or quillmark_proofs_missing > 0
+        for: 5m
+      - alert: SlotsMissing
+        expr: quillmark_slots_missing > 0 and delta(quillmark_slots_missing[10m]) >= 0
+        for: 10m

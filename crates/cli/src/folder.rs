@@ -8,7 +8,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use qm_protocol::{Secrets, Venue};
+use qm_protocol::{Endpoint, Secrets, Venue};
+use qm_selftest::Extent;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -28,6 +29,17 @@ pub struct Config {
     pub guests: Option<usize>,
     /// For a trader or a maker: how many milliseconds before each close it sends. By default, half a slot.
     pub send_lead_ms: Option<u64>,
+    /// The `public.json` of each archive that it may call, from the folder.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub archives: Vec<PathBuf>,
+    /// For how long a node keeps proofs, and a validator blocks, for an archive that is away. By default, an hour.
+    pub keep_minutes: Option<u32>,
+    /// The most that a validator's blocks may take on disk, however recent they are. By default, 20.
+    pub keep_gb: Option<u32>,
+    /// Where an archive keeps its record: `s3://BUCKET/PREFIX`, or a folder. By default, `data`.
+    pub store: Option<String>,
+    /// For how long an archive keeps proofs, if that is longer than the genesis file says.
+    pub keep_proofs_hours: Option<u32>,
     /// For a validator, when a third or more have lost their disks: start again together with all the others.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub recover: bool,
@@ -72,6 +84,11 @@ impl Folder {
         read_venue(&self.0.join(self.config()?.genesis))
     }
 
+    /// Reads the cards of the archives that the configuration names.
+    pub fn archives(&self) -> Result<Vec<Endpoint>> {
+        self.config()?.archives.iter().map(|card| crate::operate::read_archive(&self.0.join(card))).collect()
+    }
+
     /// Reads the key file: a seed in hex on each line. A server has one, and a process of simulated traders has many.
     pub fn all_secrets(&self) -> Result<Vec<Secrets>> {
         use rayon::prelude::*;
@@ -98,9 +115,14 @@ impl Folder {
     }
 }
 
-/// Reads a genesis file, and refuses one whose proofs are too weak for a real process.
+/// Reads a genesis file. It refuses one whose proofs are too weak, or whose known answers this build does not give.
 pub fn read_venue(path: &Path) -> Result<Arc<Venue>> {
-    Venue::from_json(&read_text(path)?).map(Arc::new).with_context(|| format!("cannot use {}", path.display()))
+    read_venue_for(path, Extent::Protocol)
+}
+
+/// The same, with a choice of how much of the self-test to run.
+pub fn read_venue_for(path: &Path, extent: Extent) -> Result<Arc<Venue>> {
+    qm_selftest::admit(&read_text(path)?, extent).with_context(|| format!("cannot use {}", path.display()))
 }
 
 /// Reads a file, with an error that names it.

@@ -8,7 +8,7 @@ use qm_primitives::Time;
 use qm_protocol::{PacketWords, Roster, Subject, Verdict};
 use rayon::prelude::*;
 
-use crate::inbox::{View, count_receipts};
+use crate::inbox::{Inbox, View, count_receipts};
 use crate::keys::{EpochKeys, GRAIN};
 use crate::outbox::Sent;
 use crate::{Client, MakerOutcome, Settled, TraderOutcome, Trouble, words};
@@ -36,14 +36,26 @@ struct Opened<'a> {
 impl Client {
     /// What is needed to report a slot, once it has all come.
     pub(crate) fn reading(&self, slot: Slot) -> Option<Reading<'_>> {
-        let (inbox, sent) = (self.inboxes.get(&slot)?, self.sent.get(&slot));
+        let inbox = self.inboxes.get(&slot)?;
+        let keys = if let Some(Verdict::Result { epoch, .. }) = inbox.verdict { self.epochs.keys(epoch) } else { None };
+        self.reading_of(slot, inbox, keys)
+    }
+
+    /// The same, from any inbox. A result needs the `keys` of its epoch.
+    pub(crate) fn reading_of<'a>(
+        &'a self,
+        slot: Slot,
+        inbox: &'a Inbox,
+        keys: Option<&'a Arc<EpochKeys>>,
+    ) -> Option<Reading<'a>> {
+        let sent = self.sent.get(&slot);
         let [packet_places, outcome_places] = [Subject::Packets, Subject::Outcomes].map(|it| &self.places[it as usize]);
         let verdict = inbox.verdict.as_ref()?;
         let result = match *verdict {
             Verdict::Refused(_) => None,
-            Verdict::Result { epoch, roster, packets, outcomes, ref references, .. } => Some(Opened {
+            Verdict::Result { roster, packets, outcomes, ref references, .. } => Some(Opened {
                 roster,
-                keys: self.epochs.keys(epoch)?,
+                keys: keys?,
                 nonces: inbox.nonces.as_ref()?,
                 packets: inbox.view(packet_places, packets),
                 outcomes: inbox.view(outcome_places, outcomes),
@@ -143,11 +155,12 @@ impl Reading<'_> {
         let (wallet, sealed) = (&self.client.wallet, self.sealed(index));
         let read = self.unmasked(index).map(|words| self.client.venue.matching.read_outcome(&words));
         let (outcome, statement) = read.transpose().map_err(|_| wallet.accounts[index])?.unzip();
-        let absent = Outcome::unfilled(if self.result.is_some() { Status::Missed } else { Status::Refused });
+        let is_served = self.verdict.refusal().is_none();
+        let absent = Outcome::unfilled(if is_served { Status::Missed } else { Status::Refused });
         Ok(TraderOutcome {
             trader: wallet.traders[index],
             order: self.order(index),
-            outcome: outcome.filter(|_| sealed.is_some()).unwrap_or(absent),
+            outcome: outcome.filter(|_| is_served && sealed.is_some()).unwrap_or(absent),
             receipts: count_receipts(&self.receipts, index, sealed.or(self.own(index))),
             statement,
         })
@@ -180,7 +193,8 @@ impl Reading<'_> {
     fn maker(&self, index: usize, ladders: &[Option<Rungs>]) -> Option<Result<MakerOutcome, Account>> {
         let account @ Account::Maker(maker) = self.client.wallet.accounts[index] else { return None };
         let matching = &self.client.venue.matching;
-        let quotes = self.quote_words(index).and_then(|plain| matching.decode_quotes(&plain));
+        let plain = self.quote_words(index).filter(|_| self.verdict.refusal().is_none());
+        let quotes = plain.and_then(|plain| matching.decode_quotes(&plain));
         let price = |(book, rungs): (usize, &Option<Rungs>)| {
             let Quote { rung, .. } = quotes.as_ref()?[book];
             Some(rungs.as_ref()?.prices[usize::from(rung)])

@@ -2,15 +2,17 @@
 
 use std::sync::Arc;
 
+use std::collections::BTreeMap;
+
 use qm_market::{Account, Holding, Slot};
 use qm_mpc::{JobId, Revealed, Scope};
 use qm_primitives::{NodeId, Signed, VerifyingKey};
-use qm_protocol::{AccountKeys, Epoch, Job, Receipt, Roster, Schedule, Slashing, SlotResult};
+use qm_protocol::{AccountKeys, Epoch, Receipt, Roster, Schedule, Slashing, SlotResult};
 
 use crate::registry::scope;
 use crate::{
-    Attempt, Bond, EpochRecord, FailedJob, FinishedRun, HiddenState, Instructed, Ledger, OpenAccusation, OpenDemand,
-    OpenJob, Rejection, SettledTransfer, SlotRecord, StockItem,
+    Attempt, Bond, Demandable, EpochRecord, FailedJob, HiddenState, Instructed, Ledger, OpenAccusation, OpenJob,
+    Rejection, SettledTransfer, SlotRecord, StockItem,
 };
 
 /// From `registry`.
@@ -20,7 +22,22 @@ impl Ledger {
         self.state.registry.schedule()
     }
 
-    /// Every epoch so far, by number.
+    /// The fewest traders among whom orders are served in `slot`, which must not yet have its verdict.
+    pub fn floor_of(&self, slot: Slot) -> u32 {
+        self.state.registry.floor_of(slot)
+    }
+
+    /// A change of the floor that has been announced, and does not yet hold for the next slot to be sealed.
+    pub fn coming_floor(&self) -> Option<qm_protocol::Floor> {
+        self.state.registry.coming_floor(self.next_seal())
+    }
+
+    /// The operator that may have a seat's keys for an epoch: the one that sits on it, or else its successor.
+    pub fn key_holder(&self, epoch: Epoch, seat: NodeId) -> Option<&VerifyingKey> {
+        self.state.registry.key_holder(epoch, seat)
+    }
+
+    /// The epochs that are in use, and the 32 before the latest, in order.
     pub fn epochs(&self) -> &[EpochRecord] {
         self.state.registry.epochs()
     }
@@ -222,19 +239,9 @@ impl Ledger {
         self.state.accountability.slashings()
     }
 
-    /// The demands that somebody has still to answer.
-    pub fn demands(&self) -> impl Iterator<Item = &OpenDemand> {
-        self.state.accountability.demands()
-    }
-
-    /// The runs that have succeeded, and can still be demanded.
-    pub fn finished_runs(&self) -> impl Iterator<Item = &FinishedRun> {
-        self.state.accountability.finished_runs()
-    }
-
-    /// A job whose messages can be demanded now.
-    pub fn demandable(&self, id: JobId) -> Option<&Job> {
-        self.state.accountability.demandable(self.cx(), &self.state.safety, id)
+    /// The jobs whose headers can be demanded now.
+    pub fn demandable(&self) -> &BTreeMap<JobId, Demandable> {
+        self.state.accountability.demandable()
     }
 
     /// The accusation that validators are to check now. They go one at a time, as one finding often settles the rest.

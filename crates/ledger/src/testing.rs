@@ -9,12 +9,12 @@ use std::time::Duration;
 
 use qm_market::{Balances, Limits, Slot, TraderId};
 use qm_matching::Shape;
-use qm_mpc::{Dealing, Mode, NodeKeys, Pair, PairSet, PartyKeys, Point, Purpose, Reveal, Revealed};
+use qm_mpc::{Dealing, ExchangeSecret, Mode, NodeKeys, Pair, PairSet, PartyKeys, Point, Purpose, Reveal, Revealed};
 use qm_primitives::{Digest, FULL_CREW, NODES, NodeId, NodeSet, Time, Word, encode};
 use qm_proof::{Params, Roots, SlotCommitments};
 use qm_protocol::*;
 
-use crate::{Applied, Ledger, OpenJob, PairKey};
+use crate::{Applied, Ledger, OpenJob, PairKey, Proposal, Rejection};
 
 /// The time from one block to the next. A slot lasts a second.
 pub const BLOCK_TIME: Duration = Duration::from_millis(50);
@@ -35,14 +35,20 @@ pub struct Stage {
     pub now: Time,
     /// The nodes that act at all.
     pub up: NodeSet,
+    /// These and the other nodes say that they do not hear each other.
+    pub cut_off: NodeSet,
     /// A whole crew with any of these in it reports its job spoilt: a proof after its permit, as late as can be.
     pub spoilers: NodeSet,
-    /// An inquiry exposes these, and so salvages no job that they were in.
+    /// An inquiry convicts these, and so salvages no job that they were in.
     pub miscommitters: NodeSet,
+    /// These give their receipts, and neither answer a call nor release a nonce.
+    pub mute: NodeSet,
     /// Nobody works on the jobs that this picks.
     pub hold: fn(&Job) -> bool,
     /// No node posts the notices that this picks.
     pub keeps_back: fn(&Says) -> bool,
+    /// Whether the ledger's own scheduler runs. If not, only [`Stage::propose`] opens or ends a job.
+    pub is_scheduled: bool,
     /// The traders below this send packets.
     pub senders: u32,
     /// What runs say of their transfers.
@@ -82,10 +88,13 @@ impl Stage {
             snapshots: Vec::new(),
             now: Time(1_000_000_000),
             up: NodeSet::ALL,
+            cut_off: NodeSet::EMPTY,
             spoilers: NodeSet::EMPTY,
             miscommitters: NodeSet::EMPTY,
+            mute: NodeSet::EMPTY,
             hold: |_| false,
             keeps_back: |_| false,
+            is_scheduled: true,
             covered: true,
             keys: BTreeMap::new(),
         }
@@ -105,13 +114,19 @@ impl Stage {
     /// Applies and certifies a block of just these transactions.
     pub fn block(&mut self, transactions: Vec<Transaction>) -> Applied {
         let block = Arc::new(Block { time: self.now, transactions });
-        let applied = self.ledger.apply(&block);
+        let applied =
+            if self.is_scheduled { self.ledger.apply(&block) } else { self.ledger.apply_with(&block, |_| {}) };
         let certificate = self.certify(applied.header.clone());
         self.snapshots
             .extend(applied.snapshot.clone().map(|state| Snapshot { certificate: certificate.clone(), state }));
         self.blocks.push(FinalBlock { certificate, block });
         self.now = self.now + BLOCK_TIME;
         applied
+    }
+
+    /// Makes a proposal, as a scheduler would.
+    pub fn propose(&mut self, proposal: Proposal) -> Result<(), Rejection> {
+        self.ledger.propose(proposal)
     }
 
     /// A quorum's signatures on any header.
@@ -159,17 +174,32 @@ impl Stage {
 
     /// Every refusal so far.
     pub fn refusals(&self) -> Vec<(u64, Refusal)> {
-        let refusal = |it: &Bulletin| match *it {
-            Bulletin::Verdict(slot, Verdict::Refused(why)) => Some((slot.0, why)),
-            _ => None,
+        let refusal = |(slot, verdict): (Slot, &Verdict)| match *verdict {
+            Verdict::Refused(why) => Some((slot.0, why)),
+            Verdict::Result { .. } => None,
         };
-        self.bulletins().filter_map(refusal).collect()
+        self.blocks.iter().flat_map(|block| block.certificate.header.verdicts()).filter_map(refusal).collect()
     }
 
     /// The secrets of whoever holds a seat. Replacements are the keyring's nodes 7 to 9.
     pub fn operator(&self, epoch: Epoch, node: NodeId) -> &Secrets {
         let exchange = self.ledger.epoch(epoch).unwrap().nodes[node.index()].exchange;
         self.operators.iter().find(|secrets| secrets.exchange.public() == exchange).unwrap()
+    }
+
+    /// The seed of the key that a seat posts for an epoch.
+    pub fn epoch_seed(epoch: Epoch, node: NodeId) -> [u8; 32] {
+        Digest::of("staged epoch key", &(epoch, node)).0
+    }
+
+    /// That key.
+    pub fn epoch_key(epoch: Epoch, node: NodeId) -> ExchangeSecret {
+        ExchangeSecret::from_seed(&Self::epoch_seed(epoch, node))
+    }
+
+    /// A seat's keys for an epoch.
+    pub fn keys(&self, epoch: Epoch, node: NodeId) -> &NodeKeys {
+        &self.keys[&(epoch, node)]
     }
 
     /// A node's notice.
@@ -191,7 +221,12 @@ impl Stage {
     pub fn receipt(&self, slot: Slot, node: NodeId) -> FullReceipt {
         let (mut table, epoch) = (PacketTable::new(self.venue.table_layout()), self.ledger.epoch_of(slot).epoch);
         (0..self.senders).for_each(|trader| _ = table.insert(TraderId(trader), [trader, slot.0 as u32, 1]));
-        FullReceipt::sign(&self.venue.id, &self.operator(epoch, node).identity, epoch, slot, node, Arc::new(table))
+        let side = if self.cut_off.contains(node) { self.cut_off } else { NodeSet::ALL - self.cut_off };
+        let receipt = Receipt { epoch, slot, node, root: table.root(), heard: self.up & side };
+        FullReceipt {
+            receipt: self.operator(epoch, node).identity.sign(&self.venue.id, receipt),
+            table: Arc::new(table),
+        }
     }
 
     /// A seal with the receipts of those of `nodes` that are members.
@@ -244,7 +279,7 @@ impl Stage {
     pub fn product(&self, work: &OpenJob) -> Product {
         if let Some(salvaged) = self.ledger.state.safety.salvaged_by(work) {
             let exposed = salvaged.job.crew.members & self.miscommitters;
-            return if exposed.is_empty() { self.product(salvaged) } else { Product::Exposed(exposed) };
+            return if exposed.is_empty() { self.product(salvaged) } else { Product::Nothing };
         }
         let (name, crew) = (|id| Digest::of("staged", &id), work.job.crew.members);
         let proof = proof_digest(&encode(&work.job.id));
@@ -269,19 +304,40 @@ impl Stage {
         for node in (self.up & latest.members()).iter().filter(|_| latest.keys.is_none()) {
             said.extend(self.ceremony_notices(node).into_iter().map(|says| (latest.epoch, node, says)));
         }
+        for record in self.ledger.epochs_in_use().filter(|record| record.keys.is_some()) {
+            let unready = (self.up & record.members()) - record.ceremony.ready;
+            said.extend(unready.iter().map(|node| (record.epoch, node, Says::Ready)));
+        }
         for work in self.ledger.jobs().filter(|work| !(self.hold)(&work.job)) {
             let members = (work.job.crew.members & self.up).iter().filter(|&node| !work.has_reported(node));
             said.extend(members.filter_map(|node| Some((work.job.epoch, node, self.job_notice(work, node)?))));
         }
         for record in self.ledger.slots().filter(|it| it.is_settled() && !it.missing_nonces().is_empty()) {
             let (epoch, purpose) = (record.epoch, Purpose::Nonce(record.attempt.as_ref().unwrap().tape));
-            let team: NodeSet = (self.up & self.ledger.cx().members(epoch)).iter().take(3).collect();
+            let team: NodeSet = ((self.up - self.mute) & self.ledger.cx().members(epoch)).iter().take(3).collect();
             let release =
                 |it| Says::Release(record.slot, self.keys[&(epoch, it)].reveal(purpose, PairSet::led_by(it, team)));
             said.extend(team.iter().map(|node| (epoch, node, release(node))));
         }
+        for node in (self.up - self.mute).iter() {
+            let calls = self.ledger.bond_of(latest.epoch, node).unwrap().calls().iter();
+            let accounts = calls.filter(|open| matches!(open.call, Call::Account(_)));
+            said.extend(accounts.map(|open| (open.epoch, node, Says::Answer(open.call, None))));
+        }
         said.retain(|(.., says)| !(self.keeps_back)(says));
-        said.into_iter().map(|(epoch, node, says)| self.says(epoch, node, says)).collect()
+        let salvaged = self.ledger.jobs().filter(|work| !(self.hold)(&work.job));
+        let salvaged = salvaged.filter_map(|work| self.ledger.state.safety.salvaged_by(work));
+        let exposed = salvaged.flat_map(|work| (work.job.crew.members & self.miscommitters).iter());
+        let evidence = exposed.map(|node| self.equivocation(node));
+        evidence.chain(said.into_iter().map(|(epoch, node, says)| self.says(epoch, node, says))).collect()
+    }
+
+    /// Evidence against a node. Nothing is committed to here, so it stands in for a salvage's too.
+    pub fn equivocation(&self, node: NodeId) -> Transaction {
+        let first = self.receipt(self.ledger.next_seal(), node).receipt;
+        let (epoch, other) = (first.body.epoch, Receipt { root: Digest::default(), ..first.body.clone() });
+        let second = self.operator(epoch, node).identity.sign(&self.venue.id, other);
+        Transaction::Evidence(epoch, Evidence::TwoReceipts(Box::new([first, second])))
     }
 
     fn job_notice(&self, work: &OpenJob, node: NodeId) -> Option<Says> {
@@ -299,42 +355,44 @@ impl Stage {
         }
     }
 
-    /// Each node's key for an epoch is just its exchange key.
     fn ceremony_notices(&self, node: NodeId) -> Vec<Says> {
         let (epoch, ceremony) = (self.ledger.latest_epoch().epoch, &self.ledger.latest_epoch().ceremony);
-        if ceremony.pairs.is_empty() && !ceremony.posted.contains(node) {
-            return vec![Says::EpochKey(self.operator(epoch, node).exchange.public())];
+        if !ceremony.posted().contains(node) {
+            return vec![Says::EpochKey(Self::epoch_key(epoch, node).public())];
         }
         let turns =
             Pair::all().zip(&ceremony.pairs).filter(|(pair, turn)| (pair.holders() - turn.accepted).contains(node));
         let notice = |(pair, turn): (Pair, &PairKey)| match &turn.dealing {
-            Some(dealing) => Some(Says::Accept(pair, dealing.key)),
-            None => (turn.dealer == node).then(|| Says::Deal(pair, self.deal(pair, &ceremony.exchange))),
+            Some(dealing) => dealing.recipients(pair).contains(node).then_some(Says::Accept(pair, dealing.key)),
+            None => (turn.dealer == node)
+                .then(|| Says::Deal(pair, self.deal(pair, &self.ledger.latest_epoch().recipients()))),
         };
         turns.filter_map(notice).collect()
     }
 
     /// What the present dealer for `pair` would deal, to holders with these keys.
-    pub fn deal(&self, pair: Pair, exchange: &[Point; NODES]) -> Dealing {
+    pub fn deal(&self, pair: Pair, exchange: &[Option<Point>; NODES]) -> Dealing {
         let record = self.ledger.latest_epoch();
         let place = record.ceremony.place(self.ledger.scope(record.epoch), pair).unwrap();
         Dealing::new(&place, exchange, &Digest::of("staged dealing", &place).0).unwrap()
     }
 
-    /// Every node, up or not, finds its keys on the ledger, unless it was cheated.
+    /// Every seat, up or not, gets its keys: from the ledger, or from another holder.
     fn open_dealings(&mut self) {
         let record = self.ledger.latest_epoch();
         let Some(public) = record.keys.as_ref().filter(|_| !self.keys.contains_key(&(record.epoch, node(0)))) else {
             return;
         };
+        let secret = |pair: Pair| {
+            let dealing = record.ceremony.pairs[pair.index()].dealing.as_ref().unwrap();
+            let place = record.ceremony.place(public.scope, pair).unwrap();
+            let open = |node| dealing.open(&place, node, &Self::epoch_key(record.epoch, node)).ok()?.ok();
+            (pair, pair.holders().iter().find_map(open).unwrap())
+        };
+        let secrets = Vec::from_iter(Pair::all().map(secret));
         for node in NodeId::all() {
-            let secret = |pair: Pair| {
-                let dealing = record.ceremony.pairs[pair.index()].dealing.as_ref().unwrap();
-                let place = record.ceremony.place(public.scope, pair).unwrap();
-                Some((pair, dealing.open(&place, node, &self.operator(record.epoch, node).exchange).unwrap().ok()?))
-            };
-            let keys = NodeKeys::new(node, public.clone(), PairSet::held_by(node).iter().filter_map(secret));
-            self.keys.extend(keys.map(|keys| ((record.epoch, node), keys)));
+            let held = secrets.iter().filter(|(pair, _)| pair.holders().contains(node)).cloned();
+            self.keys.insert((record.epoch, node), NodeKeys::new(node, public.clone(), held).unwrap());
         }
     }
 }

@@ -11,6 +11,7 @@
 //! | `verifier` | how that claim is checked |
 //! | `prover` | how a crew computes its messages on shares |
 //! | `fingerprint`, `evidence` | a party's own check, and blame |
+//! | `state_masks` | opening a state's masks against their commitments, when the venue is over |
 
 mod claim;
 mod code;
@@ -23,6 +24,8 @@ mod params;
 mod prover;
 mod roots;
 mod rules;
+mod showing;
+mod state_masks;
 mod statement;
 mod sumcheck;
 #[cfg(feature = "testing")]
@@ -34,12 +37,14 @@ mod vector;
 mod verifier;
 
 pub use commitment::Leaves;
-pub use evidence::Evidence;
+pub use evidence::{BrokenPledge, Evidence};
 pub use fingerprint::{Fingerprint, FingerprintWeights, fingerprints};
 pub use params::Params;
 pub use prover::{Holding, ParentState, ProvedSlot, ProvedStock, Prover, SlotWitness, replay_tape};
 use qm_primitives::NodeId;
 pub use roots::{Roots, SlotCommitments};
+pub use showing::FalseOpening;
+pub use state_masks::{MaskShare, OpenedMasks, TooFewRightShares};
 pub use statement::{Parent, Setting, SlotStatement, Stock};
 
 /// What is wrong with a proof.

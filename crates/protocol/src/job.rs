@@ -114,8 +114,6 @@ pub enum Product {
     },
     /// A rerun or an inquiry has run its course.
     Nothing,
-    /// An inquiry has found that these members of a guarded job committed to something wrong.
-    Exposed(NodeSet),
 }
 
 /// The hash that the ledger knows a proof by, and that it is fetched by.
@@ -123,10 +121,15 @@ pub fn proof_digest(proof: &[u8]) -> Digest {
     Digest::of("quillmark proof", proof)
 }
 
+/// The hash that a run's words are fetched by, given that of each round.
+pub fn rounds_digest(rounds: &[Digest]) -> Digest {
+    Digest::of("quillmark run words", rounds)
+}
+
 /// Why a member gave up on a job. It steers the choice of the next crew, and never costs anyone a bond.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Failure {
-    /// These members did not answer.
+    /// It has waited as long as it is to, or another member has. These kept it waiting for most of that time.
     Stalled(NodeSet),
     /// One of these members sent something wrong. If it names none, a square was zero, by chance or by a lie.
     Spoilt(NodeSet),

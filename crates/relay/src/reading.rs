@@ -158,7 +158,11 @@ impl Relay {
                     let slot = self.follower.ledger().next_verdict();
                     self.archive.entry(slot).into_iter().for_each(|record| record.settlement.items.push(item.clone()));
                 }
-                Bulletin::Demanded(..) | Bulletin::Absent(..) | Bulletin::Accused(_) | Bulletin::Sealed { .. } => {}
+                Bulletin::Floor(_)
+                | Bulletin::Demanded(..)
+                | Bulletin::Absent(..)
+                | Bulletin::Accused(_)
+                | Bulletin::Sealed { .. } => {}
             }
         }
         let last = ended.last().map(|&(slot, _)| slot);

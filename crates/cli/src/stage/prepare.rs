@@ -10,7 +10,7 @@ use qm_market::{MakerId, TraderId};
 use qm_matching::{Matching, Shape};
 use qm_primitives::encode;
 use qm_proof::Params;
-use qm_protocol::{Blueprint, Keyring, Secrets, Terms, Venue};
+use qm_protocol::{Blueprint, Keyring, Secrets, Terms};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +20,12 @@ use super::layout::Machine;
 use super::part::sync_tree;
 use super::{Cue, Fault, Layout, Member, Role, Workload};
 use crate::folder::{Config, Folder, read_text};
+
+/// All seven nodes may share one disk here, so they keep far less than the usual hour.
+const PROOF_MINUTES: u32 = 3;
+const BLOCK_MINUTES: u32 = 12;
+/// For how long the archive of a trial keeps proofs.
+const TRIAL_PROOF_MS: u32 = 10 * 60_000;
 
 /// The choices that a workload leaves open.
 #[derive(Clone, Debug, clap::Args)]
@@ -33,6 +39,9 @@ pub struct Staging {
     /// Tapes and sheets to make before slot 0, and to keep [default: what the faults will need]
     #[arg(long)]
     pub stock: Option<u32>,
+    /// Make new keys whenever an epoch has served this many slots [default: a day's]
+    #[arg(long, value_name = "SLOTS")]
+    pub rotation: Option<u32>,
     /// How far into its first slot a fault begins, in percent. The default catches the slot before in mid-run
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(0..100))]
     pub fault_phase: u32,
@@ -45,6 +54,9 @@ pub struct Staging {
     /// Has each process write down its traffic, even if the run is not recorded.
     #[arg(skip)]
     pub count_traffic: bool,
+    /// The card of the archive that servers are to watch, if the venue has one.
+    #[arg(skip)]
+    pub archive: Option<PathBuf>,
 }
 
 impl Staging {
@@ -54,10 +66,12 @@ impl Staging {
             slot_ms,
             peak: None,
             stock: None,
+            rotation: None,
             fault_phase: 10,
             threads: None,
             own_connections: false,
             count_traffic: false,
+            archive: None,
         }
     }
 }
@@ -123,7 +137,7 @@ pub fn prepare(
         ensure!(layout.machine_of(*target).is_some(), "faults.csv names {target}, which the venue does not have");
     }
     let peak = staging.peak.unwrap_or(workload.peak());
-    let genesis = Venue::new(blueprint(workload, layout, staging, peak)?.found(keyring))?.genesis.to_json();
+    let genesis = qm_selftest::record(blueprint(workload, layout, staging, peak)?.found(keyring))?.genesis.to_json();
     let write_machine = |machine: &Machine| {
         let folder = into.join(&machine.name);
         ensure!(!folder.exists(), "{} is left from another run: remove it, or choose another folder", folder.display());
@@ -145,6 +159,8 @@ pub fn prepare(
                 genesis: "../genesis.json".into(),
                 monitor: machine.port(member).map(|port| format!("127.0.0.1:{}", port + 2)),
                 threads: staging.threads,
+                archives: staging.archive.iter().cloned().collect(),
+                keep_minutes: Some(if member.role == Role::Node { PROOF_MINUTES } else { BLOCK_MINUTES }),
                 guests: (member.role == Role::Relay).then_some(workload.traders.len() + workload.makers.len() + 2_000),
                 ..Config::default()
             };
@@ -162,7 +178,10 @@ pub fn prepare(
 fn blueprint(workload: &Workload, layout: &Layout, staging: &Staging, peak: u32) -> Result<Blueprint> {
     let stock = staging.stock.unwrap_or_else(|| stock_needed(&workload.faults, workload.cues.len() as u64));
     let (traders, makers) = (workload.traders.len() as u32, workload.makers.len() as u16);
-    let terms = Terms::new(staging.slot_ms);
+    let mut terms = Terms::new(staging.slot_ms);
+    if staging.archive.is_some() {
+        terms.keep_proofs_slots = TRIAL_PROOF_MS.div_ceil(staging.slot_ms);
+    }
     let limits = workload.limits;
     let shape = Shape::for_peak(traders, makers, limits.assets, peak)?;
     Ok(Blueprint {
@@ -173,6 +192,7 @@ fn blueprint(workload: &Workload, layout: &Layout, staging: &Staging, peak: u32)
         terms: Terms {
             opening_stock_slots: stock,
             stock_slots: stock,
+            rotation_slots: staging.rotation.unwrap_or(terms.rotation_slots),
             floor_traders: Terms::usual_floor(traders),
             // A replay keeps the proofs of its last ten results, and an auditor excuses no more than this allows.
             keep_proofs_slots: if layout.count(Role::Recorder) > 0 { 10 } else { terms.keep_proofs_slots },

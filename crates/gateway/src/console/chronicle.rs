@@ -81,7 +81,7 @@ struct SlashingRow<'a> {
     node: String,
     offence: &'static str,
     amount: u64,
-    /// Both are missing if the console did not see the blocks that it rests on.
+    /// Both are missing if the console did not see the blocks that it rests on, and no archive has supplied the file.
     explanation: Option<&'a str>,
     evidence: Option<&'a str>,
 }
@@ -173,7 +173,7 @@ impl Chronicle {
                 }
             }
             Bulletin::Proved { slot, .. } => self.slots.get_mut(&slot)?.proved_ms = wait_ms(slot),
-            Bulletin::Absent(slot, nodes) => self.slots.get_mut(&slot)?.absent = numbers(nodes),
+            Bulletin::Absent(slot, node) => self.slots.get_mut(&slot)?.absent.push(node.index()),
             _ => {}
         }
         Some(())
@@ -185,6 +185,10 @@ impl Chronicle {
         let name = format!("{}-{}-{}", slashing.node, slashing.offence.name(), dossier.certificate.header.height);
         self.dossiers.push(Filed { slashing, name, explanation, bytes: dossier.to_bytes().into() });
         self.dossiers.drain(..self.dossiers.len().saturating_sub(KEPT_DOSSIERS));
+    }
+
+    pub fn has_evidence(&self, slashing: &Slashing) -> bool {
+        self.dossiers.iter().any(|filed| filed.slashing == *slashing)
     }
 
     pub fn evidence(&self, name: &str) -> Option<Bytes> {

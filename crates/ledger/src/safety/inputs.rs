@@ -3,12 +3,12 @@
 
 use std::sync::Arc;
 
-use qm_market::MakerId;
+use qm_market::{MakerId, TraderId};
 use qm_matching::{PACKET_WORDS, Sealed, SealedError};
 use qm_mpc::{JobId, PartyKeys, Revealed};
 use qm_primitives::{Digest, NodeSet, Word, Words};
 use qm_proof::{Parent, SlotStatement};
-use qm_protocol::{SlotResult, Venue};
+use qm_protocol::{PacketWords, SlotResult, Venue};
 
 use crate::{Attempt, OpenJob, ProofRoots, SlotRecord};
 
@@ -35,17 +35,22 @@ pub struct ProofInputs {
 }
 
 impl Attempt {
+    /// The traders' packets that its run reads.
+    pub fn served_packets(&self) -> impl Iterator<Item = (TraderId, PacketWords)> {
+        self.packets.packets().take_while(|(trader, _)| !self.below_floor && trader.0 < self.roster.traders)
+    }
+
     /// Its inputs, given the hash that draws the slot's lotteries. The ledger admits nothing that makes this fail.
     pub fn inputs(&self, venue: &Venue, lottery: Digest) -> Result<RunInputs, SealedError> {
         let layout = venue.table_layout();
         let (mut present, mut quoting) = (vec![false; layout.traders as usize], vec![false; layout.makers.into()]);
         let mut rows = vec![[Word::default(); PACKET_WORDS]; layout.rows()];
         let (orders, quotes) = rows.split_at_mut(present.len());
-        for (trader, words) in self.packets.packets().take_while(|(trader, _)| trader.0 < self.roster.traders) {
+        for (trader, words) in self.served_packets() {
             (present[trader.0 as usize], orders[trader.0 as usize]) = (true, words.map(Word::new));
         }
         for (maker, rows) in (0..self.roster.makers).zip(quotes.chunks_mut(layout.maker_rows.into())) {
-            if let Some(words) = self.packets.quotes(MakerId(maker)) {
+            if let Some(words) = self.packets.quotes(MakerId(maker)).filter(|_| !self.below_floor) {
                 quoting[usize::from(maker)] = true;
                 rows.iter_mut().zip(words).for_each(|(row, words)| *row = words.map(Word::new));
             }
@@ -64,7 +69,7 @@ impl Attempt {
     }
 
     /// Whether each of its transfers took effect. Words that say neither, which no proof could show, count as no.
-    pub(crate) fn transfer_verdicts(&self, venue: &Venue, outcomes: &Words, nonces: &Revealed) -> Vec<bool> {
+    pub fn transfer_verdicts(&self, venue: &Venue, outcomes: &Words, nonces: &Revealed) -> Vec<bool> {
         let party = venue.matching.public_party();
         let masked = outcomes.get(venue.matching.outcome_range(party)).unwrap_or_default();
         let words = PartyKeys::public(party).outcome_masks(nonces, masked.len()).unmask(masked);

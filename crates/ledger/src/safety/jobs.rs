@@ -42,8 +42,6 @@ pub struct OpenJob {
     pub gave_up: BTreeMap<NodeId, Failure>,
     /// When the first member said that it was done, or had given up.
     pub(crate) first_report: Option<Time>,
-    /// When the first member asked for the permit.
-    pub(crate) first_ask: Option<Time>,
 }
 
 impl OpenJob {
@@ -58,7 +56,7 @@ impl OpenJob {
     }
 }
 
-pub(crate) fn commonest<T: PartialEq>(said: &BTreeMap<NodeId, T>) -> Option<(&T, NodeSet)> {
+pub(super) fn commonest<T: PartialEq>(said: &BTreeMap<NodeId, T>) -> Option<(&T, NodeSet)> {
     let who_said = |what| said.iter().filter(|&(_, it)| it == what).map(|(&node, _)| node).collect::<NodeSet>();
     said.values().map(|what| (what, who_said(what))).max_by_key(|(_, by)| by.len())
 }
@@ -98,7 +96,6 @@ impl Safety {
             done: BTreeMap::new(),
             gave_up: BTreeMap::new(),
             first_report: None,
-            first_ask: None,
         })
     }
 
@@ -115,12 +112,8 @@ impl Safety {
     pub fn check_done(&self, epoch: Epoch, node: NodeId, id: JobId, product: &Product) -> Checked {
         let work = self.job_awaiting(epoch, node, id)?;
         early_if(opens_columns(&work.job.task) && work.permit.is_none(), "that job has no permit")?;
-        let salvaged = self.salvaged_by(work).filter(|_| *product != Product::Nothing);
-        let work = salvaged.unwrap_or(work);
+        let work = self.salvaged_by(work).filter(|_| *product != Product::Nothing).unwrap_or(work);
         match (&work.job.task, product) {
-            (_, Product::Exposed(nodes)) if salvaged.is_some() => {
-                valid_if(!nodes.is_empty() && work.job.crew.members.covers(*nodes), "only members can be exposed")
-            }
             (Task::MakeTape(_) | Task::MakeSheet(..) | Task::Join(_), Product::Stock { words, roots, .. }) => {
                 self.check_stock(&work.job, words, roots)
             }
@@ -152,7 +145,6 @@ impl Safety {
                 self.count_served(played);
                 self.record_proof(cx, played, *commitments, *proof, out);
             }
-            Product::Exposed(nodes) => out.push(Effect::Exposed(played.job.epoch, *nodes)),
             Product::Nothing => {}
         }
         match work.job.task {
@@ -166,10 +158,9 @@ impl Safety {
     }
 
     /// Ends, with no blame on anyone, the jobs whose products are no longer of use.
-    pub fn cancel_unwanted(&mut self, cx: Context, out: &mut Vec<Effect>) {
+    pub fn cancel_unwanted(&mut self, cx: Context) {
         for id in Vec::from_iter(self.jobs().filter(|work| !self.is_wanted(cx, &work.job)).map(|work| work.job.id)) {
             self.jobs.remove(&id);
-            out.push(Effect::Cancelled(id));
         }
     }
 

@@ -4,13 +4,18 @@
 
 mod accounts;
 mod attempts;
+mod calls;
 mod chain;
 mod epochs;
 mod evidence;
+mod floor;
 mod follower;
+mod hostile;
 mod openings;
 mod proofs;
+mod proposals;
 mod references;
+mod scheduling;
 mod silence;
 mod stock;
 

@@ -42,10 +42,15 @@ pub fn answers_follow_the_rules(record: &Record, broken: &mut Vec<Broken>) {
 
         let order_of = |trader| told.get(&trader).and_then(|told| told.order);
         let takes_part = |trader| trader < attempt.roster.traders && attempt.packets.get(TraderId(trader)).is_some();
-        let present: Vec<_> = (0..TRADERS).map(takes_part).collect();
+        let mut present: Vec<_> = (0..TRADERS).map(takes_part).collect();
+        let is_served = present.iter().filter(|&&it| it).count() >= venue.genesis.terms.floor_traders as usize;
+        if !is_served {
+            present.fill(false);
+        }
+        let absent = Outcome::unfilled(if is_served { Status::Missed } else { Status::Refused });
         let makers = of_slot(Role::Makers).map_or(&[][..], |settled| &settled.makers);
         makers.iter().for_each(|told| quotes_are_the_makers_own(record, slot, told, broken));
-        let quoting = Vec::from_iter((0..MAKERS).map(|maker| attempt.packets.quotes(MakerId(maker)).is_some()));
+        let quoting = Vec::from_iter((0..MAKERS).map(|maker| is_served && attempt.packets.quotes(MakerId(maker)).is_some()));
         let quotes_of = |maker| makers.iter().find(|told| told.maker == MakerId(maker))?.quotes.clone();
         let quotes = Vec::from_iter((0..MAKERS).map(quotes_of));
         let sealed = Sealed {
@@ -64,7 +69,7 @@ pub fn answers_follow_the_rules(record: &Record, broken: &mut Vec<Broken>) {
         };
         for (&trader, told) in &told {
             let index = trader.0 as usize;
-            let due = if present[index] { answers.outcomes[index] } else { Outcome::unfilled(Status::Missed) };
+            let due = if present[index] { answers.outcomes[index] } else { absent };
             let [was, right] = [told.outcome, due].map(|it| (it.status, it.fill.map(|fill| fill.price)));
             promise!(broken, RULES, told.outcome == due, "slot {slot} told {trader} {was:?}, not {right:?}");
         }

@@ -3,7 +3,7 @@
 use qm_client::{Report, Trouble};
 use qm_market::{Slot, Status};
 use qm_primitives::{NodeId, NodeSet};
-use qm_protocol::{Epoch, Ground, Offence};
+use qm_protocol::{Call, Epoch, Ground, Offence};
 use qm_sim::adversary::Misbehaviour;
 use qm_sim::{Demand, Harm, Plan, Record, Role};
 
@@ -59,6 +59,13 @@ fn a_liar_keeps_to_the_truth_that_it_told_in_a_run_when_that_run_is_inquired_int
 }
 
 #[test]
+fn a_node_that_signs_columns_which_do_not_parse_loses_its_bond_and_costs_no_slot() {
+    let record = costs_no_slot(&attack(stocked(4, 4), Role::nodes([5]), Misbehaviour::Smudge));
+    assert_eq!(offences(&record), [(5, Offence::WrongTape)]);
+    assert!(record.dossiers[0].explain(record.ledger.venue()).contains("columns or paths of the wrong length"));
+}
+
+#[test]
 fn a_node_that_signs_two_results_loses_its_bond_and_costs_no_slot() {
     let record = costs_no_slot(&attack(Plan::calm(4, 4), Role::nodes([5]), Misbehaviour::VoteTwice));
     assert_eq!(offences(&record), [(5, Offence::Equivocation)]);
@@ -93,7 +100,7 @@ fn so_it_is_among_three_where_it_is_called_to_account() {
     let plan = attack(stocked(23, 18), Role::nodes([0]), Misbehaviour::Shirk);
     let record = keeps_its_promises(&plan.with(0..18_000, Role::nodes(3..7), Harm::Pause));
     let ground = record.slashings.iter().find(|slashing| slashing.node == node(0)).map(|slashing| slashing.ground);
-    assert!(matches!(ground, Some(Ground::Unanswered(owed)) if owed.is_account()), "{ground:?}");
+    assert!(matches!(ground, Some(Ground::Unanswered(Call::Account(_)))), "{ground:?}");
 }
 
 /// It is absent from more than half of sixty tolerances, which here are short.

@@ -5,8 +5,10 @@ mod audit;
 mod evidence;
 mod faults;
 mod keeping_up;
+mod keys;
 mod planted;
 mod privacy;
+mod silence;
 mod traps;
 mod witnesses;
 
