@@ -17,11 +17,14 @@ use super::battery::Series;
 
 /// A slot with no result has no nonces, and its openings are let go this many slots after they were first held.
 const LONGEST_HOLD_SLOTS: u32 = 3;
+/// Long enough for a daemon to have started a sync.
+const MOMENT: Duration = Duration::from_millis(3);
 
 /// What the relays do once they have all that ends a slot.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Probe {
-    /// They deliver it, and the first asks for the daemon's mandate. How soon is that answered?
+    /// The first delivers the opening, and a moment later the nonces and a request for the daemon's mandate. How soon
+    /// is that answered?
     Ask,
     /// They deliver it in the last twentieth of a slot before the daemon's send point. How late does it send?
     Ambush,
@@ -86,6 +89,8 @@ struct Target {
     /// By slot: when to deliver, and what.
     held: BTreeMap<Slot, (Time, Vec<Message>)>,
     delivered: BTreeSet<Slot>,
+    /// By slot: when to deliver the nonces, and those.
+    nonces: BTreeMap<Slot, (Time, Message)>,
     /// Each probe that awaits its answer: its slot, and the moment that the answer is timed from.
     asked: Option<(Slot, Time)>,
     ambushed: Option<(Slot, Time)>,
@@ -170,8 +175,15 @@ impl Prober {
             &ToClient::Nonces(slot, _) => {
                 let early = length / 20 * u32::from(Digest::of("quillmark capture ambush", &slot).0[0]) / 255;
                 let ambush = next_send_time(timetable, now + early) - early;
-                if let Some((at, _)) = target.held.get_mut(&slot) {
-                    *at = if Probe::of(slot) == Probe::Ambush { ambush } else { now }.min(*at);
+                let Some((at, _)) = target.held.get_mut(&slot) else { return false };
+                match Probe::of(slot) {
+                    Probe::Ask => {
+                        *at = if self.is_first { now } else { now + length / 4 }.min(*at);
+                        target.nonces.insert(slot, (*at + MOMENT, message.clone()));
+                        return true;
+                    }
+                    Probe::Ambush => *at = ambush.min(*at),
+                    Probe::HangUp => *at = now,
                 }
             }
             _ => {}
@@ -186,10 +198,6 @@ impl Prober {
                 target.delivered.insert(slot);
                 out.extend(messages.into_iter().map(|message| Action::Send(vec![peer], message)));
                 match (Probe::of(slot), self.is_first) {
-                    (Probe::Ask, true) => {
-                        target.asked = Some((slot, Time::now()));
-                        out.push(Action::Send(vec![peer], Message::ToClient(ToClient::CarryAgain)));
-                    }
                     (Probe::Ambush, true) => {
                         target.ambushed = self.notebook.timetable(account).map(|it| (slot, next_send_time(it, now)));
                     }
@@ -198,6 +206,13 @@ impl Prober {
                         out.push(Action::Hangup(peer));
                     }
                     _ => {}
+                }
+            }
+            for (slot, (_, nonces)) in target.nonces.extract_if(.., |_, (at, _)| *at <= now) {
+                out.push(Action::Send(vec![peer], nonces));
+                if self.is_first {
+                    target.asked = Some((slot, Time::now()));
+                    out.push(Action::Send(vec![peer], Message::ToClient(ToClient::CarryAgain)));
                 }
             }
         }
@@ -227,6 +242,7 @@ impl Core for Prober {
 
     fn wake_at(&self) -> Option<Time> {
         let deliveries = self.targets.values().flat_map(|target| target.held.values()).map(|&(at, _)| at);
-        deliveries.chain(self.relay.wake_at()).min()
+        let nonces = self.targets.values().flat_map(|target| target.nonces.values()).map(|&(at, _)| at);
+        deliveries.chain(nonces).chain(self.relay.wake_at()).min()
     }
 }
