@@ -27,6 +27,8 @@ the time, and most name their commit. [docs/](../docs) says how things are now, 
 | [pseudorandom-words](pseudorandom-words.md) | How keys become shares, quickly and without bias |
 | [sending-ahead](sending-ahead.md) | Large gates' shares travel while the wire would be idle |
 | [clients-as-witnesses](clients-as-witnesses.md) | How a client brings evidence past its relays, without 40,000 doing so at once |
+| [rotation](rotation.md) | Keys change daily at no cost in stock, leave nothing behind, and what two corrupt nodes on each side of a change can read |
+| [handover](handover.md) | A seat's keys pass to its new operator, so that two who stay cannot wedge a handover |
 | [lost-keys](lost-keys.md) | A node that has lost its disk gets its keys back from their other holders |
 
 ## The proof
@@ -44,6 +46,8 @@ the time, and most name their commit. [docs/](../docs) says how things are now, 
 | [consensus](consensus.md) | What a block costs, and how a validator restarts without voting twice |
 | [seals](seals.md) | A seal carries one table, and each receipt's differences from it |
 | [choosing-crews](choosing-crews.md) | Crews are chosen from conflicts, and not from accusations |
+| [scheduling](scheduling.md) | Links from receipts, one allowance of waiting for each job, and a search that two nodes cannot stretch |
+| [ledger-parts](ledger-parts.md) | The ledger in four parts, so that safety does not rest on the scheduler |
 | [silence](silence.md) | Silence is one gap, counted in the ledger's own beats |
 | [clients-as-witnesses](clients-as-witnesses.md) | A client brings a node's conflicting receipts to the ledger, even past its relays |
 | [wrong-tapes](wrong-tapes.md) | Validators replay a wrong tape beside the blocks, and post their findings |
@@ -64,8 +68,11 @@ the time, and most name their commit. [docs/](../docs) says how things are now, 
 | | |
 | --- | --- |
 | [the-order-desk](the-order-desk.md) | Safe retries and a history, none of which shows on the daemon's links |
+| [known-answers](known-answers.md) | A build shows that it computes as the founder did, and no version number is compared |
+| [the-archive](the-archive.md) | History is kept by anyone who likes, and clients that were away read it back without giving an order away |
 | [fix](fix.md) | FIX has a session layer of our own |
 | [operating](operating.md) | Commands for parties who do not trust each other |
+| [last-resort](last-resort.md) | Three operators open the balances of a dead venue, against the commitments that its proofs left |
 | [first-use](first-use.md) | What broke when the documents were followed, what two cores take, and why background work runs at nice 10 |
 
 ## Speed, in the order of the work

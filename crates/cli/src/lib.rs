@@ -1,5 +1,6 @@
 //! The commands of the `quillmark` program.
 
+mod archive;
 mod audit;
 mod capture;
 mod client;
@@ -24,6 +25,7 @@ use std::process::ExitCode;
 
 use anyhow::{Result, bail};
 use clap::Parser;
+use qm_selftest::Extent;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
@@ -75,6 +77,8 @@ enum Command {
     Custodian(operate::Custodian),
     /// Sign for a withdrawal from your own account, or for a seat as a node
     Consent(operate::GiveConsent),
+    /// Have three operators give the custodian every final balance, when the venue is over
+    LastResort(operate::LastResort),
     /// Sign reference prices, and put them on the ledger
     Prices(operate::Prices),
     /// Run a compute node
@@ -83,6 +87,8 @@ enum Command {
     Relay(Home),
     /// Run a validator
     Validator(Home),
+    /// Run an archive: it keeps the venue's history, and serves it to auditors and to whoever was away
+    Archive(Home),
     /// One process of a staged venue, which its host may harm
     #[command(hide = true)]
     Perform { machine: PathBuf, member: stage::Member },
@@ -128,7 +134,10 @@ impl Command {
     fn is_service(&self) -> bool {
         use Command::{Audit, Console, Maker, Node, Perform, Prices, Relay, Trader, Validator};
         matches!(self, Node(_) | Relay(_) | Validator(_) | Perform { .. } | Trader(_) | Maker(_))
-            || matches!(self, Self::Collude(_) | Console(_) | Prices(_) | Audit(audit::Audit { follow: true, .. }))
+            || matches!(
+                self,
+                Self::Archive(_) | Self::Collude(_) | Console(_) | Prices(_) | Audit(audit::Audit { follow: true, .. })
+            )
     }
 
     fn run_until_signal(self) -> Result<()> {
@@ -167,11 +176,13 @@ impl Command {
             Self::Status(status) => status.run().await,
             Self::Custodian(custodian) => custodian.run().await,
             Self::Consent(consent) => consent.run().await,
+            Self::LastResort(last_resort) => last_resort.run().await,
             Self::Prices(prices) => prices.run().await,
-            Self::Node(home) => Server::open(Folder(home.folder))?.run_node(|node| node).await,
+            Self::Node(home) => Server::open(Folder(home.folder), Extent::WithCircuit)?.run_node(|node| node).await,
             Self::Collude(home) => stage::collude(Folder(home.folder)).await,
-            Self::Relay(home) => Server::open(Folder(home.folder))?.run_relay(|relay| relay).await,
-            Self::Validator(home) => Server::open(Folder(home.folder))?.run_validator().await,
+            Self::Relay(home) => Server::open(Folder(home.folder), Extent::Protocol)?.run_relay(|relay| relay).await,
+            Self::Validator(home) => Server::open(Folder(home.folder), Extent::WithCircuit)?.run_validator().await,
+            Self::Archive(home) => archive::run_archive(Folder(home.folder)).await,
             Self::Perform { machine, member } => stage::perform(&machine, member).await,
         }
     }

@@ -55,11 +55,12 @@ pub struct BandQuote {
 pub(crate) struct Spreads(BTreeMap<usize, VecDeque<(Slot, i64)>>);
 
 impl Spreads {
-    /// Takes fills in the order of their slots.
     pub fn add(&mut self, slot: Slot, book: Book, price: Price, reference: Price) {
         let recent = self.0.entry(book.index()).or_default();
         let against = book.side.cost(price) - book.side.cost(reference);
         recent.push_back((slot, 1_000_000 * against / i64::from(reference.0)));
+        // One from an archive may be older than the others.
+        recent.make_contiguous().sort_unstable();
         recent.drain(..recent.len().saturating_sub(RECENT_FILLS));
     }
 

@@ -16,7 +16,7 @@ use crate::safety::{Proposal, Safety};
 use crate::scheduling::Scheduler;
 
 /// A checkpoint is due after this many slots, or this many blocks. It waits for a quiet moment, but not twice as long.
-const CHECKPOINT_SLOTS: u64 = 30;
+pub const CHECKPOINT_SLOTS: u64 = 30;
 const CHECKPOINT_BLOCKS: u64 = 2048;
 
 /// The ledger after some block. A clone shares everything large.
@@ -98,7 +98,7 @@ impl Ledger {
             Transaction::Notice(notice) => self.check_notice(notice),
             Transaction::References(references) => registry.references.check(cx.venue, safety.next_seal(), references),
             Transaction::Instruction { instruction, consents } => {
-                registry.check_instruction(cx.venue, instruction, consents, safety.is_handed_over(cx))
+                registry.check_instruction(cx.venue, instruction, consents)
             }
             Transaction::Evidence(epoch, evidence) => accountability.check_evidence(cx, *epoch, evidence),
             Transaction::Finding(finding) => accountability.check_finding(cx, finding),
@@ -113,10 +113,16 @@ impl Ledger {
 
     /// Applies the next block. Any block can be applied: a transaction that does not pass [`Ledger::check`] is skipped.
     pub fn apply(&mut self, block: &Block) -> Applied {
+        self.apply_with(block, Self::schedule_jobs)
+    }
+
+    /// The same, under any scheduler.
+    pub(crate) fn apply_with(&mut self, block: &Block, scheduler: impl FnOnce(&mut Self)) -> Applied {
         self.begin(block.time);
         let results = block.transactions.iter().map(|transaction| self.execute(transaction));
         let rejected = results.enumerate().filter_map(|(at, result)| Some((at, result.err()?))).collect();
         self.react();
+        scheduler(self);
 
         let snapshot = self.checkpoint_is_due().then(|| self.take_checkpoint());
         let header = Header {
@@ -141,7 +147,12 @@ impl Ledger {
             Transaction::Notice(notice) => self.record_notice(&notice.body),
             Transaction::References(references) => self.state.registry.references.queue(&references.body),
             Transaction::Instruction { instruction, .. } => {
-                self.state.registry.record_instruction(&instruction.body, &mut self.effects);
+                self.state.registry.record_instruction(
+                    &self.venue,
+                    self.state.time,
+                    &instruction.body,
+                    &mut self.effects,
+                );
             }
             Transaction::Evidence(epoch, evidence) => accountability.record_evidence(cx, safety, *epoch, evidence, out),
             Transaction::Finding(finding) => accountability.record_finding(cx, safety, &finding.body, out),
@@ -153,30 +164,24 @@ impl Ledger {
     pub(crate) fn record_seal(&mut self, seal: &Seal) {
         let (cx, safety, accountability, out) = self.parts();
         safety.record_seal(cx, seal, out);
-        accountability.take_attendance(cx, safety, cx.registry.epoch_of(seal.slot).epoch, seal.slot, seal.nodes(), out);
+        accountability.take_attendance(cx, safety, seal, out);
         self.with_scheduler(|scheduler, ledger| scheduler.on_seal(ledger, seal));
     }
 
     fn record_late_receipt(&mut self, receipt: &Receipt) {
         let (cx, _, accountability, _) = self.parts();
         accountability.hear(cx, receipt.epoch, receipt.node, receipt.slot);
-        self.with_scheduler(|scheduler, ledger| scheduler.on_late_receipt(ledger, receipt));
+        self.with_scheduler(|scheduler, ledger| scheduler.on_receipt(ledger, receipt));
     }
 
     /// Draws the consequences of a block's transactions, and of its time.
     pub(crate) fn react(&mut self) {
         self.advance_epochs();
+        self.skip_outage();
         let (cx, safety, _, out) = self.parts();
-        safety.cancel_unwanted(cx, out);
-        self.dispatch();
-        self.end_hopeless_jobs();
-        let (cx, safety, _, out) = self.parts();
+        safety.cancel_unwanted(cx);
         safety.grant_permits(cx, out);
         self.dispatch();
-        self.advance_slots();
-        self.open_proofs();
-        self.open_stock_jobs();
-        self.open_inquiry();
         self.announce_references();
     }
 
@@ -188,12 +193,26 @@ impl Ledger {
         }
     }
 
+    /// The slots that are skipped bring no checkpoint nearer. A relay that restarts from the last one must still read
+    /// the block that refuses them.
+    fn skip_outage(&mut self) {
+        let (cx, safety, _, out) = self.parts();
+        let skipped = safety.skip_outage(cx, out);
+        self.state.checkpoint.1.0 += skipped;
+        self.dispatch();
+    }
+
     fn advance_epochs(&mut self) {
+        let (holding, next_seal) = (self.state.safety.holding_epoch(self.cx()), self.next_seal());
+        self.state.registry.rotate_if_due(&self.venue, holding, next_seal, &mut self.effects);
         self.state.registry.advance_ceremony(&self.venue, self.state.time);
         let latest = self.latest_epoch();
-        if latest.committee.is_none() && self.state.safety.has_opening_stock(self.cx(), latest.epoch) {
+        if latest.committee.is_none()
+            && latest.ceremony.is_complete
+            && (self.schedule().is_some() || self.state.safety.has_opening_stock(self.cx(), latest.epoch))
+        {
             let State { time, registry, safety, .. } = &mut self.state;
-            registry.announce_committee(&self.venue, *time, safety.next_seal(), &mut self.effects);
+            registry.announce_committee(&self.venue, *time, safety.first_unstocked(), &mut self.effects);
         }
     }
 
@@ -228,6 +247,8 @@ impl Ledger {
         let (cx, safety, accountability, _) = self.parts();
         safety.prune(cx, |epoch| accountability.convicted(epoch));
         accountability.prune(cx, safety);
+        let in_use = self.epochs_in_use().map(|record| record.epoch).collect();
+        self.state.registry.prune_epochs(&in_use);
     }
 
     pub(crate) fn cx(&self) -> Context<'_> {

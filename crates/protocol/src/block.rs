@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;
-use qm_mpc::{Owed, PairKeys};
+use qm_mpc::{JobId, Owed, PairKeys};
 use qm_primitives::{Digest, NODES, NodeId, NodeSet, Signature, Statement, Time};
 use qm_proof::SlotCommitments;
 
@@ -76,6 +76,8 @@ pub enum Bulletin {
     /// A committee takes over. It is announced some slots ahead, so that every client has its new pads in time.
     /// Each header with a checkpoint repeats the committees that are still in use, oldest first.
     Committee(Arc<Committee>),
+    /// The custodian has changed the floor of traders.
+    Floor(Floor),
     /// A slot is sealed.
     Sealed {
         /// The slot.
@@ -96,10 +98,10 @@ pub enum Bulletin {
         /// What each party checks its fingerprint against.
         commitments: SlotCommitments,
     },
-    /// These nodes are called on to put one of their messages on the ledger.
-    Demanded(Epoch, NodeSet, Owed),
-    /// These nodes' receipts for an earlier slot had still not come when this one was sealed, or were excused.
-    Absent(Slot, NodeSet),
+    /// These nodes are called on, and must answer within the tolerance.
+    Demanded(Epoch, NodeSet, Call),
+    /// This node has given an excuse in place of its work in this slot.
+    Absent(Slot, NodeId),
     /// The committee that some evidence in this block was checked against, so that the header shows it alone.
     Accused(Arc<Bench>),
     /// A node has lost some or all of its bond.
@@ -119,6 +121,15 @@ impl Bulletin {
             _ => None,
         }
     }
+}
+
+/// The fewest traders among whom orders are served.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Floor {
+    /// The first slot that it holds for.
+    pub from: Slot,
+    /// How many.
+    pub traders: u32,
 }
 
 /// One epoch's nodes and keys.
@@ -176,12 +187,23 @@ pub struct Slashing {
 pub enum Ground {
     /// The transaction with this id, in the same block.
     Evidence(Digest),
-    /// Nothing came from the node for this slot or any since.
+    /// Nothing came from the node for this slot or any since. The gap may have begun earlier.
     Gap(Slot),
     /// Since this slot the node has been absent from more than half the slots.
     Absences(Slot),
-    /// It did not answer this demand.
-    Unanswered(Owed),
+    /// It has not answered this call.
+    Unanswered(Call),
+}
+
+/// What a node can be called on for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Call {
+    /// Its header for one round of a job.
+    Header(Owed),
+    /// Any word at all, as this job has failed and it has said nothing.
+    Account(JobId),
+    /// Its nonces for a slot whose result is final.
+    Nonces(Slot),
 }
 
 /// A header, signed by more than two thirds of the validators.

@@ -1,5 +1,6 @@
 //! The genesis file: the one thing that everybody trusts. It holds nothing secret.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -50,6 +51,20 @@ pub struct Genesis {
     /// The first makers, and their opening balances.
     #[serde(with = "json::accounts")]
     pub makers: Vec<(AccountKeys, Balances)>,
+    /// What every program that joins the venue must compute.
+    pub build: Build,
+}
+
+/// The known answers of the program that founded a venue. The `qm-selftest` crate records and checks them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Build {
+    /// That program's version.
+    pub version: String,
+    /// The hash of each answer, by name.
+    pub answers: BTreeMap<String, String>,
+    /// The genesis file and the blocks of a small venue, in base 64.
+    pub ledger_run: String,
 }
 
 /// The numbers that the ledger's rules use.
@@ -72,8 +87,12 @@ pub struct Terms {
     pub opening_stock_slots: u32,
     /// The stock that nodes keep.
     pub stock_slots: u32,
-    /// A slot with fewer traders in it is refused, so that nobody can be singled out.
+    /// A slot with fewer traders in it serves no order, so that nobody can be singled out. The custodian may change it.
     pub floor_traders: u32,
+    /// How long after it is announced a new floor takes effect.
+    pub floor_notice_slots: u32,
+    /// New keys are made once an epoch has served this long.
+    pub rotation_slots: u32,
     /// What each operator stands to lose.
     pub bond: u64,
 }
@@ -93,6 +112,8 @@ impl Terms {
             opening_stock_slots: 120,
             stock_slots: 120,
             floor_traders: 2,
+            floor_notice_slots: slots_in(3_600_000, 1),
+            rotation_slots: slots_in(86_400_000, 1),
             bond: 1_000_000,
         }
     }

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::{MakerId, Slot, TraderId};
 use qm_mpc::MacKey;
 pub use qm_mpc::Tag;
-use qm_primitives::{Digest, NODES, NodeId, Signed, SigningKey, Statement};
+use qm_primitives::{Digest, NODES, NodeId, NodeSet, Signed, SigningKey, Statement};
 
 use crate::{Epoch, PacketTable, TableLayout};
 
@@ -94,6 +94,8 @@ pub struct Receipt {
     pub node: NodeId,
     /// The Merkle root of its [`PacketTable`].
     pub root: Digest,
+    /// The peers that it has lately heard from. It steers the choice of crews, and nothing else.
+    pub heard: NodeSet,
 }
 
 impl Statement for Receipt {
@@ -110,7 +112,7 @@ pub struct FullReceipt {
 }
 
 impl FullReceipt {
-    /// The receipt that `node` gives for `table`.
+    /// The receipt that `node` gives for `table`, if it hears all its peers.
     pub fn sign(
         venue: &Digest,
         key: &SigningKey,
@@ -119,7 +121,7 @@ impl FullReceipt {
         node: NodeId,
         table: Arc<PacketTable>,
     ) -> Self {
-        Self { receipt: key.sign(venue, Receipt { epoch, slot, node, root: table.root() }), table }
+        Self { receipt: key.sign(venue, Receipt { epoch, slot, node, root: table.root(), heard: NodeSet::ALL }), table }
     }
 
     /// Whether the table is the one under the root, and has this layout. The signature is not looked at.

@@ -74,6 +74,8 @@ pub enum Verdict {
         tape: JobId,
         /// The accounts that took part.
         roster: crate::Roster,
+        /// The slot was run with no packets, for its transfers alone. Every order in it is refused.
+        below_floor: bool,
         /// The Merkle root of the packets that were in the slot.
         packets: Digest,
         /// The Merkle root of the masked outcomes.
@@ -91,6 +93,14 @@ impl Verdict {
         match self {
             Self::Result { references, .. } => Some(references),
             Self::Refused(_) => None,
+        }
+    }
+
+    /// Why the slot served no order, if it served none.
+    pub fn refusal(&self) -> Option<Refusal> {
+        match *self {
+            Self::Result { below_floor, .. } => below_floor.then_some(Refusal::BelowFloor),
+            Self::Refused(refusal) => Some(refusal),
         }
     }
 

@@ -13,6 +13,8 @@ use qm_proof::Params;
 use qm_protocol::{Blueprint, Core, Disk, Keyring, MemoryDisk, Schedule, Secrets, Venue};
 use qm_relay::Relay;
 use qm_validator::Validator;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::adversary::{Loot, Misbehaviour, Scripted, tampered, tilted};
 use crate::world::{MachineId, World};
@@ -29,8 +31,6 @@ pub(crate) const ASSETS: u8 = 2;
 pub(crate) const RUNGS: [i32; 8] = [-1, 0, 2, 5, 8, 12, 16, 19];
 /// Low enough that orders often find no lane.
 const PEAK_ORDERS: u32 = 4;
-/// About as many as a calm slot has.
-const BLOCKS_PER_SLOT: u64 = 30;
 
 /// A process of the venue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -120,6 +120,7 @@ impl Cast {
         blueprint.proof.openings = plan.openings;
         blueprint.terms.tolerance_slots = plan.tolerance_slots.unwrap_or(blueprint.terms.tolerance_slots);
         blueprint.terms.opening_stock_slots = plan.stock_slots;
+        blueprint.terms.rotation_slots = plan.rotation_slots.unwrap_or(blueprint.terms.rotation_slots);
         blueprint.terms.stock_slots = plan.stock_slots;
         blueprint.traders = (0..TRADERS as usize - 1).map(|i| opening_balances(i, 20_000)).collect();
         blueprint.makers = (0..MAKERS.into()).map(|i| opening_balances(i, 1_000_000)).collect();
@@ -212,12 +213,13 @@ impl Cast {
                 let tilts = plan.faults_of(role).any(|fault| fault.harm == Harm::Misbehave(Misbehaviour::Tilt));
                 let program = if tilts { tilted } else { tampered };
                 let venue = if self.tampered == Some(role) { Arc::new(program(&venue)) } else { venue };
-                let core = Node::new(venue, secrets, disk, config, entropy);
+                let mut rng = ChaCha8Rng::from_seed(entropy);
+                let core = Node::new(venue, secrets, disk, config, Box::new(move |seed| rng.fill_bytes(seed)));
                 self.launch(world, plan, role, core.expect("a disk in memory can be read"));
             }
             Role::Validator(_) => {
                 let mut config = qm_validator::Config::default();
-                config.keep_blocks = plan.history_slots.map(|slots| slots * BLOCKS_PER_SLOT).or(config.keep_blocks);
+                config.keep_slots = plan.history_slots.unwrap_or(config.keep_slots);
                 let core = Validator::new(venue, secrets.identity, disk, config);
                 self.launch(world, plan, role, core.expect("the validator is in the genesis file"));
             }

@@ -39,10 +39,10 @@ impl CatchUp {
 pub(crate) fn reload(venue: &Arc<Venue>, archive: &Archive) -> io::Result<(Ledger, Option<Arc<Snapshot>>)> {
     let restore = |snapshot| Some((Ledger::restore(venue.clone(), &snapshot).ok()?, Some(Arc::new(snapshot))));
     let (mut ledger, snapshot) =
-        archive.snapshots()?.find_map(restore).unwrap_or_else(|| (Ledger::new(venue.clone()), None));
+        archive.snapshots_from(0).rev().find_map(restore).unwrap_or_else(|| (Ledger::new(venue.clone()), None));
     loop {
         let height = ledger.height();
-        for block in archive.blocks_from(height + 1)? {
+        for block in archive.blocks_from(height + 1) {
             if !block.verify(venue).is_ok_and(|header| header.parent == ledger.head()) {
                 break;
             }
@@ -51,10 +51,14 @@ pub(crate) fn reload(venue: &Arc<Venue>, archive: &Archive) -> io::Result<(Ledge
             }
         }
         if ledger.height() == height {
-            archive.forget_after(height)?;
             return Ok((ledger, snapshot));
         }
     }
+}
+
+/// The ledger as far as a validator's disk certifies it. The disk is left as it is.
+pub fn read_ledger(venue: &Arc<Venue>, disk: Arc<dyn qm_protocol::Disk>) -> io::Result<Ledger> {
+    reload(venue, &Archive::open(disk, crate::Config::default())?).map(|(ledger, _)| ledger)
 }
 
 fn disagreement(height: u64) -> String {

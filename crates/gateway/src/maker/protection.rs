@@ -28,7 +28,7 @@ pub struct Stops {
     pub(super) jumps: BTreeMap<u8, [u32; 2]>,
     /// By asset, the latest reference.
     pub(super) references: BTreeMap<u8, u32>,
-    /// The fills up to this number were before the last reset, and count towards no cap.
+    /// The fills up to this number count towards no cap: they are too old, or from before the last reset.
     pub(super) forgiven: u64,
 }
 

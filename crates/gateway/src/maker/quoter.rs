@@ -4,9 +4,9 @@
 //! packet by its own clock, with no quotes if it has been given none. So a daemon that stops, hangs or loses its disk
 //! quotes nothing from then on, and nothing that happens here shows on the wire.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
-use qm_client::{Command, Report, Settled};
+use qm_client::{Command, Recalled, Report, Settled};
 use qm_market::{Asset, Holding, MakerId, Price, Quote, ReferencePrices, Side, Slot};
 use qm_primitives::Time;
 use qm_protocol::Announced;
@@ -121,6 +121,8 @@ pub struct Quoter {
     maker: MakerId,
     /// By asset.
     positions: Vec<Position>,
+    /// The numbers and slots of the fills that may still count towards a cap.
+    counted: VecDeque<(u64, Slot)>,
     announced: BTreeMap<Slot, Announced>,
     /// An earlier run may have quoted in any slot before this one.
     first_sent: Option<Slot>,
@@ -138,19 +140,20 @@ impl Quoter {
         for (&asset, &price) in &line.mark.stops.references {
             positions[usize::from(asset)].references.push(next, Price(price));
         }
-        let mut before = u64::MAX;
+        let (mut before, mut counted) = (u64::MAX, VecDeque::new());
         'fills: while let fills @ [.., oldest] = &line.store.latest::<Fill>(before, FILLS_IN_A_READ)?[..] {
             for fill in fills {
-                if fill.number <= line.mark.stops.forgiven || fill.slot + u64::from(*WINDOW_SLOTS.end()) < next.0 {
+                if fill.number <= line.mark.stops.forgiven {
                     break 'fills;
                 }
                 let asset = line.listing.asset(&fill.symbol).map_err(|_| StoreError::Damaged)?;
                 positions[asset.index()].exposure.fill(Slot(fill.slot), opposite(fill.side), fill.lots);
+                counted.push_front((fill.number, Slot(fill.slot)));
             }
             before = oldest.number;
         }
         let (announced, not_live, told) = Default::default();
-        Ok(Self { maker, positions, announced, first_sent: None, packet: None, not_live, told })
+        Ok(Self { maker, positions, counted, announced, first_sent: None, packet: None, not_live, told })
     }
 
     pub(crate) fn stream(&mut self, line: &mut Line, now: Time, rules: &RuleSet) -> Result<Quoting, Problem> {
@@ -175,6 +178,7 @@ impl Quoter {
         } else {
             (stops.halted, stops.forgiven) = (None, line.mark.entries);
             self.positions.iter_mut().for_each(|position| position.exposure.forgive());
+            self.counted.clear();
         }
         Ok(self.requote(line, now))
     }
@@ -284,7 +288,6 @@ impl Quoter {
 
     fn read(&mut self, line: &mut Line, settled: &Settled) {
         let Some((own, references)) = settled.makers.first().zip(settled.verdict.references()) else { return };
-        line.tally.add_maker(settled.slot, own);
         for traded in &own.report.lines {
             let fill = Fill {
                 number: line.number(),
@@ -295,9 +298,18 @@ impl Quoter {
                 lots: traded.lots.0,
                 price: line.listing.cash(own.prices[traded.book.index()].0),
             };
+            self.counted.push_back((fill.number, settled.slot));
             line.entries.push(Entry::new(fill.number, None, &fill));
             line.events.push(Event::Fill(fill));
             self.positions[traded.book.asset.index()].exposure.fill(settled.slot, traded.book.side, traded.lots.0);
+        }
+        if !line.is_latest(settled.slot) {
+            return;
+        }
+        line.tally.add_maker(settled.slot, own);
+        let is_old = |(_, slot): &mut (u64, Slot)| slot.0 + u64::from(*WINDOW_SLOTS.end()) < settled.slot.0;
+        while let Some((number, _)) = self.counted.pop_front_if(is_old) {
+            line.mark.stops.forgiven = number;
         }
 
         let quotes = own.quotes.as_deref().unwrap_or_default();
@@ -332,7 +344,10 @@ impl Keeper for Quoter {
                 self.read(line, settled);
                 self.positions.iter_mut().for_each(|position| position.exposure.reported(settled.slot.next()));
             }
-            Report::Lost(slots) if self.positions.iter().any(|position| position.caps().next().is_some()) => {
+            Report::Missing(slots)
+                if line.mark.next.is_some_and(|next| next < slots.end)
+                    && self.positions.iter().any(|position| position.caps().next().is_some()) =>
+            {
                 let why = format!(
                     "the fills of slots {} to {} are unknown, so no cap can be kept",
                     slots.start,
@@ -344,6 +359,12 @@ impl Keeper for Quoter {
             _ => return,
         }
         self.requote(line, now);
+    }
+
+    fn recall(&mut self, line: &mut Line, _: Time, Recalled { settled, .. }: &Recalled) {
+        if line.enter(settled.slot) {
+            self.read(line, settled);
+        }
     }
 }
 

@@ -80,8 +80,7 @@ impl Attempts {
             }
             Event::Permit(id) => {
                 let crew = open(id)?.job.crew.members;
-                let (cx, safety, ..) = world.ledger.parts();
-                crew.iter().for_each(|node| safety.record_ask(cx, node, id, Digest::default()));
+                crew.iter().for_each(|node| world.ledger.state.safety.record_ask(node, id, Digest::default()));
             }
             Event::Proved(id) => {
                 let work = open(id)?;
@@ -126,10 +125,13 @@ impl World {
             if let Bulletin::Proved { slot, .. } = bulletin {
                 self.told_too_soon |= self.verdicts.iter().all(|&(decided, _)| decided != slot);
             }
-            let Bulletin::Verdict(slot, verdict) = bulletin else { continue };
-            let is_claimed = |it: &&Arc<Attempt>| matches!(verdict, Verdict::Result { claim, .. } if claim == result_of(it).claim.digest());
-            let proved = self.ledger.slot(slot).is_some_and(|record| record.proof.is_some());
-            self.verdicts.push((slot, self.attempts.values().find(is_claimed).map(|attempt| (attempt.job, proved))));
+            let Some((slots, verdict)) = bulletin.verdicts() else { continue };
+            let is_claimed = |it: &&Arc<Attempt>| matches!(*verdict, Verdict::Result { claim, .. } if claim == result_of(it).claim.digest());
+            for slot in (slots.start.0..slots.end.0).map(Slot) {
+                let proved = self.ledger.slot(slot).is_some_and(|record| record.proof.is_some());
+                self.verdicts
+                    .push((slot, self.attempts.values().find(is_claimed).map(|attempt| (attempt.job, proved))));
+            }
         }
     }
 
@@ -180,6 +182,7 @@ impl Model for Attempts {
         });
         self.record(&mut world, event)?;
         world.ledger.react();
+        world.ledger.schedule_jobs();
         world.observe();
         Some(world)
     }

@@ -112,13 +112,16 @@ impl Safety {
     }
 
     fn settle(&mut self, cx: Context, attempt: &Arc<Attempt>, claim: &Claim, out: &mut Vec<Effect>) {
-        let Attempt { epoch, slot, tape, roster, .. } = **attempt;
+        let Attempt { epoch, slot, tape, roster, below_floor, .. } = **attempt;
         self.hidden = attempt.state(cx.venue, claim);
         out.push(Effect::Settled(Arc::clone(attempt)));
         self.hand_on(cx, attempt.job);
         let (packets, outcomes) = (attempt.packets.root(), claim.outcomes);
         let (claim, references) = (claim.digest(), attempt.references.clone());
-        self.give_verdict(Verdict::Result { claim, epoch, tape, roster, packets, outcomes, references }, out);
+        self.give_verdict(
+            Verdict::Result { claim, epoch, tape, roster, below_floor, packets, outcomes, references },
+            out,
+        );
         self.announce_proof(slot, out);
     }
 

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 
 use qm_ledger::OpenJob;
-use qm_mpc::{Fault, JobId, Part};
+use qm_mpc::{Fault, JobId, Mode, Part};
 use qm_primitives::{Digest, NodeSet, Time};
 use qm_protocol::{
-    Action, Body, Claim, Failure, Job, Message, Peer, Product, Says, SlotResult, Task, Urgency, WorkerId,
+    Action, Body, Call, Claim, Failure, Job, Message, Peer, Product, Says, SlotResult, Task, Urgency, WorkerId,
 };
 
 use super::member::{Order, Progress};
@@ -31,6 +31,7 @@ pub(crate) struct Post {
     wants_permit: Option<Digest>,
     has_ended: bool,
     was_stopped: bool,
+    was_asked_for_waits: bool,
     /// What must be on disk before a permit is asked for, or the report is made.
     unwritten: Vec<Digest>,
     report: Option<Report>,
@@ -52,6 +53,7 @@ impl Post {
             wants_permit: None,
             has_ended: false,
             was_stopped: false,
+            was_asked_for_waits: false,
             unwritten: Vec::new(),
             report: None,
             failure: None,
@@ -108,7 +110,10 @@ impl Post {
             }
             Progress::Stalled(nodes) => {
                 tracing::warn!(job = id.0, ?task, waiting_for = ?nodes, "a job has stalled");
-                self.failure.get_or_insert(Failure::Stalled(nodes));
+                // An inquiry stays open for members that come back, and one that has given up could not report on it.
+                if !matches!(task, Task::Inquire(_)) {
+                    self.failure.get_or_insert(Failure::Stalled(nodes));
+                }
             }
             Progress::Ended(result) => {
                 tracing::debug!(job = id.0, ?task, ms = cx.since_close_ms(slot), fault = ?result.as_ref().err(), "ended");
@@ -125,10 +130,6 @@ impl Post {
     fn on_end(&mut self, cx: &mut Context, store: &mut Store, result: Result<Made, Fault>) {
         match result {
             Err(Fault::Stopped) if self.was_stopped => {}
-            Err(Fault::Exposed(nodes)) => {
-                tracing::warn!(job = self.job.id.0, ?nodes, "an inquiry has exposed a wrong commitment");
-                self.report = Some(Report::Done(Product::Exposed(nodes)));
-            }
             // An inquiry that salvages no proof has run its course when it has gone as far as it may.
             Ok(Made { report: Report::Vote(_), .. }) | Err(Fault::Stopped | Fault::Spoilt(_))
                 if matches!(self.job.task, Task::Inquire(_)) =>
@@ -139,7 +140,7 @@ impl Post {
             Err(fault) => {
                 tracing::warn!(job = self.job.id.0, task = ?self.job.task, "a job has failed: {fault}");
                 self.failure = Some(match fault {
-                    Fault::Spoilt(nodes) | Fault::Exposed(nodes) => Failure::Spoilt(nodes),
+                    Fault::Spoilt(nodes) => Failure::Spoilt(nodes),
                     // Whoever opens a slice can put a zero in it. Only the void tape's seeds tell that from chance.
                     Fault::Unlucky => Failure::Spoilt(NodeSet::EMPTY),
                     Fault::Stopped | Fault::Unfit(_) => Failure::Unable,
@@ -177,6 +178,13 @@ impl Post {
                 cx.say(epoch, Says::AskPermit(id, transcript));
             }
         }
+        // The job is lost. The ledger needs everybody's waits to see who only passed a delay on.
+        let has_stalled = work.gave_up.values().any(|it| matches!(it, Failure::Stalled(nodes) if !nodes.is_empty()));
+        if let Some(worker) = self.worker.filter(|_| has_stalled && self.job.crew.mode == Mode::Whole)
+            && !std::mem::replace(&mut self.was_asked_for_waits, true)
+        {
+            cx.tell(worker, Order::ReportWaits);
+        }
         match (self.report.as_mut().filter(|_| self.unwritten.is_empty()), self.failure) {
             (Some(Report::Vote(vote)), _) => {
                 // Validators can check a vote only once they have the result that it follows.
@@ -213,7 +221,8 @@ impl Post {
             cx.say(self.job.epoch, Says::Failed(id, failure));
         }
         let is_candidate = ledger.chain().any(|(_, attempt)| attempt.job == id);
-        let is_demanded = ledger.demands().any(|demand| demand.owed.job == id) || ledger.demandable(id).is_some();
+        let is_called = cx.calls().iter().any(|open| matches!(open.call, Call::Header(owed) if owed.job == id));
+        let is_demanded = is_called || ledger.demandable().contains_key(&id);
         let slots = if failed.is_some() { cx.own.venue.genesis.terms.tolerance_slots + 1 } else { LINGER_SLOTS };
         if !is_candidate && !is_demanded && cx.is_due(closed + cx.slots(slots)) {
             cx.out.extend(self.worker.take().map(Action::Stop));
