@@ -9,7 +9,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::Command;
 
-use qm_market::Limits;
+use qm_market::{Ladder, Limits};
 use qm_matching::{Matching, Shape};
 use qm_proof::Params;
 use qm_protocol::{Blueprint, Genesis, Keyring};
@@ -34,7 +34,7 @@ const LOCAL: &[&str] = &[
 
 fn genesis() -> Genesis {
     let (limits, shape) = (Limits { assets: 1, ..Limits::default() }, Shape::for_peak(4, 1, 1, 2).unwrap());
-    let params = Params::secure(&Matching::new(shape, limits).unwrap().circuit());
+    let params = Params::secure(&Matching::new(shape, limits, Ladder::usual(1)).unwrap().circuit());
     qm_selftest::record(Blueprint::new(limits, shape, params).found(&Keyring::new(&[1; 32]))).unwrap().genesis
 }
 

@@ -15,7 +15,9 @@ use qm_ledger::AwayMark;
 use qm_market::Slot;
 use qm_mpc::MacKey;
 use qm_primitives::{Digest, NodeSet, Time};
-use qm_protocol::{Body, FullReceipt, Message, Packet, PacketBatch, PacketTable, Peer, QuotePacket, Receipt, Transaction};
+use qm_protocol::{
+    Body, FullReceipt, Message, Packet, PacketBatch, PacketTable, Peer, QuotePacket, Receipt, Transaction,
+};
 
 use crate::context::Context;
 use crate::keys::MacKeys;
@@ -141,8 +143,7 @@ impl Receipts {
     fn sign(&mut self, cx: &Context, slot: Slot) -> &mut (FullReceipt, Option<Time>) {
         self.signed.entry(slot).or_insert_with(|| {
             let (own, epoch) = (cx.own, cx.ledger.epoch_of(slot).epoch);
-            let table =
-                self.tables.remove(&slot).unwrap_or_else(|| PacketTable::new(own.venue.table_layout()).into());
+            let table = self.tables.remove(&slot).unwrap_or_else(|| PacketTable::new(own.venue.table_layout()).into());
             let receipt = Receipt { epoch, slot, node: cx.seat, root: table.root(), heard: self.heard };
             (FullReceipt { receipt: own.secrets.identity.sign(&own.venue.id, receipt), table }, None)
         })

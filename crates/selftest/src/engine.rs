@@ -2,8 +2,7 @@
 
 use std::sync::Arc;
 
-use qm_market::{Asset, Lots, MakerId, Order, Price, Side, Slot, TraderId};
-use qm_matching::PACKET_WORDS;
+use qm_market::{Account, Asset, Lots, MakerId, Order, Price, Side, Slot, TraderId};
 use qm_mpc::local::{Dealer, Network};
 use qm_mpc::*;
 use qm_primitives::{NodeId, NodeSet, Word, Words};
@@ -86,7 +85,8 @@ pub(crate) fn answer(sample: &Sample, answers: &mut Answers) -> Option<()> {
     setting.verify_slot(&start.statement(&stock, &outcomes), &proved.commitments, &proved.proof).ok()?;
     setting.verify_public_outcome(&proved.commitments, &nonces, &proved.proof).ok()?;
     let weights = FingerprintWeights::new(&proved.commitments, matching.outcome_range(0).len());
-    let fingerprint = weights.expected(&dealer.parties[0].pad(SLOT, PACKET_WORDS), &masks(0));
+    let fingerprint =
+        weights.expected(&dealer.parties[0].pad(SLOT, matching.packet_words(Account::Trader(TraderId(0)))), &masks(0));
     answers.add("proof", &(&tape_proof.proof, &sheet.proof, &joined.proof, &proved.proof, fingerprint));
     Some(())
 }

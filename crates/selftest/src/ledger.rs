@@ -5,11 +5,11 @@ use std::sync::Arc;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_ledger::{Attempt, Ledger};
-use qm_market::{Slot, TraderId};
+use qm_market::{MakerId, Slot, TraderId};
 use qm_primitives::{Digest, NodeId, SigningKey, Statement, encode};
 use qm_protocol::{
     Block, Bulletin, Epoch, FullReceipt, Genesis, KeysWanted, LedgerMessage, Mandate, Message, PacketTable, Seal,
-    SlotResult, Transaction, Venue,
+    SlotResult, TableLayout, Transaction, Venue,
 };
 
 use crate::Answers;

@@ -32,8 +32,8 @@ fn a_build_passes_its_own_test_and_founds_the_same_venue_every_time() {
 fn a_circuit_that_differs_in_one_constant_is_caught_by_those_who_use_it() {
     let genesis = founded();
     let limits = Limits { bands: genesis.limits.bands.map(|top| Lots(top.0 - 1)), ..genesis.limits };
-    let other =
-        || Venue::new(genesis.clone()).unwrap().with_circuit(Matching::new(genesis.shape, limits).unwrap().circuit());
+    let circuit = || Matching::new(genesis.shape, limits, genesis.ladder.clone()).unwrap().circuit();
+    let other = || Venue::new(genesis.clone()).unwrap().with_circuit(circuit());
     assert_eq!(differences(other(), Extent::WithCircuit), ["circuit at full size"]);
     assert_eq!(differences(other(), Extent::Protocol), [""; 0]);
 }

@@ -144,7 +144,7 @@ fn a_trader_and_a_maker_that_have_lost_their_disks_learn_all_that_they_did_in_ev
     rig.reports.clear();
     let config = Config { archives: vec![archive], whole_history: true, ..Config::default() };
     rig.start(alice, rig.traders(0..1), config.clone(), None);
-    rig.start(maker, vec![(Account::Maker(MakerId(0)), rig.keyring.maker(0))], Config { boards: true, ..config }, None);
+    rig.start(maker, vec![(Account::Maker(MakerId(0)), rig.keyring.maker(0))], config, None);
     rig.run_to(55, -100);
     [alice, maker].into_iter().for_each(|machine| assert_each_once(reported(&rig, machine), 55));
     let fills = recalled_fills(&rig, alice).into_iter().map(|(slot, _)| slot);
@@ -154,7 +154,7 @@ fn a_trader_and_a_maker_that_have_lost_their_disks_learn_all_that_they_did_in_ev
 
     let old = recalled(&rig, maker).into_iter().find(|it| it.settled.slot == Slot(1)).unwrap();
     let traded = &old.settled.makers[0].report.lines[0];
-    let price = old.board.as_ref().unwrap().quote(traded.book, MakerId(0)).unwrap().price;
+    let price = old.settled.makers[0].prices[traded.book.index()];
     assert_eq!((traded.lots.0, price, &old.proof), (3, ASK, &Some(Checked::Proved)));
 }
 

@@ -118,7 +118,10 @@ impl Safety {
         self.hand_on(cx, attempt.job);
         let (packets, outcomes) = (attempt.packets.root(), claim.outcomes);
         let (claim, references) = (claim.digest(), attempt.references.clone());
-        self.give_verdict(Verdict::Result { claim, epoch, tape, roster, below_floor, packets, outcomes, references }, out);
+        self.give_verdict(
+            Verdict::Result { claim, epoch, tape, roster, below_floor, packets, outcomes, references },
+            out,
+        );
         self.announce_proof(slot, out);
     }
 

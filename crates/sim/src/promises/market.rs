@@ -50,7 +50,8 @@ pub fn answers_follow_the_rules(record: &Record, broken: &mut Vec<Broken>) {
         let absent = Outcome::unfilled(if is_served { Status::Missed } else { Status::Refused });
         let makers = of_slot(Role::Makers).map_or(&[][..], |settled| &settled.makers);
         makers.iter().for_each(|told| quotes_are_the_makers_own(record, slot, told, broken));
-        let quoting = Vec::from_iter((0..MAKERS).map(|maker| is_served && attempt.packets.quotes(MakerId(maker)).is_some()));
+        let quoting =
+            Vec::from_iter((0..MAKERS).map(|maker| is_served && attempt.packets.quotes(MakerId(maker)).is_some()));
         let quotes_of = |maker| makers.iter().find(|told| told.maker == MakerId(maker))?.quotes.clone();
         let quotes = Vec::from_iter((0..MAKERS).map(quotes_of));
         let sealed = Sealed {
