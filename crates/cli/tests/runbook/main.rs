@@ -11,6 +11,7 @@ mod mistakes;
 mod secrets;
 mod site;
 mod upgrade;
+mod wrong_reference;
 
 use std::collections::BTreeSet;
 
@@ -49,6 +50,7 @@ fn balances_outlast_a_rotation_of_keys_and_the_replacement_of_an_ejected_node() 
     rotate(&site);
 
     secrets::none_reach_a_log_or_a_metric(&site);
+    wrong_reference::costs_the_maker_nothing(&site);
     eject_node3(&mut site);
     replace_node3(&mut site);
 

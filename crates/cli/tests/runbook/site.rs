@@ -223,7 +223,9 @@ impl Site {
 
     /// Starts the daemons and the auditor, and waits until every process is healthy.
     pub fn start_clients(&mut self) {
-        self.write("maker/rules.toml", include_str!("../../../../examples/rules.toml"));
+        // Prices are published by hand here, and not in every slot.
+        let rules = concat!(include_str!("../../../../examples/rules.toml"), "max_reference_age_slots = 30\n");
+        self.write("maker/rules.toml", rules);
         for (role, name) in [("trader", "alice"), ("trader", "bob"), ("maker", "maker")] {
             self.start_daemon(role, name);
         }
