@@ -68,6 +68,7 @@ the time, and most name their commit. [docs/](../docs) says how things are now, 
 | | |
 | --- | --- |
 | [the-order-desk](the-order-desk.md) | Safe retries and a history, none of which shows on the daemon's links |
+| [a-makers-protection](a-makers-protection.md) | Caps that hold while reports are late, and the guard on references |
 | [known-answers](known-answers.md) | A build shows that it computes as the founder did, and no version number is compared |
 | [the-archive](the-archive.md) | History is kept by anyone who likes, and clients that were away read it back without giving an order away |
 | [fix](fix.md) | FIX has a session layer of our own |
