@@ -75,7 +75,7 @@ impl<K: Keeper> Rig<K> {
     /// The same, from an archive, and proved.
     pub fn recover(&mut self, slot: u64, fill_in: impl FnOnce(&mut Settled)) {
         let settled = self.result(slot, fill_in);
-        let slots = vec![Recalled { settled, board: None, alarms: Vec::new(), proof: Some(Checked::Proved) }];
+        let slots = vec![Recalled { settled, alarms: Vec::new(), proof: Some(Checked::Proved) }];
         self.hear(Report::Recovered(Arc::new(Recovered { slots, void: Vec::new() })));
     }
 

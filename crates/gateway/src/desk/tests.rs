@@ -173,10 +173,7 @@ fn an_order_whose_slot_is_missing_is_never_sent_again_and_ends_when_an_archive_s
     assert_eq!(rig.line.status().missing_slots, 591);
 
     let order = request("a", 3600).order(&rig.line.listing).unwrap();
-    let outcome = Outcome {
-        status: Status::Filled,
-        fill: Some(qm_market::Fill { price: order.limit, maker: qm_market::MakerId(1) }),
-    };
+    let outcome = Outcome { status: Status::Filled, fill: Some(qm_market::Fill { price: order.limit }) };
     let own = qm_client::TraderOutcome { trader: ME, order: Some(order), outcome, receipts: 7, statement: None };
     for _twice in 0..2 {
         rig.recover(10, |settled| settled.traders.push(own));

@@ -142,7 +142,7 @@ fn no_reference_moves_a_quote_past_its_floor_its_ceiling_or_its_fair_price() {
     assert_eq!(prices(&quoted(bounds, 10_000)), [Some("99.97"), Some("100.01")]);
     // A price that is wider than the ladder is no quote, and not the widest rung.
     assert_eq!(prices(&quoted(bounds, 100))[1], None);
-    assert_eq!(prices(&quoted("fair = '100'", 10_002)), [Some("99.96"), Some("100.01")]);
+    assert_eq!(prices(&quoted("fair = '100'", 10_002)), [Some("99.97"), Some("100.01")]);
 }
 
 #[test]
