@@ -1,17 +1,25 @@
-//! Which rule stands for each asset, and what the maker's reports say of it.
+//! Which rule stands for each asset, what goes in the next packet, and what the maker's reports say.
+//!
+//! The client is given quotes for one slot only, the next to be frozen, and again whenever they change. It sends its
+//! packet by its own clock, with no quotes if it has been given none. So a daemon that stops, hangs or loses its disk
+//! quotes nothing from then on, and nothing that happens here shows on the wire.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
-use qm_client::{Command, Report, Settled};
-use qm_market::{Asset, BOOKS_PER_ASSET, Holding, MakerId, Quote, Side, Slot};
+use qm_client::{Command, Recalled, Report, Settled};
+use qm_market::{Asset, Holding, MakerId, Price, Quote, ReferencePrices, Side, Slot};
 use qm_primitives::Time;
+use qm_protocol::Announced;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::rule::{Rule, quotes_of};
+use super::protection::{Exposure, ReferenceWindow, Room};
+use super::rule::{Cap, Rule, WINDOW_SLOTS};
 use crate::line::Line;
 use crate::store::Entry;
-use crate::{Event, Keeper, Listing, Problem, RuleSet, RuleSpec};
+use crate::{Event, Keeper, Offer, Problem, RuleSet, RuleSpec, StoreError};
+
+const FILLS_IN_A_READ: usize = 1000;
 
 /// What one of a maker's quotes traded in one slot. It never says with whom.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
@@ -30,26 +38,34 @@ pub struct Fill {
     /// Their total size.
     pub lots: u32,
     /// For each lot.
-    pub price: Option<String>,
+    pub price: String,
 }
 
-/// A maker's rules, and how they fare.
+/// A maker's rules, and how they fare. Nobody else is told any of it.
 #[derive(Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Quoting {
+    /// The slot of the next packet. Earlier packets have gone, and may still fill. Null until the daemon is ready.
+    pub slot: Option<u64>,
+    /// Why nothing is quoted until the maker is reset.
+    pub halted: Option<String>,
     /// One for each asset that has a rule.
     pub rules: Vec<Standing>,
-    /// Why quotes were not live in the last slot. Nobody else is told.
+    /// Why quotes were not live in the last result.
     pub not_live: Vec<Shortfall>,
 }
 
 /// The rule for one asset.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Standing {
     /// As it was written.
     pub rule: RuleSpec,
-    /// For a streamed rule, the first slot without it. The daemon's own rules are renewed.
+    /// For a streamed rule, the first slot without it.
     pub lapses: Option<u64>,
-    /// Whether the last result had just these quotes.
+    /// What the next packet holds, so far.
+    pub offer: Offer,
+    /// Why that is nothing.
+    pub withheld: Option<String>,
+    /// Whether the last result held quotes of this rule's.
     pub in_force: bool,
 }
 
@@ -58,129 +74,305 @@ pub struct Standing {
 pub struct Shortfall {
     /// `cash`, which all bids need, or the symbol whose asks were not live.
     pub holding: String,
-    /// What would have been enough, unless the packet was out of bounds.
-    pub needs: Option<String>,
+    /// What would have been enough.
+    pub needs: String,
 }
 
-/// Each rule, whether it is streamed and whether it is in force; and the holdings that fell short.
-type Gist = (Vec<(RuleSpec, bool, bool)>, Vec<String>);
+/// What is worth an event: the halt; each rule, whether it is streamed, why it is withheld and whether it is in force;
+/// and the holdings that fell short. That prices have moved with a reference is not.
+type Gist = (Option<String>, Vec<(RuleSpec, bool, Option<String>, bool)>, Vec<String>);
+
+/// All that is kept for one asset.
+#[derive(Default)]
+struct Position {
+    own: Option<Rule>,
+    /// With the first slot that it is not for.
+    streamed: Option<(Rule, Slot)>,
+    /// The first slot for which the standing rule was the same as now.
+    since: Slot,
+    in_force: bool,
+    withheld: Option<String>,
+    references: ReferenceWindow,
+    exposure: Exposure,
+}
+
+impl Position {
+    fn rule(&self) -> Option<&Rule> {
+        self.streamed.as_ref().map(|(rule, _)| rule).or(self.own.as_ref())
+    }
+
+    /// A program that streams rules cannot lift the file's cap.
+    fn caps(&self) -> impl Iterator<Item = (Cap, &Rule)> {
+        let rules = self.own.iter().chain(self.streamed.as_ref().map(|(rule, _)| rule));
+        rules.filter_map(|rule| Some((rule.spec.cap?, rule)))
+    }
+
+    fn set_streamed(&mut self, streamed: Option<(Rule, Slot)>, from: Slot) {
+        let before = self.rule().map(|rule| rule.spec.clone());
+        self.streamed = streamed;
+        if self.rule().map(|rule| &rule.spec) != before.as_ref() {
+            (self.since, self.in_force) = (from, false);
+        }
+    }
+}
 
 /// What a [`Maker`](crate::Maker) keeps.
 pub struct Quoter {
     maker: MakerId,
-    own: BTreeMap<Asset, (RuleSpec, Rule)>,
-    /// Each with the first slot without it.
-    streamed: BTreeMap<Asset, (RuleSpec, Rule, Slot)>,
-    /// The slots that have been announced, and not sent.
-    open: Vec<Slot>,
-    /// By book, the quotes that the last result held.
-    in_force: Vec<Quote>,
+    /// By asset.
+    positions: Vec<Position>,
+    /// The numbers and slots of the fills that may still count towards a cap.
+    counted: VecDeque<(u64, Slot)>,
+    announced: BTreeMap<Slot, Announced>,
+    /// An earlier run may have quoted in any slot before this one.
+    first_sent: Option<Slot>,
+    /// The next packet: its slot, and the quotes that the client has for it.
+    packet: Option<(Slot, Vec<Quote>)>,
     not_live: Vec<Shortfall>,
     told: Gist,
 }
 
 impl Quoter {
-    pub(crate) fn new(maker: MakerId, rules: &RuleSet, listing: &Listing) -> Result<Self, Problem> {
-        Ok(Self {
-            maker,
-            own: by_asset(rules, listing)?.map(|(spec, rule)| (rule.asset, (spec, rule))).collect(),
-            streamed: BTreeMap::new(),
-            open: Vec::new(),
-            in_force: Vec::new(),
-            not_live: Vec::new(),
-            told: Default::default(),
-        })
+    pub(crate) fn load(maker: MakerId, mut own: BTreeMap<Asset, Rule>, line: &mut Line) -> Result<Self, StoreError> {
+        let position = |asset| Position { own: own.remove(&asset), ..Position::default() };
+        let mut positions = Vec::from_iter(line.listing.assets().map(position));
+        let next = line.mark.next.unwrap_or_default();
+        for (&asset, &price) in &line.mark.stops.references {
+            positions[usize::from(asset)].references.push(next, Price(price));
+        }
+        let (mut before, mut counted) = (u64::MAX, VecDeque::new());
+        'fills: while let fills @ [.., oldest] = &line.store.latest::<Fill>(before, FILLS_IN_A_READ)?[..] {
+            for fill in fills {
+                if fill.number <= line.mark.stops.forgiven {
+                    break 'fills;
+                }
+                let asset = line.listing.asset(&fill.symbol).map_err(|_| StoreError::Damaged)?;
+                positions[asset.index()].exposure.fill(Slot(fill.slot), opposite(fill.side), fill.lots);
+                counted.push_front((fill.number, Slot(fill.slot)));
+            }
+            before = oldest.number;
+        }
+        let (announced, not_live, told) = Default::default();
+        Ok(Self { maker, positions, counted, announced, first_sent: None, packet: None, not_live, told })
     }
 
     pub(crate) fn stream(&mut self, line: &mut Line, now: Time, rules: &RuleSet) -> Result<Quoting, Problem> {
-        let specs = by_asset(rules, &line.listing)?;
-        let lapses = Slot(line.next_to_send(now)?.0 + u64::from(rules.life_slots));
-        self.streamed.extend(specs.map(|(spec, rule)| (rule.asset, (spec, rule, lapses))));
-        self.open.iter().for_each(|&slot| self.send(line, slot));
-        Ok(self.view())
+        let (checked, slot) = (rules.checked(&line.listing)?, line.next_to_send(now)?);
+        for (asset, rule) in checked {
+            self.positions[asset.index()].set_streamed(Some((rule, Slot(slot.0 + u64::from(rules.life_slots)))), slot);
+        }
+        Ok(self.requote(line, now))
     }
 
-    /// Each asset's rule in a slot, and when it lapses if it is streamed.
-    fn standing(&self, slot: Slot) -> impl Iterator<Item = (&RuleSpec, &Rule, Option<Slot>)> {
-        let mut standing =
-            BTreeMap::from_iter(self.own.iter().map(|(asset, (spec, rule))| (asset, (spec, rule, None))));
-        let streamed = self.streamed.iter().filter(|(_, (.., lapses))| slot < *lapses);
-        standing.extend(streamed.map(|(asset, (spec, rule, lapses))| (asset, (spec, rule, Some(*lapses)))));
-        standing.into_values()
+    pub(crate) fn pull(&mut self, line: &mut Line, now: Time) -> Quoting {
+        line.mark.stops.halted.get_or_insert("the quotes were pulled".into());
+        self.requote(line, now)
     }
 
-    fn send(&self, line: &mut Line, slot: Slot) {
-        let quotes = quotes_of(&line.listing, self.standing(slot).map(|(_, rule, _)| rule));
-        line.commands.push(Command::Quotes { maker: self.maker, slot, quotes });
+    pub(crate) fn reset(&mut self, line: &mut Line, now: Time, symbol: Option<&str>) -> Result<Quoting, Problem> {
+        let stops = &mut line.mark.stops;
+        if let Some(symbol) = symbol {
+            let asset = line.listing.asset(symbol)?;
+            stops.jumps.remove(&asset.0);
+            self.positions[asset.index()].references.accept();
+        } else {
+            (stops.halted, stops.forgiven) = (None, line.mark.entries);
+            self.positions.iter_mut().for_each(|position| position.exposure.forgive());
+            self.counted.clear();
+        }
+        Ok(self.requote(line, now))
     }
 
-    pub(crate) fn view(&self) -> Quoting {
-        let standing = |(spec, rule, lapses): (&RuleSpec, &Rule, Option<Slot>)| Standing {
-            rule: spec.clone(),
-            lapses: lapses.map(|slot| slot.0),
-            in_force: self.in_force.chunks(BOOKS_PER_ASSET).nth(rule.asset.index()) == Some(&rule.quotes),
+    /// Brings the next packet up to date, and tells the subscribers of any news.
+    fn requote(&mut self, line: &mut Line, now: Time) -> Quoting {
+        for (asset, position) in line.listing.assets().zip(&self.positions) {
+            if let Some(jump) = position.rule().and_then(|rule| position.references.jump(rule.max_jump?)) {
+                line.mark.stops.jumps.entry(asset.0).or_insert(jump);
+            }
+        }
+        if let Some(slot) = line.first_unfrozen(now) {
+            self.fill_packet(line, slot);
+        }
+        let view = self.view(line);
+        let rules =
+            view.rules.iter().map(|it| (it.rule.clone(), it.lapses.is_some(), it.withheld.clone(), it.in_force));
+        let gist = (view.halted.clone(), rules.collect(), view.not_live.iter().map(|it| it.holding.clone()).collect());
+        if self.told != gist {
+            self.told = gist;
+            line.events.push(Event::Rules(view.clone()));
+        }
+        view
+    }
+
+    fn fill_packet(&mut self, line: &mut Line, slot: Slot) {
+        self.announced = self.announced.split_off(&slot);
+        let none = vec![Quote::default(); line.listing.limits.book_count()];
+        let mut quotes = none.clone();
+        for asset in line.listing.assets() {
+            let position = &mut self.positions[asset.index()];
+            if position.streamed.as_ref().is_some_and(|&(_, lapses)| lapses <= slot) {
+                position.set_streamed(None, slot);
+            }
+            let withheld = self.quote(line, asset, slot, &mut quotes).err();
+            let position = &mut self.positions[asset.index()];
+            position.withheld = withheld;
+            position.exposure.offer(&line.listing.limits, asset, slot, &quotes);
+        }
+        let given = self.packet.take().filter(|(of, _)| *of == slot).map_or(none, |(_, given)| given);
+        if quotes != given {
+            line.prompt_commands.push(Command::Quotes { maker: self.maker, slot, quotes: quotes.clone() });
+        }
+        self.packet = Some((slot, quotes));
+    }
+
+    /// Writes one asset's quotes, or says why it has none.
+    fn quote(&self, line: &Line, asset: Asset, slot: Slot, quotes: &mut [Quote]) -> Result<(), String> {
+        let (position, listing) = (&self.positions[asset.index()], &line.listing);
+        let Some(rule) = position.rule().filter(|rule| rule.has_fills()) else { return Ok(()) };
+        let require = |holds: bool, otherwise: &str| if holds { Ok(()) } else { Err(otherwise.to_owned()) };
+        if let Some(jump) = line.mark.stops.jumps.get(&asset.0) {
+            let ([from, to], symbol) = (jump.map(|price| listing.cash(price)), listing.symbol(asset));
+            return Err(format!(
+                "its reference jumped from {from} to {to}. If it is right now, run `quillmark rule reset {symbol}`"
+            ));
+        }
+        require(line.mark.stops.halted.is_none(), "the maker is halted")?;
+        require(line.mark.alarm.is_none(), "the daemon has an alarm: see its status")?;
+        require(
+            self.first_sent <= line.mark.next,
+            "the slots from before the daemon started have not all been reported",
+        )?;
+        let announced = self.announced.get(&slot).ok_or("the slot's references have not come")?;
+        require(announced.prices.get(asset).is_some(), "the venue has no reference for it")?;
+        let is_fresh = announced.ages[asset.index()] <= rule.spec.max_reference_age_slots;
+        require(is_fresh || rule.fair.is_some(), "its reference is older than max_reference_age_slots")?;
+        let held = line.tally.get(Holding::Lots(asset));
+        require(held.is_some() || rule.spec.inventory.is_none(), "the venue has not yet stated its inventory")?;
+
+        rule.quote(listing, &announced.prices, held, quotes);
+        require(is_quoted(line, asset, quotes), "all its prices are wider than the ladder")?;
+        let rooms = position.caps().map(|(cap, _)| position.exposure.room(cap, slot));
+        rooms.fold(Room::default(), Room::least).trim(&listing.limits, asset, quotes);
+        require(is_quoted(line, asset, quotes), "its cap is taken up by quotes whose reports have not come")
+    }
+
+    pub(crate) fn view(&self, line: &Line) -> Quoting {
+        let (slot, quotes) = self.packet.as_ref().map(|(slot, quotes)| (*slot, &quotes[..])).unzip();
+        let unannounced = ReferencePrices::default();
+        let references = slot.and_then(|slot| self.announced.get(&slot)).map_or(&unannounced, |it| &it.prices);
+        let standing = |position: &Position| {
+            let rule = position.rule()?;
+            Some(Standing {
+                rule: rule.spec.clone(),
+                lapses: position.streamed.as_ref().map(|(_, lapses)| lapses.0),
+                offer: Offer::new(&line.listing, rule.asset, references, quotes.unwrap_or_default()),
+                withheld: position.withheld.clone(),
+                in_force: position.in_force,
+            })
         };
-        let mut rules = Vec::from_iter(self.standing(Slot(0)).map(standing));
+        let mut rules = Vec::from_iter(self.positions.iter().filter_map(standing));
         rules.sort_by(|one, other| one.rule.symbol.cmp(&other.rule.symbol));
-        Quoting { rules, not_live: self.not_live.clone() }
+        let (halted, not_live) = (line.mark.stops.halted.clone(), self.not_live.clone());
+        Quoting { slot: slot.map(|slot| slot.0), halted, rules, not_live }
+    }
+
+    fn announce(&mut self, line: &mut Line, announced: &Announced) {
+        for (asset, position) in line.listing.assets().zip(&mut self.positions) {
+            if let Some(price) = announced.prices.get(asset) {
+                position.references.push(announced.slot, price);
+                line.mark.stops.references.insert(asset.0, price.0);
+            }
+        }
+        self.announced.insert(announced.slot, announced.clone());
     }
 
     fn read(&mut self, line: &mut Line, settled: &Settled) {
-        let Some(own) = settled.makers.first() else { return };
-        line.tally.add_maker(settled.slot, own);
+        let Some((own, references)) = settled.makers.first().zip(settled.verdict.references()) else { return };
         for traded in &own.report.lines {
             let fill = Fill {
                 number: line.number(),
                 slot: settled.slot.0,
                 symbol: line.listing.symbol(traded.book.asset).to_owned(),
-                side: if traded.book.side == Side::Buy { Side::Sell } else { Side::Buy },
+                side: opposite(traded.book.side),
                 orders: traded.fills,
                 lots: traded.lots.0,
-                price: Some(line.listing.cash(own.prices[traded.book.index()].0)),
+                price: line.listing.cash(own.prices[traded.book.index()].0),
             };
+            self.counted.push_back((fill.number, settled.slot));
             line.entries.push(Entry::new(fill.number, None, &fill));
             line.events.push(Event::Fill(fill));
+            self.positions[traded.book.asset.index()].exposure.fill(settled.slot, traded.book.side, traded.lots.0);
         }
-        self.in_force = own.quotes.clone().unwrap_or_default();
-        let Listing { ladder, limits, .. } = &line.listing;
-        let needs = own
-            .quotes
-            .as_ref()
-            .zip(settled.verdict.references())
-            .map(|(quotes, references)| ladder.needs(limits, references, quotes));
+        if !line.is_latest(settled.slot) {
+            return;
+        }
+        line.tally.add_maker(settled.slot, own);
+        let is_old = |(_, slot): &mut (u64, Slot)| slot.0 + u64::from(*WINDOW_SLOTS.end()) < settled.slot.0;
+        while let Some((number, _)) = self.counted.pop_front_if(is_old) {
+            line.mark.stops.forgiven = number;
+        }
+
+        let quotes = own.quotes.as_deref().unwrap_or_default();
+        for (asset, position) in line.listing.assets().zip(&mut self.positions) {
+            position.in_force = position.since <= settled.slot && is_quoted(line, asset, quotes);
+            let reached = position.caps().find_map(|(cap, rule)| {
+                let room = position.exposure.room_after_fills(cap, settled.slot);
+                room.exhausted(
+                    position.rule().unwrap_or(rule).smallest_fill(&line.listing).min(rule.smallest_fill(&line.listing)),
+                )
+            });
+            if let Some(bound) = reached {
+                let (symbol, slot) = (line.listing.symbol(asset), settled.slot);
+                line.mark.stops.halted.get_or_insert(format!("{symbol} reached its {bound} in slot {slot}"));
+            }
+        }
+        let needs = line.listing.ladder.needs(&line.listing.limits, references, quotes);
         let shortfall = |&holding: &Holding| Shortfall {
             holding: line.listing.holding(holding).to_owned(),
-            needs: needs.as_ref().map(|needs| line.listing.amount(holding, needs.get(holding))),
+            needs: line.listing.amount(holding, needs.get(holding)),
         };
-        self.not_live = own.report.short.iter().map(shortfall).collect();
+        self.not_live = own.report.short.iter().filter(|&&holding| needs.get(holding) > 0).map(shortfall).collect();
     }
 }
 
 impl Keeper for Quoter {
-    fn hear(&mut self, line: &mut Line, _: Time, report: &Report) {
+    fn hear(&mut self, line: &mut Line, now: Time, report: &Report) {
         match report {
-            Report::References(announced) => {
-                self.open.push(announced.slot);
-                self.send(line, announced.slot);
+            Report::Sent(slot) => _ = self.first_sent.get_or_insert(*slot),
+            Report::References(announced) => self.announce(line, announced),
+            Report::Settled(settled) if line.enter(settled.slot) => {
+                self.read(line, settled);
+                self.positions.iter_mut().for_each(|position| position.exposure.reported(settled.slot.next()));
             }
-            Report::Sent(sent) => {
-                self.open.retain(|slot| slot > sent);
-                self.streamed.retain(|_, (.., lapses)| sent.next() < *lapses);
+            Report::Missing(slots)
+                if line.mark.next.is_some_and(|next| next < slots.end)
+                    && self.positions.iter().any(|position| position.caps().next().is_some()) =>
+            {
+                let why = format!(
+                    "the fills of slots {} to {} are unknown, so no cap can be kept",
+                    slots.start,
+                    slots.end.0 - 1
+                );
+                line.mark.stops.halted.get_or_insert(why);
             }
-            Report::Settled(settled) if line.enter(settled.slot) => self.read(line, settled),
-            _ => {}
+            Report::Trouble(_) | Report::Mismatch(..) => {}
+            _ => return,
         }
-        // It is no news that the cash needed has moved with a reference price, or that a rule was streamed again.
-        let view = self.view();
-        let rules = view.rules.iter().map(|it| (it.rule.clone(), it.lapses.is_some(), it.in_force));
-        let gist = (rules.collect(), Vec::from_iter(view.not_live.iter().map(|it| it.holding.clone())));
-        if self.told != gist {
-            self.told = gist;
-            line.events.push(Event::Rules(view));
+        self.requote(line, now);
+    }
+
+    fn recall(&mut self, line: &mut Line, _: Time, Recalled { settled, .. }: &Recalled) {
+        if line.enter(settled.slot) {
+            self.read(line, settled);
         }
     }
 }
 
-fn by_asset(set: &RuleSet, listing: &Listing) -> Result<impl Iterator<Item = (RuleSpec, Rule)> + use<>, Problem> {
-    Ok(set.rule.clone().into_iter().zip(set.rules(listing)?))
+fn is_quoted(line: &Line, asset: Asset, quotes: &[Quote]) -> bool {
+    line.listing.limits.books().zip(quotes).any(|(book, quote)| book.asset == asset && quote.fills > 0)
+}
+
+/// A book is named by the trader's side, and a fill by the maker's.
+fn opposite(side: Side) -> Side {
+    if side == Side::Buy { Side::Sell } else { Side::Buy }
 }
