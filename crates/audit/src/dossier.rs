@@ -1,5 +1,6 @@
 //! Why one node was slashed, in a file that can be checked with nothing but the genesis file.
 //!
+//! A false proof is shown by its bytes, and the certified statement that names their hash and their signers.
 //! A lie or an equivocation is shown by the node's own signatures. Silence leaves none, so it is shown by the
 //! certified headers in which the node is missing. That no late receipt came between them rests on the validators,
 //! who certified the slashing; an [`Auditor`](crate::Auditor) checks that too, from all the blocks.
@@ -10,12 +11,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use qm_ledger::Charge;
 use qm_ledger::WINDOW_TOLERANCES;
 use qm_market::Slot;
 use qm_mpc::Unproven;
 use qm_primitives::{NodeId, NodeSet, SMALL_CREW, encode};
 use qm_protocol::{Bulletin, Call, Certificate, CertificateError, Evidence, FinalBlock, Ground, Header, Offence};
-use qm_protocol::{Slashing, Transaction, Venue};
+use qm_protocol::{FalseProof, Slashing, Transaction, Venue};
 
 const MAGIC: &[u8] = b"quillmark evidence 1\n";
 
@@ -28,6 +30,8 @@ pub struct Dossier {
     pub certificate: Certificate,
     /// For a lie or an equivocation, what the node signed.
     pub evidence: Option<Evidence>,
+    /// For a false proof, the proof and its statement.
+    pub false_proof: Option<FalseProof>,
     /// For silence, the headers that show it, oldest first.
     pub exhibits: Vec<Certificate>,
 }
@@ -46,6 +50,10 @@ pub enum DossierError {
     OtherEvidence,
     #[error("its evidence proves nothing: {0}")]
     Unproven(#[from] Unproven),
+    #[error("the proof in it is not one that the ledger took: {0}")]
+    Baseless(#[from] qm_ledger::Rejection),
+    #[error("the proof in it is true")]
+    TrueProof,
     #[error("its headers do not show a silence longer than the tolerance")]
     NoSilence,
 }
@@ -67,6 +75,9 @@ impl Dossier {
         if !header.bulletins.contains(&Bulletin::Slashed(self.slashing.clone())) {
             return Err(DossierError::NotRecorded);
         }
+        if let Some(false_proof) = &self.false_proof {
+            return self.verify_false_proof(venue, false_proof).map(|()| &self.slashing);
+        }
         match (self.slashing.ground, &self.evidence) {
             (Ground::Evidence(_), Some(evidence)) if self.exhibits.is_empty() => {
                 self.verify_evidence(venue, evidence)?
@@ -75,6 +86,17 @@ impl Dossier {
             (_, None) => self.verify_silence(venue)?,
         }
         Ok(&self.slashing)
+    }
+
+    fn verify_false_proof(&self, venue: &Venue, false_proof: &FalseProof) -> Result<(), DossierError> {
+        let Slashing { epoch, node, offence, ground, .. } = self.slashing;
+        let charge = Charge::new(venue, false_proof)?;
+        let is_the_one = (offence, ground) == (Offence::FalseProof, Ground::Evidence(false_proof.id()));
+        let is_signer = charge.accused.epoch == epoch && charge.accused.nodes.contains(node);
+        if !is_the_one || !is_signer || self.evidence.is_some() || !self.exhibits.is_empty() {
+            return Err(DossierError::OtherEvidence);
+        }
+        charge.fault(venue).map(drop).ok_or(DossierError::TrueProof)
     }
 
     fn verify_evidence(&self, venue: &Venue, evidence: &Evidence) -> Result<(), DossierError> {
@@ -107,6 +129,13 @@ impl Dossier {
         (in_order && all_shown && long_enough).then_some(()).ok_or(DossierError::NoSilence)
     }
 
+    fn describe_false_proof(&self, venue: &Venue) -> Option<String> {
+        let charge = Charge::new(venue, self.false_proof.as_ref()?).ok()?;
+        let (slot, fault) = (charge.attempt().slot, charge.fault(venue)?);
+        let signers = Vec::from_iter(charge.accused.nodes.iter().map(|node| node.to_string())).join(", ");
+        Some(format!("The result of slot {slot} stands on a proof whose hash was signed by {signers}, and {fault}."))
+    }
+
     /// How many seals, absences or calls the exhibits hold against the node.
     fn shown(&self) -> usize {
         self.exhibits.iter().flat_map(|exhibit| shown(&exhibit.header, &self.slashing)).count()
@@ -124,6 +153,7 @@ impl Dossier {
         let tolerance = terms.tolerance_slots;
         let what = match (&self.evidence, ground) {
             (Some(evidence), _) => describe(evidence),
+            (None, Ground::Evidence(_)) => self.describe_false_proof(venue).unwrap_or_default(),
             (None, Ground::Gap(from)) => format!(
                 "It gave no receipt from slot {from} to slot {slot}. {shown} certified seals, over {seconds:.1} seconds, \
                  lack it, and have three or more other nodes. The tolerance is {tolerance} slots."
@@ -152,6 +182,7 @@ impl Dossier {
             Offence::WrongShare => "sent a wrong share",
             Offence::WrongTape => "sent a wrong message while stock was being made",
             Offence::Equivocation => "signed two conflicting statements",
+            Offence::FalseProof => "signed a false proof",
             // No fine is over a tenth.
             Offence::Silence if amount > terms.bond / 10 => {
                 "was silent for longer than the tolerance, until it was replaced"
@@ -265,6 +296,8 @@ impl Clerk {
         let kept = kind.and_then(|kind| self.exhibits.get(&(slashing.node, kind))).into_iter().flatten();
         let cited = kept.filter(|exhibit| shown(&exhibit.header, slashing).next().is_some());
         let exhibits = cited.map(|exhibit| Certificate::clone(exhibit)).collect();
-        Dossier { slashing: slashing.clone(), certificate: block.certificate.clone(), evidence, exhibits }
+        let mut false_proofs = block.block.transactions.iter().filter_map(Transaction::false_proof);
+        let false_proof = false_proofs.find(|proof| slashing.ground == Ground::Evidence(proof.id())).cloned();
+        Dossier { slashing: slashing.clone(), certificate: block.certificate.clone(), evidence, false_proof, exhibits }
     }
 }

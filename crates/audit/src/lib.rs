@@ -9,8 +9,10 @@
 //! | read an archive, or a replay's record | [`RecordSource`] |
 //! | read a running venue | [`Live`] |
 //! | list one account's history, with its viewing keys | [`Viewer`] |
+//! | bring a false proof to the validators | [`Accuser`] |
 //! | show a third party why a node was slashed | [`Dossier`] |
 
+mod accuser;
 mod auditor;
 mod dossier;
 mod live;
@@ -20,10 +22,12 @@ mod report;
 mod source;
 mod viewer;
 
+pub use accuser::Accuser;
 pub use auditor::{Auditor, Event, Scope, Step};
 pub use dossier::{Clerk, Dossier, DossierError};
 pub use live::Live;
-pub use proofs::{ProofError, SlotProofs};
+pub use proofs::SlotProofs;
+pub use qm_ledger::ProofError;
 pub use record::RecordSource;
 pub use report::{Acceptance, Finding, Kind, Report, Slashed, Slots, Standing, Unverified, list_slots};
 pub use source::{Backed, Fetched, Next, Source};

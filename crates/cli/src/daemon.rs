@@ -187,7 +187,8 @@ impl Premises {
                             ("slots_missing", "Slots that only an archive can supply", status.missing_slots),
                         ];
                         let alarm = status.alarm.map(|_| "the account has been wronged: see `alarm` in /v1/status");
-                        let trouble = alarm.or((!status.ready).then_some("not in touch with the venue"));
+                        let halted = status.halted.map(|_| "the venue is halted: see `halted` in /v1/status");
+                        let trouble = halted.or(alarm).or((!status.ready).then_some("not in touch with the venue"));
                         gauges.set(status.settled.map_or(0, |slot| slot + 1), trouble, &readings);
                     }
                     Err(_) => gauges.set(0, Some("the records cannot be kept"), &[]),

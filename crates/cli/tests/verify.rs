@@ -16,7 +16,7 @@ use qm_mpc::{Header, JobId, Kind};
 use qm_primitives::{Digest, NodeSet, Word};
 use qm_proof::Params;
 use qm_proof::testing::{Conduct, State, World, pledge_again};
-use qm_protocol::{Blueprint, Call, Epoch, Evidence, Genesis, Says, Transaction};
+use qm_protocol::{Accusation, Blueprint, Call, Epoch, Evidence, Genesis, Says, Transaction};
 use qm_sim::adversary::Misbehaviour;
 use qm_sim::{Harm, Plan, Role, simulate};
 
@@ -161,6 +161,16 @@ fn two_messages_for_one_round() {
         stage.block(vec![Transaction::Evidence(Epoch(0), evidence)]);
     };
     staged(play, ["two conflicting statements", "For round 4 of job 9 it signed two different messages"]);
+}
+
+#[test]
+fn a_false_proof() {
+    let mut stage =
+        Stage::new(|it| it.proof = Params::secure(&Matching::new(it.shape, it.limits).unwrap().circuit())).open();
+    let tapes_proof = Arc::new(Accusation::FalseProof(stage.false_proofs(Slot(0)).remove(1)));
+    stage.block(vec![stage.finding(0, &tapes_proof, true), stage.finding(3, &tapes_proof, true)]);
+    let dossier = Clerk::new(&stage.venue).observe(stage.blocks.last().unwrap()).remove(1);
+    is_explained(&dossier, &stage.venue.genesis, ["signed a false proof", "of the tape of job 1 is false"]);
 }
 
 /// Node 1 lies in its response in the proof of a toy slot, and pledges that under its key in the staged venue.

@@ -115,6 +115,7 @@ impl Client {
             Bulletin::Ticker(slot, _) => self.quoted.is_news(*slot),
             Bulletin::Slashed(_) => !self.slashings.contains(&height),
             Bulletin::Floor(_)
+            | Bulletin::Halted(_)
             | Bulletin::Sealed { .. }
             | Bulletin::Demanded(..)
             | Bulletin::Absent(..)
@@ -153,6 +154,7 @@ impl Client {
                     out.push(report(Report::Slashed(slashing.clone())));
                 }
                 Bulletin::Floor(_)
+                | Bulletin::Halted(_)
                 | Bulletin::Sealed { .. }
                 | Bulletin::Demanded(..)
                 | Bulletin::Absent(..)

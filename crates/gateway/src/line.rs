@@ -64,6 +64,7 @@ impl Line {
             decimals: listing.decimals,
             trouble: None,
             alarm: None,
+            halted: None,
         };
         Ok(Self {
             tally: Tally::new(&listing.limits, mark.balances.as_ref()),
@@ -148,6 +149,11 @@ impl Line {
             }
             Report::Settled(settled) => {
                 self.status.settled = Some(settled.slot.0);
+                if let Verdict::Refused(why @ Refusal::Halted(_)) = settled.verdict
+                    && self.status.halted.replace(why.to_string()) != self.status.halted
+                {
+                    error!("{why}");
+                }
                 self.unproved.extend(matches!(settled.verdict, Verdict::Result { .. }).then_some(settled.slot));
             }
             Report::Proved(slot) => {
@@ -239,6 +245,10 @@ impl Line {
     /// The first slot whose packets have yet to be frozen.
     pub(crate) fn next_to_send(&self, now: Time) -> Result<Slot, Problem> {
         let not_ready = |why: &str| Code::NotReady.because(format!("{why}. Nothing was sent: try again in a moment"));
+        if let Some(halted) = &self.status.halted {
+            return Err(Code::NotReady
+                .because(format!("{halted}. Nothing was sent: ask the custodian for your final balances")));
+        }
         if self.links.is_empty() {
             return Err(not_ready("the daemon can reach none of its relays"));
         }
@@ -250,7 +260,7 @@ impl Line {
     }
 
     pub(crate) fn status(&self) -> Status {
-        let ready = !self.links.is_empty() && self.status.sent.is_some();
+        let ready = !self.links.is_empty() && self.status.sent.is_some() && self.status.halted.is_none();
         Status {
             ready,
             relays: self.links.len(),

@@ -40,6 +40,8 @@ pub struct Status {
     /// Why this account has been wronged, as by a packet that it did not send or a fill outside its limit. It stays
     /// until it is cleared.
     pub alarm: Option<String>,
+    /// If the venue has been halted for good, from which slot on its results are void.
+    pub halted: Option<String>,
 }
 
 /// What the account holds. The venue states one balance in each slot, so a new daemon takes a few to learn them all.

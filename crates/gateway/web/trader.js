@@ -43,7 +43,7 @@ function showStatus(status) {
   $("subtitle").textContent = `${status.account} · ${status.venue}`;
   if (status.ready) showLink("good", `slot ${grouped(status.sent)} · ${status.relays} relays`);
   else showLink("warn", "not in touch with the venue");
-  say("notice", status.alarm ?? status.trouble);
+  say("notice", status.halted ?? status.alarm ?? status.trouble);
   $("send").disabled = !status.ready;
   if (!form.symbol.length) form.symbol.append(...status.symbols.map((symbol) => el("option", "", symbol)));
   call("traffic").then(showTraffic, () => {});

@@ -4,11 +4,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use qm_market::Slot;
 use qm_primitives::{NodeId, NodeSet, Time, VerifyingKey};
 use qm_protocol::{Bulletin, Epoch, Terms, Venue};
 
 use crate::registry::Registry;
-use crate::{Attempt, OpenJob, SettledTransfer};
+use crate::{Attempt, Instructed, OpenJob, SettledTransfer};
 
 /// The block that is being applied, and who takes part in it.
 #[derive(Clone, Copy)]
@@ -68,6 +69,8 @@ pub(crate) enum Effect {
     Settled(Arc<Attempt>),
     /// The nonces are out that show what became of a transfer.
     Transferred(SettledTransfer),
+    /// The results from this slot on are void. Those that are still kept had these transfers.
+    Voided(Slot, Vec<Instructed>),
 }
 
 impl From<Bulletin> for Effect {

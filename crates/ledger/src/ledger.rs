@@ -11,7 +11,7 @@ use crate::Rejection;
 use crate::accountability::Accountability;
 use crate::context::{Context, Effect};
 use crate::registry::Registry;
-use crate::rejection::{Checked, early_if};
+use crate::rejection::{Checked, early_if, valid_if};
 use crate::safety::{Proposal, Safety};
 use crate::scheduling::Scheduler;
 
@@ -99,10 +99,11 @@ impl Ledger {
             Transaction::Rules(rules) => registry.check_rules(cx.venue, safety.next_seal(), rules),
             Transaction::References(references) => registry.check_references(cx.venue, safety.next_seal(), references),
             Transaction::Instruction { instruction, consents } => {
+                valid_if(safety.halt().is_none(), "the venue is halted")?;
                 registry.check_instruction(cx.venue, instruction, consents)
             }
             Transaction::Evidence(epoch, evidence) => accountability.check_evidence(cx, *epoch, evidence),
-            Transaction::Finding(finding) => accountability.check_finding(cx, finding),
+            Transaction::Finding(finding) => accountability.check_finding(cx, safety, finding),
         }
     }
 
@@ -167,7 +168,10 @@ impl Ledger {
         let quotes = self.state.registry.quotes.seal(seal.slot, self.venue.genesis.terms.reference_life_slots);
         let (cx, safety, accountability, out) = self.parts();
         safety.record_seal(cx, seal, quotes, out);
-        accountability.take_attendance(cx, safety, seal, out);
+        // The operators of a halted venue owe nothing, and may switch their nodes off.
+        if safety.halt().is_none() {
+            accountability.take_attendance(cx, safety, seal, out);
+        }
         self.with_scheduler(|scheduler, ledger| scheduler.on_seal(ledger, seal));
     }
 
@@ -179,7 +183,9 @@ impl Ledger {
 
     /// Draws the consequences of a block's transactions, and of its time.
     pub(crate) fn react(&mut self) {
-        self.advance_epochs();
+        if self.halt().is_none() {
+            self.advance_epochs();
+        }
         self.skip_outage();
         let (cx, safety, _, out) = self.parts();
         safety.cancel_unwanted(cx);

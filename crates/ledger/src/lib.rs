@@ -27,15 +27,17 @@ mod registry;
 mod rejection;
 mod safety;
 mod scheduling;
-#[cfg(feature = "testing")]
+#[cfg(feature = "stage")]
 pub mod testing;
 
-pub use accountability::{AwayMark, Bond, Demandable, FINED_AGAIN_MS, OpenAccusation, OpenCall, WINDOW_TOLERANCES};
+pub use accountability::{
+    AwayMark, Bond, Charge, Demandable, FINED_AGAIN_MS, OpenAccusation, OpenCall, WINDOW_TOLERANCES,
+};
 pub use follower::{Followed, Follower};
 pub use ledger::{Applied, CHECKPOINT_SLOTS, Ledger, RestoreError};
 pub use registry::{Ceremony, EpochRecord, Instructed, PairKey, Quotes, SettledTransfer};
 pub use rejection::Rejection;
 pub use safety::{
-    Attempt, FailedJob, HiddenState, Making, OpenJob, ProofInputs, ProofRecord, ProofRoots, Proposal, RunInputs,
-    SlotRecord, StockItem,
+    Attempt, FailedJob, HiddenState, Making, OpenJob, ProofError, ProofInputs, ProofRecord, ProofRoots, Proposal,
+    ProvedResult, RunInputs, Signers, SlotRecord, StockItem,
 };

@@ -249,6 +249,27 @@ impl Ledger {
         self.state.accountability.demandable()
     }
 
+    /// How the venue ended, if it has. [`Ledger::hidden_state`] then names the final balances, and
+    /// [`Ledger::queued_transfers`] are those that they lack.
+    pub fn halt(&self) -> Option<qm_protocol::Halt> {
+        self.state.safety.halt()
+    }
+
+    /// Whether nodes must keep the balances that were left under a tape, in case the venue goes back to them.
+    pub fn keeps_state(&self, tape: JobId) -> bool {
+        self.state.safety.keeps_state(tape)
+    }
+
+    /// What a slot's proofs are about. It is there after the block that announces the slot as proved.
+    pub fn proved(&self, slot: Slot) -> Option<crate::ProvedResult> {
+        self.state.safety.proved(self.cx(), slot)
+    }
+
+    /// Checks that the ledger took this proof, and that it would change anything if it were false.
+    pub fn check_false_proof(&self, false_proof: &qm_protocol::FalseProof) -> Result<crate::Charge, Rejection> {
+        self.state.accountability.check_false_proof(self.cx(), &self.state.safety, false_proof)
+    }
+
     /// The accusation that validators are to check now. They go one at a time, as one finding often settles the rest.
     pub fn next_accusation(&self) -> Option<&OpenAccusation> {
         self.state.accountability.next_accusation()

@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use qm_market::{Balances, Limits, Slot, TraderId};
 use qm_matching::Shape;
-use qm_mpc::{Dealing, ExchangeSecret, Mode, NodeKeys, Pair, PairSet, PartyKeys, Point, Purpose, Reveal, Revealed};
+use qm_mpc::{
+    Dealing, ExchangeSecret, JobId, Mode, NodeKeys, Pair, PairSet, PartyKeys, Point, Purpose, Reveal, Revealed,
+};
 use qm_primitives::{Digest, FULL_CREW, NODES, NodeId, NodeSet, Time, Word, encode};
 use qm_proof::{Params, Roots, SlotCommitments};
 use qm_protocol::*;
@@ -51,6 +53,8 @@ pub struct Stage {
     pub is_scheduled: bool,
     /// The traders below this send packets.
     pub senders: u32,
+    /// How long its proofs are made, by zeros at their end.
+    pub proof_bytes: usize,
     /// What runs say of their transfers.
     pub covered: bool,
     keys: BTreeMap<(Epoch, NodeId), NodeKeys>,
@@ -75,6 +79,7 @@ impl Stage {
         let funds = Balances { cash: 1000, ..Balances::default() };
         (blueprint.traders, blueprint.makers) = (vec![funds.clone(); 6], vec![funds; 2]);
         (blueprint.terms.opening_stock_slots, blueprint.terms.stock_slots) = (8, 8);
+        blueprint.terms.challenge_slots = 2;
         adjust(&mut blueprint);
         let keyring = Keyring::new(&[7; 32]);
         let venue = Arc::new(Venue::new(blueprint.found(&keyring)).unwrap());
@@ -95,6 +100,7 @@ impl Stage {
             hold: |_| false,
             keeps_back: |_| false,
             is_scheduled: true,
+            proof_bytes: 8,
             covered: true,
             keys: BTreeMap::new(),
         }
@@ -217,6 +223,34 @@ impl Stage {
         }
     }
 
+    /// A validator's finding.
+    pub fn finding(&self, validator: u8, accusation: &Arc<Accusation>, holds: bool) -> Transaction {
+        let finding = Finding { validator: ValidatorId(validator), accusation: accusation.clone(), holds };
+        Transaction::Finding(self.keyring.validator(validator.into()).identity.sign(&self.venue.id, finding))
+    }
+
+    /// Takes steps until a slot is proved, and gives each proof that it stands on as a false one, which on this stage it
+    /// is. The slot's own comes first.
+    pub fn false_proofs(&mut self, slot: Slot) -> Vec<FalseProof> {
+        let announces =
+            |bulletin: &Bulletin| matches!(bulletin, Bulletin::Proved { slot: proved, .. } if *proved == slot);
+        let limit = self.now + Duration::from_secs(30);
+        while !self.step().header.bulletins.iter().any(announces) {
+            if self.now > limit {
+                return Vec::new();
+            }
+        }
+        let (statement, certificate) = (self.ledger.proved(slot).unwrap(), &self.blocks.last().unwrap().certificate);
+        let accuse = |(job, _, _): (JobId, _, _)| FalseProof {
+            certificate: certificate.clone(),
+            statement: Arc::new(encode(&statement)),
+            job,
+            proof: Arc::new(self.proof(job)),
+            nonces: Vec::new(),
+        };
+        statement.proofs().map(accuse).collect()
+    }
+
     /// A node's receipt for the senders' packets.
     pub fn receipt(&self, slot: Slot, node: NodeId) -> FullReceipt {
         let (mut table, epoch) = (PacketTable::new(self.venue.trader_capacity()), self.ledger.epoch_of(slot).epoch);
@@ -282,7 +316,7 @@ impl Stage {
             return if exposed.is_empty() { self.product(salvaged) } else { Product::Nothing };
         }
         let (name, crew) = (|id| Digest::of("staged", &id), work.job.crew.members);
-        let proof = proof_digest(&encode(&work.job.id));
+        let proof = proof_digest(&self.proof(work.job.id));
         let stock = |id, makers| Product::Stock { words: name(id), roots: Roots::placeholder(name(id), makers), proof };
         match (&work.job.task, work.attempt.as_ref().zip(work.result.as_ref())) {
             (Task::MakeTape(_) | Task::MakeSheet(..), _) => stock(work.job.id, crew),
@@ -294,6 +328,12 @@ impl Stage {
             }
             _ => Product::Nothing,
         }
+    }
+
+    fn proof(&self, job: JobId) -> Vec<u8> {
+        let mut proof = encode(&job);
+        proof.resize(self.proof_bytes, 0);
+        proof
     }
 
     /// All the notices that the nodes which are up would post now.

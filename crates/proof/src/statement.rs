@@ -5,7 +5,7 @@ use qm_circuit::{Circuit, Role, Source};
 use qm_mpc::{JobId, hash_words};
 use qm_primitives::{Digest, FULL_CREW, NODES, NodeSet, SMALL_CREW, Word, Words};
 
-use crate::commitment::Shape;
+use crate::commitment::{Block, Shape};
 use crate::layout::Layout;
 use crate::rules::SlotBlocks;
 use crate::transcript::Transcript;
@@ -99,6 +99,12 @@ impl Stock {
 }
 
 impl Setting<'_> {
+    /// The root that a slot proof has for these masked balances, as [`SlotCommitments::state`]. The proof does not bind
+    /// the hash that nodes fetch them by, so whoever takes them for proved must compare this.
+    pub fn state_root(&self, words: &[Word]) -> Digest {
+        Block::public(words.to_vec().into()).commit(&self.params).root()
+    }
+
     /// The roots of something that `job` has just made.
     pub(crate) fn first_roots(&self, stock: Stock, job: JobId, seats: [Vec<Digest>; NODES]) -> Roots {
         Roots { origin: Digest::of("stock origin", &(self.venue, stock, job, &seats)), seats }

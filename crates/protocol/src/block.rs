@@ -99,6 +99,8 @@ pub enum Bulletin {
         proof: Digest,
         /// What each party checks its fingerprint against.
         commitments: SlotCommitments,
+        /// The hash of all that it and the proofs under it are about, and of who signed each.
+        statement: Digest,
     },
     /// These nodes are called on, and must answer within the tolerance.
     Demanded(Epoch, NodeSet, Call),
@@ -108,6 +110,8 @@ pub enum Bulletin {
     Accused(Arc<Bench>),
     /// A node has lost some or all of its bond.
     Slashed(Slashing),
+    /// A proof has been shown to be false. This comes again if an earlier one is.
+    Halted(Halt),
     /// The hashes of the two halves of a slot's [`Ticker`](crate::Ticker). It follows the slot's verdict.
     Ticker(Slot, [Digest; 2]),
     /// These slots closed while the ledger was down. None is sealed, and the verdict on each is [`Refusal::Outage`].
@@ -123,6 +127,13 @@ impl Bulletin {
             _ => None,
         }
     }
+}
+
+/// The end of a venue. Every later slot is refused, and no transfer is taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Halt {
+    /// The results of this slot and all later ones are void. The final balances are those that it started from.
+    pub void_from: Slot,
 }
 
 /// The fewest traders among whom orders are served.

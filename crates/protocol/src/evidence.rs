@@ -1,10 +1,12 @@
 //! Why a node lost its bond, in a form that anyone can check.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use qm_mpc::{JobId, PairKeys, Unproven};
+use qm_mpc::{JobId, PairKeys, Reveal, Unproven};
 use qm_primitives::{Digest, NODES, NodeId, Signature, Signed};
 
-use crate::{Claim, Epoch, Operator, Receipt, Task, Transaction, Venue};
+use crate::{Certificate, Claim, Epoch, Operator, Receipt, Task, Transaction, Venue};
 
 /// Proof that a node lied or equivocated. Silence needs none, as the ledger sees it for itself.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -92,6 +94,38 @@ fn conflict<T: PartialEq, P: PartialEq>(first: &T, second: &T, place: impl Fn(&T
     }
 }
 
+/// A proof that the ledger took on its signers' word, and that is said not to verify. It holds all that it takes to
+/// check that, so it can be brought long after the ledger has forgotten the slot. The ledger's `Charge` reads it.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FalseProof {
+    /// Of the header which says that a result is [proved](crate::Bulletin::Proved).
+    pub certificate: Certificate,
+    /// The encoded statement that the header names.
+    pub statement: Arc<Vec<u8>>,
+    /// The job that made the proof: the slot's own, or that of a tape or sheet which the result stands on.
+    pub job: JobId,
+    /// The bytes whose hash the statement gives for that job.
+    pub proof: Arc<Vec<u8>>,
+    /// The slot's nonces, if what is wrong is the public party's fingerprint. Otherwise none.
+    pub nonces: Vec<Reveal>,
+}
+
+impl FalseProof {
+    /// The longest that validators take. At 40,000 traders one is under 7 MB.
+    pub const MAX_BYTES: usize = 16 << 20;
+
+    /// Its name in a slashing, and in a validator's answer.
+    pub fn id(&self) -> Digest {
+        Digest::of("quillmark false proof", self)
+    }
+}
+
+impl std::fmt::Debug for FalseProof {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "FalseProof(job {}, block {})", self.job.0, self.certificate.header.height)
+    }
+}
+
 /// What a node is slashed for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Offence {
@@ -103,11 +137,13 @@ pub enum Offence {
     Equivocation,
     /// A gap longer than the tolerance.
     Silence,
+    /// Its signature on the hash of a proof that does not verify.
+    FalseProof,
 }
 
 impl Offence {
     /// The name that records and interfaces use.
     pub fn name(self) -> &'static str {
-        ["wrong_share", "wrong_tape", "equivocation", "silence"][self as usize]
+        ["wrong_share", "wrong_tape", "equivocation", "silence", "false_proof"][self as usize]
     }
 }

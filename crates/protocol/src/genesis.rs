@@ -81,6 +81,8 @@ pub struct Terms {
     pub backlog_slots: u32,
     /// An archive keeps a result's proofs for at least this long after it is proved. Until then, an audit demands them.
     pub keep_proofs_slots: u32,
+    /// Nodes keep the balances that this many proved results left, in case a later proof is shown to be false.
+    pub challenge_slots: u32,
     /// Slot 0 starts once this many tapes and sheets are in stock.
     pub opening_stock_slots: u32,
     /// The stock that nodes keep.
@@ -107,6 +109,7 @@ impl Terms {
             reference_life_slots: slots_in(30_000, 30),
             backlog_slots: slots_in(30_000, 30),
             keep_proofs_slots: slots_in(7 * 24 * 3_600_000, 1),
+            challenge_slots: slots_in(120_000, 120),
             opening_stock_slots: 120,
             stock_slots: 120,
             floor_traders: 2,

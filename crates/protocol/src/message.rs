@@ -92,6 +92,8 @@ pub enum LedgerMessage {
     /// Asks a validator to start with the latest snapshot that has at least this many results after it, or else as far
     /// back as it can, and to go on as after [`LedgerMessage::Follow`].
     Rewind(u32),
+    /// From anybody, straight to a validator. It answers [`LedgerMessage::Rejected`] once there is no more to be done.
+    Accuse(Box<crate::FalseProof>),
 }
 
 impl Message {

@@ -118,6 +118,9 @@ pub enum Refusal {
     /// No attempt finished in time.
     #[error("there was no result by the deadline")]
     Deadline,
+    /// No slot will ever be served again.
+    #[error("the venue is halted, and all results from slot {} on are void", .0.void_from)]
+    Halted(crate::Halt),
     /// It was never sealed: see [`Bulletin::Skipped`](crate::Bulletin::Skipped).
     #[error("the ledger was down")]
     Outage,

@@ -7,7 +7,9 @@ use qm_market::{Account, Asset, MakerId, Price, Rule, Slot, Transfer};
 use qm_mpc::{Complaint, Dealing, Demand, JobId, Pair, Point, Reveal};
 use qm_primitives::{Digest, NodeId, Signature, Signed, Statement};
 
-use crate::{AccountKeys, Call, Epoch, Evidence, Failure, Operator, Product, Receipt, Seal, SlotResult, ValidatorId};
+use crate::{
+    AccountKeys, Call, Epoch, Evidence, Failure, FalseProof, Operator, Product, Receipt, Seal, SlotResult, ValidatorId,
+};
 
 /// One entry in a block. Applying an entry that is invalid, or applying one twice, changes nothing.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -34,7 +36,7 @@ pub enum Transaction {
     /// Against a member of this epoch's committee. Anyone may submit it, unless it [needs a
     /// replay](Evidence::needs_replay).
     Evidence(Epoch, Evidence),
-    /// Signed by a validator that has replayed a making.
+    /// Signed by a validator that has checked an accusation.
     Finding(Signed<Finding>),
 }
 
@@ -51,26 +53,38 @@ impl Transaction {
             | Self::Notice(Signed { body: Notice { epoch, says: Says::Accuse(evidence), .. }, .. }) => {
                 Some((evidence, evidence.id(*epoch)))
             }
-            Self::Finding(Signed { body: Finding { accusation, .. }, .. }) => {
-                Some((&accusation.evidence, accusation.evidence.id(accusation.epoch)))
-            }
+            Self::Finding(signed) => match &*signed.body.accusation {
+                Accusation::WrongTape { epoch, evidence, .. } => Some((evidence, evidence.id(*epoch))),
+                Accusation::FalseProof(_) => None,
+            },
             _ => None,
         }
     }
+
+    /// The false proof that it is a finding on, if any.
+    pub fn false_proof(&self) -> Option<&FalseProof> {
+        let Self::Finding(signed) = self else { return None };
+        if let Accusation::FalseProof(false_proof) = &*signed.body.accusation { Some(false_proof) } else { None }
+    }
 }
 
-/// Evidence that [needs a replay](Evidence::needs_replay), and who brought it.
+/// Evidence that is too slow to check inside a block.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Accusation {
-    /// The committee that both sit on.
-    pub epoch: Epoch,
-    /// The accuser.
-    pub by: NodeId,
-    /// What it brought.
-    pub evidence: Evidence,
+pub enum Accusation {
+    /// Evidence that [needs a replay](Evidence::needs_replay).
+    WrongTape {
+        /// The committee that the accuser and the accused sit on.
+        epoch: Epoch,
+        /// The accuser.
+        by: NodeId,
+        /// What it brought.
+        evidence: Evidence,
+    },
+    /// Anybody may bring one to a validator.
+    FalseProof(FalseProof),
 }
 
-/// What came of one validator's replay.
+/// What came of one validator's check of an accusation.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Finding {
     /// The signer.

@@ -153,7 +153,7 @@ impl Relay {
                     is_news = true;
                     self.archive.add_outage(slots.clone(), item.clone(), now);
                 }
-                Bulletin::Proved { slot, proof, commitments } => {
+                Bulletin::Proved { slot, proof, commitments, .. } => {
                     self.proofs.proved(*slot, *proof, *commitments, certificate.clone());
                 }
                 Bulletin::Slashed(_) => {
@@ -162,6 +162,7 @@ impl Relay {
                     self.archive.entry(slot).into_iter().for_each(|record| record.settlement.items.push(item.clone()));
                 }
                 Bulletin::Floor(_)
+                | Bulletin::Halted(_)
                 | Bulletin::Demanded(..)
                 | Bulletin::Absent(..)
                 | Bulletin::Accused(_)

@@ -40,7 +40,8 @@ fn staged() -> Stage {
     // Every process was down for a while.
     stage.now = stage.now + Duration::from_secs(8);
     stage.step();
-    stage.slots(10);
+    stage.slots(5);
+    halt(&mut stage);
     stage
 }
 
@@ -143,8 +144,8 @@ fn lie(stage: &mut Stage) {
     let accused = header(stage, JobId(1), 5, Kind::Products, 8);
     if let Some(wrong) = tape.map(|tape| WrongTape { accused, tape, announced: Vec::new() }) {
         let evidence = Evidence::Engine(Box::new(qm_mpc::Evidence::WrongTape(Box::new(wrong))));
-        stage.block(vec![stage.says(FIRST, node(0), Says::Accuse(evidence))]);
-        find(stage, [true, false, false]);
+        stage.block(vec![stage.says(FIRST, node(0), Says::Accuse(evidence.clone()))]);
+        find(stage, Accusation::WrongTape { epoch: FIRST, by: node(0), evidence }, [true, false, false]);
     }
 
     for share in [7, 8] {
@@ -160,14 +161,22 @@ fn lie(stage: &mut Stage) {
     stage.slots(1);
 }
 
-/// Three validators give these findings on the open accusation.
-fn find(stage: &mut Stage, findings: [bool; 3]) {
+/// Three validators give these findings.
+fn find(stage: &mut Stage, accusation: Accusation, findings: [bool; 3]) {
+    let accusation = Arc::new(accusation);
     for (validator, holds) in (0..).zip(findings) {
-        let Some(accusation) = stage.ledger.next_accusation().map(|open| Arc::clone(&open.accusation)) else { return };
-        let finding = Finding { validator: ValidatorId(validator), accusation, holds };
-        let signer = stage.keyring.validator(validator.into());
-        stage.block(vec![Transaction::Finding(signer.identity.sign(&stage.venue.id, finding))]);
+        stage.block(vec![stage.finding(validator, &accusation, holds)]);
     }
+}
+
+/// A proof is false, and the venue ends.
+fn halt(stage: &mut Stage) {
+    if let Some(false_proof) = stage.false_proofs(stage.ledger.next_seal()).into_iter().next() {
+        stage.slots(1);
+        find(stage, Accusation::FalseProof(false_proof), [true, true, true]);
+    }
+    stage.block(vec![stage.instruct(Command::NewEpoch(Vec::new()), &[])]);
+    stage.slots(2);
 }
 
 /// The two liars are replaced.
@@ -195,8 +204,8 @@ mod tests {
     fn the_run_reaches_the_ledgers_rules() {
         let stage = staged();
         let offences = Vec::from_iter(stage.ledger.slashings().iter().map(|slashing| slashing.offence));
-        for offence in [Offence::Silence, Offence::Equivocation, Offence::WrongShare] {
-            assert!(offences.contains(&offence), "{offences:?}");
+        for offence in [Offence::Silence, Offence::Equivocation, Offence::WrongShare, Offence::FalseProof] {
+            assert!(offences.contains(&offence), "{offences:?}, with the refusals {:?}", stage.refusals());
         }
         let transfers = Vec::from_iter(stage.ledger.settled_transfers().map(|settled| settled.took_effect));
         assert_eq!(transfers, [true, true, false, true]);

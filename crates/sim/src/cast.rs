@@ -118,6 +118,7 @@ impl Cast {
         blueprint.terms.opening_stock_slots = plan.stock_slots;
         blueprint.terms.rotation_slots = plan.rotation_slots.unwrap_or(blueprint.terms.rotation_slots);
         blueprint.terms.stock_slots = plan.stock_slots;
+        blueprint.terms.challenge_slots = 4;
         blueprint.traders = (0..TRADERS as usize - 1).map(|i| opening_balances(i, 20_000)).collect();
         blueprint.makers = (0..MAKERS.into()).map(|i| opening_balances(i, 1_000_000)).collect();
         let venue = Arc::new(Venue::new(blueprint.found(&keyring)).expect("the tiny venue is valid"));

@@ -12,6 +12,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use qm_ledger::Charge;
 use qm_market::Slot;
 use qm_mpc::JobId;
 use qm_primitives::{Digest, NODES, Time};
@@ -161,7 +162,8 @@ impl Validator {
             && results(block).count() <= 1
             && seals(block).all(is_plausible)
             && results(block).all(|result| self.has_room_for(result))
-            && pooled(block).map(weight).fold(0, usize::saturating_add) <= QUEUE_BYTES;
+            && pooled(block).map(weight).fold(0, usize::saturating_add) <= QUEUE_BYTES
+            && pooled(block).filter_map(Transaction::false_proof).all(|it| Charge::new(&self.venue, it).is_ok());
         !fits
     }
 

@@ -9,7 +9,7 @@
 //! 3. Once the block is final, `chain` executes it, and `attest` gathers the signatures on its header.
 //! 4. `history` sends it to followers, and `archive` puts it on disk.
 //!
-//! Beside these, `judging` checks the one kind of evidence that is too slow for a block.
+//! Beside these, `judging` checks the evidence that is too slow for a block.
 //!
 //! `docs/ledger.md` says what this guarantees.
 

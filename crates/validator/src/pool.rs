@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use qm_primitives::Digest;
-use qm_protocol::{Peer, Transaction};
+use qm_protocol::{FalseProof, Peer, Transaction};
 
 /// The most that one sender may have waiting, and the most that a block takes.
 pub(crate) const QUEUE_BYTES: usize = 4 << 20;
@@ -42,8 +42,11 @@ fn is_urgent(transaction: &Transaction) -> bool {
     !matches!(transaction, Transaction::Rules(_) | Transaction::References(_) | Transaction::LateReceipt(_))
 }
 
+/// A finding on a false proof can be longer than all else that a block takes. It counts as over half, so one fits.
 pub(crate) fn weight(transaction: &Transaction) -> usize {
-    borsh::object_length(transaction).unwrap_or(usize::MAX).max(LEAST_BYTES)
+    let bytes = borsh::object_length(transaction).unwrap_or(usize::MAX).max(LEAST_BYTES);
+    let is_excused = transaction.false_proof().is_some() && bytes <= FalseProof::MAX_BYTES + LEAST_BYTES;
+    if is_excused { bytes.min(QUEUE_BYTES / 2 + 1) } else { bytes }
 }
 
 /// Whose bounds a peer counts against. Anybody can make more guests, so they all share.

@@ -36,6 +36,8 @@ struct Status {
     age_ms: u64,
     /// The number of slots that have a verdict.
     slots_decided: u64,
+    /// If the venue is halted, the first slot whose result is void.
+    void_from: Option<u64>,
     /// The epoch that serves the next slot.
     epoch: u32,
     /// How far the latest epoch has got, until it holds the balances.
@@ -128,6 +130,7 @@ impl Status {
             height: ledger.height(),
             age_ms: Time::now().since(ledger.time()).as_millis() as u64,
             slots_decided: ledger.next_verdict().0,
+            void_from: ledger.halt().map(|halt| halt.void_from.0),
             epoch: serving.0,
             coming: handover(ledger).err(),
             traders: ledger.roster().traders,
@@ -157,6 +160,10 @@ impl Status {
     fn find_alarms(&self, ledger: &Ledger, is_stalled: bool) -> Vec<Alarm> {
         let mut alarms = Vec::new();
         let mut raise = |name, holds: bool, detail| alarms.extend(holds.then_some(Alarm { name, detail }));
+        if let Some(halt) = ledger.halt() {
+            raise("VenueHalted", true, qm_protocol::Refusal::Halted(halt).to_string());
+            return alarms;
+        }
         raise("LedgerStalled", is_stalled, format!("the last block is {} s old", self.age_ms / 1000));
         for Seat { seat, state, .. } in &self.nodes {
             raise("NodeEjected", *state == "ejected", format!("node{seat} has no bond left, and must be replaced"));

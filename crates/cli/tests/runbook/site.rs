@@ -97,7 +97,10 @@ impl Site {
         let description = DESCRIPTION.replace("slot_ms = 1000", &format!("slot_ms = {slot_ms}"));
         site.write(
             "venue.toml",
-            &description.replace("\nstock_slots = 120", &format!("\n{terms}\nstock_slots = 5\nfloor_notice_slots = 3")),
+            &description.replace(
+                "\nstock_slots = 120",
+                &format!("\n{terms}\nstock_slots = 5\nfloor_notice_slots = 3\nchallenge_slots = 10"),
+            ),
         );
         site.ok("genesis venue.toml");
         parties.iter().for_each(|(_, name)| site.hand_genesis_to(name));

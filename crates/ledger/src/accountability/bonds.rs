@@ -151,7 +151,7 @@ impl Accountability {
     }
 
     /// Takes all that is left of a bond, and the seat.
-    fn convict(
+    pub(super) fn convict(
         &mut self,
         cx: Context,
         safety: &Safety,

@@ -7,9 +7,10 @@ mod accusations;
 pub(crate) mod attendance;
 mod bonds;
 mod calls;
+mod charge;
 mod silence;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub use accusations::OpenAccusation;
 use attendance::Metronome;
@@ -18,10 +19,11 @@ pub use bonds::Bond;
 use bonds::Bonds;
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use calls::Demandable;
+pub use charge::Charge;
 use qm_market::Slot;
 use qm_mpc::{JobId, Mode};
 use qm_primitives::NodeSet;
-use qm_protocol::{Epoch, Genesis, Offence, Task};
+use qm_protocol::{Epoch, Genesis, Offence, Task, ValidatorId};
 pub use silence::AwayMark;
 
 use crate::context::{Context, Effect};
@@ -36,8 +38,10 @@ pub(crate) struct Accountability {
     demandable: BTreeMap<JobId, Demandable>,
     /// The nonces of earlier slots have been called for, if they needed to be.
     nonces_called_before: Slot,
-    /// Oldest first, and at most one by each seat against each other.
+    /// Oldest first, and at most one by each seat against each other, and one by each validator.
     accusations: Vec<OpenAccusation>,
+    /// The validators that have upheld an accusation which was dismissed.
+    discredited: BTreeSet<ValidatorId>,
 }
 
 impl Accountability {
@@ -49,6 +53,7 @@ impl Accountability {
             demandable: BTreeMap::new(),
             nonces_called_before: Slot(0),
             accusations: Vec::new(),
+            discredited: BTreeSet::new(),
         }
     }
 

@@ -144,6 +144,22 @@ impl Registry {
         self.accounts.settled.push_back(settled);
     }
 
+    /// Puts the transfers of void results back in the queue, which then holds all that the final balances lack.
+    pub(super) fn take_back(&mut self, void_from: Slot, unsettled: &[Instructed]) {
+        let Accounts { totals, queued, settled, .. } = &mut self.accounts;
+        for void in settled.iter().filter(|settled| settled.slot >= void_from) {
+            let Transfer { holding, amount, direction, .. } = void.instructed.transfer;
+            if void.took_effect && direction == Direction::Withdrawal {
+                *totals.entry(holding).or_default() += amount;
+            }
+            queued.push(void.instructed);
+        }
+        settled.retain(|settled| settled.slot < void_from);
+        queued.extend(unsettled);
+        queued.sort_by_key(|instructed| instructed.sequence);
+        queued.dedup();
+    }
+
     /// Links are authenticated by identity key, so no two parties may share one.
     pub fn key_is_taken(&self, venue: &Venue, key: &VerifyingKey) -> bool {
         let genesis = &venue.genesis;

@@ -61,6 +61,7 @@ impl Registry {
             Effect::Ejected(key) => self.unseat(*key, out),
             Effect::Settled(attempt) => self.dequeue(&attempt.transfers),
             Effect::Transferred(transfer) => self.settle(*transfer),
+            Effect::Voided(from, transfers) => self.take_back(*from, transfers),
             _ => {}
         }
     }

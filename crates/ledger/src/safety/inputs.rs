@@ -74,7 +74,7 @@ impl Attempt {
 }
 
 impl ProofInputs {
-    fn new(
+    pub(super) fn new(
         venue: &Venue,
         (job, provers): (JobId, NodeSet),
         attempt: &Attempt,

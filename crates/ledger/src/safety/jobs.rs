@@ -11,8 +11,8 @@ use qm_mpc::{Crew, JobId};
 use qm_primitives::{Digest, FULL_CREW, NodeId, NodeSet, Time};
 use qm_protocol::{Epoch, Failure, Job, Product, SlotResult, Task};
 
-use super::Safety;
 use super::permits::opens_columns;
+use super::{Safety, Signers};
 use crate::context::{Context, Effect};
 use crate::rejection::{Checked, early_if, obsolete_if, valid_if};
 use crate::{Attempt, ProofRoots, Rejection};
@@ -135,15 +135,16 @@ impl Safety {
     /// Takes the product of a job that has one.
     pub fn finish(&mut self, cx: Context, id: JobId, out: &mut Vec<Effect>) {
         let Some(work) = self.jobs.remove(&id) else { return };
-        let (product, _) = work.product().expect("only a job that has a product is finished");
+        let (product, nodes) = work.product().expect("only a job that has a product is finished");
+        let signers = Signers { epoch: work.job.epoch, nodes };
         out.push(Effect::Succeeded(Box::new(work.clone())));
         let salvaged = self.salvaged_by(&work).cloned();
         let played = salvaged.as_ref().unwrap_or(&work);
         match product {
-            Product::Stock { words, roots, proof } => self.record_stock(&played.job, *words, roots, *proof),
+            Product::Stock { words, roots, proof } => self.record_stock(&played.job, *words, roots, *proof, signers),
             Product::Proof { commitments, proof, .. } => {
                 self.count_served(played);
-                self.record_proof(cx, played, *commitments, *proof, out);
+                self.record_proof(cx, played, *commitments, *proof, signers, out);
             }
             Product::Nothing => {}
         }

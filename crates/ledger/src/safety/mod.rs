@@ -8,11 +8,13 @@
 //! 5. The keys that unmask outcomes are released only for a final result (`results.rs`), and a tape's seeds only if it
 //!    never entered the stock (`failures.rs`).
 //! 6. No order is served among fewer traders than the floor (`attempts.rs`).
+//! 7. Once a proof has been shown to be false, no job is opened and no slot is served (`halt.rs`).
 //!
 //! Two things change this state: nodes' signed transactions, and [`Proposal`]s. It reads only the registry.
 
 mod attempts;
 mod failures;
+mod halt;
 mod inputs;
 mod inquiries;
 mod jobs;
@@ -20,9 +22,10 @@ mod permits;
 mod proofs;
 mod results;
 mod slots;
+mod statements;
 mod stock;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 pub use attempts::{Attempt, HiddenState};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -33,8 +36,9 @@ pub use proofs::{ProofRecord, ProofRoots};
 use qm_market::Slot;
 use qm_mpc::{Crew, JobId};
 use qm_primitives::NodeSet;
-use qm_protocol::{Epoch, Refusal, Venue};
+use qm_protocol::{Epoch, Halt, Refusal, Venue};
 pub use slots::SlotRecord;
+pub use statements::{ProofError, ProvedResult, Signers};
 pub(crate) use stock::RESERVED_OPENINGS;
 pub use stock::{Making, StockItem};
 
@@ -49,6 +53,9 @@ pub(crate) struct Safety {
     slots: BTreeMap<Slot, SlotRecord>,
     hidden: HiddenState,
     stock: BTreeMap<JobId, StockItem>,
+    /// The tapes of the latest proved states that have left the stock, oldest first.
+    past: VecDeque<StockItem>,
+    halt: Option<Halt>,
     jobs_opened: u64,
     jobs: BTreeMap<JobId, OpenJob>,
     failed: BTreeMap<JobId, FailedJob>,
@@ -85,6 +92,8 @@ impl Safety {
             slots: BTreeMap::new(),
             hidden: HiddenState::opening(venue),
             stock: BTreeMap::new(),
+            past: VecDeque::new(),
+            halt: None,
             jobs_opened: 0,
             jobs: BTreeMap::new(),
             failed: BTreeMap::new(),
@@ -93,6 +102,7 @@ impl Safety {
 
     /// Carries out a proposal, or else changes nothing.
     pub fn admit(&mut self, cx: Context, proposal: Proposal, out: &mut Vec<Effect>) -> Checked {
+        valid_if(self.halt.is_none(), "the venue is halted")?;
         match proposal {
             Proposal::Attempt(slot, crew, tape) => self.start_attempt(cx, slot, crew, tape),
             Proposal::Refuse(slot, refusal) => self.refuse(cx, slot, refusal, out),
@@ -118,7 +128,7 @@ impl Safety {
 
     /// The epochs whose keys are still needed, oldest first.
     pub fn epochs_in_use<'a>(&self, cx: Context<'a>) -> impl Iterator<Item = &'a EpochRecord> + use<'a> {
-        let of_stock = self.stock.values().map(|item| item.epoch);
+        let of_stock = self.stock.values().chain(&self.past).map(|item| item.epoch);
         let of_jobs = self.jobs.values().chain(self.failed.values().map(|failed| &failed.work));
         let needed = BTreeSet::from_iter(of_stock.chain(of_jobs.map(|work| work.job.epoch)));
         let serving = cx.registry.epoch_of(self.next_verdict).epoch;

@@ -13,7 +13,7 @@ use qm_primitives::{Digest, NodeSet, SMALL_CREW, Time};
 use qm_proof::{Roots, SlotCommitments};
 use qm_protocol::{Bulletin, Task};
 
-use super::Safety;
+use super::{Safety, Signers};
 use crate::context::{Context, Effect};
 use crate::rejection::{Checked, valid_if};
 use crate::{Attempt, OpenJob, Rejection};
@@ -42,6 +42,8 @@ pub struct ProofRecord {
     pub commitments: SlotCommitments,
     /// Its hash.
     pub digest: Digest,
+    /// Who gave that hash: the provers, or those who finished the proof for them.
+    pub signers: Signers,
     /// When it was recorded.
     pub at: Time,
 }
@@ -117,6 +119,7 @@ impl Safety {
         work: &OpenJob,
         commitments: SlotCommitments,
         digest: Digest,
+        signers: Signers,
         out: &mut Vec<Effect>,
     ) {
         let (Some(attempt), Some(roots)) = (&work.attempt, work.roots.clone()) else { return };
@@ -125,19 +128,20 @@ impl Safety {
             self.stock.entry(tape).and_modify(|item| item.state_root = Some(root));
         }
         let (slot, job, provers) = (attempt.slot, work.job.id, work.job.crew.members);
-        let proof = ProofRecord { job, provers, roots, commitments, digest, at: cx.time };
+        let proof = ProofRecord { job, provers, roots, commitments, digest, signers, at: cx.time };
         self.slots.entry(slot).and_modify(|record| record.proof = Some(proof));
         if slot < self.next_verdict {
-            self.announce_proof(slot, out);
+            self.announce_proof(cx, slot, out);
         } else {
             self.settle_in_order(cx, out);
         }
     }
 
     /// Nobody is told of a candidate's proof before its verdict: it shows nothing if an earlier candidate fails.
-    pub fn announce_proof(&mut self, slot: Slot, out: &mut Vec<Effect>) {
+    pub fn announce_proof(&self, cx: Context, slot: Slot, out: &mut Vec<Effect>) {
         if let Some(&ProofRecord { digest, commitments, .. }) = self.slot(slot).and_then(|it| it.proof.as_ref()) {
-            out.push(Bulletin::Proved { slot, proof: digest, commitments }.into());
+            let statement = self.proved(cx, slot).expect("all that a kept slot stands on is kept").digest();
+            out.push(Bulletin::Proved { slot, proof: digest, commitments, statement }.into());
         }
     }
 }

@@ -122,7 +122,7 @@ impl Safety {
             Verdict::Result { claim: claim.digest(), epoch, tape, roster, below_floor, packets, outcomes },
             out,
         );
-        self.announce_proof(slot, out);
+        self.announce_proof(cx, slot, out);
     }
 
     fn give_verdict(&mut self, cx: Context, verdict: Verdict, out: &mut Vec<Effect>) {
@@ -143,6 +143,7 @@ impl Safety {
 
     pub fn check_release(&self, cx: Context, slot: Slot, reveal: &Reveal) -> Checked {
         early_if(slot >= self.next_verdict, "that slot has no verdict")?;
+        obsolete_if(self.is_void(slot), "that result is void")?;
         let wanted = self.slot(slot).filter(|it| it.is_settled() && !(it.missing_nonces() & reveal.pairs()).is_empty());
         let attempt = wanted.and_then(|record| record.attempt.as_ref());
         obsolete_if(attempt.is_none(), "those nonces are not wanted")?;

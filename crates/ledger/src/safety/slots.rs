@@ -152,13 +152,14 @@ impl Safety {
             verdict: None,
             nonces: Vec::new(),
             proof: None,
-            refusal: None,
+            refusal: self.halt.map(Refusal::Halted),
             tried: Vec::new(),
             candidate_run: None,
             words_lost: false,
             was_rerun: false,
         };
         self.slots.insert(slot, record);
+        self.settle_in_order(cx, out);
     }
 
     /// Once the next slot to be sealed is past its deadline, refuses every slot that has closed, and says how many.
@@ -184,7 +185,7 @@ impl Safety {
     }
 
     pub fn prune_slots(&mut self) {
-        let next = self.next_verdict;
-        self.slots.retain(|slot, record| slot.0 + KEPT_SLOTS >= next.0 || record.is_in_backlog());
+        let (next, is_halted) = (self.next_verdict, self.halt.is_some());
+        self.slots.retain(|slot, record| slot.0 + KEPT_SLOTS >= next.0 || (record.is_in_backlog() && !is_halted));
     }
 }

@@ -12,7 +12,7 @@ use qm_primitives::{Digest, FULL_CREW, NodeSet, SMALL_CREW};
 use qm_proof::Roots;
 use qm_protocol::{Epoch, Job, Roster, Task};
 
-use super::Safety;
+use super::{Safety, Signers};
 use crate::Rejection;
 use crate::context::Context;
 use crate::rejection::{Checked, valid_if};
@@ -58,6 +58,8 @@ pub struct Making {
     pub roots: Roots,
     /// The hash of its proof.
     pub proof: Digest,
+    /// Who gave that hash.
+    pub signers: Signers,
 }
 
 impl StockItem {
@@ -165,8 +167,8 @@ impl Safety {
         valid_if(extends, "a join must keep the words and the earlier commitments")
     }
 
-    pub fn record_stock(&mut self, job: &Job, words: Digest, roots: &Roots, proof: Digest) {
-        let making = Making { job: job.id, crew: job.crew.members, roots: roots.clone(), proof };
+    pub fn record_stock(&mut self, job: &Job, words: Digest, roots: &Roots, proof: Digest, signers: Signers) {
+        let making = Making { job: job.id, crew: job.crew.members, roots: roots.clone(), proof, signers };
         match job.task {
             Task::Join(id) => {
                 self.stock.entry(id).and_modify(|item| {
@@ -205,9 +207,11 @@ impl Safety {
         };
         let spent: Vec<_> =
             self.stock().filter(|it| !in_use.contains(&it.id) && !has_future(it)).map(|it| it.id).collect();
-        for id in spent {
-            self.stock.remove(&id);
+        // A halted venue's past must not move on, as an earlier proof may yet be shown to be false.
+        for id in spent.into_iter().filter(|_| self.halt.is_none()) {
+            self.past.extend(self.stock.remove(&id).filter(|item| item.state_root.is_some()));
         }
+        self.past.drain(..self.past.len().saturating_sub(cx.terms().challenge_slots as usize));
     }
 }
 

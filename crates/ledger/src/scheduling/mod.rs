@@ -112,6 +112,9 @@ impl Scheduler {
 impl Ledger {
     /// Ends the jobs that are over or cannot finish, and opens those that are wanted, first what traders wait for.
     pub(crate) fn schedule_jobs(&mut self) {
+        if self.halt().is_some() {
+            return;
+        }
         while let Some(ending) = self.view().next_ending() {
             self.with_scheduler(|scheduler, ledger| scheduler.on_ending(ledger.cx(), &ending));
             if !self.is_admitted(ending.proposal) {

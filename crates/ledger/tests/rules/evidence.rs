@@ -136,7 +136,7 @@ fn accusation(stage: &Stage, by: usize) -> (Transaction, Arc<Accusation>) {
     let evidence = Evidence::Engine(Box::new(qm_mpc::Evidence::WrongTape(Box::new(wrong))));
     assert!(is_invalid(stage, &Transaction::Evidence(FIRST, evidence.clone())));
     let notice = stage.says(FIRST, node(by), Says::Accuse(evidence.clone()));
-    (notice, Arc::new(Accusation { epoch: FIRST, by: node(by), evidence }))
+    (notice, Arc::new(Accusation::WrongTape { epoch: FIRST, by: node(by), evidence }))
 }
 
 fn finding(stage: &Stage, (validator, signer): (u8, usize), accusation: &Arc<Accusation>, holds: bool) -> Transaction {

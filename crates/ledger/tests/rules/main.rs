@@ -8,6 +8,7 @@ mod calls;
 mod chain;
 mod epochs;
 mod evidence;
+mod false_proofs;
 mod floor;
 mod follower;
 mod hostile;

@@ -139,7 +139,7 @@ impl Store {
     }
 
     /// Ends a pass. Memory keeps what was asked for, and the states and words that are `live`. The disk keeps all
-    /// that is `live`, and the proofs of `proof_slots` slots.
+    /// that is `live`, the states that the venue may yet go back to, and the proofs of `proof_slots` slots.
     pub fn sweep(&mut self, cx: &mut Context, proof_slots: u64, live: impl Fn(&Label) -> bool) {
         let written = self.writing.extract_if(.., |_, (_, write)| write.get().is_some());
         Vec::from_iter(written).into_iter().for_each(|(_, (label, _))| self.file(label));
@@ -151,7 +151,9 @@ impl Store {
             !wanted.contains(digest) && !is_soon_needed && !self.writing.contains_key(digest)
         };
         let spare = Vec::from_iter(self.in_memory.extract_if(.., is_spare));
-        let dead = self.on_disk.extract_if(.., |digest, label| !wanted.contains(digest) && !live(label));
+        let is_kept =
+            |label: &Label| live(label) || (label.kind == Kind::State && cx.ledger.keeps_state(JobId(label.number)));
+        let dead = self.on_disk.extract_if(.., |digest, label| !wanted.contains(digest) && !is_kept(label));
         let dead = Vec::from_iter(dead.map(|(_, label)| label).chain(self.proofs.expire(proof_slots, &live)));
         if !spare.is_empty() || !dead.is_empty() {
             let disk = cx.own.disk.clone();

@@ -32,6 +32,7 @@ fn two_slots_verify_whoever_makes_and_proves_them() {
             let proving = world.prove_slot(nodes(&crew), &play, &run, Conduct::Honest).unwrap();
             world.verify_slot(&play, &run.outcomes(), &proving).unwrap();
             assert!(proving.proved.commitments.follows(parent.as_ref()));
+            assert_eq!(world.setting().state_root(&run.state()), proving.proved.commitments.state);
             (state, parent) = (play.state_after(&run), Some(proving.proved.commitments));
         }
     }

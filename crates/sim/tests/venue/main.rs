@@ -3,6 +3,7 @@
 mod adversaries;
 mod audit;
 mod evidence;
+mod false_accusations;
 mod faults;
 mod keeping_up;
 mod keys;

@@ -8,6 +8,7 @@ use qm_ledger::testing::Stage;
 use qm_primitives::{NodeId, Time, VerifyingKey};
 use qm_protocol::*;
 
+use crate::history::ARCHIVE;
 use crate::{Config, Note, Reply, Request, Validator};
 
 pub const MS: Duration = Duration::from_millis(1);
@@ -20,6 +21,8 @@ pub struct Seat {
     /// Milliseconds that its clock is ahead.
     pub skew: i64,
     stored: u64,
+    /// How many accusations it has checked.
+    pub checks: usize,
     pub halted: Option<String>,
 }
 
@@ -60,7 +63,15 @@ fn validator(index: usize) -> Peer {
 impl Bench {
     /// Goes on from the blocks of `stage`.
     pub fn new(stage: &Stage, config: Config) -> Self {
-        let seat = || Seat { core: None, archive: None, disk: MemoryDisk::default(), skew: 0, stored: 0, halted: None };
+        let seat = || Seat {
+            core: None,
+            archive: None,
+            disk: MemoryDisk::default(),
+            skew: 0,
+            stored: 0,
+            checks: 0,
+            halted: None,
+        };
         let mut bench = Self {
             venue: stage.venue.clone(),
             keyring: stage.keyring.clone(),
@@ -240,14 +251,22 @@ impl Bench {
                 (_, Message::Wanted(_)) => self.asked.push(peer),
                 (_, message) => panic!("{peer} was sent {message:?}"),
             }),
-            Action::Spawn(_, _, archive) => self.seats[index].archive = Some(archive),
+            Action::Spawn(ARCHIVE, _, archive) => self.seats[index].archive = Some(archive),
+            Action::Spawn(_, _, mut judge) => {
+                let mut out = Vec::new();
+                judge.handle(self.now, Event::Start, &mut out);
+                self.seats[index].checks += 1;
+                out.into_iter().for_each(|action| self.act(index, action));
+            }
             Action::Tell(_, note) => {
                 let mut out = Vec::new();
                 self.seats[index].archive.as_mut().unwrap().handle(self.now, Event::Note(note), &mut out);
                 out.into_iter().for_each(|action| self.act(index, action));
             }
             Action::Report(Note::Reply(reply)) => self.take_reply(index, reply),
-            Action::Report(note @ Note::Archive(_)) => self.events.push_back((index, Event::Note(note))),
+            Action::Report(note @ (Note::Archive(_) | Note::Finding(_))) => {
+                self.events.push_back((index, Event::Note(note)))
+            }
             Action::Halt(reason) => {
                 self.seats[index].halted = Some(reason);
                 self.kill(index);

@@ -1,3 +1,4 @@
 mod bench;
 mod chain;
+mod false_proofs;
 mod slots;

@@ -1,0 +1,55 @@
+//! Halting the venue, and going back to the last balances that were proved.
+//!
+//! A false proof takes three corrupt nodes, so nothing that the committee has done since can be believed, and it cannot
+//! be left to go on. Slots are still sealed, and each is refused, so that every client is told in the usual way.
+
+use qm_market::Slot;
+use qm_mpc::JobId;
+use qm_protocol::{Bulletin, Halt, Refusal};
+
+use super::Safety;
+use crate::Attempt;
+use crate::context::{Context, Effect};
+
+impl Safety {
+    /// How the venue ended, if it has.
+    pub fn halt(&self) -> Option<Halt> {
+        self.halt
+    }
+
+    /// Whether a result has been declared void.
+    pub fn is_void(&self, slot: Slot) -> bool {
+        self.halt.is_some_and(|halt| halt.void_from <= slot)
+    }
+
+    /// Whether nodes must keep the balances that were left under a tape, in case the venue goes back to them.
+    pub fn keeps_state(&self, tape: JobId) -> bool {
+        self.stock_item(tape).is_some_and(|item| item.state_root.is_some())
+            || self.past.iter().any(|item| item.id == tape)
+    }
+
+    /// Declares an attempt's result void, with all after it. An earlier result that is still unproved or unreleased now
+    /// always will be, so the void starts there.
+    pub fn halt_at(&mut self, cx: Context, disproved: &Attempt, out: &mut Vec<Effect>) {
+        let unverified = self.slots().find(|record| record.is_in_backlog() && record.slot < disproved.slot);
+        let first = unverified.and_then(|record| record.attempt.as_deref()).unwrap_or(disproved).clone();
+        if self.is_void(first.slot) {
+            return;
+        }
+        let halt = Halt { void_from: first.slot };
+        (self.halt, self.hidden) = (Some(halt), first.parent);
+        let tape = self.past.iter().find(|item| self.hidden.tape.is_some_and(|(_, tape)| tape == item.id));
+        self.stock.extend(tape.map(|item| (item.id, item.clone())));
+
+        let void = self.slots.range(halt.void_from..).filter_map(|(_, record)| record.attempt.as_ref());
+        out.push(Effect::Voided(halt.void_from, void.flat_map(|attempt| attempt.transfers.clone()).collect()));
+        out.push(Bulletin::Halted(halt).into());
+        self.jobs.clear();
+        self.failed.clear();
+        for (_, record) in self.slots.range_mut(self.next_verdict..) {
+            (record.attempt, record.result, record.proof, record.candidate_run) = (None, None, None, None);
+            record.refusal = Some(Refusal::Halted(halt));
+        }
+        self.settle_in_order(cx, out);
+    }
+}
