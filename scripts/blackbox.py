@@ -1,0 +1,82 @@
+#!/usr/bin/env python3
+"""Test Quillmark from outside: a real venue, set up as docs/operating.md says, under faults, judged by what its users saw.
+
+    scripts/blackbox.py target/release/quillmark --scenario tolerated --seed 1
+
+Every process gets a network namespace of its own, so this needs Linux, `ip` and `unshare`, and either root or leave to make
+user namespaces. It needs about four cores. It exits with 0 if every promise held, 1 if not, and 77 if it lacks the rights.
+
+The parts are in outside/: the market that is traded, the venue and its network, the users, the scenarios, and the promises.
+"""
+import argparse
+import json
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+from outside import plants, promises, report
+from outside.experiment import Experiment
+from outside.scenarios import SCENARIOS
+from outside.venue import Venue
+
+NO_RIGHTS = 77
+# As the first process of its own PID namespace, the test takes every other down with it, however it ends.
+ISOLATE = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
+
+
+def isolate():
+    """Runs this script again in namespaces of its own."""
+    command = ISOLATE + ([] if os.geteuid() == 0 else ["--map-root-user"])
+    probe = "mount -t tmpfs tmpfs /run && ip netns add probe && ip link add name near type veth peer name far"
+    try:
+        subprocess.run([*command, "sh", "-c", probe], check=True)
+    except (OSError, subprocess.CalledProcessError):
+        print("cannot make network namespaces here", file=sys.stderr)
+        sys.exit(NO_RIGHTS)
+    os.execvp(command[0], [*command, sys.executable, *sys.argv, "--isolated"])
+
+
+def record(args, folder):
+    """Runs the scenario, and leaves every log and history.json in `folder`."""
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
+    scenario = SCENARIOS[args.scenario]
+    venue = Venue(args.program, folder, args.stock or scenario.stock)
+    experiment = Experiment(venue, args.seed)
+    try:
+        experiment.run(scenario, args.seconds)
+    finally:
+        venue.close()
+        (folder / "history.json").write_text(json.dumps(experiment.history))
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter,
+                                     epilog="\n".join(f"{name:18} {each.about}" for name, each in SCENARIOS.items()))
+    parser.add_argument("program", type=lambda path: Path(path).resolve())
+    parser.add_argument("--scenario", choices=SCENARIOS, default="tolerated", metavar="NAME")
+    parser.add_argument("--seed", type=int, default=1, help="draws the orders and the faults")
+    parser.add_argument("--seconds", type=int, default=60, help="for how long new faults begin")
+    parser.add_argument("--stock", type=int, help="in place of the scenario's")
+    parser.add_argument("--dir", type=Path, help="a new folder for the logs and the history")
+    parser.add_argument("--recheck", action="store_true", help="run nothing, and judge the history in --dir again")
+    parser.add_argument("--isolated", action="store_true", help=argparse.SUPPRESS)
+    args = parser.parse_args()
+    if not (args.isolated or args.recheck):
+        isolate()
+    folder = (args.dir or Path(tempfile.mkdtemp(prefix="blackbox-"), "venue")).resolve()
+    if not args.recheck:
+        record(args, folder)
+
+    history = json.loads((folder / "history.json").read_text())
+    violations = promises.check(history)
+    violations += [("the checks can fail", f"a planted breach of '{it}' went unnoticed") for it in plants.unnoticed(history)]
+    print(report.describe(history, violations))
+    print(f"{'FAIL' if violations else 'PASS'} {args.scenario}, seed {args.seed}. The logs are in {folder}")
+    return 1 if violations else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,1 @@
+"""The parts of blackbox.py. They share no code with the venue, and know it only by its documents."""

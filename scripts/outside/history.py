@@ -1,0 +1,49 @@
+"""What the users saw, by the test's own clock. It is plain JSON, so that it can be judged again later.
+
+    orders     id -> {trader, request, sent, forgotten, seen: [[time, ticket], ...]}; a ticket is the daemon's word on an order
+    fills      "maker slot symbol side band" -> each different [orders, lots, price, copies] that the maker's daemon reported
+    views      {at, daemon, sent, settled, orders: [[slot, state], ...]}: each daemon's status, twice a second
+    prices     [time, {symbol: cents}], as they were fed in
+    transfers  {account, amount, done}; a withdrawal's amount is negative
+    faults     {from, to, harms: {process: how}, sides}
+    balances   [when, daemon, its answer]
+    recovered  daemon -> all that it listed at the end, after losing its disk
+    refused    [slot, why], from the auditor's log
+    findings   [slot, kind], for all that the auditor could not verify
+    calls      every request and reply, for a person to read
+"""
+import time
+
+FINAL = ("filled", "unfilled")
+START = time.monotonic()
+
+
+def now():
+    return round(time.monotonic() - START, 3)
+
+
+def empty():
+    lists = ("views", "prices", "transfers", "faults", "balances", "refused", "findings", "calls")
+    return {"unix_time_at_zero": time.time() - now(), "own_lag": 0, "orders": {}, "fills": {}, "recovered": {},
+            **{name: [] for name in lists}}
+
+
+def ticket(order):
+    """The last word on an order."""
+    return order["seen"][-1][1]
+
+
+def is_open(order):
+    return ticket(order)["state"] not in FINAL and not order["forgotten"]
+
+
+def faults(history, since, until):
+    return [fault for fault in history["faults"] if fault["from"] <= until and fault["to"] >= since]
+
+
+def harms(history, name, since, until):
+    return {fault["harms"][name] for fault in faults(history, since, until) if name in fault["harms"]}
+
+
+def lost_disk(history, name, since, until):
+    return bool({"wipe", "restore"} & harms(history, name, since, until))

@@ -1,0 +1,78 @@
+"""Who takes part, what they hold and quote, and the market's rules as docs/market.md gives them."""
+from collections import namedtuple
+
+
+def numbered(role, count):
+    return [f"{role}{index}" for index in range(count)]
+
+
+NODES, VALIDATORS, RELAYS = numbered("node", 7), numbered("validator", 4), numbered("relay", 2)
+TRADERS, MAKERS, ARCHIVE = numbered("trader", 8), numbered("maker", 3), "archive0"
+SERVERS, DAEMONS = NODES + VALIDATORS + RELAYS + [ARCHIVE], TRADERS + MAKERS
+EVERYONE = SERVERS + DAEMONS + ["prices"]
+
+# What the documents promise, in seconds, which here are also slots.
+DEADLINE = 5 + 2  # from a slot's close to its answer
+TOLERANCE = 10  # of silence at no cost
+RECOVERY = 30  # from the end of an outage to a fill
+ANOTHER_TENTH = 360  # of silence, for each further tenth of a bond
+BOND = 1_000_000
+
+SYMBOLS = {"ACME": 10_000, "BOLT": 5_000, "CORE": 25_000}  # and their first prices, in cents
+BANDS = [100, 1_000, 10_000, 65_535]
+FILLS = [2, 1, 1, 0]  # that a maker offers in each band
+
+# The best maker depends on the band, and no two ever tie. The first one's rules lapse soon after its daemon stops.
+Rule = namedtuple("Rule", "spread_bps widen_bps life_slots")
+RULES = {"maker0": Rule(4, 14, 20), "maker1": Rule(12, 10, 3600), "maker2": Rule(26, 0, 3600)}
+
+OPENING = {name: {"cash": 10**11, **dict.fromkeys(SYMBOLS, 2 * 10**6)} for name in DAEMONS}
+POOR_TRADER = "trader7"  # so that some orders are unfunded
+OPENING[POOR_TRADER] = {"cash": 2 * 10**6, **dict.fromkeys(SYMBOLS, 100)}
+
+
+def role(name):
+    return name.rstrip("0123456789")
+
+
+def money(amount):
+    return f"{amount // 100}.{amount % 100:02}"
+
+
+def cents(text):
+    return text and int(text.replace(".", ""))
+
+
+def band(size):
+    return next(index for index, top in enumerate(BANDS) if size <= top)
+
+
+def sign(side):
+    return 1 if side == "buy" else -1
+
+
+def opposite(side):
+    return "sell" if side == "buy" else "buy"
+
+
+def quotes(reference, side, size, makers):
+    """The (price, maker) of each fill on offer to an order, best first. Prices are rounded in the maker's favour."""
+    def price(bps):
+        return -(-reference * (10_000 + bps) // 10_000) if side == "buy" else reference * (10_000 - bps) // 10_000
+
+    spreads = sorted((RULES[maker].spread_bps + RULES[maker].widen_bps * band(size), maker) for maker in makers)
+    return [(price(bps), maker) for bps, maker in spreads for _ in range(FILLS[band(size)])]
+
+
+def follows_the_rules(tickets, book):
+    """Whether one book's orders took its best quotes, each within its limit, and left none that another would have taken."""
+    def accepted(ticket):
+        return sum(sign(ticket["side"]) * (price - cents(ticket["limit"])) <= 0 for price, _ in book)
+
+    def quote(ticket):
+        return cents(ticket["price"]), f"maker{ticket['maker']}"
+
+    filled = [ticket for ticket in tickets if ticket["state"] == "filled"]
+    return (sorted(map(quote, filled)) == sorted(book[:len(filled)])
+            and all(book.index(quote(ticket)) < accepted(ticket) for ticket in filled)
+            and all(accepted(ticket) <= len(filled) for ticket in tickets if ticket["state"] != "filled"))

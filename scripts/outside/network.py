@@ -1,0 +1,53 @@
+"""A star of network namespaces, one for each process. The test itself is the router in the middle."""
+import json
+import subprocess
+
+from .market import EVERYONE
+
+PORT = 7400
+CUT_TABLE = 100
+
+
+def address(name, host=2):
+    return f"10.200.{EVERYONE.index(name)}.{host}"
+
+
+def inside(name):
+    """What to put before a command, to run it in a process's namespace."""
+    return ["nsenter", f"--net=/run/netns/{name}"]
+
+
+def ip(commands, prefix=()):
+    subprocess.run([*prefix, "ip", "-batch", "-"], input="\n".join(commands) + "\n", text=True, check=True)
+
+
+class Network:
+    def __init__(self):
+        subprocess.run(["mount", "-t", "tmpfs", "tmpfs", "/run"], check=True)
+        with open("/proc/sys/net/ipv4/ip_forward", "w") as forwarding:
+            forwarding.write("1")
+        # Whatever is routed into the sink is counted and lost, and its sender is told nothing.
+        ip(["link set lo up", "link add name sink type veth peer name drain", "link set drain up", "link set sink arp off up",
+            f"route add default dev sink table {CUT_TABLE}"])
+        for name in EVERYONE:
+            ip([f"netns add {name}", f"link add name {name} type veth peer name eth0 netns {name}",
+                f"address add {address(name, 1)}/24 dev {name}", f"link set {name} up"])
+            ip(["link set lo up", f"address add {address(name)}/24 dev eth0", "link set eth0 up",
+                f"route add default via {address(name, 1)}"], inside(name))
+        self.rules, self.lost_before = [], 0
+
+    def cut(self, pairs):
+        """Drops every packet between each pair of processes, both ways."""
+        directions = {(address(a), address(b)) for pair in pairs for a, b in (pair, pair[::-1])}
+        self.rules = [f"from {a} to {b} lookup {CUT_TABLE}" for a, b in directions]
+        self.lost_before = self.lost()
+        ip(f"rule add {rule}" for rule in self.rules)
+
+    def heal(self):
+        """Ends the cut, and returns how many packets it dropped."""
+        ip(f"rule delete {rule}" for rule in self.rules)
+        return self.lost() - self.lost_before
+
+    def lost(self):
+        [link] = json.loads(subprocess.check_output(["ip", "-json", "-stats", "link", "show", "sink"]))
+        return link["stats64"]["tx"]["packets"]

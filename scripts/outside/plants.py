@@ -1,0 +1,67 @@
+"""The checks can fail. After every run, one wrong record at a time is put into a copy of its history, and must be noticed."""
+import json
+import math
+
+from .history import ticket
+from .market import TRADERS, cents, money
+from .promises import check
+
+
+def a_second_ending(_, order):
+    order["seen"].append([0, ticket(order) | {"slot": ticket(order)["slot"] + 1}])
+
+
+def a_price_that_is_off_by_a_cent(_, order):
+    for _, said in order["seen"]:
+        said["price"] = said["price"] and money(cents(said["price"]) + 1)
+
+
+def a_report_that_never_came(history, _):
+    history["fills"].popitem()
+
+
+def a_deposit_that_was_not_credited(history, _):
+    history["transfers"].append({"account": TRADERS[1], "amount": 1, "done": True})
+
+
+def a_late_answer(_, order):
+    for seen in order["seen"]:
+        seen[0] += 10
+
+
+def a_daemon_that_goes_back(history, _):
+    history["views"].append({"at": history["closed"], "daemon": TRADERS[0], "sent": None, "settled": 0, "orders": []})
+
+
+def a_needless_refusal(history, order):
+    history["refused"].append([ticket(order)["slot"], "planted"])
+    history.update(ended=math.inf, faults=[])
+
+
+def a_slashing_for_nothing(history, _):
+    history["status"] = {"alarms": [], "slashings": [{"seat": 0, "slot": 0, "offence": "silence", "amount": 1}]}
+
+
+def a_fill_that_is_forgotten(history, order):
+    recovered = history["recovered"][order["trader"]]
+    recovered[:] = [each for each in recovered if each["slot"] != ticket(order)["slot"]]
+
+
+PLANTS = {"ends exactly once": a_second_ending, "best price": a_price_that_is_off_by_a_cent,
+          "fills match": a_report_that_never_came, "balances": a_deposit_that_was_not_credited, "bounded wait": a_late_answer,
+          "slot order": a_daemon_that_goes_back, "liveness": a_needless_refusal,
+          "no honest node is slashed": a_slashing_for_nothing, "nothing is forgotten": a_fill_that_is_forgotten}
+
+
+def unnoticed(history):
+    """The promises whose planted breach brought no new complaint. Plants go into the first trader's last fill."""
+    fills = [name for name, it in history["orders"].items() if it["trader"] == TRADERS[0] and ticket(it)["state"] == "filled"]
+    if not fills:
+        yield from PLANTS
+        return
+    before, text = set(check(history)), json.dumps(history | {"calls": []})
+    for promise, plant in PLANTS.items():
+        planted = json.loads(text)
+        plant(planted, planted["orders"][fills[-1]])
+        if not any(broken == promise for broken, _ in set(check(planted)) - before):
+            yield promise

@@ -1,0 +1,301 @@
+"""What the documents promise, as checks on a history. Each check yields (the promise, what was seen) for each breach."""
+import copy
+from collections import Counter, defaultdict
+
+from .history import FINAL, faults, harms, lost_disk, ticket
+from .market import (ANOTHER_TENTH, ARCHIVE, BOND, DEADLINE, MAKERS, NODES, OPENING, RECOVERY, TOLERANCE, TRADERS, VALIDATORS,
+                     band, cents, follows_the_rules, money, opposite, quotes, role, sign)
+from .users import fills_by_book
+
+TOLERATED, THREE_LEFT, OUTAGE = range(3)
+LOST_AT_A_TAKEOVER = 2
+TURNED_AWAY = ("refused", "missed")
+REFERENCE_LIFE = 30
+
+
+def check(history):
+    facts = Facts(history)
+    checks = (orders_end_exactly_once, answers_come_in_time, orders_are_funded, both_sides_agree, fills_are_at_the_best_price,
+              balances_add_up, nothing_is_forgotten, slots_come_in_order, the_venue_trades, only_silence_is_slashed,
+              silence_is_slashed, all_is_well_at_the_end)
+    return [breach for each in checks for breach in each(history, facts)]
+
+
+def hardship(fault):
+    """Two nodes, a validator and a relay may be struck at no cost. With three or four nodes left, the venue must trade on."""
+    struck = Counter(map(role, fault["harms"]))
+    if fault["sides"]:
+        is_among_nodes = all(name in NODES for side in fault["sides"] for name in side)
+        return THREE_LEFT if is_among_nodes else OUTAGE
+    if struck["validator"] > 1 or struck["relay"] > 1 or struck["node"] > 4:
+        return OUTAGE
+    return THREE_LEFT if struck["node"] > 2 else TOLERATED
+
+
+def outcome(ticket):
+    return [ticket[key] for key in ("number", "state", "slot", "price", "maker", "reason")]
+
+
+def endings(order):
+    return [said for _, said in order["seen"] if said["state"] in FINAL]
+
+
+def makers_book(fill):
+    """The key in history["fills"] under which a trader's fill must be."""
+    return f"maker{fill['maker']} {fill['slot']} {fill['symbol']} {opposite(fill['side'])} {band(fill['size'])}"
+
+
+def settle(held, trader, fill):
+    for name, lots in ((trader, sign(fill["side"]) * fill["size"]), (f"maker{fill['maker']}", -sign(fill["side"]) * fill["size"])):
+        held[name][fill["symbol"]] += lots
+        held[name]["cash"] -= lots * cents(fill["price"])
+
+
+class Facts:
+    """What several checks need to work out from a history."""
+
+    def __init__(self, history):
+        self.history = history
+        # A daemon sends for a slot half a slot before its close.
+        self.first_close = min(view["at"] - view["sent"] for view in history["views"] if view["sent"]) + 0.5
+        orders = sorted(history["orders"].values(), key=lambda order: ticket(order)["slot"])
+        self.ended = [order for order in orders if ticket(order)["state"] in FINAL]
+        # An order's id goes with the daemon's disk. What became of the order is then learnt from the other side.
+        self.orphans = [order for order in orders if not endings(order) and order["forgotten"]
+                        and lost_disk(history, order["trader"], order["sent"], history["closed"])]
+        self.fills = [(order["trader"], ticket(order)) for order in self.ended if ticket(order)["state"] == "filled"]
+        self.fills_of_orphans = list(self.infer_fills())
+        self.fills += self.fills_of_orphans
+
+    def infer_fills(self):
+        """An orphan filled if a maker has exactly its size over, in a slot in which it was tried."""
+        lots_known, orphans = Counter(), list(self.orphans)
+        for _, fill in self.fills:
+            lots_known[makers_book(fill)] += fill["size"]
+        for book, [(_, lots, price, _), *_] in sorted(self.history["fills"].items()):
+            maker, slot, symbol, side, _ = book.split()
+            for order in list(orphans):
+                last = ticket(order)
+                if ((last["symbol"], opposite(last["side"]), last["size"]) == (symbol, side, lots - lots_known[book])
+                        and last["slot"] <= int(slot) <= last["last_slot"]):
+                    orphans.remove(order)
+                    lots_known[book] += last["size"]
+                    filled = {"state": "filled", "slot": int(slot), "price": money(price or 0), "maker": MAKERS.index(maker)}
+                    yield order["trader"], last | filled
+
+    def close(self, slot):
+        return self.first_close + slot
+
+    def around(self, slot):
+        """The faults that may bear on a slot."""
+        return faults(self.history, self.close(slot) - RECOVERY, self.close(slot) + DEADLINE)
+
+    def is_calm(self, slot):
+        return all(hardship(fault) == TOLERATED for fault in self.around(slot))
+
+
+def orders_end_exactly_once(history, facts):
+    for name, order in history["orders"].items():
+        last, trader = ticket(order), order["trader"]
+        if order in facts.orphans:
+            continue
+        if last["state"] not in FINAL or any(outcome(said) != outcome(last) for said in endings(order)):
+            yield "ends exactly once", f"{name}: {[outcome(said) for said in endings(order) + [last]]}"
+            continue
+        if any(said["state"] == "lost" and not harms(history, ARCHIVE, at - RECOVERY, at) for at, said in order["seen"]):
+            yield "never lost while an archive runs", name
+        was_placed = any(said["state"] == "placed" and said["slot"] == last["slot"] for _, said in order["seen"])
+        if was_placed and last["reason"] == "missed":
+            yield "placed is not missed", f"{name} in slot {last['slot']}"
+        close = facts.close(last["slot"])
+        if last["proof"] != "proved" and last["reason"] not in TURNED_AWAY and not lost_disk(history, trader, close - 2, close + 60):
+            yield "proved", f"{name} in slot {last['slot']} is {last['proof']}"
+
+
+def answers_come_in_time(history, facts):
+    """For a daemon that is itself well. In an outage it may answer that it does not know."""
+    for order in facts.ended:
+        last = ticket(order)
+        slot, close = last["slot"], facts.close(last["slot"])
+        if harms(history, order["trader"], close - 5, close + DEADLINE + 1):
+            continue
+        answers = FINAL if facts.is_calm(slot) else (*FINAL, "unknown")
+        told = min(at for at, said in order["seen"] if said["state"] in answers and said["slot"] == slot)
+        if told > close + DEADLINE + 1:
+            yield "bounded wait", f"{last['id']} heard nothing for {told - close:.1f} s after slot {slot}"
+        if facts.is_calm(slot) and last["reason"] in TURNED_AWAY:
+            yield "liveness", f"{last['id']} was {last['reason']} in slot {slot}, at {close:.1f} s"
+
+
+def reached_the_market(ticket):
+    return ticket["state"] == "filled" or ticket["reason"] in ("no_quote", "unfunded", "invalid")
+
+
+def orders_are_funded(_, facts):
+    held = copy.deepcopy(OPENING)
+    tickets = [(order["trader"], ticket(order)) for order in facts.ended] + facts.fills_of_orphans
+    for trader, last in sorted(tickets, key=lambda each: each[1]["slot"]):
+        pays, needs = ("cash", last["size"] * cents(last["limit"])) if last["side"] == "buy" else (last["symbol"], last["size"])
+        is_right = last["reason"] != "invalid" and (held[trader][pays] < needs) == (last["reason"] == "unfunded")
+        if reached_the_market(last) and not is_right:
+            yield "funds", f"{last['id']} needs {needs}, has {held[trader][pays]}, and got {outcome(last)}"
+        if last["state"] == "filled":
+            settle(held, trader, last)
+
+
+def both_sides_agree(history, facts):
+    traded = defaultdict(list)
+    for _, fill in facts.fills:
+        traded[makers_book(fill)].append((fill["size"], cents(fill["price"])))
+    for book in sorted(traded.keys() | history["fills"].keys()):
+        fills, reports = traded[book], history["fills"].get(book, [])
+        sizes, prices = [size for size, _ in fills], {price for _, price in fills}
+        # A report has no price if the maker's daemon missed that slot's quotes.
+        if not reports or any([orders, lots, copies] != [len(sizes), sum(sizes), 1] or price and prices != {price}
+                              for orders, lots, price, copies in reports):
+            yield "fills match", f"{book}: traders have {fills}, and the maker [orders, lots, price, copies] {reports}"
+
+
+def fills_are_at_the_best_price(history, facts):
+    """The test cannot know just which reference and rules were in force, so any that may have been will do."""
+    books = defaultdict(list)
+    served = [ticket(order) for order in facts.ended if reached_the_market(ticket(order)) and ticket(order)["reason"] != "unfunded"]
+    for last in served + [fill for _, fill in facts.fills_of_orphans]:
+        books[last["slot"], last["symbol"], last["side"], band(last["size"])].append(last)
+    for (slot, symbol, side, _), tickets in books.items():
+        close, is_calm = facts.close(slot), facts.is_calm(slot)
+        earliest, latest = (close - 3, close + 1) if is_calm else (close - 3 - REFERENCE_LIFE, close + 61)
+        references = {prices[symbol] for at, prices in history["prices"] if earliest <= at <= latest}
+        quoting = [MAKERS]
+        if not is_calm or harms(history, MAKERS[0], close - 5, close):
+            quoting.append(MAKERS[1:])  # the first maker's rules may have lapsed
+        if not is_calm:
+            quoting.append([])  # the reference may have gone stale
+        if not any(follows_the_rules(tickets, quotes(reference, side, tickets[0]["size"], makers))
+                   for reference in references for makers in quoting):
+            shown = [[it["id"], it["side"], it["size"], it["limit"], it["price"], it["maker"], it["reason"]] for it in tickets]
+            yield "best price", f"slot {slot}, with a reference among {references}: {shown}"
+
+
+def balances_add_up(history, facts):
+    held = copy.deepcopy(OPENING)
+    for trader, fill in facts.fills:
+        settle(held, trader, fill)
+    for transfer in history["transfers"]:
+        if transfer["done"]:
+            held[transfer["account"]]["cash"] += transfer["amount"]
+        else:
+            yield "transfers", f"never finished: {transfer}"
+    for when, name, answer in history["balances"]:
+        if not isinstance(answer, dict) or {"cash": cents(answer.get("cash")), **answer.get("lots", {})} != held[name]:
+            yield "balances", f"{name}, {when}: {answer}, and not {held[name]}"
+
+
+def nothing_is_forgotten(history, facts):
+    """A daemon with an empty disk learns again every fill and report, and every other answer that the market gave."""
+    def terms(ticket):
+        return tuple(ticket[key] for key in ("slot", "symbol", "side", "size", "limit", "state", "price", "maker"))
+
+    for trader in TRADERS:
+        recovered = history["recovered"][trader]
+        fills = [fill for owner, fill in facts.fills if owner == trader]
+        others = [ticket(it) for it in facts.ended if it["trader"] == trader and ticket(it)["reason"] in ("no_quote", "unfunded")]
+        forgotten = Counter(map(terms, fills + others)) - Counter(map(terms, recovered))
+        invented = Counter(terms(it) for it in recovered if it["state"] == "filled") - Counter(map(terms, fills))
+        if forgotten or invented:
+            yield "nothing is forgotten", f"{trader} lacks {len(forgotten)}: {list(forgotten)[:3]}, and invents {list(invented)[:3]}"
+    for maker in MAKERS:
+        known = {book: reports[0][:2] + [1] for book, reports in history["fills"].items() if book.startswith(maker)}
+        recovered = {book: report[:2] + report[3:] for book, report in fills_by_book(maker, history["recovered"][maker])}
+        if differing := sorted(book for book in known.keys() | recovered.keys() if known.get(book) != recovered.get(book)):
+            yield "nothing is forgotten", f"{maker} differs on {len(differing)} of {len(known)} reports: {differing[:3]}"
+
+
+def slots_come_in_order(history, _):
+    latest = {}
+    for view in (view for view in history["views"] if view["settled"] is not None):
+        daemon, at = view["daemon"], view["at"]
+        ended = [slot for slot, state in view["orders"] if state in FINAL]
+        waiting = [slot for slot, state in view["orders"] if state not in (*FINAL, "lost")]
+        is_disordered = view["settled"] < latest.get(daemon, 0) or ended and waiting and min(waiting) < max(ended)
+        if is_disordered and not lost_disk(history, daemon, at - 10, at):
+            yield "slot order", f"{daemon} at {at} s: settled {view['settled']} after {latest.get(daemon)}, with {view['orders']}"
+        latest[daemon] = view["settled"]
+
+
+def the_venue_trades(history, facts):
+    refused, lost_at_takeover = dict(history["refused"]), defaultdict(list)
+    for slot, why in refused.items():
+        close, grave = facts.close(slot), [fault for fault in facts.around(slot) if hardship(fault) > TOLERATED]
+        if not history["began"] < close < history["ended"]:
+            continue
+        if not grave:
+            yield "liveness", f"slot {slot} at {close:.1f} s was refused: {why}"
+        # Three nodes make no stock, so they can trade on only while there is some.
+        elif all(hardship(fault) == THREE_LEFT and close - fault["from"] < history["stock"] * 2 / 3 for fault in grave):
+            lost_at_takeover[grave[-1]["from"]].append(slot)
+    for start, slots in lost_at_takeover.items():
+        if len(slots) > LOST_AT_A_TAKEOVER:
+            yield "liveness", f"slots {slots} were refused after the fault at {start} s, though three nodes could finish"
+    for last in (ticket(order) for order in facts.ended):
+        if last["reason"] == "refused" and last["slot"] not in refused:
+            yield "one verdict", f"{last['id']} was refused in slot {last['slot']}, of which the auditor says no such thing"
+
+    traded = [facts.close(fill["slot"]) for _, fill in facts.fills]
+    for healed in (fault["to"] for fault in history["faults"]):
+        stays_well = all(hardship(fault) == TOLERATED for fault in faults(history, healed + 0.1, healed + RECOVERY))
+        if stays_well and not any(healed < at <= healed + RECOVERY for at in traded):
+            yield "liveness", f"nothing filled within {RECOVERY} s of the healing at {healed} s"
+
+
+def length(fault):
+    return fault["to"] - fault["from"]
+
+
+def can_be_counted(fault):
+    """Nothing is counted while fewer than three nodes are heard."""
+    return len(set(NODES) - set(fault["harms"])) >= 3
+
+
+def slashings(history, facts):
+    """(node, when, penalty)"""
+    return [(NODES[it["seat"]], facts.close(it["slot"]), it) for it in (history["status"] or {}).get("slashings", [])]
+
+
+def only_silence_is_slashed(history, facts):
+    def gaps(node, among):
+        return [fault for fault in among if node in fault["harms"] and length(fault) >= TOLERANCE and can_be_counted(fault)]
+
+    lost = Counter()
+    for node, at, penalty in slashings(history, facts):
+        lost[node] += penalty["amount"]
+        if penalty["offence"] != "silence" or not gaps(node, faults(history, at - 5, at)):
+            yield "no honest node is slashed", f"{penalty} at {at:.1f} s"
+    for node, amount in lost.items():
+        tenths = sum(1 + length(gap) // ANOTHER_TENTH for gap in gaps(node, history["faults"]))
+        if amount > min(tenths, 5) * BOND / 10:
+            yield "silence costs only so much", f"{node} lost {amount}"
+
+
+def silence_is_slashed(history, facts):
+    penalties = slashings(history, facts)
+    for fault in history["faults"]:
+        if length(fault) <= TOLERANCE + 4 or set(VALIDATORS) & set(fault["harms"]) or not can_be_counted(fault):
+            continue
+        for node in set(NODES) & set(fault["harms"]):
+            if not any(slashed == node and fault["from"] < at < fault["to"] + 5 for slashed, at, _ in penalties):
+                yield "silence is slashed", f"{node} was away from {fault['from']} to {fault['to']} s"
+    if not all(history["evidence"]) or len(history["evidence"]) < len(penalties):
+        yield "evidence", f"{len(penalties)} slashings, and files that verify: {history['evidence']}"
+
+
+def all_is_well_at_the_end(history, facts):
+    for slot, kind in history["findings"]:
+        if kind not in ("Unproved", "Unreleased") or facts.is_calm(slot):
+            yield "the auditor verifies", f"slot {slot}: {kind}"
+    for name, code in history["crashes"]:
+        yield "no crash", f"{name} exited by itself with {code}"
+    if not history["status"] or history["status"]["alarms"]:
+        yield "healthy at the end", str(history["status"] and history["status"]["alarms"])
+    if not history["archive_verifies"]:
+        yield "the archive verifies", "`quillmark audit` failed on it: see commands.log"
