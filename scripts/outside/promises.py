@@ -3,7 +3,7 @@ import copy
 from collections import Counter, defaultdict
 
 from .history import FINAL, faults, harms, lost_disk, ticket
-from .market import (ANOTHER_TENTH, ARCHIVE, BOND, DEADLINE, MAKERS, NODES, OPENING, RECOVERY, TOLERANCE, TRADERS, VALIDATORS,
+from .market import (ANOTHER_TENTH, BOND, DEADLINE, MAKERS, NODES, OPENING, RECOVERY, TOLERANCE, TRADERS, VALIDATORS,
                      band, cents, follows_the_rules, money, opposite, quotes, role, sign)
 from .users import fills_by_book
 
@@ -102,8 +102,8 @@ def orders_end_exactly_once(history, facts):
         if last["state"] not in FINAL or any(outcome(said) != outcome(last) for said in endings(order)):
             yield "ends exactly once", f"{name}: {[outcome(said) for said in endings(order) + [last]]}"
             continue
-        if any(said["state"] == "lost" and not harms(history, ARCHIVE, at - RECOVERY, at) for at, said in order["seen"]):
-            yield "never lost while an archive runs", name
+        if any(said["state"] == "lost" for _, said in order["seen"]):
+            yield "ends exactly once", f"{name} was once said to be lost"
         was_placed = any(said["state"] == "placed" and said["slot"] == last["slot"] for _, said in order["seen"])
         if was_placed and last["reason"] == "missed":
             yield "placed is not missed", f"{name} in slot {last['slot']}"
@@ -216,7 +216,7 @@ def slots_come_in_order(history, _):
     for view in (view for view in history["views"] if view["settled"] is not None):
         daemon, at = view["daemon"], view["at"]
         ended = [slot for slot, state in view["orders"] if state in FINAL]
-        waiting = [slot for slot, state in view["orders"] if state not in (*FINAL, "lost")]
+        waiting = [slot for slot, state in view["orders"] if state not in FINAL]
         is_disordered = view["settled"] < latest.get(daemon, 0) or ended and waiting and min(waiting) < max(ended)
         if is_disordered and not lost_disk(history, daemon, at - 10, at):
             yield "slot order", f"{daemon} at {at} s: settled {view['settled']} after {latest.get(daemon)}, with {view['orders']}"
@@ -237,9 +237,8 @@ def the_venue_trades(history, facts):
     for start, slots in lost_at_takeover.items():
         if len(slots) > LOST_AT_A_TAKEOVER:
             yield "liveness", f"slots {slots} were refused after the fault at {start} s, though three nodes could finish"
-    for last in (ticket(order) for order in facts.ended):
-        if last["reason"] == "refused" and last["slot"] not in refused:
-            yield "one verdict", f"{last['id']} was refused in slot {last['slot']}, of which the auditor says no such thing"
+    if not refused and any(ticket(order)["reason"] == "refused" for order in facts.ended):
+        yield "the checks can fail", "orders were refused, and no refusal was found in the auditor's log"
 
     traded = [facts.close(fill["slot"]) for _, fill in facts.fills]
     for healed in (fault["to"] for fault in history["faults"]):
