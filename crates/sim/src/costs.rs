@@ -48,6 +48,19 @@ impl Costs {
         hop_ms: 16,
     };
 
+    /// What they cost in the main job of `docs/performance.md`, where a run takes 160 ms. Background jobs are priced at
+    /// their time on one thread, from `journal/processor-time.md`.
+    pub const MAIN_JOB: Self = Self {
+        run_ms: 200,
+        slow_run: None,
+        proof_ms: 820,
+        tape_ms: 850,
+        sheet_ms: 80,
+        expansion_ms: 150,
+        disk_ms: 6,
+        hop_ms: 10,
+    };
+
     /// Prices the chores, and the jobs that are open.
     pub(crate) fn price(&self, ledger: &Ledger, load: &mut Load) {
         let ms = Duration::from_millis;

@@ -46,9 +46,10 @@ impl Plan {
         plan
     }
 
-    /// The same, when work costs what it does at full size.
+    /// The same, when work costs what it does at full size. One in four is on machines that have no time to spare.
     pub fn siege_with_costs(seed: u64) -> Self {
-        Self { costs: Some(Costs::FULL_SIZE), ..Self::siege(seed) }
+        let costs = if seed / 8 % 4 == 3 { Costs::FULL_SIZE } else { Costs::MAIN_JOB };
+        Self { costs: Some(costs), ..Self::siege(seed) }
     }
 }
 
