@@ -222,7 +222,7 @@ fn disks_stay_flat() {
 }
 
 /// `QUILLMARK_SCHEDULES` says how many.
-pub fn schedules_keep_every_promise(draw: fn(u64) -> Plan, flags: &str) {
+fn schedules_keep_every_promise(draw: fn(u64) -> Plan, flags: &str) {
     let count = std::env::var("QUILLMARK_SCHEDULES").map_or(8, |text| text.parse().expect("a number"));
     let failures: Vec<_> =
         explore(0..count, draw).iter().map(|(seed, broken)| format!("seed {seed}: {broken}")).collect();
