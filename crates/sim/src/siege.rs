@@ -43,6 +43,8 @@ impl Plan {
                 plan = plan.with(start..start + rng.random_range(200..6000), [role], brief_accident(rng));
             }
         }
+        // Keys are rotated in the thick of it.
+        plan.rotation_slots = rng.random_ratio(1, 4).then(|| rng.random_range(20..40));
         plan
     }
 

@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use qm_market::Slot;
 use qm_primitives::{FULL_CREW, NODES, SMALL_CREW};
-use qm_protocol::{Epoch, Refusal, Verdict};
+use qm_protocol::{Refusal, Verdict};
 
 use super::{promise, service};
 use crate::cast::TRADER_CLIENTS;
@@ -59,8 +59,9 @@ impl Strikes {
         strikes.extend(plan.latecomers.iter().map(|seat| (Role::Node(seat), 0..SLOT_MS)));
         // An operator that is being replaced owes nothing more, and its seat is empty until the new epoch has traded.
         if let Some((slot, seats)) = plan.new_epoch {
-            let first = record.runs.iter().find(|(_, (attempt, _))| attempt.epoch > Epoch(0));
-            let end = first.map_or(u64::MAX, |(slot, _)| slot.0 * SLOT_MS);
+            let newcomers = &record.ledger.latest_epoch().nodes;
+            let is_theirs = |slot: &&Slot| record.ledger.epoch_of(**slot).nodes == *newcomers;
+            let end = record.runs.keys().find(is_theirs).map_or(u64::MAX, |slot| slot.0 * SLOT_MS);
             strikes.extend(seats.iter().map(|seat| (Role::Node(seat), slot * SLOT_MS..end)));
         }
         Self(strikes)
@@ -122,7 +123,11 @@ pub fn no_slot_is_refused_needlessly(record: &Record, broken: &mut Vec<Broken>) 
     let deadline_ms = u64::from(record.ledger.venue().genesis.terms.deadline_slots) * SLOT_MS;
     let mut lost_at_takeover = BTreeMap::<_, Vec<_>>::new();
     for (slot, verdict) in &record.verdicts {
-        let &Verdict::Refused(why) = verdict else { continue };
+        let why = match *verdict {
+            Verdict::Refused(why) => why,
+            Verdict::Result { below_floor: true, .. } => Refusal::BelowFloor,
+            Verdict::Result { .. } => continue,
+        };
         let close = slot.0 * SLOT_MS;
         let around = close.saturating_sub(RECOVERY_MS)..close + deadline_ms;
         if is_overpriced(record, *slot, deadline_ms)
@@ -154,7 +159,9 @@ pub fn trading_resumes(record: &Record, broken: &mut Vec<Broken>) {
             continue;
         }
         for client in service::clients().filter(|&client| !strikes.touch(&after, |role| role == client)) {
-            let mut results = record.settled(client).filter(|(_, settled)| record.runs.contains_key(&settled.slot));
+            let mut results = record
+                .settled(client)
+                .filter(|(_, settled)| matches!(settled.verdict, Verdict::Result { below_floor: false, .. }));
             let first = results.find(|(_, settled)| settled.slot.0 * SLOT_MS >= back).map(|(at, _)| at);
             let took = first.map(|at| at.since(time(back)));
             let is_in_time = first.is_some_and(|at| at <= time(after.end));
