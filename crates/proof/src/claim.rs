@@ -92,9 +92,7 @@ impl Claim {
 
     /// The arity of each round of step 4 before the one that takes in the blinder, and the arity of that one.
     pub fn row_arities(&self) -> (Vec<usize>, usize) {
-        let before = arities(self.rows, MAX_ARITY - 1);
-        let left = before.iter().fold(self.rows, |rows, &arity| rows.div_ceil(arity));
-        (before, left + 1)
+        row_arities(self.rows)
     }
 
     /// Where the pads of the next round's message are, in the pad row.
@@ -179,7 +177,30 @@ impl Reduced {
     }
 }
 
+fn row_arities(rows: usize) -> (Vec<usize>, usize) {
+    let before = arities(rows, MAX_ARITY - 1);
+    let left = before.iter().fold(rows, |rows, &arity| rows.div_ceil(arity));
+    (before, left + 1)
+}
+
 /// The weights on four rows of words that amount to `weight` on the one row over the extension field that they make.
 fn on_planes(weight: Ext) -> impl Iterator<Item = Ext> {
     (0..DEGREE).map(move |c| weight * basis(c))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::sumcheck::MAX_PADS;
+
+    /// The bound on soundness, and the room for pads, both count on it.
+    #[test]
+    fn no_round_folds_more_than_the_most_tiles() {
+        for count in (1..3000).chain([1 << 32]) {
+            let (before, last) = row_arities(count);
+            let rounds = [arities(count, 1), before, vec![last]].concat();
+            assert!(rounds.iter().all(|arity| (2..=MAX_ARITY).contains(arity)), "{count}");
+            assert!(rounds.into_iter().map(message_len).sum::<usize>() <= MAX_PADS, "{count}");
+        }
+    }
 }

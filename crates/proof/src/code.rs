@@ -221,6 +221,19 @@ mod tests {
     }
 
     #[test]
+    fn any_columns_of_a_long_row_are_those_of_its_encoding() {
+        let (code, row) =
+            (Code::of_length(1 << 14), Vec::from_iter((0..1u32 << 12).map(|at| Word::new(at).exp_u64(5))));
+        let (mut encoded, mut room) = (Lanes::zero_vec(code.run()), Lanes::zero_vec(code.run()));
+        code.encode(&row, &mut encoded);
+        for (first, second) in (0..32).flat_map(|first| (0..32).map(move |second| (first, second))) {
+            let queries = [first * 512 + 3, second * 512 + 500];
+            let expected = queries.map(|at| encoded[at % code.run()].as_slice()[at / code.run()]);
+            assert_eq!(code.columns(&row, &code.queries(&queries), &mut room), expected);
+        }
+    }
+
+    #[test]
     fn odd_padding_hides_any_columns_and_even_padding_does_not() {
         let hides = |padding: usize| {
             let functions: Vec<_> = (0..padding).map(|index| basis_function(4, index)).collect();

@@ -65,9 +65,15 @@ impl Transcript {
 
 /// Stretches a seed into independent uniform elements other than zero.
 pub fn expand(seed: &Digest, count: usize) -> Vec<Ext> {
-    let mut words = numbers(seed).map(|number| number & MODULUS).filter(|&number| number < MODULUS).map(Word::new);
+    let mut words = numbers(seed).filter_map(uniform_word);
     let elements = std::iter::repeat_with(|| element(|_| words.next().unwrap_or_default()));
     elements.filter(|&x| x != Ext::default()).take(count).collect()
+}
+
+/// The low 31 bits, unless they are the modulus, which would make zero twice as likely as any other word.
+fn uniform_word(number: u32) -> Option<Word> {
+    let low = number & MODULUS;
+    (low < MODULUS).then(|| Word::new(low))
 }
 
 fn numbers(seed: &Digest) -> impl Iterator<Item = u32> + use<> {
@@ -78,4 +84,15 @@ fn numbers(seed: &Digest) -> impl Iterator<Item = u32> + use<> {
         block
     });
     blocks.flatten().map(u32::from_le_bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_word_comes_from_two_numbers() {
+        let words = [0, 1 << 31, 7, 7 + (1 << 31), MODULUS, u32::MAX].map(uniform_word);
+        assert_eq!(words, [Some(0), Some(0), Some(7), Some(7), None, None].map(|number| number.map(Word::new)));
+    }
 }

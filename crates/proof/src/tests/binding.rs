@@ -8,7 +8,7 @@ use super::*;
 use crate::claim::Claim;
 use crate::layout::Layout;
 use crate::rules::TapeRules;
-use crate::{Parent, Rejected, Setting, SlotCommitments, SlotStatement, Stock};
+use crate::{Parent, Rejected, Roots, Setting, SlotCommitments, SlotStatement, Stock};
 
 /// Keeps the proofs short, as every byte is tried.
 const SHORT: Params = Params { log_row: 7, log_blowup: 1, log_tile: 3, queries: 2, openings: 2 };
@@ -156,6 +156,27 @@ fn a_making_or_a_join_cannot_be_moved() {
     assert_eq!(verify(job, nodes(&[3, 4, 5, 6]), roots), Err(Rejected::Crew));
     // Node 6 is in the roots, but this crew would not have opened its commitment.
     assert_eq!(verify(job, nodes(&[1, 2, 3, 4, 5]), roots), Err(Rejected::Roots));
+}
+
+/// Either would leave two sets of makers bound to different words.
+#[test]
+fn a_join_needs_three_earlier_makers_and_keeps_every_earlier_root() {
+    let world = world(SMALL);
+    let earlier = world.make_sheet(nodes(&[0, 1, 2, 3, 4]), 0).unwrap().proved.roots;
+    let crew = nodes(&[2, 3, 4, 5, 6]);
+    let mut roots = earlier.clone();
+    (roots.seats[5], roots.seats[6]) = (vec![Digest([5; 32])], vec![Digest([6; 32])]);
+    let join = |earlier: &Roots, roots: &Roots| {
+        world.setting().join(Stock::Sheet(0), JobId(9), crew, earlier, roots).map(drop)
+    };
+    assert_eq!(join(&earlier, &roots), Ok(()));
+
+    let mut fewer = earlier.clone();
+    fewer.seats[4].clear();
+    assert_eq!(join(&fewer, &roots), Err(Rejected::Crew));
+    assert_eq!(join(&earlier, &Roots { origin: Digest::default(), ..roots.clone() }), Err(Rejected::Roots));
+    roots.seats[0] = vec![Digest::default()];
+    assert_eq!(join(&earlier, &roots), Err(Rejected::Roots));
 }
 
 /// Runs a slot proof with no permit, and says whether the provers asked for one. They must announce only their kits.

@@ -116,12 +116,18 @@ pub fn cheated(world: &World, play: &Play, proving: &Proving) -> Vec<usize> {
     (0..=SENDERS).filter(is_cheated).collect()
 }
 
+pub fn verify_public_outcome(world: &World, play: &Play, proving: &Proving) -> Result<(), Rejected> {
+    let nonces = world.dealer.revealed(Purpose::Nonce(play.tape.job));
+    world.setting().verify_public_outcome(&proving.proved.commitments, &nonces, &proving.proved.proof)
+}
+
 #[test]
 fn every_party_finds_its_own_fingerprint() {
     let world = world(SMALL);
     let (_, play) = two_slots(&world);
     let proving = world.prove_slot(nodes(&[2, 3, 5]), &play, &honest_run(&world, &play), Conduct::Honest).unwrap();
     assert_eq!(cheated(&world, &play, &proving), []);
+    assert_eq!(verify_public_outcome(&world, &play, &proving), Ok(()));
 }
 
 #[test]

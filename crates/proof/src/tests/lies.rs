@@ -4,7 +4,7 @@
 use qm_circuit::{Role, Source, TensorId};
 use qm_mpc::{Fault, JobId, Pair, Stream, TapeWords};
 
-use super::honest::cheated;
+use super::honest::{cheated, verify_public_outcome};
 use super::*;
 use crate::{Rejected, Stock};
 
@@ -168,4 +168,18 @@ fn a_wrong_outcome_mask_that_all_commit_to_passes_the_proof_but_not_its_owner() 
     let proving =
         colluders.prove_slot(nodes(&PROVERS), &play, &honest_run(&colluders, &play), Conduct::Honest).unwrap();
     assert_eq!(cheated(&honest, &play, &proving), [1]);
+}
+
+#[test]
+fn a_wrong_mask_of_the_public_party_passes_the_proof_but_not_an_auditor() {
+    let honest = world(SMALL);
+    let shifted = |_, stream, index, word| {
+        word + Word::from_bool(index == 4 && matches!(stream, Stream::Outcome { party: SENDERS, .. }))
+    };
+    let colluders = World::new(Dealer::with_tweak(1, SENDERS + 1, Arc::new(shifted)), honest.circuit.clone(), SMALL);
+    let play = play(&colluders, NodeSet::ALL, 0, opening());
+    let run = honest_run(&colluders, &play);
+    let proving = colluders.prove_slot(nodes(&PROVERS), &play, &run, Conduct::Honest).unwrap();
+    honest.verify_slot(&play, &run.outcomes(), &proving).unwrap();
+    assert_eq!(verify_public_outcome(&honest, &play, &proving), Err(Rejected::PublicOutcome));
 }
