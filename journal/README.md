@@ -38,6 +38,7 @@ the time, and most name their commit. [docs/](../docs) says how things are now, 
 | [one-response](one-response.md) | A second sumcheck takes the place of a second response |
 | [late-joins-and-soundness](late-joins-and-soundness.md) | Each node's own commitment must be a codeword, or a late join weakens the proof |
 | [last-openings](last-openings.md) | When a commitment's openings run short, any five nodes can finish a triple's proof |
+| [verifier-mutants](verifier-mutants.md) | Each change to the verifier that passes its tests, and why it is harmless |
 | [proof-speed](proof-speed.md) | Where a proof's time went |
 
 ## The ledger and blame
@@ -52,6 +53,7 @@ the time, and most name their commit. [docs/](../docs) says how things are now, 
 | [clients-as-witnesses](clients-as-witnesses.md) | A client brings a node's conflicting receipts to the ledger, even past its relays |
 | [wrong-tapes](wrong-tapes.md) | Validators replay a wrong tape beside the blocks, and post their findings |
 | [what-an-auditor-vouches-for](what-an-auditor-vouches-for.md) | An audit passes by covering slots, and not by finding nothing. The custodian pays only on its own |
+| [false-proofs](false-proofs.md) | A false proof carries its own certified statement, so it can be brought at any time |
 | [keeping-up](keeping-up.md) | Attempts form a chain, and recovery yields to runs |
 
 ## The network and the clients

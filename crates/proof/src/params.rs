@@ -68,6 +68,7 @@ impl Params {
 
     /// A cheat who computes `h` hashes makes a false proof pass with a chance of at most `h / 2^bits`.
     pub fn soundness_bits(&self) -> f64 {
+        // The two worst rounds: the queries, and a fold of rows, whose error does not grow with the number of rows.
         let (row, columns) =
             (f64::from(self.log_row).exp2(), (f64::from(self.log_row) + f64::from(self.log_blowup)).exp2());
         let queries = ((1.0 + (row + 1.0) / columns) / 2.0).powi(self.queries.into());

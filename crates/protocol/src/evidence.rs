@@ -111,7 +111,7 @@ pub struct FalseProof {
 }
 
 impl FalseProof {
-    /// The longest that validators take. At 40,000 traders one is under 7 MB.
+    /// The longest that validators take. At 40,000 traders one is about 5.5 MB.
     pub const MAX_BYTES: usize = 16 << 20;
 
     /// Its name in a slashing, and in a validator's answer.

@@ -181,3 +181,15 @@ fn a_state_and_the_keys_to_it_are_kept_for_as_long_as_the_terms_say_and_a_later_
     uphold(&mut stage, &false_proof);
     assert_eq!((stage.ledger.halt(), slashed(&stage).len()), (Some(Halt { void_from: Slot(1) }), 3));
 }
+
+/// At that size a slot proof is under 4 MB, and a whole book of rules under 1 MB.
+#[test]
+fn at_full_size_a_false_proof_is_well_within_what_validators_take() {
+    let mut stage = Stage::new(|blueprint| {
+        blueprint.limits.assets = 32;
+        blueprint.shape = qm_matching::Shape::for_peak(40_000, 120, 32, 500).unwrap();
+    });
+    stage = stage.open();
+    let statement = stage.false_proofs(Slot(1)).remove(0).statement.len();
+    assert!(statement + (5 << 20) < FalseProof::MAX_BYTES / 2, "{statement} bytes");
+}
