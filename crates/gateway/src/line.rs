@@ -65,6 +65,7 @@ impl Line {
             decimals: listing.decimals,
             trouble: None,
             alarm: None,
+            halted: None,
         };
         Ok(Self {
             tally: Tally::new(&listing.limits, mark.balances.as_ref()),
@@ -152,6 +153,11 @@ impl Line {
             }
             Report::Settled(settled) => {
                 self.status.settled = Some(settled.slot.0);
+                if let Verdict::Refused(why @ Refusal::Halted(_)) = settled.verdict
+                    && self.status.halted.replace(why.to_string()) != self.status.halted
+                {
+                    error!("{why}");
+                }
                 self.unproved.extend(matches!(settled.verdict, Verdict::Result { .. }).then_some(settled.slot));
                 if let Some(references) = settled.verdict.references() {
                     self.references = Some((settled.slot, references.clone()));
@@ -241,6 +247,10 @@ impl Line {
     /// The same, if what is put in them can reach the venue.
     pub(crate) fn next_to_send(&self, now: Time) -> Result<Slot, Problem> {
         let not_ready = |why: &str| Code::NotReady.because(format!("{why}. Nothing was sent: try again in a moment"));
+        if let Some(halted) = &self.status.halted {
+            return Err(Code::NotReady
+                .because(format!("{halted}. Nothing was sent: ask the custodian for your final balances")));
+        }
         if self.links.is_empty() {
             return Err(not_ready("the daemon can reach none of its relays"));
         }
@@ -249,7 +259,7 @@ impl Line {
     }
 
     pub(crate) fn status(&self) -> Status {
-        let ready = !self.links.is_empty() && self.status.sent.is_some();
+        let ready = !self.links.is_empty() && self.status.sent.is_some() && self.status.halted.is_none();
         Status {
             ready,
             relays: self.links.len(),

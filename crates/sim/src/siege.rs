@@ -43,12 +43,15 @@ impl Plan {
                 plan = plan.with(start..start + rng.random_range(200..6000), [role], brief_accident(rng));
             }
         }
+        // Keys are rotated in the thick of it.
+        plan.rotation_slots = rng.random_ratio(1, 4).then(|| rng.random_range(20..40));
         plan
     }
 
-    /// The same, when work costs what it does at full size.
+    /// The same, when work costs what it does at full size. One in four is on machines that have no time to spare.
     pub fn siege_with_costs(seed: u64) -> Self {
-        Self { costs: Some(Costs::FULL_SIZE), ..Self::siege(seed) }
+        let costs = if seed / 8 % 4 == 3 { Costs::FULL_SIZE } else { Costs::MAIN_JOB };
+        Self { costs: Some(costs), ..Self::siege(seed) }
     }
 }
 

@@ -32,6 +32,7 @@ fn two_slots_verify_whoever_makes_and_proves_them() {
             let proving = world.prove_slot(nodes(&crew), &play, &run, Conduct::Honest).unwrap();
             world.verify_slot(&play, &run.outcomes(), &proving).unwrap();
             assert!(proving.proved.commitments.follows(parent.as_ref()));
+            assert_eq!(world.setting().state_root(&run.state()), proving.proved.commitments.state);
             (state, parent) = (play.state_after(&run), Some(proving.proved.commitments));
         }
     }
@@ -114,12 +115,18 @@ pub fn cheated(world: &World, play: &Play, proving: &Proving) -> Vec<usize> {
     (0..=SENDERS).filter(is_cheated).collect()
 }
 
+pub fn verify_public_outcome(world: &World, play: &Play, proving: &Proving) -> Result<(), Rejected> {
+    let nonces = world.dealer.revealed(Purpose::Nonce(play.tape.job));
+    world.setting().verify_public_outcome(&proving.proved.commitments, &nonces, &proving.proved.proof)
+}
+
 #[test]
 fn every_party_finds_its_own_fingerprint() {
     let world = world(SMALL);
     let (_, play) = two_slots(&world);
     let proving = world.prove_slot(nodes(&[2, 3, 5]), &play, &honest_run(&world, &play), Conduct::Honest).unwrap();
     assert_eq!(cheated(&world, &play, &proving), []);
+    assert_eq!(verify_public_outcome(&world, &play, &proving), Ok(()));
 }
 
 #[test]
