@@ -22,9 +22,11 @@ SYMBOLS = {"ACME": 10_000, "BOLT": 5_000, "CORE": 25_000}  # and their first pri
 BANDS = [100, 1_000, 10_000, 65_535]
 FILLS = [2, 1, 1, 0]  # that a maker offers in each band
 
-# The best maker depends on the band, and no two ever tie. The first one's rules lapse soon after its daemon stops.
-Rule = namedtuple("Rule", "spread_bps widen_bps life_slots")
-RULES = {"maker0": Rule(4, 14, 20), "maker1": Rule(12, 10, 3600), "maker2": Rule(26, 0, 3600)}
+RUNGS, STEP = range(32), 200  # the ladder, in steps of so many millionths of the reference
+
+# The best maker depends on the band.
+Rule = namedtuple("Rule", "spread_bps widen_bps")
+RULES = {"maker0": Rule(4, 14), "maker1": Rule(12, 10), "maker2": Rule(26, 0)}
 
 OPENING = {name: {"cash": 10**11, **dict.fromkeys(SYMBOLS, 2 * 10**6)} for name in DAEMONS}
 POOR_TRADER = "trader7"  # so that some orders are unfunded
@@ -56,23 +58,20 @@ def opposite(side):
 
 
 def quotes(reference, side, size, makers):
-    """The (price, maker) of each fill on offer to an order, best first. Prices are rounded in the maker's favour."""
-    def price(bps):
-        return -(-reference * (10_000 + bps) // 10_000) if side == "buy" else reference * (10_000 - bps) // 10_000
-
-    spreads = sorted((RULES[maker].spread_bps + RULES[maker].widen_bps * band(size), maker) for maker in makers)
-    return [(price(bps), maker) for bps, maker in spreads for _ in range(FILLS[band(size)])]
+    """The price of each fill on offer to an order, best first. Each is on the tightest rung that its maker accepts."""
+    scale = ((10**6 << 19) + reference * STEP // 2) // (reference * STEP)
+    distances = [-(-(rung << 19) // scale) for rung in RUNGS]
+    spreads = sorted(RULES[maker].spread_bps + RULES[maker].widen_bps * band(size) for maker in makers)
+    taken = [next(it for it in distances if it * 10_000 >= reference * bps) for bps in spreads]
+    return [reference + sign(side) * distance for distance in taken for _ in range(FILLS[band(size)])]
 
 
 def follows_the_rules(tickets, book):
     """Whether one book's orders took its best quotes, each within its limit, and left none that another would have taken."""
     def accepted(ticket):
-        return sum(sign(ticket["side"]) * (price - cents(ticket["limit"])) <= 0 for price, _ in book)
-
-    def quote(ticket):
-        return cents(ticket["price"]), f"maker{ticket['maker']}"
+        return sum(sign(ticket["side"]) * (price - cents(ticket["limit"])) <= 0 for price in book)
 
     filled = [ticket for ticket in tickets if ticket["state"] == "filled"]
-    return (sorted(map(quote, filled)) == sorted(book[:len(filled)])
-            and all(book.index(quote(ticket)) < accepted(ticket) for ticket in filled)
+    return (sorted(cents(ticket["price"]) for ticket in filled) == sorted(book[:len(filled)])
+            and all(book.index(cents(ticket["price"])) < accepted(ticket) for ticket in filled)
             and all(accepted(ticket) <= len(filled) for ticket in tickets if ticket["state"] != "filled"))

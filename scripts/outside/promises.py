@@ -1,5 +1,6 @@
 """What the documents promise, as checks on a history. Each check yields (the promise, what was seen) for each breach."""
 import copy
+import itertools
 from collections import Counter, defaultdict
 
 from .history import FINAL, faults, harms, lost_disk, ticket
@@ -11,6 +12,8 @@ TOLERATED, THREE_LEFT, OUTAGE = range(3)
 LOST_AT_A_TAKEOVER = 2
 TURNED_AWAY = ("refused", "missed")
 REFERENCE_LIFE = 30
+ANNOUNCED_AHEAD = 2
+MAKERS_RETURN = 5
 
 
 def check(history):
@@ -33,22 +36,32 @@ def hardship(fault):
 
 
 def outcome(ticket):
-    return [ticket[key] for key in ("number", "state", "slot", "price", "maker", "reason")]
+    return [ticket[key] for key in ("number", "state", "slot", "price", "reason")]
 
 
 def endings(order):
     return [said for _, said in order["seen"] if said["state"] in FINAL]
 
 
-def makers_book(fill):
-    """The key in history["fills"] under which a trader's fill must be."""
-    return f"maker{fill['maker']} {fill['slot']} {fill['symbol']} {opposite(fill['side'])} {band(fill['size'])}"
+def quote_taken(fill):
+    """A trader is not told the maker, so its fill is matched with reports by the slot, the maker's book and the price."""
+    return fill["slot"], fill["symbol"], opposite(fill["side"]), band(fill["size"]), cents(fill["price"])
 
 
-def settle(held, trader, fill):
-    for name, lots in ((trader, sign(fill["side"]) * fill["size"]), (f"maker{fill['maker']}", -sign(fill["side"]) * fill["size"])):
-        held[name][fill["symbol"]] += lots
-        held[name]["cash"] -= lots * cents(fill["price"])
+def reports(history):
+    """(maker, the quote that was taken, orders, lots), as each was first reported."""
+    for book, [(orders, lots, price, _), *_] in sorted(history["fills"].items()):
+        maker, slot, symbol, side, size_band = book.split()
+        yield maker, (int(slot), symbol, side, int(size_band), price), orders, lots
+
+
+def settle(held, name, symbol, bought, price):
+    held[name][symbol] += bought
+    held[name]["cash"] -= bought * price
+
+
+def settle_fill(held, trader, fill):
+    settle(held, trader, fill["symbol"], sign(fill["side"]) * fill["size"], cents(fill["price"]))
 
 
 class Facts:
@@ -68,20 +81,20 @@ class Facts:
         self.fills += self.fills_of_orphans
 
     def infer_fills(self):
-        """An orphan filled if a maker has exactly its size over, in a slot in which it was tried."""
-        lots_known, orphans = Counter(), list(self.orphans)
+        """An orphan filled if the makers have exactly its size over at one price, in a slot in which it was tried."""
+        over, orphans = Counter(), list(self.orphans)
+        for _, quote, _, lots in reports(self.history):
+            over[quote] += lots
         for _, fill in self.fills:
-            lots_known[makers_book(fill)] += fill["size"]
-        for book, [(_, lots, price, _), *_] in sorted(self.history["fills"].items()):
-            maker, slot, symbol, side, _ = book.split()
-            for order in list(orphans):
+            over[quote_taken(fill)] -= fill["size"]
+        for (slot, symbol, side, _, price), lots in over.items():
+            for order in orphans:
                 last = ticket(order)
-                if ((last["symbol"], opposite(last["side"]), last["size"]) == (symbol, side, lots - lots_known[book])
-                        and last["slot"] <= int(slot) <= last["last_slot"]):
+                if ((last["symbol"], opposite(last["side"]), last["size"]) == (symbol, side, lots)
+                        and last["slot"] <= slot <= last["last_slot"]):
                     orphans.remove(order)
-                    lots_known[book] += last["size"]
-                    filled = {"state": "filled", "slot": int(slot), "price": money(price or 0), "maker": MAKERS.index(maker)}
-                    yield order["trader"], last | filled
+                    yield order["trader"], last | {"state": "filled", "slot": slot, "price": money(price)}
+                    break
 
     def close(self, slot):
         return self.first_close + slot
@@ -140,47 +153,50 @@ def orders_are_funded(_, facts):
         if reached_the_market(last) and not is_right:
             yield "funds", f"{last['id']} needs {needs}, has {held[trader][pays]}, and got {outcome(last)}"
         if last["state"] == "filled":
-            settle(held, trader, last)
+            settle_fill(held, trader, last)
 
 
 def both_sides_agree(history, facts):
-    traded = defaultdict(list)
+    told, reported = defaultdict(Counter), defaultdict(Counter)
     for _, fill in facts.fills:
-        traded[makers_book(fill)].append((fill["size"], cents(fill["price"])))
-    for book in sorted(traded.keys() | history["fills"].keys()):
-        fills, reports = traded[book], history["fills"].get(book, [])
-        sizes, prices = [size for size, _ in fills], {price for _, price in fills}
-        # A report has no price if the maker's daemon missed that slot's quotes.
-        if not reports or any([orders, lots, copies] != [len(sizes), sum(sizes), 1] or price and prices != {price}
-                              for orders, lots, price, copies in reports):
-            yield "fills match", f"{book}: traders have {fills}, and the maker [orders, lots, price, copies] {reports}"
+        told[quote_taken(fill)].update(orders=1, lots=fill["size"])
+    for _, quote, orders, lots in reports(history):
+        reported[quote].update(orders=orders, lots=lots)
+    for quote in sorted(told.keys() | reported.keys()):
+        if told[quote] != reported[quote]:
+            yield "fills match", f"{quote}: traders have {dict(told[quote])}, and makers {dict(reported[quote])}"
+    for book, versions in history["fills"].items():
+        if [copies for *_, copies in versions] != [1]:
+            yield "fills match", f"{book} was reported as [orders, lots, price, copies] {versions}"
 
 
 def fills_are_at_the_best_price(history, facts):
-    """The test cannot know just which reference and rules were in force, so any that may have been will do."""
+    """The test cannot know just which reference and makers were in force, so any that may have been will do."""
     books = defaultdict(list)
     served = [ticket(order) for order in facts.ended if reached_the_market(ticket(order)) and ticket(order)["reason"] != "unfunded"]
     for last in served + [fill for _, fill in facts.fills_of_orphans]:
         books[last["slot"], last["symbol"], last["side"], band(last["size"])].append(last)
     for (slot, symbol, side, _), tickets in books.items():
         close, is_calm = facts.close(slot), facts.is_calm(slot)
-        earliest, latest = (close - 3, close + 1) if is_calm else (close - 3 - REFERENCE_LIFE, close + 61)
+        fixed = close - ANNOUNCED_AHEAD
+        earliest, latest = (fixed - 3, fixed + 1) if is_calm else (fixed - 3 - REFERENCE_LIFE, close + 61)
         references = {prices[symbol] for at, prices in history["prices"] if earliest <= at <= latest}
-        quoting = [MAKERS]
-        if not is_calm or harms(history, MAKERS[0], close - 5, close):
-            quoting.append(MAKERS[1:])  # the first maker's rules may have lapsed
-        if not is_calm:
-            quoting.append([])  # the reference may have gone stale
+        # Quotes last one slot. They need their maker's daemon, and a fresh reference.
+        sure = [maker for maker in MAKERS if is_calm and not harms(history, maker, close - MAKERS_RETURN, close)]
+        some = (makers for count in range(len(MAKERS) + 1) for makers in itertools.combinations(MAKERS, count))
+        quoting = [makers for makers in some if set(sure) <= set(makers)]
         if not any(follows_the_rules(tickets, quotes(reference, side, tickets[0]["size"], makers))
                    for reference in references for makers in quoting):
-            shown = [[it["id"], it["side"], it["size"], it["limit"], it["price"], it["maker"], it["reason"]] for it in tickets]
+            shown = [[it["id"], it["side"], it["size"], it["limit"], it["price"], it["reason"]] for it in tickets]
             yield "best price", f"slot {slot}, with a reference among {references}: {shown}"
 
 
 def balances_add_up(history, facts):
     held = copy.deepcopy(OPENING)
     for trader, fill in facts.fills:
-        settle(held, trader, fill)
+        settle_fill(held, trader, fill)
+    for maker, (_, symbol, side, _, price), _, lots in reports(history):
+        settle(held, maker, symbol, sign(side) * lots, price)
     for transfer in history["transfers"]:
         if transfer["done"]:
             held[transfer["account"]]["cash"] += transfer["amount"]
@@ -194,7 +210,7 @@ def balances_add_up(history, facts):
 def nothing_is_forgotten(history, facts):
     """A daemon with an empty disk learns again every fill and report, and every other answer that the market gave."""
     def terms(ticket):
-        return tuple(ticket[key] for key in ("slot", "symbol", "side", "size", "limit", "state", "price", "maker"))
+        return tuple(ticket[key] for key in ("slot", "symbol", "side", "size", "limit", "state", "price"))
 
     for trader in TRADERS:
         recovered = history["recovered"][trader]
@@ -205,8 +221,8 @@ def nothing_is_forgotten(history, facts):
         if forgotten or invented:
             yield "nothing is forgotten", f"{trader} lacks {len(forgotten)}: {list(forgotten)[:3]}, and invents {list(invented)[:3]}"
     for maker in MAKERS:
-        known = {book: reports[0][:2] + [1] for book, reports in history["fills"].items() if book.startswith(maker)}
-        recovered = {book: report[:2] + report[3:] for book, report in fills_by_book(maker, history["recovered"][maker])}
+        known = {book: versions[0][:3] + [1] for book, versions in history["fills"].items() if book.startswith(maker)}
+        recovered = dict(fills_by_book(maker, history["recovered"][maker]))
         if differing := sorted(book for book in known.keys() | recovered.keys() if known.get(book) != recovered.get(book)):
             yield "nothing is forgotten", f"{maker} differs on {len(differing)} of {len(known)} reports: {differing[:3]}"
 

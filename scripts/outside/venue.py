@@ -5,8 +5,8 @@ import signal
 import subprocess
 import time
 
-from .market import (ARCHIVE, DAEMONS, EVERYONE, FILLS, MAKERS, NODES, OPENING, RELAYS, RULES, SERVERS, SYMBOLS, TRADERS,
-                     VALIDATORS, money, role)
+from .market import (ARCHIVE, DAEMONS, EVERYONE, FILLS, MAKERS, NODES, OPENING, RELAYS, RULES, RUNGS, SERVERS, STEP,
+                     SYMBOLS, TRADERS, VALIDATORS, money, role)
 from .network import PORT, Network, address, inside
 
 # The custodian's own auditor. It runs beside the test, and no fault strikes it.
@@ -28,15 +28,16 @@ def description(stock):
         'name = "Blackbox"', f"symbols = {json.dumps(list(SYMBOLS))}", "cash_decimals = 2",
         f"nodes = {cards(NODES)}", f"validators = {cards(VALIDATORS)}", f"relays = {cards(RELAYS)}",
         'custodian = "custodian/public.json"', 'prices = "prices/public.json"',
+        "[ladder]", f"rungs = {list(RUNGS)}", *(f"steps.{symbol} = {[STEP] * len(FILLS)}" for symbol in SYMBOLS),
         "[capacity]", f"traders = {len(TRADERS)}", f"makers = {len(MAKERS)}", f"peak = {len(TRADERS)}",
         "[terms]", f"stock_slots = {stock}", *map(account, DAEMONS)])
 
 
 def rules(maker):
-    """A maker's rules.toml"""
+    """A maker's rules.toml. The feed jumps on purpose, so the guard against that is off."""
     rule = RULES[maker]
-    terms = f"spread_bps = {rule.spread_bps}\nwiden_bps = {rule.widen_bps}\nfills = {FILLS}\n"
-    return f"life_slots = {rule.life_slots}\n" + "".join(f'[[rule]]\nsymbol = "{symbol}"\n{terms}' for symbol in SYMBOLS)
+    terms = f"spread_bps = {rule.spread_bps}\nwiden_bps = {rule.widen_bps}\nfills = {FILLS}\nmax_jump_bps = 0\n"
+    return "".join(f'[[rule]]\nsymbol = "{symbol}"\n{terms}' for symbol in SYMBOLS)
 
 
 class Venue:

@@ -25,6 +25,8 @@ pub(crate) fn act() -> LedgerRun {
 
 fn staged() -> Stage {
     let mut stage = Stage::new(|blueprint| {
+        // Every seal has rows for each maker that there is room for, and the genesis file must carry them all.
+        blueprint.shape.makers = 2;
         let terms = &mut blueprint.terms;
         (terms.opening_stock_slots, terms.stock_slots) = (4, 4);
         (terms.tolerance_slots, terms.reference_life_slots) = (3, 4);
