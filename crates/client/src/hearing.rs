@@ -115,6 +115,7 @@ impl Client {
             }
             Bulletin::Slashed(_) => !self.slashings.contains(&height),
             Bulletin::Floor(_)
+            | Bulletin::Halted(_)
             | Bulletin::Sealed { .. }
             | Bulletin::Demanded(..)
             | Bulletin::Absent(..)
@@ -156,6 +157,7 @@ impl Client {
                     out.push(report(Report::Slashed(slashing.clone())));
                 }
                 Bulletin::Floor(_)
+                | Bulletin::Halted(_)
                 | Bulletin::Sealed { .. }
                 | Bulletin::Demanded(..)
                 | Bulletin::Absent(..)

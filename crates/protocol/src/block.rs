@@ -97,6 +97,8 @@ pub enum Bulletin {
         proof: Digest,
         /// What each party checks its fingerprint against.
         commitments: SlotCommitments,
+        /// The hash of all that it and the proofs under it are about, and of who signed each.
+        statement: Digest,
     },
     /// These nodes are called on, and must answer within the tolerance.
     Demanded(Epoch, NodeSet, Call),
@@ -108,6 +110,8 @@ pub enum Bulletin {
     Slashed(Slashing),
     /// A coming slot's references are fixed.
     References(Announced),
+    /// A proof has been shown to be false. This comes again if an earlier one is.
+    Halted(Halt),
     /// These slots closed while the ledger was down. None is sealed, and the verdict on each is [`Refusal::Outage`].
     Skipped(Range<Slot>),
 }
@@ -121,6 +125,13 @@ impl Bulletin {
             _ => None,
         }
     }
+}
+
+/// The end of a venue. Every later slot is refused, and no transfer is taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Halt {
+    /// The results of this slot and all later ones are void. The final balances are those that it started from.
+    pub void_from: Slot,
 }
 
 /// The fewest traders among whom orders are served.

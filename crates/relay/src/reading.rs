@@ -150,7 +150,7 @@ impl Relay {
                     is_news = true;
                     self.archive.add_outage(slots.clone(), item.clone(), now);
                 }
-                Bulletin::Proved { slot, proof, commitments } => {
+                Bulletin::Proved { slot, proof, commitments, .. } => {
                     self.proofs.proved(*slot, *proof, *commitments, certificate.clone());
                 }
                 Bulletin::Slashed(_) => {
@@ -159,6 +159,7 @@ impl Relay {
                     self.archive.entry(slot).into_iter().for_each(|record| record.settlement.items.push(item.clone()));
                 }
                 Bulletin::Floor(_)
+                | Bulletin::Halted(_)
                 | Bulletin::Demanded(..)
                 | Bulletin::Absent(..)
                 | Bulletin::Accused(_)
