@@ -14,6 +14,10 @@ refused another epoch until this one had taken over. The simulator showed it wit
 Shares belong to a seat, and the holders could already [hand a seat's keys back](lost-keys.md). So the first run is an ordinary run by all seven, and the rule about who sits on both committees is gone.
 Commitments follow from the keys, so the newcomer can open its predecessor's. If that one committed to something else, the newcomer finds that its root differs before it signs anything.
 
+**Results that are left unproved.** Reading the rules again showed a second way in. The old epoch's last results were to be proved by its own members, who might now be two makers, or four with no way
+to salvage a proof. Its keys would then never be erased. So a committee that has filled the empty seats proves them when it takes over, and until then no proof may touch a reserve.
+One case is left: a guarded proof that has just failed when its epoch is cut down to five waits for all five.
+
 **What it gives away.** The newcomer has one share of the epochs in use. A corrupt newcomer already [counted against the old epoch](rotation.md#two-and-two), so the assumption is the same.
 
 **How many may be replaced.** Each key has five holders. With two replaced and two corrupt, an honest one is left to hand it over. With three or four replaced, corrupt stayers can hold keys back, but they

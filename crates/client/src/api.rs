@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use qm_market::{Account, Board, MakerId, Order, OrderError, Outcome, Rule, RuleError, Slot, TraderId};
 use qm_primitives::{Digest, Time, Word};
-use qm_protocol::{ArchiveId, Committee, Grievance, RelayId, Slashing, Ticker, Transaction, Verdict};
+use qm_protocol::{ArchiveId, Committee, Floor, Grievance, RelayId, Slashing, Ticker, Transaction, Verdict};
 
 use crate::{JournalWork, KeyWork, RecallWork};
 
@@ -99,6 +99,8 @@ pub enum Report {
     Unchecked(Slot),
     /// A node has lost some or all of its bond.
     Slashed(Slashing),
+    /// The custodian has given notice of a new floor of traders.
+    Floor(Floor),
     /// The transaction with this hash has gone to the relays.
     Submitted(Digest),
     /// A relay says that the transaction with this hash will never be applied, or that it has let go of it. That is

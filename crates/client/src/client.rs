@@ -112,6 +112,8 @@ pub struct Client {
     pub(crate) unproved: BTreeMap<Slot, Arc<EpochKeys>>,
     /// The heights of the headers whose slashings have been reported.
     pub(crate) slashings: BTreeSet<u64>,
+    /// The first slot of the last change of the floor that has been reported.
+    pub(crate) floor_from: Slot,
     /// The latest time in any certificate.
     pub(crate) ledger_time: Time,
     pub(crate) quoted: Quoted,
@@ -190,6 +192,7 @@ impl Client {
             next_unknown: Slot(0),
             unproved: BTreeMap::new(),
             slashings: BTreeSet::new(),
+            floor_from: Slot(0),
             ledger_time: Time(0),
             quoted: Quoted::default(),
             witness: Witness::new(venue.trader_capacity(), wallet.accounts.len(), &entropy),

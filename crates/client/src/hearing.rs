@@ -114,8 +114,8 @@ impl Client {
             }
             Bulletin::Ticker(slot, _) => self.quoted.is_news(*slot),
             Bulletin::Slashed(_) => !self.slashings.contains(&height),
-            Bulletin::Floor(_)
-            | Bulletin::Halted(_)
+            Bulletin::Floor(floor) => floor.from > self.floor_from,
+            Bulletin::Halted(_)
             | Bulletin::Sealed { .. }
             | Bulletin::Demanded(..)
             | Bulletin::Absent(..)
@@ -153,8 +153,11 @@ impl Client {
                     self.witness.hear_of(slashing);
                     out.push(report(Report::Slashed(slashing.clone())));
                 }
-                Bulletin::Floor(_)
-                | Bulletin::Halted(_)
+                Bulletin::Floor(floor) => {
+                    self.floor_from = floor.from;
+                    out.push(report(Report::Floor(*floor)));
+                }
+                Bulletin::Halted(_)
                 | Bulletin::Sealed { .. }
                 | Bulletin::Demanded(..)
                 | Bulletin::Absent(..)

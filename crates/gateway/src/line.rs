@@ -62,6 +62,7 @@ impl Line {
             missing_slots: 0,
             symbols: listing.symbols.clone(),
             decimals: listing.decimals,
+            new_floor: None,
             trouble: None,
             alarm: None,
             halted: None,
@@ -174,6 +175,12 @@ impl Line {
                 let (first, last) = (slots.start, slots.end.0 - 1);
                 let advice = "Their outcomes will follow once one of those in `archives` does";
                 self.trouble(now, format!("no relay or archive has supplied slots {first} to {last}. {advice}"));
+            }
+            Report::Floor(floor) => {
+                let notice =
+                    format!("from slot {}, orders are served among {} traders or more", floor.from, floor.traders);
+                warn!(notice, "the custodian has changed the floor");
+                self.status.new_floor = Some(notice);
             }
             Report::Board(slot, board) => {
                 self.boards.insert(*slot, board.clone());

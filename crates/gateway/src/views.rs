@@ -31,6 +31,8 @@ pub struct Status {
     pub proved: Option<u64>,
     /// How many earlier slots it has yet to learn the outcome of, which takes an archive.
     pub missing_slots: u64,
+    /// The last change of the floor of traders that the custodian has given notice of while the daemon ran.
+    pub new_floor: Option<String>,
     /// The assets.
     pub symbols: Vec<String>,
     /// The most digits that a price has after the point.

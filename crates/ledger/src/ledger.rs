@@ -248,7 +248,7 @@ impl Ledger {
         safety.prune(cx, |epoch| accountability.convicted(epoch));
         accountability.prune(cx, safety);
         let in_use = self.epochs_in_use().map(|record| record.epoch).collect();
-        self.state.registry.prune_epochs(&in_use);
+        self.state.registry.prune_epochs(&in_use, &self.state.accountability.epochs_named());
     }
 
     pub(crate) fn cx(&self) -> Context<'_> {

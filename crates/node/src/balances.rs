@@ -63,6 +63,8 @@ pub enum BalancesError {
     WrongShares(NodeSet),
     #[error("none of these operators has the last state on its disk")]
     NoState,
+    #[error("the venue was halted at a slot so long past that its state is no longer kept")]
+    Forgotten,
     #[error("these shares do not give the verdicts on the transfers of slot {0}")]
     NoVerdicts(Slot),
     #[error("the state does not unmask to balances")]
@@ -124,11 +126,16 @@ fn unmask(ledger: &Ledger, shares: &[BalanceShare]) -> Result<(Vec<Word>, NodeSe
     if masks.len() < SMALL_CREW {
         return Err(BalancesError::TooFewShares);
     }
-    let roots = &ledger.stock_item(tape).expect("the ledger keeps the tape of the balances").roots;
-    let opened = venue.setting().open_masks(roots, &Vec::from_iter(masks));
+    let (tape, setting) = (ledger.stock_item(tape).ok_or(BalancesError::Forgotten)?, venue.setting());
+    let opened = setting.open_masks(&tape.roots, &Vec::from_iter(masks));
     let opened = opened.map_err(|error| BalancesError::WrongShares(error.wrong))?;
     let mut states = shares.iter().filter_map(|share| share.state.as_ref());
-    let state = states.find(|words| qm_mpc::hash_words(words) == hidden.digest).ok_or(BalancesError::NoState)?;
+    // A proof binds the state's commitment, and not the hash that its crew claimed for it.
+    let is_true = |words: &&Words| match tape.state_root {
+        Some(proved) => words.len() == opened.masks.len() && setting.state_root(words) == proved,
+        None => qm_mpc::hash_words(words) == hidden.digest,
+    };
+    let state = states.find(is_true).ok_or(BalancesError::NoState)?;
     Ok((state.iter().zip(opened.masks.iter()).map(|(&word, &mask)| word - mask).collect(), opened.wrong))
 }
 

@@ -76,7 +76,7 @@ pub enum Bulletin {
     /// A committee takes over. It is announced some slots ahead, so that every client has its new pads in time.
     /// Each header with a checkpoint repeats the committees that are still in use, oldest first.
     Committee(Arc<Committee>),
-    /// The custodian has changed the floor of traders.
+    /// The custodian has changed the floor of traders. Until that holds, each verdict repeats it, so that every client hears.
     Floor(Floor),
     /// A slot is sealed.
     Sealed {

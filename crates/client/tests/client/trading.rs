@@ -159,3 +159,16 @@ fn tallies_that_start_from_nothing_come_to_the_hidden_balances() {
     );
     assert_eq!((blind.get(Holding::Cash), blind.get(Holding::Lots(buy(3).asset))), (None, Some(4000 - 15)));
 }
+
+#[test]
+fn a_trader_is_told_once_of_each_new_floor_though_it_was_away_when_that_was_announced() {
+    let mut rig = Rig::new();
+    rig.run_to(0, 400);
+    rig.instruct(qm_protocol::Command::SetFloor(3));
+    rig.run_to(2, 400);
+    let alice = rig.alice(Config::default(), None);
+    rig.run_to(6, 400);
+    rig.instruct(qm_protocol::Command::SetFloor(2));
+    rig.run_to(9, 400);
+    assert_eq!(rig.picked(alice, |it| if let Report::Floor(floor) = it { Some(floor.traders) } else { None }), [3, 2]);
+}

@@ -106,6 +106,11 @@ impl Accountability {
         self.bond_mut(cx, epoch, node).expect("every operator of a known epoch has posted a bond")
     }
 
+    /// The epochs that open calls are about.
+    pub fn epochs_named(&self) -> std::collections::BTreeSet<Epoch> {
+        self.bonds.by_key.values().flat_map(Bond::calls).map(|open| open.epoch).collect()
+    }
+
     pub fn post_bond(&mut self, cx: Context, key: VerifyingKey) {
         self.bonds.by_key.insert(key, Bond::new(cx.terms().bond));
     }

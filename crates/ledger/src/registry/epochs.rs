@@ -133,6 +133,11 @@ impl Registry {
         self.epoch(epoch).map_or(NodeSet::EMPTY, EpochRecord::members)
     }
 
+    /// Whether `later` is so, and has filled seats that are out in `earlier`.
+    pub fn is_fuller(&self, later: Epoch, earlier: Epoch) -> bool {
+        later > earlier && self.members(later).len() > self.members(earlier).len()
+    }
+
     /// The slots that an epoch serves, as far as is known.
     pub fn slots_of(&self, epoch: Epoch) -> Range<u64> {
         let is_to_open = self.schedule.is_none() && epoch == self.latest_epoch().epoch;
@@ -259,10 +264,12 @@ impl Registry {
         record.ceremony.advance_readiness(record.members(), now, patience);
     }
 
-    /// Forgets the dealings of the epochs that are not `in_use`, and in the end the epochs themselves.
-    pub fn prune_epochs(&mut self, in_use: &BTreeSet<Epoch>) {
+    /// Forgets the dealings of the epochs that are not `in_use`, and in the end the epochs themselves, unless something
+    /// that is still open has `named` them.
+    pub fn prune_epochs(&mut self, in_use: &BTreeSet<Epoch>, named: &BTreeSet<Epoch>) {
         let latest = self.latest_epoch().epoch;
-        self.epochs.retain(|record| in_use.contains(&record.epoch) || latest.0 - record.epoch.0 <= KEPT_EPOCHS);
+        let is_kept = |epoch| in_use.contains(&epoch) || named.contains(&epoch) || latest.0 - epoch.0 <= KEPT_EPOCHS;
+        self.epochs.retain(|record| is_kept(record.epoch));
         for record in self.epochs.iter_mut().filter(|record| !in_use.contains(&record.epoch)) {
             record.ceremony.pairs = Vec::new();
         }

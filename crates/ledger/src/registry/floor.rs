@@ -28,7 +28,10 @@ impl Registry {
     /// It takes the place of a change that is still to come.
     pub(super) fn record_floor(&mut self, venue: &Venue, now: Time, traders: u32, out: &mut Vec<Effect>) {
         let open = self.schedule.map_or(Slot(0), |schedule| schedule.open_slot(now));
-        let floor = Floor { from: Slot(open.0 + u64::from(venue.genesis.terms.floor_notice_slots)), traders };
+        let noticed = Slot(open.0 + u64::from(venue.genesis.terms.floor_notice_slots));
+        // Clients tell one notice from the next by its slot.
+        let floor =
+            Floor { from: self.floors.iter().map(|earlier| earlier.from.next()).fold(noticed, Slot::max), traders };
         self.floors.retain(|earlier| earlier.from <= open);
         // A slot that is sealed and has no verdict may still be under the one before last.
         self.floors.drain(..self.floors.len().saturating_sub(2));

@@ -130,6 +130,7 @@ impl Safety {
         self.next_verdict = slot.next();
         self.slots.entry(slot).and_modify(|record| record.verdict = Some(verdict.clone()));
         out.push(Bulletin::Verdict(slot, verdict).into());
+        out.extend(cx.registry.coming_floor(slot).map(|floor| Bulletin::Floor(floor).into()));
         let ticker = self.slot(slot).map(|record| record.quotes.ticker(&cx.venue.genesis.limits));
         out.extend(ticker.map(|halves| Bulletin::Ticker(slot, halves.map(|half| half.digest())).into()));
     }

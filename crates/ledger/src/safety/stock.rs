@@ -44,7 +44,7 @@ pub struct StockItem {
     /// For a tape, the one attempt that it serves.
     pub assigned: Option<JobId>,
     /// For a tape, the commitment to the state under its masks, once a proof has named it.
-    pub(crate) state_root: Option<Digest>,
+    pub state_root: Option<Digest>,
 }
 
 /// One job that committed to a tape or sheet.

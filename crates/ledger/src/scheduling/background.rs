@@ -156,7 +156,8 @@ impl View<'_> {
 
     /// The triples that could prove an attempt now.
     fn triples_to_prove(self, attempt: &Attempt) -> impl Iterator<Item = NodeSet> {
-        self.own.links.cliques(self.safety.provers(self.cx, attempt) & self.present(attempt.epoch), SMALL_CREW)
+        let present = self.present(self.safety.proving_epoch(self.cx, attempt));
+        self.own.links.cliques(self.safety.provers(self.cx, attempt) & present, SMALL_CREW)
     }
 
     /// Whether every such triple holds a dispute, if there is one at all.

@@ -3,7 +3,7 @@ use qm_ledger::testing::{Stage, node, nodes};
 use qm_market::Slot;
 use qm_mpc::Pair;
 use qm_primitives::NodeSet;
-use qm_protocol::{Command, Evidence, FullReceipt, PacketTable, Says};
+use qm_protocol::{Bulletin, Command, Evidence, Failure, FullReceipt, PacketTable, Says};
 
 use crate::*;
 
@@ -126,6 +126,50 @@ fn three_who_hold_the_balances_must_stay_however_many_epochs_are_started() {
     stage.until(|ledger| ledger.latest_epoch().committee.is_some());
     assert!(is_invalid(&stage, &replacement(&stage, nodes(3..5), 10)));
     assert_eq!(stage.ledger.check(&replacement(&stage, nodes(0..4), 10)), Ok(()));
+}
+
+#[test]
+fn a_result_whose_provers_have_been_replaced_is_proved_by_their_successors() {
+    let mut stage = Stage::new(|_| {});
+    stage.up = nodes(0..5);
+    stage = stage.open();
+    stage.hold = |job| is_proof(&job.task);
+    stage.slots(1);
+    let three = replacement(&stage, nodes(0..3), 7);
+    accept(&mut stage, three);
+    stage.up = NodeSet::ALL;
+    stage.hold = |_| false;
+    stage.until(|ledger| ledger.epochs_in_use().all(|record| record.epoch > FIRST));
+    assert!(stage.bulletins().any(|it| matches!(it, Bulletin::Proved { slot: Slot(0), .. })));
+}
+
+/// Every proof is spoilt after its permit, and four nodes could salvage none.
+#[test]
+fn those_who_stay_cannot_use_up_the_reserve_of_the_last_commitments_before_a_handover() {
+    let mut stage = Stage::opened();
+    stage.hold = |job| is_proof(&job.task);
+    stage.slots(1);
+    let three = replacement(&stage, nodes(4..7), 7);
+    accept(&mut stage, three);
+    stage.spoilers = nodes(0..2);
+    stage.hold = |_| false;
+    stage.until(|ledger| ledger.epochs_in_use().all(|record| record.epoch > FIRST));
+    assert!(stage.bulletins().any(|it| matches!(it, Bulletin::Proved { slot: Slot(0), .. })));
+}
+
+#[test]
+fn an_epoch_is_remembered_while_a_call_names_it() {
+    let mut stage = Stage::new(|blueprint| blueprint.terms.tolerance_slots = 200).open();
+    stage.mute = nodes([6]);
+    stage.hold = |job| is_tape(&job.task);
+    stage.slots(1);
+    let making = next_job(&mut stage, is_tape).job.id;
+    stage.block(vec![stage.says(FIRST, node(0), Says::Failed(making, Failure::Stalled(nodes([6]))))]);
+    stage.until(|ledger| !ledger.bond_of(FIRST, node(6)).unwrap().calls().is_empty());
+    stage.hold = |_| false;
+    (0..40).for_each(|_| _ = stage.block(vec![stage.instruct(Command::NewEpoch(Vec::new()), &[])]));
+    stage.until(|ledger| !ledger.slashings().is_empty());
+    assert_eq!((stage.ledger.slashings()[0].epoch, stage.ledger.epoch(Epoch(1))), (FIRST, None));
 }
 
 fn eject(stage: &mut Stage, seat: usize) {

@@ -89,7 +89,8 @@ impl Supplies<'_, '_> {
         };
         let (tape, pads, parent) = (tape?.shares.clone(), pads?, parent?);
         let leaves = self.prepared.kept.leaves(attempt.stock());
-        Some(ProvePlan { work: work.clone(), attempt, claim: claim.digest(), tape, pads, parent, words, leaves })
+        let keys = self.keys.of_node(attempt.epoch)?.clone();
+        Some(ProvePlan { work: work.clone(), attempt, claim: claim.digest(), keys, tape, pads, parent, words, leaves })
     }
 
     fn tape(&mut self, id: JobId) -> Option<Arc<Expanded>> {

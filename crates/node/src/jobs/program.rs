@@ -45,6 +45,8 @@ pub(super) struct ProvePlan {
     pub work: OpenJob,
     pub attempt: Arc<Attempt>,
     pub claim: Digest,
+    /// Of the attempt's epoch, which may be earlier than the job's.
+    pub keys: NodeKeys,
     pub tape: TapeShares,
     pub pads: Arc<Shares>,
     pub parent: Parent,
@@ -176,7 +178,7 @@ impl Bench {
     }
 
     async fn prove(&self, prover: &mut Prover<'_>, plan: &ProvePlan) -> Result<Made, Fault> {
-        let ProvePlan { work, attempt, claim, tape, pads, parent, words, leaves } = plan;
+        let ProvePlan { work, attempt, claim, keys, tape, pads, parent, words, leaves } = plan;
         prover.leaves.clone_from(leaves);
         let inputs = work.proof_inputs(&self.venue).ok_or(MISFIT)?;
         let parent_prss;
@@ -187,7 +189,7 @@ impl Bench {
             }
             Parent::Opening => None,
         };
-        let (tape_prss, sheet_prss) = (self.keys.prss(attempt.tape), self.keys.prss(attempt.sheet));
+        let (tape_prss, sheet_prss) = (keys.prss(attempt.tape), keys.prss(attempt.sheet));
         let witness = SlotWitness { tape: (tape, &tape_prss), sheet: (pads, &sheet_prss), words, parent };
         let proved = prover.prove_slot(&inputs.statement(), witness).await?;
         let label = Label::of_proof(attempt.slot, &proved.proof);

@@ -160,10 +160,7 @@ impl EpochKeys {
         if let Some(given) = self.asking.as_mut().and_then(|asking| asking.pass(cx, record)) {
             (self.node, self.asking) = (Some(given), None);
         }
-        // A seat's new operator needs its old keys only for the masks of the balances.
-        if cx.serves(record) {
-            self.agree_with_accounts(cx, record);
-        }
+        self.agree_with_accounts(cx, record);
     }
 
     fn agree_with_accounts(&mut self, cx: &mut Context, record: &EpochRecord) {
@@ -171,7 +168,7 @@ impl EpochKeys {
             tracing::info!(epoch = record.epoch.0, traders = agreed.roster.traders, "keys agreed with all accounts");
             (self.agreed, self.agreeing) = (Some(agreed.clone()), None);
         }
-        if self.agreed.is_some() && !record.ceremony.ready.contains(cx.seat) {
+        if self.agreed.is_some() && cx.serves(record) && !record.ceremony.ready.contains(cx.seat) {
             cx.say(record.epoch, Says::Ready);
         }
         let is_behind = self.agreed.as_ref().is_none_or(|agreed| agreed.roster != cx.ledger.roster());

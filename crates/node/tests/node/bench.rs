@@ -35,6 +35,11 @@ pub fn seat() -> NodeId {
     node(6)
 }
 
+/// What the node's source of entropy gives at its `nth` draw in a life.
+pub fn entropy(life: u8, nth: u64) -> [u8; 32] {
+    Digest::of("entropy", &(life, nth)).0
+}
+
 impl Bench {
     /// A venue that has just opened. The others' receipts list no packets, so every slot is refused.
     pub fn idle() -> Self {
@@ -68,8 +73,8 @@ impl Bench {
 
     fn new_node(stage: &Stage, disk: &MemoryDisk, life: u8) -> Node {
         let secrets = stage.keyring.node(seat().index());
-        let mut draws = 0u64..;
-        let entropy = Box::new(move |seed: &mut [u8; 32]| *seed = Digest::of("entropy", &(life, draws.next())).0);
+        let mut draws = 0..;
+        let entropy = Box::new(move |seed: &mut [u8; 32]| *seed = entropy(life, draws.next().unwrap()));
         Node::new(stage.venue.clone(), secrets, Arc::new(disk.clone()), Config::default(), entropy).unwrap()
     }
 

@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 
 use qm_ledger::testing::{Stage, node, nodes};
 use qm_mpc::{ExchangeSecret, Handover, Pair};
-use qm_protocol::{Epoch, Event, KeysWanted, MemoryDisk, Message, Peer, Says};
+use qm_node::KEYS_PREFIX;
+use qm_protocol::{Disk, Epoch, Event, KeysWanted, MemoryDisk, Message, Peer, Says};
 
-use crate::bench::{Bench, seat};
+use crate::bench::{Bench, entropy, seat};
 
 /// Has the staged nodes answer the node's last request for keys.
 fn hand_over_keys(bench: &mut Bench) {
@@ -80,4 +81,20 @@ fn keys_are_handed_back_only_to_the_operator_that_was_dealt_them() {
     assert!(ask(1, 2, 0).is_empty(), "it answered another node");
     assert!(ask(2, 9, 0).is_empty(), "it answered a newcomer to the seat");
     assert!(ask(3, 3, 1).is_empty(), "it answered for an epoch that is not in use");
+}
+
+/// So nothing that stays in the node gives an erased key again, or the next one.
+#[test]
+fn each_epochs_key_is_a_draw_of_its_own_from_the_source_of_entropy() {
+    let mut stage = Stage::new(|blueprint| blueprint.terms.rotation_slots = 1);
+    (stage.up, stage.senders) = (nodes(0..6), 0);
+    let (mut bench, mut seeds) = (Bench::on(stage, MemoryDisk::default()), BTreeSet::new());
+    while bench.stage.ledger.latest_epoch().epoch < Epoch(2) {
+        bench.run(500);
+        seeds.extend(bench.disk.list(KEYS_PREFIX).unwrap().iter().flat_map(|name| bench.disk.read(name).unwrap()));
+    }
+    let drawn = BTreeSet::from_iter((0..100).map(|nth| entropy(0, nth).to_vec()));
+    assert!(seeds.len() >= 2 && seeds.is_subset(&drawn));
+    bench.run(500);
+    assert!(!bench.disk.list(KEYS_PREFIX).unwrap().contains(&format!("{KEYS_PREFIX}0")), "the first is erased");
 }

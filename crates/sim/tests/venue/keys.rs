@@ -1,6 +1,6 @@
 //! Rotations and handovers, on the real nodes and clients.
 
-use qm_protocol::Epoch;
+use qm_protocol::{Epoch, Task};
 use qm_sim::Role;
 use qm_sim::adversary::Misbehaviour;
 
@@ -42,4 +42,14 @@ fn two_who_stay_cannot_hold_up_a_handover_to_two_newcomers() {
         keeps_its_promises(&plan.with(3000..50_000, Role::nodes([0, 1]), Harm::Misbehave(Misbehaviour::Squander)));
     let first = record.runs.iter().find(|(_, (attempt, _))| attempt.epoch > Epoch(0));
     assert!(first.is_some_and(|(slot, _)| slot.0 < 40), "the handover was in {:?}", first.map(|(slot, _)| slot));
+}
+
+/// The two that are left of the five who made its tape cannot prove the old epoch's last result.
+#[test]
+fn newcomers_prove_the_results_that_their_predecessors_left() {
+    let costs = qm_sim::Costs { run_ms: 100, proof_ms: 900, tape_ms: 100, sheet_ms: 20, ..qm_sim::Costs::FULL_SIZE };
+    let plan = Plan { new_epoch: Some((8, seats(&[0, 1, 2]))), costs: Some(costs), ..Plan::calm(44, 30) };
+    let record = keeps_its_promises(&plan.with(500..10_000, Role::nodes([5, 6]), KILL));
+    let mut proofs = record.jobs.values().map(|job| &job.work).filter(|work| matches!(work.job.task, Task::Prove(_)));
+    assert!(proofs.any(|work| work.attempt.as_ref().is_some_and(|attempt| attempt.epoch < work.job.epoch)));
 }

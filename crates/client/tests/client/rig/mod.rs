@@ -167,7 +167,8 @@ impl Rig {
     /// Publishes the custodian's first instruction.
     pub fn instruct(&mut self, command: qm_protocol::Command) {
         let custodian = Feed::new(&self.venue, self.keyring.custodian().identity);
-        self.tell(self.crowd, custodian.instruction(Instruction { sequence: 0, command }, Vec::new()));
+        let sequence = self.backstage().ledger.next_instruction();
+        self.tell(self.crowd, custodian.instruction(Instruction { sequence, command }, Vec::new()));
     }
 
     /// Gives trader 0 an order.
