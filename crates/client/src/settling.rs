@@ -81,6 +81,7 @@ impl Client {
     fn enter_outage(&mut self, out: &mut Out) {
         self.outages.retain(|_, &mut end| end > self.next);
         let Some(end) = self.outage_end() else { return };
+        self.last_outage_end = end;
         self.overtake(Slot(end.0 - 1), out);
         let recent = Slot(end.0.saturating_sub(OUTAGE_SLOTS_ONE_BY_ONE));
         let until = self.sent.range(self.next..).next().map_or(recent, |(&recorded, _)| recorded.min(recent));
@@ -164,7 +165,10 @@ impl Client {
             self.next_unknown = overdue;
         }
 
-        let oldest = Slot(self.next.0.saturating_sub(u64::from(terms.backlog_slots) + MAX_NAMED as u64));
+        // No proof can come during an outage, so the wait starts again at its end.
+        let waited = u64::from(terms.backlog_slots) + MAX_NAMED as u64;
+        let oldest =
+            self.next.0.checked_sub(waited).map(Slot).filter(|&it| it >= self.last_outage_end).unwrap_or_default();
         let awaited = self.unproved.split_off(&oldest);
         out.extend(
             std::mem::replace(&mut self.unproved, awaited).into_keys().map(|slot| report(Report::Unchecked(slot))),
