@@ -49,7 +49,10 @@ the time, and most name their commit. [docs/](../docs) says how things are now, 
 | [choosing-crews](choosing-crews.md) | Crews are chosen from conflicts, and not from accusations |
 | [scheduling](scheduling.md) | Links from receipts, one allowance of waiting for each job, and a search that two nodes cannot stretch |
 | [ledger-parts](ledger-parts.md) | The ledger in four parts, so that safety does not rest on the scheduler |
-| [silence](silence.md) | Silence is one gap, counted in the ledger's own beats |
+| [silence](silence.md) | Silence is a debt that is overdue, counted in the ledger's own beats. It never ejects |
+| [slow-links](slow-links.md) | Calls are hedged, and a late node is sent whole blocks, so a delay is paid once |
+| [outages](outages.md) | One bulletin refuses all the slots that an outage missed |
+| [false-openings](false-openings.md) | Columns that do not parse, and commitments that a salvage exposes, are evidence |
 | [clients-as-witnesses](clients-as-witnesses.md) | A client brings a node's conflicting receipts to the ledger, even past its relays |
 | [wrong-tapes](wrong-tapes.md) | Validators replay a wrong tape beside the blocks, and post their findings |
 | [what-an-auditor-vouches-for](what-an-auditor-vouches-for.md) | An audit passes by covering slots, and not by finding nothing. The custodian pays only on its own |

@@ -6,8 +6,7 @@ honest node may be slashed for less, whatever the ledger and the clocks do.
 These were weighed on paper. Only the last in each pair was built.
 
 **What is owed.** The first design has a node owe a receipt for every slot. Then one receipt that is lost on the way is
-silence, ten slots later, from a node that has answered ever since. Now any later receipt ends the gap, and the slots
-that it skipped count as absences. A node that wakes needs one message, however long it slept.
+silence, ten slots later, from a node that has answered ever since. Now any later receipt ends the gap. A node that wakes needs one message, however long it slept.
 
 **What is counted.** "At most one seal for each slot's length" could mean a full second since the last one counted. But
 seals jitter, and one that comes 990 ms after the last would not count, so a real gap could run to twice the tolerance.
@@ -15,14 +14,31 @@ A seal now counts if it is the first in its slot of the schedule.
 
 That has a price. The first and last beats of a gap can be anywhere in their slots, so 11 beats may span only just over
 9 seconds. The rule waits for the twelfth. The model in `crates/ledger/src/models/silence.rs` lets the ledger seal at
-any moment, in bursts or not at all, for 7 slots with a tolerance of 2. In its 3,347,670 states nobody is slashed within
+any moment, in bursts or not at all, for 7 slots with a tolerance of 2. In all its states nobody is slashed within
 the tolerance, and with the rule one beat stricter it finds a node that is.
 
-**What is an absence.** A receipt that misses its seal by 20 ms is not one. If it were, a node that is always a little
-slower than the rest would lose a tenth of its bond every five minutes. It is one only if it has still not come at the
-next beat.
+## The second design: debts
+The first rules did harm that no test looked for. Five nodes that were cut off for 105 s lost a tenth for each tolerance, were all ejected, and every
+balance was frozen for good. A receipt that was a slot late counted as an absence, so a slow link cost a tenth every five minutes. The simulator's longest
+fault had been 18 s.
 
-**Demands.** An accused node may answer that it no longer has the message, at the cost of an absence, and at first no demand
-stood against a job that succeeded. Otherwise two corrupt nodes could demand the last round of every run from whoever
-was slowest, and drive it past 300 absences. That let a node give receipts and never compute, so a full crew's run can now
-be demanded for three slots after it has succeeded. `simulator.md` says why that is safe.
+**One rule in place of three.** Gaps, unanswered demands and calls to account each had their own clock and their own fine, and a fine forgave the demand. Now
+all are *debts*, and a node is silent while any is overdue. So a dead node that also owes an answer pays once. A node that ignores a call stays silent
+until it answers, and pays at the same rate as a dead one.
+
+| choice | taken | the other way |
+| --- | --- | --- |
+| who is "heard" | three receipts in the seal | Counting late receipts too would fine the rest a little sooner, but the evidence would no longer be just the seals |
+| an outage in the middle of a gap | pauses the count | Starting it again would let one corrupt node among three shield every silent one, by missing one seal in ten |
+| when the second tenth falls | six minutes after the first | At six minutes of gap, a node that was down for 355 s and took six to start would pay twice |
+| how many calls a node may owe | any number, and no new ones once it is silent | With one at a time, a node that gives up on every run could answer slowly, and be absent from one slot in eleven |
+
+**What is an absence.** Only an excuse: an away notice, or "I have none". The first draft charged an away notice with the gap and the last sealed slot. A test
+that spaced the notices then showed that one in every second slot, with no receipt ever, came to exactly half, and was free. It is now charged with the very slots
+that it excuses.
+
+**What was dropped.** Demands in open jobs, which only an adversary made. Demands in a full crew's failed run, to which "I have none" had to be free. The limit of 32
+demands a node, and the two rules for whom to call to account: it is now every member that said nothing. `simulator.md` says why a finished run may be demanded.
+
+**What it gives up.** A node that is always a second late, or says that it hears nobody, does no work and pays nothing. It looks just like one on a bad link.
+A full crew names such a node all the same, so without the second exemption two nodes that were split off would have been fined after five minutes.
