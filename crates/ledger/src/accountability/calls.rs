@@ -161,7 +161,12 @@ impl Accountability {
         }
     }
 
-    pub(super) fn prune_demandable(&mut self, cx: Context) {
+    /// No answer can be given for an epoch that the registry has forgotten, so none is owed.
+    pub(super) fn prune_calls(&mut self, cx: Context) {
+        for node in NodeId::all() {
+            let calls = &mut self.seated(cx, cx.registry.latest_epoch().epoch, node).attendance.calls;
+            calls.retain(|open| cx.registry.epoch(open.epoch).is_some());
+        }
         self.demandable.retain(|_, job| cx.since(job.ended) < cx.span(DEMANDABLE_SLOTS));
     }
 }

@@ -82,7 +82,7 @@ impl Accountability {
     }
 
     pub fn prune(&mut self, cx: Context, safety: &Safety) {
-        self.prune_demandable(cx);
+        self.prune_calls(cx);
         self.release_bonds(cx, safety);
         self.prune_accusations(cx);
     }
