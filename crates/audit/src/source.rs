@@ -60,7 +60,8 @@ pub enum Fetched {
     Missing,
 }
 
-/// A running venue, with an archive for whatever its servers no longer keep.
+/// A running venue, with an archive for whatever its servers no longer keep. An archive that cannot be read is an error
+/// only when blocks would otherwise be skipped.
 #[derive(Debug)]
 pub struct Backed<L, A> {
     live: L,
@@ -79,7 +80,7 @@ impl<L, A> Backed<L, A> {
 impl<L: Source, A: Source> Source for Backed<L, A> {
     fn next(&mut self, height: u64) -> io::Result<Next> {
         if self.is_catching_up
-            && let Next::Block(block) = self.archive.next(height)?
+            && let Ok(Next::Block(block)) = self.archive.next(height)
         {
             return Ok(Next::Block(block));
         }
@@ -97,12 +98,12 @@ impl<L: Source, A: Source> Source for Backed<L, A> {
 
     fn proof(&mut self, digest: &Digest) -> io::Result<Fetched> {
         if self.is_catching_up
-            && let found @ Fetched::Found(_) = self.archive.proof(digest)?
+            && let Ok(found @ Fetched::Found(_)) = self.archive.proof(digest)
         {
             return Ok(found);
         }
         match self.live.proof(digest)? {
-            Fetched::Missing => self.archive.proof(digest),
+            Fetched::Missing => Ok(self.archive.proof(digest).unwrap_or(Fetched::Missing)),
             fetched => Ok(fetched),
         }
     }

@@ -94,7 +94,7 @@ fn in_words(venue: &Venue, report: &Report) -> Vec<String> {
     if !report.expired.is_empty() {
         lines.push(format!("UNCHECKED  the proofs of slots {}, which are no longer kept", list_slots(&report.expired)));
     }
-    lines.push(format!("slashings  {} in those blocks, with evidence that verifies", report.slashings.len()));
+    lines.push(format!("slashings  {} in those blocks", report.slashings.len()));
     for it in &report.slashings {
         lines.push(format!("           {} lost {} after slot {}: {}", it.node, it.amount, it.slot, it.evidence));
     }

@@ -62,9 +62,8 @@ fn nobody_is_paid_after_a_result_that_is_never_proved_until_a_person_accepts_the
     site.stop("auditor");
     site.refuses(&pay, "has no proof on the ledger");
     site.start_auditor();
-    let verified = findings(&site).len();
     site.until("the auditor to go on", || site.monitor("auditor", "/health").contains("audit accept"));
-    assert_eq!(findings(&site).len(), verified);
+    assert_eq!(findings(&site).len(), 1, "the restarts have left no gap");
 
     let accept = "audit accept custodian/audit --by dana --reason rashly --slots";
     site.refuses(&format!("{accept} {slot}-{}", slot + 1000), "has said nothing of slot");
