@@ -214,7 +214,7 @@ impl Auditor {
         let unread = self.ledger.next_verdict().max(self.scope.from);
         self.end = Some(self.end.map_or(unread.next(), |end| end.max(unread.next())));
         self.reading = Reading::Ended;
-        self.conclude(&format!("after block {}: {why}", self.ledger.height()));
+        self.conclude(&format!("the audit stopped after block {}, and read nothing later: {why}", self.ledger.height()));
     }
 
     fn wants_blocks(&self) -> bool {

@@ -12,7 +12,7 @@ use qm_record::{Manifest, Record};
 use crate::{Fetched, Next, Source};
 
 /// An archive whose last block is older than this is taken to have been stopped.
-const RUNNING: Duration = Duration::from_secs(15);
+const RUNNING: Duration = Duration::from_secs(6);
 /// The store is asked for new blocks, and for its manifest, no more often than this.
 const POLL: Duration = Duration::from_millis(250);
 
