@@ -2,7 +2,7 @@
 //!
 //! A result is **pending** from its verdict on. It is covered only once the ledger has its proof and its nonces, and
 //! every proof that it stands on has verified. A proof is checked as soon as the ledger names it, so keeping the nonces
-//! back hides nothing. A result that is still pending after `backlog_slots` becomes a finding, and goes on being waited
+//! back hides nothing, and a false one is given to the source to bring to the validators. A result that is still pending after `backlog_slots` becomes a finding, and goes on being waited
 //! for.
 //!
 //! Proofs come in any order, so the auditor's **place** is a checkpoint before which no slot needs more work. Starting
@@ -19,7 +19,7 @@ use qm_ledger::Ledger;
 use qm_market::Slot;
 use qm_mpc::JobId;
 use qm_primitives::{Digest, Time};
-use qm_protocol::{Bulletin, FinalBlock, Refusal, Slashing, Snapshot, Venue, Verdict};
+use qm_protocol::{Bulletin, Certificate, FinalBlock, Halt, Refusal, Slashing, Snapshot, Venue, Verdict};
 use qm_record::Record;
 
 use crate::{Acceptance, Clerk, Dossier, Fetched, Finding, Kind, Next, ProofError, Report};
@@ -85,6 +85,7 @@ pub struct Auditor {
     events: Vec<Event>,
     /// How long the ledger has run. While it stands still nobody can prove anything, so that does not count.
     clock: Duration,
+    last_result: Option<Slot>,
     pending: BTreeMap<Slot, Pending>,
     checks: VecDeque<Check>,
     /// The checks for which a proof was missing.
@@ -110,8 +111,11 @@ enum Reading {
 struct Pending {
     /// By the auditor's `clock`, when it got its verdict.
     since: Duration,
-    is_proved: bool,
+    /// Of the header that announced it as proved. A false proof is evidence only with this.
+    proved: Option<Certificate>,
     is_released: bool,
+    /// Whether it was released when its last check began, once it has had one.
+    checked: Option<bool>,
     /// Why its last check could not finish.
     lacks: Option<ProofError>,
 }
@@ -128,7 +132,7 @@ struct Check {
 impl Pending {
     /// What it is waiting for, unless that is the auditor itself.
     fn awaited(&self) -> Option<(Kind, String)> {
-        if !self.is_proved {
+        if self.proved.is_none() {
             Some((Kind::Unproved, "the result has no proof on the ledger".into()))
         } else if !self.is_released {
             Some((Kind::Unreleased, "the result is not released: its nonces are not on the ledger".into()))
@@ -149,6 +153,7 @@ impl Auditor {
             viewers,
             events: Vec::new(),
             clock: Duration::ZERO,
+            last_result: None,
             pending: BTreeMap::new(),
             checks: VecDeque::new(),
             lacking: VecDeque::new(),
@@ -214,7 +219,10 @@ impl Auditor {
         let unread = self.ledger.next_verdict().max(self.scope.from);
         self.end = Some(self.end.map_or(unread.next(), |end| end.max(unread.next())));
         self.reading = Reading::Ended;
-        self.conclude(&format!("the audit stopped after block {}, and read nothing later: {why}", self.ledger.height()));
+        self.conclude(&format!(
+            "the audit stopped after block {}, and read nothing later: {why}",
+            self.ledger.height()
+        ));
     }
 
     fn wants_blocks(&self) -> bool {
@@ -287,7 +295,7 @@ impl Auditor {
             return Err(io::Error::other("the checkpoint in place of the next block is an earlier one"));
         }
         self.ledger = ledger;
-        let unfinished = self.pending.extract_if(.., |_, pending| !(pending.is_proved && pending.is_released));
+        let unfinished = self.pending.extract_if(.., |_, pending| pending.checked != Some(true));
         let mut skipped = Vec::from_iter(unfinished.map(|(slot, _)| slot..slot.next()));
         skipped.extend(self.to_cover(left..self.ledger.next_verdict()));
         for slots in skipped {
@@ -320,6 +328,10 @@ impl Auditor {
                 Bulletin::Verdict(slot, Verdict::Result { .. }) => self.take_result(slot),
                 Bulletin::Verdict(slot, Verdict::Refused(why)) => self.take_refusals(slot..slot.next(), why),
                 Bulletin::Skipped(ref slots) => self.take_refusals(slots.clone(), Refusal::Outage),
+                Bulletin::Proved { slot, .. } => {
+                    self.pending.entry(slot).and_modify(|pending| pending.proved = Some(block.certificate.clone()));
+                }
+                Bulletin::Halted(halt) => self.take_halt(halt),
                 _ => {}
             }
         }
@@ -335,8 +347,10 @@ impl Auditor {
     }
 
     fn take_result(&mut self, slot: Slot) {
+        self.last_result = Some(slot);
         if !self.to_cover(slot..slot.next()).is_empty() {
-            self.pending.insert(slot, Pending { since: self.clock, is_proved: false, is_released: false, lacks: None });
+            let pending = Pending { since: self.clock, proved: None, is_released: false, checked: None, lacks: None };
+            self.pending.insert(slot, pending);
         }
     }
 
@@ -345,6 +359,16 @@ impl Auditor {
             self.report.covered.insert(slots.start.0..=slots.end.0 - 1);
             self.report.refused += slots.end.0 - slots.start.0;
             self.events.push(Event::Refused(slots, why));
+        }
+    }
+
+    /// Results after a false one may verify, and are void all the same. Those without their proofs will never have them.
+    fn take_halt(&mut self, Halt { void_from }: Halt) {
+        let Some(last) = self.last_result else { return };
+        let void = void_from.max(self.range().start)..last.next().min(self.range().end);
+        self.pending.retain(|slot, pending| !void.contains(slot) || pending.proved.is_some());
+        if !void.is_empty() {
+            self.find(Kind::Void, void, "the venue has halted, and these results are void".into());
         }
     }
 
@@ -391,13 +415,12 @@ impl Auditor {
 impl Auditor {
     /// A result is checked when it is proved, and again when it is released if that comes later.
     fn start_checks(&mut self) {
-        for (&slot, pending) in self.pending.iter_mut().filter(|(_, it)| !(it.is_proved && it.is_released)) {
+        for (&slot, pending) in self.pending.iter_mut().filter(|(_, pending)| pending.checked != Some(true)) {
             let Some(record) = self.ledger.slot(slot) else { continue };
-            let now = (record.proof.is_some(), record.missing_nonces().is_empty());
-            if now == (pending.is_proved, pending.is_released) {
+            pending.is_released = record.missing_nonces().is_empty();
+            if pending.proved.is_none() || pending.checked.replace(pending.is_released) == Some(pending.is_released) {
                 continue;
             }
-            (pending.is_proved, pending.is_released) = now;
             let check = |proofs| Check { proofs, is_released: pending.is_released, bodies: BTreeMap::new() };
             self.checks.extend(SlotProofs::new(&self.ledger, slot).map(check));
         }
@@ -448,7 +471,9 @@ impl Auditor {
                 self.try_later(Check { bodies: BTreeMap::new(), ..check });
             }
             Err(why @ ProofError::False { .. }) => {
-                self.pending.remove(&slot);
+                let proved = self.pending.remove(&slot).and_then(|pending| pending.proved);
+                let evidence = proved.and_then(|certificate| check.proofs.accuse(&certificate, &why, body));
+                source.accuse(evidence.expect("a result is checked only once it is announced as proved"));
                 self.find(Kind::FalseProof, slot..slot.next(), why.to_string());
             }
         }

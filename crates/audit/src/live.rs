@@ -2,7 +2,8 @@
 //!
 //! Blocks are streamed from one relay or validator at a time, and the stream is paused while the auditor is busy. A
 //! checkpoint in place of blocks is taken only when nobody has them, so one hostile server cannot cause a gap. Proofs
-//! are asked of the relays in turn, and then of the nodes. Only the relays need be reachable.
+//! are asked of the relays in turn, and then of the nodes. Only the relays need be reachable, until there is a false proof
+//! to bring to the validators.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::convert::Infallible;
@@ -12,9 +13,9 @@ use std::time::Duration;
 
 use qm_primitives::{Digest, NodeId, Time};
 use qm_protocol::{Action, Bulletin, Core, Endpoint, Epoch, Event, FinalBlock, LedgerMessage, Message, Peer};
-use qm_protocol::{Committee, RelayId, Snapshot, ValidatorId, Venue, proof_digest};
+use qm_protocol::{Committee, FalseProof, RelayId, Snapshot, ValidatorId, Venue, proof_digest};
 
-use crate::{Fetched, Next, Source};
+use crate::{Accuser, Fetched, Next, Source};
 
 /// How often the network side looks at what the auditor wants.
 const POLL: Duration = Duration::from_millis(20);
@@ -57,6 +58,7 @@ struct Feed {
     fetches: BTreeMap<Digest, Fetch>,
     /// The fetches of the last slot's length, oldest first.
     sent: VecDeque<(Time, Peer)>,
+    accuser: Accuser,
 }
 
 #[derive(Debug)]
@@ -89,6 +91,7 @@ impl Live {
     /// Knows only the genesis file.
     pub fn new(venue: Arc<Venue>) -> Self {
         Self(Arc::new(Mutex::new(Feed {
+            accuser: Accuser::new(venue.clone()),
             venue,
             now: Time::default(),
             connected: BTreeSet::new(),
@@ -141,6 +144,14 @@ impl Source for Live {
         feed.fetches.remove(digest);
         Ok(Fetched::Missing)
     }
+
+    fn accuse(&mut self, false_proof: FalseProof) {
+        self.feed().accuser.bring(false_proof);
+    }
+
+    fn is_accusing(&self) -> bool {
+        !self.feed().accuser.is_done()
+    }
 }
 
 impl Core for Live {
@@ -149,6 +160,7 @@ impl Core for Live {
     fn handle(&mut self, now: Time, event: Event<Infallible>, out: &mut Out) {
         let mut feed = self.feed();
         feed.now = now;
+        feed.accuser.handle(now, &event, out);
         match event {
             Event::Start => feed.start(out),
             Event::Connected { peer, .. } => _ = feed.connected.insert(peer),

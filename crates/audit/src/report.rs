@@ -80,6 +80,8 @@ pub enum Kind {
     ProofMissing,
     /// The bytes with the ledger's own hash do not verify.
     FalseProof,
+    /// The ledger has declared these results void.
+    Void,
     /// The validators certified something other than what the rules give.
     Ledger,
     /// An evidence file is missing, or does not show its slashing.

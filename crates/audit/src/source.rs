@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use qm_market::Slot;
 use qm_primitives::{Digest, Time};
-use qm_protocol::{FinalBlock, Snapshot};
+use qm_protocol::{FalseProof, FinalBlock, Snapshot};
 
 /// A venue's history. No call waits for the venue: what is not at hand is asked for again.
 pub trait Source {
@@ -31,6 +31,14 @@ pub trait Source {
     /// The evidence file of this [name](qm_record::Record::evidence_name), unless it is a source that files none.
     fn evidence(&mut self, _name: &str) -> Option<io::Result<Vec<u8>>> {
         None
+    }
+
+    /// Starts to bring a false proof to the validators, if it is in touch with them.
+    fn accuse(&mut self, _false_proof: FalseProof) {}
+
+    /// Whether the validators have yet to deal with one that it is bringing.
+    fn is_accusing(&self) -> bool {
+        false
     }
 }
 
@@ -114,5 +122,13 @@ impl<L: Source, A: Source> Source for Backed<L, A> {
 
     fn has_expired(&mut self, slot: Slot, closed: Time) -> io::Result<bool> {
         self.archive.has_expired(slot, closed)
+    }
+
+    fn accuse(&mut self, false_proof: FalseProof) {
+        self.live.accuse(false_proof);
+    }
+
+    fn is_accusing(&self) -> bool {
+        self.live.is_accusing()
     }
 }

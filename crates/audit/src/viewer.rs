@@ -30,6 +30,8 @@ pub struct Entry {
     pub activity: Activity,
     /// Whether the slot's proofs verified, and the account's fingerprint in them fits.
     pub is_proved: bool,
+    /// Whether the venue has halted since, and gone back to the balances before this result.
+    pub is_void: bool,
 }
 
 /// What an account can do.
@@ -143,9 +145,19 @@ impl Viewer {
         self.read_where(ledger, |record| record.verdict.is_some() && !record.is_in_backlog())
     }
 
-    /// There are no more blocks, so it reads the results that are released and not proved.
+    /// There are no more blocks, so it reads the results that are released and not proved, and marks what is void.
     pub(crate) fn finish(&mut self, ledger: &Ledger) -> Vec<(Slot, ViewError)> {
-        self.read_where(ledger, |record| record.is_settled() && record.missing_nonces().is_empty())
+        let wrong = self.read_where(ledger, |record| record.is_settled() && record.missing_nonces().is_empty());
+        self.mark_void(ledger);
+        wrong
+    }
+
+    fn mark_void(&mut self, ledger: &Ledger) {
+        let Some(halt) = ledger.halt() else { return };
+        for entry in self.entries.range_mut(halt.void_from..).flat_map(|(_, entries)| entries) {
+            entry.is_void =
+                !matches!(entry.activity, Activity::Order { outcome, .. } if outcome.status == Status::Refused);
+        }
     }
 
     /// Takes a slot's proof, which has verified, unless it is no longer kept.
@@ -182,7 +194,7 @@ impl Viewer {
         let is_own = |it: &&SettledTransfer| (it.slot, it.instructed.transfer.account) == (slot, self.account);
         let transfers = ledger.settled_transfers().filter(is_own).copied().map(Activity::Transfer);
         let time = ledger.schedule().expect("a slot has been sealed").close(slot);
-        let entry = |activity| Entry { slot, time, epoch, activity, is_proved: false };
+        let entry = |activity| Entry { slot, time, epoch, activity, is_proved: false, is_void: false };
         let entries = Vec::from_iter(transfers.chain(trades).map(entry));
         if !entries.is_empty() {
             self.entries.insert(slot, entries);

@@ -24,7 +24,7 @@ use qm_protocol::{Snapshot, Venue};
 use qm_record::Record;
 
 use super::running::{STALL, live_source, run_to_end};
-use crate::folder::read_venue;
+use crate::folder::{Folder, read_venue};
 use crate::status_line::StatusLine;
 
 /// A crash loses no more work than this, and no finding.
@@ -41,6 +41,11 @@ pub struct Tenancy {
 }
 
 impl AuditFolder {
+    /// That of the auditor on whose word a custodian pays.
+    pub fn of_custodian(custodian: &Folder) -> Self {
+        Self(custodian.0.join("audit"))
+    }
+
     /// The venue that it has been auditing.
     pub fn venue(&self) -> Result<Arc<Venue>> {
         read_venue(&self.0.join("genesis.json")).with_context(|| format!("no auditor has run in {}", self.0.display()))

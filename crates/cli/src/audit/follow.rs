@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use qm_audit::{Auditor, Event, Kind, Scope, Step};
+use qm_audit::{Auditor, Event, Scope, Step};
 use qm_market::Slot;
 use qm_net::Meter;
 use qm_primitives::Time;
@@ -98,8 +98,8 @@ fn show(auditor: &Auditor, gauges: &Gauges) {
         ("audit_gaps", "Findings of something unchecked, which no person has cleared", (alarms.len() - wrong) as u64),
         ("audit_falsehoods", "Findings of something that was checked, and is false", wrong as u64),
     ];
-    let trouble = if alarms.contains(&Kind::FalseProof) {
-        Some("a proof is false: pay nothing, and see `quillmark audit show`")
+    let trouble = if wrong > 0 {
+        Some("the venue's record is false: pay nothing, and see `quillmark audit show`")
     } else if !alarms.is_empty() {
         Some("some slots were not verified in time: see `quillmark audit show`, and then `quillmark audit accept`")
     } else {

@@ -66,10 +66,14 @@ pub fn write_csv(venue: &Venue, viewers: &[Viewer], file: File) -> Result<()> {
 }
 
 impl Row {
-    fn new(listing: &Listing, account: Account, &Entry { slot, time, epoch, activity, is_proved }: &Entry) -> Self {
+    fn new(
+        listing: &Listing,
+        account: Account,
+        &Entry { slot, time, epoch, activity, is_proved, is_void }: &Entry,
+    ) -> Self {
         let (time, account) = (timestamp(time), account.to_string().replace(' ', ""));
         let common = Self { time, slot: slot.0, epoch: epoch.0, account, proved: is_proved, ..Self::default() };
-        match activity {
+        let row = match activity {
             Activity::Order { order, receipts, outcome } => Self {
                 kind: "order",
                 symbol: listing.symbol(order.asset).into(),
@@ -102,7 +106,8 @@ impl Row {
                     ..common
                 }
             }
-        }
+        };
+        if is_void { Self { status: "void", ..row } } else { row }
     }
 }
 

@@ -12,9 +12,9 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use chrono::{DateTime, SecondsFormat};
-use qm_audit::{Acceptance, Auditor, Dossier, RecordSource, Scope};
+use qm_audit::{Acceptance, Auditor, Dossier, Kind, RecordSource, Scope};
 use qm_market::Slot;
 use qm_net::Meter;
 use qm_primitives::Time;
@@ -129,6 +129,12 @@ impl Audit {
         let lists_entries = csv.is_none();
         csv.map(|file| history::write_csv(&venue, viewers, file)).transpose().context("cannot write the CSV")?;
         summary::print(&venue, report, viewers, lists_entries, self.json)?;
+        let false_proof = report.findings.iter().find(|finding| finding.kind == Kind::FalseProof);
+        if let Some((finding, location)) = false_proof.filter(|_| auditor.ledger().halt().is_none()).zip(self.folder) {
+            let (first, last) = (finding.first, finding.last);
+            let command = format!("quillmark audit --genesis FILE --archive {location} --from {first} --to {last}");
+            bail!("the record does not verify. If the venue still runs, this halts it: {command}");
+        }
         ensure!(report.passes(), "the record does not verify");
         for viewer in viewers {
             let epochs = Vec::from_iter(viewer.false_keys().iter().map(|epoch| epoch.0));

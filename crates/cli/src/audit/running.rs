@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use qm_audit::{Auditor, Backed, Event, Fetched, Live, Next, RecordSource, Source, Step};
 use qm_net::{Meter, Settings, Shell};
 use qm_primitives::{Digest, SigningKey, Time};
-use qm_protocol::Venue;
+use qm_protocol::{FalseProof, Venue};
 use qm_record::Record;
 use tokio::sync::mpsc;
 
@@ -35,6 +35,14 @@ impl Source for Connected {
 
     fn proof(&mut self, digest: &Digest) -> io::Result<Fetched> {
         self.live.proof(digest)
+    }
+
+    fn accuse(&mut self, false_proof: FalseProof) {
+        self.live.accuse(false_proof);
+    }
+
+    fn is_accusing(&self) -> bool {
+        self.live.is_accusing()
     }
 }
 
@@ -65,18 +73,30 @@ pub fn run_to_end(
             moved = Instant::now();
         }
         match step {
-            Ok(Step::Finished) => return Ok(()),
-            Err(error) => break error.to_string(),
+            Ok(Step::Finished) => break None,
+            Err(error) => break Some(error.to_string()),
             Ok(_) if moved.elapsed() > STALL => {
-                break format!("nothing came for {} s: is the venue running, and in reach?", STALL.as_secs());
+                break Some(format!("nothing came for {} s: is the venue running, and in reach?", STALL.as_secs()));
             }
             Ok(Step::Waiting) => std::thread::sleep(NAP),
             Ok(Step::Worked) => {}
         }
         status.show(&format_args!("auditing block {height}: {verified} results verified"));
     };
-    auditor.give_up(&failure);
-    after_step(auditor)
+    if let Some(why) = failure {
+        auditor.give_up(&why);
+    }
+    after_step(auditor)?;
+
+    let began = Instant::now();
+    while source.is_accusing() && began.elapsed() < STALL {
+        status.show(&"bringing a false proof to the validators");
+        std::thread::sleep(NAP);
+    }
+    if source.is_accusing() {
+        status.say("The validators have not answered the evidence of a false proof. Check that they are in reach.");
+    }
+    Ok(())
 }
 
 /// An auditor that follows a venue on a thread of its own, until this is dropped.

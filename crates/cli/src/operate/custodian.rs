@@ -95,7 +95,7 @@ impl Custodian {
             "{} does not hold this venue's custodian key",
             folder.0.display()
         );
-        let (reader, audit) = (Reader::connect(&venue).await?, AuditFolder(folder.0.join("audit")));
+        let (reader, audit) = (Reader::connect(&venue).await?, AuditFolder::of_custodian(&folder));
         let mut session = Session { venue, key, reader, waits: !self.no_wait, audit, archive: self.archive };
         match self.task {
             Task::Admit { keys } => session.admit(&keys).await,
@@ -155,7 +155,13 @@ impl Session {
             Some(tape) if !tape.roster.covers(transfer.account) => "waiting for stock that covers the new account",
             _ => "waiting for a slot with a result",
         };
-        let settled = self.reader.until(|ledger| verdict(ledger).ok_or(awaited(ledger).into())).await?;
+        let fate = |ledger: &Ledger| match verdict(ledger) {
+            None if ledger.halt().is_none() => Err(awaited(ledger).into()),
+            settled => Ok(settled),
+        };
+        let settled = self.reader.until(fate).await?;
+        let settled =
+            settled.context("NOT APPLIED: the venue has halted, and its final balances lack this. Pay nothing")?;
         let slot = settled.slot;
         ensure!(
             settled.took_effect,
@@ -199,8 +205,9 @@ impl Session {
             };
             (instructed, fate)
         });
+        let unsettled = if ledger.halt().is_some() { "NOT APPLIED, as the venue has halted" } else { "waiting" };
         for (Instructed { sequence, transfer }, fate) in
-            settled.chain(ledger.queued_transfers().iter().map(|&it| (it, "waiting".into())))
+            settled.chain(ledger.queued_transfers().iter().map(|&it| (it, unsettled.into())))
         {
             println!(
                 "{}: {fate}",

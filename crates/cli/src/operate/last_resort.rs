@@ -22,6 +22,7 @@ use qm_protocol::{Command, Instruction, Secrets, Venue};
 use zeroize::Zeroizing;
 
 use super::consent::describe;
+use crate::audit::AuditFolder;
 use crate::folder::{Folder, read_text};
 use crate::reader::Reader;
 
@@ -103,7 +104,10 @@ impl LastResort {
         match &self.step {
             Step::Request { .. } => request(&ledger, &secrets),
             Step::Share { request, out, .. } => share(&ledger, &folder, &secrets, request, out),
-            Step::Balances { shares, .. } => balances(&ledger, &secrets, shares),
+            Step::Balances { shares, .. } => {
+                balances(&ledger, &secrets, shares)?;
+                say_whether_verified(&ledger, &folder)
+            }
         }
     }
 }
@@ -202,6 +206,18 @@ fn balances(ledger: &Ledger, custodian: &Secrets, paths: &[PathBuf]) -> Result<(
         );
     }
     eprintln!("The shares fit the commitments on the ledger, and the balances add up to its totals.");
+    Ok(())
+}
+
+/// Balances that add up can still have been moved between accounts. Only the proofs rule that out.
+fn say_whether_verified(ledger: &Ledger, custodian: &Folder) -> Result<()> {
+    let report = AuditFolder::of_custodian(custodian).report(ledger.venue())?;
+    match ledger.hidden_state().slot.map_or(Ok(()), |slot| report.vouches_for(slot)) {
+        Ok(()) => {
+            eprintln!("Your auditor has verified every result that led to them, but for any gap that was accepted.")
+        }
+        Err(why) => eprintln!("WARNING: NOT VERIFIED. From here on, these balances rest on the nodes' word: {why}."),
+    }
     Ok(())
 }
 

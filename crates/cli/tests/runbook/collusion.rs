@@ -3,6 +3,7 @@
 use qm_sim::adversary::{Colluder, CoverUp};
 use serde_json::Value;
 
+use crate::last_resort::read_balances_from_the_dead;
 use crate::site::{Site, servers, take_turn};
 use crate::withdraw;
 
@@ -18,6 +19,7 @@ fn colluding_venue() -> Site {
             site.start_unit(role, &name)
         }
     }
+    site.start_unit("archive", "archive");
     site.start_clients();
     assert!(withdraw(&site, "bob", "100.00 cash"), "until they mint, every proof is true");
     site
@@ -75,23 +77,50 @@ fn nobody_is_paid_after_a_result_that_is_never_proved_until_a_person_accepts_the
 }
 
 #[test]
-fn a_false_proof_is_caught() {
-    is_caught(CoverUp::None);
+fn a_false_proof_is_found_before_a_withdrawal_is_paid_and_halts_the_venue() {
+    let _turn = take_turn();
+    let mut site = colluding_venue();
+    // Nobody is watching, so the ledger covers the theft. The custodian's command is the first to look.
+    site.stop("auditor");
+    mint(&site, CoverUp::None);
+    site.write("consent", &site.ok(&format!("consent bob withdraw {LOOT}")));
+    let pay = format!("custodian custodian withdraw bob.json {LOOT} --consent consent");
+    site.refuses(&pay, "is false");
+    site.until("the venue to halt", || site.status()["void_from"].is_u64());
+    site.refuses(&pay, "NOT APPLIED");
+    site.start_auditor();
+    has_ended_before_the_false_proof(site);
 }
 
 #[test]
-fn a_false_proof_is_caught_though_its_nonces_are_kept_back() {
-    is_caught(CoverUp::KeepNoncesBack);
-}
-
-fn is_caught(cover_up: CoverUp) {
+fn a_false_proof_halts_the_venue_though_its_nonces_are_kept_back() {
     let _turn = take_turn();
     let site = colluding_venue();
-    mint(&site, cover_up);
+    mint(&site, CoverUp::KeepNoncesBack);
+    site.until("the venue to halt", || site.status()["void_from"].is_u64());
+    has_ended_before_the_false_proof(site);
+}
+
+fn has_ended_before_the_false_proof(mut site: Site) {
     let slot = until_found(&site, "false_proof");
+    assert_eq!((until_found(&site, "void"), site.status()["void_from"].as_u64()), (slot, Some(slot)));
     site.refuses(&format!("audit accept custodian/audit --slots {slot} --by dana --reason rashly"), "only a gap");
     site.refuses("audit --genesis genesis.json", "does not verify");
+    site.refuses("audit archive", "does not verify");
+    site.ok(&format!("audit archive --to {}", slot - 1));
+    site.refuses("custodian custodian deposit bob.json 1.00 cash", "would not take");
 
-    site.write("consent", &site.ok(&format!("consent bob withdraw {LOOT}")));
-    site.refuses(&format!("custodian custodian withdraw bob.json {LOOT} --consent consent"), "is false");
+    let status = site.status();
+    let broke = status["nodes"].as_array().unwrap().iter().filter(|node| node["bond"] == 0);
+    assert_eq!(broke.count(), 3, "the three who signed the proof lose their bonds: {status}");
+    let files = Vec::from_iter(std::fs::read_dir(site.path("custodian/audit/evidence")).unwrap());
+    assert_eq!(files.len(), 3);
+    for file in files {
+        let explained = site.ok(&format!("verify {} --genesis genesis.json", file.unwrap().path().display()));
+        assert!(explained.contains("signed a false proof"), "{explained}");
+    }
+
+    let balances = read_balances_from_the_dead(&mut site, ["node0", "node3", "node6"]);
+    assert!(balances.contains("trader1,cash,400.00\n"), "{balances}");
+    assert!(site.read("errors").contains("Your auditor has verified every result"));
 }
