@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use qm_audit::{Acceptance, Activity, Auditor, Event, Fetched, Kind, Next, Report, Scope, Source, Standing, Step};
 use qm_audit::{Unverified, Viewer};
+use qm_ledger::{Ledger, ProofError};
 use qm_market::{Account, Slot, TraderId};
 use qm_primitives::{Digest, NodeSet, Time};
 use qm_protocol::{Bulletin, FinalBlock, Snapshot, ViewingKeys};
@@ -140,6 +141,27 @@ fn an_accepted_gap_lets_payments_go_on_and_excuses_no_other_slot() {
     let report = follower.follow(&mut history);
     assert!(report.vouches_for(Slot(7)).is_ok() && report.vouches_for(Slot(8)).is_err());
     assert!(report.alarms().count() == 1 && !report.covered.contains(&7));
+}
+
+/// Verdicts that are not those of the proof look like the proof's own, read with other nonces.
+#[test]
+fn the_verdicts_on_transfers_are_held_to_the_public_partys_fingerprint() {
+    let (mut ledger, mut released) = (Ledger::new(RUN.0.ledger.venue().clone()), Vec::new());
+    for block in &RUN.1 {
+        for bulletin in ledger.apply(&block.block).header.bulletins {
+            let Bulletin::Proved { slot, .. } = bulletin else { continue };
+            released.extend(ledger.proved(slot).zip(ledger.nonces(slot)));
+        }
+    }
+    let at = released.iter().position(|(result, _)| !result.attempt().transfers.is_empty()).expect("money has moved");
+    let check = |nonces| {
+        released[at]
+            .0
+            .verify(ledger.venue(), &BTreeSet::new(), Some(nonces), |digest| RUN.0.proofs.get(digest).cloned())
+    };
+    assert_eq!(check(&released[at].1), Ok(()));
+    let outcome = check(&released[at + 1].1);
+    assert!(matches!(&outcome, Err(ProofError::False { subject, .. }) if subject.contains("verdicts")), "{outcome:?}");
 }
 
 /// Audits slots 0 to 69 with the keys of `holder`, for the epochs from `first` to `last`, as those of trader 0.
