@@ -41,5 +41,5 @@ The review's attack patched five places in the node. A lasting adversary must le
 nothing. A changed circuit has another outline, which makes every proof false, the tapes' too. So the colluders keep the circuit, and wrap each part of it that reads a public
 input: three special deposits are read as 1,342,177.27.
 
-On real processes, with two-second slots, the false proof was on the ledger as evidence in the slot after the mint, whether or not the nonces were kept back. Its three signers lost their bonds, and the
+On real processes, with two-second slots and the nonces kept back, a follower had the venue halted before the next slot was sealed. Its three signers lost their bonds, and the
 last resort gave the accomplice the 400.00 that he had before. Never proving gives no evidence: it is found after `backlog_slots`, and stops payments, but nobody loses a bond for it and the venue trades on.

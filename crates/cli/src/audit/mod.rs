@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use chrono::{DateTime, SecondsFormat};
-use qm_audit::{Acceptance, Auditor, Dossier, Kind, RecordSource, Scope};
+use qm_audit::{Acceptance, Auditor, Dossier, Finding, Kind, RecordSource, Scope};
 use qm_market::Slot;
 use qm_net::Meter;
 use qm_primitives::Time;
@@ -129,11 +129,12 @@ impl Audit {
         let lists_entries = csv.is_none();
         csv.map(|file| history::write_csv(&venue, viewers, file)).transpose().context("cannot write the CSV")?;
         summary::print(&venue, report, viewers, lists_entries, self.json)?;
-        let false_proof = report.findings.iter().find(|finding| finding.kind == Kind::FalseProof);
-        if let Some((finding, location)) = false_proof.filter(|_| auditor.ledger().halt().is_none()).zip(self.folder) {
+        let stands = |finding: &&Finding| auditor.ledger().halt().is_none_or(|halt| finding.first < halt.void_from);
+        let false_proof = report.findings.iter().filter(stands).find(|finding| finding.kind == Kind::FalseProof);
+        if let Some((finding, location)) = false_proof.zip(self.folder) {
             let (first, last) = (finding.first, finding.last);
             let command = format!("quillmark audit --genesis FILE --archive {location} --from {first} --to {last}");
-            bail!("the record does not verify. If the venue still runs, this halts it: {command}");
+            bail!("the record does not verify. This brings the false proof to the validators: {command}");
         }
         ensure!(report.passes(), "the record does not verify");
         for viewer in viewers {
