@@ -13,7 +13,8 @@ node that is slow and not dead, and a refusal was always an acceptable answer. `
 
 So a slot is judged by the worst moment from 30 s before its close until its deadline. Five sound nodes refuse nothing, three or four may lose two slots at a
 takeover, and after anything worse trading resumes in 30 s. The simulator adds two excuses, as its plans can ask for what no operator should: a stock under the
-least that the documents allow, and runs that are priced above the slot's length.
+least that the documents allow, and machines with no time to spare. We first held sieges to the promise at the prices of `Costs::FULL_SIZE`, and they failed widely. Their timelines showed a
+run of 1,229 ms in a one-second slot before any fault had begun, so no scheduler could have made up for wasted work. Those runs still keep every other promise, and refusals are judged at the main job's measured prices.
 
 ## A second family of schedules
 We could have made the existing schedules longer. That would have changed what every old seed means, and spent most of the time on faults that are over

@@ -6,7 +6,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use qm_sim::{Plan, explore, simulate};
+use qm_sim::{Costs, Plan, explore, simulate};
 
 #[derive(Parser)]
 struct Args {
@@ -20,6 +20,9 @@ struct Args {
     /// Makes work take time.
     #[arg(long)]
     costs: bool,
+    /// Makes it take the time that was measured for the main job, in which there is some to spare.
+    #[arg(long)]
+    main_job: bool,
     /// Holds brief faults, too, to the promises of liveness.
     #[arg(long)]
     strict: bool,
@@ -34,7 +37,9 @@ fn main() -> ExitCode {
             (true, false) => Plan::siege(seed),
             (true, true) => Plan::siege_with_costs(seed),
         };
-        Plan { strict: plan.strict || args.strict, ..plan }
+        let costs = if args.main_job { Some(Costs::MAIN_JOB) } else { plan.costs };
+        let stock_slots = if args.main_job { plan.stock_slots.max(plan.least_stock()) } else { plan.stock_slots };
+        Plan { costs, stock_slots, strict: plan.strict || args.strict, ..plan }
     };
     let failures = match args.end {
         Some(end) => explore(args.first..end, draw),

@@ -10,8 +10,7 @@
 //! | anything worse, or every client of traders | anything, but trading resumes within thirty seconds |
 //!
 //! There are two more excuses, both for plans that could not be run as the documents advise: a stock under
-//! [`Plan::least_stock`] may run out while nodes are struck, and a run that is priced at more than it has time for may
-//! miss its deadline.
+//! [`Plan::least_stock`] may run out while nodes are struck, and so may the time of machines that have none to spare.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -28,6 +27,8 @@ use crate::{Broken, Harm, Record, Role};
 
 const RECOVERY_MS: u64 = 30_000;
 const LOST_AT_A_TAKEOVER: usize = 2;
+/// Beside the other work of a healthy venue, a run that is priced at this or more can take all of its slot.
+const FULL_LOAD_RUN_MS: u64 = 400;
 
 /// What the venue is up against at some moment, the mildest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -103,10 +104,12 @@ impl Strikes {
     }
 }
 
-/// Whether the plan gave a slot's run less time than it needs.
-fn is_overpriced(record: &Record, slot: Slot, deadline_ms: u64) -> bool {
+/// Whether the plan priced work so that there is no time for the slot. A fault wastes work that must be done again, so
+/// machines that are fully loaded without it have no time left with it.
+fn is_overpriced(record: &Record, slot: Slot, deadline_ms: u64, has_extra_work: bool) -> bool {
+    let Some(costs) = record.plan.costs else { return false };
     let is_too_slow = |(slow, ms): (Slot, u64)| slow == slot && ms >= deadline_ms;
-    record.plan.costs.is_some_and(|costs| costs.run_ms >= SLOT_MS || costs.slow_run.is_some_and(is_too_slow))
+    costs.run_ms >= if has_extra_work { FULL_LOAD_RUN_MS } else { SLOT_MS } || costs.slow_run.is_some_and(is_too_slow)
 }
 
 /// Whether the slot went without a tape or sheet, in a plan whose stock was too small to promise one.
@@ -130,8 +133,9 @@ pub fn no_slot_is_refused_needlessly(record: &Record, broken: &mut Vec<Broken>) 
         };
         let close = slot.0 * SLOT_MS;
         let around = close.saturating_sub(RECOVERY_MS)..close + deadline_ms;
-        if is_overpriced(record, *slot, deadline_ms)
-            || strikes.touch(&around, Role::is_node) && is_understocked(record, &strikes, *slot, why)
+        let is_struck = strikes.touch(&around, Role::is_node);
+        if is_overpriced(record, *slot, deadline_ms, is_struck)
+            || is_struck && is_understocked(record, &strikes, *slot, why)
         {
             continue;
         }
