@@ -36,7 +36,7 @@ a restart forgot. Now a packet has a last row that the circuit does not read, wi
 | **fix them two seals before** | chosen. A client takes quotes only for a slot whose certified references it has. There is no rule on the ledger to get wrong, and nothing public about what a maker saw |
 
 The price is that a reference is two slots older when it is used. It is only the ladder's anchor: a maker with a fresher price of its own picks the rung that gives that price.
-After a stall of over a slot and a half, the slots whose packets had already gone have no quotes.
+A seal that is half a slot late is not waited for, or slow nodes would empty the books two slots on. After the ledger itself has stalled for over a slot, the slots whose packets had already gone have no quotes.
 
 The first two slots are announced as the venue opens. Our test venue opened before its price source had a link, and twenty tests found no quote in them.
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use qm_market::Slot;
 use qm_primitives::{Digest, Time};
-use qm_protocol::{FinalBlock, Snapshot};
+use qm_protocol::{FalseProof, FinalBlock, Snapshot};
 
 /// A venue's history. No call waits for the venue: what is not at hand is asked for again.
 pub trait Source {
@@ -31,6 +31,14 @@ pub trait Source {
     /// The evidence file of this [name](qm_record::Record::evidence_name), unless it is a source that files none.
     fn evidence(&mut self, _name: &str) -> Option<io::Result<Vec<u8>>> {
         None
+    }
+
+    /// Starts to bring a false proof to the validators, if it is in touch with them.
+    fn accuse(&mut self, _false_proof: FalseProof) {}
+
+    /// Whether the validators have yet to deal with one that it is bringing.
+    fn is_accusing(&self) -> bool {
+        false
     }
 }
 
@@ -60,7 +68,8 @@ pub enum Fetched {
     Missing,
 }
 
-/// A running venue, with an archive for whatever its servers no longer keep.
+/// A running venue, with an archive for whatever its servers no longer keep. An archive that cannot be read is an error
+/// only when blocks would otherwise be skipped.
 #[derive(Debug)]
 pub struct Backed<L, A> {
     live: L,
@@ -79,7 +88,7 @@ impl<L, A> Backed<L, A> {
 impl<L: Source, A: Source> Source for Backed<L, A> {
     fn next(&mut self, height: u64) -> io::Result<Next> {
         if self.is_catching_up
-            && let Next::Block(block) = self.archive.next(height)?
+            && let Ok(Next::Block(block)) = self.archive.next(height)
         {
             return Ok(Next::Block(block));
         }
@@ -97,12 +106,12 @@ impl<L: Source, A: Source> Source for Backed<L, A> {
 
     fn proof(&mut self, digest: &Digest) -> io::Result<Fetched> {
         if self.is_catching_up
-            && let found @ Fetched::Found(_) = self.archive.proof(digest)?
+            && let Ok(found @ Fetched::Found(_)) = self.archive.proof(digest)
         {
             return Ok(found);
         }
         match self.live.proof(digest)? {
-            Fetched::Missing => self.archive.proof(digest),
+            Fetched::Missing => Ok(self.archive.proof(digest).unwrap_or(Fetched::Missing)),
             fetched => Ok(fetched),
         }
     }
@@ -113,5 +122,13 @@ impl<L: Source, A: Source> Source for Backed<L, A> {
 
     fn has_expired(&mut self, slot: Slot, closed: Time) -> io::Result<bool> {
         self.archive.has_expired(slot, closed)
+    }
+
+    fn accuse(&mut self, false_proof: FalseProof) {
+        self.live.accuse(false_proof);
+    }
+
+    fn is_accusing(&self) -> bool {
+        self.live.is_accusing()
     }
 }

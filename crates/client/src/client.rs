@@ -99,6 +99,8 @@ pub struct Client {
     pub(crate) inboxes: BTreeMap<Slot, Inbox>,
     /// Where each certified outage ends, by its first slot, until all its slots have been reported.
     pub(crate) outages: BTreeMap<Slot, Slot>,
+    /// The end of the last one that it has begun to report.
+    pub(crate) last_outage_end: Slot,
     /// The first slot that has not been reported. It means nothing until there is a clock.
     pub(crate) next: Slot,
     /// The first slot that has been reported neither as settled nor as unknown.
@@ -107,6 +109,8 @@ pub struct Client {
     pub(crate) unproved: BTreeMap<Slot, Arc<EpochKeys>>,
     /// The heights of the headers whose slashings have been reported.
     pub(crate) slashings: BTreeSet<u64>,
+    /// The first slot of the last change of the floor that has been reported.
+    pub(crate) floor_from: Slot,
     /// The latest time in any certificate.
     pub(crate) ledger_time: Time,
     pub(crate) witness: Witness,
@@ -177,10 +181,12 @@ impl Client {
             sent: sent.unwrap_or_default(),
             inboxes: BTreeMap::new(),
             outages: BTreeMap::new(),
+            last_outage_end: Slot(0),
             next: Slot(0),
             next_unknown: Slot(0),
             unproved: BTreeMap::new(),
             slashings: BTreeSet::new(),
+            floor_from: Slot(0),
             ledger_time: Time(0),
             witness: Witness::new(venue.trader_capacity(), wallet.accounts.len(), &entropy),
             recalling: Recalling::new(config.gaps.clone()),

@@ -114,8 +114,8 @@ impl Client {
                 announced.slot >= self.outbox.slot() && self.outbox.quotes.wants(announced.slot)
             }
             Bulletin::Slashed(_) => !self.slashings.contains(&height),
-            Bulletin::Floor(_)
-            | Bulletin::Halted(_)
+            Bulletin::Floor(floor) => floor.from > self.floor_from,
+            Bulletin::Halted(_)
             | Bulletin::Sealed { .. }
             | Bulletin::Demanded(..)
             | Bulletin::Absent(..)
@@ -156,8 +156,11 @@ impl Client {
                     self.witness.hear_of(slashing);
                     out.push(report(Report::Slashed(slashing.clone())));
                 }
-                Bulletin::Floor(_)
-                | Bulletin::Halted(_)
+                Bulletin::Floor(floor) => {
+                    self.floor_from = floor.from;
+                    out.push(report(Report::Floor(*floor)));
+                }
+                Bulletin::Halted(_)
                 | Bulletin::Sealed { .. }
                 | Bulletin::Demanded(..)
                 | Bulletin::Absent(..)

@@ -63,6 +63,7 @@ impl Line {
             missing_slots: 0,
             symbols: listing.symbols.clone(),
             decimals: listing.decimals,
+            new_floor: None,
             trouble: None,
             alarm: None,
             halted: None,
@@ -181,6 +182,12 @@ impl Line {
                 let (first, last) = (slots.start, slots.end.0 - 1);
                 let advice = "Their outcomes will follow once one of those in `archives` does";
                 self.trouble(now, format!("no relay or archive has supplied slots {first} to {last}. {advice}"));
+            }
+            Report::Floor(floor) => {
+                let notice =
+                    format!("from slot {}, orders are served among {} traders or more", floor.from, floor.traders);
+                warn!(notice, "the custodian has changed the floor");
+                self.status.new_floor = Some(notice);
             }
             Report::Trouble(trouble) if trouble.alarm().is_some() => self.alarm(trouble.to_string()),
             Report::Trouble(trouble) => self.trouble(now, trouble.to_string()),

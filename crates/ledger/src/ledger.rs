@@ -5,7 +5,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;
 use qm_primitives::{Digest, Signed, Time, encode};
-use qm_protocol::{Block, Bulletin, CertificateError, Header, Receipt, Schedule, Seal, Snapshot, Transaction, Venue};
+use qm_protocol::{
+    ANNOUNCED_AHEAD, Block, Bulletin, CertificateError, Header, Receipt, Schedule, Seal, Snapshot, Transaction, Venue,
+};
 
 use crate::Rejection;
 use crate::accountability::Accountability;
@@ -192,9 +194,12 @@ impl Ledger {
     }
 
     fn announce_references(&mut self) {
-        if self.schedule().is_some() {
-            let State { registry, safety, .. } = &mut self.state;
-            registry.references.announce(&self.venue, safety.next_seal(), &mut self.effects);
+        if let Some(schedule) = self.schedule() {
+            let State { registry, safety, time, .. } = &mut self.state;
+            // A late seal must not cost the makers their quotes in a later slot, so it is waited for only so long.
+            let waited_for = schedule.open_slot(*time - schedule.slot_length() / 2).max(safety.next_seal());
+            let slots = safety.next_seal()..Slot(waited_for.0 + ANNOUNCED_AHEAD);
+            registry.references.announce(&self.venue, slots, &mut self.effects);
             self.dispatch();
         }
     }
@@ -254,7 +259,7 @@ impl Ledger {
         safety.prune(cx, |epoch| accountability.convicted(epoch));
         accountability.prune(cx, safety);
         let in_use = self.epochs_in_use().map(|record| record.epoch).collect();
-        self.state.registry.prune_epochs(&in_use);
+        self.state.registry.prune_epochs(&in_use, &self.state.accountability.epochs_named());
     }
 
     pub(crate) fn cx(&self) -> Context<'_> {

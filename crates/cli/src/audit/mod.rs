@@ -12,9 +12,9 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use chrono::{DateTime, SecondsFormat};
-use qm_audit::{Acceptance, Auditor, Dossier, RecordSource, Scope};
+use qm_audit::{Acceptance, Auditor, Dossier, Finding, Kind, RecordSource, Scope};
 use qm_market::Slot;
 use qm_net::Meter;
 use qm_primitives::Time;
@@ -129,6 +129,13 @@ impl Audit {
         let lists_entries = csv.is_none();
         csv.map(|file| history::write_csv(&venue, viewers, file)).transpose().context("cannot write the CSV")?;
         summary::print(&venue, report, viewers, lists_entries, self.json)?;
+        let stands = |finding: &&Finding| auditor.ledger().halt().is_none_or(|halt| finding.first < halt.void_from);
+        let false_proof = report.findings.iter().filter(stands).find(|finding| finding.kind == Kind::FalseProof);
+        if let Some((finding, location)) = false_proof.zip(self.folder) {
+            let (first, last) = (finding.first, finding.last);
+            let command = format!("quillmark audit --genesis FILE --archive {location} --from {first} --to {last}");
+            bail!("the record does not verify. This brings the false proof to the validators: {command}");
+        }
         ensure!(report.passes(), "the record does not verify");
         for viewer in viewers {
             let epochs = Vec::from_iter(viewer.false_keys().iter().map(|epoch| epoch.0));

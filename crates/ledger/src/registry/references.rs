@@ -4,11 +4,12 @@
 //! The order in which they reach the ledger does not matter: for each asset, the one for the latest slot stands.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::{Asset, PRICE_BOUND, Price, ReferencePrices, Slot};
 use qm_primitives::Signed;
-use qm_protocol::{ANNOUNCED_AHEAD, Announced, Bulletin, References, Venue};
+use qm_protocol::{Announced, Bulletin, References, Venue};
 
 use crate::context::Effect;
 use crate::rejection::{Checked, early_if, obsolete_if, valid_if};
@@ -34,10 +35,10 @@ impl ReferenceBook {
         }
     }
 
-    /// Fixes the references of the slots that are next to be sealed, unless they have been.
-    pub fn announce(&mut self, venue: &Venue, next_seal: Slot, out: &mut Vec<Effect>) {
-        self.announced = self.announced.split_off(&next_seal);
-        for slot in (self.announced.len() as u64..ANNOUNCED_AHEAD).map(|ahead| Slot(next_seal.0 + ahead)) {
+    /// Fixes the references of `slots`, unless they have been. The first is the next to be sealed.
+    pub fn announce(&mut self, venue: &Venue, slots: Range<Slot>, out: &mut Vec<Effect>) {
+        self.announced = self.announced.split_off(&slots.start);
+        for slot in (slots.start.0 + self.announced.len() as u64..slots.end.0).map(Slot) {
             let due = self.waiting.extract_if(..(slot.next(), Asset(0)), |_, _| true);
             self.standing.extend(due.map(|((from, asset), price)| (asset, (from, price))));
             let fresh = |asset| {

@@ -99,7 +99,7 @@ impl Safety {
     pub fn settle_in_order(&mut self, cx: Context, out: &mut Vec<Effect>) {
         while let Some(record) = self.slots.get_mut(&self.next_verdict) {
             if let Some(refusal) = record.refusal {
-                self.give_verdict(Verdict::Refused(refusal), out);
+                self.give_verdict(cx, Verdict::Refused(refusal), out);
                 continue;
             }
             let (Some(attempt), Some(result)) = (record.attempt.clone(), record.result.clone()) else { return };
@@ -119,17 +119,19 @@ impl Safety {
         let (packets, outcomes) = (attempt.packets.root(), claim.outcomes);
         let (claim, references) = (claim.digest(), attempt.references.clone());
         self.give_verdict(
+            cx,
             Verdict::Result { claim, epoch, tape, roster, below_floor, packets, outcomes, references },
             out,
         );
         self.announce_proof(cx, slot, out);
     }
 
-    fn give_verdict(&mut self, verdict: Verdict, out: &mut Vec<Effect>) {
+    fn give_verdict(&mut self, cx: Context, verdict: Verdict, out: &mut Vec<Effect>) {
         let slot = self.next_verdict;
         self.next_verdict = slot.next();
         self.slots.entry(slot).and_modify(|record| record.verdict = Some(verdict.clone()));
         out.push(Bulletin::Verdict(slot, verdict).into());
+        out.extend(cx.registry.coming_floor(slot).map(|floor| Bulletin::Floor(floor).into()));
     }
 
     /// All the nonces of a settled slot, once they have been released.

@@ -40,6 +40,19 @@ fn references_are_announced_once_two_seals_ahead_whatever_order_they_came_in_and
     assert!(is_obsolete(&stage, &signed(&stage, 2, 1, 900)), "an old price cannot be replayed");
 }
 
+#[test]
+fn a_seal_that_is_half_a_slot_late_does_not_hold_up_the_references() {
+    let mut stage = Stage::opened();
+    let close = stage.ledger.schedule().unwrap().close(Slot(0));
+    for (ms, slots) in [(450, 2), (550, 3), (1450, 3), (1550, 4)] {
+        stage.now = close + std::time::Duration::from_millis(ms);
+        stage.block(Vec::new());
+        assert_eq!((stage.ledger.next_seal(), announced(&stage).len()), (Slot(0), slots));
+    }
+    stage.slots(5);
+    assert_eq!(Vec::from_iter(announced(&stage).iter().map(|it| it.0)), Vec::from_iter(0..7));
+}
+
 /// Otherwise a wrong reference could move the prices of quotes that have already been sent.
 #[test]
 fn a_slot_is_matched_on_what_was_announced_however_soon_a_new_price_comes() {

@@ -70,7 +70,8 @@ fn the_shares_in_evidence_of_a_wrong_one_open_only_masked_words() {
         let qm_mpc::Evidence::WrongShare(wrong) = *evidence else { panic!("{evidence:?}") };
         let shares = Vec::from_iter(wrong.witnesses.iter().zip(&wrong.shares).map(|(by, it)| (by.body.author, &**it)));
         let (opened, secrets) = (interpolate(&shares, Word::ZERO), secrets(&record));
-        assert!(opened.len() >= 64 && look_uniform(&opened) && wrong.shares.iter().all(|it| look_uniform(it)));
+        assert!(opened.len() >= 64, "only {} words", opened.len());
+        assert!(look_uniform(&opened) && wrong.shares.iter().all(|it| look_uniform(it)));
         assert!(!holds_any(&encode(&Words::from(opened)), &secrets));
     }
 }
