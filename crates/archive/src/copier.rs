@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qm_audit::Clerk;
-use qm_ledger::{Followed, Follower, Ledger};
+use qm_ledger::{Followed, Follower, Ledger, WINDOW_TOLERANCES};
 use qm_market::Slot;
 use qm_primitives::{Digest, Time};
 use qm_protocol::{Action, ArchiveId, Bulletin, Event, FinalBlock, Message, Peer, Snapshot, ValidatorId, Venue};
@@ -21,8 +21,9 @@ use crate::{Config, Note, Out};
 const FLUSH_AFTER: Duration = Duration::from_secs(2);
 /// One checkpoint is stored in this many slots. A reader executes at most so many to get to the slot that it wants.
 const SNAPSHOT_SLOTS: u64 = 300;
-/// The evidence of a silence is drawn from earlier headers. After a restart, those of so many tolerances are read again.
-const LOOK_BACK_TOLERANCES: u64 = 100;
+/// The evidence of a silence is drawn from earlier headers, which are read again after a restart. They are counted in
+/// blocks, as an outage takes slots and makes none. Blocks come about half as often as this.
+const BLOCK_EVERY: Duration = Duration::from_millis(25);
 /// Neighbouring results stand on the same tape, whose proofs are asked for once.
 const RECENT_PROOFS: usize = 64;
 
@@ -62,9 +63,9 @@ impl Copier {
             None => Ledger::new(venue.clone()),
         };
         let (snapshot_slot, mut clerk) = (ledger.next_seal(), Clerk::new(&venue));
-        let look_back = LOOK_BACK_TOLERANCES * u64::from(venue.genesis.terms.tolerance_slots);
-        let first = record.segment_of(Slot(snapshot_slot.0.saturating_sub(look_back)))?.map_or(1, |entry| entry.first);
-        for block in record.blocks_from(first.min(ledger.height() + 1))? {
+        let terms = &venue.genesis.terms;
+        let look_back = (terms.span(terms.tolerance_slots) * WINDOW_TOLERANCES).div_duration_f64(BLOCK_EVERY) as u64;
+        for block in record.blocks_from(ledger.height().saturating_sub(look_back))? {
             let block = block?;
             let header = &block.certificate.header;
             if header.height > from.min(ledger.height() + 1) {
@@ -194,13 +195,13 @@ impl Copier {
             to = self.height(),
             "nobody supplied these blocks: going on after them"
         );
-        self.put_snapshot(snapshot)?;
         // A committee's only header may be among those, and this one repeats it.
         for bulletin in &snapshot.certificate.header.bulletins {
             if let Bulletin::Committee(committee) = bulletin {
                 self.record.put_committee(committee.epoch, &snapshot.certificate)?;
             }
         }
+        self.put_snapshot(snapshot)?;
         self.writer = Writer::new(self.record.clone(), self.follower.ledger());
         out.push(Action::Report(Note::Jumped));
         Ok(())

@@ -270,6 +270,8 @@ impl Line {
         let ready = !self.links.is_empty() && self.status.sent.is_some() && self.status.halted.is_none();
         Status {
             ready,
+            // A restarted client goes back for its proofs, and the records do not.
+            settled: self.status.settled.and(self.mark.next).and_then(|next| next.0.checked_sub(1)),
             relays: self.links.len(),
             missing_slots: self.mark.gaps.count(),
             alarm: self.mark.alarm.clone(),

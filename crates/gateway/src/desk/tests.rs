@@ -270,3 +270,12 @@ fn an_order_that_comes_after_the_freeze_takes_the_next_slot() {
     rig.submit(request("a", 0)).unwrap();
     assert_eq!(rig.slots_ordered(), [11]);
 }
+
+#[test]
+fn the_last_settled_slot_does_not_go_back_while_a_restarted_client_fetches_its_proofs() {
+    let mut rig = rig();
+    (9..13).for_each(|slot| rig.settle(slot, |_| {}));
+    let mut rig = rig.crash(15);
+    rig.settle(9, |_| {});
+    assert_eq!(rig.line.status().settled, Some(12));
+}

@@ -1,0 +1,59 @@
+# History is kept by anyone who likes
+
+## The problem
+Validators kept 4,096 blocks, about three minutes. After 77 orders and a slashing, a fresh audit found neither, and a new console had no evidence.
+A relay that restarted took the validators' latest checkpoint and had no slot before it. So when six traders' daemons were down for 40 s during a rolling
+upgrade, five orders ended `lost`, two of which had filled, and a maker never got 15 reports.
+
+## Who keeps it
+At full size a slot is 1.35 MB of blocks and 7.3 MB of proofs: 117 GB and 630 GB a day.
+
+| option | why not, or why |
+| --- | --- |
+| validators keep everything | 43 TB a year on the machines that consensus waits for, and every reader loads them |
+| archives are in the genesis file, and servers prune only what one has | a dead archive then fills every disk, and stops the venue. Nor could anyone add one |
+| **anybody runs one, and servers keep an hour and raise an alarm** | 5.5 GB at a validator and at most 27 GB at a node. History can be lost only if an alarm is ignored for 45 minutes |
+
+The hour is counted in checkpoints at a validator, and in slots that have proofs at a node. By the clock, a two-hour blackout would have pruned the very slots that everybody
+was waiting for, at the first block after it.
+
+A replay's record and an archive are one format, so the auditor has one reader. Names carry heights and slots, and there is no index to keep in step. We
+thought of one segment for each checkpoint, which would be the same in every archive, and could be copied without running the ledger. But the last 30 slots would then
+not be stored, or would be written fifteen times over.
+
+The store's calls block, and the archive is an ordinary core. A slow bucket then slows its links, where a queue would have grown by up to an hour of blocks. Its tests run on virtual
+time, and the one that kills it 22 times runs unchanged against an S3 server.
+
+## How a client gets old slots
+| option | why not, or why |
+| --- | --- |
+| it downloads blocks | 1.35 MB a slot, against 5 KB |
+| it asks only for the slots in which it had orders | that names them. It would also miss a forged packet, and a maker's fills |
+| relays fetch them for it | it would depend on its relays' choice of archive, and relays would do old work beside live work |
+| **it asks an archive for every slot that it lacks** | the same messages as from a relay, checked by the same code |
+
+Strict order cannot be kept. At 128 slots a slot, a daemon that was away for a week would see no new outcome for 80 minutes, one with an empty disk for as long as the venue is old, and one whose archive is
+down for ever. So it keeps order for 20 slots of trying, which covers about 40 minutes of absence, and then leaves a gap and fills it from both ends. We meant to keep the state `lost`
+and take it back later. A state that sounds final and is not would mislead, so such an order is `unknown`, which it is.
+
+Answers are verified in a worker, and read at the draft time. Read on arrival, a batch that an archive timed to come just before the freeze would have delayed the packets by the time that it takes to read
+the client's own outcomes.
+
+## Relays
+A relay now starts 300 results back, and takes a checkpoint in place of blocks only once three validators have offered one. Before, any one validator could make a relay that was a second behind forget all its slots.
+We considered starting at the tip and reading back behind it, which would serve live outcomes sooner. A validator feeds each link from one height, so that takes a second set of links and a second ledger.
+Packets are passed on during the replay, the other relay carries the outcomes, and `/health` fails until it is over.
+
+## What we got wrong
+- Three offers made a follower jump at once, even while the fourth validator was sending it the blocks. That one now has a second to finish.
+- A node that never answered was asked for every proof that the others lacked, and waited for each time: 5 s a proof, with all sixteen lanes taken. One that does not answer is now left out for 30 s.
+- The first test of a lying archive wrapped only its main core, and its workers answered honestly. It was found because the test also demands that the liar be named.
+
+## What we saw
+On four cores, with real daemons: eight traders and three makers, in one-second slots.
+
+| run | result |
+| --- | --- |
+| seven daemons down for 40 s while the relays restart in turn, with no archive, and validators that had pruned | 990 orders, each ended once, and every maker's report matched |
+| the same for 130 s, with validators that keep one minute, and the archive killed six times | 392 orders, each ended once and in order. The archive lacked nothing, and its audit covered slots 0 to 211. The servers' alarm rose during its longest absence, of 25 s |
+| then all eleven daemons lost their disks | within 10 s they had all 287 fills again, proved, and the makers had every price |
