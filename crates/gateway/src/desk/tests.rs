@@ -282,3 +282,12 @@ fn an_indication_is_the_reference_and_the_spread_of_the_traders_own_recent_fills
     rig.ends(3611, None, Outcome::unfilled(Status::Cover));
     assert_eq!(asks(&rig), []);
 }
+
+#[test]
+fn the_last_settled_slot_does_not_go_back_while_a_restarted_client_fetches_its_proofs() {
+    let mut rig = rig();
+    (9..13).for_each(|slot| rig.settle(slot, |_| {}));
+    let mut rig = rig.crash(15);
+    rig.settle(9, |_| {});
+    assert_eq!(rig.line.status().settled, Some(12));
+}
