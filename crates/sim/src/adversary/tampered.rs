@@ -7,9 +7,11 @@ use qm_protocol::Venue;
 /// The venue as such a node sees it.
 pub(crate) fn tampered(venue: &Venue) -> Venue {
     let mut circuit = venue.matching.circuit();
+    // Only the traders' table: each node adds relayed wires to the makers' for itself, so it would fall out of step.
     for tensor in &mut circuit.tensors {
         if let Source::Gate(gate) = &mut tensor.source
             && gate.role == Role::State
+            && tensor.stage == "accounts"
         {
             gate.linear = None;
         }

@@ -18,7 +18,10 @@ use crate::traps::look_uniform;
 const SLOTS: u64 = 4;
 
 fn slashed(how: Misbehaviour, demand: Demand) -> (Record, Dossier) {
-    let plan = Plan { demand, ..Plan::calm(51, SLOTS) };
+    slashed_in(Plan { demand, ..Plan::calm(51, SLOTS) }, how)
+}
+
+fn slashed_in(plan: Plan, how: Misbehaviour) -> (Record, Dossier) {
     let record = simulate(&plan.with(0..SLOTS * 1000, Role::nodes([1]), Harm::Misbehave(how)));
     let dossier = record.dossiers.first().unwrap_or_else(|| panic!("{how:?} was not caught")).clone();
     (record, dossier)
@@ -65,7 +68,8 @@ fn an_evidence_file_is_as_long_with_orders_as_without_and_holds_no_secret_of_any
 #[test]
 fn the_shares_in_evidence_of_a_wrong_one_open_only_masked_words() {
     for demand in [Demand::Idle, Demand::Flood] {
-        let (record, dossier) = slashed(Lie, demand);
+        // The smallest market's first round has too few words to judge.
+        let (record, dossier) = slashed_in(Plan { demand, sliced_tapes: true, ..Plan::calm(51, SLOTS) }, Lie);
         let Some(Evidence::Engine(evidence)) = dossier.evidence else { panic!("{dossier:?}") };
         let qm_mpc::Evidence::WrongShare(wrong) = *evidence else { panic!("{evidence:?}") };
         let shares = Vec::from_iter(wrong.witnesses.iter().zip(&wrong.shares).map(|(by, it)| (by.body.author, &**it)));
