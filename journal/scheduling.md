@@ -20,10 +20,21 @@ Silence is counted in the node's own heartbeats, so one that wakes from a pause 
 A deadline on the ledger's clock was the first plan. On paper it fails twice. If it adapts to how long makings take, two nodes raise it
 little by little. If it is fixed, then by Little's law eight makings on a machine that can do 1.5 a slot take 5.3 slots each, so making up
 lost stock would itself miss the deadline, and every job would be thrown away. So the allowance is on **waiting**, summed over the job, and a
-member's own work is free. A slow machine stretches the deadline, and a slow peer cannot. It doubles only when the venue is about to stop anyway.
+member's own work is free. A slow machine stretches the deadline, and a slow peer cannot.
 
 **A wrong turn.** The allowance is longest for the opening stock, and at first it shrank from there with each tape. A node that dragged from slot 0
 kept it at 24 slots, and drained a stock of 12. Four simulated attacks found that at once.
+
+**That was not enough** (540a0ef). It passed every simulated attack, and `draggers` at full size on separate machines refused 65 slots of 110. The first dragger was found in 3.6 s.
+But it added 250 ms to every run, which left less of each slot to the makings, and the others made two tapes a slot to catch up. The wire was full, and waiting for
+a full wire is waiting. So the honest crew spent its allowance, all its makings were thrown away, and the search went on to crews that held the dragger. The allowance doubled
+as the stock ran out, which gave the dragger 24 s. We had argued about Little's law for the processor, and forgotten the network.
+
+Three changes followed.
+- **A job that has spent its allowance is not ended.** Its crew is avoided while it is open, and is disputed only if it has not delivered after three allowances. With enough
+  makings under way, a crew that delivers late is as good as one that is prompt, so this gives an attacker nothing. A false alarm now costs a slot or two of another crew's work.
+- While a job is overdue, stock is made up at 1.25 a slot and not 2, so the queue drains. The allowance no longer doubles. If makings run out of time while the venue is about to stop, fewer are opened at once.
+- A node takes no shares from a peer that has held up two of its runs.
 
 ## Whom to blame
 Waiting is transitive: a node that is late towards one member makes all the rest wait for that member. We looked for a rule that never

@@ -25,8 +25,9 @@ const MAX_TABLES: usize = 16;
 #[derive(Default)]
 pub(crate) struct Receipts {
     tables: BTreeMap<Slot, Arc<PacketTable>>,
-    /// The peers that the next receipt is to list.
-    heard: NodeSet,
+    /// What the next receipt is to say of its peers.
+    pub heard: NodeSet,
+    pub slow: NodeSet,
     /// The last table that was sent ahead.
     borne: Option<(Slot, Digest)>,
     /// Each is sent the whole of the latest receipt at most once for asking.
@@ -57,8 +58,7 @@ impl Receipts {
     }
 
     /// A receipt for the latest slot also asks to be named in crews, so it is given only if the node is `ready`.
-    pub fn pass(&mut self, cx: &mut Context, mark: AwayMark, ready: bool, heard: NodeSet) {
-        self.heard = heard;
+    pub fn pass(&mut self, cx: &mut Context, mark: AwayMark, ready: bool) {
         let next = cx.ledger.next_seal();
         if ready && self.may_sign(cx, mark, next) {
             self.sign_at_close(cx, next);
@@ -136,7 +136,8 @@ impl Receipts {
             let (own, epoch) = (cx.own, cx.ledger.epoch_of(slot).epoch);
             let table =
                 self.tables.remove(&slot).unwrap_or_else(|| PacketTable::new(own.venue.trader_capacity()).into());
-            let receipt = Receipt { epoch, slot, node: cx.seat, root: table.root(), heard: self.heard };
+            let receipt =
+                Receipt { epoch, slot, node: cx.seat, root: table.root(), heard: self.heard, slow: self.slow };
             (FullReceipt { receipt: own.secrets.identity.sign(&own.venue.id, receipt), table }, None)
         })
     }

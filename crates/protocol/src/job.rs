@@ -129,7 +129,7 @@ pub fn rounds_digest(rounds: &[Digest]) -> Digest {
 /// Why a member gave up on a job. It steers the choice of the next crew, and never costs anyone a bond.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Failure {
-    /// It has waited as long as it is to, or another member has. These kept it waiting for most of that time.
+    /// It has spent its allowance of waiting, or another member has, and much of it on these. It works on.
     Stalled(NodeSet),
     /// One of these members sent something wrong. If it names none, a square was zero, by chance or by a lie.
     Spoilt(NodeSet),

@@ -94,7 +94,7 @@ impl Accountability {
     /// A member that never signs that it is ready leaves no round to show. But it may have been kept waiting itself, so
     /// any answer clears it.
     pub(super) fn call_to_account(&mut self, cx: Context, safety: &Safety, failed: &OpenJob, out: &mut Vec<Effect>) {
-        let called = self.steady_members(cx, safety, failed).iter().filter(|&node| !failed.has_reported(node));
+        let called = self.steady_members(cx, safety, failed).iter().filter(|&node| !failed.has_spoken(node));
         self.call(cx, failed.job.epoch, called.collect(), Call::Account(failed.job.id), out);
     }
 

@@ -16,7 +16,7 @@ use qm_protocol::{Epoch, Failure, Task};
 use super::Safety;
 use crate::OpenJob;
 use crate::context::{Context, Effect};
-use crate::rejection::Checked;
+use crate::rejection::{Checked, obsolete_if};
 
 /// How often one inquiry is tried. Each try stays open for some seconds, so this is minutes with five nodes present.
 const INQUIRY_TRIES: u8 = 32;
@@ -72,13 +72,19 @@ impl Safety {
                 && job.epoch == epoch
                 && job.crew.members.contains(node)
         };
-        if self.failed_job(id).is_some_and(is_news) { Ok(()) } else { self.job_awaiting(epoch, node, id).map(drop) }
+        if self.failed_job(id).is_some_and(is_news) {
+            return Ok(());
+        }
+        let has_spoken = self.job_awaiting(epoch, node, id)?.has_spoken(node);
+        obsolete_if(has_spoken && matches!(failure, Failure::Stalled(_)), "the node has said whom it waits for")
     }
 
     pub fn record_failure(&mut self, cx: Context, node: NodeId, id: JobId, failure: Failure) {
         let Some(work) = self.jobs.get_mut(&id) else { return self.mark_spoilt(id) };
         work.gave_up.insert(node, failure);
-        work.first_report.get_or_insert(cx.time);
+        if work.has_reported(node) {
+            work.first_report.get_or_insert(cx.time);
+        }
     }
 
     /// Ends a job that has made nothing.

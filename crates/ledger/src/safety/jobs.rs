@@ -38,7 +38,7 @@ pub struct OpenJob {
     pub permit: Option<(Digest, Time)>,
     /// What each member says that it made.
     pub done: BTreeMap<NodeId, Product>,
-    /// Why each member gave up.
+    /// Why each member gave up. One that has only [waited long](Failure::Stalled) works on, and may yet be done.
     pub gave_up: BTreeMap<NodeId, Failure>,
     /// When the first member said that it was done, or had given up.
     pub(crate) first_report: Option<Time>,
@@ -47,6 +47,11 @@ pub struct OpenJob {
 impl OpenJob {
     /// Whether `node` has said that it is done, or has given up.
     pub fn has_reported(&self, node: NodeId) -> bool {
+        self.done.contains_key(&node) || self.gave_up.get(&node).is_some_and(|it| !matches!(it, Failure::Stalled(_)))
+    }
+
+    /// Whether it has, or has said whom it is waiting for.
+    pub fn has_spoken(&self, node: NodeId) -> bool {
         self.done.contains_key(&node) || self.gave_up.contains_key(&node)
     }
 

@@ -176,6 +176,8 @@ impl Safety {
                     item.makings.push(making);
                 });
             }
+            // A slot's sheet may be made twice, if the first making is late.
+            Task::MakeSheet(slot, _) if self.stock().any(|it| (it.epoch, it.sheet_of) == (job.epoch, Some(slot))) => {}
             Task::MakeTape(roster) | Task::MakeSheet(_, roster) => {
                 let item = StockItem {
                     id: job.id,

@@ -10,17 +10,20 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;
 use qm_mpc::{JobId, Mode};
 use qm_primitives::{FULL_CREW, NodeSet, SMALL_CREW};
-use qm_protocol::{Epoch, Task};
+use qm_protocol::{Epoch, Job, Task};
 
 use super::View;
 use crate::safety::RESERVED_OPENINGS;
 use crate::{Attempt, Proposal, SlotRecord, StockItem};
 
-/// The most makings of each kind that one epoch has under way. A crew that spends all its allowance on every one still
-/// makes more than a slot uses.
-const MAX_MAKING: usize = 8;
-/// The same holds of proofs.
+/// The most makings of each kind that one epoch has under way. A crew that takes all the time that it may still makes
+/// more than a slot uses.
+const MAX_MAKING: usize = 16;
+pub(super) const MAX_HALVINGS: u8 = 3;
+/// The most proofs under way that are not overdue.
 const MAX_PROVING: usize = 6;
+/// While a job is overdue the wire may be full, so lost stock is made up by only one more in this many slots.
+const CAUTIOUS_SLOTS: u64 = 4;
 const MAX_JOINING: usize = 2;
 /// With this many proofs under way, the next goes to whichever triple has least to do.
 const SHARED_FROM: usize = 2;
@@ -45,7 +48,7 @@ pub(super) fn making(proposal: Proposal) -> Option<Kind> {
     }
 }
 
-impl View<'_> {
+impl<'a> View<'a> {
     pub(super) fn next_in_background(self) -> Option<Proposal> {
         // A job that fails at once must not spin.
         if self.cx.since(self.own.failed_at) < self.cx.span(1) / 8 {
@@ -65,24 +68,41 @@ impl View<'_> {
 
     /// Whether a slot has what it needs, or it is being made.
     pub(super) fn is_stock_coming(self, record: &SlotRecord) -> bool {
-        self.tapes_in_sight(record.epoch) > 0 && self.sheets_in_sight(record.epoch).contains(&record.slot)
+        let (epoch, slot) = (record.epoch, record.slot);
+        let is_made =
+            |kind| self.makings(epoch).any(|(job, it)| it == kind && job.task.sheet_slot().is_none_or(|of| of == slot));
+        (self.safety.tapes(epoch).next().is_some() || is_made(Kind::Tape))
+            && (self.safety.sheet_of(self.cx, slot).is_some() || is_made(Kind::Sheet))
     }
 
-    fn makings(self, epoch: Epoch) -> impl Iterator<Item = (Kind, Option<Slot>)> {
-        self.safety.jobs().filter(move |work| work.job.epoch == epoch).filter_map(|work| match work.job.task {
-            Task::MakeTape(_) => Some((Kind::Tape, None)),
-            Task::MakeSheet(slot, _) => Some((Kind::Sheet, Some(slot))),
-            _ => None,
+    fn makings(self, epoch: Epoch) -> impl Iterator<Item = (&'a Job, Kind)> {
+        self.safety.jobs().map(|work| &work.job).filter(move |job| job.epoch == epoch).filter_map(|job| {
+            match job.task {
+                Task::MakeTape(_) => Some((job, Kind::Tape)),
+                Task::MakeSheet(..) => Some((job, Kind::Sheet)),
+                _ => None,
+            }
         })
     }
 
-    fn tapes_in_sight(self, epoch: Epoch) -> usize {
-        self.safety.tapes(epoch).count() + self.makings(epoch).filter(|&(kind, _)| kind == Kind::Tape).count()
+    /// Whether a job's crew is late with it or with another, so that it is not to be counted on.
+    fn is_doubtful(self, job: &Job) -> bool {
+        self.overdue().any(|late| job.crew.members.covers(late.job.crew.members))
     }
 
+    fn tapes_in_sight(self, epoch: Epoch) -> usize {
+        let coming = self.makings(epoch).filter(|&(job, kind)| kind == Kind::Tape && !self.is_doubtful(job));
+        self.safety.tapes(epoch).count() + coming.count()
+    }
+
+    /// A spare tape is used later, but a second sheet is wasted. So one is made only if the first may fail too late.
     fn sheets_in_sight(self, epoch: Epoch) -> BTreeSet<Slot> {
         let made = self.safety.stock().filter(|item| item.epoch == epoch).filter_map(|item| item.sheet_of);
-        made.chain(self.makings(epoch).filter_map(|(_, slot)| slot)).collect()
+        let horizon = self.cx.registry.schedule().map(|schedule| schedule.open_slot(self.cx.time + self.life()));
+        let coming = self.makings(epoch).filter_map(|(job, _)| {
+            job.task.sheet_slot().filter(|&slot| Some(slot) > horizon || !self.is_doubtful(job))
+        });
+        made.chain(coming).collect()
     }
 
     /// Whether runs or proofs have lately fallen behind.
@@ -106,6 +126,9 @@ impl View<'_> {
         let a_slot = match self.own.pace.usual(Mode::Vouched) {
             _ if safety.slots().next().is_none() => usize::MAX,
             _ if self.is_strained() => 1,
+            _ if self.overdue().next().is_some() => {
+                1 + usize::from(safety.next_seal().0.is_multiple_of(CAUTIOUS_SLOTS))
+            }
             usual if usual > cx.span(1) / 4 => 2,
             _ => 3,
         };
@@ -113,10 +136,12 @@ impl View<'_> {
         // After an outage even the next slots have no sheets, and those cannot wait for a ration.
         let is_imminent =
             |slot: &Slot| slot.0 < safety.next_seal().0 + u64::from(cx.terms().deadline_slots.min(level as u32 / 2));
+        // The opening stock has no ration, and so is held to half.
+        let halvings = self.own.halvings.max(cx.registry.schedule().is_none().into());
         let has_room = |kind| {
             let is_in_ration =
                 opened(kind) < a_slot || kind == Kind::Sheet && sheets_lacking.first().is_some_and(is_imminent);
-            is_in_ration && self.makings(epoch).filter(|it| it.0 == kind).count() < MAX_MAKING
+            is_in_ration && self.makings(epoch).filter(|it| it.1 == kind).count() < MAX_MAKING >> halvings
         };
         let usual = safety.tapes_wanted(cx, epoch, cx.terms().stock_slots as usize);
         let has_spent_more = self.tapes_in_sight(epoch) + 1 < usual + opened(Kind::Tape);
@@ -176,7 +201,7 @@ impl View<'_> {
             _ if safety.backlog() <= self.cx.terms().backlog_slots as usize / 3 => MAX_PROVING / 2,
             _ => MAX_PROVING,
         };
-        if proving.clone().filter(|work| !safety.is_urgent(work)).count() >= room {
+        if proving.clone().filter(|work| !safety.is_urgent(work) && !self.is_doubtful(&work.job)).count() >= room {
             return None;
         }
         // One triple makes every proof while it keeps up, so that each node's traffic is the same in every slot. After

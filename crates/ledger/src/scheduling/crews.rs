@@ -21,13 +21,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qm_primitives::{FULL_CREW, MAX_CORRUPT, NODES, NodeId, NodeSet, Time};
 
 use super::View;
+use super::deadlines::suspect_links;
 use crate::context::Context;
 
 /// A mark is first heeded for this many slots.
 const FIRST_REST_SLOTS: u32 = 4;
 /// It is forgotten this many slots after it last recurred, which is long enough to make up the stock that a whole
 /// search has cost.
-const MEMORY_SLOTS: u32 = 256;
+const MEMORY_SLOTS: u32 = 600;
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 struct Mark {
@@ -110,10 +111,15 @@ impl Disputes {
 }
 
 impl View<'_> {
-    /// The disputes and suspicions that are heeded now.
+    /// The disputes and suspicions that are heeded now. An overdue job counts as failed, for as long as it is open.
     pub(super) fn heeded(self, is_short: bool) -> Disputes {
         let mut heeded = self.own.disputes.clone();
         heeded.retain(|_, mark| is_short || self.cx.since(mark.at) < self.cx.span(mark.rest_slots));
+        for work in self.overdue() {
+            let now = self.cx.time;
+            heeded.certain.mark(work.job.crew.members, now, now);
+            suspect_links(work).into_iter().for_each(|link| heeded.suspect.mark(link, now, now));
+        }
         heeded
     }
 

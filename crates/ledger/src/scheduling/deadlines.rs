@@ -1,8 +1,8 @@
 //! When a job is over, and who is to blame.
 //!
 //! Each kind of job has one allowance: how long a member waits for the others, summed over all its rounds. A member that
-//! has spent it gives up, and says whom it waited for. Its own work is not counted, so a slow machine stretches the
-//! deadline, and a slow peer does not.
+//! has spent it says whom it waited for. If traders are waiting, the job then ends. Any other is **overdue**: its crew
+//! gets no more work, but may still deliver, since a congested network looks just like a slow member.
 
 use std::time::Duration;
 
@@ -10,6 +10,7 @@ use qm_mpc::{Crew, Mode};
 use qm_primitives::{FULL_CREW, NodeId, NodeSet, SMALL_CREW, Time};
 use qm_protocol::{Failure, Task};
 
+use super::background::MAX_HALVINGS;
 use super::{Scheduler, View};
 use crate::context::Context;
 use crate::{OpenJob, Proposal};
@@ -20,10 +21,10 @@ const URGENT_SLOTS: u32 = 2;
 const BACKGROUND_SLOTS: u32 = 3;
 /// Shorter slots count as this long, as no scheduler or network is faster for them.
 const SHORTEST_SLOT: Duration = Duration::from_millis(500);
-/// A job whose members say nothing at all ends after this many allowances.
-const SILENT_ALLOWANCES: u32 = 3;
-/// How often the background allowance may be doubled. Nobody waits for the opening stock, so it has them all.
-const MAX_DOUBLINGS: u8 = 3;
+/// A background job ends after this many allowances.
+const LIFE_ALLOWANCES: u32 = 3;
+/// Nobody waits for the opening stock, so its allowances are this many times as long.
+const OPENING_FACTOR: u32 = 8;
 
 /// The end of a job, and what is learnt from it.
 pub(super) struct Ending {
@@ -35,6 +36,7 @@ pub(super) struct Ending {
     stalled: Option<NodeSet>,
     /// An attempt that was cut short after this long.
     unfinished: Option<(Mode, Duration)>,
+    /// Whether it ran out of time while the venue was about to stop.
     backs_off: bool,
 }
 
@@ -50,7 +52,7 @@ impl Scheduler {
         ending.disputes.iter().for_each(|&nodes| self.disputes.certain.mark(nodes, ending.opened, cx.time));
         ending.suspect_links.iter().for_each(|&link| self.disputes.suspect.mark(link, ending.opened, cx.time));
         self.stalled = ending.stalled.or(self.stalled);
-        self.doublings = (self.doublings + u8::from(ending.backs_off)).min(MAX_DOUBLINGS);
+        self.halvings = (self.halvings + u8::from(ending.backs_off)).min(MAX_HALVINGS);
         if let Some((mode, took)) = ending.unfinished {
             // Were it noted as it is, the next attempt would be given as little time, and be cut short too.
             self.pace.note(mode, took * 2);
@@ -58,11 +60,30 @@ impl Scheduler {
     }
 }
 
-impl View<'_> {
+impl<'a> View<'a> {
     pub(super) fn patience(self, work: &OpenJob) -> Duration {
-        let doublings = if self.cx.registry.schedule().is_some() { self.own.doublings } else { MAX_DOUBLINGS };
-        let slots = if self.safety.is_urgent(work) { URGENT_SLOTS } else { BACKGROUND_SLOTS << doublings };
-        self.cx.span(1).max(SHORTEST_SLOT) * slots
+        self.allowance(if self.safety.is_urgent(work) { URGENT_SLOTS } else { BACKGROUND_SLOTS })
+    }
+
+    fn allowance(self, slots: u32) -> Duration {
+        let factor = if self.cx.registry.schedule().is_some() { 1 } else { OPENING_FACTOR };
+        self.cx.span(1).max(SHORTEST_SLOT) * slots * factor
+    }
+
+    /// The longest that a background job stays open.
+    pub(super) fn life(self) -> Duration {
+        self.allowance(BACKGROUND_SLOTS) * LIFE_ALLOWANCES
+    }
+
+    /// The background jobs in which a member has spent its allowance, once the others have had time to say why.
+    pub(super) fn overdue(self) -> impl Iterator<Item = &'a OpenJob> {
+        self.safety.jobs().filter(move |work| {
+            let (members, is_old) =
+                (work.job.crew.members, self.cx.since(work.job.opened) >= self.patience(work) * 4 / 3);
+            work.job.crew.mode == Mode::Whole
+                && work.gave_up.keys().any(|&node| !complaint(work, node).is_empty())
+                && (is_old || members.iter().all(|node| work.has_spoken(node)))
+        })
     }
 
     pub(super) fn next_ending(self) -> Option<Ending> {
@@ -74,18 +95,19 @@ impl View<'_> {
         let (Crew { members, mode }, end) = (job.crew, Ending::blameless(work, Proposal::End(job.id)));
         let gave_up: NodeSet = work.gave_up.keys().copied().collect();
         let gone = self.gone_from(work);
-        // Members finish within moments of each other, and one that hears of a stall answers at once.
-        let grace = if gave_up.is_empty() { patience / 3 } else { patience / 12 };
-        let have_all_spoken = (members - gone).iter().all(|node| work.has_reported(node))
+        let has_quit = gave_up.iter().any(|node| work.has_reported(node) && !work.done.contains_key(&node));
+        // Members finish within moments of each other, and see a spoilt round together.
+        let grace = if has_quit { patience / 12 } else { patience / 3 };
+        let have_all_reported = (members - gone).iter().all(|node| work.has_reported(node))
             || work.first_report.is_some_and(|at| self.cx.since(at) >= grace);
-        let is_silent = !is_urgent && self.cx.since(job.opened) >= patience * SILENT_ALLOWANCES;
+        let is_too_old = !is_urgent && self.cx.since(job.opened) >= self.life();
 
         if work.product().is_some() {
-            return have_all_spoken.then(|| Ending::blameless(work, Proposal::Accept(job.id)));
+            return have_all_reported.then(|| Ending::blameless(work, Proposal::Accept(job.id)));
         }
         if matches!(job.task, Task::Inquire(_)) {
             // It stays open for members that come back, so a liar gains nothing by giving up on it.
-            return is_silent.then_some(end);
+            return is_too_old.then_some(end);
         }
         // A member that is done is no longer needed.
         let working = members - work.done.keys().copied().collect();
@@ -100,14 +122,16 @@ impl View<'_> {
             };
             return Some(Ending { disputes, ..end });
         }
-        // Among three, the dispute says nearly all that the other reports could.
-        let is_triple = members.len() == SMALL_CREW;
         let has_failed = match mode {
             Mode::Vouched => !can_go_on(working - gone - gave_up),
-            Mode::Whole => have_all_spoken || is_silent || has_forked(work) || (is_triple && !gave_up.is_empty()),
+            Mode::Whole if is_urgent => have_all_reported || has_forked(work) || !gave_up.is_empty(),
+            // Among three, the dispute says nearly all that the other reports could.
+            Mode::Whole => {
+                have_all_reported || has_forked(work) || is_too_old || (has_quit && members.len() == SMALL_CREW)
+            }
         };
         if has_failed {
-            return Some(self.blame(work, end));
+            return Some(self.blame(work, Ending { backs_off: is_too_old && self.is_starving(), ..end }));
         }
         if let Some(attempt) = work.attempt.as_ref().filter(|attempt| is_urgent && self.is_out_of_time(attempt)) {
             // An attempt that started late is not its crew's fault.
@@ -139,11 +163,15 @@ impl View<'_> {
             // A run's words are kept only in memory, so a rerun is the cure.
             return end;
         }
+        if work.permit.is_none() && work.asked.len() == members.len() && !has_forked(work) {
+            // It was only waiting for its turn at a commitment.
+            return end;
+        }
         let end = Ending { suspect_links: suspect_links(work), ..end };
         if Self::is_robust_run(work) {
             return Ending { stalled: Some(members), ..end };
         }
-        Ending { disputes: vec![members], backs_off: !self.safety.is_urgent(work) && self.is_starving(), ..end }
+        Ending { disputes: vec![members], ..end }
     }
 }
 
@@ -168,7 +196,7 @@ fn complaint(work: &OpenJob, node: NodeId) -> NodeSet {
 
 /// Waiting is transitive, so a member that was itself waiting for a third passes the blame on. If that leaves nobody
 /// to blame, those who gave up are suspected.
-fn suspect_links(work: &OpenJob) -> Vec<NodeSet> {
+pub(super) fn suspect_links(work: &OpenJob) -> Vec<NodeSet> {
     let members = work.job.crew.members;
     let links = |node: NodeId, peers: NodeSet| peers.iter().map(move |peer| NodeSet::from(node) | peer.into());
     let unexcused = |node: NodeId| {

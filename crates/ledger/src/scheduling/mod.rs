@@ -6,7 +6,7 @@
 //!
 //! 1. Runs are robust, so two members cannot stop one (`slots.rs`). A slot needs only that preprocessing be in stock.
 //! 2. Any member can hold up preprocessing or a proof, but only until another has spent the job's one allowance of
-//!    waiting. The job then fails, and leaves a dispute (`deadlines.rs`).
+//!    waiting. Its crew then gets no more work, and if it does not deliver it leaves a dispute (`deadlines.rs`).
 //! 3. While the venue is short, no crew that holds a dispute is tried again. Five honest nodes hold none, so they are
 //!    reached after a bounded number of failures, which the stock outlasts (`crews.rs`).
 
@@ -35,9 +35,9 @@ use crate::{Ledger, OpenJob, Proposal, StockItem};
 pub(crate) struct Scheduler {
     links: Links,
     disputes: Disputes,
-    /// How often the allowance of background jobs is doubled: once more for each failure while the venue is about to
-    /// stop anyway, as timeouts are under partial synchrony, and once less for each tape.
-    doublings: u8,
+    /// How often the number of makings at once is halved: once more for each that runs out of time while the venue is
+    /// about to stop anyway, and once less for each tape. A machine that is too slow for many may finish a few.
+    halvings: u8,
     pace: Pace,
     /// A robust crew whose run stalled, so that fewer than five of it work. It is not tried again until five nodes have
     /// made a tape.
@@ -101,7 +101,7 @@ impl Scheduler {
             Effect::Settled(attempt) => self.pace.note(attempt.crew.mode, cx.since(attempt.opened)),
             Effect::Succeeded(work) if matches!(work.job.task, Task::MakeTape(_)) => {
                 self.stalled = None;
-                self.doublings = self.doublings.saturating_sub(1);
+                self.halvings = self.halvings.saturating_sub(1);
             }
             Effect::Failed(_) => self.failed_at = cx.time,
             _ => {}
@@ -161,7 +161,7 @@ impl Ledger {
         self.view().next_tapes()
     }
 
-    /// How long a member is to wait for the others, over the whole of a job, before it gives up.
+    /// How long a member is to wait for the others, over the whole of a job, before it says who holds it up.
     pub fn patience(&self, work: &OpenJob) -> Duration {
         self.view().patience(work)
     }

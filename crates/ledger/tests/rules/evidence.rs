@@ -179,7 +179,7 @@ fn stalled_makings_are_void_too_but_only_eight_at_a_time() {
         let reporter = job.crew.members.iter().next().unwrap();
         let stalled = stage.says(FIRST, reporter, Says::Failed(job.id, Failure::Stalled(NodeSet::EMPTY)));
         accept(&mut stage, stalled);
-        stage.until(|ledger| ledger.job(job.id).is_none());
+        stage.propose(qm_ledger::Proposal::End(job.id)).unwrap();
         void.push(stage.ledger.failed_job(job.id).unwrap().is_void());
     }
     assert_eq!(void, [&[true; 8][..], &[false; 2]].concat());

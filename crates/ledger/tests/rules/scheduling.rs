@@ -34,7 +34,7 @@ fn two_nodes_that_say_that_they_hear_nobody_cut_only_their_own_links() {
 #[test]
 fn a_member_that_was_itself_waiting_passes_the_blame_on() {
     let mut stage = Stage::opened();
-    stage.hold = |job| is_tape(&job.task);
+    stage.hold = |job| is_tape(&job.task) && job.crew.members.contains(node(6));
     for victim in [0, 1] {
         let making = next_job(&mut stage, is_tape).job;
         let awaited = |member: NodeId| nodes([if member == node(victim) { 6 } else { victim }]);
@@ -43,6 +43,23 @@ fn a_member_that_was_itself_waiting_passes_the_blame_on() {
         stage.until(|ledger| ledger.job(making.id).is_none());
     }
     assert!(!next_job(&mut stage, is_tape).job.crew.members.contains(node(6)));
+}
+
+#[test]
+fn a_crew_that_is_overdue_gets_no_more_work_until_it_delivers_and_is_then_forgiven() {
+    let mut stage = Stage::opened();
+    stage.hold = |job| is_tape(&job.task) && job.slot == Slot(0);
+    let late = next_job(&mut stage, is_tape).job.id;
+    let report = |member| stage.says(FIRST, member, Says::Failed(late, Failure::Stalled(nodes([6]))));
+    stage.block(NodeSet::ALL.iter().map(report).collect());
+    let crew_of_next_sheet = |stage: &mut Stage| {
+        stage.slots(1);
+        next_job(stage, |task| task.sheet_slot().is_some()).job.crew.members
+    };
+    assert_eq!(crew_of_next_sheet(&mut stage), nodes(0..6));
+    stage.hold = |_| false;
+    assert_eq!(crew_of_next_sheet(&mut stage), NodeSet::ALL);
+    assert!(stage.ledger.stock_item(late).is_some() && stage.ledger.failed_jobs().count() == 0);
 }
 
 /// Two nodes hold up every making that they are in for as long as an honest member will wait, with a second's work on

@@ -131,7 +131,7 @@ fn a_node_that_keeps_accusing_others_is_the_one_left_out() {
     while stage.ledger.next_seal() < Slot(60) {
         let victim = nodes([stage.blocks.len() % 6]);
         let own = stage.ledger.jobs().filter(|work| is_tape(&work.job.task) && work.job.crew.members.contains(node(6)));
-        let accuse = |work: &OpenJob| stage.says(FIRST, node(6), Says::Failed(work.job.id, Failure::Stalled(victim)));
+        let accuse = |work: &OpenJob| stage.says(FIRST, node(6), Says::Failed(work.job.id, Failure::Spoilt(victim)));
         let accusations: Vec<_> = own.filter(|work| !work.has_reported(node(6))).map(accuse).collect();
         spoilt += accusations.len();
         if accusations.is_empty() {

@@ -16,6 +16,8 @@ pub(super) struct Chase {
     since: Option<Time>,
     /// Since when only the sources' shares have been missing.
     pub starved_since: Option<Time>,
+    /// Whose shares those are, as of the last poll.
+    pub starved_by: NodeSet,
     /// Whether all members have been asked for their shares.
     pub asked_all: bool,
     /// Those that have been asked for a part that their next one overtook.
@@ -51,6 +53,7 @@ impl Chase {
             round,
             since: None,
             starved_since: None,
+            starved_by: NodeSet::EMPTY,
             asked_all: false,
             overtaken: NodeSet::EMPTY,
             tried_stripes: false,
@@ -100,6 +103,9 @@ impl Exchange {
     }
 
     pub fn begin_poll(&mut self, now: Time) {
+        if let Some(chase) = self.chase.as_ref().filter(|chase| chase.starved_since.is_some()) {
+            chase.starved_by.iter().for_each(|peer| self.lags[peer.index()].waited += now.since(self.now));
+        }
         (self.now, self.is_paused) = (now, false);
         if let Some(chase) = &mut self.chase {
             chase.since.get_or_insert(now);

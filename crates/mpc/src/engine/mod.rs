@@ -34,7 +34,7 @@ pub use link::{Announcement, Link};
 pub use message::*;
 pub use polynomial::Opening;
 use qm_primitives::NodeSet;
-pub use session::{Inquiry, Patience, Program, Session, Setup};
+pub use session::{Inquiry, Lag, Patience, Program, Session, Setup};
 pub use stripes::STRIPED_FROM_WORDS;
 
 /// Why a job gave no result. It steers the choice of the next crew, and is no evidence.

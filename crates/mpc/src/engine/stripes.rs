@@ -8,10 +8,13 @@
 //! otherwise be waiting for the hop and the arithmetic. They follow from words that were vouched for, as any share
 //! does.
 //!
+//! A member that is late or far away would set everybody's pace, so each may name peers that are to send it nothing but
+//! their headers.
+//!
 //! All this is only a short cut. The stripes give a polynomial, which five headers must fit like any other. If they do
 //! not, or if one is late, the node asks for whole shares, and its peers send it no more stripes in that job.
 
-use qm_primitives::{NODES, NodeId, Word, Words};
+use qm_primitives::{NODES, NodeId, NodeSet, Word, Words};
 
 use super::exchange::{EARLY_BYTES, Exchange, MAX_ROUNDS, Round};
 use super::polynomial::{Basis, Polynomial};
@@ -47,10 +50,22 @@ impl Setup {
         self.crew.mode == Mode::Vouched && self.inquiry.is_none()
     }
 
-    /// By stripe, who sends it to `to`: the members before that one in the ring.
-    fn senders(&self, to: NodeId) -> Vec<[NodeId; 2]> {
-        let (earlier, later): (Vec<_>, Vec<_>) = (self.crew.members - to.into()).iter().partition(|&node| node < to);
-        Vec::from_iter(later.into_iter().chain(earlier).rev()).as_chunks().0.to_vec()
+    /// Those whose shares `to` may be sent, starting with the member before it in the ring.
+    fn suppliers(&self, to: NodeId) -> Vec<NodeId> {
+        let peers = self.crew.members - to.into();
+        let wanted = Some(peers - self.shunned[to.index()]).filter(|wanted| wanted.len() >= 2).unwrap_or(peers);
+        let (earlier, later): (Vec<_>, Vec<_>) = wanted.iter().partition(|&node| node < to);
+        later.into_iter().chain(earlier).rev().collect()
+    }
+
+    /// The two that send `to` their shares of a short round, until it asks others.
+    pub(super) fn first_sources(&self, to: NodeId) -> NodeSet {
+        self.suppliers(to).into_iter().take(2).collect()
+    }
+
+    /// By stripe, who sends it to `to`.
+    pub(super) fn senders(&self, to: NodeId) -> Vec<[NodeId; 2]> {
+        self.suppliers(to).as_chunks().0.to_vec()
     }
 }
 

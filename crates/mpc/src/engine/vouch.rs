@@ -9,7 +9,7 @@ use qm_primitives::{Digest, FULL_CREW, NodeId, NodeSet, SMALL_CREW, Words};
 use super::chase::Chase;
 use super::exchange::{Exchange, Round, after_opening};
 use super::polynomial::{Basis, Polynomial};
-use super::{Fault, Mode, Opening, Setup, Want};
+use super::{Fault, Mode, Opening, Payload, Setup, Want};
 
 impl Round {
     /// Those whose headers follow this node's transcript and fit `polynomial`.
@@ -103,6 +103,10 @@ impl Exchange {
             if !chase.tried.is_empty() || chase.tried_stripes || !(self.sources & self.wrong).is_empty() {
                 self.ask_all_for_shares();
             } else if !whole {
+                let is_striped = !round.those(|part| matches!(part.payload, Payload::Stripe(_))).is_empty();
+                let senders =
+                    if is_striped { setup.senders(setup.me).into_iter().flatten().collect() } else { self.sources };
+                chase.starved_by = senders & (members - round.those(|part| !matches!(part.payload, Payload::None)));
                 chase.starved_since.get_or_insert(self.now);
             }
         }
@@ -115,6 +119,11 @@ impl Exchange {
         let (number, whole) = (chase.round, self.setup.crew.mode == Mode::Whole);
         let waited = chase.starved_since.map_or_else(Default::default, |since| self.now.since(since + self.transit()));
         self.kept_waiting += waited;
+        if let Some(last) = number.checked_sub(1).and_then(|last| self.rounds.get(&last)) {
+            (self.setup.others() - last.those(|_| true))
+                .iter()
+                .for_each(|peer| self.lags[peer.index()].rounds_behind += 1);
+        }
         let round = self.rounds.entry(number).or_default();
         let (fitting, suppliers) = (round.fitting(&polynomial), polynomial.nodes());
         let misfits = round.in_step() - fitting;
@@ -144,6 +153,7 @@ impl Exchange {
         if (self.sources & avoided).is_empty() {
             return;
         }
+        let avoided = avoided | (self.setup.shunned[self.setup.me.index()] - self.sources);
         let mut sources = NodeSet::EMPTY;
         for choice in [self.sources - avoided, suppliers - avoided, fitting - avoided, suppliers] {
             sources = sources | ((choice & others) - sources).iter().take(2 - sources.len()).collect();

@@ -4,8 +4,8 @@ use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use qm_market::Slot;
-use qm_mpc::{Demand, Fault, Header, JobId, Message, Owed, Part, RunWords, Session};
-use qm_primitives::{Digest, NodeId, NodeSet, Signed, Time};
+use qm_mpc::{Demand, Fault, Header, JobId, Lag, Message, Owed, Part, RunWords, Session};
+use qm_primitives::{Digest, NODES, NodeId, NodeSet, Signed, Time};
 use qm_protocol::{Action, Core, Event, Evidence, Job, Peer};
 
 use super::Made;
@@ -17,7 +17,7 @@ pub(crate) enum Order {
     Receive(NodeId, Message),
     /// The ledger has counted an opening for this transcript.
     Grant(Digest),
-    /// Another member has given up waiting: say whom this one has waited for.
+    /// Another member has spent its allowance: say whom this one has waited for.
     ReportWaits,
     /// The job has failed: give up on the program, and report the record.
     Stop,
@@ -33,6 +33,8 @@ pub(crate) enum Progress {
     WantsPermit(Digest, Option<Vec<Part>>),
     /// The session has waited as long as it is to, most of all for these members.
     Stalled(NodeSet),
+    /// How each member kept up, in a job of this many rounds that has just ended.
+    Lags([Lag; NODES], u32),
     /// A run has opened most of its new state.
     Midway(RunWords),
     Ended(Result<Made, Fault>),
@@ -115,7 +117,9 @@ impl Core for Member {
             self.waits.begin(now, self.session.waiting_for());
         }
         let midway = self.midway.try_recv().ok().map(Progress::Midway);
-        let news = [reply, stall, midway, self.new_permit(), self.session.take_result().map(Progress::Ended)];
+        let ended = self.session.take_result().map(Progress::Ended);
+        let lags = ended.is_some().then(|| Progress::Lags(self.session.lags(), self.session.rounds()));
+        let news = [reply, stall, midway, self.new_permit(), ended, lags];
         let job = self.job;
         let news = self.take_evidence().map(Progress::Evidence).chain(news.into_iter().flatten());
         out.extend(news.map(|progress| Action::Report(Inner::Progress(job, Box::new(progress)).into())));

@@ -110,10 +110,7 @@ impl Post {
             }
             Progress::Stalled(nodes) => {
                 tracing::warn!(job = id.0, ?task, waiting_for = ?nodes, "a job has stalled");
-                // An inquiry stays open for members that come back, and one that has given up could not report on it.
-                if !matches!(task, Task::Inquire(_)) {
-                    self.failure.get_or_insert(Failure::Stalled(nodes));
-                }
+                self.failure.get_or_insert(Failure::Stalled(nodes));
             }
             Progress::Ended(result) => {
                 tracing::debug!(job = id.0, ?task, ms = cx.since_close_ms(slot), fault = ?result.as_ref().err(), "ended");
@@ -123,7 +120,7 @@ impl Post {
             Progress::Midway(words) => store.begin_state(cx, words),
             Progress::Record(record) => self.record = Some(record),
             Progress::Evidence(evidence) => cx.accuse(self.job.epoch, evidence),
-            Progress::Demand(_) | Progress::Answer(..) => {}
+            Progress::Lags(..) | Progress::Demand(_) | Progress::Answer(..) => {}
         }
     }
 
@@ -178,9 +175,10 @@ impl Post {
                 cx.say(epoch, Says::AskPermit(id, transcript));
             }
         }
-        // The job is lost. The ledger needs everybody's waits to see who only passed a delay on.
+        // The ledger needs everybody's waits to see who only passed a delay on.
         let has_stalled = work.gave_up.values().any(|it| matches!(it, Failure::Stalled(nodes) if !nodes.is_empty()));
         if let Some(worker) = self.worker.filter(|_| has_stalled && self.job.crew.mode == Mode::Whole)
+            && self.failure.is_none()
             && !std::mem::replace(&mut self.was_asked_for_waits, true)
         {
             cx.tell(worker, Order::ReportWaits);
@@ -202,6 +200,7 @@ impl Post {
             }
             _ if work.has_reported(cx.seat) => {}
             (Some(Report::Done(product)), _) => cx.say(epoch, Says::Done(id, product.clone())),
+            (None, Some(Failure::Stalled(_))) if work.has_spoken(cx.seat) => {}
             (None, Some(failure)) => cx.say(epoch, Says::Failed(id, failure)),
             (None, None) => {}
         }
