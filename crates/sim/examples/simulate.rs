@@ -23,9 +23,6 @@ struct Args {
     /// Makes it take the time that was measured for the main job, in which there is some to spare.
     #[arg(long)]
     main_job: bool,
-    /// Holds brief faults, too, to the promises of liveness.
-    #[arg(long)]
-    strict: bool,
 }
 
 fn main() -> ExitCode {
@@ -39,7 +36,7 @@ fn main() -> ExitCode {
         };
         let costs = if args.main_job { Some(Costs::MAIN_JOB) } else { plan.costs };
         let stock_slots = if args.main_job { plan.stock_slots.max(plan.least_stock()) } else { plan.stock_slots };
-        Plan { costs, stock_slots, strict: plan.strict || args.strict, ..plan }
+        Plan { costs, stock_slots, ..plan }
     };
     let failures = match args.end {
         Some(end) => explore(args.first..end, draw),

@@ -67,8 +67,6 @@ pub struct Plan {
     pub secure_proofs: bool,
     /// A planted bug: a process that starts again draws the same random numbers as before.
     pub stale_entropy: bool,
-    /// Whether the run is also held to the promises of liveness.
-    pub strict: bool,
     /// In any order. Those of one role must not overlap.
     pub faults: Vec<Fault>,
 }
@@ -162,7 +160,6 @@ impl Plan {
             openings: Params::toy().openings,
             secure_proofs: false,
             stale_entropy: false,
-            strict: false,
             faults: Vec::new(),
         }
     }

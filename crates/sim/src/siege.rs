@@ -26,7 +26,7 @@ impl Plan {
         let mut nodes = Vec::from_iter(NodeId::all());
         nodes.shuffle(rng);
         let weather = Weather { jitter_us: [1000, 8000][rng.random_range(0..2)], ..Weather::FAIR };
-        let calm = Self { weather, strict: true, ..Self::calm(seed, 0) };
+        let calm = Self { weather, ..Self::calm(seed, 0) };
         let mut plan = match seed % 8 {
             0..3 => two_attack(calm, rng, &nodes),
             3..5 => split(calm, rng, &nodes),

@@ -47,9 +47,7 @@ impl Record {
         bonds::silence_never_ends_the_venue(self, &mut broken);
         service::answers_come_in_time(self, &mut broken);
         service::nothing_is_amiss(self, &mut broken);
-        if self.plan.strict {
-            liveness::no_slot_is_refused_needlessly(self, &mut broken);
-        }
+        liveness::no_slot_is_refused_needlessly(self, &mut broken);
         self.unfinished(&mut broken);
         broken
     }
@@ -71,8 +69,6 @@ impl Record {
     fn unfinished(&self, broken: &mut Vec<Broken>) {
         service::the_venue_recovers(self, broken);
         bonds::offenders_are_slashed(self, broken);
-        if self.plan.strict {
-            liveness::trading_resumes(self, broken);
-        }
+        liveness::trading_resumes(self, broken);
     }
 }

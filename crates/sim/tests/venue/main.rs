@@ -7,6 +7,7 @@ mod false_accusations;
 mod faults;
 mod keeping_up;
 mod keys;
+mod liveness;
 mod planted;
 mod privacy;
 mod silence;

@@ -103,7 +103,7 @@ fn a_node_that_forgets_what_it_signed() {
 /// Five nodes are down for four slots, which excuses their refusal. With four down two could be lost, and with two none.
 #[test]
 fn refusals_that_the_faults_do_not_excuse_and_trading_that_resumes_late() {
-    let outage = Plan { stock_slots: 20, strict: true, ..plan() }.with(1500..5500, Role::nodes(0..5), crate::KILL);
+    let outage = Plan { stock_slots: 20, ..plan() }.with(1500..5500, Role::nodes(0..5), crate::KILL);
     for down in [4, 2] {
         is_caught_by("no slot is refused needlessly", &outage, |record| record.plan.faults.truncate(down));
     }
@@ -114,6 +114,6 @@ fn refusals_that_the_faults_do_not_excuse_and_trading_that_resumes_late() {
 
 #[test]
 fn a_gap_that_costs_more_than_a_tenth() {
-    let gap = Plan { stock_slots: 12, strict: true, ..plan() }.with(500..16_500, Role::nodes([2]), crate::KILL);
+    let gap = Plan { stock_slots: 12, ..plan() }.with(500..16_500, Role::nodes([2]), crate::KILL);
     is_caught_by("silence costs only so much", &gap, |record| record.slashings[0].amount += 1);
 }

@@ -1,0 +1,125 @@
+//! No outage, slow link or obstruction stops the venue for good, locks its money or takes an honest bond.
+//! `silence.rs` has the long silences of nodes.
+
+use qm_market::Slot;
+use qm_primitives::NodeSet;
+use qm_protocol::Offence;
+use qm_sim::adversary::Misbehaviour::{Drag, Lie, Recuse, Squander};
+use qm_sim::adversary::Tactic;
+use qm_sim::world::Weather;
+use qm_sim::{Harm, Plan, Record, Role, explore};
+
+use crate::{KILL, keeps_its_promises, offences, seats};
+
+fn stocked(stock_slots: u32, slots: u64) -> Plan {
+    Plan { stock_slots, ..Plan::calm(1, slots) }
+}
+
+/// These nodes keep it up for three times as long as the least stock would last. That costs no slot and no bond.
+#[track_caller]
+fn outlasts_the_stock_in_vain(attackers: &[(usize, Harm)]) -> Record {
+    let attack = |plan, slots: u64| {
+        attackers.iter().fold(plan, |plan: Plan, &(node, harm)| plan.with(0..slots * 1000, Role::nodes([node]), harm))
+    };
+    let stock = attack(Plan::calm(1, 0), 0).least_stock();
+    let slots = 3 * u64::from(stock);
+    let record = keeps_its_promises(&attack(stocked(stock, slots), slots));
+    assert_eq!((record.refused(), offences(&record)), (vec![], vec![]));
+    record
+}
+
+fn drags(tactic: Tactic, ms: u64) -> Harm {
+    Harm::Misbehave(Drag(tactic, ms))
+}
+
+#[test]
+fn a_node_that_is_late_in_makings_cannot_drain_the_stock() {
+    outlasts_the_stock_in_vain(&[(3, drags(Tactic::InMakings, 3000))]);
+}
+
+#[test]
+fn nor_can_two_that_drag_every_job_one_of_them_only_a_little() {
+    outlasts_the_stock_in_vain(&[(3, drags(Tactic::Always, 3000)), (0, drags(Tactic::Always, 450))]);
+}
+
+#[test]
+fn nor_can_two_that_take_turns() {
+    outlasts_the_stock_in_vain(&[1, 4].map(|node| (node, drags(Tactic::InTurns, 3000))));
+}
+
+#[test]
+fn nor_can_two_that_are_late_towards_the_same_honest_member_of_each_crew() {
+    outlasts_the_stock_in_vain(&[2, 6].map(|node| (node, drags(Tactic::Ambush, 3000))));
+}
+
+#[test]
+fn a_node_cannot_choose_after_the_close_whether_a_slot_happens() {
+    let record = outlasts_the_stock_in_vain(&[(3, drags(Tactic::LastLook, 4000))]);
+    assert!(record.longest_wait_ms() < 3000, "a client waited {} ms", record.longest_wait_ms());
+}
+
+#[test]
+fn two_slow_links_cost_no_slot_and_no_bond() {
+    outlasts_the_stock_in_vain(&[(2, Harm::Lag(700)), (5, Harm::Lag(2000))]);
+}
+
+#[test]
+fn trading_resumes_within_thirty_seconds_after_everything_was_down_for_a_quarter_of_an_hour() {
+    let servers = Role::nodes(0..7).chain((0..4).map(Role::Validator)).chain((0..2).map(Role::Relay));
+    // Consensus takes as long here as it does on real machines, where a block for each missed slot was the trouble.
+    let plan = Plan { costs: Some(qm_sim::Costs::FULL_SIZE), ..stocked(12, 6) };
+    assert_eq!(offences(&keeps_its_promises(&plan.with(4500..904_500, servers, KILL))), []);
+}
+
+/// Those who stay waste every opening of the old epoch's last commitment for 20 seconds, and are honest afterwards.
+#[test]
+fn no_handover_is_wedged_by_those_who_stay() {
+    for (replaced, squanderers) in [(&[4, 5, 6][..], 2), (&[3, 4, 5, 6], 1)] {
+        let plan = Plan { new_epoch: Some((2, seats(replaced))), ..stocked(24, 30) };
+        let record =
+            keeps_its_promises(&plan.with(3000..23_000, Role::nodes(0..squanderers), Harm::Misbehave(Squander)));
+        assert_eq!(record.ledger.latest_epoch().members(), NodeSet::ALL);
+    }
+}
+
+/// The custodian orders one transfer for each slot after the first.
+#[test]
+fn transfers_are_applied_when_the_traders_have_gone_home() {
+    let record = keeps_its_promises(&stocked(12, 20).with(4500..20_000, (0..3).map(Role::Traders), KILL));
+    let applied = Vec::from_iter(record.ledger.settled_transfers().map(|transfer| transfer.slot));
+    let is_prompt = applied.len() == 19 && (1..).zip(&applied).all(|(ordered_for, slot)| slot.0 <= ordered_for);
+    assert!(is_prompt, "transfers were applied in {applied:?}");
+}
+
+#[test]
+fn the_venue_trades_on_in_a_split_at_any_moment_of_a_slot() {
+    let weather = Weather { jitter_us: 8000, ..Weather::FAIR };
+    for at_ms in [2000, 2060, 2120, 2500] {
+        let plan = Plan { weather, ..stocked(24, 12) };
+        keeps_its_promises(&plan.with(at_ms..11_000, Role::nodes([1, 3, 6]), Harm::SplitFromNodes(1)));
+    }
+}
+
+/// Two of the four come back three seconds before the others, so the first inquiry has just five, the liar among them.
+#[test]
+fn a_liar_that_gives_up_on_every_inquiry_loses_its_bond_once_five_others_are_back() {
+    let plan = Plan { catch_all: true, ..stocked(24, 20) }
+        .with(1500..8500, Role::nodes([0, 2]), Harm::Pause)
+        .with(1500..11_500, Role::nodes([3, 6]), Harm::Pause)
+        .with(3000..6000, Role::nodes([1]), Harm::Misbehave(Lie));
+    for plan in [plan.clone(), plan.with(3000..30_000, Role::nodes([1]), Harm::Misbehave(Recuse))] {
+        let record = keeps_its_promises(&plan);
+        assert_eq!(offences(&record), [(1, Offence::WrongShare)]);
+        assert!(record.slashings[0].slot < Slot(20), "{:?}", record.slashings);
+    }
+}
+
+/// A siege takes three times as long as a schedule of brief faults, so there is one for each sixteen that
+/// `QUILLMARK_SCHEDULES` asks for, and at least one of each kind.
+#[test]
+fn sieges_keep_every_promise_whether_or_not_slots_overlap() {
+    let schedules: u64 = std::env::var("QUILLMARK_SCHEDULES").map_or(0, |text| text.parse().expect("a number"));
+    let seeds = 0..(schedules / 16).max(8);
+    assert_eq!(explore(seeds.clone(), Plan::siege), [], "to repeat one: simulate --sieges SEED");
+    assert_eq!(explore(seeds, Plan::siege_with_costs), [], "to repeat one: simulate --sieges --costs SEED");
+}
