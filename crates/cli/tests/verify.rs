@@ -165,8 +165,9 @@ fn two_messages_for_one_round() {
 
 #[test]
 fn a_false_proof() {
-    let mut stage =
-        Stage::new(|it| it.proof = Params::secure(&Matching::new(it.shape, it.limits).unwrap().circuit())).open();
+    let mut stage = Stage::new(|it| it.proof = Params::secure(&Matching::new(it.shape, it.limits).unwrap().circuit()));
+    stage.up = nodes([0, 1, 3, 4, 5]);
+    let mut stage = stage.open();
     let tapes_proof = Arc::new(Accusation::FalseProof(stage.false_proofs(Slot(0)).remove(1)));
     stage.block(vec![stage.finding(0, &tapes_proof, true), stage.finding(3, &tapes_proof, true)]);
     let dossier = Clerk::new(&stage.venue).observe(stage.blocks.last().unwrap()).remove(1);
