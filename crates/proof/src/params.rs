@@ -116,9 +116,26 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_tape_of_nine_million_words_gets_the_parameters_in_the_documents() {
+        let builder = qm_circuit::Builder::default();
+        qm_circuit::Quadratic::from(builder.carry(4_500_000) + builder.words(&[4_500_000])).state();
+        let params = Params::secure(&builder.finish(1, 0));
+        assert_eq!(params, Params { log_row: 14, log_blowup: 2, log_tile: 10, queries: 148, openings: 9 });
+        assert_eq!(params.padding(), 1344);
+    }
+
+    #[test]
+    fn the_padding_covers_every_opening_with_an_odd_number_of_coefficients() {
+        for queries in 1..200 {
+            let opened = 9 * usize::from(queries);
+            assert!(Params { queries, ..Params::toy() }.padding() >= opened + (opened + 1) % 2, "{queries}");
+        }
+    }
+
+    #[test]
     fn only_workable_parameters_of_a_hundred_bits_are_secure() {
         let full = Params { log_row: 14, log_blowup: 2, log_tile: 10, queries: 148, openings: 9 };
-        assert!(full.is_secure() && (100.2..100.3).contains(&full.soundness_bits()));
+        assert!(full.is_secure() && (100.240..100.241).contains(&full.soundness_bits()));
         let others = [
             Params { queries: 147, ..full },
             Params { log_blowup: 1, ..full },

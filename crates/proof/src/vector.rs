@@ -311,6 +311,17 @@ mod tests {
     use crate::transcript::Transcript;
 
     #[test]
+    fn long_vectors_add_and_subtract_entry_by_entry() {
+        let entries = crate::transcript::expand(&Default::default(), 18 * STRIPE + 6);
+        let (first, second) = entries.split_at(entries.len() / 2);
+        let [mut sum, other] = [first, second].map(|half| Vector::from_iter(half.iter().copied()));
+        add(sum.view_mut(), other.view());
+        assert!((0..first.len()).all(|at| sum.view().get(at) == first[at] + second[at]));
+        subtract(sum.view_mut(), other.view());
+        assert!((0..first.len()).all(|at| sum.view().get(at) == first[at]));
+    }
+
+    #[test]
     fn planes_compute_what_the_field_does() {
         let mut coins = Transcript::new(&Default::default(), Default::default(), &Default::default());
         for len in [0, 1, 17, 200, STRIPE + 33] {

@@ -20,6 +20,7 @@ use crate::{Evidence, Holding, Prover, Rejected, Stock, replay_tape};
 /// Those whom the provers have accused, with evidence that verifies.
 fn convicted(world: &World) -> NodeSet {
     let accused = std::mem::take(&mut *world.accused.lock().unwrap());
+    assert!(accused.iter().all(|evidence| evidence.job() > JobId(0)), "each names its job");
     accused.iter().map(|evidence| evidence.verify(&world.params, &world.dealer.committee).unwrap()).collect()
 }
 
@@ -121,7 +122,8 @@ fn a_response_that_differs_from_its_own_columns_convicts_in_a_triple_and_a_true_
     // A corrupt node may sign anything, and that must not upset whoever checks it.
     let empty = Pledge { blocks: Vec::new(), row_weights: hash_words(&[]), ..innocent.pledge.body.clone() };
     let (pledge, row_weights) = (identity.sign(&committee.venue, empty), Words::default());
-    let absurd = BrokenPledge { pledge, row_weights, column: u32::MAX, openings: Vec::new(), ..innocent.clone() };
+    let absurd =
+        BrokenPledge { pledge, row_weights, column: SMALL.columns() as u32, openings: Vec::new(), ..innocent.clone() };
     assert_eq!(absurd.verify(&SMALL, committee), Err(Unproven::Words));
     let other_weights =
         Words::from(flatten(crate::vector::elements(&innocent.row_weights).map(|weight| weight.double())));

@@ -50,7 +50,9 @@ fn gates_of_every_shape_verify_and_an_error_in_one_entry_does_not() {
         let right = builder.bits(&[batch, inner, cols]);
         let (left, right) = (left.times(&left).wire(), right.times(&right).wire());
         let product = left.matmul(&right).wire().tensor();
-        Quadratic::from(input + state).state();
+        // The state has a block of masks of its own, and it too can be a factor.
+        let state = Quadratic::from(input + state).state();
+        state.times(&state).wire();
         let world =
             World::new(Dealer::new(1, SENDERS + 1), Arc::new(builder.finish(SENDERS + 1, SENDERS)), Params::toy());
         let (play, crew) = (play(&world, nodes(&[0, 1, 2, 4, 6]), 0, opening()), nodes(&[0, 1, 2]));
