@@ -24,6 +24,7 @@ Taking the fallback away opened a hole of its own. If only five had posted, two 
 | **announce it for the slot at which the old stock ends** | 8 spare tapes | chosen |
 
 Our first version gave each epoch its own ration of makings. In the simulator, five nodes with no slack then refused 5 slots of 50, so the two epochs now share one.
+It also counted an epoch's last slots from the next verdict, and so made tapes for slots that were already running. Those five nodes lost three tapes at each handover, and never made them up.
 
 The price is that a rotation takes as long as the stock, two minutes. A made tape used to show that the nodes had agreed keys with every account, which is 600,000 multiplications on the curve
 at full size. They now say that they are ready, or the first makings would stall on them.

@@ -118,10 +118,10 @@ impl Safety {
         }
     }
 
-    /// How many unused tapes an epoch needs for a stock of `level` slots: one for each of its own among those. While it
+    /// How many unused tapes an epoch needs for the next `level` slots to be sealed: one for each that it serves. While it
     /// is running out it keeps a few more, for attempts that fail.
     pub fn tapes_wanted(&self, cx: Context, epoch: Epoch, level: usize) -> usize {
-        let (slots, next) = (cx.registry.slots_of(epoch), self.next_verdict.0);
+        let (slots, next) = (cx.registry.slots_of(epoch), self.next_seal.0);
         let covered = slots.end.min(next + level as u64).saturating_sub(slots.start.max(next)) as usize;
         (covered + if slots.contains(&next) { level.div_ceil(16) } else { 0 }).min(level)
     }
