@@ -57,3 +57,5 @@ On four cores, with real daemons: eight traders and three makers, in one-second 
 | seven daemons down for 40 s while the relays restart in turn, with no archive, and validators that had pruned | 990 orders, each ended once, and every maker's report matched |
 | the same for 130 s, with validators that keep one minute, and the archive killed six times | 392 orders, each ended once and in order. The archive lacked nothing, and its audit covered slots 0 to 211. The servers' alarm rose during its longest absence, of 25 s |
 | then all eleven daemons lost their disks | within 10 s they had all 287 fills again, proved, and the makers had every price |
+| a second archive on an S3 server, which could reach only the first. It was killed four times, and a segment was deleted from its bucket | it filled the hole within 25 s, and an audit of the bucket verified all 69 results |
+| proofs kept for 30 slots, in a run of 130 | 69 MB of proofs were left. The audit passed, and named slots 0 to 100 as expired. Wiped daemons had those fills as `unchecked` |
