@@ -118,10 +118,10 @@ impl Safety {
         }
     }
 
-    /// How many unused tapes an epoch needs for a stock of `level` slots: one for each of its own among those. While it
+    /// How many unused tapes an epoch needs for the next `level` slots to be sealed: one for each that it serves. While it
     /// is running out it keeps a few more, for attempts that fail.
     pub fn tapes_wanted(&self, cx: Context, epoch: Epoch, level: usize) -> usize {
-        let (slots, next) = (cx.registry.slots_of(epoch), self.next_verdict.0);
+        let (slots, next) = (cx.registry.slots_of(epoch), self.next_seal.0);
         let covered = slots.end.min(next + level as u64).saturating_sub(slots.start.max(next)) as usize;
         (covered + if slots.contains(&next) { level.div_ceil(16) } else { 0 }).min(level)
     }
@@ -176,6 +176,8 @@ impl Safety {
                     item.makings.push(making);
                 });
             }
+            // A slot's sheet may be made twice, if the first making is late.
+            Task::MakeSheet(slot, _) if self.stock().any(|it| (it.epoch, it.sheet_of) == (job.epoch, Some(slot))) => {}
             Task::MakeTape(roster) | Task::MakeSheet(_, roster) => {
                 let item = StockItem {
                     id: job.id,
