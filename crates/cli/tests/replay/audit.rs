@@ -45,7 +45,10 @@ pub fn holds_the_record_to_its_proofs_and_reads_it_with_a_viewing_key(folder: &P
     assert!(lines[1].starts_with("slot 2: buy 5 ACME") && lines[1].contains("filled at 100.20"));
     assert!(lines.len() == 2 && lines.iter().all(|line| line.ends_with("fingerprint fits")));
     let mut lines = view(maker, maker).unwrap();
-    lines.retain(|line| !line.contains("not_quoted"));
+    // After the workload's last slot, its makers start again from the first.
+    lines.retain(|line| {
+        !line.contains("not_quoted") && ('0'..'4').any(|slot| line.starts_with(&format!("slot {slot}:")))
+    });
     let shown = [
         "slot 0: buy 100 ACME, 1 fills: quoted at 100.10, 1000 millionths from the reference",
         "slot 0: buy 10 ACME, 1 fills: filled at 100.10",
