@@ -7,8 +7,12 @@
 //!
 //! A node that misses a seal may lack a body, and may be on a slow link. Were it left to ask for the whole block, its
 //! next receipt would be late by twice the link's delay. So it is sent whole blocks unasked, from its last seal on.
+//!
+//! Such a node also asks again for blocks that are still on their way. Sending them all again each time would make its
+//! link slower yet, without end. So repeats have a small budget, beyond which the request is ignored.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,6 +36,9 @@ const LEAST_BLOCK_BYTES: usize = 16 << 10;
 const CATCH_UP_BYTES_PER_MS: u64 = 100_000;
 /// How far a follower's feed may run ahead of that rate.
 const BURST: Duration = Duration::from_millis(20);
+/// The budget for sending a node or relay what it has been sent before, and how much of it may be saved or owed.
+const REPEAT_BYTES_PER_MS: u64 = 250;
+const REPEAT_CREDIT: Duration = Duration::from_secs(4);
 /// A node or validator needs only the state. If the snapshot saves it this many blocks, it gets that.
 pub(crate) const SNAPSHOT_SAVES_BLOCKS: u64 = 256;
 
@@ -62,6 +69,23 @@ struct Follower {
     wants_state: bool,
     /// It needs only so many of the latest results, and has not been told where they start.
     rewind: Option<u32>,
+    /// The heights that it has been sent on this link, and the latest of those that it has had only abridged.
+    sent: Range<u64>,
+    abridged: BTreeSet<u64>,
+    /// When it will have paid for its repeats.
+    repeats_until: Time,
+}
+
+impl Follower {
+    fn note_sent(&mut self, height: u64) {
+        let first = if self.sent.is_empty() { height } else { self.sent.start.min(height) };
+        (self.next, self.sent) = (height + 1, first..self.sent.end.max(height + 1));
+    }
+
+    /// Whether a block is one that it has been sent whole, and those after it are still coming.
+    fn is_on_its_way(&self, height: u64) -> bool {
+        self.sent.contains(&height) && !self.abridged.contains(&height) && self.next <= self.sent.end
+    }
 }
 
 fn weight(block: &FinalBlock) -> usize {
@@ -106,7 +130,8 @@ impl History {
         let at_tip = self.followers.iter_mut().filter(|(_, follower)| follower.next == self.height);
         let mut at_tip: Vec<Peer> = at_tip
             .map(|(&peer, follower)| {
-                (follower.next, follower.rewind) = (follower.next + 1, None);
+                follower.note_sent(self.height);
+                follower.rewind = None;
                 peer
             })
             .collect();
@@ -116,6 +141,10 @@ impl History {
                 peer => matches!(peer, Peer::Relay(_)),
             };
             let holders = Vec::from_iter(at_tip.extract_if(.., holds_bodies));
+            for (_, follower) in self.followers.iter_mut().filter(|(peer, _)| holders.contains(peer)) {
+                follower.abridged.retain(|&height| height + SNAPSHOT_SAVES_BLOCKS > self.height);
+                follower.abridged.insert(self.height);
+            }
             out.push(Action::Send(holders, Message::Ledger(LedgerMessage::Abridged(abridged))));
         }
         if !at_tip.is_empty() {
@@ -157,14 +186,20 @@ impl History {
         self.snapshot = Some(snapshot);
     }
 
-    pub fn follow(&mut self, peer: Peer, from: u64) {
+    pub fn follow(&mut self, now: Time, peer: Peer, from: u64) {
         let follower = self.followers.entry(peer).or_default();
+        if matches!(peer, Peer::Node(_) | Peer::Relay(_))
+            && follower.is_on_its_way(from)
+            && now < follower.repeats_until
+        {
+            return;
+        }
         (follower.next, follower.rewind) = (from.max(1), None);
         follower.wants_state = from == 0 || matches!(peer, Peer::Node(_) | Peer::Validator(_));
     }
 
-    pub fn rewind(&mut self, peer: Peer, results: u32) {
-        self.follow(peer, 1);
+    pub fn rewind(&mut self, now: Time, peer: Peer, results: u32) {
+        self.follow(now, peer, 1);
         self.followers.entry(peer).and_modify(|follower| follower.rewind = Some(results));
     }
 
@@ -278,7 +313,15 @@ impl History {
     }
 
     fn send(&mut self, now: Time, peer: Peer, height: u64, bytes: usize, message: LedgerMessage, out: &mut Out) {
-        self.followers.entry(peer).and_modify(|follower| follower.next = height + 1);
+        if let Some(follower) = self.followers.get_mut(&peer) {
+            if !follower.abridged.remove(&height) && follower.sent.contains(&height) {
+                let length = borsh::object_length(&message).unwrap_or(bytes) as u64;
+                let paid = follower.repeats_until.max(now - REPEAT_CREDIT)
+                    + Duration::from_micros(length * 1000 / REPEAT_BYTES_PER_MS);
+                follower.repeats_until = paid.min(now + REPEAT_CREDIT * 4);
+            }
+            follower.note_sent(height);
+        }
         self.charge(now, peer, bytes);
         out.push(Action::Send(vec![peer], Message::Ledger(message)));
     }

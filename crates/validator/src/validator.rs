@@ -167,8 +167,8 @@ impl Validator {
 
     fn receive(&mut self, now: Time, peer: Peer, message: Message, out: &mut Out) {
         match (peer, message) {
-            (_, Message::Ledger(LedgerMessage::Follow(height))) => self.history.follow(peer, height),
-            (_, Message::Ledger(LedgerMessage::Rewind(results))) => self.history.rewind(peer, results),
+            (_, Message::Ledger(LedgerMessage::Follow(height))) => self.history.follow(now, peer, height),
+            (_, Message::Ledger(LedgerMessage::Rewind(results))) => self.history.rewind(now, peer, results),
             (Peer::Validator(signer), Message::Ledger(LedgerMessage::Attest(height, signature))) => {
                 self.attestations.attest(&self.venue, self.ledger.height(), height, signer, signature);
             }

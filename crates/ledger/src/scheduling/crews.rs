@@ -95,6 +95,15 @@ impl Disputes {
         })
     }
 
+    /// The best of these triples to run a slot. More than two nodes are at fault, or five would run it, so what members
+    /// say counts for more than which pairs would explain it.
+    pub fn best_to_take_over(&self, triples: impl Iterator<Item = NodeSet>) -> Option<NodeSet> {
+        let doubt = |triple| (self.certain.latest_in(triple), self.suspect.latest_in(triple));
+        let triples = Vec::from_iter(triples);
+        let least = triples.iter().map(|&triple| doubt(triple)).min()?;
+        self.best(triples.into_iter().filter(|&triple| doubt(triple) == least), |_| 0)
+    }
+
     /// The pairs of corrupt nodes that would explain the latest disputes. Honest nodes fail too, so older ones may fit
     /// no pair.
     fn explanations(&self) -> Vec<NodeSet> {

@@ -134,10 +134,13 @@ impl<'a> View<'a> {
             return Some(self.blame(work, Ending { backs_off: is_too_old && self.is_starving(), ..end }));
         }
         if let Some(attempt) = work.attempt.as_ref().filter(|attempt| is_urgent && self.is_out_of_time(attempt)) {
-            // An attempt that started late is not its crew's fault.
+            // An attempt that started late may not be its crew's fault, but another triple should have the next.
             let took = self.cx.since(attempt.opened);
-            let had_time = took >= self.cx.span(self.cx.terms().deadline_slots) / 2;
-            let end = if had_time && mode == Mode::Whole { self.blame(work, end) } else { end };
+            let end = match mode {
+                Mode::Vouched => end,
+                Mode::Whole if took >= self.cx.span(self.cx.terms().deadline_slots) / 2 => self.blame(work, end),
+                Mode::Whole => Ending { suspect_links: members.subsets(2).collect(), ..end },
+            };
             return Some(Ending { unfinished: Some((mode, took)), ..end });
         }
         // A crew that has failed another job would only waste this one's time, or an opening.

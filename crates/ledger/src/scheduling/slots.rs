@@ -169,7 +169,8 @@ impl<'a> View<'a> {
             |triple| !record.tried.contains(&Crew::whole(triple)) || !disputes.certain.has_recurred_in(triple);
         let last = safety.chain().next_back().map(|(_, attempt)| attempt.crew.members);
         let triples = self.own.links.cliques(provers & last.unwrap_or(NodeSet::ALL), SMALL_CREW);
-        let triple = disputes.best(triples.filter(|&triple| may_try(triple) && tape_for(triple).is_some()), |_| 0);
+        let triple =
+            disputes.best_to_take_over(triples.filter(|&triple| may_try(triple) && tape_for(triple).is_some()));
         let has_tried = record.tried.iter().any(|crew| crew.mode == Mode::Whole);
         triple.and_then(|triple| Some((Crew::whole(triple), tape_for(triple)?))).ok_or(match last {
             Some(_) => Hitch::Wait,

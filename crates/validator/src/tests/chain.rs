@@ -243,6 +243,20 @@ fn guests_that_ask_for_everything_share_one_rate_and_delay_no_live_block() {
     assert_eq!(sent, bench.chain[tip as usize..].iter().map(|block| block.time).collect::<Vec<_>>());
 }
 
+/// Its link is slow, so it keeps asking for blocks that are on their way.
+#[test]
+fn a_node_that_keeps_asking_is_sent_its_blocks_again_only_at_a_slow_rate() {
+    let mut bench = bench(None);
+    bench.run(20 * SECOND);
+    let node = Peer::Node(NodeId::new(0).unwrap());
+    for _ in 0..200 {
+        bench.send(node, [0], Message::Ledger(LedgerMessage::Follow(1)));
+        bench.run(100 * MS);
+    }
+    let bytes: usize = bench.received[&node].iter().map(|(_, message)| borsh::object_length(message).unwrap()).sum();
+    assert!((2_000_000..7_000_000).contains(&bytes), "{bytes}");
+}
+
 #[test]
 fn a_full_disk_stops_one_validator_with_a_clear_reason() {
     let mut bench = bench(None);
