@@ -75,5 +75,6 @@ macro_rules! choices_target {
 /// For the doors of a daemon.
 pub fn listing() -> qm_gateway::Listing {
     let symbols = ["ACME", "BOLT", "CORE", "DYNE"].map(String::from).to_vec();
-    qm_gateway::Listing { symbols, decimals: 2, limits: qm_market::Limits { assets: 4, ..Default::default() } }
+    let limits = qm_market::Limits { assets: 4, ..Default::default() };
+    qm_gateway::Listing { symbols, decimals: 2, limits, ladder: qm_market::Ladder::usual(4) }
 }

@@ -62,7 +62,7 @@ impl Cluster {
         let addresses = (0..4).map(|index| format!("127.0.0.1:{}", base + 2 * index)).collect();
         let Stage { venue, keyring, .. } = Stage::new(|blueprint| {
             blueprint.validators = addresses;
-            blueprint.limits.assets = 16;
+            (blueprint.limits.assets, blueprint.ladder) = (16, qm_market::Ladder::usual(16));
         });
         let folder = tempfile::tempdir().unwrap();
         Self {

@@ -186,7 +186,7 @@ fn a_state_and_the_keys_to_it_are_kept_for_as_long_as_the_terms_say_and_a_later_
 #[test]
 fn at_full_size_a_false_proof_is_well_within_what_validators_take() {
     let mut stage = Stage::new(|blueprint| {
-        blueprint.limits.assets = 32;
+        (blueprint.limits.assets, blueprint.ladder) = (32, qm_market::Ladder::usual(32));
         blueprint.shape = qm_matching::Shape::for_peak(40_000, 120, 32, 500).unwrap();
     });
     stage = stage.open();
