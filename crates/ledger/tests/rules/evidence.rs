@@ -30,7 +30,7 @@ pub fn header(stage: &Stage, job: JobId, seat: usize, kind: Kind, share: u32) ->
     stage.operator(FIRST, node(seat)).identity.sign(&stage.venue.id, header)
 }
 
-fn wrong_share(stage: &Stage, job: JobId, witnesses: [(usize, u32); 5], accused: (usize, u32)) -> Transaction {
+pub fn wrong_share(stage: &Stage, job: JobId, witnesses: [(usize, u32); 5], accused: (usize, u32)) -> Transaction {
     let wrong = WrongShare {
         accused: header(stage, job, accused.0, Kind::Shares, accused.1),
         witnesses: witnesses.map(|(seat, share)| header(stage, job, seat, Kind::Shares, share)),

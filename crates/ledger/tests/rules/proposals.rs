@@ -5,7 +5,8 @@ use qm_ledger::testing::{Stage, node, nodes};
 use qm_market::Slot;
 use qm_mpc::{Crew, JobId, Mode};
 use qm_primitives::{Digest, NodeSet};
-use qm_protocol::{Failure, Refusal, Says};
+use qm_proof::Roots;
+use qm_protocol::{Failure, Job, Product, Receipt, Refusal, Says};
 
 use crate::*;
 
@@ -220,4 +221,173 @@ fn a_join_keeps_an_opening_for_each_member_that_has_yet_to_join() {
     let guarded = [(); 3].map(|()| waste_an_opening(&mut stage, Join(item, ALL)));
     assert_eq!(guarded, [false, false, true]);
     assert!(stage.propose(Join(item, ALL)).is_err(), "it awaits its salvage");
+}
+
+/// These members say the same of a job.
+fn say(stage: &mut Stage, members: NodeSet, says: &Says) {
+    let block = members.iter().map(|node| stage.says(FIRST, node, says.clone())).collect();
+    assert_eq!(stage.block(block).rejected, []);
+}
+
+#[test]
+fn a_proof_that_is_recorded_frees_its_place_in_the_reserve() {
+    let (mut stage, _) = two_results_on_a_tape_with(5);
+    stage.propose(Prove(Slot(0), nodes(0..3))).unwrap();
+    stage.until(|ledger| ledger.slot(Slot(0)).unwrap().proof.is_some());
+    let guarded = [(); 2].map(|()| waste_an_opening(&mut stage, Prove(Slot(1), nodes(0..3))));
+    assert_eq!(guarded, [false, true]);
+}
+
+#[test]
+fn a_candidates_proof_is_never_guarded_as_nobody_could_wait_for_its_salvage() {
+    let mut stage = unscheduled(ALL, 2);
+    run(&mut stage, robust(ALL));
+    stage.propose(Attempt(Slot(1), Crew::whole(nodes(0..3)), tape(&stage))).unwrap();
+    stage.hold = |_| true;
+    (0..4).for_each(|_| assert!(!waste_an_opening(&mut stage, Prove(Slot(0), nodes(0..3)))));
+    stage.hold = |job| is_proof(&job.task);
+    let proof = next_job(&mut stage, is_proof);
+    assert!(!proof.guarded && !ask(&mut stage, proof.job.id));
+}
+
+#[test]
+fn a_join_leaves_an_opening_for_each_proof() {
+    let mut stage = Stage::new(|it| it.proof.openings = 3);
+    stage.up = nodes(0..5);
+    let mut stage = stage.open();
+    stage.is_scheduled = false;
+    let sheet = stage.ledger.sheet_of(Slot(0)).unwrap().id;
+    let for_its_two_proofs = Join(tape(&stage), ALL);
+    admits_only(&mut stage, Join(sheet, ALL), &[for_its_two_proofs]);
+}
+
+#[test]
+fn a_join_keeps_the_words_and_the_earlier_commitments() {
+    let mut stage = unscheduled(nodes(0..5), 1);
+    let item = tape(&stage);
+    let job = admits_only(&mut stage, Join(item, ALL), &[]);
+    assert!(ask(&mut stage, job));
+    let Product::Stock { words, roots, proof } = stage.product(stage.ledger.job(job).unwrap()) else { unreachable!() };
+    let done = |words, roots| stage.says(FIRST, node(0), Says::Done(job, Product::Stock { words, roots, proof }));
+    assert!(is_invalid(&stage, &done(Digest::default(), roots.clone())));
+    assert!(is_invalid(&stage, &done(words, Roots::placeholder(Digest::default(), ALL))));
+    assert_eq!(stage.ledger.check(&done(words, roots)), Ok(()));
+}
+
+#[test]
+fn a_slot_keeps_the_sheet_that_was_made_first() {
+    let mut stage = unscheduled(ALL, 1);
+    stage.propose(MakeSheet(Slot(3), ALL)).unwrap();
+    stage.slots(1);
+    assert_eq!(stage.ledger.stock().filter(|item| item.sheet_of == Some(Slot(3))).count(), 1);
+}
+
+#[test]
+fn a_rerun_gives_the_words_back_and_a_salvage_that_lacks_them_asks_for_one() {
+    let (mut stage, _) = two_results_on_a_tape_with(4);
+    stage.hold = |job| !matches!(job.task, Task::Rerun(_));
+    let prove = Prove(Slot(0), nodes(0..3));
+    assert!(waste_an_opening(&mut stage, prove));
+    let failed = stage.ledger.failed_jobs().find(|failed| failed.awaits_salvage()).unwrap().work.job.id;
+    for (failure, wants_rerun) in [(Failure::Unable, false), (Failure::WordsLost, true)] {
+        let inquiry = admits_only(&mut stage, Inquire(failed, ALL), &[]);
+        say(&mut stage, nodes([3]), &Says::Failed(inquiry, failure));
+        stage.propose(End(inquiry)).unwrap();
+        assert_eq!(stage.propose(prove).is_ok(), wants_rerun);
+    }
+    stage.until(|ledger| ledger.jobs().next().is_none());
+    assert!(stage.propose(prove).is_err(), "the words are back, and the proof is left to its salvage");
+
+    let inquiry = admits_only(&mut stage, Inquire(failed, ALL), &[]);
+    say(&mut stage, ALL, &Says::Done(inquiry, Product::Nothing));
+    assert!(stage.ledger.failed_job(failed).unwrap().awaits_salvage(), "only a proof ends a salvage");
+}
+
+#[test]
+fn only_a_triples_run_or_proof_is_played_again_sixteen_at_most_and_each_32_times() {
+    let mut stage = unscheduled(ALL, 2);
+    stage.hold = |job| !is_run(&job.task);
+    run(&mut stage, robust(ALL));
+    let spoil = |stage: &mut Stage, proposal| {
+        let job = admits_only(stage, proposal, &[]);
+        stage.propose(End(job)).unwrap();
+        assert!(!stage.ledger.failed_job(job).unwrap().is_void(), "nobody has said anything of it");
+        say(stage, nodes([0]), &Says::Failed(job, Failure::Spoilt(nodes([1]))));
+        (job, stage.ledger.failed_job(job).unwrap().inquiries_left > 0)
+    };
+    let robust_run = Attempt(Slot(1), robust(ALL), tape(&stage));
+    for proposal in [robust_run, MakeTape(FIRST, ALL), MakeSheet(Slot(9), ALL)] {
+        assert!(!spoil(&mut stage, proposal).1, "{proposal:?}");
+    }
+    let proofs = [(); 17].map(|()| spoil(&mut stage, Prove(Slot(0), nodes(0..3))));
+    assert_eq!(proofs.iter().position(|&(_, is_played_again)| !is_played_again), Some(16));
+
+    let tries = std::iter::from_fn(|| {
+        stage.propose(Inquire(proofs[0].0, ALL)).ok()?;
+        stage.propose(End(stage.ledger.jobs().last()?.job.id)).ok()
+    });
+    assert_eq!(tries.take(100).count(), 32);
+}
+
+#[test]
+fn an_inquiry_lasts_until_a_member_of_the_failed_crew_is_convicted() {
+    let mut stage = unscheduled(ALL, 1);
+    stage.hold = |_| true;
+    let attempt = Attempt(Slot(0), Crew::whole(nodes(0..3)), tape(&stage));
+    let job = admits_only(&mut stage, attempt, &[]);
+    say(&mut stage, nodes([0]), &Says::Failed(job, Failure::Spoilt(nodes([1]))));
+    stage.propose(End(job)).unwrap();
+    let inquiry = admits_only(&mut stage, Inquire(job, ALL), &[]);
+    let equivocation = crate::evidence::equivocation(&stage, 2);
+    accept(&mut stage, equivocation);
+    stage.step();
+    assert!(stage.ledger.job(inquiry).is_some(), "that member may only be covering for the liar");
+    let evidence = crate::evidence::wrong_share(&stage, job, [0, 3, 4, 5, 6].map(|seat| (seat, 7)), (1, 8));
+    accept(&mut stage, evidence);
+    stage.step();
+    assert!(stage.ledger.job(inquiry).is_none());
+}
+
+#[test]
+fn a_run_reads_the_packets_of_its_roster_and_none_below_the_floor() {
+    for (senders, served) in [(8, 6), (1, 0)] {
+        let mut stage = unscheduled(ALL, 0);
+        stage.senders = senders;
+        stage.slots(1);
+        let attempt = Attempt(Slot(0), robust(ALL), tape(&stage));
+        let job = admits_only(&mut stage, attempt, &[]);
+        assert_eq!(stage.ledger.job(job).unwrap().attempt.as_ref().unwrap().served_packets().count(), served);
+    }
+}
+
+#[test]
+fn each_result_deals_the_accounts_anew_and_a_vote_waits_for_the_result_that_it_follows() {
+    let mut stage = unscheduled(ALL, 2);
+    let opening = stage.ledger.hidden_state().seating.clone();
+    let jobs = [0, 1].map(|slot| {
+        let attempt = Attempt(Slot(slot), robust(ALL), tape(&stage));
+        admits_only(&mut stage, attempt, &[])
+    });
+    assert_eq!(jobs.map(|job| stage.ledger.is_early_for(job)), [false, true]);
+    stage.step();
+    assert_ne!(stage.ledger.hidden_state().seating, opening);
+}
+
+#[test]
+fn three_receipts_may_seal_a_slot_before_the_ledgers_clock_has_closed_it() {
+    let stage = Stage::opened();
+    assert_eq!(stage.ledger.check(&stage.seal(Slot(0), nodes(0..3))), Ok(()));
+    let receipt = Receipt { epoch: Epoch(1), ..stage.receipt(Slot(0), node(0)).receipt.body };
+    let signed = stage.operator(FIRST, node(0)).identity.sign(&stage.venue.id, receipt);
+    assert!(matches!(stage.ledger.check_receipt(&signed), Err(Rejection::Early(_))));
+}
+
+#[test]
+fn the_venue_opens_only_with_both_its_tapes_and_its_sheets() {
+    for hold in [|job: &Job| is_tape(&job.task), |job: &Job| job.task.sheet_slot().is_some()] {
+        let mut stage = Stage::new(|_| {});
+        stage.hold = hold;
+        (0..100).for_each(|_| drop(stage.step()));
+        assert!(stage.ledger.stock().count() == 8 && stage.ledger.schedule().is_none());
+    }
 }
