@@ -32,7 +32,7 @@ at full size. They now say that they are ready, or the first makings would stall
 ## What is left in memory
 A generator that erases its own key would protect the past and not the future, and `rand::random` does neither: it keeps a ChaCha key for 64 KB of output. So a node has no generator.
 Wiping keys when they are dropped is not enough either, as hashing one encodes it into a buffer, and a list that grows leaves its old contents behind. The allocator now wipes every small block.
-`runbook/erasure.rs` reads two running nodes' whole memory before and after.
+`runbook/erasure.rs` reads two running nodes' whole memory before and after. It finds nothing. With the allocator's wiping taken out, it found eight halves of erased secrets in the first node's heap.
 
 ## Two and two
 With `f` for the old sharing of a balance and `g` for the new sharing of its mask, the first run of an epoch opens `f + g`, and a member learns that whole polynomial. Whoever has C's new keys knows `g(C)`,
@@ -47,6 +47,10 @@ and so `f(C)`. With A's and B's old keys, that is three points. B's record of th
 
 None of the first three was built, and the reasons are arguments. A second rotation does not make the first one safe. It makes the epoch in between last minutes and not a day, so that
 a node which is broken into later no longer adds to the one that left.
+
+## On real processes
+`replay --stock 12 --rotation 3`, with 100 traders for 100 slots, on three cores. Each of two runs went through seven epochs, refused none of the workload's slots, and passed `check.py` and `audit`. In one, two nodes
+were dead for 25 slots. In the other, two were 700 and 2,000 ms late.
 
 ## Years of epochs
 The state kept every epoch's dealings, about 9 KB each. It now drops those with the epoch's keys, and the record 32 epochs later.
