@@ -16,6 +16,6 @@ libfuzzer_sys::fuzz_target!(init: qm_fuzz::sow("http", SEEDS.map(Vec::from)), |b
         assert_eq!(listing.price(&listing.cash(order.limit.0)), Ok(order.limit));
     }
     for rules in [parse(bytes), RuleSet::from_toml(&String::from_utf8_lossy(bytes))].into_iter().flatten() {
-        _ = rules.rules(&listing);
+        _ = rules.check(&listing, &[1, 10_000, (1 << 26) - 1].map(|price| Some(qm_market::Price(price))).into_iter().collect());
     }
 });

@@ -109,7 +109,10 @@ fn prepare() -> impl FnMut(&mut Choices) {
         });
         let Some(failed) = forged.map_or(Some(failed.clone()), |it| abandon(&world, &start, Some(&it))) else { return };
         for result in settle(&world, inquire(&world, &start, &failed), sent, choices) {
-            assert!(result.is_err() || result.is_ok_and(|proved| proved == right), "an honest inquirer has another proof");
+            assert!(
+                result.is_err() || result.is_ok_and(|proved| proved == right),
+                "an honest inquirer has another proof"
+            );
         }
         for evidence in world.accused.lock().unwrap().drain(..) {
             assert_eq!(evidence.verify(&world.params, &world.dealer.committee).map(NodeSet::from), Ok(nodes([0])));
