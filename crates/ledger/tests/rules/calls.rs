@@ -127,6 +127,40 @@ fn no_header_is_demanded_of_a_node_that_has_restarted_or_missed_a_seal_nor_after
 }
 
 #[test]
+fn nor_of_one_that_hears_too_few_peers_to_finish_a_run() {
+    let mut stage = Stage::opened();
+    stage.cut_off = nodes([6]);
+    let call = demanded(&mut stage);
+    assert_eq!(called(&stage, call), nodes([5]));
+}
+
+#[test]
+fn only_a_member_may_demand_and_only_a_header_that_was_asked_for_is_an_answer() {
+    let mut stage = Stage::opened();
+    stage.up = nodes(0..6);
+    let demand = Demand { accused: nodes([5]), ..finished_run(&mut stage) };
+    assert!(is_invalid(&stage, &demanding(&stage, 6, &demand)));
+    let (notice, owed) = (demanding(&stage, 0, &demand), demand.owed().unwrap());
+    accept(&mut stage, notice);
+    let of_another_job = header(&stage, JobId(0), 5, Kind::Shares, 7);
+    assert!(is_invalid(&stage, &stage.says(FIRST, node(5), Says::Answer(Call::Header(owed), Some(of_another_job)))));
+}
+
+#[test]
+fn an_operator_that_ignores_a_call_until_it_is_replaced_loses_the_rest() {
+    let mut stage = Stage::opened();
+    let call = demanded(&mut stage);
+    stage.slots(12);
+    let newcomer = stage.keyring.node(7);
+    let replace = stage.instruct(Command::NewEpoch(vec![(node(6), newcomer.operator("127.0.0.1:9"))]), &[newcomer]);
+    accept(&mut stage, replace);
+    let taken = stage.ledger.slashings().iter().map(|it| (it.node.index(), it.amount, it.ground));
+    let expected = [(5, 100_000), (6, 100_000), (6, 900_000)];
+    assert_eq!(Vec::from_iter(taken), expected.map(|(seat, amount)| (seat, amount, Ground::Unanswered(call))));
+    assert_eq!(called(&stage, call), nodes([5]));
+}
+
+#[test]
 fn those_who_said_nothing_of_a_failed_job_are_called_to_account_and_any_answer_is_free() {
     let mut stage = Stage::opened();
     stage.mute = nodes([0, 6]);
