@@ -15,6 +15,6 @@ be served. Skipping only those past their deadline would move the next slot unde
 
 **Everything else that counted slots** had to learn that skipped ones take no time.
 - A client reported each slot, and its daemon wrote to disk for each. Now the last 1,024 are reported singly with no write, and the older ones as one range.
-- A client gave up on a slot's fingerprints after so many later slots. The first simulated outage showed that: the last result before it was never checked.
+- A client gave up on a slot's fingerprints after so many later slots. The first simulated outage showed that: the last result before it was never checked. Excusing skipped slots mended only half of it, as an outage of the nodes did the same. The wait is now counted in results.
 - A checkpoint fell due in the very block that skips. A relay that restarted from it would never have seen the refusals.
 - Sheets belong to a slot, so after a long outage none is of use. Those for the next five slots are made outside the ration.

@@ -1,6 +1,6 @@
 //! The client's core: its state, its links and its commands.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -104,8 +104,8 @@ pub struct Client {
     pub(crate) inboxes: BTreeMap<Slot, Inbox>,
     /// Where each certified outage ends, by its first slot, until all its slots have been reported.
     pub(crate) outages: BTreeMap<Slot, Slot>,
-    /// The end of the last one that it has begun to report.
-    pub(crate) last_outage_end: Slot,
+    /// The latest slots that it has reported a result for, oldest first.
+    pub(crate) results: VecDeque<Slot>,
     /// The first slot that has not been reported. It means nothing until there is a clock.
     pub(crate) next: Slot,
     /// The first slot that has been reported neither as settled nor as unknown.
@@ -190,7 +190,7 @@ impl Client {
             sent: sent.unwrap_or_default(),
             inboxes: BTreeMap::new(),
             outages: BTreeMap::new(),
-            last_outage_end: Slot(0),
+            results: VecDeque::new(),
             next: Slot(0),
             next_unknown: Slot(0),
             unproved: BTreeMap::new(),

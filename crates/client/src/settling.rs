@@ -62,7 +62,10 @@ impl Client {
             let belied = self.inboxes.get(&slot).into_iter().flat_map(|inbox| inbox.belied(places));
             belied.for_each(|receipt| self.witness.doubt(receipt));
             match keys {
-                Some(keys) => _ = self.unproved.insert(slot, keys),
+                Some(keys) => {
+                    self.unproved.insert(slot, keys);
+                    self.results.push_back(slot);
+                }
                 None if self.outage_end().is_some() => _ = self.inboxes.remove(&slot),
                 None => {}
             }
@@ -81,7 +84,6 @@ impl Client {
     fn enter_outage(&mut self, out: &mut Out) {
         self.outages.retain(|_, &mut end| end > self.next);
         let Some(end) = self.outage_end() else { return };
-        self.last_outage_end = end;
         self.overtake(Slot(end.0 - 1), out);
         let recent = Slot(end.0.saturating_sub(OUTAGE_SLOTS_ONE_BY_ONE));
         let until = self.sent.range(self.next..).next().map_or(recent, |(&recorded, _)| recorded.min(recent));
@@ -165,10 +167,10 @@ impl Client {
             self.next_unknown = overdue;
         }
 
-        // No proof can come during an outage, so the wait starts again at its end.
-        let waited = u64::from(terms.backlog_slots) + MAX_NAMED as u64;
-        let oldest =
-            self.next.0.checked_sub(waited).map(Slot).filter(|&it| it >= self.last_outage_end).unwrap_or_default();
+        // The wait is counted in results, as no proof can come during an outage of the ledger or of the nodes.
+        let waited = terms.backlog_slots as usize + MAX_NAMED;
+        self.results.drain(..self.results.len().saturating_sub(waited));
+        let oldest = if self.results.len() == waited { self.results[0] } else { Slot(0) };
         let awaited = self.unproved.split_off(&oldest);
         out.extend(
             std::mem::replace(&mut self.unproved, awaited).into_keys().map(|slot| report(Report::Unchecked(slot))),

@@ -54,6 +54,12 @@ fn five_nodes_that_are_cut_off_for_long_lose_nothing_and_trade_again() {
     assert!(record.slashings.is_empty() && resumed_after_ms(&record, 125_000) <= 5000);
 }
 
+/// Slot 1's proof is under way when they stop, and over a hundred slots are refused before it comes.
+#[test]
+fn clients_still_check_a_proof_that_an_outage_of_the_nodes_held_up() {
+    keeps_its_promises(&Plan::siege(38));
+}
+
 #[test]
 fn four_that_are_dead_for_long_lose_a_tenth_each_and_serve_at_once() {
     let record = keeps_its_promises(&Plan::calm(75, 4).with(2500..130_000, Role::nodes(0..4), KILL));
