@@ -18,3 +18,6 @@ be served. Skipping only those past their deadline would move the next slot unde
 - A client gave up on a slot's fingerprints after so many later slots. The first simulated outage showed that: the last result before it was never checked. Excusing skipped slots mended only half of it, as an outage of the nodes did the same. The wait is now counted in results.
 - A checkpoint fell due in the very block that skips. A relay that restarted from it would never have seen the refusals.
 - Sheets belong to a slot, so after a long outage none is of use. Those for the next five slots are made outside the ration.
+
+**Measured** on real processes, with all of them on three cores. After everything had been killed for 900 s, the first fill came 7.6 s after they were started again, against 54 s before. With all four validators
+killed for 30 slots, 33 were refused. In the simulator the first result is within five slots.

@@ -17,5 +17,8 @@ A hasty handshake starts only after 4 s, or 40,000 clients would double the load
 the link that the other kept. And a node that is in no run lacks the outcomes that an abridged block leaves out. It asked for the whole block, which crossed the slow link, before its receipt could cross it. So a delay of five
 seconds made a receipt ten late. Validators now send whole blocks unasked to a node that has missed a seal, which is about 1 MB a slot at full size.
 
+**Measured** on one machine with 100 traders: one node 2 s late for 90 slots, and another 6 s late for 70. No link ended, no slot was refused and nobody was fined. That has no delayed SYN, and too few bytes
+to fill a link.
+
 **Seals.** We thought of no longer waiting for a node that is always just inside the cutoff, which can add up to 250 ms to each seal. But two quick corrupt nodes could then keep two honest ones, 200 ms away,
 out of every seal. So the rule stands: a node that is later than the cutoff delays one seal, and one that is within it is waited for.
