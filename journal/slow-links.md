@@ -22,3 +22,14 @@ to fill a link.
 
 **Seals.** We thought of no longer waiting for a node that is always just inside the cutoff, which can add up to 250 ms to each seal. But two quick corrupt nodes could then keep two honest ones, 200 ms away,
 out of every seal. So the rule stands: a node that is later than the cutoff delays one seal, and one that is within it is waited for.
+
+## At full size
+The same delay of 700 ms, on separate machines with 40,000 traders, still cost the node bond. Twice.
+
+| build | fines in 80 s | cause | remedy |
+| --- | ---: | --- | --- |
+| 85fe5c0 | 3 | Its follower asked again every 500 ms, and each time the validator sent all the blocks since, into a link that carried a few MB a second. 256 MB were queued | repeats have a budget |
+| 5dfce11 | 1, at the onset | Bytes come in bursts a round trip apart, so its links kept looking silent, and were replaced six times in 11 s. Each lost all that was in flight | the old link is given up only if it was silent all through the new call |
+
+Both times the node was fined because it was behind with the *blocks*, over 1 MB a slot, though all that it needs for a late receipt is to know that the slot is sealed. So a
+node that misses a seal is now sent the certificate alone, on its other connection.

@@ -149,9 +149,10 @@ async fn dial(links: &Arc<Links>, peer: Peer, endpoint: &Endpoint) -> io::Result
     // One more round trip is to come, and the call has shown how long those take.
     let patience = HANDSHAKE_HEDGE + began.elapsed();
     if links.link_to(peer).is_some() {
-        // The peer is awake. If it was only paused, its heartbeat is on its way.
+        // The peer is awake. If it was only paused, its heartbeat is on its way. And on a slow path bytes come in bursts, a
+        // round trip apart, so the old link is given up only if it has been silent all through this call.
         sleep(REDIAL).await;
-        if !needs_link(links, peer) {
+        if links.link_to(peer).is_some_and(|old| !old.is_doubtful() || old.silence() < began.elapsed()) {
             return Ok(());
         }
     }

@@ -211,6 +211,7 @@ fn route(sender: Urgency, message: &Message) -> (Lane, bool) {
     match (message, sender) {
         // A follower needs snapshots and blocks in the order in which they were sent.
         (Message::Ledger(_), _) => (Lane::Urgent, false),
+        (Message::Missed(_), _) => (Lane::Bulk, false),
         // A run may be waiting for a fetched state or tape.
         (Message::Fetched(..), _) | (Message::Proof(..), Urgency::Now) => (Lane::Bulk, false),
         (_, Urgency::Background) => (Lane::Bulk, true),

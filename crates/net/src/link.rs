@@ -93,6 +93,11 @@ impl Link {
         self.pulse.has_begun.load(Relaxed) && self.pulse.missed.load(Relaxed) >= DOUBTFUL_BEATS
     }
 
+    /// How long it has heard nothing, to within a beat.
+    pub fn silence(&self) -> Duration {
+        self.beat_period() * self.pulse.missed.load(Relaxed)
+    }
+
     /// Never waits: a peer that lets its queue fill up loses its link.
     pub fn push(&self, lane: Lane, frame: &Frame) -> Result<(), LinkError> {
         let outbox = self.bulk.as_ref().filter(|_| lane == Lane::Bulk).unwrap_or(&self.urgent);
@@ -177,8 +182,12 @@ impl Link {
         }
     }
 
+    fn beat_period(&self) -> Duration {
+        if self.bulk.is_some() { SERVER_BEAT } else { CLIENT_BEAT }
+    }
+
     fn beat(&self) -> Interval {
-        let mut beat = tokio::time::interval(if self.bulk.is_some() { SERVER_BEAT } else { CLIENT_BEAT });
+        let mut beat = tokio::time::interval(self.beat_period());
         beat.set_missed_tick_behavior(MissedTickBehavior::Delay);
         beat
     }

@@ -144,12 +144,13 @@ impl Node {
                 return self.read_blocks(now, out) || jumped;
             }
             Event::Message(peer, message) => {
+                let is_missed_seal = matches!(message, Message::Missed(_));
                 let is_news = matches!(
                     message,
                     Message::Lottery(..) | Message::Seeds(..) | Message::Fetched(..) | Message::Handover(..)
                 );
                 self.with_duties(now, out, |duties, cx| duties.on_message(cx, peer, message));
-                return is_news && matches!(peer, Peer::Node(_));
+                return if matches!(peer, Peer::Node(_)) { is_news } else { is_missed_seal };
             }
             Event::Note(Note::Private(Private(Inner::Chore(worker, done)))) => match done {
                 Ok(deliver) => {
@@ -203,6 +204,7 @@ impl Duties {
             (Peer::Node(node), Message::Fetched(digest, bytes)) => self.store.on_fetched(cx, node, digest, bytes),
             (Peer::Node(node), Message::KeysWanted(wanted)) => self.keys.on_keys_wanted(cx, node, &wanted),
             (Peer::Node(_), Message::Handover(epoch, handover)) => self.keys.on_handover(cx, epoch, &handover),
+            (Peer::Validator(_), Message::Missed(certificate)) => self.receipts.on_missed(cx, &certificate),
             (Peer::Relay(_), Message::Packets(batch)) => self.receipts.on_packets(cx, self.keys.macs(), &batch),
             (Peer::Validator(_) | Peer::Relay(_), Message::Wanted(root)) => {
                 self.receipts.on_wanted(cx, from, &root);

@@ -16,7 +16,8 @@ use qm_market::Slot;
 use qm_mpc::MacKey;
 use qm_primitives::{Digest, NodeSet, Time};
 use qm_protocol::{
-    Body, FullReceipt, Message, Packet, PacketBatch, PacketTable, Peer, QuotePacket, Receipt, Transaction,
+    Body, Bulletin, Certificate, FullReceipt, Message, Packet, PacketBatch, PacketTable, Peer, QuotePacket, Receipt,
+    Transaction,
 };
 
 use crate::context::Context;
@@ -31,6 +32,8 @@ pub(crate) struct Receipts {
     /// What the next receipt is to say of its peers.
     pub heard: NodeSet,
     pub slow: NodeSet,
+    /// The slots before this are sealed, by certificates that have overtaken their blocks.
+    sealed_before: Slot,
     /// The last table that was sent ahead.
     borne: Option<(Slot, Digest)>,
     /// Each is sent the whole of the latest receipt at most once for asking.
@@ -66,10 +69,21 @@ impl Receipts {
         }
     }
 
+    pub fn on_missed(&mut self, cx: &Context, certificate: &Certificate) {
+        for bulletin in &certificate.header.bulletins {
+            if let Bulletin::Sealed { slot, .. } = *bulletin
+                && slot >= self.sealed_before.max(cx.ledger.next_seal())
+                && certificate.verify(&cx.own.venue).is_ok()
+            {
+                self.sealed_before = slot.next();
+            }
+        }
+    }
+
     /// A receipt for the latest slot also asks to be named in crews, so it is given only if the node is `ready`.
     pub fn pass(&mut self, cx: &mut Context, mark: AwayMark, ready: bool) {
-        let next = cx.ledger.next_seal();
-        if ready && self.may_sign(cx, mark, next) {
+        let next = cx.ledger.next_seal().max(self.sealed_before);
+        if ready && next == cx.ledger.next_seal() && self.may_sign(cx, mark, next) {
             self.sign_at_close(cx, next);
         }
         // A node that is not ready stays a slot behind. That keeps it out of crews, and is no gap.
@@ -78,7 +92,7 @@ impl Receipts {
             let receipt = self.sign(cx, slot).0.receipt.clone();
             cx.submit(Transaction::LateReceipt(receipt));
         }
-        let oldest = Slot(next.0.saturating_sub(2));
+        let oldest = Slot(cx.ledger.next_seal().0.saturating_sub(2));
         self.tables = self.tables.split_off(&oldest);
         self.signed = self.signed.split_off(&oldest);
     }

@@ -7,7 +7,7 @@ use qm_market::Slot;
 use qm_mpc::{Handover, JobId, Point, Reveal};
 use qm_primitives::{Digest, Signature, Signed, Statement};
 
-use crate::{Abridged, Body, Epoch, FromArchive, Receipt, ToArchive};
+use crate::{Abridged, Body, Certificate, Epoch, FromArchive, Receipt, ToArchive};
 use crate::{FinalBlock, FullReceipt, PacketBatch, SlotResult, Snapshot, ToClient, ToRelay, Transaction};
 
 /// One frame on a link.
@@ -51,6 +51,9 @@ pub enum Message {
     Handover(Epoch, Handover),
     /// From a node to the other nodes, by the clock, so that each can say in its receipt whom it hears.
     Heartbeat,
+    /// From a validator to a node that has missed a seal: the header that announces it. It overtakes the blocks, so that a
+    /// node on a slow link can give its late receipt however far behind those are.
+    Missed(Certificate),
     /// From anyone to an archive.
     ToArchive(ToArchive),
     /// Its answer.
@@ -112,6 +115,7 @@ impl Message {
             }
             Self::Vote(_)
             | Self::Heartbeat
+            | Self::Missed(_)
             | Self::Seeds(..)
             | Self::Ledger(_)
             | Self::Fetch(_)

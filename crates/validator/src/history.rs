@@ -125,6 +125,11 @@ impl History {
         for bulletin in &block.certificate.header.bulletins {
             if let Bulletin::Sealed { receipts, .. } = *bulletin {
                 self.note_seal(receipts);
+                let absent = (NodeSet::ALL - receipts).iter().map(Peer::Node);
+                let absent = Vec::from_iter(absent.filter(|node| self.followers.contains_key(node)));
+                out.extend(
+                    (!absent.is_empty()).then(|| Action::Send(absent, Message::Missed(block.certificate.clone()))),
+                );
             }
         }
         let at_tip = self.followers.iter_mut().filter(|(_, follower)| follower.next == self.height);

@@ -2,9 +2,9 @@ use std::time::Duration;
 
 use qm_ledger::testing::Stage;
 use qm_market::Slot;
-use qm_protocol::{Epoch, LedgerMessage, MemoryDisk, Message, Says, Transaction};
+use qm_protocol::{Bulletin, Epoch, Event, LedgerMessage, MemoryDisk, Message, Says, Transaction};
 
-use crate::bench::{Bench, seat};
+use crate::bench::{Bench, VALIDATOR, seat};
 use crate::packets::{forward, tagged};
 
 #[test]
@@ -31,6 +31,29 @@ fn a_node_that_restarts_between_its_receipt_and_the_seal_does_not_sign_again() {
     bench.run(3000);
     bench.assert_clean_record();
     assert!(bench.receipt(Slot(3)).is_some());
+}
+
+#[test]
+fn a_node_whose_blocks_are_held_up_gives_late_receipts_on_true_certificates_alone() {
+    let mut bench = Bench::idle();
+    bench.run(2000);
+    bench.is_paused = true;
+    for _ in 0..500 {
+        bench.step();
+        let certificate = bench.stage.blocks.last().unwrap().certificate.clone();
+        bench.give(Event::Message(VALIDATOR, Message::Missed(certificate)));
+    }
+    let (mut forged, slot) = (bench.stage.blocks.last().unwrap().certificate.clone(), Slot(1000));
+    let sealed = bench.stage.bulletins().find(|it| matches!(it, Bulletin::Sealed { .. })).unwrap();
+    forged.header.bulletins = vec![sealed.clone()];
+    if let Bulletin::Sealed { slot: at, .. } = &mut forged.header.bulletins[0] {
+        *at = slot;
+    }
+    bench.give(Event::Message(VALIDATOR, Message::Missed(forged)));
+    bench.is_paused = false;
+    bench.run(3000);
+    bench.assert_clean_record();
+    assert!(bench.all_receipts().iter().all(|receipt| receipt.slot < slot));
 }
 
 #[test]

@@ -13,7 +13,7 @@ use qm_protocol::{
 };
 use qm_protocol::{Transaction, ValidatorId};
 
-const VALIDATOR: Peer = Peer::Validator(ValidatorId(0));
+pub const VALIDATOR: Peer = Peer::Validator(ValidatorId(0));
 
 pub struct Bench {
     pub stage: Stage,
