@@ -16,6 +16,10 @@ takeover, and after anything worse trading resumes in 30 s. The simulator adds t
 least that the documents allow, and machines with no time to spare. We first held sieges to the promise at the prices of `Costs::FULL_SIZE`, and they failed widely. Their timelines showed a
 run of 1,229 ms in a one-second slot before any fault had begun, so no scheduler could have made up for wasted work. Those runs still keep every other promise, and refusals are judged at the main job's measured prices.
 
+Sieges then found a case that no scheduler can meet. With two or three operators being replaced, and a saboteur among those who stay, four to six slots were lost. A node that answers
+can be found out only by naming it in a triple, and waiting. Counting every new triple as a takeover would have excused a split in which the wrong triples are tried for ever.
+So two more slots are allowed only for each different triple that held a node which the plan made corrupt or late.
+
 ## A second family of schedules
 We could have made the existing schedules longer. That would have changed what every old seed means, and spent most of the time on faults that are over
 at once. Sieges are drawn apart: one trouble each, for 2.5 times the stock, with the least stock that must do.

@@ -61,7 +61,10 @@ fn machines_that_lose_power_or_are_replaced_rejoin_and_the_servers_wait_for_the_
     wait_until("a slot was settled", &|| bookmark.exists());
     drop((node, traders, recorder));
     tear(folders[2].join("part/outcomes.traders0.csv"), b"1,0,7,fil\0\0\0");
-    tear(folders[4].join("part/ledger/blocks"), &[0; 1000]);
+    // A segment is written under another name, and renamed once it is whole.
+    let first_in = |folder: PathBuf| fs::read_dir(folder).unwrap().next().unwrap().unwrap().path();
+    let segment = first_in(first_in(folders[4].join("part/ledger/blocks")));
+    fs::write(format!("{}#1", segment.display()), [0; 1000]).unwrap();
     folders[1] = prepare(home, "second").remove(1);
     let (node, traders) = (boot(&folders[1]), boot(&folders[2]));
 

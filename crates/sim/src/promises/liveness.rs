@@ -6,7 +6,7 @@
 //! | struck at that moment | what may be refused |
 //! | --- | --- |
 //! | at most two nodes, one validator and one relay | nothing |
-//! | three or four nodes | two slots for each takeover |
+//! | three or four nodes | two slots for each takeover, and for each triple that one of the struck could spoil |
 //! | anything worse, or every client of traders | anything, but trading resumes within thirty seconds |
 //!
 //! There are two more excuses, both for plans that could not be run as the documents advise: a stock under
@@ -120,6 +120,20 @@ fn is_understocked(record: &Record, strikes: &Strikes, slot: Slot, why: Refusal)
     is_small && (why == Refusal::NoStock || !was_tried)
 }
 
+/// How many different triples were tried for these slots with a member that was corrupt or late at the time. Such a node
+/// answers, so it can be told from a sound one only by trying it. A dead or cut-off node is no such excuse.
+fn spoilable_triples(record: &Record, slots: &[u64]) -> usize {
+    let could_spoil = |node, slot: Slot| {
+        let mut faults = record.plan.faults_of(Role::Node(node));
+        let is_present = |harm| matches!(harm, Harm::Misbehave(_) | Harm::Tamper | Harm::Lag(_));
+        faults
+            .any(|fault| is_present(fault.harm) && fault.ms.start < (slot.0 + 1) * SLOT_MS && slot < fault.slots().end)
+    };
+    let tried = record.attempts.values().filter(|it| it.crew.members.len() == SMALL_CREW && slots.contains(&it.slot.0));
+    let spoilable = tried.filter(|attempt| attempt.crew.members.iter().any(|node| could_spoil(node, attempt.slot)));
+    BTreeSet::from_iter(spoilable.map(|attempt| Vec::from_iter(attempt.crew.members.iter()))).len()
+}
+
 pub fn no_slot_is_refused_needlessly(record: &Record, broken: &mut Vec<Broken>) {
     const TRADES: &str = "no slot is refused needlessly";
     let strikes = Strikes::of(record);
@@ -148,7 +162,8 @@ pub fn no_slot_is_refused_needlessly(record: &Record, broken: &mut Vec<Broken>) 
         }
     }
     for lost in lost_at_takeover.values() {
-        promise!(broken, TRADES, lost.len() <= LOST_AT_A_TAKEOVER, "slots {lost:?}, though three nodes could finish");
+        let allowed = LOST_AT_A_TAKEOVER * (1 + spoilable_triples(record, lost));
+        promise!(broken, TRADES, lost.len() <= allowed, "slots {lost:?}, though three nodes could finish");
     }
 }
 
