@@ -57,9 +57,13 @@ pub async fn record(venue: Arc<Venue>, plan: &Plan, part: &Part, meter: &Meter) 
             Note::Block(followed) => {
                 let (block, ledger) = *followed;
                 needs.observe(&ledger, &block.certificate.header);
+                let has_verdict = block.certificate.header.verdicts().next().is_some();
                 blocks.push(block, &ledger)?;
-                if ledger.next_verdict().0 >= slots {
+                // So a recorder that loses power has at most a slot's blocks to read again.
+                if has_verdict || ledger.next_verdict().0 >= slots {
                     blocks.flush()?;
+                }
+                if ledger.next_verdict().0 >= slots {
                     let lacking =
                         needs.wanted.keys().next().map(|proof| format!("the recorder to fetch proof {proof}"));
                     let awaited = needs.progress.awaited(slots, &plan.faults, &venue.genesis.terms).or(lacking);

@@ -59,12 +59,14 @@ fn machines_that_lose_power_or_are_replaced_rejoin_and_the_servers_wait_for_the_
     let [servers, node, traders, others, recorder] = std::array::from_fn(|at| boot(&folders[at]));
     let bookmark = folders[2].join("part/bookmark.traders0");
     wait_until("a slot was settled", &|| bookmark.exists());
+    let first_in = |folder: PathBuf| Some(fs::read_dir(folder).ok()?.next()?.ok()?.path());
+    let segment = || first_in(first_in(folders[4].join("part/ledger/blocks"))?);
+    let is_whole = |segment: &PathBuf| !segment.to_string_lossy().contains('#');
+    wait_until("the recorder kept some blocks", &|| segment().is_some_and(|it| is_whole(&it)));
     drop((node, traders, recorder));
     tear(folders[2].join("part/outcomes.traders0.csv"), b"1,0,7,fil\0\0\0");
     // A segment is written under another name, and renamed once it is whole.
-    let first_in = |folder: PathBuf| fs::read_dir(folder).unwrap().next().unwrap().unwrap().path();
-    let segment = first_in(first_in(folders[4].join("part/ledger/blocks")));
-    fs::write(format!("{}#1", segment.display()), [0; 1000]).unwrap();
+    fs::write(format!("{}#1", segment().unwrap().display()), [0; 1000]).unwrap();
     folders[1] = prepare(home, "second").remove(1);
     let (node, traders) = (boot(&folders[1]), boot(&folders[2]));
 
