@@ -52,3 +52,12 @@ Keys cost 53,107 words in a run. The last column is why `Shape::for_peak` takes 
 
 `busy` leaks in the same way to someone with hundreds of accounts, and we found no remedy worth its cost. A secret rotation of lanes changed nothing (77 slots against 73), 8 seats in place of 5
 cost 3.8 MB and fail against 2,000 accounts, and only a secret deal ends it, at a pass over the 17 MB table for each layer of the shuffle. So it is [stated](../docs/security.md#known-limits).
+
+## What it costs
+At full size a run went from 40 rounds and under 3.45 million words to 32 rounds and 4.11 million, and a tape from under 5.56 million words to 6.68 million. The table of accounts
+has three rounds in which to travel, where it had eight. One healthy run on separate machines, whose hosts were noisy, waited 370 ms at the median and 791 ms for the slowest 1%.
+Its busiest node used 4.2 cores and sent 114 MB/s, where [the targets](../docs/performance.md) are 3.5 and 80.
+
+The remedy for the bytes is known, and **not built**. A product's share is `opened - r`, but `opened * L(j) - r` is as good for any quadratic with `L(0) = 1`. Take the one that is zero at
+two nodes, by turns for each slice: those two need neither speak nor hear. In a prototype a making sent 26.7 MB in place of 38.2. But nodes then hold different
+words, so a tape's name, its storage and its serving must change. A wrong degree-4 share is no longer seen at once in a crew of seven, so the tests of blame must be done again too.
