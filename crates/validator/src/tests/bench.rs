@@ -249,6 +249,7 @@ impl Bench {
                 }
                 (_, Message::Ledger(message)) => self.received.entry(peer).or_default().push((self.now, message)),
                 (_, Message::Wanted(_)) => self.asked.push(peer),
+                (Peer::Node(_), Message::Missed(certificate)) => assert!(certificate.verify(&self.venue).is_ok()),
                 (_, message) => panic!("{peer} was sent {message:?}"),
             }),
             Action::Spawn(ARCHIVE, _, archive) => self.seats[index].archive = Some(archive),
