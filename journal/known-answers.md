@@ -12,7 +12,7 @@ wrong shares, and lost its whole bond. Every test passed with that change, as a 
 | **the founder records answers in the genesis file, and every process checks them** | chosen |
 
 The ledger's run is *recorded*, and not acted again by each process. A script would be a part of the protocol: to add a scene to it would
-lock the new build out of every venue. The price is about 840 KB of base 64 in the genesis file, for about 50 slots.
+lock the new build out of every venue. The price is about 1 MB of base 64 in the genesis file.
 
 The engine's inputs are fixed in the code, as they are only seeds. Its answer takes the headers that members signed, and not the messages that
 carried them, so that how shares are split up or sent ahead can still change.
@@ -24,7 +24,9 @@ only with several groups or chunks.
 **Cost**, on one core of a busy machine: 0.4 to 0.5 s for every process, and about 0.2 s more for the circuit at 40,000 traders.
 
 **How we know that it catches a label.** `cli/tests/other_builds.rs` reads every label out of the source, changes it in a copy of the real program, and
-starts a node. A label that is not caught must be listed there as local. So a label that is added without an answer fails a test.
+starts a node. A label that is not caught must be listed there as local. So a label that is added without an answer fails a test. Its first run found
+two that were missed: the hash that breaks a tie between packets, and one in dead code. We also built the program with the label of a tape's masks and one of the ledger's constants
+changed. Its node exited in 0.4 s, naming both versions and `ledger, proof, shares`.
 
 **What it does not catch.** A rule that the recorded run does not reach, such as one that takes minutes of ledger time. Every follower still stops at the
 first header that it gets otherwise, and a node that has stopped is only silent. Nor does it run the node's own glue between the ledger and the engine, such as which accounts a tape
