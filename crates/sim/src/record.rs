@@ -9,7 +9,7 @@ use qm_client::{Report, Settled};
 use qm_ledger::{Applied, Attempt, Ledger, Rejection, SlotRecord};
 use qm_market::{Account, Balances, MakerId, Order, Quote, Slot, TraderId};
 use qm_mpc::{JobId, Kind, Payload};
-use qm_primitives::{Digest, NodeSet, SMALL_CREW, Time};
+use qm_primitives::{Digest, NodeId, NodeSet, SMALL_CREW, Time};
 use qm_protocol::{
     Block, Bulletin, Certificate, Failure, FinalBlock, Header, Keyring, LedgerMessage, Message, Slashing, Task,
     Transaction, ValidatorId, Verdict,
@@ -86,6 +86,8 @@ pub struct Record {
     pub stripes: usize,
     /// At each seal: the unused tapes of every epoch, and the results that lack their proofs.
     pub levels: Vec<(usize, usize)>,
+    /// Each slot from which the ledger counted a node absent.
+    pub absences: BTreeSet<(NodeId, Slot)>,
     /// How many demands the ledger took.
     pub demands: usize,
     /// How many accusations it took that need the making of a tape replayed.
@@ -124,6 +126,7 @@ impl Record {
             slots: BTreeMap::new(),
             attempts: BTreeMap::new(),
             levels: Vec::new(),
+            absences: BTreeSet::new(),
             demands: 0,
             replays: 0,
             invalid: 0,
@@ -178,6 +181,7 @@ impl Record {
                 }
                 Bulletin::Proved { slot, .. } => self.proved.push(slot),
                 Bulletin::Demanded(..) => self.demands += 1,
+                Bulletin::Absent(slot, node) => _ = self.absences.insert((node, slot)),
                 Bulletin::Slashed(slashing) => self.slashings.push(slashing),
                 _ => {}
             }

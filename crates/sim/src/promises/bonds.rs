@@ -16,6 +16,10 @@ use crate::{Broken, Fault, Harm, Record, Role};
 
 /// A gap costs a tenth of the bond, and at most another for each of these.
 const ANOTHER_TENTH_MS: u64 = 360_000;
+/// More absences than half of this many tolerances are fined.
+const WINDOW_TOLERANCES: u64 = 60;
+/// A header is demanded within three slots of its run's end, and the answer takes less than one more.
+const ANSWERED_SLOTS: u64 = 4;
 
 fn offender(record: &Record, slashing: &Slashing) -> Role {
     let is_new =
@@ -38,8 +42,20 @@ fn slots_heard(record: &Record, slots: Range<u64>) -> u64 {
     slots.filter(is_heard).count() as u64
 }
 
+/// The slots in which full crews finished runs without this member, which had quit and was still at it when asked why.
+fn runs_quit(record: &Record, fault: &Fault) -> BTreeSet<u64> {
+    let (Harm::Misbehave(Misbehaviour::Quit), Role::Node(seat)) = (fault.harm, fault.role) else {
+        return BTreeSet::new();
+    };
+    let runs = record.runs.range(Slot(fault.ms.start / SLOT_MS + 1)..);
+    let own = runs.filter(|(_, (run, _))| run.crew.mode == Mode::Vouched && run.crew.members.contains(seat));
+    let finished = own.map(|(slot, _)| record.finished_in[slot].0);
+    finished.filter(|slot| slot + ANSWERED_SLOTS + 1 < fault.ms.end / SLOT_MS).collect()
+}
+
 /// A node that gives its receipts is silent from the end of the first job that it has left to others: one that failed
-/// for want of it, or a run that was finished without it.
+/// for want of it, or a run that was finished without it. One that also answers every call is only absent, and is
+/// silent once that is so of more than half of a window's slots.
 fn is_plain_silence(record: &Record, fault: &Fault) -> bool {
     let (first, end) = (fault.ms.start / SLOT_MS, fault.ms.end / SLOT_MS);
     let is_long = |from: u64| slots_heard(record, from..end) >= tolerance(record) + 5;
@@ -50,6 +66,10 @@ fn is_plain_silence(record: &Record, fault: &Fault) -> bool {
             let stalled = |(ended, by): &(Slot, NodeSet)| by.contains(seat) && first < ended.0 && is_long(ended.0);
             runs.any(|(_, (attempt, _))| attempt.crew.mode == Mode::Vouched && attempt.crew.members.contains(seat))
                 || record.stalls.values().any(stalled)
+        }
+        (Harm::Misbehave(Misbehaviour::Quit), _) => {
+            let (quit, window) = (runs_quit(record, fault), WINDOW_TOLERANCES * tolerance(record));
+            quit.iter().any(|&from| quit.range(from..from + window).count() as u64 > window / 2)
         }
         (harm, _) => harm.silences() && is_long(first),
     }
@@ -106,6 +126,13 @@ pub fn offenders_are_slashed(record: &Record, broken: &mut Vec<Broken>) {
     for slashing in &record.slashings {
         let is_shown = record.dossiers.iter().any(|file| file.verify(record.ledger.venue()).ok() == Some(slashing));
         promise!(broken, "every slashing has evidence that anyone can check", is_shown, "{slashing:?}");
+    }
+
+    for seat in NodeId::all() {
+        for slot in record.plan.faults_of(Role::Node(seat)).flat_map(|fault| runs_quit(record, fault)) {
+            let is_absent = (slot..=slot + ANSWERED_SLOTS).any(|slot| record.absences.contains(&(seat, Slot(slot))));
+            promise!(broken, "a run that a node quits is an absence", is_absent, "{seat}, finished in slot {slot}");
+        }
     }
 
     const CAUGHT: &str = "an offender loses its bond";

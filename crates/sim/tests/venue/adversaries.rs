@@ -113,6 +113,24 @@ fn a_node_that_gives_up_on_every_job_is_slashed_for_its_absences_and_costs_no_sl
 }
 
 #[test]
+fn so_it_is_beside_an_accomplice() {
+    for accomplice in [Misbehaviour::Quit, Misbehaviour::Snub] {
+        let plan = attack(Plan { tolerance_slots: Some(2), ..stocked(24, 75) }, Role::nodes([3]), Misbehaviour::Quit);
+        let record = keeps_its_promises(&attack(plan, Role::nodes([5]), accomplice));
+        assert!(record.slashings.iter().any(|it| it.node == node(3) && matches!(it.ground, Ground::Absences(_))));
+    }
+}
+
+#[test]
+fn one_that_gives_up_for_less_than_half_of_the_window_is_absent_and_not_yet_fined() {
+    let record = keeps_its_promises(&Plan::siege(106));
+    let quitter = record.plan.faults.iter().find(|fault| fault.harm == Harm::Misbehave(Misbehaviour::Quit)).unwrap();
+    let absent = record.absences.iter().filter(|(seat, _)| Role::Node(*seat) == quitter.role).count();
+    assert!(absent as u64 + 3 >= quitter.ms.end / 1000 - quitter.ms.start / 1000, "{absent} in {:?}", quitter.ms);
+    assert!(record.slashings.iter().all(|it| Role::Node(it.node) != quitter.role));
+}
+
+#[test]
 fn a_liar_on_tapes_is_caught_though_its_accomplice_gives_up_its_own_bond_first() {
     let plan = Plan::drawn_with_costs(2994);
     assert_eq!(offences(&keeps_its_promises(&plan)), [(4, Offence::Equivocation), (0, Offence::WrongTape)]);
