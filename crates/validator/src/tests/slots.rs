@@ -42,8 +42,23 @@ impl Slots {
     /// These nodes sign at the close. Gives who is in the seal, and how long after the close it came.
     fn play(&mut self, slot: u64, seats: Range<usize>) -> (NodeSet, Duration) {
         self.bench.run_to(self.close(slot));
+        self.answer_calls(seats.clone());
         self.send_receipts(slot, seats, ALL);
         self.sealed(slot)
+    }
+
+    /// No job is ever done here, so the nodes are called to account, and would be silent if they did not answer.
+    fn answer_calls(&mut self, seats: Range<usize>) {
+        for node in seats.map(node) {
+            for open in self.bench.core(0).ledger().bond_of(Epoch(0), node).unwrap().calls().to_vec() {
+                let answer = self.stage.says(open.epoch, node, Says::Answer(open.call, None));
+                self.bench.send(Peer::Node(node), ALL, Message::Ledger(LedgerMessage::Submit(answer)));
+            }
+        }
+    }
+
+    fn next_seal(&self) -> Slot {
+        self.bench.core(0).ledger().next_seal()
     }
 
     fn sealed(&mut self, slot: u64) -> (NodeSet, Duration) {
@@ -102,14 +117,16 @@ fn nobody_is_slashed_while_blocks_are_ordered_and_not_certified() {
     slots.bench.lose_attests = true;
     // The nodes are sent no seal of slot 1, so they may not sign for any later one.
     slots.play(1, 0..7);
-    slots.bench.run_to(slots.close(20));
-    assert_eq!(slots.slashed(), []);
-
-    let seal = Transaction::Seal(Seal::new(Slot(2), slots.stage.venue.table_layout(), []));
-    assert!(!slots.bench.forge(Duration::ZERO, vec![seal], |_| {}), "nor can a hostile leader seal");
+    // Slot 2 is the next until its deadline. After that, slots are skipped.
+    for (until, next) in [(4, 2), (20, 20)] {
+        slots.bench.run_to(slots.close(until));
+        assert_eq!((slots.next_seal(), slots.slashed()), (Slot(next), vec![]));
+        let seal = Transaction::Seal(Seal::new(Slot(next), slots.stage.venue.table_layout(), []));
+        assert!(!slots.bench.forge(Duration::ZERO, vec![seal], |_| {}), "nor can a hostile leader seal");
+    }
 
     slots.bench.lose_attests = false;
-    (2..=22).for_each(|slot| _ = slots.play(slot, 0..7));
+    (20..=22).for_each(|slot| _ = slots.play(slot, 0..7));
     assert_eq!(slots.play(23, 0..7), (NodeSet::ALL, Duration::ZERO));
     assert_eq!(slots.slashed(), []);
 }
@@ -155,21 +172,37 @@ fn every_slot_is_sealed_in_time_with_no_node_up() {
     assert_eq!(slots.play(8, 0..7), (NodeSet::ALL, Duration::ZERO));
 }
 
-#[test]
-fn after_a_stall_each_seal_waits_for_the_nodes_to_see_the_one_before() {
+/// Two validators are down from before slot 1 closes until this slot does.
+fn stalled_until(slot: u64) -> Slots {
     let mut slots = Slots::new();
     slots.bench.kill(2);
     slots.bench.kill(3);
     slots.bench.run_to(slots.close(1));
     slots.send_receipts(1, 0..7, 0..2);
-    slots.bench.run_to(slots.close(9));
+    slots.bench.run_to(slots.close(slot));
     slots.bench.start(2);
+    slots
+}
+
+#[test]
+fn after_a_stall_each_seal_waits_for_the_nodes_to_see_the_one_before() {
+    let mut slots = stalled_until(5);
     assert_eq!(slots.sealed(1).0, NodeSet::ALL);
-    for slot in 2..10 {
+    for slot in 2..6 {
         slots.bench.run(100 * MS);
         slots.send_receipts(slot, 0..7, ALL);
         assert_eq!(slots.sealed(slot).0, NodeSet::ALL);
     }
+}
+
+#[test]
+fn after_a_stall_past_the_deadline_the_closed_slots_are_skipped_and_the_next_seal_waits_for_the_nodes() {
+    let mut slots = stalled_until(9);
+    slots.bench.run_until(|bench| bench.core(0).ledger().next_seal() > Slot(1));
+    assert_eq!(slots.next_seal(), Slot(10));
+    slots.bench.run_to(slots.close(10) + 100 * MS);
+    slots.send_receipts(10, 0..7, ALL);
+    assert_eq!((slots.sealed(10).0, slots.slashed()), (NodeSet::ALL, vec![]));
 }
 
 #[test]
