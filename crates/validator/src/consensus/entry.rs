@@ -12,6 +12,8 @@ use qm_primitives::{Digest, encode};
 
 use super::Hash;
 
+pub(super) const ENTRY_LABEL: &str = "quillmark consensus entry";
+
 /// The longest encoded block: a seal with seven different tables of 160,000 packets fits.
 pub const MAX_BLOCK_BYTES: usize = 32 << 20;
 
@@ -84,7 +86,7 @@ impl<B: Payload> Digestible for Entry<B> {
     type Digest = Hash;
 
     fn digest(&self) -> Hash {
-        let mut hasher = blake3::Hasher::new_derive_key(super::ENTRY_LABEL);
+        let mut hasher = blake3::Hasher::new_derive_key(ENTRY_LABEL);
         // The payload goes first, where BLAKE3 can hash its chunks in parallel. What follows has a fixed length.
         hasher.update(&self.encoded).update(&self.height.get().to_le_bytes()).update(&self.parent).finalize().into()
     }

@@ -221,12 +221,11 @@ fn public_key(key: &VerifyingKey) -> Result<ed25519::PublicKey, Stopped> {
     ed25519::PublicKey::decode(key.0.to_vec()).map_err(|_| Stopped::Config("a validator's key is malformed".into()))
 }
 
-const ENTRY_LABEL: &str = "quillmark consensus entry";
 const VOTE_LABEL: &str = "quillmark consensus vote";
 const LINK_LABEL: &str = "quillmark consensus link";
 
 /// What separates the hashes and signatures of consensus from all others. Validators must agree on these.
-pub const LABELS: [&str; 3] = [ENTRY_LABEL, VOTE_LABEL, LINK_LABEL];
+pub const LABELS: [&str; 3] = [entry::ENTRY_LABEL, VOTE_LABEL, LINK_LABEL];
 
 fn namespace(purpose: &str, venue: &Digest) -> Vec<u8> {
     [purpose.as_bytes(), &venue.0].concat()
