@@ -31,14 +31,15 @@ fn mint(site: &Site, cover_up: CoverUp) {
     site.ok(&format!("custodian custodian deposit bob.json {units}.{cents:02} cash --no-wait"));
 }
 
+/// Those that stand. On a busy machine an honest proof can be late too, and that finding is mended when it comes.
 fn findings(site: &Site) -> Vec<Value> {
     let report: Value = serde_json::from_str(&site.run("audit show custodian/audit --json", "").1).unwrap();
-    report["findings"].as_array().unwrap().clone()
+    report["findings"].as_array().unwrap().iter().filter(|finding| finding["standing"] != "mended").cloned().collect()
 }
 
 /// Waits for the custodian's auditor to find this, and gives the slot.
 fn until_found(site: &Site, kind: &str) -> u64 {
-    let slot = || findings(site).iter().find(|finding| finding["kind"] == kind)?["first"].as_u64();
+    let slot = || findings(site).iter().rfind(|finding| finding["kind"] == kind)?["first"].as_u64();
     site.until(&format!("the auditor to find {kind}"), || slot().is_some());
     site.until("the auditor to be unhealthy", || site.monitor("auditor", "/health").contains("503"));
     slot().unwrap()
