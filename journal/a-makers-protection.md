@@ -13,6 +13,7 @@ slots. With the feed stopped it traded on for 30 s, and for 13 s after its own d
 | net position over a window | bounded for every run of slots that ends now | for the whole window only | buy 500 and then sell 900 under a cap of 500: when the purchase leaves the window, it shows -900 with no new trade |
 | quotes in flight across a restart | quote nothing until the earlier slots are reported | write each packet's worst case to disk first | quotes then never wait for the disk, and nor does a pull |
 | what a reference is compared with | all those of the last 60 slots, and the last before a gap or restart | the one before | steps of 4% would reach 1.00 from 100.00 in 113 slots |
+| when a reference is judged | when a packet is priced on it | when it is announced | two are known for half of each slot, so a reset accepted one that the maker had not been shown. See [the review](attack-review.md#sealed-quotes) |
 | what a plain reset clears | the pull and the caps. A jump is reset by its symbol | everything | programs reset their caps by themselves, and would accept a wrong price with them |
 | a streamed rule and the file's cap | both hold | the rule replaces all | the cap is there for when the program goes wrong |
 | a FIX quote for a trader with no fills | the reference on both sides, and a text that says so | no bid or offer | FIX 4.4 requires one of them |

@@ -26,23 +26,32 @@ pub struct Stops {
     pub(super) halted: Option<String>,
     /// By asset, the two references of a jump that has not been accepted.
     pub(super) jumps: BTreeMap<u8, [u32; 2]>,
-    /// By asset, the latest reference.
+    /// By asset, the latest reference that the guard has seen.
     pub(super) references: BTreeMap<u8, u32>,
+    /// Whether any rule has had a cap since the last reset. One that has lapsed may be streamed again.
+    pub(super) has_had_cap: bool,
     /// The fills up to this number count towards no cap: they are too old, or from before the last reset.
     pub(super) forgiven: u64,
 }
 
-/// One asset's recent references.
+/// The references on which one asset's recent packets were priced.
 #[derive(Default)]
 pub(super) struct ReferenceWindow(VecDeque<(Slot, Price)>);
 
 impl ReferenceWindow {
     /// The latest reference before this one is kept however old it is, so a gap hides no jump.
     pub fn push(&mut self, slot: Slot, price: Price) {
+        if self.0.back() == Some(&(slot, price)) {
+            return;
+        }
         while self.0.len() > 1 && self.0[0].0.0 + JUMP_WINDOW_SLOTS < slot.0 {
             self.0.pop_front();
         }
         self.0.push_back((slot, price));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
     /// Forgets all but the latest.

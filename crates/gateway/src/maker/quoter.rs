@@ -13,7 +13,7 @@ use qm_protocol::Announced;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::protection::{Exposure, ReferenceWindow, Room};
+use super::protection::{Exposure, ReferenceWindow, Room, Stops};
 use super::rule::{Cap, Rule, WINDOW_SLOTS};
 use crate::line::Line;
 use crate::store::Entry;
@@ -107,6 +107,18 @@ impl Position {
         rules.filter_map(|rule| Some((rule.spec.cap?, rule)))
     }
 
+    /// Judges the reference that a packet is about to be priced on, and no other. So a reset accepts just what the maker
+    /// is shown. A spell with no rule is a gap, in which the guard keeps the last reference that it saw.
+    fn guard(&mut self, stops: &mut Stops, asset: Asset, slot: Slot, reference: Price) {
+        if self.rule().is_some() || self.references.is_empty() {
+            self.references.push(slot, reference);
+            stops.references.insert(asset.0, reference.0);
+        }
+        if let Some(jump) = self.rule().and_then(|rule| self.references.jump(rule.max_jump?)) {
+            stops.jumps.entry(asset.0).or_insert(jump);
+        }
+    }
+
     fn set_streamed(&mut self, streamed: Option<(Rule, Slot)>, from: Slot) {
         let before = self.rule().map(|rule| rule.spec.clone());
         self.streamed = streamed;
@@ -176,7 +188,7 @@ impl Quoter {
             stops.jumps.remove(&asset.0);
             self.positions[asset.index()].references.accept();
         } else {
-            (stops.halted, stops.forgiven) = (None, line.mark.entries);
+            (stops.halted, stops.has_had_cap, stops.forgiven) = (None, false, line.mark.entries);
             self.positions.iter_mut().for_each(|position| position.exposure.forgive());
             self.counted.clear();
         }
@@ -185,11 +197,7 @@ impl Quoter {
 
     /// Brings the next packet up to date, and tells the subscribers of any news.
     fn requote(&mut self, line: &mut Line, now: Time) -> Quoting {
-        for (asset, position) in line.listing.assets().zip(&self.positions) {
-            if let Some(jump) = position.rule().and_then(|rule| position.references.jump(rule.max_jump?)) {
-                line.mark.stops.jumps.entry(asset.0).or_insert(jump);
-            }
-        }
+        line.mark.stops.has_had_cap |= self.has_cap();
         if let Some(slot) = line.first_unfrozen(now) {
             self.fill_packet(line, slot);
         }
@@ -204,6 +212,10 @@ impl Quoter {
         view
     }
 
+    fn has_cap(&self) -> bool {
+        self.positions.iter().any(|position| position.caps().next().is_some())
+    }
+
     fn fill_packet(&mut self, line: &mut Line, slot: Slot) {
         self.announced = self.announced.split_off(&slot);
         let none = vec![Quote::default(); line.listing.limits.book_count()];
@@ -212,6 +224,9 @@ impl Quoter {
             let position = &mut self.positions[asset.index()];
             if position.streamed.as_ref().is_some_and(|&(_, lapses)| lapses <= slot) {
                 position.set_streamed(None, slot);
+            }
+            if let Some(reference) = self.announced.get(&slot).and_then(|announced| announced.prices.get(asset)) {
+                position.guard(&mut line.mark.stops, asset, slot, reference);
             }
             let withheld = self.quote(line, asset, slot, &mut quotes).err();
             let position = &mut self.positions[asset.index()];
@@ -276,16 +291,6 @@ impl Quoter {
         Quoting { slot: slot.map(|slot| slot.0), halted, rules, not_live }
     }
 
-    fn announce(&mut self, line: &mut Line, announced: &Announced) {
-        for (asset, position) in line.listing.assets().zip(&mut self.positions) {
-            if let Some(price) = announced.prices.get(asset) {
-                position.references.push(announced.slot, price);
-                line.mark.stops.references.insert(asset.0, price.0);
-            }
-        }
-        self.announced.insert(announced.slot, announced.clone());
-    }
-
     fn read(&mut self, line: &mut Line, settled: &Settled) {
         let Some((own, references)) = settled.makers.first().zip(settled.verdict.references()) else { return };
         for traded in &own.report.lines {
@@ -339,14 +344,14 @@ impl Keeper for Quoter {
     fn hear(&mut self, line: &mut Line, now: Time, report: &Report) {
         match report {
             Report::Sent(slot) => _ = self.first_sent.get_or_insert(*slot),
-            Report::References(announced) => self.announce(line, announced),
+            Report::References(announced) => _ = self.announced.insert(announced.slot, announced.clone()),
             Report::Settled(settled) if line.enter(settled.slot) => {
                 self.read(line, settled);
                 self.positions.iter_mut().for_each(|position| position.exposure.reported(settled.slot.next()));
             }
             Report::Missing(slots)
                 if line.mark.next.is_some_and(|next| next < slots.end)
-                    && self.positions.iter().any(|position| position.caps().next().is_some()) =>
+                    && (self.has_cap() || line.mark.stops.has_had_cap) =>
             {
                 let why = format!(
                     "the fills of slots {} to {} are unknown, so no cap can be kept",

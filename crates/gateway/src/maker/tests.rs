@@ -210,6 +210,43 @@ fn the_guard_sees_a_jump_in_small_steps_and_one_during_a_restart_unless_it_is_of
     assert!(!rig.play(1001, 100) && rig.withheld().contains("jumped"));
 }
 
+/// For half of each slot two references are known: the next packet's, which the maker is shown, and the one after.
+#[test]
+fn a_reset_accepts_only_the_reference_that_the_maker_is_shown() {
+    for [shown, later] in [[10_000, 100], [100, 10_000]] {
+        let mut rig = rig(rules("", ""));
+        [(10, 10_000), (11, 100)].into_iter().for_each(|(slot, price)| _ = rig.play(slot, price));
+        rig.announce(12, shown, 2);
+        rig.announce(13, later, 2);
+        assert_eq!(rig.keeper.view(&rig.line).rules[0].offer.reference, Some(rig.line.listing.cash(shown)));
+        rig.call(|quoter, line, now| quoter.reset(line, now, Some("ACME")));
+        rig.sent(12);
+        assert_eq!([12, 13].map(|slot| rig.packet(slot)[0].fills), [8, 0]);
+    }
+}
+
+#[test]
+fn the_guard_sees_a_jump_that_came_while_no_rule_stood() {
+    let stream = |rig: &mut Rig<Quoter>| rig.call(|quoter, line, now| quoter.stream(line, now, &rules("", "")));
+    let mut rig = rig(RuleSet::default());
+    stream(&mut rig);
+    assert!(rig.play(10, 10_000));
+    let mut rig = rig.crash(1000);
+    rig.report(1000, &[], &[]);
+    (1001..1004).for_each(|slot| _ = rig.play(slot, 100));
+    stream(&mut rig);
+    assert!(!rig.play(1004, 100) && rig.withheld().contains("from 100.00 to 1.00"));
+}
+
+/// A client that has just started cannot tell how old a certificate is.
+#[test]
+fn a_relay_cannot_trip_the_guard_with_an_old_reference() {
+    let mut rig = rig(rules("", ""));
+    rig.play(10, 10_000);
+    rig.announce(3, 5_000, 2);
+    assert!(rig.play(11, 10_000));
+}
+
 #[test]
 fn a_stale_reference_is_quoted_on_only_with_a_fair_price() {
     for (own, age, is_quoted) in [(rules("", ""), 5, true), (rules("", ""), 6, false), (with("fair = '100'"), 29, true)]
@@ -248,6 +285,22 @@ fn a_cap_that_is_reached_stops_every_asset_until_the_reset_though_its_window_pas
     assert!((11..20).all(|slot| !rig.play(slot, 10_000)));
     rig.call(|quoter, line, now| quoter.reset(line, now, None));
     assert!(rig.play(20, 10_000));
+}
+
+/// Relays can make a streamed rule lapse, by keeping the daemon off its links, before they say that they have lost slots.
+#[test]
+fn unknown_fills_halt_a_maker_whose_cap_came_with_a_rule_that_has_lapsed() {
+    let capped = RuleSet { life_slots: 2, ..with("cap = { window_slots = 3600, lots = 1000 }") };
+    let mut rig = rig(RuleSet::default());
+    rig.call(|quoter, line, now| quoter.stream(line, now, &capped));
+    assert_eq!([10, 11, 12].map(|slot| rig.play(slot, 10_000)), [true, false, false]);
+    let mut rig = rig.crash(20);
+    rig.hear(Report::Missing(Slot(9)..Slot(20)));
+    rig.report(20, &[], &[]);
+    rig.call(|quoter, line, now| quoter.stream(line, now, &capped));
+    assert!(!rig.play(21, 10_000));
+    rig.call(|quoter, line, now| quoter.reset(line, now, None));
+    assert!(rig.play(22, 10_000));
 }
 
 /// Traders take all that they can, or a random part; reports come up to 12 slots late; the daemon crashes; and its program
