@@ -98,4 +98,4 @@ the time, and most name their commit. [docs/](../docs) says how things are now, 
 | [sending-by-the-clock](sending-by-the-clock.md) | Nothing that a daemon sends waits on its disk or on an order, and it knows its own packets |
 | [capture](capture.md) | Looking for a leak on real sockets |
 | [fuzzing](fuzzing.md) | What was fuzzed, and which planted faults the fuzzers missed |
-| [attack-review](attack-review.md) | Three readings as an attacker: what each found, and what it did not read |
+| [attack-review](attack-review.md) | Four readings as an attacker: what each found, and what it did not read |

@@ -172,3 +172,51 @@ hand on unfinished words. A second carry or input would have its weights counted
 
 **Not read.** `chase.rs` and `vector.rs` beyond their changes, the older maps but for lookups, `cost.rs`, the examples and most
 tests; the ledger's `failures.rs` and its chain of attempts; how the node drives jobs; and side channels.
+
+# Sealed quotes
+Another reader, who wrote none of it, for half an hour: a maker's packet from its rule to the proof. The attacker had any relays, traders and rival makers, two nodes, and a price
+source that goes wrong. Nothing was found that opens a packet, passes a quote out of bounds or makes money. One leak is left open, and four faults in the maker's daemon are mended.
+
+## Ties name makers
+The blocks' keys stop ties from naming a trader. But makers on one rung still go by a public lottery, and the same attack works on them. A maker quotes on the best rung, and its own trader asks for
+that price. Its report says whether it filled the order itself, and so whether it was drawn before the rival on that rung. On the plain matcher that named one rival among 119 in a median of **10 slots**
+(101 trials, from 3 to 30). It costs the spread on one lot in every other slot. Once named, a maker that skews shows its fills to that prober. The security page had said that a prober
+"does not see whose quote that was, or the others". Neither half was true: ten accounts see ten prices.
+
+It is **not mended**, and `ties_between_makers_do_name_the_one_on_the_best_rung` keeps the figure honest. None of these was built or measured:
+
+| cure | why it is not a small change |
+| --- | --- |
+| secret keys for makers, as for blocks | a secret permutation of all makers' quotes and balances on the way in, and of their gains and reports on the way out. It is the one to try, as the makers' side has slack at its start |
+| a secret order of the five benches | one rival in five shares the prober's bench, so it only slows the attack |
+| one draw for a whole epoch | a prober gets one bit for each draw and each maker that it runs, but the first maker wins every tie for that long |
+
+## Mended
+Each test, in `gateway/src/maker/tests.rs`, was seen to fail before its fix.
+
+| what went wrong | test |
+| --- | --- |
+| A reset accepted the latest announced reference. For half of each slot that is one later than the one that `rule show` gives. A maker that saw 100.00 and reset could accept 1.00 unseen, and quote on it for good | `a_reset_accepts_only_the_reference_that_the_maker_is_shown` |
+| With no rule standing, the guard followed a jump and forgot it. After a minute's absence that took two slots. So a maker that only streams its rules could come back to 1.00 for 100.00, and quote on it | `the_guard_sees_a_jump_that_came_while_no_rule_stood` |
+| A client takes any announcement until it has a clock. So one relay could show a starting daemon an old reference, and stop the asset until a reset. The test plays the daemon's side of that | `a_relay_cannot_trip_the_guard_with_an_old_reference` |
+| Slots with unknown fills halted a maker only if a cap stood at that moment. A streamed cap lapses in a restart, or while both relays keep the daemon off, and then began again from nothing | `unknown_fills_halt_a_maker_whose_cap_came_with_a_rule_that_has_lapsed` |
+
+The first three had one cause: references were judged as they were announced. Now the guard judges the one that a packet is priced on, and no other. The price is that an asset which has had no rule
+for a while needs a reset if it has moved far meanwhile.
+
+## Read, and nothing found
+By reading and reasoning only.
+- **Pads.** A maker's packet is made once, at the freeze, under the traders' reservation, and every relay gets the same one. References are not in the pad, and cause no second packet. A tag covers the epoch, the slot
+  and every row. Two daemons for one maker, in two folders, would use each pad twice: that is assumption 4.
+- **The checks' seed** hashes the sealed table and the sheet's first commitments, which between them fix every plain word. Grinding buys one try for each table, at 2^-124 for each maker in it. The three
+  polynomials have no other roots, and the four sums are joined by sums of two squares.
+- **Junk.** Every opening on the makers' side is under a uniform additive mask, so junk gives no rare word. Tickets and codes are multiplied by the packet's soundness before they meet another maker's.
+  A maker that sends each node a different packet adds about 30 KB to the seal.
+- **Rows.** A node takes all of a packet or none. Corrupt nodes can leave a slot with part of one, which the ledger and the client both read as no packet. A mixture needs two packets with good tags.
+- **References.** An announcement is never changed, a slot that is sealed without one has no quotes, and the client has no draft without its certificate. After an outage the slots are skipped before any is announced.
+- **Fingerprints** weigh every word of a maker's pad, and the salted row ties the words under it to the client.
+- **Overflow.** The three limbs of the needs, a report's word, the scaled limit at references of 1 and of 2^26 - 1, and a rule's own arithmetic. Each rounding is in the maker's favour.
+- **Caps** with late reports and across a crash, but for the fault above. A crash that forgets a reset errs towards not quoting.
+- **Timing.** Quotes reach the client as a command that overwrites a draft, and nothing is sent in answer to one. The daemon's disk and processor do more after a fill, which is the limit that a trader has too.
+
+**Not read.** The viewing key, the indication, the HTTP routes, the sizing, and the gadgets under the ticket and maker searches, whose ranges were not worked through again. Nothing was measured on real sockets.

@@ -12,6 +12,7 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
 use crate::for_peak;
+use crate::scene::empty_slot;
 
 const TRADERS: usize = 40_000;
 const SPY: usize = 0;
@@ -89,4 +90,41 @@ fn ties_do_not_name_a_trader_who_asks_in_each_of_3000_slots() {
 fn without_the_blocks_keys_ties_name_it_within_a_minute_or_two() {
     let slots = Vec::from_iter((0..3).map(|seed| slots_to_name(false, seed)));
     assert!(slots.iter().all(|slots| slots.is_some_and(|slots| slots < 120)), "{slots:?}");
+}
+
+/// The slots that a maker with one trader needs to learn which of 119 rivals is on its rung. It asks for its own quote,
+/// sees whether it filled that itself, and keeps the suspects with whom the slot's lottery would have gone the same way.
+fn slots_to_name_a_maker(seed: u64) -> u64 {
+    const MAKERS: usize = 120;
+    let (matching, mut rng) = (for_peak(2, MAKERS as u16, 1, 2), ChaCha8Rng::seed_from_u64(seed));
+    let mut rich = Balances { cash: 1 << 36, ..Balances::default() };
+    rich.lots[0] = Lots(5_000);
+    let order = Order { asset: Asset(0), side: Side::Buy, size: Lots(1), limit: REFERENCE };
+    let (references, seating) = (ReferencePrices::from_iter([Some(REFERENCE)]), Seating::opening(matching.shape()));
+    let fills_itself = |lottery: Digest, rival: usize| {
+        let sealed =
+            Sealed { present: &[true; 2], quoting: &[true; MAKERS], lottery, ..empty_slot(&references, &seating) };
+        let mut quotes = vec![vec![Quote::default(); BOOKS_PER_ASSET]; MAKERS];
+        [SPY, rival].into_iter().for_each(|maker| quotes[maker][0] = Quote { rung: BEST_RUNG, fills: 1 });
+        let quotes = Vec::from_iter(quotes.into_iter().map(Some));
+        let mut accounts = Accounts { traders: vec![rich.clone(); 2], makers: vec![rich.clone(); MAKERS] };
+        let order_of = |TraderId(id)| (id as usize == SPY).then_some(order);
+        !matching.run_plain(&sealed, &quotes, &[], &mut accounts, order_of).unwrap().reports[SPY].lines.is_empty()
+    };
+    let (target, mut suspects, mut slots) = (rng.random_range(1..MAKERS), Vec::from_iter(1..MAKERS), 0);
+    while suspects != [target] {
+        let lottery = Digest(rng.random());
+        let seen = fills_itself(lottery, target);
+        suspects.retain(|&suspect| fills_itself(lottery, suspect) == seen);
+        slots += 1;
+    }
+    slots
+}
+
+/// A known limit, which `docs/security.md` states: unlike the lanes, the makers' lottery has no secret keys.
+#[test]
+fn ties_between_makers_do_name_the_one_on_the_best_rung() {
+    let mut slots = Vec::from_iter((0..21).map(slots_to_name_a_maker));
+    slots.sort_unstable();
+    assert!((5..=20).contains(&slots[10]), "{slots:?}");
 }
