@@ -44,3 +44,27 @@ Both are far below what the test can see, and were fixed between the trials and 
   had thought that harmless, since nothing is sent until the next fixed point. But a relay chooses when the nonces arrive. It can
   send them just before that point, or follow them with a request that is answered at once, and so time the reading. Now every book
   gets a line, and the list is closed up without a branch. Where a line is written still depends on the fills.
+
+## The real daemons, and relays that probe
+Those runs passed, and the daemon leaked: they had watched the bare client, with its disk in memory, and had only listened. See [sending-by-the-clock](sending-by-the-clock.md).
+
+| question | we chose | and not | because |
+| --- | --- | --- | --- |
+| how to slow a disk | a preloaded library, compiled when the test starts | a switch in the daemon | the daemon stays the ordinary one, and an older build can be tested too |
+| whose slots hold orders | one random half for all six traders | a half each | the venue would then hardly ever be idle, and the makers' and servers' tests would see nothing |
+| when the daemons send | 2 ms apart | all at once | eleven processes that wake together blur each other's times |
+| where the probes are timed | inside the relays | at the taps | the old daemon ignored `via`, and went round its taps |
+
+| daemons | slots | cores | what fired | verdict |
+| --- | --- | --- | --- | --- |
+| new | 40 | 3 | nothing | too short for the planted leaks |
+| old | 300, and 180 | 3 | the ambush, on the 60 ms disk only: p = 9e-9, and 3e-8 | caught, but not the 10 ms leak that we knew of |
+| new | two runs, stopped after a few slots and after about 700 | 3 | not looked at | stopped to mend the probe, and to free the cores |
+| old, with the request probe mended | 180 | 3, beside a compiler | nothing: p = 9e-5 at best | too short and too noisy |
+| old | 2,000 | 8 | 28 tests, on the 10 and 60 ms disks: down to p = 2e-84 | caught |
+| new | 2,000 | 8 | nothing: p = 0.008 at best | passed |
+| new, with sealed quotes | 40 | 3 | nothing | too short for the planted leaks |
+| new, with sealed quotes | 1,200 | 3 | nothing, but p = 1.6e-5 against a threshold of 3.9e-6. Many streams' least values are two slots after the order | passed, and wants a longer run |
+
+The first request probe delivered the opening and the request together, and saw nothing at 10 ms. Our guess is that the old client's sync then got into the queue first, with or without an order.
+Placing the order 3 ms before the slot settles puts the desk's sync ahead of it.

@@ -38,7 +38,6 @@ Next, in order of what we expect from each:
 ## Testing
 - The simulator's consensus is a model, and its striped rounds are one chunk long. Longer ones have tests of their own, and every real replay.
 - Four fault tests ask for less than they did, and none now reaches a commitment's ninth opening (`docs/promises.md`). The test of an overloaded venue replaces one that was dropped, and has had no second reader.
-- The capture test does not cover the trader's daemon.
 - A client's call to the validators with evidence, and a salvage, have been run in the simulator only. Evidence at full size is measured from its shapes.
 - The fuzzers ran for two to four minutes each. The `node` target manages nine inputs a second, and has seen about 3,000.
 - No test measures a whole process's memory. One run of half an hour showed it flat.
