@@ -1,8 +1,10 @@
+use std::time::Duration;
+
 use qm_ledger::testing::{Stage, node, nodes};
 use qm_market::Slot;
 use qm_mpc::{Demand, JobId, Kind, Mode, Purpose};
 use qm_primitives::NodeSet;
-use qm_protocol::{Call, Command, Failure, Ground, Says};
+use qm_protocol::{Bulletin, Call, Command, Failure, Ground, Says};
 
 use crate::evidence::header;
 use crate::*;
@@ -240,5 +242,60 @@ fn the_nonces_of_a_candidate_or_a_refused_slot_are_never_called_for() {
     stage.hold = |job| is_proof(&job.task);
     stage.slots(9);
     assert!(!stage.refusals().is_empty());
-    assert!(!stage.bulletins().any(|it| matches!(it, qm_protocol::Bulletin::Demanded(.., Call::Nonces(_)))));
+    assert!(!stage.bulletins().any(|it| matches!(it, Bulletin::Demanded(.., Call::Nonces(_)))));
+}
+
+#[test]
+fn a_call_is_announced_and_nothing_is_when_nobody_is_called() {
+    let mut stage = Stage::opened();
+    let first = demanded(&mut stage);
+    stage.slots(12);
+    // Both are silent by now, and so are not called again.
+    let second = demanded(&mut stage);
+    let announced = |call| {
+        let mut calls = stage.bulletins().filter_map(|it| match *it {
+            Bulletin::Demanded(_, nodes, of) if of == call => Some(nodes),
+            _ => None,
+        });
+        calls.next()
+    };
+    assert_eq!([first, second].map(announced), [Some(nodes([5, 6])), None]);
+}
+
+#[test]
+fn of_the_jobs_that_succeed_only_a_full_crews_run_can_have_its_headers_demanded() {
+    for (up, has_any) in [(NodeSet::ALL, true), (nodes(0..3), false)] {
+        let mut stage = Stage::opened();
+        stage.up = up;
+        stage.slots(8);
+        assert!(stage.ledger.slots().any(|record| record.slot > Slot(4) && record.is_settled()));
+        let jobs = Vec::from_iter(stage.ledger.demandable().values().map(|ended| &ended.job));
+        assert_eq!(!jobs.is_empty(), has_any, "{jobs:?}");
+        assert!(jobs.iter().all(|job| is_run(&job.task) && job.crew.mode == Mode::Vouched), "{jobs:?}");
+    }
+}
+
+#[test]
+fn headers_can_be_demanded_until_just_three_slots_after_the_jobs_end() {
+    let mut stage = Stage::opened();
+    let job = finished_run(&mut stage).owed().unwrap().job;
+    let limit = stage.ledger.time() + Duration::from_secs(3);
+    for (now, is_demandable) in [(limit - Duration::from_millis(1), true), (limit, false)] {
+        stage.now = now;
+        stage.block(Vec::new());
+        assert_eq!(stage.ledger.demandable().contains_key(&job), is_demandable);
+    }
+}
+
+#[test]
+fn only_members_of_the_failed_job_that_were_in_the_last_seal_are_called_to_account() {
+    let mut stage = Stage::opened();
+    stage.up = nodes(0..6);
+    stage.slots(3);
+    stage.hold = |job| is_tape(&job.task);
+    let job = next_job(&mut stage, is_tape).job;
+    assert_eq!(job.crew.members, nodes(0..6));
+    stage.up = NodeSet::ALL - nodes([5]);
+    stage.until(|ledger| ledger.job(job.id).is_none());
+    assert_eq!(called(&stage, Call::Account(job.id)), nodes(0..5));
 }

@@ -97,6 +97,18 @@ fn one_validator_can_neither_halt_the_venue_nor_keep_the_others_busy() {
 }
 
 #[test]
+fn among_seven_validators_two_cannot_halt_the_venue_and_three_can() {
+    let mut stage = Stage::new(|it| it.validators = (0..7).map(|index| format!("validator{index}:1")).collect()).open();
+    let accusation = accusation(&stage.false_proofs(Slot(0))[0]);
+    for validator in 0..3 {
+        assert_eq!(stage.ledger.halt(), None);
+        let finding = stage.finding(validator, &accusation, true);
+        accept(&mut stage, finding);
+    }
+    assert!(stage.ledger.halt().is_some());
+}
+
+#[test]
 fn only_the_ledgers_own_statement_and_bytes_can_be_a_false_proof() {
     let mut stage = Stage::opened();
     let [proofs, later] = [0, 1].map(|slot| stage.false_proofs(Slot(slot)));

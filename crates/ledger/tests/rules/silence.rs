@@ -192,3 +192,47 @@ fn no_slot_is_skipped_before_its_deadline() {
     stage.block(Vec::new());
     assert_eq!(stage.ledger.next_seal(), Slot(6));
 }
+
+#[test]
+fn a_late_receipt_pays_for_no_slot_after_its_own() {
+    let mut stage = idle(|_| {});
+    gap(&mut stage, 9);
+    let late = Transaction::LateReceipt(stage.receipt(Slot(2), node(6)).receipt);
+    accept(&mut stage, late);
+    gap(&mut stage, 9);
+    assert_eq!(fines(&stage), [(14, 100_000)]);
+    assert_eq!(stage.ledger.slashings()[0].ground, Ground::Gap(Slot(3)));
+}
+
+#[test]
+fn an_absence_counts_with_just_three_nodes_heard_and_is_forgotten_after_sixty_tolerances() {
+    let absences = |stage: &Stage| stage.ledger.bond_of(FIRST, node(0)).unwrap().absences();
+    let mut stage = idle(|terms| terms.tolerance_slots = 2);
+    stage.up = nodes(0..3);
+    stage.slots(1);
+    stage.block(vec![stage.says(FIRST, node(0), Says::Away([0; 16]))]);
+    stage.up = NodeSet::ALL;
+    stage.slots(120);
+    assert_eq!(absences(&stage), 1);
+    stage.slots(1);
+    assert_eq!(absences(&stage), 0);
+}
+
+#[test]
+fn none_of_a_nodes_last_1024_away_notices_can_be_replayed_and_no_more_are_remembered() {
+    let mut stage = idle(|_| {});
+    let notices = Vec::from_iter((0..=1024u128).map(|it| stage.says(FIRST, node(6), Says::Away(it.to_le_bytes()))));
+    assert_eq!(stage.block(notices.clone()).rejected, []);
+    assert!(notices[1..].iter().all(|notice| is_obsolete(&stage, notice)));
+    assert_eq!(stage.ledger.check(&notices[0]), Ok(()));
+}
+
+#[test]
+fn once_half_the_bond_is_gone_a_gap_is_not_recorded_as_a_slashing() {
+    let mut stage = idle(|_| {});
+    for _ in 0..6 {
+        stage.slots(1);
+        gap(&mut stage, 12);
+    }
+    assert_eq!(Vec::from_iter(fines(&stage).into_iter().map(|(_, amount)| amount)), [100_000; 5]);
+}
