@@ -13,3 +13,23 @@ Of the 52 survivors there, some were real gaps, and have tests now. The worst:
 - A rerun need not have given the words back. Its test was content with the *next* slot's proof.
 - A join could have changed the words or the earlier commitments.
 - No test made an inquiry fail, or met the bounds on how many there are.
+
+## Accountability
+Sixteen mutants under `accountability/` survived. None was harmless, and none showed a fault in the rules. Three were
+killed by tests written in the meantime, and the rest by those below. `cargo mutants` was run again on all sixteen, and none survives.
+
+| what could be changed unnoticed | mutants | test |
+| --- | --- | --- |
+| How many findings uphold an accusation. With four validators, 4 − 3 and 4 / 3 agree | 1 | `among_seven_validators_two_cannot_halt_the_venue_and_three_can` |
+| When an absence is forgotten, and whether three nodes heard are enough to count one | 2 | `an_absence_counts_with_just_three_nodes_heard_and_is_forgotten_after_sixty_tolerances` |
+| A late receipt paid for later slots too | 1 | `a_late_receipt_pays_for_no_slot_after_its_own` |
+| A call's bulletin | 1 | `a_call_is_announced_and_nothing_is_when_nobody_is_called` |
+| The last instant for a demand | 1 | `headers_can_be_demanded_until_just_three_slots_after_the_jobs_end` |
+| Which jobs' headers can be demanded | 3 | `of_the_jobs_that_succeed_only_a_full_crews_run_can_have_its_headers_demanded` |
+| Who is called to account | 2 | `only_members_of_the_failed_job_that_were_in_the_last_seal_are_called_to_account` |
+| Only the last away notice was safe from replay | 1 | `none_of_a_nodes_last_1024_away_notices_can_be_replayed_and_no_more_are_remembered` |
+| A fine of nothing was recorded | 1 | `once_half_the_bond_is_gone_a_gap_is_not_recorded_as_a_slashing` |
+
+The simulator had the opposite fault. It expected a node that gives up on every job to be fined within 15 slots, like one that says nothing. But that node answers
+every call, so it is only absent, and pays after 300 absences. The promise now asks for an absence within four slots of each run that it quits, and for the fine
+once such runs fill half of a window.
