@@ -13,7 +13,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use qm_market::Slot;
 use qm_mpc::{Collector, Purpose};
-use qm_primitives::{Digest, Pages, Signed, Time, Words};
+use qm_primitives::{Digest, Pages, Signed, Words};
 use qm_protocol::{Bulletin, Certificate, Epoch, FinalBlock, Notice, Openings, RECALL_SLOTS, Recall, Says, Subject};
 use qm_protocol::{ToClient, Transaction, Venue, Verdict, outcome_pages};
 use qm_record::Record;
@@ -22,8 +22,9 @@ use qm_record::Record;
 const READ_BYTES: usize = 256 << 20;
 const ANSWER_BYTES: usize = 16 << 20;
 const CACHE_BYTES: usize = 512 << 20;
-/// A result that is still unproved after so many backlogs is given out without its fingerprints.
-const PROOF_PATIENCE_BACKLOGS: u32 = 4;
+/// A result that is still unproved after so many backlogs of later results, or in a venue that has halted, is given out
+/// without its fingerprints. Time would not do, as no proof can come during an outage.
+const PROOF_PATIENCE_BACKLOGS: u64 = 4;
 
 /// All that is published of one slot.
 #[derive(Default)]
@@ -112,8 +113,8 @@ struct Scan<'a> {
     slots: BTreeMap<Slot, Gathered>,
     keys: BTreeMap<Epoch, Option<Certificate>>,
     bytes_read: usize,
-    /// The time of the last block.
-    time: Time,
+    /// How many results it has passed. A halt counts as no end of them.
+    results: u64,
 }
 
 #[derive(Default)]
@@ -121,7 +122,8 @@ struct Gathered {
     past: Past,
     /// The outcomes of each result in a block so far. The verdict says which counts.
     candidates: Vec<(Digest, Words)>,
-    decided: Option<Time>,
+    /// How many results the scan had passed at its verdict.
+    decided: Option<u64>,
     /// Until all the nonces have come.
     nonces: Option<Collector>,
     /// Its fingerprints are in, or never will be.
@@ -140,7 +142,7 @@ impl Gathered {
 
 impl<'a> Scan<'a> {
     fn new(venue: &'a Venue, record: &'a Record, wanted: Range<Slot>) -> Self {
-        Self { venue, record, wanted, slots: BTreeMap::new(), keys: BTreeMap::new(), bytes_read: 0, time: Time(0) }
+        Self { venue, record, wanted, slots: BTreeMap::new(), keys: BTreeMap::new(), bytes_read: 0, results: 0 }
     }
 
     fn run(mut self, cache: &Cache) -> io::Result<Vec<(Slot, Arc<Past>)>> {
@@ -170,11 +172,11 @@ impl<'a> Scan<'a> {
             }
         }
 
-        let terms = &self.venue.genesis.terms;
-        let patience = terms.span(PROOF_PATIENCE_BACKLOGS.saturating_mul(terms.backlog_slots));
+        let patience = PROOF_PATIENCE_BACKLOGS * u64::from(self.venue.genesis.terms.backlog_slots);
         let mut found = Vec::new();
         for (slot, gathered) in self.slots {
-            let is_overdue = gathered.is_settled() && gathered.decided.is_some_and(|at| at + patience < self.time);
+            let is_overdue =
+                gathered.is_settled() && gathered.decided.is_some_and(|before| self.results - before > patience);
             let (is_whole, past) = (gathered.is_whole(), Arc::new(gathered.past));
             if is_whole {
                 cache.keep(slot, &past);
@@ -198,7 +200,6 @@ impl<'a> Scan<'a> {
 
     fn read(&mut self, block: &FinalBlock, proofs_are_in: bool) -> io::Result<()> {
         let (transactions, certificate) = (&block.block.transactions, Arc::new(block.certificate.clone()));
-        self.time = certificate.header.time;
         for transaction in transactions {
             if let Transaction::Result(result) = transaction
                 && let Some(gathered) = self.slots.get_mut(&result.claim.slot)
@@ -214,13 +215,18 @@ impl<'a> Scan<'a> {
                     }
                 }
                 Bulletin::Skipped(ref skipped) => {
+                    let results = self.results;
                     for slot in (skipped.start.max(self.wanted.start).0..skipped.end.0).map(Slot) {
                         let Some(gathered) = self.begin(slot) else { break };
-                        gathered.decided = Some(certificate.header.time);
+                        gathered.decided = Some(results);
                         gathered.past.common.push(ToClient::Certificate(certificate.clone()));
                     }
                 }
-                Bulletin::Verdict(slot, ref verdict) => self.read_verdict(slot, verdict, &certificate)?,
+                Bulletin::Verdict(slot, ref verdict) => {
+                    self.results = self.results.saturating_add(matches!(verdict, Verdict::Result { .. }).into());
+                    self.read_verdict(slot, verdict, &certificate)?;
+                }
+                Bulletin::Halted(_) => self.results = u64::MAX,
                 Bulletin::Proved { slot, proof, commitments, .. } => {
                     let Some(gathered) = self.slots.get_mut(&slot) else { continue };
                     let proof = self.record.proof(&proof)?;
@@ -251,7 +257,7 @@ impl<'a> Scan<'a> {
 
     fn read_verdict(&mut self, slot: Slot, verdict: &Verdict, certificate: &Arc<Certificate>) -> io::Result<()> {
         let Some(gathered) = self.slots.get_mut(&slot) else { return Ok(()) };
-        gathered.decided = Some(certificate.header.time);
+        gathered.decided = Some(self.results);
         gathered.past.common.push(ToClient::Certificate(certificate.clone()));
         let &Verdict::Result { epoch, tape, outcomes, .. } = verdict else { return Ok(()) };
         gathered.past.epoch = Some(epoch);
