@@ -9,7 +9,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use p3_field::PrimeCharacteristicRing;
-use qm_mpc::{Committee, JobId, Unproven, hash_words};
+use qm_mpc::{Committee, Header, JobId, Unproven, hash_words};
 use qm_primitives::{Digest, NodeId, Signed, Statement, Word, Words};
 
 use crate::Params;
@@ -68,6 +68,14 @@ impl Evidence {
         match self {
             Self::Response(broken) => broken.pledge.body.author,
             Self::Opening(opening) => opening.header().author,
+        }
+    }
+
+    /// What other nodes signed, if it rests on their word.
+    pub fn witnesses(&self) -> &[Signed<Header>] {
+        match self {
+            Self::Response(_) => &[],
+            Self::Opening(opening) => opening.witnesses(),
         }
     }
 

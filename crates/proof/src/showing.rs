@@ -206,6 +206,10 @@ impl FalseOpening {
         &self.excerpt.header.body
     }
 
+    pub(crate) fn witnesses(&self) -> &[Signed<Header>] {
+        self.salvage.as_ref().map_or(&[], |(_, testimony)| &testimony.witnesses)
+    }
+
     pub(crate) fn charge(&self) -> &'static str {
         match (self.flaw, self.terms.has_columns) {
             (Flaw::Length, _) => "signed columns or paths of the wrong length",

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_mpc::{JobId, PairKeys, Reveal, Unproven};
-use qm_primitives::{Digest, NODES, NodeId, Signature, Signed};
+use qm_primitives::{Digest, NODES, NodeId, NodeSet, Signature, Signed};
 
 use crate::{Certificate, Claim, Epoch, Operator, Receipt, Task, Transaction, Venue};
 
@@ -30,6 +30,19 @@ impl Evidence {
             Self::Engine(evidence) => evidence.accused().body.author,
             Self::Proof(evidence) => evidence.accused(),
         }
+    }
+
+    /// The nodes on whose word it rests. It holds only if at most two of them are corrupt.
+    pub fn witnesses(&self) -> NodeSet {
+        let headers: &[_] = match self {
+            Self::TwoReceipts(_) | Self::TwoClaims(..) => &[],
+            Self::Engine(evidence) => match &**evidence {
+                qm_mpc::Evidence::WrongShare(wrong) => &wrong.witnesses,
+                qm_mpc::Evidence::TwoHeaders(_) | qm_mpc::Evidence::WrongTape(_) => &[],
+            },
+            Self::Proof(evidence) => evidence.witnesses(),
+        };
+        headers.iter().map(|header| header.body.author).collect()
     }
 
     /// Its name in a slashing.

@@ -131,6 +131,8 @@ impl Accountability {
         valid_if(!evidence.needs_replay(), "only a node may bring evidence of a wrong tape, in a notice")?;
         self.check_at_stake(cx, epoch, evidence.accused())?;
         let record = cx.registry.known_epoch(epoch)?;
+        // Identity keys outlast their seats, and any three of them could frame whoever once sat with them.
+        obsolete_if(!cx.registry.credible(record).covers(evidence.witnesses()), "a witness has left the committee")?;
         evidence.verify(cx.venue, &record.nodes, record.keys.as_ref()).map_err(Rejection::invalid)
     }
 

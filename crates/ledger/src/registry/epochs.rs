@@ -155,6 +155,17 @@ impl Registry {
         committees.find(|it| it.members().contains(seat)).map(|it| &it.nodes[seat.index()].endpoint.key)
     }
 
+    /// The seats of a committee whose operators are among those of whom at most two are corrupt: the ones that still
+    /// sit, and the ones that took part in making the keys that the balances are under, or later keys.
+    pub fn credible(&self, record: &EpochRecord) -> NodeSet {
+        let has_keys = |seat: NodeId| {
+            let key = record.nodes[seat.index()].endpoint.key;
+            let mut current = self.epochs.iter().filter(|it| it.epoch >= self.holding);
+            current.any(|it| it.nodes[seat.index()].endpoint.key == key && it.ceremony.posted().contains(seat))
+        };
+        record.members() | record.out.iter().filter(|&seat| has_keys(seat)).collect()
+    }
+
     /// The custodian need not wait for the last new epoch to take over, so it can always get past one that is stuck.
     pub fn check_new_epoch(&self, venue: &Venue, newcomers: &[(NodeId, Operator)]) -> Checked {
         valid_if(newcomers.is_sorted_by(|a, b| a.0 < b.0), "list each seat once, in order")?;

@@ -111,6 +111,49 @@ fn nothing_that_two_corrupt_nodes_can_put_together_frames_an_honest_one() {
     assert_eq!(stage.ledger.slashings(), []);
 }
 
+fn eject_and_rotate(stage: &mut Stage, seat: usize) {
+    let evidence = equivocation(stage, seat);
+    accept(stage, evidence);
+    stage.slots(50);
+    assert_eq!(stage.ledger.hidden_state().tape.unwrap().0, stage.ledger.latest_epoch().epoch);
+}
+
+/// No two of the three are corrupt in the same epoch, or in consecutive ones.
+#[test]
+fn operators_that_have_left_cannot_join_a_corrupt_one_to_frame_an_honest_one() {
+    let mut stage = Stage::opened();
+    // The shares are all 7, and these are on the parabola that meets that at the points of seats 3 and 4.
+    let witnesses = [(0, 19), (1, 13), (2, 9), (3, 7), (4, 7)];
+    assert_eq!(stage.ledger.check(&wrong_share(&stage, JobId(0), witnesses, (6, 7))), Ok(()), "three keys can");
+
+    eject_and_rotate(&mut stage, 0);
+    let newcomer = stage.keyring.node(7);
+    stage.block(vec![stage.instruct(Command::NewEpoch(vec![(node(0), newcomer.operator("new:1"))]), &[newcomer])]);
+    stage.slots(50);
+    let replaced = wrong_share(&stage, JobId(0), witnesses, (6, 7));
+    assert!(is_obsolete(&stage, &replaced), "the seat's new operator does not vouch for the old one");
+
+    let left_in = stage.ledger.latest_epoch().epoch;
+    eject_and_rotate(&mut stage, 1);
+    let Transaction::Evidence(_, ejected) = wrong_share(&stage, JobId(0), [1, 2, 3, 4, 5].map(|it| (it, 7)), (6, 8))
+    else {
+        unreachable!()
+    };
+    for epoch in [FIRST, left_in, stage.ledger.latest_epoch().epoch] {
+        assert!(is_obsolete(&stage, &Transaction::Evidence(epoch, ejected.clone())));
+    }
+}
+
+#[test]
+fn a_liar_is_convicted_on_the_word_of_one_that_has_just_been_ejected() {
+    let mut stage = Stage::opened();
+    stage.slots(2);
+    for evidence in [equivocation(&stage, 0), wrong_share(&stage, JobId(0), HONEST, (6, 8))] {
+        accept(&mut stage, evidence);
+    }
+    assert_eq!(stage.ledger.slashings().len(), 2);
+}
+
 #[test]
 fn a_replaced_operator_answers_for_its_past_until_its_bond_is_released_and_its_successor_never_does() {
     let mut stage = Stage::new(|it| it.terms.tolerance_slots = 1).open();
