@@ -22,11 +22,21 @@ pub struct Handover {
 impl Handover {
     /// For `holder`, to be opened with the secret of `key`. `seed` must be secret. A node may make one for itself.
     pub fn new(keys: &NodeKeys, holder: NodeId, key: &Point, seed: &[u8; 32]) -> Result<Self, KeyError> {
-        let scope = keys.public().scope;
+        Self::of(keys.public().scope, keys.held(), holder, key, seed)
+    }
+
+    /// The same from whichever secrets the giver has, as it may itself lack some.
+    pub fn of<'a>(
+        scope: Scope,
+        held: impl IntoIterator<Item = (&'a Pair, &'a PairSecret)>,
+        holder: NodeId,
+        key: &Point,
+        seed: &[u8; 32],
+    ) -> Result<Self, KeyError> {
         let ephemeral = hash_to_scalar("quillmark handover secret", &(seed, scope, holder, key));
         let shared = Point::from(key.decompress()? * *ephemeral);
-        let common = keys.secrets().filter(|(pair, _)| pair.holders().contains(holder));
-        let sealed = common.map(|(pair, secret)| (pair, cipher(scope, pair, &shared, secret.as_bytes())));
+        let common = held.into_iter().filter(|(pair, _)| pair.holders().contains(holder));
+        let sealed = common.map(|(&pair, secret)| (pair, cipher(scope, pair, &shared, secret.0.as_bytes())));
         Ok(Self { ephemeral: RistrettoPoint::mul_base(&ephemeral).into(), sealed: sealed.collect() })
     }
 

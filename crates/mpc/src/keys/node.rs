@@ -69,6 +69,11 @@ impl NodeKeys {
         &self.public
     }
 
+    /// Its secrets, for a [`Handover`](super::Handover).
+    pub fn held(&self) -> impl Iterator<Item = (&Pair, &PairSecret)> {
+        self.secrets.iter().map(|(pair, secret)| (pair, secret))
+    }
+
     pub(super) fn secrets(&self) -> impl Iterator<Item = (Pair, &Scalar)> + Clone {
         self.secrets.iter().map(|(pair, secret)| (*pair, &*secret.0))
     }

@@ -22,7 +22,7 @@ const ANSWER_AGAIN: Duration = Duration::from_millis(250);
 /// A node that lacks some of an epoch's keys.
 pub(super) struct Asking {
     secret: ExchangeSecret,
-    held: BTreeMap<Pair, PairSecret>,
+    pub held: BTreeMap<Pair, PairSecret>,
     ask_at: Option<Time>,
 }
 
@@ -59,14 +59,20 @@ pub(super) struct Giving([Option<Time>; NODES]);
 
 impl Giving {
     /// The link's word for who is asking is not enough: the seat may have a new operator.
-    pub fn answer(&mut self, cx: &mut Context, keys: &NodeKeys, node: NodeId, wanted: &Signed<KeysWanted>) {
+    pub fn answer<'a>(
+        &mut self,
+        cx: &mut Context,
+        held: impl IntoIterator<Item = (&'a Pair, &'a PairSecret)>,
+        node: NodeId,
+        wanted: &Signed<KeysWanted>,
+    ) {
         let (last, KeysWanted { epoch, key }) = (&mut self.0[node.index()], wanted.body.clone());
         if last.is_some_and(|at| (at..at + ANSWER_AGAIN).contains(&cx.now)) {
             return;
         }
         *last = Some(cx.now);
         if cx.ledger.key_holder(epoch, node).is_some_and(|holder| wanted.verify(&cx.own.venue.id, holder).is_ok())
-            && let Ok(handover) = Handover::new(keys, node, &key, &cx.random())
+            && let Ok(handover) = Handover::of(cx.ledger.scope(epoch), held, node, &key, &cx.random())
         {
             tracing::warn!(%node, epoch = epoch.0, "handing keys to a node that says it lacks them");
             cx.send_to_nodes(node.into(), Message::Handover(epoch, handover));

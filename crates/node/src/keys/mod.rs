@@ -104,9 +104,11 @@ impl Keys {
     }
 
     pub fn on_keys_wanted(&mut self, cx: &mut Context, node: NodeId, wanted: &Signed<KeysWanted>) {
-        let epoch = wanted.body.epoch;
-        if let Some(EpochKeys { node: Some(keys), giving, .. }) = self.epochs.get_mut(&epoch) {
-            giving.answer(cx, keys, node, wanted);
+        match self.epochs.get_mut(&wanted.body.epoch) {
+            Some(EpochKeys { node: Some(keys), giving, .. }) => giving.answer(cx, keys.held(), node, wanted),
+            // A corrupt dealer can leave every honest node short of some key, and they must not wait for each other.
+            Some(EpochKeys { asking: Some(asking), giving, .. }) => giving.answer(cx, &asking.held, node, wanted),
+            _ => {}
         }
     }
 

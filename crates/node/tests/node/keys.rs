@@ -57,6 +57,33 @@ fn a_node_that_was_dealt_a_false_key_while_away_gets_the_true_one_from_the_other
     assert!(is_ready(&bench) && bench.stage.ledger.latest_epoch().epoch == Epoch(0));
 }
 
+/// A key settles with one honest recipient. So two dealers can give each of two nodes a key that the other lacks.
+#[test]
+fn a_node_that_lacks_one_key_still_gives_the_others_to_a_node_that_asks() {
+    let mut stage = Stage::new(|_| {});
+    stage.senders = 0;
+    stage.until(|ledger| !ledger.latest_epoch().ceremony.pairs.is_empty());
+    let (lacked, ceremony) = (Pair::of(node(0), node(1)).unwrap(), stage.ledger.latest_epoch().ceremony.clone());
+    let (cheat, mut recipients) = (ceremony.pairs[lacked.index()].dealer, ceremony.exchange);
+    recipients[seat().index()] = None;
+    stage.block(vec![stage.says(Epoch(0), cheat, Says::Deal(lacked, stage.deal(lacked, &recipients)))]);
+    let mut bench = Bench::on(stage.open(), MemoryDisk::default());
+    bench.run(1000);
+    assert!(bench.sent.iter().any(|(_, message)| matches!(message, Message::KeysWanted(_))), "it lacks a key");
+
+    let (asker, fresh) = (node(5), ExchangeSecret::from_seed(&[5; 32]));
+    let wanted = KeysWanted { epoch: Epoch(0), key: fresh.public() };
+    let wanted = bench.stage.operator(Epoch(0), asker).identity.sign(&bench.stage.venue.id, wanted);
+    bench.give(Event::Message(Peer::Node(asker), Message::KeysWanted(wanted)));
+    let public = bench.stage.ledger.latest_epoch().keys.as_ref().unwrap();
+    let given = bench.sent.iter().flat_map(|(_, message)| match message {
+        Message::Handover(_, it) => it.open(public, asker, &fresh),
+        _ => Vec::new(),
+    });
+    let common = Pair::all().filter(|&pair| pair != lacked && pair.holders().covers(nodes([5, 6])));
+    assert_eq!(Vec::from_iter(given.map(|(pair, _)| pair)), Vec::from_iter(common));
+}
+
 #[test]
 fn keys_are_handed_back_only_to_the_operator_that_was_dealt_them() {
     let mut bench = Bench::idle();
