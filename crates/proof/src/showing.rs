@@ -63,13 +63,13 @@ pub struct FalseOpening {
     before: Digest,
     terms: Terms,
     pub(crate) excerpt: Excerpt,
-    flaw: Flaw,
+    pub(crate) flaw: Flaw,
     /// For paths: every member's header, from which the salvage's transcript follows, and the true column and salt.
-    salvage: Option<(Vec<Header>, Testimony)>,
+    pub(crate) salvage: Option<(Vec<Header>, Testimony)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-enum Flaw {
+pub(crate) enum Flaw {
     Length,
     Signature,
     /// Both are places: among the secret blocks, and among the queries.

@@ -26,7 +26,7 @@ pub struct MaskShare {
     /// The shares of the masks.
     pub masks: Words,
     padding: Words,
-    salts: Words,
+    pub(crate) salts: Words,
 }
 
 /// The masks of a state.
@@ -34,7 +34,7 @@ pub struct MaskShare {
 pub struct OpenedMasks {
     /// One for each word of the state.
     pub masks: Shares,
-    /// The nodes whose shares were wrong, and were left out.
+    /// The nodes whose shares of the masks were wrong, and were left out.
     pub wrong: NodeSet,
 }
 
@@ -88,7 +88,8 @@ impl Setting<'_> {
             let mut agreeing = roots.makers().iter().filter(|&maker| share_of(maker).is_committed(self, roots, maker));
             if agreeing.nth(SMALL_CREW - 1).is_some() {
                 let masks = MaskShare::interpolated(&basis, Word::ZERO).masks.into_vec().into();
-                return Ok(OpenedMasks { masks, wrong: such_that(&|node, share| *share != share_of(node)) });
+                // No proof ties a maker's salts to the others', so those of this triple may not be the true ones.
+                return Ok(OpenedMasks { masks, wrong: such_that(&|node, share| share.masks != share_of(node).masks) });
             }
         }
         let is_wrong = |node, share: &MaskShare| {

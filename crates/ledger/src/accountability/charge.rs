@@ -3,10 +3,10 @@
 //! The cheap part shows that the bytes are the very ones whose hash the signers gave for the very statement that the
 //! ledger held them to. It rests on one certificate and two hashes. Only then is the verifier run.
 //!
-//! An honest node signs only a proof that verifies, however many others are corrupt (`docs/proof.md`). So every signer
-//! of a false one is guilty. A wrong fingerprint for the public party is another matter. It shows that three of the
-//! tape's makers committed to other masks, but not which, and no honest prover could have noticed. It halts the venue,
-//! and costs no bond.
+//! An honest prover signs only a proof that verifies, however many others are corrupt, and so does an honest inquirer
+//! beside at most two (`docs/proof.md`). So every signer of a false one is held guilty. A wrong fingerprint for the
+//! public party is another matter. It shows that three of the tape's makers committed to other masks, but not which,
+//! and no honest prover could have noticed. It halts the venue, and costs no bond.
 
 use std::sync::Arc;
 

@@ -3,10 +3,10 @@
 use std::fmt::Debug;
 
 use qm_mpc::testing::Network;
-use qm_mpc::{Crew, Fault, Inquiry, JobId, Kind, Link, Mode, Part, Session, Setup, Unproven, point};
+use qm_mpc::{Crew, Fault, Header, Inquiry, JobId, Kind, Link, Mode, Part, Session, Setup, Unproven, point};
 use qm_primitives::Digest;
 
-use super::showing::{false_opening, no_bit_turns_it_true, turned_on};
+use super::showing::{false_opening, no_bit_turns_it_true, no_column_turns_it_true, turned_on};
 use super::*;
 use crate::{Holding, Prover, Stock};
 
@@ -134,6 +134,16 @@ fn so_they_do_for_a_join_unless_a_member_committed_to_something_else_and_then_th
     let false_charges = Vec::from_iter(paths.map(|part| turned_on(&false_opening(&accused[0]), part)));
     assert!(false_charges.iter().all(|charge| charge.verify(&SMALL, committee) == Err(Unproven::Innocent)));
     no_bit_turns_it_true(&world, &false_charges[0]);
+    no_column_turns_it_true(&world, &false_charges[0], 2);
+    assert!(accused[0].charge().contains("five nodes") && accused[0].witnesses().len() == 5);
+
+    // The witnesses' shares count only if they follow from the very round in which the accused announced its paths.
+    let mut other_round = false_opening(&accused[0]);
+    other_round.salvage.as_mut().unwrap().0[0].round += 1;
+    let mut other_paths = false_opening(&accused[0]);
+    let header = Header { round: other_paths.header().round + 1, ..other_paths.header().clone() };
+    other_paths.excerpt.header = world.dealer.identities[5].sign(&world.venue, header);
+    assert_eq!([other_round, other_paths].map(|charge| charge.verify(&SMALL, committee)), [Err(Unproven::Place); 2]);
 }
 
 #[test]

@@ -1,9 +1,13 @@
 //! Columns that do not parse or fit convict their signer, and nothing that an honest member signs does.
 
-use qm_mpc::{Announcement, Crew, Excerpt, Fault, Kind, Part, Payload, Unproven, hash_bytes};
-use qm_primitives::encode;
+use qm_mpc::{Announcement, CHUNK_WORDS, Crew, Excerpt, Fault, Header, JobId, Kind, Part, Payload, Unproven};
+use qm_mpc::{after_terms, hash_bytes};
+use qm_primitives::{Digest, encode};
 
 use super::*;
+use crate::commitment::{Opening, SALT, Shape};
+use crate::evidence::Pledge;
+use crate::showing::{Flaw, Showing, Terms};
 use crate::{Evidence, FalseOpening};
 
 type Change = dyn Fn(&mut Vec<u8>);
@@ -64,7 +68,10 @@ fn a_prover_that_changes_its_columns_in_any_way_is_convicted_and_the_same_charge
             assert_eq!(turned_on(&false_opening(&accused[0]), part).verify(&SMALL, committee), Err(why));
         }
         if nth == 2 {
-            no_bit_turns_it_true(&world, &turned_on(&false_opening(&accused[0]), &honest[honest.len() - 1]));
+            let false_charge = turned_on(&false_opening(&accused[0]), &honest[honest.len() - 1]);
+            no_bit_turns_it_true(&world, &false_charge);
+            // Two blocks of the tape, the sheet, the parent's masks, and the kit.
+            no_column_turns_it_true(&world, &false_charge, 5);
         }
     }
 }
@@ -76,5 +83,53 @@ pub fn no_bit_turns_it_true(world: &World, false_charge: &FalseOpening) {
         framed[at] ^= 1 << (at / 4 % 8);
         let convicts = |framed: FalseOpening| framed.verify(&SMALL, &world.dealer.committee).is_ok();
         assert!(!borsh::from_slice(&framed).is_ok_and(convicts), "byte {at}");
+    }
+}
+
+/// Every column of an honest member's secret `blocks` fits, and the bytes past a block's last are not taken for one.
+pub fn no_column_turns_it_true(world: &World, false_charge: &FalseOpening, blocks: usize) {
+    for (block, query) in (0..=blocks).flat_map(|block| (0..=SMALL.queries()).map(move |query| (block, query))) {
+        let mut charge = false_charge.clone();
+        charge.flaw = Flaw::Column { block, query };
+        let why = if block < blocks && query < SMALL.queries() { Unproven::Innocent } else { Unproven::Place };
+        assert_eq!(charge.verify(&SMALL, &world.dealer.committee), Err(why), "block {block}, query {query}");
+    }
+}
+
+/// What each charge comes to against a node that signs zeros for its columns, of the right length and `extra` more.
+fn charges_against_zeros(
+    (blocks, rows): (usize, usize),
+    queries: usize,
+    extra: usize,
+) -> Vec<Result<&'static str, Unproven>> {
+    let (world, author, nothing) = (world(SMALL), NodeId::new(0).unwrap(), Digest::default());
+    let (cap, query) = Opening::lengths(&SMALL, rows + SALT);
+    let bytes = Arc::new(vec![0; 64 + blocks * (cap + queries * query) + extra]);
+    let blocks = vec![(Shape { rows: rows as u32, secret: true }, nothing); blocks];
+    let pledge = Pledge { job: JobId(0), author, blocks, row_weights: nothing, response: nothing };
+    let terms = Terms { has_columns: true, queries: Vec::from_iter(0..queries), pledges: vec![pledge] };
+    let (transcript, hashes) = (after_terms(nothing, terms.digest()), hash_bytes(&bytes));
+    let header = Header { job: JobId(0), round: 0, author, transcript, kind: Kind::Announce, hashes };
+    let header = world.dealer.identities[author.index()].sign(&world.venue, header);
+    let showing = Showing { before: nothing, terms, announcements: vec![Announcement { header, bytes }] };
+    let judge = |charge: FalseOpening| charge.verify(&SMALL, &world.dealer.committee).map(|_| charge.charge());
+    showing.charges(&SMALL, 0, None).map(judge).collect()
+}
+
+#[test]
+fn each_flaw_is_charged_as_what_it_is_even_in_a_column_that_spans_chunks() {
+    let charges = charges_against_zeros((2, 2 * CHUNK_WORDS), SMALL.queries(), 1);
+    let flaws = ["wrong length", "pledge"].into_iter().chain(std::iter::repeat_n("a column", 2 * SMALL.queries()));
+    assert_eq!(charges.len(), flaws.clone().count());
+    for (charge, flaw) in charges.into_iter().zip(flaws) {
+        assert!(charge.is_ok_and(|charge| charge.contains(flaw)), "{flaw}: {charge:?}");
+    }
+}
+
+/// A corrupt node can sign any terms, and must not make whoever checks them work out a layout of any size.
+#[test]
+fn terms_that_no_proof_has_are_refused_before_they_are_laid_out() {
+    for (blocks, queries) in [(17, SMALL.queries()), (1, SMALL.queries() + 1)] {
+        assert!(charges_against_zeros((blocks, 1), queries, 0).iter().all(|charge| *charge == Err(Unproven::Place)));
     }
 }

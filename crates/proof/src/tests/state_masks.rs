@@ -3,6 +3,7 @@
 use qm_mpc::{lagrange, state_masks};
 
 use super::*;
+use crate::prover::Secret;
 use crate::{MaskShare, TooFewRightShares};
 
 /// Nodes 5 and 6 missed the making, and have no commitment.
@@ -53,4 +54,24 @@ fn two_shares_open_nothing_and_a_short_one_is_wrong() {
     shares[6].masks = Vec::new().into();
     let opened = world.setting().open_masks(&play.tape.proved.roots, &of(&shares, nodes(&[0, 1, 6])));
     assert_eq!(opened.err(), Some(TooFewRightShares { wrong: nodes(&[6]) }));
+}
+
+/// A making's proof does not look at salts, so a corrupt maker can commit to any.
+#[test]
+fn two_makers_that_chose_their_own_salts_neither_stop_the_opening_nor_have_an_honest_share_named() {
+    let (world, play, mut shares) = shares();
+    let mut roots = play.tape.proved.roots.clone();
+    let open = |roots: &_, shares: &[_], seats| world.setting().open_masks(roots, &of(shares, seats)).unwrap();
+    let masks = open(&roots, &shares, NodeSet::ALL).masks;
+    for cheat in nodes(&[0, 1]).iter() {
+        let prss = world.dealer.node(cheat).prss(play.tape.job);
+        let mut block = Secret::StateMasks.block(&SMALL, &prss, state_masks(&world.circuit, &prss));
+        block.salts[0] += Word::ONE;
+        shares[cheat.index()].salts = block.salts.to_vec().into();
+        roots.seats[cheat.index()][1] = block.commit(&SMALL).root();
+    }
+    for seats in [nodes(&[2, 5, 6]), NodeSet::ALL] {
+        let opened = open(&roots, &shares, seats);
+        assert_eq!((&*opened.masks, opened.wrong), (&*masks, NodeSet::EMPTY));
+    }
 }
