@@ -220,3 +220,53 @@ By reading and reasoning only.
 - **Timing.** Quotes reach the client as a command that overwrites a draft, and nothing is sent in answer to one. The daemon's disk and processor do more after a fill, which is the limit that a trader has too.
 
 **Not read.** The viewing key, the indication, the HTTP routes, the sizing, and the gadgets under the ticket and maker searches, whose ranges were not worked through again. Nothing was measured on real sockets.
+
+# False openings, the halt, rotation and the last resort
+
+A reading of all that was added after caed1e9 and can take a bond or open a secret. No way to open a secret was found.
+
+## What was found
+**Operators that had left could frame those that stayed.** A wrong share, or false paths, is shown by five witnesses, of whom three must be honest. With three corrupt
+ones, any polynomial can be put through the other two's shares. The accuser names the committee, the ledger remembers 32 of them, and it took the word of anybody
+who had sat on one. But since keys rotate, we assume only two corrupt seats in two consecutive epochs. So one corrupt node, with the identity keys of two operators that
+were ejected or replaced weeks before and had nothing left to lose, could take the bond of each node that had sat with them.
+
+| cure | why, or why not |
+| --- | --- |
+| assume two corrupt operators in 32 epochs | it gives up most of what rotation was for |
+| bind each header to its epoch | the three could still testify to that epoch's old jobs |
+| refuse every witness that has left | of two liars that witnessed each other's lies, the second would go free |
+| a signing key for each epoch | the cleanest, as it is erased with the epoch. It changes every signature and every file of evidence |
+| **refuse a witness that has left, once the balances are under keys that it had no part in** | chosen. Those who are left are the very ones that the assumption counts together |
+
+The price is that evidence goes stale one handover after a witness has left. `operators_that_have_left_cannot_join_a_corrupt_one_to_frame_an_honest_one` shows the
+forgery, and that it is refused.
+
+**Two dealers could stop every rotation.** A dealing now has parts only for those who have posted a key, and the ledger cannot insist on all of them, as a key may land just before
+the dealing. A missing part is no ground for a complaint, and a key settles on three acceptances. So two corrupt holders can deal one key to honest node A alone, and another to B alone. Everybody
+then asks for what it lacks, but a node answered only once it had all its 15. A and B waited for each other, nobody was ever ready, and the same could be done to each epoch that the custodian
+started, at no cost. A node now answers with what it has. The test shows that at one node. We did not play the whole attack in the simulator.
+
+**The last resort could name an honest operator's share as wrong.** No proof ties a maker's salts to the others'. A maker that committed to its own could be among the three whose
+roots matched, and every further share then differed from theirs, in its salts. The balances were right. Only the masks are now compared.
+
+**A claim that was too strong.** "No honest node can be led to sign a false proof" holds for provers. Those who salvage a proof trust five shares that fit, so three corrupt nodes
+could mislead them. Three can frame anybody as it is, so we changed the documents and not the code.
+
+## Read, and nothing found
+- **Framing with a false opening.** The terms hold the accused's own roots and the queries, and are in the transcript that it signs. It announces nothing else on that transcript. Its
+  shares in a salvage follow from keys and words that the transcript names, so a node with other ones is only out of step. Tests now try every column of every block against an honest member.
+- **What that evidence shows.** Whole chunks around one column, so a few neighbouring columns too. All are among those that the ledger had counted, as columns are announced, and a salvage opens them, only after
+  the permit. Paths that are charged with a wrong length show nothing. No seed is in it.
+- **Halting on a true proof.** Provers and validators build the statement with the same code from the same record. A failed candidate takes its proof's job with it, so no proof is filed under a later attempt. Joins of one
+  commitment go one at a time, so each is checked against the roots that it started from. Nonces carry proofs, so an accuser cannot choose them.
+- **Keys.** A seat's keys go to its member, or to a successor whose committee has been announced, and to no operator of an epoch that was given up. A node whose ledger is behind has no key that is newer than
+  the ejection that it has missed. Posting another's epoch key gains nothing: each part's pad names its holder, and a complaint needs the secret. A dealer's second turn deals the same key, which
+  a node ejected in between knows, but that epoch counts as its own.
+- **The last resort.** A share holds one block of one tape, and release keys of final results only. A copy of the ledger is checked against its certificates, so it cannot name another tape. Three roots that match
+  give the true masks, even if two of them are corrupt makers'. An old copy does give an old state, so each operator must see for itself that the venue is over.
+- **The floor.** An attempt below it has zeros for every trader's packet and every maker's, in the one function that the run, the proof and the audit share.
+- **Receipts on certificates.** A life signs no slot later than the one after the last seal that it knows of, and any certificate that it saw is older than the next life's away notice. Within a life, a receipt is kept
+  until the node's own ledger is past it. If the committee changes while a node's blocks are held up, its late receipts name the old epoch and are refused: that can cost a fine, and is no equivocation.
+
+**Not read.** The validators' consensus, the archive, the clients, calls to account, and the changes to `claim.rs`, `code.rs` and `params.rs`.

@@ -4,7 +4,7 @@
 weights catch, and always bent the response, which only the columns catch. `proof/src/tests/randomness.rs` has the cheats that need the weights to be random.
 
 `cargo mutants` then made 827 changes to the code that verifies (`.cargo/mutants.toml`), with the test of privacy left out for speed. 669 failed a test, 8 never ended, 75 did not compile, and **75 survived**.
-`showing.rs` and `state_masks.rs` were written after that run, and have not been through it.
+`showing.rs` and `state_masks.rs` were written after that run, and had [one of their own](#false-openings-and-the-masks-of-a-state).
 
 ## Survivors that mattered
 Each now fails a test. The code was right in every case.
@@ -38,3 +38,17 @@ Each now fails a test. The code was right in every case.
 | `params.rs`, `padding` | short paddings are rounded up too | more padding |
 | `sumcheck.rs`, `MAX_PADS` | it is larger | more room is demanded |
 | `evidence.rs`, `charge` | the explanation's words | prose, which the tests of `quillmark verify` read |
+
+## False openings and the masks of a state
+Of 122 changes to `showing.rs` and `state_masks.rs`, those below survived. The rest failed a test or did not compile. Each now fails a test, as we saw by making it
+again by hand. The tests had charged only the first column of a block, in announcements of one chunk.
+
+| change | what it allowed | test |
+| --- | --- | --- |
+| a query's place may equal the number of queries | the bytes after a block read as a column: a panic, or an honest node framed | `no_column_turns_it_true` |
+| `-` for `+`, or `/` for `*`, in a column's place among a salvage's shares | an honest node framed with another column than the one that its path leads to | the same |
+| the witnesses need follow the accused's paths *or* a round that has its header | an honest node framed with shares of another round | `so_they_do_for_a_join_unless_a_member_committed_to_something_else_and_then_they_convict_it` |
+| terms need the right number of queries *or* few enough blocks | a layout of any size, for terms that a corrupt node signed | `terms_that_no_proof_has_are_refused_before_they_are_laid_out` |
+| a charge takes an empty stretch for its column | a liar goes free if that column spans two chunks | `each_flaw_is_charged_as_what_it_is_even_in_a_column_that_spans_chunks` |
+| `charge` gives other words | a wrong explanation | the same |
+| the masks need four makers' roots, or five | two corrupt makers could stop the last resort | `two_makers_that_chose_their_own_salts_neither_stop_the_opening_nor_have_an_honest_share_named` |
