@@ -231,7 +231,7 @@ impl Duties {
             self.demands.pass(cx, &self.keys, &self.jobs);
             self.void_tapes.pass(cx, &self.keys, &self.jobs);
             if self.is_ready {
-                upkeep::fetch_tapes(cx, &mut self.store);
+                upkeep::fetch_stock(cx, &mut self.store);
             }
             // Only a ledger that is newer than every file can say which are not needed.
             upkeep::prune(cx, &mut self.store);

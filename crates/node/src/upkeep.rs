@@ -15,15 +15,24 @@ pub(crate) fn fetch_state(cx: &mut Context, store: &mut Store) -> bool {
     store.need(cx, label).is_some()
 }
 
-/// Fetches missing tapes, one at a time and oldest first, so that any three nodes can go on with the whole stock.
+/// Fetches what this node lacks of the stock, one thing at a time and oldest first: the tapes, so that any three nodes
+/// can go on with all of them, and then the proofs, which must outlast their makers' disks for results to be checked.
 /// A tape is about as long as all that a node sends in a run, so a fetch starts only well clear of one.
-pub(crate) fn fetch_tapes(cx: &mut Context, store: &mut Store) {
-    let mut unused = cx.ledger.stock().filter(|item| item.sheet_of.is_none() && item.assigned.is_none());
-    let serves = |epoch| cx.ledger.epoch(epoch).is_some_and(|record| cx.serves(record));
-    let Some(tape) = unused.find(|tape| !store.has(&tape.words) && serves(tape.epoch)) else { return };
-    let is_idle = |schedule: Schedule| schedule.open_slot(cx.now + cx.slots(1) / 4) <= cx.ledger.next_verdict();
-    if store.is_seeking(&tape.words) || cx.ledger.schedule().is_none_or(is_idle) {
-        store.need(cx, Label::of_tape(tape));
+pub(crate) fn fetch_stock(cx: &mut Context, store: &mut Store) {
+    let ledger = cx.ledger;
+    let stock = ledger.stock().filter(|item| ledger.epoch(item.epoch).is_some_and(|record| cx.serves(record)));
+    let tapes = stock.clone().filter(|item| item.sheet_of.is_none() && item.assigned.is_none()).map(Label::of_tape);
+    let proofs = stock.flat_map(|item| &item.makings).map(|making| Label::of_making(ledger.next_seal(), making));
+    let missing = Vec::from_iter(tapes.chain(proofs).filter(|label| !store.has(&label.digest)));
+    let is_clear = |schedule: Schedule| schedule.open_slot(cx.now + cx.slots(1) / 4) <= ledger.next_verdict();
+    let is_idle = ledger.schedule().is_none_or(is_clear);
+    for label in missing {
+        if is_idle || store.is_seeking(&label.digest) {
+            store.need(cx, label);
+        }
+        if !store.is_lost(&label.digest) {
+            break;
+        }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use qm_ledger::{HiddenState, StockItem};
+use qm_ledger::{HiddenState, Making, StockItem};
 use qm_market::Slot;
 use qm_mpc::{JobId, Part, RunWords, TapeWords, hash_words};
 use qm_primitives::{Digest, Words, encode};
@@ -81,6 +81,11 @@ impl Label {
 
     pub fn of_proof(slot: Slot, proof: &[u8]) -> Self {
         Self { kind: Kind::Proof, number: slot.0, digest: proof_digest(proof) }
+    }
+
+    /// The proof of a making or a join, as filed in `slot`.
+    pub fn of_making(slot: Slot, making: &Making) -> Self {
+        Self { kind: Kind::Proof, number: slot.0, digest: making.proof }
     }
 
     pub fn of_record(job: JobId, record: &[Part]) -> Self {

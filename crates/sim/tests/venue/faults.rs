@@ -64,6 +64,18 @@ fn every_node_in_turn_comes_back_with_only_its_identity_key() {
     assert_eq!(record.runs[&Slot(39)].0.crew.members, NodeSet::ALL);
 }
 
+/// The stock outlasts every disk that it was made on, and results cannot be checked without its proofs.
+#[test]
+fn the_proofs_of_the_stock_outlast_its_makers_disks() {
+    let wipe = |plan: Plan, n: u64| {
+        plan.with(1060 + 4000 * n..1500 + 4000 * n, Role::nodes([n as usize]), Harm::Kill(Leftovers::Nothing))
+    };
+    let record = keeps_its_promises(&(0..7).fold(Plan { stock_slots: 60, ..Plan::calm(23, 30) }, wipe));
+    let makings = Vec::from_iter(record.ledger.stock().flat_map(|item| &item.makings));
+    assert!(makings.iter().any(|making| making.job < record.runs[&Slot(0)].0.job), "the opening stock is used up");
+    assert!(makings.iter().all(|making| record.proofs.contains_key(&making.proof)));
+}
+
 #[test]
 fn servers_whose_disks_fill_up_in_mid_slot_stop_and_say_so_and_cost_no_slot() {
     let full = Vec::from_iter(Role::nodes([1, 4]).chain([Role::Validator(2)]));
