@@ -64,7 +64,8 @@ Those runs passed, and the daemon leaked: they had watched the bare client, with
 | old | 2,000 | 8 | 28 tests, on the 10 and 60 ms disks: down to p = 2e-84 | caught |
 | new | 2,000 | 8 | nothing: p = 0.008 at best | passed |
 | new, with sealed quotes | 40 | 3 | nothing | too short for the planted leaks |
-| new, with sealed quotes | 1,200 | 3 | nothing, but p = 1.6e-5 against a threshold of 3.9e-6. Many streams' least values are two slots after the order | passed, and wants a longer run |
+| new, with sealed quotes | 1,200 | 3 | nothing, but p = 1.6e-5 against a threshold of 3.9e-6. Many streams' least values are two slots after the order | passed, and wanted a longer run |
+| new, with sealed quotes | 2,000 | 8 | nothing: p = 7e-4 at best | passed |
 
 The first request probe delivered the opening and the request together, and saw nothing at 10 ms. Our guess is that the old client's sync then got into the queue first, with or without an order.
 Placing the order 3 ms before the slot settles puts the desk's sync ahead of it.

@@ -54,9 +54,27 @@ perfect framing it takes 22 tries, which a test plays for every pair. At 5 slots
 Going on with "the five that last succeeded" was the other candidate. When all seven have just succeeded, so has every five, the attackers among them.
 What serves the same end is to heed every remembered mark while the stock is short, so that a node gets its next chance only from a full stock.
 
+## Going back to a full crew
+A full crew whose run had stalled was tried again as soon as five nodes had made a tape. Three of 3,120 sieges showed the hole: with only five present, one that holds up runs and not makings
+had the crew tried again at once, while slots were still waiting. Those runs were cut off by their deadlines, which blames nobody, so it went on for as long as the node liked.
+
+| remedy | why, or why not |
+| --- | --- |
+| blame a full crew that is cut off | a venue that is merely overloaded would go over to triples, which are slower |
+| wait until no slot is behind | triples that cannot catch up would then never give way |
+| a rest that doubles, as for disputes | on busy machines it would keep a sound full crew out for minutes |
+| **count only a tape that is made a deadline after the stall** | built. The slots that were held up are decided by then, so the next try starts on time, and a triple can follow it |
+
 ## Inquiries
 An inquiry now names everybody, present or not, and nobody gives up on it. Counting only the tries "that had five honest members" was the
 alternative, but the ledger cannot know that.
 
 ## What it came to
-The rules that decide anything about scheduling were in nine files, mixed with those of safety. They are now `ledger/src/scheduling`.
+The rules that decide anything about scheduling were in nine files, mixed with those of safety. They are now `ledger/src/scheduling`, and a test drives the rules of safety with a
+hostile scheduler. **They are not shorter**: about 700 lines of code against 643. Rationing the background, which is about cores and the wire and not about blame, is a quarter of them.
+
+At full size on separate machines, with a stock of 12, `draggers` now refuses no slot, and its longest wait was 3,250 ms. `splits` refused none, and its slowest 1% waited 3,279 ms.
+
+Two things remain, both from [twenty thousand schedules](../docs/testing.md#twenty-thousand-schedules).
+- A stock of 24 outlasts nearly every pair of the simulator's adaptive attackers, but not all. Only 112 is a bound.
+- Five nodes that have little processor to spare, and a stock of 12, fall behind: the background can give way to runs only while half the stock is left.

@@ -33,3 +33,6 @@ The same delay of 700 ms, on separate machines with 40,000 traders, still cost t
 
 Both times the node was fined because it was behind with the *blocks*, over 1 MB a slot, though all that it needs for a late receipt is to know that the slot is sealed. So a
 node that misses a seal is now sent the certificate alone, on its other connection.
+
+With that, the same node was 700 ms late for 80 s and then 2,000 ms late for 40 s, in one run. Nobody was fined and no slot was refused. The median wait was 428 ms, and the
+slowest 1% waited 1,171.

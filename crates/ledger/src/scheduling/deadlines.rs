@@ -51,7 +51,7 @@ impl Scheduler {
     pub(super) fn on_ending(&mut self, cx: Context, ending: &Ending) {
         ending.disputes.iter().for_each(|&nodes| self.disputes.certain.mark(nodes, ending.opened, cx.time));
         ending.suspect_links.iter().for_each(|&link| self.disputes.suspect.mark(link, ending.opened, cx.time));
-        self.stalled = ending.stalled.or(self.stalled);
+        self.stalled = ending.stalled.map(|crew| (crew, cx.time)).or(self.stalled);
         self.halvings = (self.halvings + u8::from(ending.backs_off)).min(MAX_HALVINGS);
         if let Some((mode, took)) = ending.unfinished {
             // Were it noted as it is, the next attempt would be given as little time, and be cut short too.

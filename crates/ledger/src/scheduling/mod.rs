@@ -39,9 +39,9 @@ pub(crate) struct Scheduler {
     /// about to stop anyway, and once less for each tape. A machine that is too slow for many may finish a few.
     halvings: u8,
     pace: Pace,
-    /// A robust crew whose run stalled, so that fewer than five of it work. It is not tried again until five nodes have
-    /// made a tape.
-    stalled: Option<NodeSet>,
+    /// A robust crew whose run stalled, so that fewer than five of it work, and when. It is not tried again until the
+    /// slots that it held up are past their deadlines, and five nodes have then made a tape.
+    stalled: Option<(NodeSet, Time)>,
     /// When a job last failed.
     failed_at: Time,
     /// The makings that were proposed since the last seal.
@@ -100,7 +100,7 @@ impl Scheduler {
             }
             Effect::Settled(attempt) => self.pace.note(attempt.crew.mode, cx.since(attempt.opened)),
             Effect::Succeeded(work) if matches!(work.job.task, Task::MakeTape(_)) => {
-                self.stalled = None;
+                self.stalled.take_if(|&mut (_, at)| cx.since(at) >= cx.span(cx.terms().deadline_slots));
                 self.halvings = self.halvings.saturating_sub(1);
             }
             Effect::Failed(_) => self.failed_at = cx.time,

@@ -114,7 +114,7 @@ impl<'a> View<'a> {
     }
 
     fn can_be_robust(self, present: NodeSet) -> bool {
-        let has_stalled = self.own.stalled.is_some_and(|crew| crew.covers(present));
+        let has_stalled = self.own.stalled.is_some_and(|(crew, _)| crew.covers(present));
         !has_stalled && self.own.links.cliques(present, FULL_CREW).next().is_some()
     }
 

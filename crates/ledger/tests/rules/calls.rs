@@ -193,7 +193,7 @@ fn two_nodes_that_end_each_run_cannot_run_up_the_absences_of_one_that_it_left_be
     stage.slots(2);
     let is_hopeless = |work: &&OpenJob| is_run(&work.job.task) && work.job.crew.members == nodes(0..6);
     let mut demands = 0;
-    while stage.ledger.next_seal() < Slot(130) {
+    while demands < 130 && stage.ledger.next_seal() < Slot(1000) {
         let Some(job) = stage.ledger.jobs().filter(is_hopeless).map(|work| work.job.id).next() else {
             stage.step();
             continue;
