@@ -49,6 +49,7 @@ the time, and most name their commit. [docs/](../docs) says how things are now, 
 | [choosing-crews](choosing-crews.md) | Crews are chosen from conflicts, and not from accusations |
 | [scheduling](scheduling.md) | Links from receipts, one allowance of waiting for each job, and a search that two nodes cannot stretch |
 | [ledger-parts](ledger-parts.md) | The ledger in four parts, so that safety does not rest on the scheduler |
+| [ledger-mutants](ledger-mutants.md) | Each change to the rules of safety and accountability that passes their tests |
 | [silence](silence.md) | Silence is a debt that is overdue, counted in the ledger's own beats. It never ejects |
 | [slow-links](slow-links.md) | Calls are hedged, and a late node is sent whole blocks, so a delay is paid once |
 | [outages](outages.md) | One bulletin refuses all the slots that an outage missed |

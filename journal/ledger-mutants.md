@@ -3,8 +3,8 @@
 **The problem.** Six of the ledger's rules could be deleted without failing a test, among them the turns at a commitment's last openings, and the permit's
 check of slack. The tests went through the scheduler, which never asked for what those rules forbid.
 
-**What was run.** `cargo mutants -p qm-ledger`, over `safety/` and `accountability/`, against `tests/rules` alone, at 85fe5c0. Of 766 mutants 737 were run before
-the machines were needed: 532 were caught, 11 timed out, 126 did not compile, and 68 survived. `must_take_turns` and the check of slack were among those caught, by
+**What was run.** `cargo mutants -p qm-ledger`, over `safety/` and `accountability/`, against `tests/rules` alone, at 85fe5c0. Of 766 mutants 737 were run:
+532 were caught, 11 timed out, 126 did not compile, and 68 survived. `must_take_turns` and the check of slack were among those caught, by
 `tests/rules/proposals.rs`, which drives `safety` with no scheduler at all.
 
 ## Safety
@@ -13,6 +13,18 @@ Of the 52 survivors there, some were real gaps, and have tests now. The worst:
 - A rerun need not have given the words back. Its test was content with the *next* slot's proof.
 - A join could have changed the words or the earlier commitments.
 - No test made an inquiry fail, or met the bounds on how many there are.
+
+With those tests, the mutants of `safety/` were run again, in five shards. 418 were caught, 12 timed out, 79 did not compile, and 17 survive.
+
+| survivors | why |
+| --- | --- |
+| 10 in `ProvedResult` and `proof_inputs` | only the auditor and the provers call these, with real proofs. Their tests are the simulator's, and were not part of this run |
+| `may_join`, `&` to `\|` | makers and crew are each five of seven, so they always share three |
+| `record_release`, `&&` to `\|\|` | there are no nonces until all are in, and no verdicts without transfers |
+| `halt_at`, `<` to `<=` | the slot itself gives the same attempt |
+| `check_seal`, `<` to `<=` | the very microsecond of the close |
+| `is_wanted`, `has_slots_left` | a making that is of no more use would be finished. That wastes work, and nothing else |
+| `halt_at`, `==` to `!=` | a real gap: which pruned tape is brought back for the last resort. It has a test now |
 
 ## Accountability
 Sixteen mutants under `accountability/` survived. None was harmless, and none showed a fault in the rules. Three were

@@ -194,6 +194,17 @@ fn a_state_and_the_keys_to_it_are_kept_for_as_long_as_the_terms_say_and_a_later_
     assert_eq!((stage.ledger.halt(), slashed(&stage).len()), (Some(Halt { void_from: Slot(1) }), 3));
 }
 
+#[test]
+fn a_halt_brings_back_the_pruned_tape_that_masks_the_last_verified_balances() {
+    let mut stage = Stage::new(|blueprint| blueprint.terms.challenge_slots = 30).open();
+    let false_proof = stage.false_proofs(Slot(1)).remove(0);
+    let (_, tape) = stage.ledger.slot(Slot(1)).unwrap().attempt.as_ref().unwrap().parent.tape.unwrap();
+    stage.until(|ledger| ledger.stock_item(tape).is_none());
+    stage.slots(2);
+    uphold(&mut stage, &false_proof);
+    assert!(stage.ledger.stock_item(tape).is_some_and(|item| item.state_root.is_some()));
+}
+
 /// At that size a slot proof is under 4 MB, and a whole book of rules under 1 MB.
 #[test]
 fn at_full_size_a_false_proof_is_well_within_what_validators_take() {
