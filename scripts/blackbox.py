@@ -43,7 +43,7 @@ def record(args, folder):
     """Runs the scenario, and leaves every log and history.json in `folder`."""
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
     scenario = SCENARIOS[args.scenario]
-    venue = Venue(args.program, folder, args.stock or scenario.stock)
+    venue = Venue(args.program, folder, args.stock or scenario.stock, scenario.rotation_slots)
     experiment = Experiment(venue, args.seed)
     try:
         experiment.run(scenario, args.seconds)

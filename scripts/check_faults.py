@@ -51,6 +51,14 @@ def check_orders(run, outcomes, dark):
         expect(row.wait_ms <= bound + excused * run["slot_ms"], f"{who}: the outcome took {row.wait_ms} ms")
 
 
+def check_refusals(slots, out, dark):
+    """Two nodes, a validator and a relay may be out at no cost. After worse, trading must start again, and sooner than check.py asks."""
+    worse = dark | {slot for slot, servers in out.items() if count(servers, "node") > 2}
+    for row in slots:
+        is_excused = any(row.slot - n in worse for n in range(RECOVERY + 1))
+        expect(row.verdict == "result" or is_excused, f"slot {row.slot}: refused, with only {sorted(out[row.slot])} out")
+
+
 def check_returns(faults, traffic, out, slots):
     """A node that is in a run sends megabytes, and one that only signs receipts does not."""
     sent = {(row.process, row.slot): row.bytes_out for row in traffic if row.process.startswith("node")}
@@ -98,6 +106,7 @@ def main():
     out = struck(faults, len(slots), criminals)
     dark = outages(out)
     check_orders(run, outcomes, dark)
+    check_refusals(slots, out, dark)
     check_returns(faults, traffic, out, len(slots))
     check_evidence(args.program, args.record, slashings)
 

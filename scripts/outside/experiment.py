@@ -59,6 +59,7 @@ class Experiment:
 
     def run(self, scenario, seconds):
         self.open()
+        self.history["rotation_slots"] = scenario.rotation_slots
         self.history["began"] = now()
         for name in scenario.backed_up:
             self.venue.back_up(name)
@@ -72,6 +73,7 @@ class Experiment:
         self.hear_last_words()
         self.recover_from_nothing()
         self.audit()
+        self.history["residue"] = self.venue.last_resort(self.dice.sample(NODES, 3))
 
     def statuses_all(self, holds):
         return all(code == 200 and holds(status) for code, status in (self.users.call(name, "status") for name in DAEMONS))
@@ -124,4 +126,4 @@ class Experiment:
                 self.history["findings"].append([line["slot"], line["kind"]])
         files = sorted((venue.folder / AUDITOR_FOLDER).glob("evidence/*"))
         self.history["evidence"] = [venue.command("verify", file, "--genesis", "genesis.json") is not None for file in files]
-        self.history["archive_verifies"] = venue.command("audit", ARCHIVE, "--genesis", "genesis.json", timeout=600) is not None
+        self.history["exported"] = venue.exported(TRADERS[0], (self.history["status"] or {}).get("epoch", 0))

@@ -2,12 +2,14 @@
 
     orders     id -> {trader, request, sent, forgotten, seen: [[time, ticket], ...]}; a ticket is the daemon's word on an order
     fills      "maker slot symbol side band" -> each different [orders, lots, price, copies] that the maker's daemon reported
-    views      {at, daemon, sent, settled, orders: [[slot, state], ...]}: each daemon's status, twice a second
+    views      {at, daemon, sent, settled, alarm, orders: [[slot, state], ...]}: each daemon's status, twice a second
     prices     [time, {symbol: cents}], as they were fed in
-    transfers  {account, amount, done}; a withdrawal's amount is negative
+    transfers  {account, amount, began, done}; `done` is a time or None, and a withdrawal's amount is negative
     faults     {from, to, harms: {process: how}, sides}
     balances   [when, daemon, its answer]
     recovered  daemon -> all that it listed at the end, after losing its disk
+    exported   the first trader's rows, as its viewing key reads them from the archive
+    residue    [account, holding, amount], as three operators give them once everything is dead
     refused    [slot, why], from the auditor's log
     findings   [slot, kind], for all that the auditor could not verify
     calls      every request and reply, for a person to read

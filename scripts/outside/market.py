@@ -17,6 +17,7 @@ TOLERANCE = 10  # of silence at no cost
 RECOVERY = 30  # from the end of an outage to a fill
 ANOTHER_TENTH = 360  # of silence, for each further tenth of a bond
 BOND = 1_000_000
+FLOOR = 2  # of traders, below which a slot serves no order
 
 SYMBOLS = {"ACME": 10_000, "BOLT": 5_000, "CORE": 25_000}  # and their first prices, in cents
 BANDS = [100, 1_000, 10_000, 65_535]

@@ -3,7 +3,7 @@ import json
 import math
 
 from .history import ticket
-from .market import TRADERS, cents, money
+from .market import DAEMONS, MAKERS, TRADERS, cents, money
 from .promises import check
 
 
@@ -21,7 +21,7 @@ def a_report_that_never_came(history, _):
 
 
 def a_deposit_that_was_not_credited(history, _):
-    history["transfers"].append({"account": TRADERS[1], "amount": 1, "done": True})
+    history["transfers"].append({"account": TRADERS[1], "amount": 1, "began": 0, "done": 1})
 
 
 def a_late_answer(_, order):
@@ -30,7 +30,8 @@ def a_late_answer(_, order):
 
 
 def a_daemon_that_goes_back(history, _):
-    history["views"].append({"at": history["closed"], "daemon": TRADERS[0], "sent": None, "settled": 0, "orders": []})
+    history["views"].append({"at": history["closed"], "daemon": TRADERS[0], "sent": None, "settled": 0, "orders": [],
+                             "alarm": None})
 
 
 def a_needless_refusal(history, order):
@@ -39,7 +40,7 @@ def a_needless_refusal(history, order):
 
 
 def a_slashing_for_nothing(history, _):
-    history["status"] = {"alarms": [], "slashings": [{"seat": 0, "slot": 0, "offence": "silence", "amount": 1}]}
+    history["status"] = {"alarms": [], "epoch": 0, "slashings": [{"seat": 0, "slot": 0, "offence": "silence", "amount": 1}]}
 
 
 def a_fill_that_is_forgotten(history, order):
@@ -47,10 +48,33 @@ def a_fill_that_is_forgotten(history, order):
     recovered[:] = [each for each in recovered if each["slot"] != ticket(order)["slot"]]
 
 
+def a_fill_by_a_maker_that_was_away(history, _):
+    history["faults"].append({"from": 0, "to": history["closed"], "harms": dict.fromkeys(MAKERS, "kill"), "sides": []})
+
+
+def a_fill_below_the_floor(history, _):
+    history["faults"].append({"from": 0, "to": history["closed"], "harms": dict.fromkeys(DAEMONS, "kill"), "sides": []})
+
+
+def a_balance_that_the_last_resort_lacks(history, _):
+    history["residue"].append([TRADERS[1], "cash", "0.01"])
+
+
+def an_empty_export(history, _):
+    history["exported"] = []
+
+
+def a_false_alarm(history, _):
+    history["views"][0]["alarm"] = "planted"
+
+
 PLANTS = {"ends exactly once": a_second_ending, "best price": a_price_that_is_off_by_a_cent,
           "fills match": a_report_that_never_came, "balances": a_deposit_that_was_not_credited, "bounded wait": a_late_answer,
           "slot order": a_daemon_that_goes_back, "liveness": a_needless_refusal,
-          "no honest node is slashed": a_slashing_for_nothing, "nothing is forgotten": a_fill_that_is_forgotten}
+          "no honest node is slashed": a_slashing_for_nothing, "nothing is forgotten": a_fill_that_is_forgotten,
+          "a maker's own quotes": a_fill_by_a_maker_that_was_away, "the floor": a_fill_below_the_floor,
+          "the last resort": a_balance_that_the_last_resort_lacks, "the export is whole": an_empty_export,
+          "no false alarm": a_false_alarm}
 
 
 def unnoticed(history):

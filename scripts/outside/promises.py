@@ -1,11 +1,12 @@
 """What the documents promise, as checks on a history. Each check yields (the promise, what was seen) for each breach."""
 import copy
 import itertools
+import math
 from collections import Counter, defaultdict
 
 from .history import FINAL, faults, harms, lost_disk, ticket
-from .market import (ANOTHER_TENTH, BOND, DEADLINE, MAKERS, NODES, OPENING, RECOVERY, TOLERANCE, TRADERS, VALIDATORS,
-                     band, cents, follows_the_rules, money, opposite, quotes, role, sign)
+from .market import (ANOTHER_TENTH, BOND, DAEMONS, DEADLINE, FILLS, FLOOR, MAKERS, NODES, OPENING, RECOVERY, TOLERANCE,
+                     TRADERS, VALIDATORS, band, cents, follows_the_rules, money, opposite, quotes, role, sign)
 from .users import fills_by_book
 
 TOLERATED, THREE_LEFT, OUTAGE = range(3)
@@ -14,14 +15,21 @@ TURNED_AWAY = ("refused", "missed")
 REFERENCE_LIFE = 30
 ANNOUNCED_AHEAD = 2
 MAKERS_RETURN = 5
+CATCH_UP_SLOTS = 16  # in each slot, from a relay
+TRANSFER_WAIT = 15
 
 
 def check(history):
     facts = Facts(history)
     checks = (orders_end_exactly_once, answers_come_in_time, orders_are_funded, both_sides_agree, fills_are_at_the_best_price,
-              balances_add_up, nothing_is_forgotten, slots_come_in_order, the_venue_trades, only_silence_is_slashed,
-              silence_is_slashed, all_is_well_at_the_end)
+              makers_trade_on_their_own_quotes, balances_add_up, nothing_is_forgotten, the_export_is_whole, slots_come_in_order,
+              the_venue_trades, the_floor_holds, only_silence_is_slashed, silence_is_slashed, alarms_are_true,
+              all_is_well_at_the_end)
     return [breach for each in checks for breach in each(history, facts)]
+
+
+def is_below_floor(fault):
+    return len(set(TRADERS) - set(fault["harms"])) < FLOOR
 
 
 def hardship(fault):
@@ -30,7 +38,7 @@ def hardship(fault):
     if fault["sides"]:
         is_among_nodes = all(name in NODES for side in fault["sides"] for name in side)
         return THREE_LEFT if is_among_nodes else OUTAGE
-    if struck["validator"] > 1 or struck["relay"] > 1 or struck["node"] > 4:
+    if struck["validator"] > 1 or struck["relay"] > 1 or struck["node"] > 4 or is_below_floor(fault):
         return OUTAGE
     return THREE_LEFT if struck["node"] > 2 else TOLERATED
 
@@ -106,6 +114,13 @@ class Facts:
     def is_calm(self, slot):
         return all(hardship(fault) == TOLERATED for fault in self.around(slot))
 
+    def references(self, slot, symbol):
+        """The test cannot know just which reference was in force, so these are all that may have been."""
+        close = self.close(slot)
+        fixed = close - ANNOUNCED_AHEAD
+        earliest, latest = (fixed - 3, fixed + 1) if self.is_calm(slot) else (fixed - 3 - REFERENCE_LIFE, close + 61)
+        return {prices[symbol] for at, prices in self.history["prices"] if earliest <= at <= latest}
+
 
 def orders_end_exactly_once(history, facts):
     for name, order in history["orders"].items():
@@ -170,25 +185,51 @@ def both_sides_agree(history, facts):
             yield "fills match", f"{book} was reported as [orders, lots, price, copies] {versions}"
 
 
+def estranged_at(history, daemon):
+    """When it was first given a backup from before a lost disk. The packets sent in between are then another client's."""
+    restores = (fault for fault in history["faults"] if fault["harms"].get(daemon) == "restore")
+    return next((fault["to"] for fault in restores if "wipe" in harms(history, daemon, 0, fault["from"])), math.inf)
+
+
+def spells_without_quotes(history, facts, maker):
+    """A maker that comes back quotes only once it has read what it traded meanwhile, and never with an alarm."""
+    yield estranged_at(history, maker), math.inf
+    read = [(view["at"], view["settled"]) for view in history["views"] if view["daemon"] == maker and view["settled"]]
+    for fault in history["faults"]:
+        if maker in fault["harms"]:
+            before = max((slot for at, slot in read if at < fault["from"]), default=0)
+            # An old disk takes it further back.
+            after = next((slot for at, slot in read if at > fault["to"]), before)
+            behind = fault["to"] - facts.close(min(before, after))
+            yield fault["from"], fault["to"] + MAKERS_RETURN + max(behind, 0) // CATCH_UP_SLOTS
+
+
 def fills_are_at_the_best_price(history, facts):
-    """The test cannot know just which reference and makers were in force, so any that may have been will do."""
-    books = defaultdict(list)
+    """Any reference and makers that may have been in force will do."""
+    books, absent = defaultdict(list), {maker: list(spells_without_quotes(history, facts, maker)) for maker in MAKERS}
     served = [ticket(order) for order in facts.ended if reached_the_market(ticket(order)) and ticket(order)["reason"] != "unfunded"]
     for last in served + [fill for _, fill in facts.fills_of_orphans]:
         books[last["slot"], last["symbol"], last["side"], band(last["size"])].append(last)
     for (slot, symbol, side, _), tickets in books.items():
-        close, is_calm = facts.close(slot), facts.is_calm(slot)
-        fixed = close - ANNOUNCED_AHEAD
-        earliest, latest = (fixed - 3, fixed + 1) if is_calm else (fixed - 3 - REFERENCE_LIFE, close + 61)
-        references = {prices[symbol] for at, prices in history["prices"] if earliest <= at <= latest}
+        close, is_calm, references = facts.close(slot), facts.is_calm(slot), facts.references(slot, symbol)
         # Quotes last one slot. They need their maker's daemon, and a fresh reference.
-        sure = [maker for maker in MAKERS if is_calm and not harms(history, maker, close - MAKERS_RETURN, close)]
+        sure = [maker for maker in MAKERS if is_calm and not any(start <= close <= end for start, end in absent[maker])]
         some = (makers for count in range(len(MAKERS) + 1) for makers in itertools.combinations(MAKERS, count))
         quoting = [makers for makers in some if set(sure) <= set(makers)]
         if not any(follows_the_rules(tickets, quotes(reference, side, tickets[0]["size"], makers))
                    for reference in references for makers in quoting):
             shown = [[it["id"], it["side"], it["size"], it["limit"], it["price"], it["reason"]] for it in tickets]
             yield "best price", f"slot {slot}, with a reference among {references}: {shown}"
+
+
+def makers_trade_on_their_own_quotes(history, facts):
+    for maker, (slot, symbol, side, size_band, price), orders, lots in reports(history):
+        own = {each for reference in facts.references(slot, symbol) for each in quotes(reference, opposite(side), lots / orders, [maker])}
+        if price not in own or orders > FILLS[size_band]:
+            yield "a maker's own quotes", f"{maker} filled {orders} at {price} in slot {slot}, and may have quoted {own}"
+        # Its packet leaves half a slot before the close.
+        if any(maker in fault["harms"] and fault["from"] + 1 < facts.close(slot) < fault["to"] - 0.5 for fault in history["faults"]):
+            yield "a maker's own quotes", f"{maker} traded in slot {slot}, while its daemon was away"
 
 
 def balances_add_up(history, facts):
@@ -205,6 +246,10 @@ def balances_add_up(history, facts):
     for when, name, answer in history["balances"]:
         if not isinstance(answer, dict) or {"cash": cents(answer.get("cash")), **answer.get("lots", {})} != held[name]:
             yield "balances", f"{name}, {when}: {answer}, and not {held[name]}"
+    given = {(name, holding): cents(amount) for name, holding, amount in history["residue"]}
+    due = {(name, holding): amount for name, holdings in held.items() for holding, amount in holdings.items() if amount}
+    if given != due:
+        yield "the last resort", f"it differs on {sorted(given.items() ^ due.items())[:4]}: see commands.log"
 
 
 def nothing_is_forgotten(history, facts):
@@ -225,6 +270,18 @@ def nothing_is_forgotten(history, facts):
         recovered = dict(fills_by_book(maker, history["recovered"][maker]))
         if differing := sorted(book for book in known.keys() | recovered.keys() if known.get(book) != recovered.get(book)):
             yield "nothing is forgotten", f"{maker} differs on {len(differing)} of {len(known)} reports: {differing[:3]}"
+
+
+def the_export_is_whole(history, facts):
+    if history["exported"] is None:
+        yield "the archive verifies", "`quillmark audit` failed on it: see commands.log"
+        return
+    read = Counter((int(row["slot"]), row["symbol"], row["side"], int(row["quantity"]), row["price"])
+                   for row in history["exported"] if row["status"] == "filled")
+    told = Counter((fill["slot"], fill["symbol"], fill["side"], fill["size"], fill["price"])
+                   for trader, fill in facts.fills if trader == TRADERS[0])
+    if read != told:
+        yield "the export is whole", f"it lacks {list(told - read)[:3]}, and invents {list(read - told)[:3]}"
 
 
 def slots_come_in_order(history, _):
@@ -261,6 +318,18 @@ def the_venue_trades(history, facts):
         stays_well = all(hardship(fault) == TOLERATED for fault in faults(history, healed + 0.1, healed + RECOVERY))
         if stays_well and not any(healed < at <= healed + RECOVERY for at in traded):
             yield "liveness", f"nothing filled within {RECOVERY} s of the healing at {healed} s"
+
+
+def the_floor_holds(history, facts):
+    """Below it no order is served, and money still moves."""
+    for fault in filter(is_below_floor, history["faults"]):
+        for order in facts.ended:
+            if reached_the_market(last := ticket(order)) and fault["from"] + 1 < facts.close(last["slot"]) < fault["to"] - 0.5:
+                yield "the floor", f"{last['id']} was served in slot {last['slot']}"
+        if set(fault["harms"]) <= set(TRADERS):
+            began = [it for it in history["transfers"] if fault["from"] < it["began"] < fault["to"] - TRANSFER_WAIT]
+            if not began or any(not it["done"] or it["done"] > it["began"] + TRANSFER_WAIT for it in began):
+                yield "the floor", f"money did not move below it: {began}"
 
 
 def length(fault):
@@ -304,6 +373,16 @@ def silence_is_slashed(history, facts):
         yield "evidence", f"{len(penalties)} slashings, and files that verify: {history['evidence']}"
 
 
+def alarms_are_true(history, _):
+    for daemon in DAEMONS:
+        due = estranged_at(history, daemon)
+        alarms = [view for view in history["views"] if view["daemon"] == daemon and view["alarm"]]
+        if alarms and alarms[0]["at"] < due:
+            yield "no false alarm", f"{daemon} at {alarms[0]['at']} s: {alarms[0]['alarm']}"
+        if not alarms and due < math.inf and not lost_disk(history, daemon, due + 0.1, math.inf):
+            yield "the alarm is raised", f"{daemon} took another's packets for its own after {due} s"
+
+
 def all_is_well_at_the_end(history, facts):
     for slot, kind in history["findings"]:
         if kind not in ("Unproved", "Unreleased") or facts.is_calm(slot):
@@ -312,5 +391,5 @@ def all_is_well_at_the_end(history, facts):
         yield "no crash", f"{name} exited by itself with {code}"
     if not history["status"] or history["status"]["alarms"]:
         yield "healthy at the end", str(history["status"] and history["status"]["alarms"])
-    if not history["archive_verifies"]:
-        yield "the archive verifies", "`quillmark audit` failed on it: see commands.log"
+    elif history["status"]["epoch"] < (history["ended"] - history["began"]) // (history["rotation_slots"] + history["stock"] + RECOVERY):
+        yield "keys are rotated", f"only {history['status']['epoch']} times"

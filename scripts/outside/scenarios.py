@@ -4,16 +4,16 @@ import time
 from collections import namedtuple
 
 from .history import now
-from .market import ARCHIVE, DAEMONS, EVERYONE, NODES, RECOVERY, RELAYS, VALIDATORS
+from .market import ARCHIVE, DAEMONS, EVERYONE, NODES, RECOVERY, RELAYS, TRADERS, VALIDATORS
 from .venue import KEEP_MINUTES
 
-Scenario = namedtuple("Scenario", "strike about stock backed_up")
+Scenario = namedtuple("Scenario", "strike about stock backed_up rotation_slots")
 SCENARIOS = {}
 
 
-def scenario(stock=120, backed_up=()):
+def scenario(stock=120, backed_up=(), rotation_slots=86_400):
     def register(strike):
-        SCENARIOS[strike.__name__.replace("_", "-")] = Scenario(strike, strike.__doc__, stock, backed_up)
+        SCENARIOS[strike.__name__.replace("_", "-")] = Scenario(strike, strike.__doc__, stock, backed_up, rotation_slots)
     return register
 
 
@@ -97,6 +97,32 @@ def split(test, dice):
     ways = [[nodes[:3], nodes[3:]], [validators[:2], validators[2:]], [nodes[:4], VALIDATORS], [NODES, RELAYS], [RELAYS, VALIDATORS],
             [nodes[:3] + validators[:2] + RELAYS[:1], nodes[3:] + validators[2:] + RELAYS[1:]]]
     test.strike({}, dice.uniform(4, 8), rest=20, sides=ways[len(test.history["faults"]) % len(ways)])
+
+
+@scenario()
+def nodes_split(test, dice):
+    """three nodes are cut off from the other four, at any moment of a slot, and for longer than the tolerance"""
+    nodes = dice.sample(NODES, 7)
+    test.strike({}, dice.uniform(12, 16), rest=dice.uniform(8, 12), sides=[nodes[:3], nodes[3:]])
+
+
+@scenario(stock=24, backed_up=NODES, rotation_slots=20)
+def rotation(test, dice):
+    """as `tolerated`, while the keys are rotated again and again, and daemons crash"""
+    harms = test.some("kill stop cut wipe restore", nodes=2) | test.some("kill stop cut", validators=1, relays=1, traders=2)
+    test.strike(harms, dice.uniform(0.2, 7), rest=dice.uniform(5, 9))
+
+
+@scenario()
+def wind_down(test, _):
+    """all traders but one go away, so no order may be served, and money must still move"""
+    test.strike(dict.fromkeys(TRADERS[1:], "kill"), 45, rest=RECOVERY)
+
+
+@scenario()
+def long_absence(test, _):
+    """daemons are away for longer than their relays remember"""
+    test.strike(test.some("kill stop cut", traders=5, makers=2), 330, rest=RECOVERY)
 
 
 @scenario(backed_up=NODES)

@@ -73,7 +73,8 @@ class Users:
             items = self.listing(daemon, 200 if daemon in MAKERS else 12)
             if code == 200 and items is not None and self.is_watching:
                 orders = [[item["slot"], item["state"]] for item in items] if daemon in TRADERS else []
-                view = {"at": now(), "daemon": daemon, "sent": status["sent"], "settled": status["settled"], "orders": orders}
+                view = {"at": now(), "daemon": daemon, "sent": status["sent"], "settled": status["settled"], "orders": orders,
+                        "alarm": status["alarm"] or status["halted"]}
                 self.history["views"].append(view)
                 if daemon in MAKERS:
                     self.note_fills(daemon, items)
@@ -140,7 +141,7 @@ class Users:
         while self.is_trading:
             account, amount = dice.choice([name for name in DAEMONS if name != POOR_TRADER]), dice.randint(1, 10**6)
             is_withdrawal = number % 2 == 1
-            transfer = {"account": account, "amount": -amount if is_withdrawal else amount, "done": False}
+            transfer = {"account": account, "amount": -amount if is_withdrawal else amount, "began": now(), "done": None}
             self.history["transfers"].append(transfer)
             command = ["deposit", account, money(amount), "cash", "--number", number]
             if is_withdrawal:
@@ -149,6 +150,6 @@ class Users:
                 command = ["withdraw", account, money(amount), "cash", "--consent", "consent"]
             for _ in range(2):
                 insist("custodian", "custodian", *command)
-            transfer["done"] = True
+            transfer["done"] = now()
             number += 1
             time.sleep(8)

@@ -1,11 +1,12 @@
 """The operators: keys, the genesis file, processes and disks, by the commands of docs/operating.md."""
+import csv
 import json
 import shutil
 import signal
 import subprocess
 import time
 
-from .market import (ARCHIVE, DAEMONS, EVERYONE, FILLS, MAKERS, NODES, OPENING, RELAYS, RULES, RUNGS, SERVERS, STEP,
+from .market import (ARCHIVE, DAEMONS, EVERYONE, FILLS, FLOOR, MAKERS, NODES, OPENING, RELAYS, RULES, RUNGS, SERVERS, STEP,
                      SYMBOLS, TRADERS, VALIDATORS, money, role)
 from .network import PORT, Network, address, inside
 
@@ -15,7 +16,7 @@ AUDITOR, AUDITOR_FOLDER = "auditor", "custodian/audit"
 KEEP_MINUTES = 2
 
 
-def description(stock):
+def description(stock, rotation_slots):
     """venue.toml"""
     def cards(names):
         return json.dumps([f"{name}/public.json" for name in names])
@@ -30,7 +31,8 @@ def description(stock):
         'custodian = "custodian/public.json"', 'prices = "prices/public.json"',
         "[ladder]", f"rungs = {list(RUNGS)}", *(f"steps.{symbol} = {[STEP] * len(FILLS)}" for symbol in SYMBOLS),
         "[capacity]", f"traders = {len(TRADERS)}", f"makers = {len(MAKERS)}", f"peak = {len(TRADERS)}",
-        "[terms]", f"stock_slots = {stock}", *map(account, DAEMONS)])
+        "[terms]", f"stock_slots = {stock}", f"floor_traders = {FLOOR}", f"rotation_slots = {rotation_slots}",
+        *map(account, DAEMONS)])
 
 
 def rules(maker):
@@ -41,7 +43,7 @@ def rules(maker):
 
 
 class Venue:
-    def __init__(self, program, folder, stock):
+    def __init__(self, program, folder, stock, rotation_slots):
         self.program, self.folder, self.stock = program, folder, stock
         self.network, self.running = Network(), {}
         self.crashes = []  # [name, exit code] of each process that ended by itself
@@ -49,7 +51,7 @@ class Venue:
         parties = EVERYONE + ["custodian"]
         for name in parties:
             self.must("keygen", role(name), name, *(["--address", f"{address(name)}:{PORT}"] if name in SERVERS else []))
-        (folder / "venue.toml").write_text(description(stock))
+        (folder / "venue.toml").write_text(description(stock, rotation_slots))
         self.must("genesis", "venue.toml")
         for name in parties:
             shutil.copy(folder / "genesis.json", folder / name)
@@ -82,6 +84,24 @@ class Venue:
 
     def status(self):
         return json.loads(self.command("status", "--json") or "null")
+
+    def exported(self, account, last_epoch):
+        """An account's rows, as its viewing key reads them from the archive, or None."""
+        keys, table = f"{account}.view", f"{account}.csv"
+        self.command("viewing-key", keys, "--daemon", account, "--epochs", f"0-{last_epoch}", "--archive", ARCHIVE)
+        if self.command("audit", ARCHIVE, "--genesis", "genesis.json", "--viewing-key", keys, "--csv", table, timeout=600) is None:
+            return None
+        return list(csv.DictReader((self.folder / table).read_text().splitlines()))
+
+    def last_resort(self, operators):
+        """Kills everything, and returns [account, holding, amount] for each balance that these operators can give."""
+        self.kill(list(self.running))
+        ledger = [word for name in VALIDATORS for word in ("--ledger", f"{name}/data")]
+        (self.folder / "request").write_text(self.command("last-resort", "request", "custodian", *ledger) or "")
+        for name in operators:
+            self.command("last-resort", "share", name, "request", "--out", f"{name}.share", *ledger)
+        table = self.command("last-resort", "balances", "custodian", *(f"{name}.share" for name in operators), *ledger)
+        return list(csv.reader((table or "").splitlines()))[1:]
 
     def start(self, name):
         args = [role(name), name]
