@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use qm_mpc::JobId;
-use qm_protocol::{Failure, Message, Says};
+use qm_protocol::{Failure, LedgerMessage, Message, Notice, Says, Transaction};
 
 use super::scene::{said, submit};
 use super::{Adversary, Scene, Sent};
@@ -21,16 +21,21 @@ impl Adversary for Quitter {
         for (peers, message) in std::mem::take(sent) {
             let instead = match (&message, said(&message)) {
                 (Message::Work(_, work), _) => {
-                    self.quit.insert(work.job()).then(|| Says::Failed(work.job(), Failure::Unable))
+                    let is_new = self.quit.insert(work.job());
+                    is_new.then(|| scene.notice(Says::Failed(work.job(), Failure::Unable))).flatten()
                 }
-                (_, Some(&Says::Answer(owed, _))) => Some(Says::Answer(owed, None)),
+                // An answer counts only in the call's epoch, which need not be the latest.
+                (Message::Ledger(LedgerMessage::Submit(Transaction::Notice(own))), Some(&Says::Answer(call, _))) => {
+                    let notice = Notice { says: Says::Answer(call, None), ..own.body };
+                    Some(Transaction::Notice(scene.key.sign(scene.venue, notice)))
+                }
                 (Message::Vote(_), _) => None,
                 _ => {
                     sent.push((peers, message));
                     continue;
                 }
             };
-            sent.extend(instead.and_then(|says| scene.notice(says)).map(submit));
+            sent.extend(instead.map(submit));
         }
     }
 }

@@ -122,6 +122,11 @@ fn so_it_is_beside_an_accomplice() {
 }
 
 #[test]
+fn its_runs_are_absences_during_a_handover_too() {
+    keeps_its_promises(&Plan::siege(1095));
+}
+
+#[test]
 fn one_that_gives_up_for_less_than_half_of_the_window_is_absent_and_not_yet_fined() {
     let record = keeps_its_promises(&Plan::siege(106));
     let quitter = record.plan.faults.iter().find(|fault| fault.harm == Harm::Misbehave(Misbehaviour::Quit)).unwrap();
