@@ -42,3 +42,8 @@ demands a node, and the two rules for whom to call to account: it is now every m
 
 **What it gives up.** A node that is always a second late, or says that it hears nobody, does no work and pays nothing. It looks just like one on a bad link.
 A full crew names such a node all the same, so without the second exemption two nodes that were split off would have been fined after five minutes.
+
+## One outage, fined twice
+Three drawn sieges (640, 1262 and 2654) fined a node twice for one partition. A validator had been on its side for a few seconds, and brought back an old receipt. That
+left no overdue debt, so the silence ended, and the rest of the same outage was a new one. To be heard a little cost more than not to be heard at all. Now a silence
+ends only at a beat at which the node owes no receipt. One fine in any six minutes would have been simpler, but would make a second, separate gap free.

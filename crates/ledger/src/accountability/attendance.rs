@@ -3,7 +3,8 @@
 //! 1. A node owes a **receipt** for each slot, and an **answer** to each call. A receipt pays for all slots up to its
 //!    own, however late it comes.
 //! 2. A node is **silent** while it has a debt that is older than the tolerance. That is fined when it begins, and
-//!    again for each six minutes that it lasts.
+//!    again for each six minutes that it lasts. It is the same silence until the node has caught up with the seals, or
+//!    whoever held some of its old receipts could have one outage fined many times.
 //! 3. An away notice, or the answer "I have none", **excuses** a debt. The slots that it excuses are **absences**. Being
 //!    absent from over half of sixty tolerances is fined too, or a node could send only excuses for ever.
 //!
@@ -129,7 +130,7 @@ impl Attendance {
             self.fined = Some(beat);
             return Some(ground);
         }
-        self.fined = None;
+        self.fined = self.fined.filter(|_| !self.gap.is_empty());
         if self.absences.len() as u64 <= window / 2 {
             return None;
         }

@@ -236,3 +236,15 @@ fn once_half_the_bond_is_gone_a_gap_is_not_recorded_as_a_slashing() {
     }
     assert_eq!(Vec::from_iter(fines(&stage).into_iter().map(|(_, amount)| amount)), [100_000; 5]);
 }
+
+/// Only one validator hears the node, and passes on an old receipt whenever it has just been fined.
+#[test]
+fn old_receipts_that_trickle_in_do_not_have_one_outage_fined_again() {
+    let mut stage = idle(|_| {});
+    for round in 1..5 {
+        gap(&mut stage, 12);
+        let late = Transaction::LateReceipt(stage.receipt(Slot(12 * round - 3), node(6)).receipt);
+        accept(&mut stage, late);
+    }
+    assert_eq!(fines(&stage), [(11, 100_000)]);
+}
