@@ -1,13 +1,13 @@
 # What falls short, and what we would do next
 
 ## First
-1. **A split of the nodes alone, three from four, can stop trading until it heals.** It did in two runs of three, one of them after a fix that handles only a clean cut (`docs/promises.md`).
-   Refusals were explicit and in time, but "any three can finish" did not hold. A stalled node knows whom it waits for, and not whom it can reach. It should report the second, from its links' heartbeats,
-   and a triple that is cut off at its deadline with no round done should count as stalled.
-2. **Some offences cost no bond**: a wrong share late in a making by exactly five, a lie in a making that a crash ends, columns that do not parse, a wrong commitment that only a salvage exposes (which
-   ejects), and keeping back only the nonces, for which there is no demand. No answer is wrong. `docs/security.md` says what each would take, and why keeping back words can never be punished.
-3. **A liar among three was once slashed 60 slots late**, and in a second run of the same workload at once. Sixty slots is a job's time limit, so we think that an inquiry hung. We did not find out.
-4. **A maker's statement leaks** one bit about a lane in about one fill of 8,000, by our reckoning (`attack-review.md`).
+1. **Ties name makers.** A rival that quotes on the best rung learns who else is there in about ten slots ([the attack](attack-review.md#ties-name-makers)). The makers' order must be secret, as the traders' is.
+2. **Not every schedule keeps the venue trading** ([the list](../docs/testing.md#twenty-thousand-schedules)). With exactly five nodes, little processor to spare and a small stock, runs fall behind the background, and
+   slots are refused. No answer is wrong.
+3. **Sealed quotes cost speed, and brought a run near a cliff** (below).
+4. **Some offences cost no bond.** `docs/security.md` says why for each, and what it would take. Never proving a result is one: it stops payments, and does not halt the venue.
+5. **Two nodes before a rotation and two after it can together read the balances.** The assumption now says so, and an ejection is followed by two rotations. The protocol is not mended.
+6. **A maker's statement leaks** one bit about a lane in about one fill of 8,000, by our reckoning (`attack-review.md`).
 
 ## Speed
 `docs/performance.md` has the runs. All targets are met on machines whose hosts are quiet, but for the last row.
