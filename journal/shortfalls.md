@@ -10,7 +10,8 @@
 6. **A maker's statement leaks** one bit about a lane in about one fill of 8,000, by our reckoning (`attack-review.md`).
 
 ## Speed
-`docs/performance.md` has the runs. All targets are met on machines whose hosts are quiet, but for the last row.
+[Performance](../docs/performance.md#with-sealed-quotes) has the runs. With sealed quotes the slowest 1% met its target in the longest run, and missed it on busier machines. A node uses up to 4.6 cores and
+sends up to 127 MB/s. The 600 slots, the half hour and the sweep have not been repeated. With public quotes, on quiet hosts, all targets were met but for the last row.
 
 | target, at 40,000 traders | what we saw |
 | --- | --- |
@@ -21,23 +22,24 @@
 | 40,000 traders on their own connections, on 100 small machines, for 30 minutes | 702 ms, flat, with twenty relays. Eight were too few |
 | a node uses 3.5 cores, 12 GB and 80 MB/s | at most 2.9 cores and 5.5 GB. The median node sends 74 MB/s, but **the three that prove send 84 to 91** |
 
-**Busy hosts are untested.** A build that takes twice as long missed every target on them, and we could not have such machines again. With the network capped at 150 MB/s the slowest of 40 slots took 599 and 909 ms.
-
 Next, in order of what we expect from each:
 1. Find why about one run in a hundred takes two to four times as long. It is the whole gap between the median and the slowest 1%. A long round waits for all six peers, where four would do.
 2. Deal the traders a slot early, and open the table before the close: about 40 ms, and a change to the market's rules.
 3. Order abridged blocks in consensus: about 25 ms.
-4. Pass the proofs round all seven nodes in a fixed turn, or send each to a relay from one prover, to bring the provers under 80 MB/s.
-5. Let a making survive the loss of one member. Today one paused node ends all that are under way.
+4. Send a making's corrections to two nodes only. A prototype sent 26.7 MB in place of 38.2 (`sealed-quotes.md`).
+5. Pass the proofs round all seven nodes in a fixed turn, or send each to a relay from one prover, to bring the provers under 80 MB/s.
+6. Let a making survive the loss of one member. Today one paused node ends all that are under way.
 
 ## Recovery
+- A trader's daemon that is frozen for over 300 slots, between a fill and its proof, leaves that fill `unchecked` for good. It should ask the archive from its oldest unproved slot (`docs/promises.md`, A).
+- On a machine with nothing to spare, up to four slots are refused about forty after four dead nodes have come back (`docs/promises.md`, B).
 - Three or four nodes stop trading after two to four proofs in a row have failed after their permits, as the openings that are left are kept for five.
 - With two of four validators' disks lost, the ledger may start again only on all four operators' word, and with three it cannot.
 - Nobody can have a slashing undone. The simulator once found a way in which all seven honest nodes were slashed. There may be others.
 
 ## Testing
 - The simulator's consensus is a model, and its striped rounds are one chunk long. Longer ones have tests of their own, and every real replay.
-- Four fault tests ask for less than they did, and none now reaches a commitment's ninth opening (`docs/promises.md`). The test of an overloaded venue replaces one that was dropped, and has had no second reader.
+- Three of the simulator's checks were loosened after they had failed (`docs/promises.md`). No test reaches a commitment's ninth opening.
 - A client's call to the validators with evidence, and a salvage, have been run in the simulator only. Evidence at full size is measured from its shapes.
 - The fuzzers ran for two to four minutes each. The `node` target manages nine inputs a second, and has seen about 3,000.
 - No test measures a whole process's memory. One run of half an hour showed it flat.
