@@ -11,7 +11,7 @@
 
 ## Speed
 [Performance](../docs/performance.md#with-sealed-quotes) has the runs. With sealed quotes the slowest 1% met its target in the longest run, and missed it on busier machines. A node uses up to 4.6 cores and
-sends up to 127 MB/s. The 600 slots, the half hour and the sweep have not been repeated. With public quotes, on quiet hosts, all targets were met but for the last row.
+sends up to 129 MB/s. The 600 slots, the half hour and the sweep have not been repeated. With public quotes, on quiet hosts, all targets were met but for the last row.
 
 | target, at 40,000 traders | what we saw |
 | --- | --- |
