@@ -22,20 +22,24 @@ struct Daemon {
     _folder: tempfile::TempDir,
 }
 
+fn first_trader(stage: Stage, folder: &std::path::Path) -> Setup {
+    Setup {
+        venue: stage.venue,
+        secrets: stage.keyring.trader(0),
+        folder: folder.join("data"),
+        relays: vec![RelayId(0)],
+        archives: Vec::new(),
+        via: Default::default(),
+        send_lead: None,
+        meter: Default::default(),
+    }
+}
+
 impl Daemon {
     fn start() -> Self {
         let (stage, folder) =
             (Stage::new(|it| it.relays = vec!["127.0.0.1:1".into(); 2]), tempfile::tempdir().unwrap());
-        let setup = Setup {
-            venue: stage.venue,
-            secrets: stage.keyring.trader(0),
-            folder: folder.path().join("data"),
-            relays: vec![RelayId(0)],
-            archives: Vec::new(),
-            via: Default::default(),
-            send_lead: None,
-            meter: Default::default(),
-        };
+        let setup = first_trader(stage, folder.path());
         let token = Token::read_or_make(&folder.path().join("token")).unwrap();
         let access = Access { token: token.clone(), names: vec!["desk.example".into()] };
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
@@ -215,16 +219,7 @@ fn a_daemon_dials_its_proxy_and_never_the_relay_itself() {
     let [relay, proxy] = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
     let [listed, instead] = [&relay, &proxy].map(|listener| listener.local_addr().unwrap().to_string());
     let (stage, folder) = (Stage::new(|it| it.relays = vec![listed.clone(); 2]), tempfile::tempdir().unwrap());
-    let setup = Setup {
-        venue: stage.venue,
-        secrets: stage.keyring.trader(0),
-        folder: folder.path().join("data"),
-        relays: vec![RelayId(0)],
-        archives: Vec::new(),
-        via: [(listed, instead)].into(),
-        send_lead: None,
-        meter: Default::default(),
-    };
+    let setup = Setup { via: [(listed, instead)].into(), ..first_trader(stage, folder.path()) };
     let _desk = Desk::start(setup, TraderId(0)).unwrap();
     [&relay, &proxy].into_iter().for_each(|listener| listener.set_nonblocking(true).unwrap());
     while proxy.accept().is_err() {

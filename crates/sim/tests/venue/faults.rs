@@ -52,14 +52,17 @@ fn a_node_comes_back_from_any_disk() {
     }
 }
 
+/// Each node loses its disk, four slots after the one before.
+fn wiped_in_turn(plan: Plan) -> Plan {
+    (0..7).fold(plan, |plan, n: u64| {
+        plan.with(1060 + 4000 * n..1500 + 4000 * n, Role::nodes([n as usize]), Harm::Kill(Leftovers::Nothing))
+    })
+}
+
 /// No first copy of any key is left when all of them then lose power.
 #[test]
 fn every_node_in_turn_comes_back_with_only_its_identity_key() {
-    let wipe = |plan: Plan, n: u64| {
-        plan.with(1060 + 4000 * n..1500 + 4000 * n, Role::nodes([n as usize]), Harm::Kill(Leftovers::Nothing))
-    };
-    let record =
-        keeps_its_promises(&(0..7).fold(Plan::calm(22, 40), wipe).with(31_000..31_500, Role::nodes(0..7), KILL));
+    let record = keeps_its_promises(&wiped_in_turn(Plan::calm(22, 40)).with(31_000..31_500, Role::nodes(0..7), KILL));
     assert!(record.refused().iter().all(|slot| (29..35).contains(&slot.0)), "{:?}", record.refused());
     assert_eq!(record.runs[&Slot(39)].0.crew.members, NodeSet::ALL);
 }
@@ -67,10 +70,7 @@ fn every_node_in_turn_comes_back_with_only_its_identity_key() {
 /// The stock outlasts every disk that it was made on, and results cannot be checked without its proofs.
 #[test]
 fn the_proofs_of_the_stock_outlast_its_makers_disks() {
-    let wipe = |plan: Plan, n: u64| {
-        plan.with(1060 + 4000 * n..1500 + 4000 * n, Role::nodes([n as usize]), Harm::Kill(Leftovers::Nothing))
-    };
-    let record = keeps_its_promises(&(0..7).fold(Plan { stock_slots: 60, ..Plan::calm(23, 30) }, wipe));
+    let record = keeps_its_promises(&wiped_in_turn(Plan { stock_slots: 60, ..Plan::calm(23, 30) }));
     let makings = Vec::from_iter(record.ledger.stock().flat_map(|item| &item.makings));
     assert!(makings.iter().any(|making| making.job < record.runs[&Slot(0)].0.job), "the opening stock is used up");
     assert!(makings.iter().all(|making| record.proofs.contains_key(&making.proof)));
