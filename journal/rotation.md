@@ -52,5 +52,8 @@ a node which is broken into later no longer adds to the one that left.
 `replay --stock 12 --rotation 3`, with 100 traders for 100 slots, on three cores. Each of two runs went through seven epochs, refused none of the workload's slots, and passed `check.py` and `audit`. In one, two nodes
 were dead for 25 slots. In the other, two were 700 and 2,000 ms late.
 
+At full size on separate machines, with `--rotation 10` and two nodes dead, 150 slots passed `check.py` with none refused. The median wait was 633 ms, and the slowest 1% waited 1,373. That was one run, and it
+was not repeated after the last changes to the scheduler and to the fetching of keys.
+
 ## Years of epochs
 The state kept every epoch's dealings, about 9 KB each. It now drops those with the epoch's keys, and the record 32 epochs later.

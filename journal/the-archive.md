@@ -48,6 +48,9 @@ Packets are passed on during the replay, the other relay carries the outcomes, a
 - Three offers made a follower jump at once, even while the fourth validator was sending it the blocks. That one now has a second to finish.
 - A node that never answered was asked for every proof that the others lacked, and waited for each time: 5 s a proof, with all sixteen lanes taken. One that does not answer is now left out for 30 s.
 - The first test of a lying archive wrapped only its main core, and its workers answered honestly. It was found because the test also demands that the liar be named.
+- A tape's proof was kept only by its makers, and an archive fetches it when the tape is used, 120 slots later. Nodes that lost their disks in turn, never more than two at once, lost such proofs for good,
+  and then no withdrawal could be paid. Three outside runs of 150 to 200 s showed it, and none of 60 s, which is shorter than the stock. An archive could fetch each proof when it is made, but a venue need not
+  have one up. So a node now fetches the stock's proofs that it lacks, after its tapes. The three seeds then passed.
 
 ## What we saw
 On four cores, with real daemons: eight traders and three makers, in one-second slots.
