@@ -2,11 +2,16 @@
 //!
 //! Each test first shows that its venue serves orders, so a busy machine is not taken for the attack.
 
+#![cfg(test)]
+
+#[allow(dead_code, reason = "the runbook's tests use the rest")]
+#[path = "../runbook/site.rs"]
+mod site;
 #[allow(dead_code, reason = "a caller needs only its own half")]
 #[path = "../../../net/src/tls.rs"]
 mod tls;
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -21,12 +26,18 @@ use tokio::net::TcpStream;
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
-use crate::site::{self, Site};
+use crate::site::Site;
 
 const SECOND: Duration = Duration::from_secs(1);
 const MB: usize = 1 << 20;
 /// All that `docs/performance.md` allows a node at full size.
 const NODE_MEMORY: u64 = 12 << 30;
+
+/// A flood would reach the venue beside it through the processors that they share, so these tests take turns.
+fn take_turn() -> MutexGuard<'static, ()> {
+    static TURN: Mutex<()> = Mutex::new(());
+    TURN.lock().unwrap_or_else(PoisonError::into_inner)
+}
 
 /// Makes links, and writes anything on them. Dropping it ends them all.
 struct Caller {
@@ -157,7 +168,7 @@ fn limit_memory(site: &Site, name: &str, bytes: u64) {
 
 #[test]
 fn one_false_certificate_from_a_validator_does_not_hang_a_node_or_cost_it_its_bond() {
-    let _turn = site::take_turn();
+    let _turn = take_turn();
     let mut site = open();
     let (caller, key) = (Caller::new(&site), corrupt(&mut site, "validator3"));
     outcomes(&site, "before", 10);
@@ -173,7 +184,7 @@ fn one_false_certificate_from_a_validator_does_not_hang_a_node_or_cost_it_its_bo
 
 #[test]
 fn one_false_certificate_for_each_node_does_not_stop_the_venue() {
-    let _turn = site::take_turn();
+    let _turn = take_turn();
     let mut site = open();
     let (caller, key) = (Caller::new(&site), corrupt(&mut site, "validator3"));
     outcomes(&site, "before", 10);
@@ -196,7 +207,7 @@ fn assert_none_dies(site: &mut Site, names: &[String]) {
 
 #[test]
 fn one_frame_from_a_relay_does_not_kill_a_node() {
-    let _turn = site::take_turn();
+    let _turn = take_turn();
     let mut site = open();
     let (caller, key) = (Caller::new(&site), corrupt(&mut site, "relay1"));
     limit_memory(&site, "node0", NODE_MEMORY);
@@ -207,7 +218,7 @@ fn one_frame_from_a_relay_does_not_kill_a_node() {
 /// It is the server that calls, so no firewall is in the way. Only the first caller is answered here.
 #[test]
 fn one_frame_from_an_archive_does_not_kill_a_server_that_names_it() {
-    let _turn = site::take_turn();
+    let _turn = take_turn();
     let mut site = open();
     let (caller, key, names) = (Caller::new(&site), corrupt(&mut site, "archive"), site.names());
     names.iter().for_each(|name| limit_memory(&site, name, NODE_MEMORY));
@@ -224,7 +235,7 @@ fn one_frame_from_an_archive_does_not_kill_a_server_that_names_it() {
 
 #[test]
 fn a_strangers_frame_costs_a_server_little_more_memory_than_its_length() {
-    let _turn = site::take_turn();
+    let _turn = take_turn();
     let site = open();
     let caller = Caller::new(&site);
     let ratios = [("relay0", 4), ("archive", 4), ("node0", 4), ("validator0", 16)].map(|(name, length)| {
@@ -260,7 +271,7 @@ fn some_proof(caller: &Caller, port: u16) -> Digest {
 #[test]
 fn a_stranger_who_asks_for_proofs_and_never_reads_does_not_fill_a_relays_memory() {
     const LINKS: usize = 32;
-    let _turn = site::take_turn();
+    let _turn = take_turn();
     let site = open();
     let (caller, port) = (Caller::new(&site), site.port("relay0"));
     outcomes(&site, "before", 5);
@@ -323,7 +334,7 @@ fn under_flood(site: &Site, callers: &[(SigningKey, String)], message: &Message)
 
 #[test]
 fn a_stranger_who_floods_two_validators_with_forged_notices_does_not_stop_the_ledger() {
-    let _turn = site::take_turn();
+    let _turn = take_turn();
     let site = open();
     let notice = Notice { epoch: Epoch(0), node: NodeId::new(0).unwrap(), says: Says::Ready };
     let forged = LedgerMessage::Submit(Transaction::Notice(stranger().sign(&Digest::default(), notice)));
@@ -334,7 +345,7 @@ fn a_stranger_who_floods_two_validators_with_forged_notices_does_not_stop_the_le
 /// No key is needed, so a firewall that lets in the venue's own machines lets a corrupt relay or node do this.
 #[test]
 fn idle_connections_to_the_validators_do_not_get_a_node_fined_for_a_restart() {
-    let _turn = site::take_turn();
+    let _turn = take_turn();
     let mut site = open();
     let limit = rustix::process::getrlimit(Resource::Nofile);
     rustix::process::setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
