@@ -20,6 +20,7 @@ use tracing::info;
 
 use crate::folder::{Folder, read_text, read_venue};
 use crate::gauges::Gauges;
+use crate::output::{self, tell};
 use crate::reader::Reader;
 use crate::trading::show;
 
@@ -247,8 +248,8 @@ impl RunMaker {
             tokio::select! {
                 failed = serving.run() => return failed,
                 event = events.recv(), if is_watched => match event {
-                    Ok(Event::Fill(fill)) => println!("slot {}: {}", fill.slot, show::fill(&fill)),
-                    Ok(Event::Rules(quoting)) => print!("{}", show::quoting(&quoting)),
+                    Ok(Event::Fill(fill)) => tell!("slot {}: {}", fill.slot, show::fill(&fill)),
+                    Ok(Event::Rules(quoting)) => output::print_done(&show::quoting(&quoting)),
                     Ok(_) | Err(RecvError::Lagged(_)) => {}
                     Err(RecvError::Closed) => bail!("the client has stopped"),
                 },

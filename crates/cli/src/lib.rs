@@ -1,5 +1,8 @@
 //! The commands of the `quillmark` program.
 
+// They panic on a closed pipe or a full disk: see `output`.
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
 mod archive;
 mod audit;
 mod capture;

@@ -1,4 +1,12 @@
 //! How a command's results and failures reach a person, or a script.
+//!
+//! `println!` panics on a closed pipe or a full disk, so a lint keeps it out of this crate. In its place:
+//!
+//! | for | use | if it cannot be written |
+//! | --- | --- | --- |
+//! | what the command is run to get, such as a table or a signature | [`print`] | the command fails |
+//! | word of what has been done, such as a deposit | [`tell!`] | it goes to stderr. A failure would invite a repeat |
+//! | progress, advice and warnings, on stderr | [`remark!`] | it is lost |
 
 use std::io::{self, Write};
 
@@ -10,6 +18,25 @@ pub fn print(text: &str) -> io::Result<()> {
     let printed = io::stdout().write_all(text.as_bytes());
     printed.or_else(|error| if error.kind() == io::ErrorKind::BrokenPipe { Ok(()) } else { Err(error) })
 }
+
+/// Prints word of what has been done. The exit code stays that of the deed.
+pub fn print_done(text: &str) {
+    if let Err(error) = print(text) {
+        say(&format!("cannot print this ({error}): {}", text.trim_end()));
+    }
+}
+
+/// [`print_done`], with the arguments of `println!`.
+macro_rules! tell {
+    ($($words:tt)*) => { $crate::output::print_done(&(format!($($words)*) + "\n")) };
+}
+
+/// [`say`], with the arguments of `eprintln!`.
+macro_rules! remark {
+    ($($words:tt)*) => { $crate::output::say(&format!($($words)*)) };
+}
+
+pub(crate) use {remark, tell};
 
 /// Says on stderr why a command failed. In JSON that has the shape of a daemon's errors, and its code if it gave one.
 pub fn fail(error: &anyhow::Error, in_json: bool) {
@@ -26,7 +53,8 @@ fn as_json(code: Value, message: &str) -> String {
     json!({ "error": code, "message": message }).to_string()
 }
 
-fn say(line: &str) {
+/// Writes a line on stderr.
+pub fn say(line: &str) {
     // The log may be on the very disk that is full.
     _ = writeln!(io::stderr(), "{line}");
 }

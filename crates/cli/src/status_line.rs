@@ -6,6 +6,8 @@ use std::time::{Duration, Instant};
 
 use indicatif::{ProgressBar, ProgressStyle};
 
+use crate::output::remark;
+
 const ON_A_TERMINAL: Duration = Duration::from_millis(100);
 /// A wait that is shorter than this leaves nothing in a log.
 const BRIEF: Duration = Duration::from_secs(2);
@@ -35,7 +37,7 @@ impl StatusLine {
         }
         self.shown = Some(Instant::now());
         if self.spinner.is_hidden() {
-            eprintln!("{:>4}s {status}", self.spinner.elapsed().as_secs());
+            remark!("{:>4}s {status}", self.spinner.elapsed().as_secs());
         } else {
             self.spinner.set_message(status.to_string());
         }
@@ -43,7 +45,7 @@ impl StatusLine {
 
     /// Prints a line that stays.
     pub fn say(&self, line: impl Display) {
-        self.spinner.suspend(|| eprintln!("{line}"));
+        self.spinner.suspend(|| remark!("{line}"));
     }
 }
 

@@ -17,6 +17,7 @@ use crate::daemon::{
 };
 use crate::folder::{Config, Folder, read_text};
 use crate::operate::Card;
+use crate::output::tell;
 use crate::stage::{Fault, Host, Layout, MarketSize, Staging, Workload, prepare};
 use crate::status_line::StatusLine;
 
@@ -90,10 +91,10 @@ impl Up {
         let staging = Staging { archive: Some(ARCHIVE_CARD.into()), ..staging };
         let mut local = LocalVenue::play(&self.workload(), &keyring, self.size, staging, self.dir.as_deref())?;
         let folder = std::path::absolute(&local.folder)?;
-        println!("The genesis file, and each process's folder and log: {}", folder.display());
+        tell!("The genesis file, and each process's folder and log: {}", folder.display());
         for member in &local.host.plan.members {
             if let Some(address) = Folder(folder.join(member.to_string())).config()?.monitor {
-                println!("  {:<11} http://{address}/metrics", member.to_string());
+                tell!("  {:<11} http://{address}/metrics", member.to_string());
             }
         }
 
@@ -125,19 +126,17 @@ impl Up {
         let (program, token) =
             (std::env::args().next().unwrap_or_default(), Token::read(&folder.join("trader/token"))?);
         let (fix, folder) = (read_text(&folder.join("trader/fix-address"))?, folder.display());
-        println!("\nThe venue is open.");
-        println!("  console     http://{}/", console.address);
-        println!("  trader      http://{}/#{}", trader.address, token.expose());
-        println!("  FIX 4.4     {}, as {FIX_NAME}, with trader/token as the password", fix.trim());
-        println!("  maker       http://{}/openapi.json", maker.address);
-        println!("  archive     {}, which `audit` reads", archive_folder.display());
-        println!(
-            "Their folders are `trader` and `maker`. `spare-trader` and `spare-maker` are funded, and yours to run."
-        );
-        println!(
+        tell!("\nThe venue is open.");
+        tell!("  console     http://{}/", console.address);
+        tell!("  trader      http://{}/#{}", trader.address, token.expose());
+        tell!("  FIX 4.4     {}, as {FIX_NAME}, with trader/token as the password", fix.trim());
+        tell!("  maker       http://{}/openapi.json", maker.address);
+        tell!("  archive     {}, which `audit` reads", archive_folder.display());
+        tell!("Their folders are `trader` and `maker`. `spare-trader` and `spare-maker` are funded, and yours to run.");
+        tell!(
             "\nIn another terminal:\n  export QUILLMARK_DAEMON={folder}/trader QUILLMARK_GENESIS={folder}/genesis.json"
         );
-        println!("  {program} order buy 250 ACME --limit 101.25\n  {program} status\n\nCtrl-C stops all of it.");
+        tell!("  {program} order buy 250 ACME --limit 101.25\n  {program} status\n\nCtrl-C stops all of it.");
 
         let mut status = StatusLine::default();
         let mut full = std::pin::pin!(fills_up([local.folder.clone(), archive_folder], self.disk_gb));

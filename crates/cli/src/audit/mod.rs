@@ -27,6 +27,7 @@ use self::running::{BoxedSource, run_to_end};
 pub use self::running::{Watch, live_source};
 pub use self::viewing_key::MakeViewingKey;
 use crate::folder::read_venue_for;
+use crate::output::{self, tell};
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true)]
@@ -181,7 +182,7 @@ impl Task {
                 let (first, last) = (Slot(*slots.start()), Slot(*slots.end()));
                 let acceptance = Acceptance { first, last, by, reason, at: timestamp(Time::now()) };
                 AuditFolder(folder).accept(&acceptance)?;
-                println!("Accepted, and recorded: {acceptance}");
+                tell!("Accepted, and recorded: {acceptance}");
             }
             Self::Show { folder, json } => {
                 let folder = AuditFolder(folder);
@@ -197,7 +198,7 @@ impl Task {
 
 impl Verify {
     pub fn run(self) -> Result<()> {
-        explain_evidence(&self.file, &self.genesis).map(|explanation| println!("{explanation}"))
+        Ok(output::print(&(explain_evidence(&self.file, &self.genesis)? + "\n"))?)
     }
 }
 

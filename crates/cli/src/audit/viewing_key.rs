@@ -19,7 +19,7 @@ use serde_json::json;
 
 use super::{parse_range, timestamp};
 use crate::folder::Folder;
-use crate::output;
+use crate::output::{self, tell};
 use crate::reader::Reader;
 
 #[derive(clap::Args)]
@@ -68,14 +68,14 @@ impl MakeViewingKey {
             let value = json!({ "file": self.file, "epochs": [first, last], "from": from, "reads_on": reads_on });
             return Ok(output::print(&format!("{value}\n"))?);
         }
-        println!("Whoever has {file} can read all that {account} did in epochs {first} to {last}, from {from}.");
+        tell!("Whoever has {file} can read all that {account} did in epochs {first} to {last}, from {from}.");
         if reads_on {
-            println!(
+            tell!(
                 "THIS KEY READS ON: epoch {last} has not ended. Until it does, the holder can read each new order, as \
                  soon as it is sent. That cannot be taken back."
             );
         } else {
-            println!("Those epochs have ended, so it reads nothing that is done from now on.");
+            tell!("Those epochs have ended, so it reads nothing that is done from now on.");
         }
         Ok(())
     }

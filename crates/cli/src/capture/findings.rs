@@ -10,6 +10,7 @@ use rayon::prelude::*;
 
 use super::battery::{FIRST_READ, LEVEL, Series, Test, resolution};
 use super::plot::histograms;
+use crate::output::{self, tell};
 
 /// A capture says nothing unless the venue traded: each daemon must have this many fills for each order.
 const LEAST_FILLED: f64 = 0.9;
@@ -52,7 +53,7 @@ pub fn judge(honest: &[Case], planted: &[Case], slot_ms: u32, out: &Path) -> Res
     writeln!(report, "A test fires at p < {threshold:.1e}, which is {LEVEL} / {count}.\n")?;
     describe_daemons(&mut report, honest, threshold)?;
     describe_streams(&mut report, &Vec::from_iter(tests.iter().flatten()), threshold)?;
-    print!("{report}");
+    output::print_done(&report);
     fs::write(out.join("report.md"), report)?;
     // The trader on the slowest disk, beside the planted delay.
     let plotted = honest.iter().rfind(|case| case.title.contains("FIX")).into_iter().chain(planted.first());
@@ -79,7 +80,7 @@ pub fn judge(honest: &[Case], planted: &[Case], slot_ms: u32, out: &Path) -> Res
         );
         ensure!(!case.first_reads()[0].is_empty(), "the {title} went round its tap: it ignores `via`");
     }
-    println!("\nNo test told an order from cover, and both planted leaks were caught.");
+    tell!("\nNo test told an order from cover, and both planted leaks were caught.");
     Ok(())
 }
 

@@ -12,6 +12,7 @@ use qm_protocol::Offence;
 
 use super::audience::{Audience, Seen};
 use crate::audit::explain_evidence;
+use crate::output::tell;
 use crate::stage::{Harm, Member, Role};
 
 const ORDER: Order = Order { asset: Asset(0), side: Side::Buy, size: Lots(250), limit: Price(10_125) };
@@ -30,18 +31,18 @@ pub async fn fill(audience: &mut Audience) -> Result<Slot> {
     for _ in 0..TRIES {
         // The first slots are left idle, to show beside the order.
         let slot = audience.open_slot().next().max(Slot(3));
-        println!("   You send, in slot {slot}: {}", describe(&listing, &ORDER));
+        tell!("   You send, in slot {slot}: {}", describe(&listing, &ORDER));
         let (own, wait) = audience.order(ORDER, slot).await?;
         match (own.outcome.fill, own.outcome.status) {
             (Some(fill), _) => {
                 let (price, wait) = (listing.cash(fill.price.0), wait.as_millis());
-                println!("   Placed, with {} nodes' signed receipts.", own.receipts);
-                println!("   Filled at {price}, {wait} ms after the slot closed.");
+                tell!("   Placed, with {} nodes' signed receipts.", own.receipts);
+                tell!("   Filled at {price}, {wait} ms after the slot closed.");
                 return Ok(slot);
             }
             (_, status @ (Status::NoQuote | Status::Busy | Status::Missed | Status::Refused)) => {
                 let why = audience.slots.get(&slot).and_then(|seen| seen.refusal).map(|why| format!(" ({why})"));
-                println!("   It came back {status}{}, and nothing was traded.", why.unwrap_or_default())
+                tell!("   It came back {status}{}, and nothing was traded.", why.unwrap_or_default())
             }
             (_, status) => bail!("the order came back {status}"),
         }
@@ -52,7 +53,7 @@ pub async fn fill(audience: &mut Audience) -> Result<Slot> {
 pub async fn show_both_sides(audience: &mut Audience, slot: Slot) -> Result<()> {
     audience.until_slot("the next slot", slot.next(), |seen| seen.by_trader.and(seen.receipts)).await?;
     let listing = Listing::of(&audience.venue.genesis);
-    println!("\n   {:<6}{:<40}what a node saw of you", "slot", "what you saw");
+    tell!("\n   {:<6}{:<40}what a node saw of you", "slot", "what you saw");
     for (slot, seen) in audience.slots.range(Slot(slot.0 - 2)..=slot.next()) {
         let own = seen.by_trader.and_then(|(own, _)| Some((own.order?, own.outcome.status)));
         let sent = own.map_or("no order".into(), |(order, status)| format!("{}: {status}", describe(&listing, &order)));
@@ -60,7 +61,7 @@ pub async fn show_both_sides(audience: &mut Audience, slot: Slot) -> Result<()> 
             || "nothing".into(),
             |([a, b, c], count)| format!("{a:08x} {b:08x} {c:08x}, one of {count} packets"),
         );
-        println!("   {:<6}{sent:<40}{saw}", slot.0);
+        tell!("   {:<6}{sent:<40}{saw}", slot.0);
     }
     Ok(())
 }
@@ -81,23 +82,21 @@ pub async fn compare_traffic(audience: &mut Audience, mut slot: Slot) -> Result<
         let is_idle =
             |slot: Slot| audience.slots.get(&slot).is_none_or(|it| it.by_trader.is_none_or(|it| it.0.order.is_none()));
 
-        println!("   {:<22}{:>24}{:>24}{:>24}", "messages / bytes sent", "by you", "by relay0", "by node0");
+        tell!("   {:<22}{:>24}{:>24}{:>24}", "messages / bytes sent", "by you", "by relay0", "by node0");
         for slot in slots.clone().map(Slot) {
             let [own, relay, node] = row(slot).map(|it| format!("{} / {}", it.messages_out, it.bytes_out));
             let label = format!("slot {slot}, {}", if is_idle(slot) { "idle" } else { "your order" });
-            println!("   {label:<22}{own:>24}{relay:>24}{node:>24}");
+            tell!("   {label:<22}{own:>24}{relay:>24}{node:>24}");
         }
         let was_counted = !row(slot).contains(&SlotTraffic::default());
         if let Some(twin) = slots.map(Slot).find(|&other| was_counted && is_idle(other) && row(other) == row(slot)) {
-            println!(
+            tell!(
                 "   Slot {slot} is the same as slot {twin} to the byte, in what each sent and in what each received."
             );
             return Ok(());
         }
         if tries_left > 0 {
-            println!(
-                "   No idle slot is exactly like the order's. A busy machine makes nodes ask twice, so try again."
-            );
+            tell!("   No idle slot is exactly like the order's. A busy machine makes nodes ask twice, so try again.");
             slot = fill(audience).await?;
         }
     }
@@ -106,18 +105,18 @@ pub async fn compare_traffic(audience: &mut Audience, mut slot: Slot) -> Result<
 
 pub async fn check_proof(audience: &mut Audience, slot: Slot) -> Result<()> {
     let proved = audience.until_slot("the proof", slot, |seen| seen.proved).await?.as_millis();
-    println!("   Your client found its own order and fill in the proof of slot {slot}, {proved} ms after the close.");
+    tell!("   Your client found its own order and fill in the proof of slot {slot}, {proved} ms after the close.");
     let audited = |seen: &Seen| Some(seen.audited.as_ref()?.as_ref().err().map(ToString::to_string));
     if let Some(why) = audience.until_slot("the auditor's word", slot, audited).await? {
         bail!("the auditor did not accept the proof of slot {slot}: {why}");
     }
-    println!("   An auditor with no secret checked the whole proof: every fill in the slot follows the makers' rules.");
+    tell!("   An auditor with no secret checked the whole proof: every fill in the slot follows the makers' rules.");
     Ok(())
 }
 
 pub async fn pause(audience: &mut Audience) -> Result<()> {
     let (node, from) = (seat(PAUSED)?, audience.open_slot());
-    println!("   {node} is stopped with SIGSTOP, and woken {} s later.", PAUSE.as_secs());
+    tell!("   {node} is stopped with SIGSTOP, and woken {} s later.", PAUSE.as_secs());
     audience.local.host.inflict(member(PAUSED), Harm::Pause, PAUSE);
     let first_seal = |from: Slot, has_it: bool| {
         move |it: &Audience| {
@@ -129,14 +128,14 @@ pub async fn pause(audience: &mut Audience) -> Result<()> {
     let back = audience.until("its next receipt", first_seal(missed, true)).await?;
     let (left, terms) = (audience.bond(node), &audience.venue.genesis.terms);
     ensure!(left == terms.bond, "{node} was slashed for a pause");
-    println!("   Slot {missed} was sealed without its receipt, and it was back for slot {back}.");
-    println!("   The tolerance is {} slots, so it still has all {left} of its bond.", terms.tolerance_slots);
+    tell!("   Slot {missed} was sealed without its receipt, and it was back for slot {back}.");
+    tell!("   The tolerance is {} slots, so it still has all {left} of its bond.", terms.tolerance_slots);
     Ok(())
 }
 
 pub async fn lie(audience: &mut Audience) -> Result<()> {
     let node = seat(LIAR)?;
-    println!("   {node}'s operator restarts it with a program that sends wrong shares.");
+    tell!("   {node}'s operator restarts it with a program that sends wrong shares.");
     audience.local.host.corrupt(member(LIAR), Harm::Lie)?;
     let is_the_lie = |it: &&qm_audit::Dossier| (it.slashing.node, it.slashing.offence) == (node, Offence::WrongShare);
     let caught = |it: &Audience| it.dossiers.iter().find(is_the_lie).filter(|_| it.bond(node) == 0).cloned();
@@ -144,9 +143,9 @@ pub async fn lie(audience: &mut Audience) -> Result<()> {
 
     let (file, genesis) = (audience.local.folder.join("evidence"), audience.local.folder.join("genesis.json"));
     fs::write(&file, dossier.to_bytes()).with_context(|| format!("cannot write {}", file.display()))?;
-    println!("   The others catch it by themselves. Anyone can check their evidence, offline:");
-    println!("   $ quillmark verify evidence --genesis genesis.json");
-    explain_evidence(&file, &genesis)?.lines().for_each(|line| println!("     {line}"));
+    tell!("   The others catch it by themselves. Anyone can check their evidence, offline:");
+    tell!("   $ quillmark verify evidence --genesis genesis.json");
+    explain_evidence(&file, &genesis)?.lines().for_each(|line| tell!("     {line}"));
     Ok(())
 }
 
@@ -159,12 +158,12 @@ pub async fn kill_four(audience: &mut Audience) -> Result<()> {
     };
     audience.until("the nodes to make up their stock", is_restocked).await?;
     let survivors: NodeSet = NodeId::all().take(SMALL_CREW).collect();
-    println!("   {} are killed with SIGKILL.", names(NodeSet::ALL - survivors));
+    tell!("   {} are killed with SIGKILL.", names(NodeSet::ALL - survivors));
     (SMALL_CREW..NODES).for_each(|index| audience.local.host.inflict(member(index), Harm::Kill, Duration::MAX));
     let slot = fill(audience).await?;
     let crew = audience.until_slot("the ledger's word", slot, |seen| seen.crew).await?;
     ensure!(crew == survivors, "the slot was run by {}", names(crew));
-    println!("   {} ran the slot alone, and proved it before it was settled.", names(crew));
+    tell!("   {} ran the slot alone, and proved it before it was settled.", names(crew));
 
     let (liar, bond) = (seat(LIAR)?, audience.venue.genesis.terms.bond);
     let wronged = audience.ledger.slashings().iter().find(|it| it.node != liar && it.offence != Offence::Silence);

@@ -12,6 +12,7 @@ use std::time::Instant;
 use anyhow::Result;
 
 use self::audience::Audience;
+use crate::output::tell;
 use crate::stage::{MarketSize, Staging};
 use crate::up::{LocalVenue, local_slot_ms};
 
@@ -37,29 +38,30 @@ impl Demo {
         let (began, slot_ms) = (Instant::now(), self.slot_ms.unwrap_or_else(local_slot_ms));
         let staging = Staging { stock: Some(STOCK), count_traffic: true, ..Staging::with_slots_of(slot_ms) };
         let local = LocalVenue::start(SIZE, staging, self.dir.as_deref())?;
-        println!(
+        tell!(
             "Started 7 nodes, 4 validators and 2 relays, each its own process, with {} makers and {} other traders.",
-            SIZE.makers, SIZE.traders
+            SIZE.makers,
+            SIZE.traders
         );
         let mut audience = Audience::arrive(local).await?;
-        println!("The nodes have made their keys, and the venue is open. You are trader {}.", audience.trader);
+        tell!("The nodes have made their keys, and the venue is open. You are trader {}.", audience.trader);
 
-        println!("\n1. An order fills");
+        tell!("\n1. An order fills");
         let slot = acts::fill(&mut audience).await?;
         acts::show_both_sides(&mut audience, slot).await?;
-        println!("\n2. The traffic is the same as when idle");
+        tell!("\n2. The traffic is the same as when idle");
         acts::compare_traffic(&mut audience, slot).await?;
-        println!("\n3. The proof verifies");
+        tell!("\n3. The proof verifies");
         acts::check_proof(&mut audience, slot).await?;
-        println!("\n4. A node pauses for three seconds, and keeps its bond");
+        tell!("\n4. A node pauses for three seconds, and keeps its bond");
         acts::pause(&mut audience).await?;
-        println!("\n5. A node lies, and loses its bond");
+        tell!("\n5. A node lies, and loses its bond");
         acts::lie(&mut audience).await?;
-        println!("\n6. Four nodes die, and an order still fills");
+        tell!("\n6. Four nodes die, and an order still fills");
         acts::kill_four(&mut audience).await?;
 
         let seconds = began.elapsed().as_secs();
-        println!("\nAll six happened, in {seconds} s. To trade on such a venue yourself, run `quillmark up`.");
+        tell!("\nAll six happened, in {seconds} s. To trade on such a venue yourself, run `quillmark up`.");
         Ok(())
     }
 }

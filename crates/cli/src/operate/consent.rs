@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::card::{Card, read_as};
 use crate::folder::{Folder, read_text};
+use crate::output::{self, remark};
 use crate::reader::Reader;
 
 #[derive(clap::Args)]
@@ -80,9 +81,8 @@ impl GiveConsent {
         };
         let instruction = Instruction { sequence: self.number.unwrap_or(reader.ledger.next_instruction()), command };
         let signature = hex::encode(identity.signature(&venue.id, &instruction).0);
-        eprintln!("You consent to {}. Hand this to the custodian.", describe(&venue, &instruction));
-        println!("{}", serde_json::to_string(&Consent { number: instruction.sequence, signature })?);
-        Ok(())
+        remark!("You consent to {}. Hand this to the custodian.", describe(&venue, &instruction));
+        Ok(output::print(&(serde_json::to_string(&Consent { number: instruction.sequence, signature })? + "\n"))?)
     }
 }
 

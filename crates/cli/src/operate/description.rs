@@ -16,6 +16,7 @@ use serde::Deserialize;
 
 use super::card::{Card, read_as};
 use crate::folder::{read_text, read_venue};
+use crate::output::tell;
 use crate::status_line::with_progress;
 
 #[derive(clap::Args)]
@@ -84,26 +85,26 @@ impl MakeGenesis {
             qm_net::write_atomically(&self.out, &[venue.genesis.to_json().as_bytes()])?;
         }
         let Genesis { name, symbols, shape, terms, traders, makers, validators, relays, .. } = &venue.genesis;
-        println!("{out} is the genesis file of {name}");
-        println!("  servers   {NODES} nodes, {} validators, {} relays", validators.len(), relays.len());
-        println!("  assets    {}", symbols.join(" "));
-        println!(
+        tell!("{out} is the genesis file of {name}");
+        tell!("  servers   {NODES} nodes, {} validators, {} relays", validators.len(), relays.len());
+        tell!("  assets    {}", symbols.join(" "));
+        tell!(
             "  accounts  {} of {} traders, {} of {} makers",
             traders.len(),
             shape.traders,
             makers.len(),
             shape.makers
         );
-        println!(
+        tell!(
             "  slots     {} ms, with {} lanes, and at least {} traders",
             terms.slot_ms,
             shape.lanes(),
             terms.floor_traders
         );
-        println!("  bonds     {}, and silence costs nothing for {} slots", terms.bond, terms.tolerance_slots);
-        println!("  version   {}", venue.genesis.build.version);
-        println!("  hash      {}", hex::encode(venue.id.0));
-        println!("Compare the hash with every other party, by a channel that you trust.");
+        tell!("  bonds     {}, and silence costs nothing for {} slots", terms.bond, terms.tolerance_slots);
+        tell!("  version   {}", venue.genesis.build.version);
+        tell!("  hash      {}", hex::encode(venue.id.0));
+        tell!("Compare the hash with every other party, by a channel that you trust.");
         Ok(())
     }
 }

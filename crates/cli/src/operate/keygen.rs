@@ -10,6 +10,7 @@ use zeroize::Zeroizing;
 
 use super::card::{Card, Party};
 use crate::folder::{Config, Folder};
+use crate::output::{self, remark};
 
 #[derive(clap::Args)]
 pub struct Keygen {
@@ -48,8 +49,8 @@ impl Keygen {
         let config = Config { genesis: "genesis.json".into(), listen, monitor: self.monitor, ..Config::default() };
         Folder::create(self.folder.clone(), &config, &[secrets])?;
         fs::write(self.folder.join("public.json"), &card).with_context(|| format!("cannot write in {shown}"))?;
-        print!("{card}");
-        eprintln!("Hand over {shown}/public.json, and show {shown}/key to nobody. Put genesis.json beside them.");
+        output::print_done(&card);
+        remark!("Hand over {shown}/public.json, and show {shown}/key to nobody. Put genesis.json beside them.");
         Ok(())
     }
 }

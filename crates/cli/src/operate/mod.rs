@@ -5,9 +5,11 @@
 
 mod card;
 mod consent;
+#[allow(clippy::print_stdout, clippy::print_stderr)]
 mod custodian;
 mod description;
 mod keygen;
+#[allow(clippy::print_stdout, clippy::print_stderr)]
 mod last_resort;
 mod prices;
 mod status;

@@ -13,13 +13,14 @@ use serde_json::json;
 
 use super::history::History;
 use crate::folder::read_venue;
+use crate::output::remark;
 use crate::stage::{Member, Part, Plan, Role, vault};
 
 /// Every process, and the part that it wrote in.
 type Authors<'a> = BTreeMap<Member, &'a Part>;
 
 pub fn collect(parts: &[Part], record: &Path) -> Result<()> {
-    eprintln!("writing the record");
+    remark!("writing the record");
     let plans = parts.iter().map(|part| Plan::read(&part.0)).collect::<Result<Vec<_>>>()?;
     let authors: Authors =
         parts.iter().zip(&plans).flat_map(|(part, plan)| plan.members.iter().map(move |&it| (it, part))).collect();

@@ -10,6 +10,7 @@ use qm_primitives::Digest;
 use qm_protocol::Keyring;
 
 use crate::folder::read_text;
+use crate::output::{remark, tell};
 use crate::stage::{Host, Layout, Part, Staging, Workload, prepare};
 
 /// The whole replay on this machine, or one of its steps.
@@ -73,10 +74,10 @@ impl Replay {
                 let layout = Layout::parse(&read_text(&hosts)?).with_context(|| format!("{}", hosts.display()))?;
                 let keyring = Keyring::new(&Digest::of("quillmark replay seed", &seed).0);
                 let folders = prepare(&Workload::read(&workload)?, &layout, &staging, &keyring, &dir)?;
-                folders.iter().for_each(|folder| println!("{}", folder.display()));
+                folders.iter().for_each(|folder| tell!("{}", folder.display()));
                 Ok(())
             }
-            Some(Step::Host { folder }) => host(&folder).await.map(|part| println!("{}", part.0.display())),
+            Some(Step::Host { folder }) => host(&folder).await.map(|part| tell!("{}", part.0.display())),
             Some(Step::Collect { parts, record }) => {
                 make_room(&record)?;
                 collect::collect(&Vec::from_iter(parts.into_iter().map(Part)), &record)
@@ -90,7 +91,7 @@ impl Replay {
 }
 
 async fn on_loopback(workload: &Path, record: &Path, dir: Option<&Path>, staging: &Staging) -> Result<()> {
-    eprintln!("reading the workload, and making every party's keys");
+    remark!("reading the workload, and making every party's keys");
     let workload = Workload::read(workload)?;
     make_room(record)?;
     let scratch = tempfile::Builder::new().prefix("quillmark-").tempdir()?;

@@ -61,7 +61,7 @@ impl Trading {
             Self::StopTrying { id, target } => {
                 OrderRequest::check_id(&id)?;
                 let ticket: Ticket = target.trader()?.post(&format!("/v1/orders/{id}/stop"), &())?;
-                target.print(&ticket, |it| show::orders(std::slice::from_ref(it)))
+                target.print_done(&ticket, |it| show::orders(std::slice::from_ref(it)))
             }
             Self::Rule(rule) => rule.run(),
             Self::Balances(target) => target.print(&target.connect()?.get("/v1/balances")?, show::holdings),

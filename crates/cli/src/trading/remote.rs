@@ -56,7 +56,16 @@ impl Target {
     }
 
     pub fn print<T: Serialize>(&self, value: &T, in_words: impl FnOnce(&T) -> String) -> Result<()> {
-        Ok(crate::output::print(&if self.json { serde_json::to_string(value)? + "\n" } else { in_words(value) })?)
+        Ok(crate::output::print(&self.render(value, in_words)?)?)
+    }
+
+    /// The same for what the daemon has done, which stands even if it cannot be printed.
+    pub fn print_done<T: Serialize>(&self, value: &T, in_words: impl FnOnce(&T) -> String) -> Result<()> {
+        self.render(value, in_words).map(|text| crate::output::print_done(&text))
+    }
+
+    fn render<T: Serialize>(&self, value: &T, in_words: impl FnOnce(&T) -> String) -> Result<String> {
+        Ok(if self.json { serde_json::to_string(value)? + "\n" } else { in_words(value) })
     }
 }
 

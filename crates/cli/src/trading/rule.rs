@@ -72,14 +72,14 @@ impl Rule {
             Self::Send { file, target } => {
                 let rules =
                     RuleSet::from_toml(&read_text(&file)?).with_context(|| format!("{} is wrong", file.display()))?;
-                target.print(&target.maker()?.post("/v1/rules", &rules)?, show::quoting)
+                target.print_done(&target.maker()?.post("/v1/rules", &rules)?, show::quoting)
             }
             Self::Show(target) => target.print(&target.maker()?.get("/v1/rules")?, show::quoting),
-            Self::Pull(target) => target.print(&target.maker()?.post("/v1/pull", &())?, show::quoting),
+            Self::Pull(target) => target.print_done(&target.maker()?.post("/v1/pull", &())?, show::quoting),
             Self::Reset { symbol, target } => {
                 let escaped = |symbol: String| String::from_iter(symbol.bytes().map(|byte| format!("%{byte:02x}")));
                 let query = symbol.map(|symbol| format!("?symbol={}", escaped(symbol))).unwrap_or_default();
-                target.print(&target.maker()?.post(&format!("/v1/reset{query}"), &())?, show::quoting)
+                target.print_done(&target.maker()?.post(&format!("/v1/reset{query}"), &())?, show::quoting)
             }
         }
     }

@@ -1,0 +1,27 @@
+//! A command's exit code says what it did, whatever becomes of its output.
+
+#![cfg(test)]
+
+use std::fs::File;
+use std::process::{Command, Stdio};
+
+fn closed_pipe() -> Stdio {
+    std::io::pipe().unwrap().1.into()
+}
+
+fn full_disk() -> Stdio {
+    File::create("/dev/full").unwrap().into()
+}
+
+#[test]
+fn a_command_outlasts_a_closed_pipe_and_a_full_disk() {
+    for broken in [closed_pipe, full_disk] {
+        let folder = tempfile::tempdir().unwrap();
+        let mut keygen = Command::new(env!("CARGO_BIN_EXE_quillmark"));
+        keygen.args(["keygen", "trader"]).arg(folder.path());
+        let mut run = || keygen.stdout(broken()).stderr(broken()).status().unwrap().code();
+        assert_eq!(run(), Some(0));
+        assert!(folder.path().join("public.json").exists());
+        assert_eq!(run(), Some(1), "keys are never overwritten");
+    }
+}
