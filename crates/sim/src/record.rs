@@ -76,7 +76,7 @@ pub struct Record {
     pub stalls: BTreeMap<JobId, (Slot, NodeSet)>,
     /// Who sent a message of degree 4, and for which slot's making.
     pub multiplied: BTreeSet<(Role, Slot)>,
-    /// The rounds in which each corrupt node sent shares, by job.
+    /// The rounds in which each node sent shares while it ran a tampered program, by job.
     pub shared: BTreeMap<(Role, JobId), BTreeSet<u32>>,
     /// Who sent a vote, and for which slot.
     pub voted: BTreeSet<(Role, Slot)>,
@@ -259,7 +259,7 @@ impl Record {
     }
 
     /// Takes any message that is sent.
-    pub(crate) fn overhear(&mut self, from: Role, message: &Message) {
+    pub(crate) fn overhear(&mut self, from: Role, is_tampered: bool, message: &Message) {
         match message {
             Message::Ledger(LedgerMessage::Block(block)) => self.file_evidence(block),
             Message::Ledger(LedgerMessage::Submit(it @ (Transaction::Evidence(..) | Transaction::LateReceipt(_))))
@@ -269,7 +269,7 @@ impl Record {
             }
             Message::Vote(vote) => _ = self.voted.insert((from, vote.claim.slot)),
             Message::Work(slot, qm_mpc::Message::Part(job, part)) => {
-                if part.header.body.kind == Kind::Shares && self.plan.is_corrupt(from) {
+                if part.header.body.kind == Kind::Shares && is_tampered {
                     self.shared.entry((from, *job)).or_default().insert(part.header.body.round);
                 }
                 self.multiplied.extend((part.header.body.kind == Kind::Products).then_some((from, *slot)));

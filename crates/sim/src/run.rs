@@ -289,8 +289,10 @@ impl Run {
                         _ => None,
                     };
                     let whole = whole.map(|block| Message::Ledger(LedgerMessage::Block(block)));
-                    self.record.overhear(self.cast.roles()[machine.0], whole.as_ref().unwrap_or(&message));
-                    self.wire.see(&self.record, self.cast.roles()[machine.0], &message);
+                    let from = self.cast.roles()[machine.0];
+                    let is_tampered = self.cast.tampered.contains_key(&from);
+                    self.record.overhear(from, is_tampered, whole.as_ref().unwrap_or(&message));
+                    self.wire.see(&self.record, from, &message);
                 }
                 Happening::Halt(machine, why) => self.on_halt(self.cast.roles()[machine.0], why),
                 Happening::Report(machine, note) => match (self.cast.roles()[machine.0], note) {

@@ -99,8 +99,7 @@ fn has_run_tampered(record: &Record, fault: &Fault) -> bool {
     let Harm::Tamper(how) = fault.harm else { return false };
     let (_, first_wrong) = how.circuit(record.ledger.venue());
     let shown_in = |mode| if mode == Mode::Vouched { first_wrong } else { record.ledger.venue().circuit().rounds - 1 };
-    let mut runs = record.attempts.values().filter(|attempt| fault.ms.contains(&record.ms(attempt.opened)));
-    runs.any(|run| {
+    record.attempts.values().any(|run| {
         record.shared.get(&(fault.role, run.job)).is_some_and(|rounds| rounds.len() > shown_in(run.crew.mode))
     })
 }
