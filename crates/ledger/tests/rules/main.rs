@@ -12,6 +12,7 @@ mod false_proofs;
 mod floor;
 mod follower;
 mod hostile;
+mod known_issues;
 mod openings;
 mod proofs;
 mod proposals;

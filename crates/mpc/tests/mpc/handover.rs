@@ -50,9 +50,9 @@ fn hand_over(circuit: &Arc<Circuit>, state: &Words, old: Option<&Arc<Dealer>>, s
     Epoch { state: network.results().remove(&node(4)).unwrap().unwrap(), dealer, overheard }
 }
 
-/// Nodes 0 and 4 are corrupt in the first epoch, and nodes 3 and 4 in a later one.
-#[test]
-fn three_seats_in_two_consecutive_epochs_read_the_balances() {
+/// The balances, and what is read of them if nodes 0 and 4 are corrupt in the first epoch, and nodes 3 and 4 in the second
+/// or the third.
+fn balances_and_readings() -> [Vec<Word>; 3] {
     let builder = Builder::default();
     let (_, carried) = (builder.input(1, 1), builder.carry(3));
     Quadratic::from(carried).state();
@@ -67,9 +67,20 @@ fn three_seats_in_two_consecutive_epochs_read_the_balances() {
         let of_3 = minus(&later.overheard, masks(&circuit, &later.dealer, node(3)));
         interpolate(&[(node(0), &of_0), (node(3), &of_3), (node(4), &of_4)], Word::ZERO)
     };
-    assert_eq!(read_with(&second), *balances);
-    assert!(
-        read_with(&third).iter().zip(balances.iter()).all(|(read, balance)| read != balance),
-        "one epoch on, it fails"
-    );
+    [balances.to_vec(), read_with(&second).to_vec(), read_with(&third).to_vec()]
+}
+
+#[test]
+fn three_seats_in_two_consecutive_epochs_read_the_balances() {
+    let [balances, next, later] = balances_and_readings();
+    assert_eq!(next, balances);
+    assert!(later.iter().zip(&balances).all(|(read, balance)| read != balance), "one epoch on, it fails");
+}
+
+/// C5.
+#[test]
+#[should_panic(expected = "they read the balances")]
+fn two_seats_before_a_rotation_and_two_after_it_learn_nothing() {
+    let [balances, next, _] = balances_and_readings();
+    assert_ne!(next, balances, "they read the balances");
 }

@@ -1,0 +1,64 @@
+//! Open leaks, on the real circuit. Each test asks for what is promised, and is expected to fail. The README lists them.
+
+use qm_circuit::Circuit;
+use qm_circuit::clear::{Loaded, evaluate};
+use qm_market::plain::Accounts;
+use qm_market::*;
+use qm_matching::{Matching, Seating};
+use qm_primitives::Digest;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::for_peak;
+use crate::scene::{Scene, opening_state};
+
+const REFERENCE: Price = Price(1_000_000);
+const BUY: Order = Order { asset: Asset(0), side: Side::Buy, size: Lots(1), limit: Price(1_100_000) };
+const OTHER: Order = Order { asset: Asset(1), ..BUY };
+
+/// In how many assets maker 0 trades in one slot. Every maker offers one fill in every book, all on one rung.
+fn books_won(matching: &Matching, circuit: &Circuit, orders: &[Option<Order>], present: Vec<bool>, seed: u64) -> usize {
+    let (makers, mut rich) = (usize::from(matching.shape().makers), Balances { cash: 1 << 36, ..Balances::default() });
+    rich.lots[..2].fill(Lots(1_000_000));
+    let accounts = Accounts { traders: vec![rich.clone(); orders.len()], makers: vec![rich; makers] };
+    let mut dice = Loaded { rng: ChaCha8Rng::seed_from_u64(seed), ones: 0.5 };
+    let scene = Scene {
+        slot: Slot(0),
+        references: ReferencePrices::from_iter([Some(REFERENCE); 2]),
+        present,
+        quoting: vec![true; makers],
+        transfers: Vec::new(),
+        lottery: Digest(dice.rng.random()),
+        packets: orders.iter().map(|&order| matching.encode(order, dice.rng.random())).collect(),
+        quote_packets: vec![matching.encode_quotes(&[Quote { rung: 8, fills: 1 }; 2 * BOOKS_PER_ASSET]); makers],
+    };
+    let public = matching.public_inputs(&scene.sealed(&Seating::opening(matching.shape()))).unwrap();
+    let outcomes = evaluate(circuit, public, &scene.input(), &opening_state(matching, &accounts), &mut dice).outcomes;
+    matching.read_report(&outcomes[matching.outcome_range(orders.len())]).unwrap().0.lines.len()
+}
+
+/// What is left of C4. Against a different rival in each of two books, a maker would win just one in a third of all slots.
+#[test]
+#[should_panic(expected = "it wins both or neither")]
+fn ties_in_two_books_do_not_show_that_one_rival_is_in_both() {
+    let matching = for_peak(2, 2, 2, 2);
+    let circuit = matching.circuit();
+    let won = (0..60).map(|seed| books_won(&matching, &circuit, &[Some(BUY), Some(OTHER)], vec![true; 2], seed));
+    let won = Vec::from_iter(won);
+    assert!(won.contains(&0) && won.contains(&2), "{won:?}");
+    assert!(won.contains(&1), "it wins both or neither");
+}
+
+/// C7. Relays drop a chosen half of the traders in each slot, which is above the floor, and a maker says whether it traded.
+#[test]
+#[should_panic(expected = "they name it")]
+fn relays_that_drop_chosen_traders_cannot_name_one_that_keeps_asking() {
+    const TARGET: usize = 173;
+    let matching = for_peak(256, 1, 2, 8);
+    let (circuit, orders) = (matching.circuit(), Vec::from_iter((0..256).map(|it| (it == TARGET).then_some(BUY))));
+    let learn = |bit: u64| {
+        let present = (0..256).map(|trader: usize| trader >> bit & 1 == 1).collect();
+        books_won(&matching, &circuit, &orders, present, bit) << bit
+    };
+    assert_ne!((0..8).map(learn).sum::<usize>(), TARGET, "they name it in eight slots");
+}

@@ -1,0 +1,80 @@
+//! Open bugs, and the places where the brief promises more than the design gives. Each test asks for what is promised, and
+//! is expected to fail. The README lists them.
+
+use std::time::Duration;
+
+use qm_market::Slot;
+use qm_protocol::{Refusal, Verdict};
+use qm_sim::adversary::Misbehaviour;
+use qm_sim::{Costs, Harm, Plan, Record, Role, simulate};
+
+use crate::{KILL, keeps_its_promises, offences};
+
+#[track_caller]
+fn assert_three_finish(record: &Record) {
+    assert!(record.refused().len() <= 2, "three nodes do not finish: {}", record.strip());
+}
+
+/// O4, K12. Nodes 0 and 1 are away while the whole stock is made anew. Soon after they are back, four others die.
+#[test]
+#[should_panic(expected = "three nodes do not finish")]
+fn three_nodes_can_use_the_whole_stock_soon_after_two_of_them_were_away() {
+    let plan = Plan { stock_slots: 24, costs: Some(Costs::MAIN_JOB), ..Plan::calm(1, 48) };
+    let plan = plan.with(1500..28_500, Role::nodes(0..2), KILL).with(33_500..48_000, Role::nodes(3..7), KILL);
+    let record = simulate(&plan);
+    assert!(record.levels[..48].iter().all(|&(tapes, _)| tapes > 0), "{:?}", record.levels);
+    assert_three_finish(&record);
+}
+
+/// K11. Node 0 wastes openings for a while, and is then as sound as the other two.
+#[test]
+#[should_panic(expected = "three nodes do not finish")]
+fn three_nodes_trade_again_after_some_of_their_proofs_have_failed() {
+    let plan = Plan { stock_slots: 48, ..Plan::calm(22, 36) }.with(1500..36_000, Role::nodes(3..7), Harm::Pause);
+    let record = simulate(&plan.with(1000..20_000, Role::nodes([0]), Harm::Misbehave(Misbehaviour::Squander)));
+    assert!(record.runs.range(Slot(28)..Slot(36)).next().is_some(), "three nodes do not finish: {}", record.strip());
+}
+
+/// K5, with five nodes on machines that need over a slot for each run.
+#[test]
+#[should_panic(expected = "no slot is refused needlessly")]
+fn five_nodes_on_the_slowest_machines_lose_no_more_slots_than_they_must() {
+    (750_008..=750_009).for_each(|seed| _ = keeps_its_promises(&Plan::siege_with_costs(seed)));
+}
+
+/// K28, for the widest of the excuses: with a small stock, a slot that was never tried may be refused for any reason.
+#[test]
+#[should_panic(expected = "the check excuses it")]
+fn a_needless_refusal_is_noticed_however_small_the_stock() {
+    let mut record = keeps_its_promises(&Plan::calm(1, 6).with(1500..1600, Role::nodes([0]), Harm::Pause));
+    record.attempts.retain(|_, attempt| attempt.slot != Slot(4));
+    record.verdicts[4].1 = Verdict::Refused(Refusal::Backlog);
+    let is_noticed = record.broken_promises().iter().any(|it| it.promise == "no slot is refused needlessly");
+    assert!(is_noticed, "the check excuses it");
+}
+
+/// O9. The slot may have been decided, so a refusal could be a wrong answer.
+#[test]
+#[should_panic(expected = "neither a result nor a refusal")]
+fn a_result_or_a_refusal_comes_within_the_bound_while_the_ledger_is_down() {
+    let record = keeps_its_promises(&Plan::calm(1, 4).with(1500..20_000, (0..2).map(Role::Validator), KILL));
+    let (at, _) = record.settled(Role::Traders(0)).find(|(_, settled)| settled.slot == Slot(2)).expect("an answer");
+    let waited = at.since(record.ledger.schedule().expect("it has opened").close(Slot(2)));
+    assert!(waited <= Duration::from_secs(7), "neither a result nor a refusal for {waited:?}");
+}
+
+/// A product of shares takes five nodes, so three make no stock.
+#[test]
+#[should_panic(expected = "three nodes do not finish")]
+fn any_three_nodes_finish_every_slot_however_long_they_are_alone() {
+    assert_three_finish(&keeps_its_promises(&Plan::calm(1, 11).with(1500..11_000, Role::nodes(3..7), KILL)));
+}
+
+/// "It never sent them" and "I did, and it lies" look alike to everybody else.
+#[test]
+#[should_panic(expected = "it keeps its bond")]
+fn a_node_that_keeps_its_part_in_every_job_from_a_peer_pays() {
+    let snub = Harm::Misbehave(Misbehaviour::Snub);
+    let plan = Plan { stock_slots: 24, ..Plan::calm(7, 20) }.with(0..20_000, Role::nodes([1]), snub);
+    assert!(!offences(&simulate(&plan)).is_empty(), "it keeps its bond");
+}
