@@ -1,8 +1,8 @@
 # Work on speed that is built, and held back
 
 Nothing that is for speed goes in until no fault that the venue should ride out costs it a slot. That is not yet so: on a machine with no time to spare, a rotation or a split still has slots refused.
-So the work below is in the history, and not in the tree. **Reverting the commit "Hold back the work on speed until no tolerated fault costs a slot" restores all of it,** with its journal entries and documents.
-Its parent has the same tree as the branch `speed`.
+So the work below is in the history, as commit be665ae, and not in the tree. Its journal entries and documents are there too.
+Its fixes of bugs have since been taken, the makers' secret order among them, and much else has changed, so reverting 2a63ba1 no longer restores it cleanly.
 
 | what | its journal entry there |
 | --- | --- |
