@@ -258,6 +258,8 @@ impl Ledger {
         let (cx, safety, accountability, _) = self.parts();
         safety.prune(cx, |epoch| accountability.convicted(epoch));
         accountability.prune(cx, safety);
+        let State { registry, safety, .. } = &mut self.state;
+        registry.prune_transfers(|| safety.undoable_from());
         let in_use = self.epochs_in_use().map(|record| record.epoch).collect();
         self.state.registry.prune_epochs(&in_use, &self.state.accountability.epochs_named());
     }

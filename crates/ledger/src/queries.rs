@@ -97,6 +97,11 @@ impl Ledger {
         self.state.registry.settled_transfers()
     }
 
+    /// How many verdicts were given before those. The custodian has said that they are in its books.
+    pub fn forgotten_transfers(&self) -> u64 {
+        self.state.registry.forgotten_transfers()
+    }
+
     /// What an epoch's keys are bound to.
     pub fn scope(&self, epoch: Epoch) -> Scope {
         scope(&self.venue, epoch)

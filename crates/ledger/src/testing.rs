@@ -215,10 +215,15 @@ impl Stage {
 
     /// The custodian's next instruction.
     pub fn instruct(&self, command: Command, consenting: &[Secrets]) -> Transaction {
-        let instruction = Instruction { sequence: self.ledger.next_instruction(), command };
+        self.instruct_with(command, consenting, Memo::default())
+    }
+
+    /// The same, with a memo.
+    pub fn instruct_with(&self, command: Command, consenting: &[Secrets], memo: Memo) -> Transaction {
+        let instruction = Instruction::new(self.ledger.next_instruction(), command);
         let consents = consenting.iter().map(|it| it.identity.signature(&self.venue.id, &instruction)).collect();
         Transaction::Instruction {
-            instruction: self.keyring.custodian().identity.sign(&self.venue.id, instruction),
+            instruction: self.keyring.custodian().identity.sign(&self.venue.id, Instruction { memo, ..instruction }),
             consents,
         }
     }

@@ -28,7 +28,8 @@ pub enum Transaction {
     Instruction {
         /// What to do.
         instruction: Signed<Instruction>,
-        /// On the same instruction: the owner's signature for a withdrawal, or each newcomer's for a new epoch.
+        /// On the same instruction, with a blank memo: the owner's signature for a withdrawal, or each newcomer's for a
+        /// new epoch.
         consents: Vec<Signature>,
     },
     /// Against a member of this epoch's committee. Anyone may submit it, unless it [needs a
@@ -110,6 +111,24 @@ pub struct Instruction {
     pub sequence: u64,
     /// What to do.
     pub command: Command,
+    /// What the custodian adds for its own books. Nobody consents to this.
+    pub memo: Memo,
+}
+
+/// What ties an instruction to the custodian's books.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Memo {
+    /// Drawn at random, so that two commands with equal terms and the same number can tell whose was applied.
+    pub reference: u64,
+    /// How many verdicts on transfers the custodian has written down, from the venue's first. The ledger keeps the rest.
+    pub booked: u64,
+}
+
+impl Instruction {
+    /// One with a blank memo, which is what a consent is a signature on.
+    pub fn new(sequence: u64, command: Command) -> Self {
+        Self { sequence, command, memo: Memo::default() }
+    }
 }
 
 /// What the custodian can do.

@@ -131,7 +131,7 @@ impl Flow {
             Custody::NewEpoch(seats) => seats.iter().map(|&(seat, _)| cast.secrets(Role::Newcomer(seat))).collect(),
             _ => Vec::new(),
         };
-        let instruction = Instruction { sequence: self.instructions, command };
+        let instruction = Instruction::new(self.instructions, command);
         self.instructions += 1;
         let consents = consenting.iter().map(|party| party.identity.signature(&cast.venue.id, &instruction)).collect();
         Feed::new(&cast.venue, cast.keyring.custodian().identity).instruction(instruction, consents)

@@ -79,7 +79,7 @@ impl GiveConsent {
                 Command::NewEpoch(newcomers)
             }
         };
-        let instruction = Instruction { sequence: self.number.unwrap_or(reader.ledger.next_instruction()), command };
+        let instruction = Instruction::new(self.number.unwrap_or(reader.ledger.next_instruction()), command);
         let signature = hex::encode(identity.signature(&venue.id, &instruction).0);
         remark!("You consent to {}. Hand this to the custodian.", describe(&venue, &instruction));
         Ok(output::print(&(serde_json::to_string(&Consent { number: instruction.sequence, signature })? + "\n"))?)
@@ -124,7 +124,7 @@ impl Consent {
 }
 
 /// An instruction in words.
-pub fn describe(venue: &Venue, Instruction { sequence, command }: &Instruction) -> String {
+pub fn describe(venue: &Venue, Instruction { sequence, command, .. }: &Instruction) -> String {
     let what = match command {
         Command::Admit(account, _) => format!("admit {account}"),
         Command::Transfer(Transfer { account, holding, amount, direction }) => {

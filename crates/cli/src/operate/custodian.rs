@@ -138,7 +138,7 @@ impl Session {
 
     async fn transfer(&mut self, number: Option<u64>, transfer: Transfer, consents: &[Consent]) -> Result<()> {
         let ledger = &self.reader.ledger;
-        let instructed = Instructed { sequence: number.unwrap_or(ledger.next_instruction()), transfer };
+        let instructed = Instructed { sequence: number.unwrap_or(ledger.next_instruction()), transfer, reference: 0 };
         let verdict = |ledger: &Ledger| ledger.settled_transfers().find(|it| it.instructed == instructed).copied();
         if is_on_record(ledger, &instructed) {
             println!("The ledger has instruction {} already, so it is not sent again.", instructed.sequence);
@@ -206,13 +206,10 @@ impl Session {
             (instructed, fate)
         });
         let unsettled = if ledger.halt().is_some() { "NOT APPLIED, as the venue has halted" } else { "waiting" };
-        for (Instructed { sequence, transfer }, fate) in
+        for (Instructed { sequence, transfer, .. }, fate) in
             settled.chain(ledger.queued_transfers().iter().map(|&it| (it, unsettled.into())))
         {
-            println!(
-                "{}: {fate}",
-                describe(&self.venue, &Instruction { sequence, command: Command::Transfer(transfer) })
-            );
+            println!("{}: {fate}", describe(&self.venue, &Instruction::new(sequence, Command::Transfer(transfer))));
         }
         println!("The next instruction is number {}.", ledger.next_instruction());
         Ok(())
@@ -253,7 +250,7 @@ impl Session {
         consents: &[Consent],
     ) -> Result<()> {
         let next = self.reader.ledger.next_instruction();
-        let instruction = Instruction { sequence: number.unwrap_or(next), command };
+        let instruction = Instruction::new(number.unwrap_or(next), command);
         let (sequence, in_words) = (instruction.sequence, describe(&self.venue, &instruction));
         ensure!(
             sequence == next,

@@ -188,8 +188,8 @@ fn balances(ledger: &Ledger, custodian: &Secrets, paths: &[PathBuf]) -> Result<(
     }
     crate::output::print(&csv)?;
 
-    let in_words = |&Instructed { sequence, transfer }: &Instructed| {
-        describe(venue, &Instruction { sequence, command: Command::Transfer(transfer) })
+    let in_words = |&Instructed { sequence, transfer, .. }: &Instructed| {
+        describe(venue, &Instruction::new(sequence, Command::Transfer(transfer)))
     };
     for settled in &read.late_verdicts {
         let fate = if settled.took_effect { "done, and is in these balances" } else { "NOT COVERED" };

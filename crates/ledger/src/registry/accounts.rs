@@ -2,6 +2,9 @@
 //!
 //! A hidden balance cannot overflow as long as the venue's total of that holding is in bounds. So a deposit counts
 //! towards the total as soon as it is queued, and a withdrawal only once it is known to have taken effect.
+//!
+//! A transfer's verdict is kept until the custodian has said that it is in its own books, and no halt can take it back.
+//! So every verdict is at all times on the ledger or in those books, and the ledger's state stays small.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -10,6 +13,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::{Account, Direction, Holding, MakerId, Slot, TraderId, Transfer};
 use qm_primitives::{Signature, Signed, Time, VerifyingKey};
 use qm_protocol::{AccountKeys, Command, Genesis, Instruction, Roster, Venue};
+use serde::{Deserialize, Serialize};
 
 use super::Registry;
 use crate::Rejection;
@@ -17,19 +21,22 @@ use crate::context::Effect;
 use crate::rejection::{Checked, early_if, obsolete_if, valid_if};
 
 const MAX_QUEUED_TRANSFERS: usize = 4096;
+/// So many are kept even when they are booked, for books that are put back from a recent backup.
 const KEPT_SETTLED_TRANSFERS: usize = 1024;
 
 /// A transfer, and the number of the instruction that ordered it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Instructed {
     /// The instruction's number.
     pub sequence: u64,
     /// What it ordered.
     pub transfer: Transfer,
+    /// The custodian's own [reference](qm_protocol::Memo::reference).
+    pub reference: u64,
 }
 
 /// What became of a transfer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct SettledTransfer {
     /// What was ordered.
     pub instructed: Instructed,
@@ -47,7 +54,11 @@ pub(super) struct Accounts {
     next_instruction: u64,
     totals: BTreeMap<Holding, u64>,
     queued: Vec<Instructed>,
-    settled: VecDeque<SettledTransfer>,
+    /// The verdicts in the order that they were given, but for the first `forgotten`.
+    settled: Arc<VecDeque<SettledTransfer>>,
+    forgotten: u64,
+    /// How many verdicts, from the first, the custodian has in its own books.
+    booked: u64,
 }
 
 impl Accounts {
@@ -58,7 +69,9 @@ impl Accounts {
             next_instruction: 0,
             totals: Holding::all(genesis.limits.assets).map(|holding| (holding, genesis.total(holding))).collect(),
             queued: Vec::new(),
-            settled: VecDeque::new(),
+            settled: Arc::default(),
+            forgotten: 0,
+            booked: 0,
         }
     }
 }
@@ -110,6 +123,27 @@ impl Registry {
         self.accounts.settled.iter()
     }
 
+    /// How many verdicts were given before those. They are in the custodian's books.
+    pub fn forgotten_transfers(&self) -> u64 {
+        self.accounts.forgotten
+    }
+
+    /// Forgets old verdicts that the custodian has booked. A halt can still undo the results from `undoable_from` on.
+    pub fn prune_transfers(&mut self, undoable_from: impl FnOnce() -> Slot) {
+        let Accounts { settled, forgotten, booked, .. } = &mut self.accounts;
+        let spare =
+            settled.len().saturating_sub(KEPT_SETTLED_TRANSFERS).min(booked.saturating_sub(*forgotten) as usize);
+        if spare == 0 {
+            return;
+        }
+        let undoable_from = undoable_from();
+        let count = settled.iter().take(spare).take_while(|settled| settled.slot < undoable_from).count();
+        if count > 0 {
+            Arc::make_mut(settled).drain(..count);
+            *forgotten += count as u64;
+        }
+    }
+
     /// The oldest transfers that one run can apply, after the runs that have `earlier` ones. Those for one balance keep
     /// their order.
     pub fn next_transfers(&self, roster: Roster, most: usize, earlier: &[u64]) -> Vec<Instructed> {
@@ -138,15 +172,14 @@ impl Registry {
                 None => settled.took_effect = false,
             }
         }
-        if self.accounts.settled.len() == KEPT_SETTLED_TRANSFERS {
-            self.accounts.settled.pop_front();
-        }
-        self.accounts.settled.push_back(settled);
+        Arc::make_mut(&mut self.accounts.settled).push_back(settled);
     }
 
     /// Puts the transfers of void results back in the queue, which then holds all that the final balances lack.
     pub(super) fn take_back(&mut self, void_from: Slot, unsettled: &[Instructed]) {
-        let Accounts { totals, queued, settled, .. } = &mut self.accounts;
+        let Accounts { totals, queued, settled, booked, .. } = &mut self.accounts;
+        // The verdicts that are left move up, so the custodian's count no longer names them. None is forgotten from now on.
+        *booked = 0;
         for void in settled.iter().filter(|settled| settled.slot >= void_from) {
             let Transfer { holding, amount, direction, .. } = void.instructed.transfer;
             if void.took_effect && direction == Direction::Withdrawal {
@@ -154,7 +187,7 @@ impl Registry {
             }
             queued.push(void.instructed);
         }
-        settled.retain(|settled| settled.slot < void_from);
+        Arc::make_mut(settled).retain(|settled| settled.slot < void_from);
         queued.extend(unsettled);
         queued.sort_by_key(|instructed| instructed.sequence);
         queued.dedup();
@@ -186,7 +219,8 @@ impl Registry {
                 newcomers.iter().map(|(_, operator)| operator.endpoint.key).collect()
             }
         };
-        let consented = |(key, signature): (&VerifyingKey, _)| key.verify(&venue.id, instruction, signature).is_ok();
+        let terms = Instruction::new(instruction.sequence, instruction.command.clone());
+        let consented = |(key, signature): (&VerifyingKey, _)| key.verify(&venue.id, &terms, signature).is_ok();
         valid_if(
             consents.len() == must_consent.len() && must_consent.iter().zip(consents).all(consented),
             "a withdrawal needs its owner's signature, a new epoch each newcomer's, and nothing else any",
@@ -220,15 +254,22 @@ impl Registry {
 
     pub fn record_instruction(&mut self, venue: &Venue, now: Time, instruction: &Instruction, out: &mut Vec<Effect>) {
         let accounts = &mut self.accounts;
+        let Instruction { sequence, command, memo } = instruction;
         accounts.next_instruction += 1;
-        match &instruction.command {
+        let given = accounts.forgotten + accounts.settled.len() as u64;
+        accounts.booked = accounts.booked.max(memo.booked.min(given));
+        match command {
             Command::Admit(Account::Trader(_), keys) => Arc::make_mut(&mut accounts.traders).push(keys.clone()),
             Command::Admit(Account::Maker(_), keys) => Arc::make_mut(&mut accounts.makers).push(keys.clone()),
             Command::Transfer(transfer) => {
                 if transfer.direction == Direction::Deposit {
                     *accounts.totals.entry(transfer.holding).or_default() += transfer.amount;
                 }
-                accounts.queued.push(Instructed { sequence: instruction.sequence, transfer: *transfer });
+                accounts.queued.push(Instructed {
+                    sequence: *sequence,
+                    transfer: *transfer,
+                    reference: memo.reference,
+                });
             }
             Command::NewEpoch(newcomers) => self.record_new_epoch(newcomers, out),
             Command::SetFloor(traders) => self.record_floor(venue, now, *traders, out),

@@ -207,7 +207,7 @@ impl Safety {
         };
         self.set_attempt(attempt);
         self.slots.entry(slot).and_modify(|record| record.tried.push(crew));
-        self.stock.entry(tape).and_modify(|tape| tape.assigned = Some(job));
+        self.stock.entry(tape).and_modify(|tape| (tape.assigned, tape.used_in) = (Some(job), Some(slot)));
         Ok(())
     }
 

@@ -28,6 +28,11 @@ impl Safety {
             || self.past.iter().any(|item| item.id == tape)
     }
 
+    /// No halt can go back to balances from before this slot: it is that of the oldest tape that is still known.
+    pub fn undoable_from(&self) -> Slot {
+        self.stock().chain(&self.past).filter_map(|tape| tape.used_in).min().unwrap_or(self.next_verdict)
+    }
+
     /// Declares an attempt's result void, with all after it. An earlier result that is still unproved or unreleased now
     /// always will be, so the void starts there.
     pub fn halt_at(&mut self, cx: Context, disproved: &Attempt, out: &mut Vec<Effect>) {

@@ -43,6 +43,8 @@ pub struct StockItem {
     pub(crate) served: u8,
     /// For a tape, the one attempt that it serves.
     pub assigned: Option<JobId>,
+    /// That attempt's slot.
+    pub(crate) used_in: Option<Slot>,
     /// For a tape, the commitment to the state under its masks, once a proof has named it.
     pub state_root: Option<Digest>,
 }
@@ -192,6 +194,7 @@ impl Safety {
                     openings: 1,
                     served: 0,
                     assigned: None,
+                    used_in: None,
                     state_root: None,
                 };
                 self.stock.insert(job.id, item);

@@ -190,7 +190,7 @@ impl Rig {
     pub fn instruct(&mut self, command: qm_protocol::Command) {
         let custodian = Feed::new(&self.venue, self.keyring.custodian().identity);
         let sequence = self.backstage().ledger.next_instruction();
-        self.tell(self.crowd, custodian.instruction(Instruction { sequence, command }, Vec::new()));
+        self.tell(self.crowd, custodian.instruction(Instruction::new(sequence, command), Vec::new()));
     }
 
     /// Gives trader 0 an order.
