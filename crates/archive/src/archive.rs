@@ -97,6 +97,10 @@ impl Archive {
     fn step(&mut self, now: Time, event: Event<Note>, out: &mut Out) -> io::Result<()> {
         match &event {
             Event::Start => self.start(out),
+            Event::ClockSet(step) => {
+                self.proofs.clock_set(*step);
+                step.shift([&mut self.status_at]);
+            }
             Event::Connected { peer, .. } => self.proofs.connected(*peer),
             Event::Disconnected(peer) => {
                 self.proofs.disconnected(*peer);

@@ -41,6 +41,8 @@ pub(crate) struct Copier {
     wanted: Option<Wanted>,
     recent_proofs: VecDeque<Digest>,
     flush_at: Option<Time>,
+    /// How far the clock has been set forward. That may be wrong, so it makes no proof too old to keep.
+    lead: Duration,
     /// The height and time of the last block in the writer, and of the last in the record.
     taken: (u64, Time),
     pub stored: (u64, Time),
@@ -90,6 +92,7 @@ impl Copier {
             wanted: None,
             recent_proofs: VecDeque::new(),
             flush_at: None,
+            lead: Duration::ZERO,
             taken: reached,
             stored: reached,
             lists: Vec::new(),
@@ -128,6 +131,11 @@ impl Copier {
                 }));
             }
             Event::Tick => followed = self.follower.tick(now, out),
+            Event::ClockSet(step) => {
+                self.follower.clock_set(step);
+                step.shift(&mut self.flush_at);
+                step.add_to(&mut self.lead);
+            }
             Event::Connected { peer, .. } => self.follower.connected(now, peer, out),
             Event::Disconnected(peer) => self.follower.disconnected(now, peer, out),
             Event::Message(peer, Message::Ledger(message)) => {
@@ -162,7 +170,7 @@ impl Copier {
         let wanted = self.wanted.get_or_insert(Wanted { height: header.height, time: header.time, proofs: Vec::new() });
         for bulletin in &header.bulletins {
             if let Bulletin::Proved { slot, .. } = *bulletin
-                && now.since(header.time) < self.config.keep_proofs
+                && (now - self.lead).since(header.time) < self.config.keep_proofs
             {
                 let mut proofs = proofs_of(ledger, slot);
                 proofs.retain(|proof| !self.recent_proofs.contains(proof));

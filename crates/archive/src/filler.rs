@@ -34,6 +34,9 @@ impl Filler {
     }
 
     fn step(&mut self, now: Time, event: Event<Note>, out: &mut Out) -> io::Result<()> {
+        if let Event::ClockSet(step) = event {
+            step.shift(&mut self.give_up_at);
+        }
         let height = self.copier.height();
         self.copier.handle(now, event, out)?;
         self.copier.lists.clear();

@@ -12,7 +12,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use qm_primitives::{Digest, NODES, Time};
+use qm_primitives::{ClockStep, Digest, NODES, Time};
 use qm_protocol::{Action, Message, Peer, WorkerId, proof_digest};
 use qm_record::{Record, Wanted};
 
@@ -39,6 +39,8 @@ const STALE: Duration = Duration::from_secs(2 * 3600);
 pub(crate) struct Proofs {
     record: Record,
     keep: Duration,
+    /// How far the clock has been set forward, as for the copier.
+    lead: Duration,
     /// By height. A list's own proofs are those that it still awaits, and beside it are those that were given up.
     lists: BTreeMap<u64, (Wanted, Vec<Digest>)>,
     /// The height of the first stored list that is not among those.
@@ -70,6 +72,7 @@ impl Proofs {
         Ok(Self {
             record,
             keep,
+            lead: Duration::ZERO,
             lists: BTreeMap::new(),
             backlog: None,
             look_at: Time(0),
@@ -93,6 +96,15 @@ impl Proofs {
     /// The time of the oldest list that a server could still help with, in a record that ends at `tip`.
     pub fn awaited_since(&self, tip: Time) -> Time {
         self.lists.values().map(|(list, _)| list.time).find(|&time| tip.since(time) < STALE).unwrap_or(tip)
+    }
+
+    pub fn clock_set(&mut self, step: ClockStep) {
+        step.add_to(&mut self.lead);
+        step.shift(self.sources.values_mut().chain([&mut self.look_at]));
+        step.shift(self.active.iter_mut().flat_map(|fetch| &mut fetch.open).map(|(_, until)| until));
+        let mut waiting = Vec::from_iter(std::mem::take(&mut self.waiting));
+        step.shift(waiting.iter_mut().map(|((due, ..), _)| due));
+        self.waiting.extend(waiting);
     }
 
     pub fn connected(&mut self, peer: Peer) {
@@ -208,7 +220,7 @@ impl Proofs {
         for &height in heights.iter().take(LISTS_AT_ONCE) {
             let Some(mut list) = self.record.wanted(height)? else { continue };
             for digest in std::mem::take(&mut list.proofs) {
-                if now.since(list.time) < self.keep && !self.record.has_proof(&digest)? {
+                if (now - self.lead).since(list.time) < self.keep && !self.record.has_proof(&digest)? {
                     list.proofs.push(digest);
                 }
             }

@@ -58,6 +58,9 @@ impl Accuser {
             }
             _ => {}
         }
+        if let Event::ClockSet(step) = event {
+            step.shift([&mut self.send_at]);
+        }
         if self.is_done() || now < self.send_at {
             return;
         }

@@ -11,7 +11,7 @@ use std::io;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use qm_primitives::{Digest, NodeId, Time};
+use qm_primitives::{ClockStep, Digest, NodeId, Time};
 use qm_protocol::{Action, Bulletin, Core, Endpoint, Epoch, Event, FinalBlock, LedgerMessage, Message, Peer};
 use qm_protocol::{Committee, FalseProof, RelayId, Snapshot, ValidatorId, Venue, proof_digest};
 
@@ -163,6 +163,7 @@ impl Core for Live {
         feed.accuser.handle(now, &event, out);
         match event {
             Event::Start => feed.start(out),
+            Event::ClockSet(step) => feed.clock_set(step),
             Event::Connected { peer, .. } => _ = feed.connected.insert(peer),
             Event::Disconnected(peer) => _ = feed.connected.remove(&peer),
             Event::Message(peer, Message::Ledger(LedgerMessage::Block(block))) => feed.take_block(peer, block, out),
@@ -188,6 +189,15 @@ fn follow(peer: Peer, height: u64) -> Action<Infallible> {
 }
 
 impl Feed {
+    fn clock_set(&mut self, step: ClockStep) {
+        step.shift(self.sent.iter_mut().map(|(at, _)| at));
+        step.shift(self.stream.iter_mut().flat_map(|stream| [&mut stream.began, &mut stream.heard]));
+        step.shift(self.offer.as_mut().map(|offer| &mut offer.since));
+        for Fetch { awaited, polled, .. } in self.fetches.values_mut() {
+            step.shift(awaited.iter_mut().map(|(_, until)| until).chain([polled]));
+        }
+    }
+
     fn start(&self, out: &mut Out) {
         let genesis = &self.venue.genesis;
         out.extend((0..).zip(&genesis.relays).map(|(id, relay)| dial(Peer::Relay(RelayId(id)), relay)));

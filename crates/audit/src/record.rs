@@ -45,7 +45,7 @@ impl RecordSource {
     }
 
     fn refresh(&mut self) -> io::Result<()> {
-        if Time::now().since(self.refreshed) >= POLL {
+        if !is_recent(self.refreshed) {
             self.manifest = self.record.manifest()?;
             let tip = self.record.tip()?;
             self.tip = tip.and_then(|block| Some(block.verify(&self.venue).ok()?.time)).unwrap_or(self.tip);
@@ -65,11 +65,16 @@ impl RecordSource {
     }
 }
 
+/// A moment that is still to come was taken from a clock that has since been set back.
+fn is_recent(moment: Time) -> bool {
+    (moment..moment + POLL).contains(&Time::now())
+}
+
 impl Source for RecordSource {
     fn next(&mut self, height: u64) -> io::Result<Next> {
         let mut blocks = match self.blocks.take() {
             Some((next, blocks)) if next == height => blocks,
-            _ if Time::now().since(self.ran_out) < POLL => return Ok(Next::Wait),
+            _ if is_recent(self.ran_out) => return Ok(Next::Wait),
             _ => Box::new(self.record.blocks_from(height)?),
         };
         match blocks.next().transpose()? {

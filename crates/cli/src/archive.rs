@@ -148,7 +148,7 @@ impl Watch {
                 if let Ok(Ok(progress)) = heard {
                     archived = archived.max((self.kept)(progress).min(now));
                 }
-                if remember_at <= now {
+                if remember_at <= now || remember_at > now + REMEMBER_EVERY {
                     remember_at = now + REMEMBER_EVERY;
                     let file = self.file.clone();
                     // A failing disk has an alarm of its own.
@@ -189,6 +189,7 @@ impl Core for Asker {
             Event::Start => {
                 out.extend(archives.map(|(peer, it)| Action::Know { peer, endpoint: it.clone(), dial: true }))
             }
+            Event::ClockSet(step) => step.shift([&mut self.ask_at]),
             Event::Connected { peer, .. } => out.push(ask(vec![peer])),
             Event::Tick => {
                 self.ask_at = now + ASK_EVERY;

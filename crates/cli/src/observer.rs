@@ -74,6 +74,7 @@ impl Core for Observer {
                 let ended = follower.tick(now, out);
                 report(follower, ended, out);
             }
+            Event::ClockSet(step) => follower.clock_set(step),
             Event::Connected { peer, .. } => follower.connected(now, peer, out),
             Event::Disconnected(peer) => follower.disconnected(now, peer, out),
             Event::Message(peer, Message::Ledger(message)) => {

@@ -74,6 +74,8 @@ pub enum Report {
     Declined(Account, Declined),
     /// The packets for this slot have gone. Orders that come from now on are for a later one.
     Sent(Slot),
+    /// No packets are going, for this reason, until the next [`Report::Sent`]. It is said again in most such slots.
+    Silent(Silence),
     /// The client has fallen so far behind the ledger that an order given now might not be answered by its deadline, as
     /// slots are reported in order; or it no longer is. It is said before a [`Report::Sent`], and only when it changes.
     Behind(bool),
@@ -232,6 +234,22 @@ pub enum Declined {
     Full,
 }
 
+/// Why a client sends no packets. It starts again by itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Silence {
+    #[error("this machine's clock is far ahead of the ledger's, or the ledger has stopped: check the clock")]
+    ClockAhead,
+    #[error("this machine's clock is behind the ledger's, so its packets would be late: check the clock")]
+    ClockBehind,
+    #[error("this machine's clock has been set back, and the packets of the next few slots have gone already")]
+    ClockSet,
+    #[error("this machine was held up, or its clock was set forward, and a slot has closed meanwhile")]
+    HeldUp,
+    #[error("the keys for the serving committee have not been made yet")]
+    Keys,
+}
+
 /// Something is wrong outside the client.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
@@ -242,8 +260,6 @@ pub enum Trouble {
     Archive { archive: ArchiveId, fault: RelayFault },
     #[error("relay {} says: {complaint}", relay.0)]
     Complaint { relay: RelayId, complaint: Grievance },
-    #[error("this machine's clock is behind the ledger's, so its packets would be late and are not sent")]
-    Clock,
     #[error("the disk failed, so only cover is sent until it works again: {0}")]
     Disk(String),
     #[error(

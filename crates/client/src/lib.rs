@@ -31,6 +31,7 @@ mod outbox;
 mod quoting;
 mod reading;
 mod recall;
+mod reckoning;
 mod sending;
 mod settling;
 mod tally;

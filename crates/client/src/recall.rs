@@ -16,7 +16,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use qm_market::Slot;
-use qm_primitives::Time;
+use qm_primitives::{ClockStep, Time};
 use qm_protocol::{Action, ArchiveId, Bulletin, Core, Epoch, Event, Message, Peer, RECALL_SLOTS, Recall, RelayId};
 use qm_protocol::{Subject, ToArchive, ToClient, Urgency, Venue, Verdict, WorkerId};
 
@@ -73,6 +73,11 @@ enum Past {
 }
 
 impl Recalling {
+    pub fn clock_set(&mut self, step: ClockStep) {
+        step.shift(self.links.values_mut().flatten().map(|(_, asked)| asked));
+        step.shift(self.behind_since.iter_mut().chain([&mut self.ask_at]));
+    }
+
     pub fn new(gaps: Gaps) -> Self {
         Self { gaps, ..Self::default() }
     }

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
-use qm_client::{Checked, Command, Gaps, Recalled, Report, Tally, Timetable};
+use qm_client::{Checked, Command, Gaps, Recalled, Report, Silence, Tally, Timetable};
 use qm_market::{Account, Holding, ReferencePrices, Slot};
 use qm_primitives::Time;
 use qm_protocol::{Refusal, RelayId, Venue, Verdict};
@@ -39,6 +39,8 @@ pub struct Line {
     pub(crate) is_behind: bool,
     /// The first slot that this life has sent for.
     first_sent: Option<Slot>,
+    /// Why the client has stopped sending.
+    silence: Option<Silence>,
     status: Status,
     links: BTreeSet<RelayId>,
     unproved: BTreeSet<Slot>,
@@ -83,6 +85,7 @@ impl Line {
             events: Vec::new(),
             is_behind: false,
             first_sent: None,
+            silence: None,
             links: BTreeSet::new(),
             unproved: mark.unproved.into_iter().collect(),
             trouble_at: Time(0),
@@ -166,11 +169,18 @@ impl Line {
             }
             Report::Ready(committee) => self.timetable = Some(Timetable::new(committee.schedule, self.send_lead)),
             Report::Behind(is_behind) => self.is_behind = *is_behind,
+            Report::Silent(why) => {
+                if self.silence.replace(*why) != self.silence {
+                    warn!(%why, "nothing is being sent");
+                }
+                self.events.push(Event::Status(self.status()));
+            }
             Report::Sent(slot) => {
+                self.silence = None;
                 self.first_sent.get_or_insert(*slot);
                 self.status.sent = Some(slot.0);
                 self.mark.next.get_or_insert(*slot);
-                self.status.trouble.take_if(|_| self.trouble_at + TROUBLE_SHOWN < now);
+                self.status.trouble.take_if(|_| !(self.trouble_at..=self.trouble_at + TROUBLE_SHOWN).contains(&now));
                 self.events.push(Event::Status(self.status()));
             }
             Report::Settled(settled) => {
@@ -295,6 +305,9 @@ impl Line {
         if self.links.is_empty() {
             return Err(not_ready("the daemon can reach none of its relays"));
         }
+        if let Some(why) = self.silence {
+            return Err(not_ready(&why.to_string()));
+        }
         self.first_unfrozen(now)
             .ok_or_else(|| not_ready("the venue has not opened yet, or the daemon has only just started"))
     }
@@ -302,7 +315,8 @@ impl Line {
     pub(crate) fn status(&self) -> Status {
         let ready = !self.links.is_empty() && self.status.sent.is_some() && self.status.halted.is_none();
         Status {
-            ready: ready && !self.is_behind,
+            ready: ready && !self.is_behind && self.silence.is_none(),
+            trouble: self.silence.map(|why| why.to_string()).or_else(|| self.status.trouble.clone()),
             // A restarted client goes back for its proofs, and the records do not.
             settled: self.status.settled.and(self.mark.next).and_then(|next| next.0.checked_sub(1)),
             relays: self.links.len(),

@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use qm_primitives::{Digest, Time};
+use qm_primitives::{ClockStep, Digest, Time};
 use qm_protocol::{Abridged, Body};
 use qm_protocol::{Action, FinalBlock, LedgerMessage, Message, Peer, Snapshot, Transaction, ValidatorId, Venue};
 
@@ -188,6 +188,15 @@ impl Follower {
         let Some(source) = self.sources.iter_mut().find(|source| source.peer == peer) else { return };
         (source.connected, source.heard) = (false, None);
         self.ask(now, out);
+    }
+
+    /// The owner's clock has been set.
+    pub fn clock_set(&mut self, step: ClockStep) {
+        for Source { heard, offer, .. } in &mut self.sources {
+            step.shift(heard.iter_mut().chain(offer.as_mut().map(|(_, since)| since)));
+        }
+        step.shift(self.pending.iter_mut().map(|pending| &mut pending.resend));
+        step.shift(self.applied.iter_mut().chain(&mut self.asked));
     }
 
     /// Takes a message. Call [`Follower::advance`] afterwards.

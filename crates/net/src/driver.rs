@@ -11,19 +11,21 @@ use std::thread;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use qm_primitives::Time;
 use qm_protocol::{Action, Core, Event, Message, Peer, Urgency, WorkerId};
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
 use crate::Halted;
+use crate::clock::Clock;
 use crate::frame::LinkError;
 use crate::link::{Lane, Ticket};
 use crate::links::{Arrival, Links};
 use crate::threads::spawn_in_pool;
 
 /// A sleeping core reads the clock again this often, in case it has been set.
-pub(crate) const LONGEST_SLEEP: Duration = Duration::from_millis(500);
+const LONGEST_SLEEP: Duration = Duration::from_millis(500);
+/// A step of the clock that is this long is logged.
+const NOTABLE_STEP_US: i64 = 100_000;
 
 pub(crate) type Letter<Note> = (Event<Note>, Option<Ticket>);
 
@@ -64,7 +66,7 @@ pub(crate) struct Seat<Note: Send + 'static> {
     pub core: Box<dyn Core<Note = Note>>,
     role: Role,
     stopped: CancellationToken,
-    now: Time,
+    pub clock: Clock,
 }
 
 impl<Note: Send + 'static> Driver<Note> {
@@ -90,7 +92,7 @@ impl<Note: Send + 'static> Driver<Note> {
         self.with_workers(|workers| workers.insert(id, worker));
         let is_parallel = core.is_parallel();
         let name = format!("{}-{}", core.name(), id.0);
-        let mut seat = Seat { driver: self.clone(), core, role: Role::Worker(urgency), stopped, now: Time::now() };
+        let mut seat = Seat { driver: self.clone(), core, role: Role::Worker(urgency), stopped, clock: Clock::read() };
         let run = move || {
             seat.step((Event::Start, None));
             seat.run(&inbox);
@@ -122,21 +124,40 @@ impl<Note: Send + 'static> Driver<Note> {
 
 impl<Note: Send + 'static> Seat<Note> {
     pub fn main(driver: &Arc<Driver<Note>>, core: Box<dyn Core<Note = Note>>) -> Self {
-        Self { driver: driver.clone(), core, role: Role::Main, stopped: driver.links.stopped.clone(), now: Time::now() }
+        Self {
+            driver: driver.clone(),
+            core,
+            role: Role::Main,
+            stopped: driver.links.stopped.clone(),
+            clock: Clock::read(),
+        }
     }
 
-    pub fn is_due(&mut self) -> bool {
-        self.core.wake_at().is_some_and(|at| at <= self.clock())
+    /// What the clock has to tell the core: that it has been set, or else that the core is due.
+    pub fn alarm(&mut self) -> Option<Letter<Note>> {
+        if self.role == Role::Main
+            && let Some(step) = self.clock.follow(Clock::read())
+        {
+            if step.0.abs() >= NOTABLE_STEP_US {
+                tracing::warn!(ms = step.0 / 1000, "this machine's clock has been set");
+            }
+            return Some((Event::ClockSet(step), None));
+        }
+        self.core.wake_at().is_some_and(|at| at <= self.clock.now()).then_some((Event::Tick, None))
+    }
+
+    /// How long to wait for a letter.
+    pub fn sleep(&self) -> Duration {
+        self.core.wake_at().map_or(LONGEST_SLEEP, |at| at.since(self.clock.now()).min(LONGEST_SLEEP))
     }
 
     fn run(&mut self, inbox: &Receiver<Letter<Note>>) {
         while !self.stopped.is_cancelled() {
             // One letter after each tick, and one tick if it is due after each letter: neither starves the other.
-            if self.is_due() {
-                self.step((Event::Tick, None));
+            if let Some(letter) = self.alarm() {
+                self.step(letter);
             }
-            let sleep = self.core.wake_at().map_or(LONGEST_SLEEP, |at| at.since(self.clock()).min(LONGEST_SLEEP));
-            match inbox.recv_timeout(sleep) {
+            match inbox.recv_timeout(self.sleep()) {
                 Ok(letter) => self.step(letter),
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return,
@@ -144,17 +165,11 @@ impl<Note: Send + 'static> Seat<Note> {
         }
     }
 
-    /// A core's time never goes back, whatever is done to the machine's clock.
-    pub fn clock(&mut self) -> Time {
-        self.now = self.now.max(Time::now());
-        self.now
-    }
-
     fn step(&mut self, (event, ticket): Letter<Note>) {
         if self.stopped.is_cancelled() {
             return;
         }
-        let (now, mut actions) = (self.clock(), Vec::new());
+        let (now, mut actions) = (self.clock.now(), Vec::new());
         self.core.handle(now, event, &mut actions);
         let mut actions = actions.into_iter().peekable();
         while !self.stopped.is_cancelled() {
@@ -182,7 +197,7 @@ impl<Note: Send + 'static> Seat<Note> {
             }
             Action::Know { peer, endpoint, dial } => links.know(peer, endpoint, dial),
             Action::Hangup(peer) => links.link_to(peer).iter().for_each(|link| links.end(link, &LinkError::HungUp)),
-            Action::Hush(until) => links.hush.set(until),
+            Action::Hush(until) => links.hush.set(until.since(self.clock.now())),
             Action::Spawn(id, urgency, core) => self.driver.start_worker(id, urgency, core),
             Action::Tell(id, note) => {
                 if let Some(worker) = workers.lock().get(&id) {

@@ -6,8 +6,9 @@
 //! It is the sending worker that waits, and not the connection, or one job's long frame would hold up every other
 //! job's short ones.
 
+use std::time::{Duration, Instant};
+
 use parking_lot::{Condvar, Mutex};
-use qm_primitives::Time;
 
 /// Shorter frames pass at any time, so that a background job's small rounds go on.
 const HUSHED_BYTES: usize = 1 << 20;
@@ -15,22 +16,23 @@ const HUSHED_BYTES: usize = 1 << 20;
 /// The time until which long bulk frames wait.
 #[derive(Default)]
 pub(crate) struct Hush {
-    until: Mutex<Time>,
+    until: Mutex<Option<Instant>>,
     changed: Condvar,
 }
 
 impl Hush {
-    pub fn set(&self, until: Time) {
-        *self.until.lock() = until;
+    pub fn set(&self, length: Duration) {
+        *self.until.lock() = Instant::now().checked_add(length);
         self.changed.notify_all();
     }
 
     /// Returns once a background worker may send a frame of this length.
     pub fn admit(&self, bytes: usize) {
         let mut until = self.until.lock();
-        while bytes > HUSHED_BYTES && *until > Time::now() {
-            let left = until.since(Time::now());
-            self.changed.wait_for(&mut until, left);
+        while bytes > HUSHED_BYTES
+            && let Some(end) = until.filter(|&end| end > Instant::now())
+        {
+            self.changed.wait_until(&mut until, end);
         }
     }
 }

@@ -10,6 +10,7 @@
 //! `docs/network.md` states what a core may rely on.
 
 mod cable;
+mod clock;
 mod connect;
 mod disk;
 mod driver;

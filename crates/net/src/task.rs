@@ -5,12 +5,12 @@
 
 use std::sync::Arc;
 
-use qm_primitives::{Time, sharing_checks};
+use qm_primitives::sharing_checks;
 use qm_protocol::{Action, Core, Event};
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::timeout;
 
-use crate::driver::{Driver, LONGEST_SLEEP, Letter, Seat};
+use crate::driver::{Driver, Letter, Seat};
 
 /// Runs `core` until the shell stops. It must never take long over an event, as links wait meanwhile.
 pub(crate) async fn run<Note: Send + 'static>(
@@ -21,11 +21,10 @@ pub(crate) async fn run<Note: Send + 'static>(
     let mut seat = Seat::main(&driver, core);
     step(&driver, &mut seat, (Event::Start, None)).await;
     while !driver.links.stopped.is_cancelled() {
-        if seat.is_due() {
-            step(&driver, &mut seat, (Event::Tick, None)).await;
+        if let Some(letter) = seat.alarm() {
+            step(&driver, &mut seat, letter).await;
         }
-        let sleep = seat.core.wake_at().map_or(LONGEST_SLEEP, |at| at.since(Time::now()).min(LONGEST_SLEEP));
-        match timeout(sleep, inbox.recv()).await {
+        match timeout(seat.sleep(), inbox.recv()).await {
             Ok(Some(letter)) => step(&driver, &mut seat, letter).await,
             Ok(None) => return,
             Err(_) => {}
@@ -34,7 +33,7 @@ pub(crate) async fn run<Note: Send + 'static>(
 }
 
 async fn step<Note: Send + 'static>(driver: &Driver<Note>, seat: &mut Seat<Note>, (event, ticket): Letter<Note>) {
-    let (now, mut actions) = (seat.clock(), Vec::new());
+    let (now, mut actions) = (seat.clock.now(), Vec::new());
     let handle = std::panic::AssertUnwindSafe(|| sharing_checks(|| seat.core.handle(now, event, &mut actions)));
     if std::panic::catch_unwind(handle).is_err() {
         return driver.halt("a core panicked".into());

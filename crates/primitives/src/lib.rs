@@ -18,5 +18,5 @@ pub use digest::{Digest, encode};
 pub use nodes::{FULL_CREW, MAX_CORRUPT, NODES, NodeId, NodeSet, SMALL_CREW};
 pub use pages::{Pages, Paging};
 pub use signed::{BadSignature, Signature, Signed, SigningKey, Statement, VerifyingKey};
-pub use time::Time;
+pub use time::{ClockStep, Time};
 pub use words::{MODULUS, Word, Words};

@@ -19,6 +19,27 @@ impl Time {
     }
 }
 
+/// How far a clock has been set, in microseconds: forward if this is positive, and back if it is negative.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ClockStep(pub i64);
+
+impl ClockStep {
+    /// The step that makes a clock which reads `old` read `new`.
+    pub fn between(old: Time, new: Time) -> Self {
+        Self(new.0.wrapping_sub(old.0).cast_signed())
+    }
+
+    /// Moves moments that were taken from the clock before the step, so that each is as far from the present as it was.
+    pub fn shift<'a>(self, moments: impl IntoIterator<Item = &'a mut Time>) {
+        moments.into_iter().for_each(|moment| moment.0 = moment.0.saturating_add_signed(self.0));
+    }
+
+    /// Adds the step to how far the clock may be ahead, which is never less than nothing.
+    pub fn add_to(self, lead: &mut Duration) {
+        *lead = Duration::from_micros(micros(*lead).saturating_add_signed(self.0));
+    }
+}
+
 fn micros(span: Duration) -> u64 {
     span.as_micros().try_into().unwrap_or(u64::MAX)
 }

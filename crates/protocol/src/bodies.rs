@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qm_primitives::{Digest, NodeId, NodeSet, Time, Words};
+use qm_primitives::{ClockStep, Digest, NodeId, NodeSet, Time, Words};
 
 use crate::{Action, Bulletin, FinalBlock, FullReceipt, Message, PacketTable, Peer, SlotResult, Transaction};
 use crate::{TableLayout, Venue};
@@ -92,6 +92,11 @@ impl Shelf {
     /// The body with this root.
     pub fn get(&self, root: &Digest) -> Option<Body> {
         self.bodies.values().flatten().find(|(held, _)| held == root).map(|(_, body)| body.clone())
+    }
+
+    /// Takes [`Event::ClockSet`](crate::Event::ClockSet).
+    pub fn clock_set(&mut self, step: ClockStep) {
+        step.shift(self.waiting.values_mut().flatten().flat_map(|waiting| &mut waiting.ask_at));
     }
 
     /// When it next wants to [`ask`](Self::ask).

@@ -6,7 +6,7 @@
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qm_primitives::{NodeId, Time, VerifyingKey};
+use qm_primitives::{ClockStep, NodeId, Time, VerifyingKey};
 
 use crate::{Endpoint, Message};
 
@@ -80,6 +80,10 @@ pub enum Event<Note> {
     Start,
     /// The time from [`Core::wake_at`] has come.
     Tick,
+    /// The machine's clock has been set, and the time that comes with this is the first by the new setting. The core
+    /// must [shift](ClockStep::shift) every moment that it has taken from the clock, or its timers will be out by as
+    /// much. But for this a core's time runs evenly, and a worker's always does.
+    ClockSet(ClockStep),
     /// A link is up. Anything sent on an earlier link to this peer may have been lost.
     Connected {
         /// The other end.

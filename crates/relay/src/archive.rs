@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use qm_market::{Account, Slot};
-use qm_primitives::{Pages, Time};
+use qm_primitives::{ClockStep, Pages, Time};
 use qm_protocol::{ACCOUNTS_PER_MESSAGE, Action, Message, Openings, Peer, Subject, ToClient, Venue};
 use rayon::prelude::*;
 
@@ -53,6 +53,12 @@ pub(crate) struct Archive {
 }
 
 impl Archive {
+    pub fn clock_set(&mut self, step: ClockStep) {
+        let of_slots = self.records.values_mut().flat_map(|record| [&mut record.settlement, &mut record.proof]);
+        let chapters = of_slots.chain(self.outages.values_mut().map(|(_, chapter)| chapter));
+        step.shift(chapters.flat_map(|chapter| &mut chapter.finished));
+    }
+
     pub fn get(&self, slot: Slot) -> Option<&Record> {
         self.records.get(&slot)
     }

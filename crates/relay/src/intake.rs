@@ -63,6 +63,13 @@ impl Intake {
         Ok(tray)
     }
 
+    /// Goes back to the present slot, if the clock was ahead.
+    pub fn clock_set(&mut self, now: Time) {
+        if self.slot > self.schedule.open_slot(now).next() {
+            *self = Self::new(self.schedule, self.layout, now);
+        }
+    }
+
     pub fn wake_at(&self) -> Time {
         self.schedule.forward_times(self.slot)[self.forwarded]
     }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use qm_ledger::Rejection;
-use qm_primitives::{Digest, Time};
+use qm_primitives::{ClockStep, Digest, Time};
 use qm_protocol::{Action, FinalBlock, Grievance, LedgerMessage, Message, Peer, Transaction, ValidatorId};
 
 use crate::relay::spend;
@@ -47,6 +47,10 @@ pub(crate) struct Passing {
 }
 
 impl Passing {
+    pub fn clock_set(&mut self, step: ClockStep) {
+        step.shift(self.feed_at.iter_mut().chain([&mut self.fed_until]));
+    }
+
     pub fn wake_at(&self) -> Option<Time> {
         self.feed_at
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use qm_ledger::Follower;
 use qm_market::Slot;
-use qm_primitives::{NODES, NodeId, NodeSet, Time, VerifyingKey};
+use qm_primitives::{ClockStep, NODES, NodeId, NodeSet, Time, VerifyingKey};
 use qm_protocol::{Action, Certificate, Core, Epoch, Event, Grievance, Message, Peer, Subject, ToClient, Urgency};
 use qm_protocol::{Shelf, ValidatorId, Venue};
 
@@ -122,6 +122,16 @@ impl Relay {
         }
     }
 
+    fn clock_set(&mut self, now: Time, step: ClockStep, out: &mut Out) {
+        self.intake.iter_mut().for_each(|intake| intake.clock_set(now));
+        self.follower.clock_set(step);
+        self.shelf.clock_set(step);
+        self.passing.clock_set(step);
+        self.archive.clock_set(step);
+        self.held.release(out);
+        step.shift([&mut self.quiet_at]);
+    }
+
     fn tick(&mut self, now: Time, out: &mut Out) {
         self.intake.iter_mut().for_each(|intake| intake.tick(now, out));
         if self.follower.wake_at().is_some_and(|at| at <= now) {
@@ -176,6 +186,7 @@ impl Core for Relay {
         match event {
             Event::Start => self.start(out),
             Event::Tick => self.tick(now, out),
+            Event::ClockSet(step) => self.clock_set(now, step, out),
             Event::Connected { peer: Peer::Guest(link), key } => self.guests.connect(link, key),
             Event::Connected { peer: Peer::Node(node), .. } => self.linked.insert(node),
             Event::Disconnected(Peer::Node(node)) => self.linked.remove(node),

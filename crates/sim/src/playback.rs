@@ -30,7 +30,7 @@ pub enum Heard {
 impl Heard {
     fn of(input: &Input) -> Option<Self> {
         Some(match input {
-            Input::Start | Input::Tick => return None,
+            Input::Start | Input::Tick | Input::ClockSet(_) => return None,
             Input::Connected(peer, key) => Self::Connected(*peer, *key),
             Input::Disconnected(peer) => Self::Disconnected(*peer),
             Input::Message(peer, message) => Self::Message(*peer, message.clone()),

@@ -16,7 +16,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use qm_primitives::{NodeSet, Time};
+use qm_primitives::{ClockStep, NodeSet, Time};
 use qm_protocol::{Abridged, Action, Bulletin, FinalBlock, LedgerMessage, Message, Peer, Snapshot, WorkerId};
 
 use crate::archive::Errand;
@@ -257,6 +257,11 @@ impl History {
         }
         // A validator gets new blocks from consensus, so it is fed only up to the tip.
         self.followers.retain(|peer, follower| !matches!(peer, Peer::Validator(_)) || follower.next <= self.height);
+    }
+
+    pub fn clock_set(&mut self, step: ClockStep) {
+        step.shift(self.paced_until.values_mut().chain(&mut self.write_at));
+        step.shift(self.followers.values_mut().map(|follower| &mut follower.repeats_until));
     }
 
     pub fn wake_at(&self) -> Option<Time> {

@@ -15,7 +15,7 @@ use std::time::Duration;
 use qm_ledger::Charge;
 use qm_market::Slot;
 use qm_mpc::JobId;
-use qm_primitives::{Digest, NODES, Time};
+use qm_primitives::{ClockStep, Digest, NODES, Time};
 use qm_protocol::{Action, Block, Message, Seal, SlotResult, Transaction};
 
 use crate::intake::{pooled, pooled_ids};
@@ -98,6 +98,11 @@ impl Validator {
             self.proposals.remove(0);
         }
         self.proposals.push(Proposal { ticket, block, seen: now, again_at: None });
+    }
+
+    pub(crate) fn shift_turns(&mut self, step: ClockStep) {
+        step.shift(self.turn.as_mut().map(|turn| &mut turn.since));
+        step.shift(self.proposals.iter_mut().map(|proposal| &mut proposal.seen));
     }
 
     pub(crate) fn vet_at(&self) -> Option<Time> {

@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use qm_market::Slot;
-use qm_primitives::{NODES, NodeId, NodeSet, SMALL_CREW, Time};
+use qm_primitives::{ClockStep, NODES, NodeId, NodeSet, SMALL_CREW, Time};
 use qm_protocol::{FullReceipt, Schedule, Seal, TableLayout};
 
 /// The longest wait for the other receipts, once there are three.
@@ -72,6 +72,11 @@ impl Sealing {
             held: BTreeMap::new(),
             last_heard: [now; NODES],
         }
+    }
+
+    pub fn clock_set(&mut self, step: ClockStep) {
+        step.shift(self.last_heard.iter_mut().chain([&mut self.since, &mut self.last_cutoff]));
+        step.shift(self.held.values_mut().map(|(_, arrived)| arrived));
     }
 
     pub fn slot(&self) -> Slot {

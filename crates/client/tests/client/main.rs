@@ -4,6 +4,7 @@
 mod alarms;
 mod archives;
 mod bad_input;
+mod clocks;
 mod hostile_relay;
 mod making;
 mod privacy;

@@ -84,6 +84,10 @@ impl Core for Reader {
                 }));
             }
             Event::Tick => followed = follower.tick(now, out),
+            Event::ClockSet(step) => {
+                follower.clock_set(step);
+                step.shift([&mut self.ask_at]);
+            }
             Event::Connected { peer, .. } => follower.connected(now, peer, out),
             Event::Disconnected(peer) => follower.disconnected(now, peer, out),
             Event::Message(peer, Message::Ledger(message)) => followed.extend(follower.receive(now, peer, message)),

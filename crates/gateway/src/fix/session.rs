@@ -303,6 +303,9 @@ impl Session {
 
     /// Keeps the heartbeat. Call it several times a second.
     pub fn tick(&mut self, now: Time) {
+        // The clock may have been set back.
+        let asked = self.gap.as_mut().map(|(_, asked)| asked);
+        [&mut self.heard, &mut self.spoke].into_iter().chain(asked).for_each(|moment| *moment = now.min(*moment));
         let (heartbeat, silence) = (self.logon.heartbeat, now.since(self.heard));
         let patience = heartbeat + (heartbeat / 5).max(Duration::from_secs(1));
         if self.is_over {

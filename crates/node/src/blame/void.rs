@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use qm_ledger::FailedJob;
 use qm_mpc::{Collector, JobId, PairSet, Purpose, Reveal, VoidTape};
-use qm_primitives::{NodeId, NodeSet, Time};
+use qm_primitives::{ClockStep, NodeId, NodeSet, Time};
 use qm_proof::replay_tape;
 use qm_protocol::{Evidence, Message, Urgency};
 
@@ -31,6 +31,10 @@ struct Case {
 }
 
 impl VoidTapes {
+    pub fn clock_set(&mut self, step: ClockStep) {
+        step.shift(self.0.values_mut().map(|case| &mut case.opened));
+    }
+
     /// Takes a peer's seeds. If they come before this node has seen the tape void, they will come again.
     pub fn on_seeds(&mut self, from: NodeId, job: JobId, reveal: &Reveal) {
         if let Some(case) = self.0.get_mut(&job).filter(|case| !case.heard.contains(from)) {

@@ -27,7 +27,7 @@ pub(crate) use post::Post;
 use program::{Bench, Made, Plan};
 use qm_ledger::{AwayMark, OpenJob};
 use qm_mpc::{Inquiry, JobId, Message, Mode, Patience, Session, Setup};
-use qm_primitives::{Digest, NodeId, NodeSet};
+use qm_primitives::{ClockStep, Digest, NodeId, NodeSet};
 use qm_protocol::{Body, Peer, Says, Task, Urgency};
 use shares::Prepared;
 
@@ -52,6 +52,10 @@ pub(crate) struct Jobs {
 }
 
 impl Jobs {
+    pub fn clock_set(&mut self, step: ClockStep) {
+        step.shift(self.posts.values_mut().flat_map(|post| &mut post.closed));
+    }
+
     pub fn post(&self, job: JobId) -> Option<&Post> {
         self.posts.get(&job)
     }

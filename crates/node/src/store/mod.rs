@@ -16,7 +16,7 @@ use std::sync::Arc;
 pub(crate) use goods::{Goods, Kind, Label};
 use proofs::KeptProofs;
 use qm_mpc::{JobId, Part, RunWords};
-use qm_primitives::{Digest, NodeId};
+use qm_primitives::{ClockStep, Digest, NodeId};
 use qm_protocol::{Disk, Urgency};
 use search::Search;
 
@@ -39,6 +39,10 @@ pub(crate) struct Store {
 }
 
 impl Store {
+    pub fn clock_set(&mut self, step: ClockStep) {
+        step.shift(self.searches.values_mut().map(|search| &mut search.ask_at));
+    }
+
     /// Takes stock of the disk.
     pub fn open(disk: &dyn Disk) -> io::Result<Self> {
         let labels = disk.list("")?.into_iter().filter_map(|name| Label::from_file_name(&name));

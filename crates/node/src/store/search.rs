@@ -27,7 +27,7 @@ pub(super) struct Search {
     /// Who has been asked in this round of asking.
     asked: NodeSet,
     patience: Duration,
-    ask_at: Time,
+    pub ask_at: Time,
     has_asked_all: bool,
 }
 

@@ -11,7 +11,7 @@ use std::any::Any;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use qm_primitives::{Time, VerifyingKey};
+use qm_primitives::{ClockStep, Time, VerifyingKey};
 use qm_protocol::{Core, Message, Peer, WorkerId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -45,6 +45,8 @@ struct Machine {
     /// Counts starts, so that nothing meant for an earlier process reaches a later one.
     life: u32,
     skew_us: i64,
+    /// The skew that its main core has been told of. A worker's time runs evenly, as in a real process.
+    followed_us: i64,
     /// While it is paused, what it has not yet seen.
     backlog: Option<Vec<Entry>>,
     /// When each of its cores was last given something, so that each sees its input in order.
@@ -53,6 +55,10 @@ struct Machine {
 }
 
 impl Machine {
+    fn skew_of(&self, core: Option<WorkerId>) -> i64 {
+        if core.is_none() { self.followed_us } else { 0 }
+    }
+
     fn is_answering(&self) -> bool {
         self.process.is_some() && self.backlog.is_none()
     }
@@ -132,14 +138,25 @@ impl World {
     /// Adds a machine that holds the secret half of `key`. Nothing runs on it yet.
     pub fn add_machine(&mut self, key: VerifyingKey) -> MachineId {
         let (busy_until, alarms) = Default::default();
-        self.machines.push(Machine { key, process: None, life: 0, skew_us: 0, backlog: None, busy_until, alarms });
+        self.machines.push(Machine {
+            key,
+            process: None,
+            life: 0,
+            skew_us: 0,
+            followed_us: 0,
+            backlog: None,
+            busy_until,
+            alarms,
+        });
         MachineId(self.machines.len() - 1)
     }
 
     /// Starts `core` on a machine, in place of whatever ran there.
     pub fn start(&mut self, id: MachineId, core: impl Core) {
         self.kill(id);
-        self.machines[id.0].process = Some(Box::new(Hosted::new(core)));
+        let machine = &mut self.machines[id.0];
+        machine.process = Some(Box::new(Hosted::new(core)));
+        machine.followed_us = machine.skew_us;
         self.give(id, None, Input::Start, Duration::ZERO);
     }
 
@@ -189,10 +206,8 @@ impl World {
     /// Sets a machine's clock ahead of the true time, or behind it.
     pub fn set_skew(&mut self, id: MachineId, skew_us: i64) {
         let machine = &mut self.machines[id.0];
-        machine.skew_us = skew_us;
-        for core in std::mem::take(&mut machine.alarms).into_keys() {
-            self.set_alarm(id, core);
-        }
+        let (step, life) = (ClockStep(skew_us - std::mem::replace(&mut machine.skew_us, skew_us)), machine.life);
+        self.enter(self.now, Entry::Input { to: id, life, core: None, input: Input::ClockSet(step) });
     }
 
     /// Changes how the network treats messages.
@@ -282,12 +297,17 @@ impl World {
 
     pub(crate) fn feed(&mut self, id: MachineId, core: Option<WorkerId>, input: Input) {
         let machine = &mut self.machines[id.0];
+        if let Input::ClockSet(step) = input {
+            machine.followed_us += step.0;
+            machine.alarms.remove(&None);
+        }
+        let now = Time(self.now.0.saturating_add_signed(machine.skew_of(core)));
         let Some(process) = &mut machine.process else { return };
         if let (Some(listener), None) = (&mut self.listener, core) {
             listener(id, self.now, &input);
         }
         let _span = tracing::info_span!("on", machine = id.0, ms = self.now.0 / 1000 % 1_000_000).entered();
-        let effects = process.feed(Time(self.now.0.saturating_add_signed(machine.skew_us)), core, input);
+        let effects = process.feed(now, core, input);
         let (life, worker) = (machine.life, core.and_then(|worker| Some((worker, process.worker(worker)?))));
         match worker.and_then(|(worker, kind)| self.load.charge(self.now, (id, worker), kind, &effects)) {
             Some(paid) => self.enter(paid, Entry::Step { to: id, life, effects }),
@@ -334,7 +354,8 @@ impl World {
         };
         if machine.alarms.insert(core, wake) != Some(wake) {
             // A core that asks for the past must not stop the clock.
-            let at = Time(wake.0.saturating_add_signed(-machine.skew_us)).max(self.now + Duration::from_micros(50));
+            let at =
+                Time(wake.0.saturating_add_signed(-machine.skew_of(core))).max(self.now + Duration::from_micros(50));
             let life = machine.life;
             self.enter(at, Entry::Alarm { to, life, core, set_for: wake });
         }

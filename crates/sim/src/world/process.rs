@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use qm_primitives::{Time, VerifyingKey};
+use qm_primitives::{ClockStep, Time, VerifyingKey};
 use qm_protocol::{Action, Core, Event, Message, Peer, Urgency, WorkerId};
 
 use super::AnyNote;
@@ -11,6 +11,7 @@ use super::AnyNote;
 pub enum Input {
     Start,
     Tick,
+    ClockSet(ClockStep),
     Connected(Peer, VerifyingKey),
     Disconnected(Peer),
     Message(Peer, Message),
@@ -76,6 +77,7 @@ impl<Note: Send + 'static> Process for Hosted<Note> {
         let event = match input {
             Input::Start => Event::Start,
             Input::Tick => Event::Tick,
+            Input::ClockSet(step) => Event::ClockSet(step),
             Input::Connected(peer, key) => Event::Connected { peer, key },
             Input::Disconnected(peer) => Event::Disconnected(peer),
             Input::Message(peer, message) => Event::Message(peer, message),

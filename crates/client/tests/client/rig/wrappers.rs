@@ -40,7 +40,7 @@ impl Core for Bare {
             Event::Note(message) => message.map(|message| Action::Send(vec![peer], message)),
             Event::Message(_, message) => Some(Action::Report(Some(message))),
             Event::Disconnected(_) => Some(Action::Report(None)),
-            Event::Tick | Event::Connected { .. } => None,
+            Event::Tick | Event::ClockSet(_) | Event::Connected { .. } => None,
         });
     }
 

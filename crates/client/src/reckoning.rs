@@ -1,0 +1,103 @@
+//! Whether the client's clock can be believed.
+//!
+//! A slot has one pad, so a packet that is sent for a slot which is an hour away costs the account that slot, when it
+//! comes. But the time in a certificate has certainly passed, and so has all that the monotonic clock has counted since.
+//! That sum is the client's **reckoning**. While its clock is far ahead of that, or behind the ledger, it is **adrift**:
+//! it sends no packet, reserves no slot and skips none that is still to come, but goes on reporting what it hears.
+//! Then it listens for a slot, as if it had just started, and goes on.
+//!
+//! The reckoning runs on through an outage of the ledger. Only a client that starts in one is adrift until it ends.
+
+use std::time::Duration;
+
+use qm_primitives::{ClockStep, Time};
+
+use crate::client::Clock;
+use crate::{Client, Out, Report, Silence};
+
+/// The clock may be ahead of the reckoning by the venue's deadline, as a certificate may take that long to come, but
+/// within these bounds. A clock that was ahead by less costs about as long again, once it is right.
+const LEEWAY: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(10)];
+/// A late certificate sets the reckoning back by at most this part of the time since the one before. So a delay changes
+/// little, and yet a clock that runs fast cannot carry the reckoning away.
+const GIVE_PART: u32 = 8;
+
+/// The reckoning, when the latest certificate was heard.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Reckoning {
+    time: Time,
+    /// By the client's clock.
+    pub heard: Time,
+}
+
+impl Reckoning {
+    fn at(self, now: Time) -> Time {
+        self.time + now.since(self.heard)
+    }
+}
+
+impl Client {
+    /// Takes note of the time in a certificate.
+    pub(crate) fn reckon(&mut self, now: Time, time: Time) {
+        if time > self.ledger_time {
+            let give = time.since(self.ledger_time) / GIVE_PART;
+            let carried = if self.ledger_time == Time(0) { time } else { self.reckoning.at(now) - give };
+            (self.ledger_time, self.reckoning) = (time, Reckoning { time: time.max(carried), heard: now });
+        }
+    }
+
+    /// What is wrong with the clock, if anything.
+    pub(crate) fn drift(&self, now: Time) -> Option<Silence> {
+        let terms = &self.venue.genesis.terms;
+        let leeway = terms.span(terms.deadline_slots).clamp(LEEWAY[0], LEEWAY[1]).max(terms.span(1));
+        if now > self.reckoning.at(now) + leeway {
+            Some(Silence::ClockAhead)
+        } else {
+            (self.ledger_time > now + terms.span(2)).then_some(Silence::ClockBehind)
+        }
+    }
+
+    /// The same, as it was last checked.
+    pub(crate) fn adrift(&self) -> Option<Silence> {
+        self.clock?.adrift
+    }
+
+    /// The time on the venue's schedule, as well as the client knows it.
+    pub(crate) fn present(&self, now: Time) -> Time {
+        if self.drift(now).is_some() { self.reckoning.at(now) } else { now }
+    }
+
+    /// Stops sending if the clock has gone wrong, and starts to listen if it has come right.
+    pub(crate) fn check_clock(&mut self, now: Time, out: &mut Out) {
+        let drift = self.drift(now);
+        let Some(clock) = &mut self.clock else { return };
+        let length = clock.schedule.slot_length();
+        match (std::mem::replace(&mut clock.adrift, drift), drift) {
+            (None, Some(why)) => {
+                self.ask_at = next_multiple(now, length);
+                self.pending.report(Report::Silent(why), out);
+            }
+            (Some(_), None) => self.listen(now, out),
+            _ => {}
+        }
+    }
+
+    pub(crate) fn clock_set(&mut self, now: Time, step: ClockStep, out: &mut Out) {
+        step.shift([&mut self.ask_at, &mut self.reckoning.heard]);
+        step.shift(self.clock.as_mut().map(|clock| &mut clock.listening_until));
+        step.shift(self.relays.values_mut().flat_map(|state| &mut state.kept_from).map(|(_, since)| since));
+        self.pending.clock_set(step);
+        self.recalling.clock_set(step);
+        if let Some(Clock { timetable, has_sent: true, .. }) = self.clock
+            && self.outbox.slot() > timetable.first_unfrozen(now).next()
+            && self.drift(now).is_none()
+        {
+            self.pending.report(Report::Silent(Silence::ClockSet), out);
+        }
+    }
+}
+
+/// The first moment after `now` at which the clock reads a whole number of `period`s.
+pub(crate) fn next_multiple(now: Time, period: Duration) -> Time {
+    Time((now.0 + 1).next_multiple_of(period.as_micros() as u64))
+}
