@@ -9,6 +9,8 @@
 //!
 //! It also sees its owner's transactions onto the ledger. Each goes to every source, and again now and then, until
 //! the follower's own ledger shows that it has been applied or never can be.
+//!
+//! While the ledger's time is old it tells the validators its own, as they let that leap only on others' word.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -34,6 +36,9 @@ const DISSENT_PATIENCE: Duration = Duration::from_secs(1);
 const RESEND: Duration = Duration::from_millis(300);
 /// A follower whose last block is older than this is catching up.
 const FRESH: Duration = Duration::from_secs(1);
+/// A ledger is old once its time is this far behind, and the validators are then told the time this often.
+const OLD: Duration = Duration::from_secs(2);
+const TELL_EVERY: Duration = Duration::from_secs(1);
 /// Blocks that have overtaken others are kept up to this far ahead.
 const REORDER_BLOCKS: u64 = 64;
 const MAX_PENDING: usize = 1024;
@@ -58,6 +63,30 @@ pub struct Follower {
     opening: LedgerMessage,
     /// How many sources must have offered a checkpoint before it jumps to one.
     offers_needed: usize,
+    teller: TimeTeller,
+}
+
+/// Tells validators the time, while the ledger's is old.
+#[derive(Debug, Default)]
+pub struct TimeTeller {
+    /// When it last did.
+    told: Option<Time>,
+}
+
+impl TimeTeller {
+    /// Has it done without a wait, as there is a new link.
+    pub fn hurry(&mut self) {
+        self.told = None;
+    }
+
+    /// Tells the validators among `peers`, if that is due.
+    pub fn tell<N>(&mut self, now: Time, ledger: &Ledger, peers: impl Iterator<Item = Peer>, out: &mut Vec<Action<N>>) {
+        let is_due = self.told.is_none_or(|told| !(told..told + TELL_EVERY).contains(&now));
+        if is_due && ledger.height() > 0 && now.since(ledger.time()) > OLD {
+            self.told = Some(now);
+            send(peers.filter(|peer| matches!(peer, Peer::Validator(_))).collect(), LedgerMessage::Clock(now), out);
+        }
+    }
 }
 
 #[derive(Debug)]
@@ -112,6 +141,7 @@ impl Follower {
             asked: None,
             opening: LedgerMessage::Follow(1),
             offers_needed: 1,
+            teller: TimeTeller::default(),
         }
     }
 
@@ -179,6 +209,8 @@ impl Follower {
     pub fn connected<N>(&mut self, now: Time, peer: Peer, out: &mut Vec<Action<N>>) {
         let Some(source) = self.sources.iter_mut().find(|source| source.peer == peer) else { return };
         (source.connected, source.heard, source.offer) = (true, None, None);
+        self.teller.hurry();
+        self.tell_time(now, out);
         self.pending.iter().for_each(|it| send(vec![peer], LedgerMessage::Submit(it.transaction.clone()), out));
         self.ask(now, out);
     }
@@ -304,6 +336,7 @@ impl Follower {
             return Vec::new();
         }
         (self.applied, self.silence) = (Some(now), SILENCE);
+        self.tell_time(now, out);
         for source in &mut self.sources {
             source.offer.take_if(|(snapshot, _)| snapshot.certificate.header.height <= applied.header.height);
         }
@@ -347,6 +380,7 @@ impl Follower {
             followed.extend(self.jump(now));
         }
         self.ask(now, out);
+        self.tell_time(now, out);
 
         // A ledger that is behind may find fault with a transaction that is good at the tip.
         let (peers, caught_up) = (self.connected_peers(), self.is_caught_up(now));
@@ -390,6 +424,11 @@ impl Follower {
                 send(vec![source.peer], request, out);
             }
         }
+    }
+
+    fn tell_time<N>(&mut self, now: Time, out: &mut Vec<Action<N>>) {
+        let connected = self.sources.iter().filter(|source| source.connected).map(|source| source.peer);
+        self.teller.tell(now, &self.ledger, connected, out);
     }
 
     fn connected_peers(&self) -> Vec<Peer> {

@@ -33,7 +33,7 @@ pub mod testing;
 pub use accountability::{
     AwayMark, Bond, Charge, Demandable, FINED_AGAIN_MS, OpenAccusation, OpenCall, WINDOW_TOLERANCES,
 };
-pub use follower::{Followed, Follower};
+pub use follower::{Followed, Follower, TimeTeller};
 pub use ledger::{Applied, CHECKPOINT_SLOTS, Ledger, RestoreError};
 pub use registry::{Ceremony, EpochRecord, Instructed, PairKey, SettledTransfer};
 pub use rejection::Rejection;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;
 use qm_mpc::{Handover, JobId, Point, Reveal};
-use qm_primitives::{Digest, Signature, Signed, Statement};
+use qm_primitives::{Digest, Signature, Signed, Statement, Time};
 
 use crate::{Abridged, Body, Certificate, Epoch, FromArchive, Receipt, ToArchive};
 use crate::{FinalBlock, FullReceipt, PacketBatch, SlotResult, Snapshot, ToClient, ToRelay, Transaction};
@@ -97,6 +97,8 @@ pub enum LedgerMessage {
     Rewind(u32),
     /// From anybody, straight to a validator. It answers [`LedgerMessage::Rejected`] once there is no more to be done.
     Accuse(Box<crate::FalseProof>),
+    /// To a validator, while the ledger's time is old: the sender's own.
+    Clock(Time),
 }
 
 impl Message {

@@ -15,7 +15,7 @@ use std::time::Duration;
 use qm_ledger::Charge;
 use qm_market::Slot;
 use qm_mpc::JobId;
-use qm_primitives::{ClockStep, Digest, NODES, Time};
+use qm_primitives::{ClockStep, Digest, NODES, SMALL_CREW, Time};
 use qm_protocol::{Action, Block, Message, Seal, SlotResult, Transaction};
 
 use crate::intake::{pooled, pooled_ids};
@@ -136,7 +136,7 @@ impl Validator {
     }
 
     fn judge(&self, now: Time, Proposal { block, seen, .. }: &Proposal) -> Judgement {
-        if block.time > *seen + AHEAD || block.time < *seen - BEHIND {
+        if block.time > *seen + AHEAD || (block.time < *seen - BEHIND && !self.may_be_old(block)) {
             return Judgement::Unsound("its time is far from this validator's clock");
         }
         if self.is_stuffed(block) {
@@ -154,6 +154,13 @@ impl Validator {
             // The block that makes this slot the next has not been executed and certified here, or does not exist.
             (Some(_), _) => Judgement::Wait(None),
         }
+    }
+
+    /// After an outage a leader may still [doubt its clock](crate::clock), and go by the ledger's time. Its block must
+    /// not trade, or an order could fill long after its deadline. A leader that hears three nodes knows the time.
+    pub(crate) fn may_be_old(&self, block: &Block) -> bool {
+        let trades = results(block).next().is_some() || seals(block).any(|seal| seal.receipts.len() >= SMALL_CREW);
+        block.time >= self.ledger.time() - BEHIND && !trades
     }
 
     /// Whether a block holds more than an honest leader's ever could. Every node has to read it, valid or not.

@@ -16,6 +16,7 @@
 mod archive;
 mod attest;
 mod chain;
+mod clock;
 mod conflicts;
 pub mod consensus;
 mod history;

@@ -1,6 +1,7 @@
 //! No step of a clock outlasts itself by more than a few slots.
 
-use qm_sim::{Harm, Plan, Record, Role};
+use qm_client::Report;
+use qm_sim::{Harm, Plan, Role, simulate};
 
 use crate::{KILL, costs_no_slot, keeps_its_promises};
 
@@ -22,4 +23,23 @@ fn nodes_and_relays_whose_clocks_were_an_hour_fast_together_are_all_back_at_work
     let plan = plan.with(24_200..30_000, Role::nodes([2, 3, 4, 5]).chain([Role::Relay(1)]), KILL);
     let record = keeps_its_promises(&plan);
     assert_eq!((record.refused(), record.slashings), (vec![], vec![]));
+}
+
+#[test]
+fn a_year_on_all_the_validators_clocks_costs_no_slot() {
+    let all = (0..4).map(Role::Validator);
+    costs_no_slot(&Plan::calm(63, 8).with(1200..4200, all, Harm::Skew(365 * 24 * HOUR_MS)));
+}
+
+#[test]
+fn validators_that_were_all_down_learn_from_the_nodes_or_the_relays_for_how_long() {
+    for nodes in [0..0, 0..7] {
+        let plan = Plan::calm(64, 30).with(1200..15_200, (0..4).map(Role::Validator), KILL);
+        let record = simulate(&plan.with(1200..24_000, Role::nodes(nodes), KILL));
+        let is_refusal = |report: &Report| matches!(report, Report::Settled(settled) if settled.slot.0 == 14);
+        let reports = &record.reports[&Role::Traders(0)];
+        let first = |wanted: &dyn Fn(&Report) -> bool| reports.iter().position(|(_, report)| wanted(report)).unwrap();
+        assert!(first(&is_refusal) < first(&|report| matches!(report, Report::Sent(slot) if slot.0 == 22)));
+        record.assert_promises_kept();
+    }
 }

@@ -1,0 +1,15 @@
+# V6: a second of a wrong common clock at the validators ended the venue for good
+
+**How it showed.** `scripts/durability/clock_ahead.py` set all four validators' clocks a year ahead for a second. The next slot to be sealed was then 15,768,037, and no restart helped.
+
+**Cause.** A block's time was checked only against each voter's own clock. The ledger's time never goes back, and it refuses every slot that it has passed.
+
+**Fix.** A validator doubts any leap of its clock of over five seconds, and goes on as if it had not happened: [the ledger's time](../../docs/ledger.md#the-ledgers-time). A step is seen against the monotonic clock, so it costs nothing at all. At a start, a wrong clock looks just like a long outage, so there the validator waits for others' word.
+
+Refusing such blocks was the first idea, but the ledger would then stand still for as long as the clocks were wrong, or the nodes were down. Taking only three nodes' word would leave traders without their refusals when fewer are up, and the last resort without a block of the present.
+
+**Tests.** Those of `validator/src/tests/clocks.rs`, and in the simulator `a_year_on_all_the_validators_clocks_costs_no_slot` and `validators_that_were_all_down_learn_from_the_nodes_or_the_relays_for_how_long`.
+
+**Cost.** A new message, `LedgerMessage::Clock`. Validators that start after an outage date their blocks in the past until nodes, relays or a command are linked. The ledger's rules are the same.
+
+**What no validator can know.** If a quorum's clocks are wrong, and so are those of three nodes, all the evidence agrees. The same goes for the relays or guests whose word stands in when the nodes are down, for steps of under five seconds that add up, and for a venue's first block.
