@@ -137,7 +137,9 @@ impl Rig {
 fn prepare() -> impl FnMut(&mut Choices) {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let address = std::net::TcpListener::bind("127.0.0.1:0").and_then(|free| free.local_addr()).unwrap();
-    std::mem::forget(Shell::start(Doorman, Settings::new(key(2), VENUE).listen(address.to_string())).unwrap());
+    std::mem::forget(
+        Shell::start(Doorman, Settings::taking_everything(key(2), VENUE).listen(address.to_string())).unwrap(),
+    );
     let socket = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
     let rig = Rig { caller: Tls::new(key(1)).unwrap(), listener: Tls::new(key(2)).unwrap(), socket, shell: address };
     qm_fuzz::sow("tls", runtime.block_on(rig.seeds()));

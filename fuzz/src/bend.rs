@@ -15,6 +15,7 @@ use crate::{Choices, Shelf};
 /// How many ways of mending are tried, of each sort.
 const MAX_MENDS: usize = 96;
 const LONGEST_LIST: u64 = 32;
+const LONGEST_ITEM: usize = 256;
 
 /// Notes where each read falls.
 pub struct Tracer<'a> {
@@ -57,6 +58,25 @@ pub fn bend_bytes(mut bytes: Vec<u8>, read: impl Fn(&mut Tracer) -> io::Result<(
         bytes = mended.unwrap_or(bytes);
     }
     bytes
+}
+
+/// Fills one of an encoding's lists with copies of a short item, until the whole is nearly `length` bytes long.
+pub fn inflate<T: BorshDeserialize>(bytes: &[u8], length: usize, choices: &mut Choices) -> Option<Vec<u8>> {
+    let mut tracer = Tracer { bytes, at: 0, fields: Vec::new() };
+    borsh::from_reader::<_, T>(&mut tracer).ok()?;
+    let is_count = |field: &&Range<usize>| field.len() == 4 && number(&bytes[(*field).clone()]) <= bytes.len() as u64;
+    let counts = Vec::from_iter(tracer.fields.iter().filter(is_count));
+    let field = (*counts.get(choices.below(counts.len()))?).clone();
+    let with = |item: &[u8], copies: usize| {
+        let count = (number(&bytes[field.clone()]) + copies as u64) as u32;
+        [&bytes[..field.start], &count.to_le_bytes(), &item.repeat(copies), &bytes[field.end..]].concat()
+    };
+    // Either the list's own first item, or a variant's number and then zeros.
+    let own = bytes[field.end..][..LONGEST_ITEM.min(bytes.len() - field.end)].to_vec();
+    let start = if choices.one_in(3) { own } else { [&[choices.below(12) as u8][..], &[0; LONGEST_ITEM]].concat() };
+    let item =
+        (1..=start.len()).map(|end| &start[..end]).find(|item| borsh::from_slice::<T>(&with(item, 2)).is_ok())?;
+    Some(with(item, length.checked_sub(bytes.len())? / item.len()))
 }
 
 /// If `field` is the length of a short list, drops, doubles or moves an item, most often the last. Mending reaches only

@@ -15,7 +15,7 @@ pub mod toy;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Mutex, PoisonError};
 
-pub use bend::{bend, bend_bytes};
+pub use bend::{bend, bend_bytes, inflate};
 pub use choices::{Choices, Shelf};
 pub use signer::{Signer, parts, rehash};
 

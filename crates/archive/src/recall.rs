@@ -15,12 +15,11 @@ use qm_market::Slot;
 use qm_mpc::{Collector, Purpose};
 use qm_primitives::{Digest, Pages, Signed, Words};
 use qm_protocol::{Bulletin, Certificate, Epoch, FinalBlock, Notice, Openings, RECALL_SLOTS, Recall, Says, Subject};
-use qm_protocol::{ToClient, Transaction, Venue, Verdict, outcome_pages};
+use qm_protocol::{RECALL_BYTES, ToClient, Transaction, Venue, Verdict, outcome_pages};
 use qm_record::Record;
 
 /// No more slots are begun once this much has been read for one answer, and none is waited for after twice as much.
 const READ_BYTES: usize = 256 << 20;
-const ANSWER_BYTES: usize = 16 << 20;
 const CACHE_BYTES: usize = 512 << 20;
 /// A result that is still unproved after so many backlogs of later results, or in a venue that has halted, is given out
 /// without its fingerprints. Time would not do, as no proof can come during an outage.
@@ -97,7 +96,7 @@ pub(crate) fn recall(venue: &Venue, record: &Record, cache: &Cache, request: &Re
         };
         answer.extend(past.trees.iter().map(cut));
         bytes += borsh::object_length(&answer[before..])?;
-        if bytes >= ANSWER_BYTES {
+        if bytes >= RECALL_BYTES {
             break;
         }
     }

@@ -9,7 +9,9 @@ use anyhow::{Context, Result, ensure};
 use qm_archive::{Archive, Filler, Note, Status};
 use qm_net::{Settings, Shell, write_atomically};
 use qm_primitives::{SigningKey, Time};
-use qm_protocol::{Action, ArchiveId, Core, Endpoint, Event, FromArchive, Message, Peer, Progress, ToArchive, Venue};
+use qm_protocol::{
+    Action, ArchiveId, Core, Endpoint, Event, FromArchive, Message, Peer, Progress, Recipient, ToArchive, Venue,
+};
 use qm_record::Record;
 use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
@@ -39,7 +41,7 @@ pub async fn run_archive(folder: Folder) -> Result<()> {
         choices.keep_proofs = keep;
     }
     allow_many_sockets();
-    let mut settings = Settings::new(secrets.identity, venue.id).listen(&address);
+    let mut settings = Settings::new(secrets.identity, &venue, Recipient::Archive).listen(&address);
     (settings.bounds.guests, settings.via) = (config.guests.unwrap_or(GUESTS), config.via);
     let gauges = Gauges::serve(&venue, &settings.meter, config.monitor.as_deref())?;
 
@@ -71,7 +73,10 @@ pub async fn run_archive(folder: Folder) -> Result<()> {
             }
         }
     };
-    let guest = || Settings { via: via.clone(), ..Settings::new(SigningKey::from_seed(&rand::random()), venue.id) };
+    let guest = || Settings {
+        via: via.clone(),
+        ..Settings::new(SigningKey::from_seed(&rand::random()), &venue, Recipient::Reader)
+    };
     let fill = async {
         let mut whole_through = 0;
         loop {
@@ -135,8 +140,10 @@ pub struct Watch {
 impl Watch {
     /// Raises the alarm once a quarter of what the server keeps is in no archive.
     pub fn start(self, venue: &Arc<Venue>, settings: &Settings, gauges: Gauges) -> Result<()> {
-        let guest =
-            Settings { via: settings.via.clone(), ..Settings::new(SigningKey::from_seed(&rand::random()), venue.id) };
+        let guest = Settings {
+            via: settings.via.clone(),
+            ..Settings::new(SigningKey::from_seed(&rand::random()), venue, Recipient::Watch)
+        };
         let mut asker = Shell::start(Asker { archives: self.archives.clone(), ask_at: Time(0) }, guest)?;
         let remembered = std::fs::read(&self.file).ok().and_then(|bytes| borsh::from_slice(&bytes).ok());
         let (mut archived, mut remember_at) = (remembered.unwrap_or_else(Time::now), Time(0));

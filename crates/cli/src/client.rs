@@ -8,7 +8,7 @@ use qm_client::{Client, Config, Note, Report};
 use qm_market::{Account, Slot};
 use qm_net::{Meter, Settings, Shell};
 use qm_primitives::SigningKey;
-use qm_protocol::{RelayId, Secrets, Venue};
+use qm_protocol::{Recipient, RelayId, Secrets, Venue};
 
 /// Starts a client that reports every slot from the first. Clients with different `spread`s use different pairs of
 /// relays.
@@ -35,7 +35,7 @@ pub fn new_client(
     let config = Config { relays, resume: Some(first), send_invalid_orders: true, ..Config::default() };
     let link = SigningKey::from_seed(&rand::random());
     let client = Client::new(venue.clone(), link.public(), accounts, config, None, rand::random())?;
-    Ok((client, Settings { meter: meter.clone(), via, ..Settings::new(link, venue.id) }))
+    Ok((client, Settings { meter: meter.clone(), via, ..Settings::new(link, venue, Recipient::Client) }))
 }
 
 /// A client's next report. It is safe to cancel.

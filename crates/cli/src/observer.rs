@@ -6,7 +6,9 @@ use anyhow::Result;
 use qm_ledger::{Followed, Follower, Ledger, Rejection};
 use qm_net::{Meter, Settings, Shell};
 use qm_primitives::{Digest, SigningKey, Time};
-use qm_protocol::{Action, Core, Event, FinalBlock, Message, Peer, RelayId, Transaction, ValidatorId, Venue};
+use qm_protocol::{
+    Action, Core, Event, FinalBlock, Message, Peer, Recipient, RelayId, Transaction, ValidatorId, Venue,
+};
 
 /// What an observer is asked, and what it reports.
 pub enum Note {
@@ -44,7 +46,10 @@ pub fn start_observer_at_checkpoint(venue: &Arc<Venue>, meter: &Meter) -> Result
 
 fn start(follower: Follower, meter: &Meter) -> Result<Shell<Note>> {
     let venue = follower.ledger().venue();
-    let settings = Settings { meter: meter.clone(), ..Settings::new(SigningKey::from_seed(&rand::random()), venue.id) };
+    let settings = Settings {
+        meter: meter.clone(),
+        ..Settings::new(SigningKey::from_seed(&rand::random()), venue, Recipient::Reader)
+    };
     Ok(Shell::start(Observer(follower), settings)?)
 }
 

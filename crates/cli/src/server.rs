@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use qm_net::{FolderDisk, Settings, Shell};
 use qm_node::Node;
 use qm_primitives::{SMALL_CREW, Time};
-use qm_protocol::{Core, Endpoint, Progress, Secrets, Venue};
+use qm_protocol::{Admission, Core, Endpoint, Progress, Recipient, Secrets, Venue};
 use qm_relay::Relay;
 use qm_selftest::Extent;
 use rand::TryRng;
@@ -48,7 +48,8 @@ impl Server {
         config.threads.into_iter().for_each(set_threads);
         let (venue, secrets) = (read_venue_for(&folder.0.join(&config.genesis), extent)?, folder.secrets()?);
         allow_many_sockets();
-        let mut settings = Settings::new(secrets.identity.clone(), venue.id);
+        // It takes next to nothing until it takes its place.
+        let mut settings = Settings::new(secrets.identity.clone(), &venue, Recipient::Watch);
         settings.bounds.guests = config.guests.unwrap_or(settings.bounds.guests);
         settings.via = config.via.clone();
         Ok(Self { settings, folder, config, venue, secrets })
@@ -65,7 +66,7 @@ impl Server {
         let key = self.secrets.identity.public();
         let is_taken = venue.genesis.validators.iter().chain(&venue.genesis.relays).any(|other| other.key == key);
         ensure!(!is_taken, "this folder's key is a validator's or a relay's: a node needs a folder of its own");
-        let gauges = self.take_place("node", venue.genesis.nodes.iter().map(|node| &node.endpoint))?;
+        let gauges = self.take_place(Recipient::Node, venue.genesis.nodes.iter().map(|node| &node.endpoint))?;
         let disk = Arc::new(FolderDisk::open(self.folder.data())?);
         let config = qm_node::Config {
             keep_proofs_slots: self.keep(&gauges, |progress| progress.proofs)?,
@@ -116,7 +117,7 @@ impl Server {
     /// Runs the core that `wrap` makes of the relay.
     pub async fn run_relay<C: Core<Note = qm_relay::Note>>(mut self, wrap: impl FnOnce(Relay) -> C) -> Result<()> {
         let venue = self.venue.clone();
-        let gauges = self.take_place("relay", venue.genesis.relays.iter())?;
+        let gauges = self.take_place(Recipient::Relay, venue.genesis.relays.iter())?;
         self.settings.bounds.guests = self.config.guests.unwrap_or(RELAY_GUESTS);
         // One link may carry thousands of traders.
         self.settings.bounds.guest_queue_bytes = self.settings.bounds.queue_bytes;
@@ -138,7 +139,7 @@ impl Server {
 
     pub async fn run_validator(mut self) -> Result<()> {
         let venue = self.venue.clone();
-        let gauges = self.take_place("validator", venue.genesis.validators.iter())?;
+        let gauges = self.take_place(Recipient::Validator, venue.genesis.validators.iter())?;
         // Consensus would find this out too, but could not say why.
         let (host, port) = qm_validator::consensus_address(self.settings.listen.as_deref().unwrap_or_default())?;
         TcpListener::bind(format!("{host}:{port}"))
@@ -165,8 +166,14 @@ impl Server {
         Ok((keep.as_millis() as u64).div_ceil(self.venue.genesis.terms.slot_ms.into()))
     }
 
-    /// Chooses where to listen, and starts the monitor.
-    fn take_place<'a>(&mut self, role: &str, mut listed: impl Iterator<Item = &'a Endpoint>) -> Result<Gauges> {
+    /// Chooses what to take and where to listen, and starts the monitor.
+    fn take_place<'a>(
+        &mut self,
+        recipient: Recipient,
+        mut listed: impl Iterator<Item = &'a Endpoint>,
+    ) -> Result<Gauges> {
+        self.settings.admission = Admission::new(&self.venue, recipient);
+        let role = &*format!("{recipient:?}").to_lowercase();
         let key = self.secrets.identity.public();
         let in_genesis = listed.find(|endpoint| endpoint.key == key).map(|endpoint| endpoint.address.clone());
         // Only a node can join later.

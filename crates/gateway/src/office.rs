@@ -19,7 +19,7 @@ use qm_client::{Client, Config, Note, Report, Timetable};
 use qm_market::{Account, Slot};
 use qm_net::{FolderDisk, Meter, Settings, Shell};
 use qm_primitives::{SigningKey, Time};
-use qm_protocol::{RelayId, Secrets, Venue};
+use qm_protocol::{Recipient, RelayId, Secrets, Venue};
 use tokio::sync::{broadcast, mpsc, oneshot};
 use tracing::error;
 
@@ -123,7 +123,8 @@ impl<K: Keeper> Office<K> {
         let accounts = vec![(account, setup.secrets.clone())];
         let client = Client::new(setup.venue.clone(), link.public(), accounts, config, Some(journal), rand::random())?;
         let (meter, via) = (setup.meter.clone(), setup.via.clone());
-        let shell = Shell::start(client, Settings { meter, via, ..Settings::new(link, setup.venue.id) })?;
+        let shell =
+            Shell::start(client, Settings { meter, via, ..Settings::new(link, &setup.venue, Recipient::Client) })?;
 
         let (calls, waiting) = mpsc::channel(WAITING_CALLS);
         let office = Self { calls, events: broadcast::channel(WAITING_EVENTS).0, listing: line.listing.clone().into() };

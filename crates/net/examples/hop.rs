@@ -111,7 +111,8 @@ impl Core for Loader {
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
     for (name, loaded, two_lanes) in [("idle", false, true), ("one lane", true, false), ("two lanes", true, true)] {
         let address = std::net::TcpListener::bind("127.0.0.1:0")?.local_addr()?.to_string();
-        let [leader, echo] = [1, 2].map(|seed| Settings::new(SigningKey::from_seed(&[seed; 32]), Digest::default()));
+        let [leader, echo] =
+            [1, 2].map(|seed| Settings::taking_everything(SigningKey::from_seed(&[seed; 32]), Digest::default()));
         let core = |other: &Settings, leads| {
             let endpoint = Endpoint { key: other.identity.public(), address: address.clone() };
             Main { know: Some(Action::Know { peer: OTHER, endpoint, dial: leads }), leads, loaded }

@@ -10,8 +10,9 @@
 //! A call that gets no answer may likewise be slow or lost. So it is never given up for another: see [`hedged`].
 
 use std::io;
-use std::net::ToSocketAddrs;
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -20,11 +21,13 @@ use qm_protocol::{Endpoint, Peer};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Runtime;
-use tokio::sync::Semaphore;
+use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, warn};
 
+use crate::Cable;
 use crate::frame::LinkError;
+use crate::handshakes::Handshakes;
 use crate::link::Lane;
 use crate::links::{Admitted, Links};
 use crate::tls::Stream;
@@ -38,7 +41,6 @@ const SYN_HEDGE: Duration = Duration::from_millis(700);
 const REDIAL: Duration = Duration::from_millis(100);
 /// A client that has called in vain for a while calls less often, or thousands would swamp a relay as it starts.
 const SLOWEST_REDIAL: Duration = Duration::from_secs(1);
-const HANDSHAKES_AT_ONCE: usize = 1024;
 const BACKLOG: u32 = 4096;
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -71,29 +73,45 @@ pub(crate) fn bind(runtime: &Runtime, address: &str) -> io::Result<TcpListener> 
     })
 }
 
+/// Takes every call. If there are then too many handshakes, one of them makes way.
 pub(crate) async fn keep_answering(links: Arc<Links>, listener: TcpListener) {
-    let handshakes = Arc::new(Semaphore::new(HANDSHAKES_AT_ONCE));
-    while let Ok(turn) = handshakes.clone().acquire_owned().await {
+    let (mut handshakes, (finish, mut finished)) = (Handshakes::default(), mpsc::unbounded_channel());
+    loop {
         let (socket, from) = match listener.accept().await {
-            Ok(call) => call,
+            Ok((socket, from)) => (socket, from.ip().to_canonical()),
             Err(error) => {
                 warn!(%error, "cannot take a call");
                 sleep(REDIAL).await;
                 continue;
             }
         };
-        let links = links.clone();
-        tokio::spawn(async move {
-            if let Err(error) = within(PATIENCE, answer(&links, socket)).await {
-                links.meter.callers_refused.inc();
-                debug!(%from, %error, "a call came to nothing");
-            }
-            drop(turn);
+        while let Ok(call) = finished.try_recv() {
+            handshakes.remove(call);
+        }
+        handshakes.add(from, links.is_home(from), |call| {
+            let (links, finish) = (links.clone(), finish.clone());
+            tokio::spawn(async move {
+                if let Err(error) = within(PATIENCE, answer(&links, socket, from)).await {
+                    links.meter.callers_refused.inc();
+                    debug!(%from, %error, "a call came to nothing");
+                }
+                _ = finish.send(call);
+            })
         });
+        let free_places = links.bounds.guests.saturating_sub(links.meter.guests.get() as usize);
+        while handshakes.len() > links.bounds.handshakes + free_places
+            && let Some(task) = handshakes.next_to_go()
+        {
+            task.abort();
+            // Its socket is closed before another is opened.
+            if task.await.is_err() {
+                links.meter.callers_refused.inc();
+            }
+        }
     }
 }
 
-async fn answer(links: &Arc<Links>, socket: TcpStream) -> io::Result<()> {
+async fn answer(links: &Arc<Links>, socket: TcpStream, from: IpAddr) -> io::Result<()> {
     if !links.cable.is_plugged() {
         return Err(io::ErrorKind::NetworkUnreachable.into());
     }
@@ -108,8 +126,9 @@ async fn answer(links: &Arc<Links>, socket: TcpStream) -> io::Result<()> {
         return links.attach_bulk(hello.joins, key, stream);
     }
     let Admitted { link, drain } = links.admit(key, false, hello.two_lanes)?;
+    links.called_from(&link, from);
     let links = links.clone();
-    tokio::spawn(async move {
+    links.runtime_for(link.peer, Lane::Urgent).spawn(async move {
         match within(PATIENCE, send(&mut stream, &link.id)).await {
             Ok(()) => link.serve(links, Lane::Urgent, stream, drain).await,
             Err(error) => links.end(&link, &error.into()),
@@ -178,14 +197,23 @@ async fn dial(links: &Arc<Links>, peer: Peer, endpoint: &Endpoint) -> io::Result
 async fn call(links: &Links, endpoint: &Endpoint) -> io::Result<Stream> {
     let address = links.via.get(&endpoint.address).unwrap_or(&endpoint.address);
     let addresses: Vec<_> = within(PATIENCE, tokio::net::lookup_host(address)).await?.collect();
-    let handshake = || async {
-        let socket = hedged(SYN_HEDGE, || links.cable.connect(&*addresses)).await?;
-        links.tls.connect(socket).await
-    };
+    let handshake = || async { links.tls.connect(reach(&links.cable, &addresses).await?).await };
     match within(PATIENCE, hedged(HANDSHAKE_HEDGE, handshake)).await? {
         (stream, key) if key == endpoint.key => Ok(stream),
         (_, key) => Err(io::Error::other(format!("it proved the key {key:?}, and not {:?}", endpoint.key))),
     }
+}
+
+/// Each attempt starts at the next of a name's addresses, as one that drops packets would hide those after it.
+async fn reach(cable: &Cable, addresses: &[SocketAddr]) -> io::Result<TcpStream> {
+    let attempts = AtomicUsize::new(0);
+    let attempt = || async {
+        let mut addresses = addresses.to_vec();
+        let first = attempts.fetch_add(1, Relaxed).checked_rem(addresses.len()).unwrap_or(0);
+        addresses.rotate_left(first);
+        cable.connect(&*addresses).await
+    };
+    hedged(SYN_HEDGE, attempt).await
 }
 
 /// The first answer to one patient attempt, or to the hasty ones that are made beside it, one in each `hedge`. On a slow
@@ -219,6 +247,21 @@ async fn within<T>(limit: Duration, step: impl Future<Output = io::Result<T>>) -
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// A listener whose backlog is full answers no SYN.
+    #[tokio::test]
+    async fn a_name_is_reached_though_its_first_address_drops_packets() {
+        let deaf = TcpSocket::new_v4().unwrap();
+        deaf.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let (deaf, sound) = (deaf.listen(0).unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let addresses = [&deaf, &sound].map(|listener| listener.local_addr().unwrap());
+        let mut backlog = Vec::new();
+        while let Ok(socket) = timeout(SYN_HEDGE, TcpStream::connect(addresses[0])).await {
+            backlog.push(socket.unwrap());
+        }
+        let socket = within(PATIENCE, reach(&Cable::default(), &addresses)).await.unwrap();
+        assert_eq!(socket.peer_addr().unwrap(), addresses[1]);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_hedged_call_outlasts_a_slow_path_and_is_quick_on_one_that_has_healed() {

@@ -18,6 +18,7 @@ use tokio_util::sync::CancellationToken;
 use crate::Halted;
 use crate::clock::Clock;
 use crate::frame::LinkError;
+use crate::inbox::Inbox;
 use crate::link::{Lane, Ticket};
 use crate::links::{Arrival, Links};
 use crate::threads::spawn_in_pool;
@@ -32,7 +33,7 @@ pub(crate) type Letter<Note> = (Event<Note>, Option<Ticket>);
 pub(crate) fn letter<Note>(arrival: Arrival) -> Letter<Note> {
     match arrival {
         Arrival::Connected(peer, key) => (Event::Connected { peer, key }, None),
-        Arrival::Disconnected(peer) => (Event::Disconnected(peer), None),
+        Arrival::Disconnected(peer, ticket) => (Event::Disconnected(peer), Some(ticket)),
         Arrival::Message(peer, message, ticket) => (Event::Message(peer, message), Some(ticket)),
     }
 }
@@ -81,7 +82,7 @@ impl<Note: Send + 'static> Driver<Note> {
         let run = move || {
             seat.step((Event::Start, None));
             started();
-            seat.run(&inbox);
+            seat.run(Inbox::new(inbox));
         };
         thread::Builder::new().name("core".into()).spawn(run).map(drop)
     }
@@ -95,7 +96,7 @@ impl<Note: Send + 'static> Driver<Note> {
         let mut seat = Seat { driver: self.clone(), core, role: Role::Worker(urgency), stopped, clock: Clock::read() };
         let run = move || {
             seat.step((Event::Start, None));
-            seat.run(&inbox);
+            seat.run(Inbox::new(inbox));
         };
         let started = match urgency {
             Urgency::Now if !is_parallel => thread::Builder::new().name(name).spawn(run).map(drop),
@@ -151,16 +152,14 @@ impl<Note: Send + 'static> Seat<Note> {
         self.core.wake_at().map_or(LONGEST_SLEEP, |at| at.since(self.clock.now()).min(LONGEST_SLEEP))
     }
 
-    fn run(&mut self, inbox: &Receiver<Letter<Note>>) {
+    fn run(&mut self, mut inbox: Inbox<Note>) {
         while !self.stopped.is_cancelled() {
             // One letter after each tick, and one tick if it is due after each letter: neither starves the other.
             if let Some(letter) = self.alarm() {
                 self.step(letter);
             }
-            match inbox.recv_timeout(self.sleep()) {
-                Ok(letter) => self.step(letter),
-                Err(RecvTimeoutError::Timeout) => {}
-                Err(RecvTimeoutError::Disconnected) => return,
+            if inbox.handle_next(self.sleep(), |letter| self.step(letter)) == Err(RecvTimeoutError::Disconnected) {
+                return;
             }
         }
     }

@@ -4,11 +4,15 @@
 use std::io;
 use std::sync::Arc;
 
-use qm_protocol::Message;
-use tokio::io::{AsyncRead, AsyncReadExt};
+use qm_protocol::{Kind, Message};
+use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncRead, AsyncReadExt};
 
 pub(crate) const PREFIX: usize = 4;
 pub(crate) const HEARTBEAT: [u8; PREFIX] = [0; PREFIX];
+/// How many of a message's bytes say what kind it is.
+pub(crate) const KIND_BYTES: usize = 2;
+/// The shortest bulletin takes so many times its length in memory, and nothing takes more.
+const SWELLING: usize = 24;
 
 /// A message with its length, encoded once however many links carry it.
 pub(crate) type Frame = Arc<Vec<u8>>;
@@ -18,8 +22,8 @@ pub(crate) type Frame = Arc<Vec<u8>>;
 pub(crate) enum LinkError {
     #[error("the peer closed it")]
     Closed,
-    #[error("a frame of {length} bytes was cut off after {got}")]
-    Truncated { length: usize, got: usize },
+    #[error("a frame was cut off")]
+    Truncated,
     #[error("a frame of {length} bytes is over the limit of {limit}")]
     Oversize { length: usize, limit: usize },
     #[error("a frame is not a message: {0}")]
@@ -28,6 +32,8 @@ pub(crate) enum LinkError {
     Silent,
     #[error("the peer does not read what it is sent")]
     Stuck,
+    #[error("guests hold too much memory, and this one has held some for longest")]
+    OverBudget,
     #[error("its second connection was not made")]
     NoBulk,
     #[error("this side hung up")]
@@ -55,20 +61,57 @@ pub(crate) async fn read_length(stream: &mut (impl AsyncRead + Unpin), limit: us
     }
 }
 
-/// Calls `progress` whenever bytes come, as a long frame holds up the heartbeats behind it.
-pub(crate) async fn read_message(
+/// Adds `more` bytes of a frame to `bytes`. Calls `progress` whenever some come, as a long frame holds up the heartbeats
+/// behind it.
+pub(crate) async fn read_more(
     stream: &mut (impl AsyncRead + Unpin),
-    length: usize,
+    bytes: &mut Vec<u8>,
+    more: usize,
     progress: impl Fn(),
-) -> Result<Message, LinkError> {
-    // The pages are not touched until bytes arrive to fill them, so a bare length costs the receiver nothing.
-    let mut bytes = Vec::with_capacity(length);
-    let mut body = stream.take(length as u64);
-    while bytes.len() < length {
-        match body.read_buf(&mut bytes).await {
-            Ok(0) | Err(_) => return Err(LinkError::Truncated { length, got: bytes.len() }),
+) -> Result<(), LinkError> {
+    bytes.reserve_exact(more);
+    let mut body = stream.take(more as u64);
+    while body.limit() > 0 {
+        match body.read_buf(bytes).await {
+            Ok(0) | Err(_) => return Err(LinkError::Truncated),
             Ok(_) => progress(),
         }
     }
-    borsh::from_slice(&bytes).map_err(LinkError::Undecodable)
+    Ok(())
+}
+
+/// Reads past the rest of a frame, and keeps none of it.
+pub(crate) async fn skip(
+    stream: &mut (impl AsyncBufRead + Unpin),
+    mut left: usize,
+    progress: impl Fn(),
+) -> Result<(), LinkError> {
+    while left > 0 {
+        let Ok(bytes @ [_, ..]) = stream.fill_buf().await else { return Err(LinkError::Truncated) };
+        let taken = bytes.len().min(left);
+        stream.consume(taken);
+        left -= taken;
+        progress();
+        tokio::task::coop::consume_budget().await;
+    }
+    Ok(())
+}
+
+/// The kind of the message that starts with these bytes.
+pub(crate) fn kind(start: &[u8]) -> Result<Kind, LinkError> {
+    Kind::of(start).ok_or_else(|| LinkError::Undecodable(io::Error::other("it is of no known kind")))
+}
+
+/// What a message is reckoned to take in memory, once it is decoded.
+pub(crate) fn weight(kind: Kind, length: usize) -> usize {
+    if kind.may_swell() { SWELLING * length } else { length }
+}
+
+/// Decodes a message that was admitted as one of this kind.
+pub(crate) fn decode(kind: Kind, bytes: &[u8]) -> Result<Message, LinkError> {
+    match borsh::from_slice::<Message>(bytes) {
+        Ok(message) if message.kind() == kind => Ok(message),
+        Ok(_) => Err(LinkError::Undecodable(io::Error::other("it is not of the kind that its first bytes say"))),
+        Err(error) => Err(LinkError::Undecodable(error)),
+    }
 }

@@ -4,18 +4,22 @@
 //!
 //! - `shell` is the handle that a program holds, and `driver` gives each core its thread, or `task` a share of one.
 //! - `links` knows who is who, `connect` dials and answers, and `link` moves the frames of one link.
+//! - `handshakes`, `budget` and `inbox` bound what others can take of a process's sockets, memory and time.
 //! - `threads` and `hush` keep background work out of the way of what a trader waits for.
 //! - `tls` proves identity keys, and `frame` is the format on the wire.
 //!
 //! `docs/network.md` states what a core may rely on.
 
+mod budget;
 mod cable;
 mod clock;
 mod connect;
 mod disk;
 mod driver;
 mod frame;
+mod handshakes;
 mod hush;
+mod inbox;
 mod link;
 mod links;
 mod meter;

@@ -3,18 +3,22 @@
 //! A link between two servers is two connections, so that a round of a run never waits behind a tape in any queue, the
 //! kernel's included. A client's link is one. The link ends as a whole when either connection does.
 
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use qm_primitives::VerifyingKey;
 use qm_protocol::Peer;
-use tokio::io::{AsyncBufRead, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
+use tokio::net::TcpStream;
+use tokio::sync::mpsc;
 use tokio::time::{Interval, MissedTickBehavior};
 use tokio_util::sync::CancellationToken;
+use tracing::warn;
 
-use crate::frame::{self, Frame, HEARTBEAT, LinkError, PREFIX};
+use crate::budget::{Allowance, Holding};
+use crate::frame::{self, Frame, HEARTBEAT, KIND_BYTES, LinkError, PREFIX};
 use crate::links::Links;
 use crate::tls::Stream;
 
@@ -29,9 +33,14 @@ const DOUBTFUL_BEATS: u32 = 3;
 /// A delay that sets in looks like silence for as long as it is. This is over the ledger's usual tolerance, so no delay
 /// that the rules allow costs a link, which on such a path would take four times as long to make again.
 const DEAD_AFTER: Duration = Duration::from_secs(12);
+/// The two ends of a bulk lane start to beat up to a round trip apart.
+const BULK_DEAD_AFTER: Duration = DEAD_AFTER.saturating_mul(2);
 
-/// A connection has at most this many messages waiting for the core, so a flood delays other peers by no more.
-const WAITING_MESSAGES: usize = 256;
+/// While a longer frame is decoded, the other links on its thread move to another.
+const SLOW_TO_DECODE_BYTES: usize = 16 << 20;
+/// The most that the kernel holds for a guest beyond what is on its way, so that the rest is counted in the budget.
+#[cfg(target_os = "linux")]
+const GUEST_UNSENT_BYTES: u32 = 128 << 10;
 /// What a queued frame costs besides its bytes.
 const FRAME_OVERHEAD_BYTES: usize = 64;
 /// One TLS record.
@@ -45,7 +54,7 @@ pub(crate) enum Lane {
 }
 
 /// A message's place in its connection's allowance. Reading goes on as tickets are dropped.
-pub(crate) type Ticket = Arc<OwnedSemaphorePermit>;
+pub(crate) type Ticket = Arc<dyn Send + Sync>;
 
 /// The sending end of a queue of frames, bounded in bytes.
 pub(crate) struct Outbox {
@@ -71,6 +80,12 @@ pub(crate) struct Link {
     pub key: VerifyingKey,
     pub dialled_here: bool,
     pub frame_limit: usize,
+    /// For what waits for the core, by lane.
+    pub allowances: [Allowance; 2],
+    /// Held until the core has heard that the link has ended, so that nobody can fill its inbox by calling again.
+    pub place: Ticket,
+    /// A guest's part of the budget.
+    pub holding: Option<Holding>,
     pub urgent: Outbox,
     pub bulk: Option<Outbox>,
     pub pulse: Pulse,
@@ -88,6 +103,26 @@ pub(crate) struct Pulse {
     has_begun: AtomicBool,
 }
 
+impl Pulse {
+    async fn held_up_by<T>(&self, wait: impl Future<Output = T>) -> T {
+        self.held_up.store(true, Relaxed);
+        let got = wait.await;
+        self.held_up.store(false, Relaxed);
+        got
+    }
+}
+
+/// Moves a socket to the current runtime, so that its link does not wait for the threads that took the call.
+fn adopt(socket: &mut TcpStream, is_guest: bool) -> io::Result<()> {
+    let own = socket2::SockRef::from(&*socket).try_clone()?;
+    if is_guest {
+        #[cfg(target_os = "linux")]
+        own.set_tcp_notsent_lowat(GUEST_UNSENT_BYTES)?;
+    }
+    *socket = TcpStream::from_std(own.into())?;
+    Ok(())
+}
+
 impl Link {
     pub fn is_doubtful(&self) -> bool {
         self.pulse.has_begun.load(Relaxed) && self.pulse.missed.load(Relaxed) >= DOUBTFUL_BEATS
@@ -101,33 +136,53 @@ impl Link {
     /// Never waits: a peer that lets its queue fill up loses its link.
     pub fn push(&self, lane: Lane, frame: &Frame) -> Result<(), LinkError> {
         let outbox = self.bulk.as_ref().filter(|_| lane == Lane::Bulk).unwrap_or(&self.urgent);
-        if outbox.bytes.fetch_add(frame.len() + FRAME_OVERHEAD_BYTES, Relaxed) > outbox.limit {
+        let bytes = frame.len() + FRAME_OVERHEAD_BYTES;
+        if outbox.bytes.fetch_add(bytes, Relaxed) > outbox.limit {
             return Err(LinkError::Stuck);
         }
+        self.holding.iter().for_each(|holding| holding.add(bytes));
         outbox.frames.send(frame.clone()).map_err(|_| LinkError::Closed)
     }
 
-    /// Moves one lane's frames both ways until the link ends.
-    pub async fn serve(self: Arc<Self>, links: Arc<Links>, lane: Lane, stream: Stream, drain: Drain) {
+    /// Moves one lane's frames both ways until the link ends. The socket is from now on watched by the caller's runtime.
+    pub async fn serve(self: Arc<Self>, links: Arc<Links>, lane: Lane, mut stream: Stream, drain: Drain) {
+        match adopt(stream.get_mut().0.get_mut(), self.holding.is_some()) {
+            Ok(()) => self.move_frames(&links, lane, stream, drain).await,
+            Err(error) => links.end(&self, &error.into()),
+        }
+    }
+
+    pub async fn move_frames(&self, links: &Links, lane: Lane, stream: impl AsyncRead + AsyncWrite, drain: Drain) {
         let (reader, writer) = tokio::io::split(stream);
         let (reader, writer) =
             (BufReader::with_capacity(BUFFER_BYTES, reader), BufWriter::with_capacity(BUFFER_BYTES, writer));
-        // The bulk lane runs on threads that may be starved for a while, so it says nothing about the peer's health.
-        let unwatched = Pulse::default();
-        let (pulse, watched) = if lane == Lane::Urgent { (&self.pulse, true) } else { (&unwatched, false) };
+        // The bulk lane may be slow for a while, so it says nothing about the peer's health until it is dead.
+        let bulk_pulse = Pulse::default();
+        let (pulse, dead_after) = match lane {
+            Lane::Urgent => (&self.pulse, DEAD_AFTER),
+            Lane::Bulk => (&bulk_pulse, BULK_DEAD_AFTER),
+        };
         let error = tokio::select! {
             () = self.ended.cancelled() => return,
-            Err(error) = self.read(&links, pulse, reader) => error,
-            Err(error) = self.write(&links, watched, writer, drain) => error,
-            error = self.watch(), if watched => error,
+            Err(error) = self.read(links, lane, pulse, reader) => error,
+            Err(error) = self.write(links, writer, drain) => error,
+            error = self.watch(pulse, dead_after) => error,
         };
-        links.end(&self, &error);
+        links.end(self, &error);
     }
 
-    async fn read(&self, links: &Links, pulse: &Pulse, mut stream: impl AsyncBufRead + Unpin) -> Result<(), LinkError> {
-        let allowance = Arc::new(Semaphore::new(self.frame_limit));
+    async fn read(
+        &self,
+        links: &Links,
+        lane: Lane,
+        pulse: &Pulse,
+        mut stream: impl AsyncBufRead + Unpin,
+    ) -> Result<(), LinkError> {
         let heard = || pulse.missed.store(0, Relaxed);
+        let mut has_complained = false;
         loop {
+            // Thousands of frames may lie in the buffers, and reading those never gives way to another link.
+            tokio::task::coop::consume_budget().await;
             let length = frame::read_length(&mut stream, self.frame_limit).await?;
             links.cable.reaching(self.peer).await;
             heard();
@@ -135,20 +190,51 @@ impl Link {
             if length == 0 {
                 continue;
             }
-            let charge = length.max(self.frame_limit / WAITING_MESSAGES) as u32;
-            pulse.held_up.store(true, Relaxed);
-            let ticket = allowance.clone().acquire_many_owned(charge).await.map_err(|_| LinkError::HungUp)?;
-            pulse.held_up.store(false, Relaxed);
-            let message = frame::read_message(&mut stream, length, heard).await?;
+            let mut bytes = Vec::new();
+            frame::read_more(&mut stream, &mut bytes, length.min(KIND_BYTES), heard).await?;
+            let kind = frame::kind(&bytes)?;
+            if length > links.admission.longest(self.peer, kind) {
+                // The link stays. A node whose seat has just changed hands is a guest here, and does not yet know it.
+                if self.holding.is_none() && !std::mem::replace(&mut has_complained, true) {
+                    warn!(peer = %self.peer, ?kind, length, "a message that this peer should not send was dropped");
+                }
+                frame::skip(&mut stream, length - bytes.len(), heard).await?;
+                links.meter.unread(PREFIX + length);
+                continue;
+            }
+            let allowance = &self.allowances[lane as usize];
+            let ticket: Ticket = match &self.holding {
+                None => {
+                    let turn = pulse.held_up_by(allowance.take(frame::weight(kind, length))).await?;
+                    let rest = length - bytes.len();
+                    frame::read_more(&mut stream, &mut bytes, rest, heard).await?;
+                    Arc::new(turn)
+                }
+                // A guest gets room only as it fills it, and takes nothing that others wait for until its frame is whole.
+                Some(holding) => {
+                    let turn = pulse.held_up_by(allowance.take(0)).await?;
+                    holding.add(bytes.len());
+                    while bytes.len() < length {
+                        let more = bytes.len().max(BUFFER_BYTES).min(length - bytes.len());
+                        holding.add(more);
+                        links.keep_guests_within_budget();
+                        frame::read_more(&mut stream, &mut bytes, more, heard).await?;
+                    }
+                    let room = pulse.held_up_by(links.budget.room_for(kind, length)).await?;
+                    holding.remove(length);
+                    Arc::new((turn, room))
+                }
+            };
+            let decode = || frame::decode(kind, &bytes);
+            let message = if length > SLOW_TO_DECODE_BYTES { tokio::task::block_in_place(decode) } else { decode() }?;
             links.meter.received(message.counted_under(), PREFIX + length);
-            links.deliver(self, message, Arc::new(ticket));
+            links.deliver(self, message, ticket);
         }
     }
 
     async fn write(
         &self,
         links: &Links,
-        beats: bool,
         mut stream: impl AsyncWrite + Unpin,
         mut drain: Drain,
     ) -> Result<(), LinkError> {
@@ -157,26 +243,27 @@ impl Link {
         loop {
             let frame = tokio::select! {
                 frame = drain.frames.recv() => Some(frame.ok_or(LinkError::HungUp)?),
-                _ = beat.tick(), if beats => None,
+                _ = beat.tick() => None,
             };
             if self.bulk.is_none() {
                 beat.reset_after(CLIENT_LULL);
             }
             links.cable.reaching(self.peer).await;
             stream.write_all(frame.as_ref().map_or(&HEARTBEAT, |frame| frame.as_slice())).await?;
-            drain.bytes.fetch_sub(frame.map_or(0, |frame| frame.len() + FRAME_OVERHEAD_BYTES), Relaxed);
+            let sent = frame.map_or(0, |frame| frame.len() + FRAME_OVERHEAD_BYTES);
+            drain.bytes.fetch_sub(sent, Relaxed);
+            self.holding.iter().for_each(|holding| holding.remove(sent));
             if drain.frames.is_empty() {
                 stream.flush().await?;
             }
         }
     }
 
-    async fn watch(&self) -> LinkError {
+    async fn watch(&self, pulse: &Pulse, dead_after: Duration) -> LinkError {
         let mut beat = self.beat();
         loop {
             beat.tick().await;
-            if !self.pulse.held_up.load(Relaxed) && beat.period() * self.pulse.missed.fetch_add(1, Relaxed) > DEAD_AFTER
-            {
+            if !pulse.held_up.load(Relaxed) && beat.period() * pulse.missed.fetch_add(1, Relaxed) > dead_after {
                 return LinkError::Silent;
             }
         }

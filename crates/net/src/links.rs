@@ -5,29 +5,38 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::io;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use parking_lot::RwLock;
 use prometheus_client::metrics::gauge::Gauge;
 use qm_market::Slot;
 use qm_primitives::{Digest, VerifyingKey};
-use qm_protocol::{Endpoint, Message, Peer};
-use tokio::sync::oneshot;
+use qm_protocol::{Admission, Endpoint, Message, Peer};
+use tokio::runtime::Runtime;
+use tokio::sync::{Semaphore, oneshot};
 use tokio_util::sync::CancellationToken;
 use tracing::{debug, error, info, warn};
 
+use crate::budget::{Allowance, Budget};
 use crate::connect::{self, PATIENCE};
 use crate::frame::{self, Frame, LinkError};
 use crate::hush::Hush;
 use crate::link::{Drain, Lane, Link, Pulse, Ticket, queue};
-use crate::threads::Threads;
+use crate::threads::{CallersThreads, Threads};
 use crate::tls::{Stream, Tls};
 use crate::{Bounds, Cable, Meter, Settings};
+
+/// A listed peer's connection has at most this many messages waiting for the core.
+const WAITING_MESSAGES: usize = 256;
+const GUEST_WAITING_MESSAGES: usize = 8;
+/// How many of a listed peer's links may have ended without the core having heard of it yet.
+const UNHEARD_LINKS: usize = 64;
 
 /// What the links tell the main core.
 pub(crate) enum Arrival {
     Connected(Peer, VerifyingKey),
-    Disconnected(Peer),
+    Disconnected(Peer, Ticket),
     Message(Peer, Message, Ticket),
 }
 
@@ -42,8 +51,14 @@ pub(crate) struct Links {
     pub hush: Hush,
     pub meter: Meter,
     pub threads: &'static Threads,
+    /// Only a server has these.
+    pub callers_threads: Option<&'static CallersThreads>,
     pub stopped: CancellationToken,
-    bounds: Bounds,
+    pub admission: Admission,
+    pub budget: Arc<Budget>,
+    pub bounds: Bounds,
+    /// For the guests that are connected, and for as many that the core has yet to hear have gone.
+    guest_places: Arc<Semaphore>,
     to_core: Box<dyn Fn(Arrival) + Send + Sync>,
     table: RwLock<Table>,
 }
@@ -55,11 +70,20 @@ struct Table {
     /// Links whose second connection is still to come.
     awaiting_bulk: HashMap<(u64, VerifyingKey), oneshot::Sender<Stream>>,
     links_made: u64,
+    quotas: HashMap<Peer, Quota>,
+}
+
+/// What a listed peer may have waiting for the core. It outlasts the peer's links, so a new call gains it nothing.
+struct Quota {
+    allowances: [Allowance; 2],
+    places: Arc<Semaphore>,
 }
 
 struct Acquaintance {
     endpoint: Endpoint,
     dial: bool,
+    /// The address that it is listed at, unless that is a name, and the one that it last called from.
+    homes: [Option<IpAddr>; 2],
     forgotten: CancellationToken,
 }
 
@@ -71,6 +95,7 @@ pub(crate) struct Admitted {
 
 impl Links {
     pub fn new(settings: Settings, to_core: impl Fn(Arrival) + Send + Sync + 'static) -> io::Result<Arc<Self>> {
+        let bounds = settings.bounds.within_file_limit();
         Ok(Arc::new(Self {
             key: settings.identity.public(),
             venue: settings.venue,
@@ -82,7 +107,11 @@ impl Links {
             meter: settings.meter,
             threads: Threads::shared()?,
             stopped: CancellationToken::new(),
-            bounds: settings.bounds,
+            callers_threads: settings.listen.as_ref().map(|_| CallersThreads::shared()).transpose()?,
+            admission: settings.admission,
+            budget: Budget::new(bounds.all_guests_bytes),
+            bounds,
+            guest_places: Arc::new(Semaphore::new(2 * bounds.guests)),
             to_core: Box::new(to_core),
             table: RwLock::default(),
         }))
@@ -132,6 +161,36 @@ impl Links {
             Ok(()) => self.meter.sent(under, frame.len()),
             Err(error) => self.end(link, &error),
         }
+        if link.holding.is_some() {
+            self.keep_guests_within_budget();
+        }
+    }
+
+    pub fn keep_guests_within_budget(&self) {
+        while let Some(guest) = self.budget.next_to_go() {
+            self.link_to(guest).iter().for_each(|link| self.end(link, &LinkError::OverBudget));
+        }
+    }
+
+    /// The threads that move a link's frames. Guests have their own, so that no flood of theirs holds up a listed peer.
+    pub fn runtime_for(&self, peer: Peer, lane: Lane) -> &'static Runtime {
+        match (peer, self.callers_threads, lane) {
+            (Peer::Guest(_), Some(threads), _) => &threads.guests,
+            (_, _, Lane::Urgent) => &self.threads.urgent,
+            (_, _, Lane::Bulk) => &self.threads.bulk,
+        }
+    }
+
+    /// Whether a listed peer is likely to call from this address.
+    pub fn is_home(&self, address: IpAddr) -> bool {
+        self.table.read().known.values().any(|known| known.homes.contains(&Some(address)))
+    }
+
+    /// Notes where a link's call came from.
+    pub fn called_from(&self, link: &Link, address: IpAddr) {
+        if link.holding.is_none() {
+            self.table.write().known.entry(link.peer).and_modify(|known| known.homes[1] = Some(address));
+        }
     }
 
     pub fn deliver(&self, link: &Link, message: Message, ticket: Ticket) {
@@ -163,7 +222,8 @@ impl Links {
             let dialling = connect::keep_dialling(self.clone(), peer, endpoint.clone());
             self.threads.urgent.spawn(forgotten.clone().run_until_cancelled_owned(dialling));
         }
-        table.known.insert(peer, Acquaintance { endpoint, dial, forgotten });
+        let listed = endpoint.address.parse::<SocketAddr>().ok().map(|address| address.ip().to_canonical());
+        table.known.insert(peer, Acquaintance { endpoint, dial, homes: [listed, None], forgotten });
     }
 
     /// Names the holder of `key`, and makes a link to it.
@@ -176,6 +236,10 @@ impl Links {
             return Err(io::Error::other("there is no room for another guest"));
         }
         let peer = name.unwrap_or(Peer::Guest(id));
+        let (allowances, places) = self.quota(&mut table, peer);
+        let place: Ticket = Arc::new(
+            places.try_acquire_owned().map_err(|_| io::Error::other("the core is behind with earlier links"))?,
+        );
         if let Some(old) = table.up.get(&peer).cloned() {
             // When two peers call each other at once, both keep the call that the lower key made.
             let old_is_lower_keys = old.dialled_here == (self.key < key);
@@ -192,12 +256,26 @@ impl Links {
         let (urgent, drain) = queue(queue_limit);
         let (bulk, bulk_drain) = two_lanes.then(|| queue(queue_limit)).unzip();
         let (frame_limit, pulse, ended) = (frame_limit as usize, Pulse::default(), self.stopped.child_token());
-        let link = Arc::new(Link { id, peer, key, dialled_here, frame_limit, urgent, bulk, pulse, ended });
+        let holding = name.is_none().then(|| self.budget.holding(peer));
+        let link = Arc::new(Link {
+            id,
+            peer,
+            key,
+            dialled_here,
+            frame_limit,
+            allowances,
+            place,
+            holding,
+            urgent,
+            bulk,
+            pulse,
+            ended,
+        });
         if let Some(drain) = bulk_drain {
             let (sender, stream) = oneshot::channel();
             table.awaiting_bulk.insert((id, key), sender);
             let (links, link) = (self.clone(), link.clone());
-            self.threads.bulk.spawn(async move {
+            self.runtime_for(peer, Lane::Bulk).spawn(async move {
                 match tokio::time::timeout(2 * PATIENCE, stream).await {
                     Ok(Ok(stream)) => link.serve(links, Lane::Bulk, stream, drain).await,
                     _ => links.end(&link, &LinkError::NoBulk),
@@ -211,6 +289,18 @@ impl Links {
         }
         (self.to_core)(Arrival::Connected(peer, key));
         Ok(Admitted { link, drain })
+    }
+
+    fn quota(&self, table: &mut Table, peer: Peer) -> ([Allowance; 2], Arc<Semaphore>) {
+        if let Peer::Guest(_) = peer {
+            let both_lanes = Allowance::new(GUEST_WAITING_MESSAGES, GUEST_WAITING_MESSAGES);
+            return ([both_lanes.clone(), both_lanes], self.guest_places.clone());
+        }
+        let quota = table.quotas.entry(peer).or_insert_with(|| Quota {
+            allowances: [(); 2].map(|()| Allowance::new(self.bounds.frame_bytes as usize, WAITING_MESSAGES)),
+            places: Arc::new(Semaphore::new(UNHEARD_LINKS)),
+        });
+        (quota.allowances.clone(), quota.places.clone())
     }
 
     /// Gives a link its second connection, on which the peer has proved `key`.
@@ -241,7 +331,7 @@ impl Links {
             }
             _ => warn!(%peer, %why, "link down"),
         }
-        (self.to_core)(Arrival::Disconnected(peer));
+        (self.to_core)(Arrival::Disconnected(peer, link.place.clone()));
     }
 
     fn gauge(&self, peer: Peer) -> &Gauge {

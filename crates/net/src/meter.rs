@@ -40,6 +40,7 @@ pub struct Meter {
     pub(crate) guests: Gauge,
     pub(crate) links_lost: Counter,
     pub(crate) callers_refused: Counter,
+    messages_unread: Counter,
     pub(crate) workers: Gauge,
     by_slot: Arc<Mutex<BTreeMap<Slot, SlotTraffic>>>,
 }
@@ -73,6 +74,11 @@ impl Meter {
         registry.register("guests", "Links up to other callers", self.guests.clone());
         registry.register("links_lost", "Links that have ended", self.links_lost.clone());
         registry.register("callers_refused", "Calls that did not become links", self.callers_refused.clone());
+        registry.register(
+            "messages_unread",
+            "Messages of a kind or length that their sender may not send",
+            self.messages_unread.clone(),
+        );
         registry.register("workers", "Workers running", self.workers.clone());
     }
 
@@ -91,6 +97,11 @@ impl Meter {
         if let Some((slot, messages)) = under {
             self.add(slot, SlotTraffic { messages_in: messages as u64, bytes_in: bytes as u64, ..Default::default() });
         }
+    }
+
+    pub(crate) fn unread(&self, bytes: usize) {
+        self.messages_unread.inc();
+        self.received(None, bytes);
     }
 
     fn add(&self, slot: Slot, traffic: SlotTraffic) {

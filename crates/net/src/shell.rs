@@ -5,7 +5,8 @@ use std::io;
 use std::sync::{Arc, mpsc::channel};
 
 use qm_primitives::{Digest, SigningKey};
-use qm_protocol::{Core, Event};
+use qm_protocol::{Admission, Core, Event, FalseProof, LONGEST_MESSAGE_BYTES, Recipient, Venue};
+use rustix::process::{Resource, getrlimit};
 use tokio::sync::{Semaphore, mpsc};
 use tokio_util::sync::CancellationToken;
 
@@ -26,21 +27,37 @@ pub struct Bounds {
     pub queue_bytes: usize,
     /// How many guests may be connected.
     pub guests: usize,
-    /// As `frame_bytes`, for a guest.
+    /// How many calls may be in their handshakes, besides one for each guest's place that is free.
+    pub handshakes: usize,
+    /// The largest frame from a guest.
     pub guest_frame_bytes: u32,
     /// As `queue_bytes`, for a guest.
     pub guest_queue_bytes: usize,
+    /// What all guests together may have in queues and in frames that are on their way in, beyond a little for each.
+    pub all_guests_bytes: usize,
 }
 
 impl Default for Bounds {
     fn default() -> Self {
         Self {
-            frame_bytes: 256 << 20,
+            frame_bytes: LONGEST_MESSAGE_BYTES as u32,
             queue_bytes: 256 << 20,
             guests: 256,
-            guest_frame_bytes: 4 << 20,
+            handshakes: 1024,
+            guest_frame_bytes: FalseProof::MAX_BYTES as u32,
             guest_queue_bytes: 64 << 20,
+            all_guests_bytes: 512 << 20,
         }
+    }
+}
+
+impl Bounds {
+    /// Leaves this process files for its disk and its listed peers, however many strangers call.
+    pub(crate) fn within_file_limit(self) -> Self {
+        const OWN_FILES: usize = 1024;
+        let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
+        let handshakes = self.handshakes.min(files / 4);
+        Self { handshakes, guests: self.guests.min(files - handshakes - OWN_FILES.min(files / 4)), ..self }
     }
 }
 
@@ -55,6 +72,8 @@ pub struct Settings {
     pub listen: Option<String>,
     /// For some peers' listed addresses, what to dial instead, such as a proxy. The peer must still prove its key.
     pub via: BTreeMap<String, String>,
+    /// Which messages it takes from whom.
+    pub admission: Admission,
     /// Its limits.
     pub bounds: Bounds,
     /// Keep a clone to cut the process off.
@@ -65,12 +84,18 @@ pub struct Settings {
 
 impl Settings {
     /// A process that only makes calls.
-    pub fn new(identity: SigningKey, venue: Digest) -> Self {
+    pub fn new(identity: SigningKey, venue: &Venue, role: Recipient) -> Self {
+        Self { admission: Admission::new(venue, role), ..Self::taking_everything(identity, venue.id) }
+    }
+
+    /// The same with no role, for a test of the links themselves.
+    pub fn taking_everything(identity: SigningKey, venue: Digest) -> Self {
         Self {
             identity,
             venue,
             listen: None,
             via: BTreeMap::new(),
+            admission: Admission::EVERYTHING,
             bounds: Bounds::default(),
             cable: Cable::default(),
             meter: Meter::default(),
@@ -108,11 +133,12 @@ impl<Note: Send + 'static> Shell<Note> {
         let ((main, inbox), address) = (channel(), settings.listen.clone());
         let shell = Self::new(settings, Arc::new(move |letter| drop(main.send(letter))))?;
         let links = shell.driver.links.clone();
-        let listener = address.map(|address| bind(&links.threads.urgent, &address)).transpose()?;
+        let runtime = links.callers_threads.map(|threads| &threads.handshakes);
+        let listener = runtime.zip(address).map(|(runtime, address)| bind(runtime, &address)).transpose()?;
         shell.driver.start_main(Box::new(core), inbox, move || {
-            if let Some(listener) = listener {
+            if let Some((runtime, listener)) = runtime.zip(listener) {
                 let answering = keep_answering(links.clone(), listener);
-                links.threads.urgent.spawn(links.stopped.clone().run_until_cancelled_owned(answering));
+                runtime.spawn(links.stopped.clone().run_until_cancelled_owned(answering));
             }
         })?;
         Ok(shell)

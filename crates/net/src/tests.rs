@@ -1,5 +1,7 @@
 //! Real shells on loopback. Nothing here asserts how long a thing takes, only that it happens.
 
+mod hostile;
+
 use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,6 +24,8 @@ struct Puppet(Vec<Action<Note>>);
 enum Note {
     Do(Box<Action<Note>>),
     Saw(Box<Event<Note>>),
+    /// Holds the core up until the sender is dropped.
+    Wait(std::sync::mpsc::Receiver<()>),
     Panic,
 }
 
@@ -32,6 +36,7 @@ impl Core for Puppet {
         match event {
             Event::Start => out.append(&mut self.0),
             Event::Note(Note::Do(action)) => out.push(*action),
+            Event::Note(Note::Wait(release)) => _ = release.recv(),
             Event::Note(Note::Panic) => panic!("as told"),
             event => out.push(Action::Report(Note::Saw(Box::new(event)))),
         }
@@ -56,7 +61,7 @@ impl Party {
         Self {
             peer: Peer::Relay(RelayId(number.into())),
             endpoint,
-            settings: Settings::new(key, VENUE).listen(address),
+            settings: Settings::taking_everything(key, VENUE).listen(address),
         }
     }
 
@@ -68,7 +73,11 @@ impl Party {
 
     /// A guest's connection to this party, for a test to write anything on.
     async fn raw_call(&self) -> std::io::Result<Stream> {
-        let tls = Tls::new(SigningKey::from_seed(&[99; 32])).unwrap();
+        self.raw_call_as(SigningKey::from_seed(&[99; 32])).await
+    }
+
+    async fn raw_call_as(&self, key: SigningKey) -> std::io::Result<Stream> {
+        let tls = Tls::new(key).unwrap();
         let (mut stream, _) = tls.connect(TcpStream::connect(&self.endpoint.address).await?).await?;
         stream.write_all(&encode(&(VENUE, false, 0u64))).await?;
         stream.flush().await?;
@@ -338,7 +347,11 @@ async fn clients_that_share_threads_each_have_their_own_link_and_stop_alone() {
     let mut server = relay.start(&[]);
     let start = |number| {
         let know = Action::Know { peer: relay.peer, endpoint: relay.endpoint.clone(), dial: true };
-        Shell::start_among_many(Puppet(vec![know]), Settings::new(SigningKey::from_seed(&[number; 32]), VENUE)).unwrap()
+        Shell::start_among_many(
+            Puppet(vec![know]),
+            Settings::taking_everything(SigningKey::from_seed(&[number; 32]), VENUE),
+        )
+        .unwrap()
     };
     let mut one = start(2);
     let first = connected(&mut server).await;

@@ -1,6 +1,6 @@
 //! The threads that all of a process's shells share.
 //!
-//! Links, and work that a trader waits for, run at normal priority: two runtimes, rayon's global pool, and a pool for
+//! Links, and work that a trader waits for, run at normal priority: the runtimes, rayon's global pool, and a pool for
 //! each urgent job. Background workers run on nicer threads.
 
 use std::io;
@@ -26,22 +26,35 @@ pub(crate) struct Threads {
 impl Threads {
     pub fn shared() -> io::Result<&'static Self> {
         static THREADS: OnceLock<io::Result<Threads>> = OnceLock::new();
-        THREADS.get_or_init(Self::start).as_ref().map_err(|error| io::Error::new(error.kind(), error.to_string()))
+        once(&THREADS, Self::start)
     }
 
     fn start() -> io::Result<Self> {
-        // Asking starts the global pool here. Started from a background thread, it would inherit that priority.
-        let cores = rayon::current_num_threads();
-        let runtime = |name: &str, threads: usize| {
-            let mut builder = Builder::new_multi_thread();
-            builder.thread_name(name).worker_threads(threads).enable_all();
-            builder
-        };
-        Ok(Self {
-            urgent: runtime("urgent-io", cores.clamp(1, 4)).build()?,
-            bulk: runtime("bulk-io", cores.clamp(1, 2)).build()?,
-        })
+        Ok(Self { urgent: runtime("urgent-io", 4)?, bulk: runtime("bulk-io", 2)? })
     }
+}
+
+/// What a server runs for callers who may be anybody. Between threads the kernel is fair, however many tasks each has.
+pub(crate) struct CallersThreads {
+    pub handshakes: Runtime,
+    pub guests: Runtime,
+}
+
+impl CallersThreads {
+    pub fn shared() -> io::Result<&'static Self> {
+        static THREADS: OnceLock<io::Result<CallersThreads>> = OnceLock::new();
+        once(&THREADS, || Ok(Self { handshakes: runtime("handshake-io", 4)?, guests: runtime("guest-io", 4)? }))
+    }
+}
+
+fn once<T>(cell: &OnceLock<io::Result<T>>, start: impl FnOnce() -> io::Result<T>) -> io::Result<&T> {
+    cell.get_or_init(start).as_ref().map_err(|error| io::Error::new(error.kind(), error.to_string()))
+}
+
+fn runtime(name: &str, most_threads: usize) -> io::Result<Runtime> {
+    // Asking starts the global pool here. Started from a background thread, it would inherit that priority.
+    let threads = rayon::current_num_threads().clamp(1, most_threads);
+    Builder::new_multi_thread().thread_name(name).worker_threads(threads).enable_all().build()
 }
 
 /// Runs `work` in a pool of its own that ends with it. In the background that is small, and has low priority.

@@ -20,10 +20,14 @@ pub struct Block {
     /// The proposer's clock, which the voters found close to their own. The ledger's time never goes back.
     pub time: Time,
     /// Applied in order.
+    #[borsh(deserialize_with = "crate::lists::transactions")]
     pub transactions: Vec<Transaction>,
 }
 
 impl Block {
+    /// The longest that consensus carries.
+    pub const MAX_BYTES: usize = 32 << 20;
+
     /// The hash that its header names.
     pub fn digest(&self) -> Digest {
         Digest::of("quillmark block", self)
@@ -42,6 +46,7 @@ pub struct Header {
     /// The hash of the block.
     pub block: Digest,
     /// What a client, who reads no blocks, needs to know.
+    #[borsh(deserialize_with = "crate::lists::bulletins")]
     pub bulletins: Vec<Bulletin>,
     /// Now and then, the hash of a snapshot of the ledger after this block.
     pub checkpoint: Option<Digest>,

@@ -52,6 +52,9 @@ pub fn bears(node: NodeId, among: NodeSet, listener: usize) -> bool {
 }
 
 impl SlotResult {
+    /// More than the claim, the lottery and the signatures of any result that the ledger would take.
+    pub const OVERHEAD_BYTES: usize = 192 << 10;
+
     /// The same without its outcomes.
     #[must_use]
     pub fn bare(&self) -> Self {

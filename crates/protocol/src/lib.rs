@@ -4,6 +4,7 @@
 //! [`Receipt`] for its [`PacketTable`]. The ledger records a [`Seal`] and opens a [`Job`] to run it. The crew signs a
 //! [`Claim`], which becomes the [`SlotResult`]. A [`Certificate`] carries the [`Verdict`] to the trader.
 
+mod admission;
 mod archive;
 mod block;
 mod bodies;
@@ -13,6 +14,7 @@ mod founding;
 mod genesis;
 mod job;
 mod json;
+mod lists;
 mod message;
 mod openings;
 mod packet;
@@ -27,6 +29,7 @@ mod transaction;
 mod venue;
 mod viewing;
 
+pub use admission::*;
 pub use archive::*;
 pub use block::*;
 pub use bodies::*;

@@ -40,6 +40,9 @@ pub enum Transaction {
 }
 
 impl Transaction {
+    /// The longest that a validator takes from anybody else.
+    pub const MAX_BYTES: usize = 4 << 20;
+
     /// Its name, in a pool or a rejection.
     pub fn id(&self) -> Digest {
         Digest::of("quillmark transaction", self)

@@ -13,8 +13,6 @@ use crate::pool::{QUEUE_BYTES, weight};
 use crate::sealing::Sealing;
 use crate::{Out, Validator};
 
-/// More than the claim, the lottery and the signatures of any result that the ledger would take.
-const RESULT_OVERHEAD_BYTES: usize = 192 << 10;
 /// How many of a node's messages may be parked, and for how many blocks.
 const PARKED_MESSAGES: usize = 8;
 const PARKED_BLOCKS: u64 = 8;
@@ -155,7 +153,7 @@ impl Validator {
 
     /// Whether a vote or a result is no longer than a true one can be.
     pub(crate) fn has_room_for(&self, result: &SlotResult) -> bool {
-        let most = 4 * self.venue.matching.outcomes_len() + RESULT_OVERHEAD_BYTES;
+        let most = 4 * self.venue.matching.outcomes_len() + SlotResult::OVERHEAD_BYTES;
         borsh::object_length(result).is_ok_and(|bytes| bytes <= most)
     }
 

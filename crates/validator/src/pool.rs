@@ -10,7 +10,7 @@ use qm_primitives::Digest;
 use qm_protocol::{FalseProof, Peer, Transaction};
 
 /// The most that one sender may have waiting, and the most that a block takes.
-pub(crate) const QUEUE_BYTES: usize = 4 << 20;
+pub(crate) const QUEUE_BYTES: usize = Transaction::MAX_BYTES;
 /// What a transaction is counted as, at least, for the work of checking it.
 const LEAST_BYTES: usize = 4 << 10;
 /// So the most transactions that a block takes.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use futures::channel::oneshot;
 use futures::future::{Either, select};
 use qm_net::{FolderDisk, Halted, Settings, Shell};
-use qm_protocol::{Block, FalseProof, Secrets, Venue};
+use qm_protocol::{Block, Secrets, Venue};
 
 use crate::consensus::{self, Desk, Service, Stopped};
 use crate::{Config, Note, Reply, StartError, Validator};
@@ -51,9 +51,8 @@ impl Process {
         secrets: &Secrets,
         folder: &Path,
         config: Config,
-        mut settings: Settings,
+        settings: Settings,
     ) -> Result<Self, ProcessError> {
-        settings.bounds.guest_frame_bytes = FalseProof::MAX_BYTES as u32;
         let disk = Arc::new(FolderDisk::open(folder.join("ledger"))?);
         let recover = config.recover;
         let core = Validator::new(venue.clone(), secrets.identity.clone(), disk, config)?;

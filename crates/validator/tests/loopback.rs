@@ -11,6 +11,7 @@ use qm_ledger::testing::Stage;
 use qm_market::{Asset, Price, Slot};
 use qm_net::{Cable, Settings, Shell};
 use qm_primitives::{SigningKey, Time};
+use qm_protocol::Recipient;
 use qm_protocol::*;
 use qm_validator::{Config, Process, ProcessError};
 use tokio::task::JoinHandle;
@@ -83,7 +84,8 @@ impl Cluster {
 
     fn start(&mut self, index: usize) {
         let secrets = self.keyring.validator(index);
-        let settings = Settings::new(secrets.identity.clone(), self.venue.id).cable(self.cables[index].clone());
+        let settings = Settings::new(secrets.identity.clone(), &self.venue, Recipient::Validator)
+            .cable(self.cables[index].clone());
         let config = Config { recover: self.recover, ..Config::default() };
         let process = Process::start(self.venue.clone(), &secrets, &self.folder(index), config, settings).unwrap();
         self.running[index] = Some(tokio::spawn(process.serve()));
@@ -108,7 +110,9 @@ impl Cluster {
         let transaction =
             Transaction::References(self.keyring.price_source().identity.sign(&self.venue.id, references));
         let reader = Reader(self.venue.genesis.validators[index].clone(), Some(transaction.clone()));
-        let mut reader = Shell::start(reader, Settings::new(SigningKey::from_seed(&[9; 32]), self.venue.id)).unwrap();
+        let mut reader =
+            Shell::start(reader, Settings::new(SigningKey::from_seed(&[9; 32]), &self.venue, Recipient::Reader))
+                .unwrap();
         loop {
             let block = tokio::time::timeout(FOR_EVER, reader.report()).await.unwrap().unwrap();
             let header = block.verify(&self.venue).unwrap();

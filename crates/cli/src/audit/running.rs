@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use qm_audit::{Auditor, Backed, Event, Fetched, Live, Next, RecordSource, Source, Step};
 use qm_net::{Meter, Settings, Shell};
 use qm_primitives::{Digest, SigningKey, Time};
-use qm_protocol::{FalseProof, Venue};
+use qm_protocol::{FalseProof, Recipient, Venue};
 use qm_record::Record;
 use tokio::sync::mpsc;
 
@@ -48,7 +48,10 @@ impl Source for Connected {
 
 /// Calls the venue's servers, as a guest.
 pub fn live_source(venue: &Arc<Venue>, archive: Option<&str>, meter: &Meter) -> Result<BoxedSource> {
-    let settings = Settings { meter: meter.clone(), ..Settings::new(SigningKey::from_seed(&rand::random()), venue.id) };
+    let settings = Settings {
+        meter: meter.clone(),
+        ..Settings::new(SigningKey::from_seed(&rand::random()), venue, Recipient::Reader)
+    };
     let live = Live::new(venue.clone());
     let connected = Connected { _links: Shell::start(live.clone(), settings)?, live };
     Ok(match archive {

@@ -10,6 +10,7 @@ use qm_client::{Client, Command, Config, Note, Report, Timetable};
 use qm_market::{Account, Order, Slot, TraderId};
 use qm_net::{Cable, Settings, Shell};
 use qm_primitives::Time;
+use qm_protocol::Recipient;
 use serde::{Deserialize, Serialize};
 
 use super::leak::{Leak, Leaky};
@@ -65,7 +66,8 @@ pub async fn trade(folder: Folder) -> Result<()> {
     set_threads(1);
     let mut script: Script = serde_json::from_str(&read_text(&folder.0.join(SCRIPT))?).context(SCRIPT)?;
     let (venue, secrets, trader) = (folder.venue()?, folder.secrets()?, script.trader);
-    let settings = Settings { via: folder.config()?.via, ..Settings::new(secrets.identity.clone(), venue.id) };
+    let settings =
+        Settings { via: folder.config()?.via, ..Settings::new(secrets.identity.clone(), &venue, Recipient::Client) };
     let link = secrets.identity.public();
     let accounts = vec![(Account::Trader(trader), secrets)];
     let send_lead = folder.config()?.send_lead_ms.map(Duration::from_millis);

@@ -1,6 +1,9 @@
 //! What a stranger, or one relay, validator or node, can do to real processes with bytes that no honest one sends.
 //!
 //! Each test first shows that its venue serves orders, so a busy machine is not taken for the attack.
+//!
+//! Together they take a quarter of an hour, and some need an idle machine, so all but one run only with `--ignored`.
+//! `net/src/tests/hostile.rs` and `node/tests/node/hostile.rs` hold the same bounds without a venue.
 
 #![cfg(test)]
 
@@ -167,6 +170,7 @@ fn limit_memory(site: &Site, name: &str, bytes: u64) {
 }
 
 #[test]
+#[ignore = "floods a whole venue"]
 fn one_false_certificate_from_a_validator_does_not_hang_a_node_or_cost_it_its_bond() {
     let _turn = take_turn();
     let mut site = open();
@@ -183,6 +187,7 @@ fn one_false_certificate_from_a_validator_does_not_hang_a_node_or_cost_it_its_bo
 }
 
 #[test]
+#[ignore = "floods a whole venue"]
 fn one_false_certificate_for_each_node_does_not_stop_the_venue() {
     let _turn = take_turn();
     let mut site = open();
@@ -217,6 +222,7 @@ fn one_frame_from_a_relay_does_not_kill_a_node() {
 
 /// It is the server that calls, so no firewall is in the way. Only the first caller is answered here.
 #[test]
+#[ignore = "floods a whole venue"]
 fn one_frame_from_an_archive_does_not_kill_a_server_that_names_it() {
     let _turn = take_turn();
     let mut site = open();
@@ -234,6 +240,7 @@ fn one_frame_from_an_archive_does_not_kill_a_server_that_names_it() {
 }
 
 #[test]
+#[ignore = "floods a whole venue"]
 fn a_strangers_frame_costs_a_server_little_more_memory_than_its_length() {
     let _turn = take_turn();
     let site = open();
@@ -269,6 +276,7 @@ fn some_proof(caller: &Caller, port: u16) -> Digest {
 }
 
 #[test]
+#[ignore = "floods a whole venue"]
 fn a_stranger_who_asks_for_proofs_and_never_reads_does_not_fill_a_relays_memory() {
     const LINKS: usize = 32;
     let _turn = take_turn();
@@ -333,6 +341,7 @@ fn under_flood(site: &Site, callers: &[(SigningKey, String)], message: &Message)
 }
 
 #[test]
+#[ignore = "floods a whole venue"]
 fn a_stranger_who_floods_two_validators_with_forged_notices_does_not_stop_the_ledger() {
     let _turn = take_turn();
     let site = open();
@@ -344,6 +353,7 @@ fn a_stranger_who_floods_two_validators_with_forged_notices_does_not_stop_the_le
 
 /// No key is needed, so a firewall that lets in the venue's own machines lets a corrupt relay or node do this.
 #[test]
+#[ignore = "floods a whole venue"]
 fn idle_connections_to_the_validators_do_not_get_a_node_fined_for_a_restart() {
     let _turn = take_turn();
     let mut site = open();

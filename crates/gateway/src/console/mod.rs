@@ -12,7 +12,7 @@ use axum::{Json, Router, middleware, routing::get};
 use qm_audit::{Clerk, Dossier};
 use qm_net::{Halted, Meter, Settings, Shell};
 use qm_primitives::SigningKey;
-use qm_protocol::{Endpoint, Venue};
+use qm_protocol::{Endpoint, Recipient, Venue};
 use tracing::warn;
 
 use self::chronicle::Chronicle;
@@ -51,7 +51,8 @@ impl Console {
 
     /// Follows the ledger until it is dropped, and tells `on_block` each height. Older evidence comes from `archives`.
     pub async fn follow(&self, archives: Vec<Endpoint>, meter: Meter, on_block: impl Fn(u64)) -> Halted {
-        let settings = Settings { meter, ..Settings::new(SigningKey::from_seed(&rand::random()), self.venue.id) };
+        let settings =
+            Settings { meter, ..Settings::new(SigningKey::from_seed(&rand::random()), &self.venue, Recipient::Reader) };
         let mut reader = match Shell::start(Reader::new(self.venue.clone(), archives), settings) {
             Ok(reader) => reader,
             Err(error) => return Halted(error.to_string()),

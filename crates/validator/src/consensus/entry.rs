@@ -15,7 +15,7 @@ use super::Hash;
 pub(super) const ENTRY_LABEL: &str = "quillmark consensus entry";
 
 /// The longest encoded block: a seal with seven different tables of 160,000 packets fits.
-pub const MAX_BLOCK_BYTES: usize = 32 << 20;
+pub const MAX_BLOCK_BYTES: usize = qm_protocol::Block::MAX_BYTES;
 
 /// What consensus can order.
 pub trait Payload: BorshSerialize + BorshDeserialize + Send + Sync + 'static {}

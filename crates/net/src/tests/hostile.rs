@@ -1,0 +1,194 @@
+//! What strangers, or one listed peer, can take of a shell's memory, time and sockets.
+
+use std::sync::mpsc::{Sender, channel};
+
+use qm_market::Limits;
+use qm_matching::Shape;
+use qm_protocol::{Admission, Blueprint, Keyring, Kind, Recipient, Venue};
+
+use super::*;
+use crate::link::Lane;
+use crate::links::{Admitted, Links};
+
+const MB: usize = 1 << 20;
+
+fn frame(message: &Message) -> Vec<u8> {
+    encode(&encode(message))
+}
+
+async fn write(stream: &mut Stream, bytes: &[u8]) -> std::io::Result<()> {
+    stream.write_all(bytes).await?;
+    stream.flush().await
+}
+
+/// Returns once the core has done all that it was told before. Reports meanwhile are dropped.
+async fn settle(shell: &mut Shell<Note>) {
+    act(shell, Action::Report(Note::Saw(Box::new(Event::Tick)))).await;
+    while !matches!(next(shell).await, Event::Tick) {}
+}
+
+/// The core does nothing more until what this gives is dropped.
+async fn hold_up(shell: &mut Shell<Note>) -> Sender<()> {
+    settle(shell).await;
+    let (release, wait) = channel();
+    shell.notes().send(Note::Wait(wait)).await.unwrap();
+    release
+}
+
+async fn until(holds: impl Fn() -> bool) {
+    let wait = async {
+        while !holds() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), wait).await.unwrap();
+}
+
+/// Neither frame is a message, so a receiver that decoded one would end the link.
+#[tokio::test]
+async fn a_kind_or_a_length_that_the_sender_may_not_send_is_never_decoded() {
+    let blueprint = Blueprint::new(Limits::default(), Shape::for_peak(4, 2, 32, 2).unwrap(), qm_proof::Params::toy());
+    let venue = Venue::new(blueprint.found(&Keyring::new(&[1; 32]))).unwrap();
+    let (relay, mut node) = (Party::new(1), Party::new(2));
+    node.settings.admission = Admission::new(&venue, Recipient::Node);
+    let mut shell = node.start(&[(&relay, false)]);
+    settle(&mut shell).await;
+    for (key, most) in [(relay.settings.identity.clone(), 64 * MB), (SigningKey::from_seed(&[9; 32]), 16 * MB)] {
+        let mut stream = node.raw_call_as(key).await.unwrap();
+        let sender = connected(&mut shell).await;
+        for (start, kind, length) in
+            [([21, 0], Kind::Recalled, 100), ([21, 0], Kind::Recalled, most), ([2, 0], Kind::Batch, MB)]
+        {
+            assert_eq!(Kind::of(&start), Some(kind));
+            write(&mut stream, &encode(&[&start[..], &vec![5; length - 2]].concat())).await.unwrap();
+        }
+        write(&mut stream, &frame(&small(1))).await.unwrap();
+        assert_eq!(message(&mut shell).await, small(1));
+        drop(stream);
+        assert!(matches!(next(&mut shell).await, Event::Disconnected(peer) if peer == sender));
+    }
+}
+
+#[tokio::test]
+async fn guests_that_never_read_hold_one_budget_between_them() {
+    let host = Party::new(1);
+    let mut shell = host.start(&[]);
+    settle(&mut shell).await;
+    let (mut deaf, mut guests) = (Vec::new(), Vec::new());
+    for _ in 0..32 {
+        deaf.push(host.raw_call().await.unwrap());
+        guests.push(connected(&mut shell).await);
+    }
+    // No one of them is over its own limit.
+    act(&shell, Action::Send(guests, bulky(48 * MB))).await;
+    settle(&mut shell).await;
+    assert!(host.settings.meter.guests.get() as usize * 48 * MB <= Bounds::default().all_guests_bytes);
+}
+
+#[tokio::test]
+async fn guests_that_never_finish_their_frames_hold_one_budget_and_keep_nobody_waiting() {
+    let mut host = Party::new(1);
+    host.settings.bounds.all_guests_bytes = 8 * MB;
+    let mut shell = host.start(&[]);
+    settle(&mut shell).await;
+    let (whole, mut dawdlers) = (frame(&bulky(3 * MB)), Vec::new());
+    for _ in 0..8 {
+        let mut stream = host.raw_call().await.unwrap();
+        _ = write(&mut stream, &whole[..2 * MB]).await;
+        dawdlers.push(stream);
+    }
+    // They go on sending, so it is not for silence that they are dropped.
+    for byte in whole[2 * MB..].iter().take(1000) {
+        if host.settings.meter.guests.get() <= 2 {
+            break;
+        }
+        for stream in &mut dawdlers {
+            _ = write(stream, &[*byte]).await;
+        }
+        tokio::time::sleep(Duration::from_millis(30)).await;
+    }
+    assert!(host.settings.meter.guests.get() <= 2);
+    let mut honest = host.raw_call().await.unwrap();
+    write(&mut honest, &whole).await.unwrap();
+    while !matches!(next(&mut shell).await, Event::Message(..)) {}
+}
+
+#[tokio::test]
+async fn a_listed_peers_message_passes_all_that_guests_have_waiting() {
+    const GUESTS: usize = 40;
+    let ([_, b], [sender, mut receiver]) = pair().await;
+    let mut flooders = Vec::new();
+    for _ in 0..GUESTS {
+        flooders.push(b.raw_call().await.unwrap());
+        connected(&mut receiver).await;
+    }
+    let release = hold_up(&mut receiver).await;
+    let received = std::cell::Cell::new(0);
+    let has_received = |count: usize| {
+        let traffic = b.settings.meter.take_traffic();
+        received.set(received.get() + traffic.values().map(|traffic| traffic.messages_in).sum::<u64>());
+        received.get() >= count as u64
+    };
+    for stream in &mut flooders {
+        write(stream, &frame(&bulky(1)).repeat(8)).await.unwrap();
+    }
+    until(|| has_received(8 * GUESTS)).await;
+    // The first is in the inbox once the second is counted.
+    for _ in 0..2 {
+        act(&sender, Action::Send(vec![b.peer], bulky(2))).await;
+    }
+    until(|| has_received(8 * GUESTS + 2)).await;
+    drop(release);
+    let mut ahead = 0;
+    while !matches!(next(&mut receiver).await, Event::Message(Peer::Relay(_), _)) {
+        ahead += 1;
+    }
+    assert!(ahead <= GUESTS, "{ahead} went first");
+}
+
+#[tokio::test]
+async fn nobody_can_fill_a_busy_cores_inbox_by_calling_again_and_again() {
+    let (peer, mut host) = (Party::new(1), Party::new(2));
+    host.settings.bounds.guests = 4;
+    let mut shell = host.start(&[(&peer, false)]);
+    let _release = hold_up(&mut shell).await;
+    for key in [SigningKey::from_seed(&[9; 32]), peer.settings.identity.clone()] {
+        let mut links = 0;
+        for _ in 0..200 {
+            links += usize::from(host.raw_call_as(key.clone()).await.is_ok());
+        }
+        assert!((1..100).contains(&links), "{links} links were made");
+    }
+}
+
+#[tokio::test]
+async fn idle_connections_make_way_for_a_listed_peer() {
+    let (peer, mut host) = (Party::new(1), Party::new(2));
+    host.settings.bounds = Bounds { guests: 8, handshakes: 64, ..Bounds::default() };
+    let mut shell = host.start(&[(&peer, false)]);
+    let mut idle = Vec::new();
+    for _ in 0..200 {
+        idle.push(TcpStream::connect(&host.endpoint.address).await.unwrap());
+    }
+    let _caller = peer.start(&[(&host, true)]);
+    assert_eq!(connected(&mut shell).await, peer.peer);
+    // The oldest were hung up on, and the peer did not have to wait until the newest had timed out.
+    for oldest in &mut idle[..128] {
+        assert!(matches!(oldest.read(&mut [0]).await, Ok(0) | Err(_)));
+    }
+    assert!(idle[199].try_read(&mut [0]).is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_link_ends_if_only_its_bulk_lane_falls_silent_and_not_if_that_is_only_idle() {
+    let link_of = |number| {
+        let links = Links::new(Party::new(number).settings, drop).unwrap();
+        let Admitted { link, drain } = links.admit(SigningKey::from_seed(&[9; 32]).public(), false, true).unwrap();
+        move |stream| async move { link.move_frames(&links, Lane::Bulk, stream, drain).await }
+    };
+    let (near, far) = tokio::io::duplex(MB);
+    let idle = async { tokio::join!(link_of(1)(near), link_of(2)(far)) };
+    assert!(tokio::time::timeout(Duration::from_secs(60), idle).await.is_err());
+    let (near, _cut_off) = tokio::io::duplex(MB);
+    assert!(tokio::time::timeout(Duration::from_secs(30), link_of(3)(near)).await.is_ok());
+}

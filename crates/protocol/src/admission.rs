@@ -1,0 +1,312 @@
+//! Which messages a process takes from whom, and how long each may be.
+//!
+//! A message's first two bytes say what [`Kind`] it is, so a shell can decide before it has read the rest, and decodes
+//! nothing that the sender's role has no business sending. A core must still check all that it is given.
+
+use qm_primitives::NODES;
+
+use crate::{ACCOUNTS_PER_MESSAGE, FalseProof, FromArchive, LedgerMessage, MAKERS_PER_MESSAGE, Message, Packet};
+use crate::{
+    PacketWords, Peer, RECALL_BYTES, SlotResult, Subject, Tag, ToArchive, ToClient, ToRelay, Transaction, Venue,
+};
+
+/// Enough for any message whose lists have an entry for each node or pair, and for the fixed parts of the others.
+const SHORT_BYTES: usize = 8 << 10;
+/// A rejection's reason may quote a transaction.
+const REASON_BYTES: usize = 64 << 10;
+/// A block's transactions lead to a few bulletins each, of at most 200 bytes as a rule.
+const CERTIFICATE_BYTES: usize = 8 << 20;
+/// One that is a quarter of this could not even be brought as a false proof.
+const PROOF_BYTES: usize = 4 * FalseProof::MAX_BYTES;
+/// Snapshots, tapes and a job's records grow with more than the genesis file says, so they have only this bound.
+pub const LONGEST_MESSAGE_BYTES: usize = 256 << 20;
+
+/// What a process is, as far as that decides what it is sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the names say it")]
+pub enum Recipient {
+    Node,
+    Validator,
+    Relay,
+    Archive,
+    /// A trader or a maker.
+    Client,
+    /// Follows the ledger, and takes no calls: an auditor, a console or an operator's command.
+    Reader,
+    /// A server's watch on its archives.
+    Watch,
+}
+
+/// The variants of [`Message`] and of the enums in it, as far as they differ in who sends them or in length.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "each is named after its variant")]
+pub enum Kind {
+    Carry,
+    TradersPackets,
+    MakersPackets,
+    Position,
+    Certificate,
+    Openings,
+    /// Receipts, nonces, and the other short things that a client is told.
+    ShortToClient,
+    Batch,
+    Receipt,
+    BareReceipt,
+    Body,
+    Vote,
+    Release,
+    Proof,
+    Wanted,
+    Missed,
+    Work,
+    /// Heartbeats, lotteries, seeds, and the handing over of keys.
+    ShortToNode,
+    Fetch,
+    Fetched,
+    Submit,
+    Rejected,
+    Follow,
+    Rewind,
+    Block,
+    Abridged,
+    Snapshot,
+    Attest,
+    Accuse,
+    Clock,
+    Recall,
+    ShortToArchive,
+    Recalled,
+    Evidence,
+    Progress,
+}
+
+impl Kind {
+    /// The kind of the message whose encoding starts so. Two bytes are enough.
+    pub fn of(start: &[u8]) -> Option<Self> {
+        Some(match start {
+            [0, 0, ..] => Self::Carry,
+            [0, 1, ..] => Self::TradersPackets,
+            [0, 2, ..] => Self::MakersPackets,
+            [0, 3, ..] => Self::Position,
+            [1, 0, ..] => Self::Certificate,
+            [1, 2, ..] => Self::Openings,
+            [1, 1 | 3..=6, ..] => Self::ShortToClient,
+            [2, ..] => Self::Batch,
+            [3, ..] => Self::Receipt,
+            [4 | 8 | 16..=18, ..] => Self::ShortToNode,
+            [5, ..] => Self::Work,
+            [6, ..] => Self::Vote,
+            [7, ..] => Self::Release,
+            [9, ..] => Self::Proof,
+            [10, 0, ..] => Self::Submit,
+            [10, 1, ..] => Self::Rejected,
+            [10, 2, ..] => Self::Follow,
+            [10, 3, ..] => Self::Block,
+            [10, 4, ..] => Self::Snapshot,
+            [10, 5, ..] => Self::Attest,
+            [10, 6, ..] => Self::Abridged,
+            [10, 7, ..] => Self::Rewind,
+            [10, 8, ..] => Self::Accuse,
+            [10, 9, ..] => Self::Clock,
+            [11, ..] => Self::Fetch,
+            [12, ..] => Self::Fetched,
+            [13, ..] => Self::Body,
+            [14, ..] => Self::BareReceipt,
+            [15, ..] => Self::Wanted,
+            [19, ..] => Self::Missed,
+            [20, 0, ..] => Self::Recall,
+            [20, 1 | 2, ..] => Self::ShortToArchive,
+            [21, 0, ..] => Self::Recalled,
+            [21, 1, ..] => Self::Evidence,
+            [21, 2, ..] => Self::Progress,
+            _ => return None,
+        })
+    }
+
+    /// Whether it can take many times more memory than bytes, as it may hold a list of bulletins, or of empty lists.
+    pub fn may_swell(self) -> bool {
+        use Kind::*;
+        matches!(self, Certificate | Missed | Submit | Block | Abridged | Snapshot | Accuse | Recalled | Evidence)
+    }
+}
+
+impl Message {
+    /// What [`Kind::of`] must say of its encoding.
+    pub fn kind(&self) -> Kind {
+        match self {
+            Self::ToRelay(ToRelay::Carry(_)) => Kind::Carry,
+            Self::ToRelay(ToRelay::Packets(_)) => Kind::TradersPackets,
+            Self::ToRelay(ToRelay::Quotes(_)) => Kind::MakersPackets,
+            Self::ToRelay(ToRelay::Position(_)) => Kind::Position,
+            Self::ToClient(ToClient::Certificate(_)) => Kind::Certificate,
+            Self::ToClient(ToClient::Openings(_)) => Kind::Openings,
+            Self::ToClient(
+                ToClient::Receipts(..)
+                | ToClient::Nonces(..)
+                | ToClient::KeptFrom(_)
+                | ToClient::CarryAgain
+                | ToClient::Grievance(_),
+            ) => Kind::ShortToClient,
+            Self::Packets(_) => Kind::Batch,
+            Self::Receipt(_) => Kind::Receipt,
+            Self::Lottery(..) | Self::Seeds(..) | Self::KeysWanted(_) | Self::Handover(..) | Self::Heartbeat => {
+                Kind::ShortToNode
+            }
+            Self::Work(..) => Kind::Work,
+            Self::Vote(_) => Kind::Vote,
+            Self::Release(..) => Kind::Release,
+            Self::Proof(..) => Kind::Proof,
+            Self::Ledger(LedgerMessage::Submit(_)) => Kind::Submit,
+            Self::Ledger(LedgerMessage::Rejected(..)) => Kind::Rejected,
+            Self::Ledger(LedgerMessage::Follow(_)) => Kind::Follow,
+            Self::Ledger(LedgerMessage::Block(_)) => Kind::Block,
+            Self::Ledger(LedgerMessage::Snapshot(_)) => Kind::Snapshot,
+            Self::Ledger(LedgerMessage::Attest(..)) => Kind::Attest,
+            Self::Ledger(LedgerMessage::Abridged(_)) => Kind::Abridged,
+            Self::Ledger(LedgerMessage::Rewind(_)) => Kind::Rewind,
+            Self::Ledger(LedgerMessage::Accuse(_)) => Kind::Accuse,
+            Self::Ledger(LedgerMessage::Clock(_)) => Kind::Clock,
+            Self::Fetch(_) => Kind::Fetch,
+            Self::Fetched(..) => Kind::Fetched,
+            Self::Body(..) => Kind::Body,
+            Self::BareReceipt(_) => Kind::BareReceipt,
+            Self::Wanted(_) => Kind::Wanted,
+            Self::Missed(_) => Kind::Missed,
+            Self::ToArchive(ToArchive::Recall(_)) => Kind::Recall,
+            Self::ToArchive(ToArchive::Evidence(_) | ToArchive::Progress) => Kind::ShortToArchive,
+            Self::FromArchive(FromArchive::Recalled(_)) => Kind::Recalled,
+            Self::FromArchive(FromArchive::Evidence(_)) => Kind::Evidence,
+            Self::FromArchive(FromArchive::Progress(_)) => Kind::Progress,
+        }
+    }
+}
+
+impl Recipient {
+    /// Whether this role has a use for such a message from such a peer.
+    pub fn takes(self, from: Peer, kind: Kind) -> bool {
+        use Kind::*;
+        let is_for_followers = matches!(kind, Block | Snapshot | Rejected);
+        let is_for_validators = matches!(kind, Submit | Follow | Rewind | Accuse | Clock);
+        let is_for_archives = matches!(kind, Recall | ShortToArchive | Fetch | Follow);
+        match (self, from) {
+            (Self::Node, Peer::Node(_)) => matches!(kind, Work | ShortToNode | Fetch | Fetched),
+            (Self::Node, Peer::Validator(_)) => is_for_followers || matches!(kind, Abridged | Missed | Wanted),
+            (Self::Node, Peer::Relay(_)) => matches!(kind, Batch | Wanted | Fetch),
+            (Self::Node, Peer::Guest(_)) => kind == Fetch,
+
+            (Self::Validator, Peer::Node(_)) => {
+                is_for_validators || matches!(kind, Receipt | BareReceipt | Body | Vote)
+            }
+            (Self::Validator, Peer::Validator(_)) => {
+                is_for_validators || matches!(kind, Receipt | Attest | Block | Snapshot)
+            }
+            (Self::Validator, Peer::Relay(_)) => is_for_validators,
+            // An operator that has been replaced goes on as a guest.
+            (Self::Validator, Peer::Guest(_)) => is_for_validators || matches!(kind, Receipt | Vote),
+
+            (Self::Relay, Peer::Node(_)) => {
+                matches!(kind, Receipt | BareReceipt | Body | Vote | Release | Proof | Fetched)
+            }
+            (Self::Relay, Peer::Validator(_)) => is_for_followers || kind == Abridged,
+            (Self::Relay, Peer::Guest(_)) => {
+                matches!(kind, Carry | TradersPackets | MakersPackets | Position | Submit | Follow | Fetch)
+            }
+
+            (Self::Archive | Self::Reader, Peer::Node(_)) => kind == Fetched,
+            (Self::Archive | Self::Reader, Peer::Validator(_)) => is_for_followers,
+            (Self::Archive | Self::Reader, Peer::Relay(_)) => {
+                is_for_followers || matches!(kind, Fetched | ShortToClient)
+            }
+            (Self::Archive, Peer::Archive(_)) => is_for_followers || is_for_archives || kind == Fetched,
+            (Self::Archive, Peer::Guest(_)) => is_for_archives,
+            (Self::Reader, Peer::Archive(_)) => is_for_followers || matches!(kind, Fetched | Evidence | Progress),
+
+            (Self::Client, Peer::Relay(_)) => matches!(kind, Certificate | Openings | ShortToClient | Rejected),
+            (Self::Client, Peer::Validator(_)) => kind == Rejected,
+            (Self::Client, Peer::Archive(_)) => kind == Recalled,
+            (Self::Watch, Peer::Archive(_)) => kind == Progress,
+            _ => false,
+        }
+    }
+}
+
+/// What one process takes.
+#[derive(Clone, Copy, Debug)]
+pub struct Admission(Option<(Recipient, Sizes)>);
+
+/// The lengths that follow from the genesis file, in bytes.
+#[derive(Clone, Copy, Debug)]
+struct Sizes {
+    table: usize,
+    outcomes: usize,
+    /// Every account's packet, with one tag.
+    batch: usize,
+    makers_packet: usize,
+    /// A list of all the accounts.
+    accounts: usize,
+    /// The openings of every account, in all three subjects.
+    openings: usize,
+}
+
+impl Admission {
+    /// Takes every message from everybody. It is for tests of the links themselves.
+    pub const EVERYTHING: Self = Self(None);
+
+    /// For a process in this role.
+    pub fn new(venue: &Venue, recipient: Recipient) -> Self {
+        const ACCOUNT_BYTES: usize = 5;
+        let layout = venue.table_layout();
+        let (table, parties) = (layout.paging().total_bytes, layout.traders as usize + usize::from(layout.makers));
+        let openings = Subject::ALL.map(|subject| {
+            let paging = subject.paging(venue);
+            // A page that a trader shares with a maker may be opened for each.
+            ACCOUNT_BYTES * parties + paging.opening_bytes(&(0..paging.total_bytes + 2 * paging.page_bytes))
+        });
+        let sizes = Sizes {
+            table,
+            outcomes: Subject::Outcomes.paging(venue).total_bytes,
+            batch: table + parties * (8 + size_of::<Tag>()),
+            makers_packet: 16 + usize::from(layout.maker_rows) * size_of::<PacketWords>() + NODES * size_of::<Tag>(),
+            accounts: ACCOUNT_BYTES * parties,
+            openings: openings.iter().sum(),
+        };
+        Self(Some((recipient, sizes)))
+    }
+
+    /// The length of the longest message of this kind that is taken from this peer. It is 0 if none is.
+    pub fn longest(&self, from: Peer, kind: Kind) -> usize {
+        use Kind::*;
+        let Some((recipient, sizes)) = self.0 else { return LONGEST_MESSAGE_BYTES };
+        if !recipient.takes(from, kind) {
+            return 0;
+        }
+        let growing_part = match kind {
+            Position | ShortToClient | BareReceipt | Release | Wanted | ShortToNode | Fetch => 0,
+            Follow | Rewind | Attest | Clock | ShortToArchive | Progress => 0,
+            Rejected => REASON_BYTES,
+            Carry | TradersPackets => ACCOUNTS_PER_MESSAGE * size_of::<Packet>(),
+            MakersPackets => MAKERS_PER_MESSAGE * sizes.makers_packet,
+            Batch => sizes.batch,
+            Receipt => sizes.table,
+            Body => sizes.table.max(sizes.outcomes),
+            Vote => sizes.outcomes + SlotResult::OVERHEAD_BYTES,
+            Openings => sizes.openings,
+            Certificate | Missed => CERTIFICATE_BYTES,
+            Submit => Transaction::MAX_BYTES,
+            Accuse => FalseProof::MAX_BYTES,
+            Block | Abridged => crate::Block::MAX_BYTES + CERTIFICATE_BYTES,
+            Recall => sizes.accounts,
+            // The slot that takes an answer over its bound is still given whole.
+            Recalled => RECALL_BYTES + sizes.openings + CERTIFICATE_BYTES,
+            Proof => PROOF_BYTES,
+            Fetched if recipient != Recipient::Node => PROOF_BYTES,
+            Fetched | Work | Snapshot | Evidence => LONGEST_MESSAGE_BYTES,
+        };
+        (SHORT_BYTES + growing_part).min(LONGEST_MESSAGE_BYTES)
+    }
+
+    /// Whether it takes this message from this peer.
+    pub fn admits(&self, from: Peer, message: &Message) -> bool {
+        borsh::object_length(message).is_ok_and(|length| length <= self.longest(from, message.kind()))
+    }
+}
