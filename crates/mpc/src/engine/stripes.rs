@@ -14,6 +14,8 @@
 //! All this is only a short cut. The stripes give a polynomial, which five headers must fit like any other. If they do
 //! not, or if one is late, the node asks for whole shares, and its peers send it no more stripes in that job.
 
+use std::collections::BTreeMap;
+
 use qm_primitives::{NODES, NodeId, NodeSet, Word, Words};
 
 use super::exchange::{EARLY_BYTES, Exchange, MAX_ROUNDS, Round};
@@ -91,12 +93,14 @@ impl Exchange {
     /// By seat, what each peer gets of these `shares`, which begin at `start` in a round of `len`, if that is striped.
     pub fn stripes(&self, len: usize, start: usize, shares: &[Word]) -> [Option<Words>; NODES] {
         let is_long = self.setup.may_stripe() && len >= self.setup.striped_from_words;
-        let mut cuts = [const { None }; NODES];
+        // Peers that shun different members have different numbers of stripes.
+        let mut cuts = BTreeMap::new();
         std::array::from_fn(|seat| {
             let is_taker = |&to: &NodeId| is_long && self.setup.others().contains(to) && self.peers[seat].takes_stripes;
             let senders = self.setup.senders(NodeId::new(seat).filter(is_taker)?);
             let stripe = senders.iter().position(|pair| pair.contains(&self.setup.me))?;
-            Some(cuts[stripe].get_or_insert_with(|| Words::from(cut(shares, start, stripe, senders.len()))).clone())
+            let make = || Words::from(cut(shares, start, stripe, senders.len()));
+            Some(cuts.entry((stripe, senders.len())).or_insert_with(make).clone())
         })
     }
 

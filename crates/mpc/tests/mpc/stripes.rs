@@ -6,7 +6,7 @@ use std::time::Duration;
 use p3_field::PrimeCharacteristicRing;
 use qm_mpc::testing::{Dealer, Envelope, Network};
 use qm_mpc::*;
-use qm_primitives::{NodeId, NodeSet, Time, Word, Words};
+use qm_primitives::{NODES, NodeId, NodeSet, Time, Word, Words};
 
 /// Long rounds and short, none a whole number of chunks.
 const LENGTHS: [usize; 5] = [9 * CHUNK_WORDS + 5, 7, 10 * CHUNK_WORDS + 1, 8 * CHUNK_WORDS + 9, 3];
@@ -20,7 +20,11 @@ const AHEAD: [(usize, usize, Range<usize>); 3] =
     [(0, 2, 0..CHUNK_WORDS + 3), (1, 2, CHUNK_WORDS + 3..LENGTHS[2]), (1, 3, 0..5 * CHUNK_WORDS - 1)];
 
 fn start(dealer: &Dealer, members: NodeSet) -> Network<Vec<Words>> {
-    dealer.start(JobId(1), Crew { members, mode: Mode::Vouched }, |mut link| async move {
+    start_shunning(dealer, members, [NodeSet::EMPTY; NODES])
+}
+
+fn start_shunning(dealer: &Dealer, members: NodeSet, shunned: [NodeSet; NODES]) -> Network<Vec<Words>> {
+    let program = |mut link: Link| async move {
         let (x, mut opened) = (point(link.me()), Vec::new());
         let shares = |round| Vec::from_iter(words(round).iter().map(|&w| w + x * (w + Word::TWO + x * w * w)));
         for round in 0..LENGTHS.len() {
@@ -31,7 +35,13 @@ fn start(dealer: &Dealer, members: NodeSet) -> Network<Vec<Words>> {
             opened.push(link.opening().await?.words);
         }
         Ok(opened)
-    })
+    };
+    let setup = |me| {
+        let mut setup = dealer.setup(me, JobId(1), Crew { members, mode: Mode::Vouched });
+        setup.shunned = shunned;
+        setup
+    };
+    Network::new(members.iter().map(|me| (me, Session::new(setup(me), program))))
 }
 
 #[track_caller]
@@ -76,6 +86,20 @@ fn a_healthy_crew_sends_two_words_for_each_word_and_asks_for_nothing() {
         });
         assert_eq!(sent + ahead, members.len() * 2 * (LENGTHS[0] + LENGTHS[2] + LENGTHS[3]));
         assert_eq!(ahead, members.len() * 2 * (LENGTHS[2] + AHEAD[2].2.end));
+    }
+}
+
+#[test]
+fn members_that_take_different_numbers_of_stripes_ask_for_nothing() {
+    for (picky, slow) in NodeId::all().zip(NodeId::all().skip(1)) {
+        let mut shunned = [NodeSet::EMPTY; NODES];
+        shunned[picky.index()] = slow.into();
+        let mut network = start_shunning(&Dealer::new(1, 0), NodeSet::ALL, shunned);
+        network.settle_with(|envelope| {
+            assert!(!matches!(envelope.message, Message::Ask(..)), "{} asked for something", envelope.from);
+            vec![envelope]
+        });
+        assert!(network.results().values().all(|result| *result == Ok((0..LENGTHS.len()).map(words).collect())));
     }
 }
 
