@@ -1,7 +1,7 @@
 //! Gives the main core and each worker a thread, and carries out their actions.
 //!
 //! Inboxes are bounded at their sources. An event that came from a link or from the embedder holds a [`Ticket`], and so
-//! does each note that it leads to. Its source gets no further until they have all been handled.
+//! does each note that it leads to. Its source gets no further until they have all been handled. `inbox` says whose is next.
 
 use std::collections::HashMap;
 use std::io;

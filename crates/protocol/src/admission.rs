@@ -189,7 +189,7 @@ impl Recipient {
         let is_for_validators = matches!(kind, Submit | Follow | Rewind | Accuse | Clock);
         let is_for_archives = matches!(kind, Recall | ShortToArchive | Fetch | Follow);
         match (self, from) {
-            (Self::Node, Peer::Node(_)) => matches!(kind, Work | ShortToNode | Fetch | Fetched),
+            (Self::Node, Peer::Node(_)) => matches!(kind, Work | ShortToNode | Proof | Fetch | Fetched),
             (Self::Node, Peer::Validator(_)) => is_for_followers || matches!(kind, Abridged | Missed | Wanted),
             (Self::Node, Peer::Relay(_)) => matches!(kind, Batch | Wanted | Fetch),
             (Self::Node, Peer::Guest(_)) => kind == Fetch,

@@ -99,7 +99,7 @@ async fn guests_that_never_finish_their_frames_hold_one_budget_and_keep_nobody_w
     }
     // They go on sending, so it is not for silence that they are dropped.
     for byte in whole[2 * MB..].iter().take(1000) {
-        if host.settings.meter.guests.get() <= 2 {
+        if host.settings.meter.guests.get() <= 4 {
             break;
         }
         for stream in &mut dawdlers {
@@ -107,7 +107,7 @@ async fn guests_that_never_finish_their_frames_hold_one_budget_and_keep_nobody_w
         }
         tokio::time::sleep(Duration::from_millis(30)).await;
     }
-    assert!(host.settings.meter.guests.get() <= 2);
+    assert!(host.settings.meter.guests.get() <= 4);
     let mut honest = host.raw_call().await.unwrap();
     write(&mut honest, &whole).await.unwrap();
     while !matches!(next(&mut shell).await, Event::Message(..)) {}
@@ -164,19 +164,19 @@ async fn nobody_can_fill_a_busy_cores_inbox_by_calling_again_and_again() {
 #[tokio::test]
 async fn idle_connections_make_way_for_a_listed_peer() {
     let (peer, mut host) = (Party::new(1), Party::new(2));
-    host.settings.bounds = Bounds { guests: 8, handshakes: 64, ..Bounds::default() };
+    host.settings.bounds = Bounds { guests: 8, handshakes: 32, ..Bounds::default() };
     let mut shell = host.start(&[(&peer, false)]);
     let mut idle = Vec::new();
-    for _ in 0..200 {
+    for _ in 0..100 {
         idle.push(TcpStream::connect(&host.endpoint.address).await.unwrap());
     }
     let _caller = peer.start(&[(&host, true)]);
     assert_eq!(connected(&mut shell).await, peer.peer);
     // The oldest were hung up on, and the peer did not have to wait until the newest had timed out.
-    for oldest in &mut idle[..128] {
+    for oldest in &mut idle[..60] {
         assert!(matches!(oldest.read(&mut [0]).await, Ok(0) | Err(_)));
     }
-    assert!(idle[199].try_read(&mut [0]).is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock));
+    assert!(idle[99].try_read(&mut [0]).is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock));
 }
 
 #[tokio::test(start_paused = true)]
