@@ -3,6 +3,8 @@
 **The problem.** The client sends an order once and reports its slot. A trader wants more: a retry that is safe, an order that tries
 again, and a history. All three must survive a crash, and none may show on the daemon's links.
 
+How the desk binds an order to its slots has since been replaced: see [O1](bugs/O1-filled-called-unfilled.md). The rest stands.
+
 ## When may an order go again?
 | option | what is wrong with it |
 | --- | --- |

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use qm_market::{Account, MakerId, Order, OrderError, Outcome, Price, Quote, QuoteError, Slot, TraderId};
 use qm_primitives::{Digest, Time, Word};
-use qm_protocol::{Announced, ArchiveId, Committee, Floor, Grievance, RelayId, Slashing, Transaction, Verdict};
+use qm_protocol::{Announced, ArchiveId, Committee, Floor, Grievance, Halt, RelayId, Slashing, Transaction, Verdict};
 
 use crate::{JournalWork, KeyWork, RecallWork};
 
@@ -79,7 +79,8 @@ pub enum Report {
     /// The client has fallen so far behind the ledger that an order given now might not be answered by its deadline, as
     /// slots are reported in order; or it no longer is. It is said before a [`Report::Sent`], and only when it changes.
     Behind(bool),
-    /// These traders now hold three or more receipts for their packets. A trader is named once for a slot.
+    /// These traders now hold three or more receipts for their packets. A trader is named once for a slot, and a
+    /// newly admitted one only after a result has shown that it takes part.
     Placed(Slot, Vec<Placed>),
     /// A slot has ended. Slots are reported once each, in order.
     Settled(Arc<Settled>),
@@ -103,6 +104,8 @@ pub enum Report {
     /// No relay supplied this slot's fingerprints in time. The client asks its archives for the slot as if it were
     /// [missing](Report::Missing), so it will be reported a second time, as [`Report::Recovered`].
     Unchecked(Slot),
+    /// The venue has been halted. The results from that slot on are void, whether or not they have been reported.
+    Halted(Halt),
     /// A node has lost some or all of its bond.
     Slashed(Slashing),
     /// The custodian has given notice of a new floor of traders.

@@ -1,16 +1,16 @@
 //! An account's line to the venue: what traders and makers alike know of it, and what is waiting to go out.
 //!
 //! Whoever keeps the account only leaves entries, commands and events here. [`Line::commit`] puts the entries on disk
-//! before it lets the rest go, so nothing is ever sent or told that a crash could make the daemon forget.
+//! before it lets the events go, so nothing is ever told that a crash could make the daemon forget.
 
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
-use qm_client::{Checked, Command, Gaps, Recalled, Report, Silence, Tally, Timetable};
+use qm_client::{Checked, Command, Config, Gaps, Recalled, Report, Settled, Silence, Tally, Timetable};
 use qm_market::{Account, Holding, ReferencePrices, Slot};
 use qm_primitives::Time;
-use qm_protocol::{Refusal, RelayId, Venue, Verdict};
+use qm_protocol::{Halt, Refusal, RelayId, Venue, Verdict};
 use tracing::{error, info, warn};
 
 use crate::indication::Spreads;
@@ -30,13 +30,21 @@ pub struct Line {
     pub(crate) send_lead: Option<Duration>,
     pub(crate) timetable: Option<Timetable>,
     pub(crate) entries: Vec<Entry>,
-    pub(crate) commands: Vec<Command>,
     /// These go before the disk is written, as a crash that forgets them does no harm.
     pub(crate) prompt_commands: Vec<Command>,
     pub(crate) spreads: Spreads,
     pub(crate) events: Vec<Event>,
     /// The client is catching up, and an order's outcome would wait behind that.
     pub(crate) is_behind: bool,
+    /// How long this life has lasted, by a clock that nobody sets.
+    pub(crate) uptime: Duration,
+    /// See [`Self::reach`]. Every life must have the same.
+    pub(crate) reach_slots: u64,
+    /// The slot after the latest whose verdict this life has heard.
+    heard: Slot,
+    account: Account,
+    /// The account is in the genesis file, or has been in a result's roster.
+    takes_part: bool,
     /// The first slot that this life has sent for.
     first_sent: Option<Slot>,
     /// Why the client has stopped sending.
@@ -72,18 +80,22 @@ impl Line {
             new_floor: None,
             trouble: None,
             alarm: None,
-            halted: None,
+            halted: mark.void_from.map(|void_from| Refusal::Halted(Halt { void_from }).to_string()),
         };
         Ok(Self {
             tally: Tally::new(&listing.limits, mark.balances.as_ref()),
             send_lead: None,
             timetable: None,
             entries: Vec::new(),
-            commands: Vec::new(),
             prompt_commands: Vec::new(),
             spreads: Spreads::default(),
             events: Vec::new(),
             is_behind: false,
+            uptime: Duration::ZERO,
+            reach_slots: 2 * u64::from(venue.genesis.terms.deadline_slots) + 2,
+            heard: Slot(0),
+            account,
+            takes_part: venue.genesis.accounts().any(|(founder, _)| founder == account),
             first_sent: None,
             silence: None,
             links: BTreeSet::new(),
@@ -113,6 +125,12 @@ impl Line {
         lacked
     }
 
+    /// How the client must be set up to report all that these records lack.
+    pub(crate) fn client_config(&self) -> Config {
+        let (resume, gaps) = (self.resume(), self.lacked());
+        Config { resume, whole_history: true, gaps, send_lead: self.send_lead, ..Config::default() }
+    }
+
     /// Takes in one of the client's reports.
     pub(crate) fn take_in(&mut self, keeper: &mut impl Keeper, now: Time, report: &Report) {
         self.is_in_outage = matches!(report, Report::Settled(it) if it.verdict == Verdict::Refused(Refusal::Outage));
@@ -133,7 +151,6 @@ impl Line {
                     self.recall(recalled);
                 }
                 for slots in &recovered.void {
-                    // Told only now, as one of those slots may have moved an order into it.
                     keeper.hear(self, now, &Report::Refused(slots.clone()));
                     self.mark.gaps.remove(slots);
                     self.mark.unchecked.remove(slots);
@@ -145,6 +162,7 @@ impl Line {
 
     fn recall(&mut self, Recalled { settled, alarms, proof, .. }: &Recalled) {
         let slot = settled.slot;
+        self.note_verdict(settled);
         self.unproved.remove(&slot);
         self.mark.unchecked.remove(&(slot..slot.next()));
         self.status.settled = self.status.settled.max(Some(slot.0));
@@ -154,6 +172,11 @@ impl Line {
             Some(Checked::Mismatch(_)) => self.mismatch(slot),
             Some(Checked::Unchecked) | None => {}
         }
+    }
+
+    fn note_verdict(&mut self, settled: &Settled) {
+        self.heard = self.heard.max(settled.slot.next());
+        self.takes_part |= matches!(settled.verdict, Verdict::Result { roster, .. } if roster.covers(self.account));
     }
 
     fn mismatch(&mut self, slot: Slot) {
@@ -185,15 +208,17 @@ impl Line {
             }
             Report::Settled(settled) => {
                 self.status.settled = Some(settled.slot.0);
-                if let Verdict::Refused(why @ Refusal::Halted(_)) = settled.verdict
-                    && self.status.halted.replace(why.to_string()) != self.status.halted
-                {
-                    error!("{why}");
-                }
+                self.note_verdict(settled);
                 self.unproved.extend(matches!(settled.verdict, Verdict::Result { .. }).then_some(settled.slot));
                 if let Some(references) = settled.verdict.references() {
                     self.references = Some((settled.slot, references.clone()));
                 }
+            }
+            Report::Halted(halt) if self.mark.void_from.is_none_or(|from| halt.void_from < from) => {
+                let why = Refusal::Halted(*halt).to_string();
+                error!("{why}");
+                (self.mark.void_from, self.status.halted) = (Some(halt.void_from), Some(why));
+                self.events.push(Event::Status(self.status()));
             }
             Report::Proved(slot) => {
                 self.unproved.remove(slot);
@@ -258,9 +283,30 @@ impl Line {
         self.first_sent.is_none_or(|first| slot < first)
     }
 
-    /// Whether a slot has yet to be entered.
+    /// Whether a slot has yet to be entered, and anything can have happened in it.
     pub(crate) fn awaits(&self, slot: Slot) -> bool {
-        self.mark.next <= Some(slot) || self.mark.gaps.contains(slot)
+        !self.is_void(slot) && (self.mark.next <= Some(slot) || self.mark.gaps.contains(slot))
+    }
+
+    /// Whether a halt has undone all that a slot did.
+    pub(crate) fn is_void(&self, slot: Slot) -> bool {
+        self.mark.void_from.is_some_and(|from| from <= slot)
+    }
+
+    /// Whether an entry is on disk.
+    pub(crate) fn is_stored(&self, number: u64) -> bool {
+        number <= self.stored.entries
+    }
+
+    /// The first slot that is too far beyond the last verdict to be given an order. Only a wrong clock, or a venue that
+    /// is silent past its deadline, makes the present slot one of those.
+    pub(crate) fn reach(&self) -> Slot {
+        Slot(self.heard.0 + self.reach_slots)
+    }
+
+    /// How long so many slots take.
+    pub(crate) fn span(&self, slots: u64) -> Duration {
+        Duration::from_millis(slots * u64::from(self.status.slot_ms))
     }
 
     /// Whether a slot that has been entered is the latest. Only then does it bear on the balances.
@@ -274,8 +320,8 @@ impl Line {
         self.mark.entries
     }
 
-    /// Writes what has changed, and then gives what may go to the client and to subscribers.
-    pub(crate) fn commit(&mut self) -> Result<(Vec<Command>, Vec<Event>), StoreError> {
+    /// Writes what has changed, and then gives what may go to subscribers.
+    pub(crate) fn commit(&mut self) -> Result<Vec<Event>, StoreError> {
         (self.mark.unproved, self.mark.balances) = (self.unproved.first().copied(), self.tally.balances());
         let can_wait =
             self.is_in_outage && (&self.mark.stops, &self.mark.alarm) == (&self.stored.stops, &self.stored.alarm);
@@ -287,7 +333,7 @@ impl Line {
                 self.events.push(Event::Balances(holdings));
             }
         }
-        Ok((std::mem::take(&mut self.commands), std::mem::take(&mut self.events)))
+        Ok(std::mem::take(&mut self.events))
     }
 
     /// The first slot whose packets have yet to be frozen, once the client has begun to send.
@@ -312,11 +358,41 @@ impl Line {
             .ok_or_else(|| not_ready("the venue has not opened yet, or the daemon has only just started"))
     }
 
+    /// The first slot that has been neither frozen nor entered.
+    pub(crate) fn first_open(&self, now: Time) -> Slot {
+        self.first_unfrozen(now).max(self.mark.next).unwrap_or_default()
+    }
+
+    /// The same, if a new order can be taken for it.
+    pub(crate) fn next_for_an_order(&self, now: Time) -> Result<Slot, Problem> {
+        let slot = self.next_to_send(now)?.max(self.first_open(now));
+        match self.bars_orders(slot) {
+            Some(why) => Err(Code::NotReady.because(format!("{why}. Nothing was sent: try again later"))),
+            None => Ok(slot),
+        }
+    }
+
+    /// Why a trader that sends for this slot must not put an order in it.
+    fn bars_orders(&self, slot: Slot) -> Option<&'static str> {
+        if self.is_behind {
+            Some("the daemon has earlier slots to hear of first")
+        } else if slot >= self.reach() {
+            Some("the daemon has heard of no recent slot: the venue has stalled, or this machine's clock is fast")
+        } else if !self.takes_part {
+            Some("the account cannot take part yet: a new one waits until the venue's stock has turned over")
+        } else {
+            None
+        }
+    }
+
     pub(crate) fn status(&self) -> Status {
         let ready = !self.links.is_empty() && self.status.sent.is_some() && self.status.halted.is_none();
+        let next = self.status.sent.filter(|_| matches!(self.account, Account::Trader(_))).map(|sent| Slot(sent + 1));
+        let bar = next.and_then(|slot| self.bars_orders(slot)).map(str::to_owned);
+        let why_not = self.silence.map(|why| why.to_string()).or(bar);
         Status {
-            ready: ready && !self.is_behind && self.silence.is_none(),
-            trouble: self.silence.map(|why| why.to_string()).or_else(|| self.status.trouble.clone()),
+            ready: ready && !self.is_behind && why_not.is_none(),
+            trouble: why_not.or_else(|| self.status.trouble.clone()),
             // A restarted client goes back for its proofs, and the records do not.
             settled: self.status.settled.and(self.mark.next).and_then(|next| next.0.checked_sub(1)),
             relays: self.links.len(),
@@ -327,8 +403,10 @@ impl Line {
     }
 
     pub(crate) fn holdings(&self) -> Holdings {
-        let lots = |asset| (self.listing.symbol(asset).to_owned(), self.tally.get(Holding::Lots(asset)));
-        let cash = self.tally.get(Holding::Cash).map(|units| self.listing.cash(units));
+        // A halt takes the balances back to before some trades and transfers, and no statement follows it.
+        let held = |holding| self.tally.get(holding).filter(|_| self.mark.void_from.is_none());
+        let lots = |asset| (self.listing.symbol(asset).to_owned(), held(Holding::Lots(asset)));
+        let cash = held(Holding::Cash).map(|units| self.listing.cash(units));
         Holdings { cash, lots: self.listing.assets().map(lots).collect() }
     }
 

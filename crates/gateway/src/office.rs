@@ -1,9 +1,9 @@
 //! The thread that keeps one account's records, between its client and whoever calls.
 //!
-//! It takes one thing at a time, a report or a call. Then it writes to disk, commands the client, tells the
-//! subscribers, and answers the caller, in that order.
+//! It takes one thing at a time, a report or a call. Then it commands the client, writes to disk, tells the
+//! subscribers, and answers the caller, in that order. A new order waits for a second such round.
 //!
-//! So an order is on disk before the client hears of it, and one that gets there after its slot is frozen takes a later
+//! So an order is on disk before the client hears of it, and one that gets there after its slot is frozen takes its spare
 //! slot. The client never waits for the office or for the disk. They do share processors, so the office starts nothing
 //! around the send point, in any slot.
 //! If its own disk fails it tells its subscribers and refuses all calls, and the client goes on sending cover.
@@ -13,7 +13,7 @@ use std::fs::DirBuilder;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use qm_client::{Client, Config, Note, Report, Timetable};
 use qm_market::{Account, Slot};
@@ -29,6 +29,8 @@ use crate::{Code, Event, Holdings, Listing, Problem, Quotes, Status, StoreError,
 const WAITING_CALLS: usize = 1024;
 /// A subscriber that is further behind than this is told so.
 const WAITING_EVENTS: usize = 1024;
+/// In the second the keeper acts on what the first has put on disk.
+pub(crate) const ROUNDS: usize = 2;
 const KEPT_TRAFFIC_SLOTS: usize = 120;
 /// The office keeps still for this part of a slot on each side of the moment of sending.
 const HUSH_PART: u32 = 25;
@@ -74,6 +76,11 @@ pub trait Keeper: Send + 'static {
 
     /// Takes in a slot from an archive. It may be older than those that it has heard of.
     fn recall(&mut self, line: &mut Line, now: Time, recalled: &qm_client::Recalled);
+
+    /// Acts on all that it has taken in. It is called before and after each write, and at least once in each slot.
+    fn tick(&mut self, _: &mut Line, _: Time) -> Result<(), StoreError> {
+        Ok(())
+    }
 }
 
 /// A handle on the thread. It stops, with its client, when the last clone is dropped.
@@ -109,15 +116,7 @@ impl<K: Keeper> Office<K> {
         let mut line = Line::open(&setup.venue, account, &setup.folder.join("records"))?;
         line.send_lead = setup.send_lead;
         let keeper = keeper(&mut line)?;
-        let config = Config {
-            relays: setup.relays.clone(),
-            resume: line.resume(),
-            whole_history: true,
-            gaps: line.lacked(),
-            archives: setup.archives.clone(),
-            send_lead: setup.send_lead,
-            ..Config::default()
-        };
+        let config = Config { relays: setup.relays.clone(), archives: setup.archives.clone(), ..line.client_config() };
         let (link, journal) =
             (SigningKey::from_seed(&rand::random()), Arc::new(FolderDisk::open(setup.folder.join("journal"))?));
         let accounts = vec![(account, setup.secrets.clone())];
@@ -129,7 +128,8 @@ impl<K: Keeper> Office<K> {
         let (calls, waiting) = mpsc::channel(WAITING_CALLS);
         let office = Self { calls, events: broadcast::channel(WAITING_EVENTS).0, listing: line.listing.clone().into() };
         let clerk = Clerk { keeper, line, setup, traffic: BTreeMap::new() };
-        let (runtime, events) = (tokio::runtime::Builder::new_current_thread().build()?, office.events.clone());
+        let (runtime, events) =
+            (tokio::runtime::Builder::new_current_thread().enable_time().build()?, office.events.clone());
         std::thread::Builder::new()
             .name("office".into())
             .spawn(move || runtime.block_on(clerk.run(shell, waiting, events)))?;
@@ -204,7 +204,8 @@ impl<K: Keeper> Clerk<K> {
         mut calls: mpsc::Receiver<Call<K>>,
         events: broadcast::Sender<Event>,
     ) {
-        let failure = loop {
+        let started = Instant::now();
+        let failure = 'turns: loop {
             let (report, call) = tokio::select! {
                 biased;
                 report = shell.report() => match report {
@@ -212,25 +213,27 @@ impl<K: Keeper> Clerk<K> {
                     Err(halted) => return error!(%halted, "the client has stopped"),
                 },
                 call = calls.recv() => if call.is_some() { (None, call) } else { return },
+                () = tokio::time::sleep(self.line.span(1)) => (None, None),
             };
             std::thread::sleep(self.line.timetable.map_or(Duration::ZERO, |timetable| hush(timetable, Time::now())));
+            self.line.uptime = started.elapsed();
             if let Some(Note::Report(report)) = report {
                 self.hear(&report);
             }
-            let answer = call.map(|call| call(&mut self));
-            for command in std::mem::take(&mut self.line.prompt_commands) {
-                _ = shell.notes().send(Note::Command(command)).await;
+            let mut answer = call.map(|call| call(&mut self));
+            for _ in 0..ROUNDS {
+                let ticked = self.keeper.tick(&mut self.line, Time::now());
+                for command in std::mem::take(&mut self.line.prompt_commands) {
+                    // A client that has stopped says so in its next report.
+                    _ = shell.notes().send(Note::Command(command)).await;
+                }
+                match ticked.and_then(|()| self.line.commit()) {
+                    Ok(told) => told.into_iter().for_each(|event| _ = events.send(event)),
+                    Err(failure) => break 'turns failure,
+                }
+                answer.take().into_iter().for_each(|answer| answer());
+                self.line.uptime = started.elapsed();
             }
-            let (commands, told) = match self.line.commit() {
-                Ok(released) => released,
-                Err(failure) => break failure,
-            };
-            for command in commands {
-                // A client that has stopped says so in its next report.
-                _ = shell.notes().send(Note::Command(command)).await;
-            }
-            told.into_iter().for_each(|event| _ = events.send(event));
-            answer.into_iter().for_each(|answer| answer());
         };
         error!(%failure, "refusing all calls until restarted");
         _ = events.send(Event::Error { id: None, problem: stopped() });

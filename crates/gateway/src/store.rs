@@ -10,6 +10,7 @@ use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::desk::Pending;
 use crate::maker::Stops;
 use crate::{Code, Problem};
 
@@ -64,8 +65,10 @@ pub struct Mark {
     pub balances: Option<Balances>,
     /// How many entries there are. They are numbered from 1.
     pub entries: u64,
-    /// The entries that may still change.
-    pub open: Vec<u64>,
+    /// What a trader's open orders rest on.
+    pub orders: Pending,
+    /// If the venue has been halted, the first slot whose result is void.
+    pub void_from: Option<Slot>,
     /// The first alarm that nobody has cleared.
     pub alarm: Option<String>,
     /// What keeps a maker from quoting.

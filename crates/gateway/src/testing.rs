@@ -11,6 +11,7 @@ use qm_protocol::{Epoch, RelayId, Roster, Schedule, Venue, Verdict};
 use tempfile::TempDir;
 
 use crate::line::Line;
+use crate::office::ROUNDS;
 use crate::{Event, Keeper};
 
 const SCHEDULE: Schedule = Schedule { first_close: Time(1_000_000_000), slot_ms: 1000 };
@@ -40,6 +41,17 @@ impl<K: Keeper> Rig<K> {
         Self::open(self.folder, self.venue, self.account, self.make, sent)
     }
 
+    pub fn backup(&self) -> Vec<u8> {
+        std::fs::read(self.folder.path().join("records")).unwrap()
+    }
+
+    /// As [`Self::crash`], with other records.
+    pub fn restore(self, backup: &[u8], sent: u64) -> Self {
+        drop(self.line);
+        std::fs::write(self.folder.path().join("records"), backup).unwrap();
+        Self::open(self.folder, self.venue, self.account, self.make, sent)
+    }
+
     fn open(folder: TempDir, venue: Arc<Venue>, account: Account, make: fn(&mut Line) -> K, sent: u64) -> Self {
         let mut line = Line::open(&venue, account, &folder.path().join("records")).unwrap();
         line.timetable = Some(Timetable::new(SCHEDULE, None));
@@ -51,10 +63,11 @@ impl<K: Keeper> Rig<K> {
     }
 
     pub fn commit(&mut self) {
-        self.commands.append(&mut self.line.prompt_commands);
-        let (commands, events) = self.line.commit().unwrap();
-        self.commands.extend(commands);
-        self.events.extend(events);
+        for _ in 0..ROUNDS {
+            self.keeper.tick(&mut self.line, self.now).unwrap();
+            self.commands.append(&mut self.line.prompt_commands);
+            self.events.extend(self.line.commit().unwrap());
+        }
     }
 
     pub fn hear(&mut self, report: Report) {

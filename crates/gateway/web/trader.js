@@ -8,9 +8,10 @@ const REASONS = {
   invalid: "the venue could not read it",
   busy: "the slot had no lane left",
   missed: "it was not in the sealed slot",
+  expired: "it expired, as too few of its receipts reached the ledger in time",
   refused: "the ledger refused the slot",
 };
-const TONES = { filled: "good", proved: "good", placed: "other", unfilled: "warn", unknown: "bad", lost: "bad", mismatch: "bad" };
+const TONES = { filled: "good", proved: "good", placed: "other", unfilled: "warn", unknown: "bad", lost: "bad", void: "bad", mismatch: "bad" };
 const SHOWN_ORDERS = 50;
 
 // The token comes after the "#", which is never sent. It is moved out of the address bar, and kept for this tab alone.
@@ -69,8 +70,9 @@ function showQuotes({ assets }) {
 function outcome(order) {
   if (order.state === "filled") return `at ${order.price}`;
   if (order.state === "unfilled") return REASONS[order.reason];
+  if (order.state === "void") return "its fill was undone when the venue was halted";
   if (order.state === "unknown" || order.state === "lost") return "it may have filled: do not replace it";
-  if (order.slot >= order.last_slot) return order.receipts ? `${order.receipts} receipts` : "";
+  if (!order.retry_slots || order.slot >= order.last_slot) return order.receipts ? `${order.receipts} receipts` : "";
   const stop = el("button", "", "stop trying");
   stop.dataset.stop = order.id;
   return el("span", "", `try ${order.tries} `, stop);
@@ -120,6 +122,8 @@ async function follow() {
     show[event.type]?.(event);
   };
   socket.onopen = () => {
+    // A daemon that was given a backup counts its orders and their revisions anew.
+    orders.clear();
     call("quotes").then(showQuotes, () => {});
     const loads = [call("balances").then(showBalances), call(`orders?count=${SHOWN_ORDERS}`).then((all) => showOrders(...all))];
     Promise.all(loads).catch(() => socket.close());

@@ -87,6 +87,7 @@ pub fn outcome(ticket: &Ticket) -> (&'static str, String) {
         OrderState::Placed => ("placed", String::new()),
         OrderState::Unknown => ("unknown", "no word yet. It may have filled, so do not replace it".into()),
         OrderState::Lost => ("lost", "its outcome cannot be read: three or more nodes are corrupt".into()),
+        OrderState::Void => ("void", "its fill was undone when the venue was halted".into()),
         OrderState::Unfilled => ("unfilled", ticket.reason.map(|reason| reason.to_string()).unwrap_or_default()),
         OrderState::Filled => {
             let price = or_dash(&ticket.price);
@@ -111,7 +112,8 @@ pub fn orders(tickets: &[Ticket]) -> String {
 }
 
 pub fn fill(fill: &Fill) -> String {
-    format!("{} {} {} at {}", traded(fill.side), fill.lots, fill.symbol, fill.price)
+    let void = if fill.void { "VOID, as the venue was halted: " } else { "" };
+    format!("{void}{} {} {} at {}", traded(fill.side), fill.lots, fill.symbol, fill.price)
 }
 
 pub fn fills(fills: &[Fill]) -> String {

@@ -1,6 +1,7 @@
 //! A trader's order desk. Every door, whatever it speaks, goes through this.
 
 mod blotter;
+mod claim;
 #[cfg(test)]
 mod tests;
 mod ticket;
@@ -9,6 +10,7 @@ use qm_market::{Account, TraderId};
 use qm_primitives::Time;
 
 pub use blotter::Blotter;
+pub(crate) use blotter::Pending;
 pub use ticket::{OrderRequest, OrderState, Proof, Reason, Ticket};
 
 use crate::{Office, Problem, Setup, SetupError};
@@ -19,7 +21,7 @@ use crate::{Office, Problem, Setup, SetupError};
 pub type Desk = Office<Blotter>;
 
 impl Desk {
-    /// Starts the trader's client, and takes up the orders that an earlier life left open.
+    /// Starts the trader's client, and finds out what became of the orders that an earlier life left open.
     pub fn start(setup: Setup, trader: TraderId) -> Result<Self, SetupError> {
         Self::open(setup, Account::Trader(trader), |line| Blotter::load(trader, line))
     }
@@ -35,7 +37,7 @@ impl Desk {
         self.call(move |_, line| Blotter::find(line, &id)).await
     }
 
-    /// Makes an order's present try its last. That try cannot be called back, and may still fill.
+    /// Makes an order's present try its last. That try is called back, unless its slot is frozen, and then may still fill.
     pub async fn stop_retrying(&self, id: String) -> Result<Ticket, Problem> {
         self.call(move |blotter, line| blotter.stop_retrying(line, &id)).await
     }

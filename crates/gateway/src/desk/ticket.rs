@@ -79,9 +79,9 @@ pub struct Ticket {
     pub taken_ms: u64,
     /// Where it has got to.
     pub state: OrderState,
-    /// The slot of its latest try.
+    /// The slot of its latest try. Once it has ended, that of the try which it ended on.
     pub slot: u64,
-    /// The last slot in which it may try.
+    /// The last slot in which it may try. It is fixed when the order is taken, and only a stop lowers it.
     pub last_slot: u64,
     /// Counted from 1.
     pub tries: u32,
@@ -93,11 +93,11 @@ pub struct Ticket {
     pub price: Option<String>,
     /// The asset's reference price in the slot of the latest try that has ended.
     pub reference: Option<String>,
-    /// Null until it has ended, and for good if its slot was refused, since nothing was then computed.
+    /// Null until it has ended, and for good if no try reached the market, since nothing was then computed for it.
     pub proof: Option<Proof>,
     /// Rises with each change.
     pub revision: u32,
-    /// Whether it will never change again.
+    /// Whether it will never change again, unless the venue is halted.
     pub done: bool,
 }
 
@@ -109,7 +109,7 @@ pub enum OrderState {
     Queued,
     /// Three or more nodes have signed receipts for it.
     Placed,
-    /// Nothing was heard of its slot in time. It may have filled, so do not replace it. The answer follows.
+    /// Nothing was heard of its slot in time, or the daemon has been restarted. It may have filled, so do not replace it. The answer follows.
     Unknown,
     /// It traded and was settled.
     Filled,
@@ -117,6 +117,8 @@ pub enum OrderState {
     Unfilled,
     /// Its outcome is not one that the market can give, so three or more nodes are corrupt. The alarm is raised.
     Lost,
+    /// It filled, and the venue has since been halted at the balances from before that. So it did not trade.
+    Void,
 }
 
 impl OrderState {
@@ -140,6 +142,8 @@ pub enum Reason {
     Busy,
     /// It was not in the sealed slot.
     Missed,
+    /// It was placed, and the certified slot lacks it, as too few of its receipts reached the ledger in time.
+    Expired,
     /// The ledger refused the whole slot.
     Refused,
 }
@@ -152,6 +156,7 @@ impl fmt::Display for Reason {
             Self::Invalid => "the venue could not read it",
             Self::Busy => "the slot had no lane left for it",
             Self::Missed => "it was not in the sealed slot",
+            Self::Expired => "it expired, as too few of its receipts reached the ledger in time",
             Self::Refused => "the ledger refused the whole slot",
         })
     }

@@ -17,7 +17,7 @@ use super::request::Request;
 use super::session::{Logon, Output, Sent, Session};
 use super::tag;
 use super::wire::{Decoder, Message};
-use crate::{Code, Event, OrderRequest, Problem, Ticket};
+use crate::{Code, Event, OrderRequest, OrderState, Problem, Ticket};
 
 /// For a Logon to come, and for a client to take what is written.
 pub const PATIENCE: Duration = Duration::from_secs(5);
@@ -53,6 +53,8 @@ struct Conversation<'a> {
     resets: bool,
     /// Orders may have changed unheard.
     is_behind: bool,
+    /// The daemon's word on a halt, when the session last caught up.
+    halted: Option<String>,
     /// When the present second began, and the messages read in it.
     second: (Instant, u32),
 }
@@ -68,6 +70,7 @@ pub async fn hold(acceptor: &Acceptor, socket: &mut TcpStream, decoder: Decoder,
         stored: mark.clone(),
         mark,
         is_behind: true,
+        halted: None,
         second: (Instant::now(), 0),
     };
     match conversation.run(decoder).await {
@@ -104,6 +107,7 @@ impl Conversation<'_> {
                 },
                 event = events.recv() => match event {
                     Ok(Event::Order(ticket)) if !self.is_behind => self.tell(&ticket),
+                    Ok(Event::Status(status)) => self.is_behind |= status.halted != self.halted,
                     Ok(_) => {}
                     Err(RecvError::Lagged(_)) => self.is_behind = true,
                     Err(RecvError::Closed) => return Err(End::Closed),
@@ -222,6 +226,14 @@ impl Conversation<'_> {
         if std::mem::take(&mut self.mark.was_slow) {
             let advice = "the last connection was dropped because it did not read: keep reading while you send";
             self.session.notify(advice, Time::now());
+        }
+        let halted = self.acceptor.desk.status().await?.halted;
+        if std::mem::replace(&mut self.halted, halted) != self.halted {
+            for id in self.acceptor.journal.fills(&self.client).map_err(Problem::from)? {
+                if self.find(&id).await?.is_some_and(|ticket| ticket.state == OrderState::Void) {
+                    self.mark.watched.insert(id, Told::Outcome);
+                }
+            }
         }
         for id in Vec::from_iter(self.mark.watched.keys().cloned()) {
             match self.find(&id).await? {

@@ -7,13 +7,15 @@ use std::path::Path;
 use redb::{Database, ReadableDatabase, ReadableTable, ReadableTableMetadata, TableDefinition};
 use serde::{Deserialize, Serialize};
 
-use super::reports::Told;
+use super::reports::{self, Told};
 use super::session::{Numbers, Sent};
 use crate::StoreError;
 use crate::store::{decode, disk};
 
 const MARKS: TableDefinition<&str, &[u8]> = TableDefinition::new("marks");
 const SENT: TableDefinition<(&str, u64), &[u8]> = TableDefinition::new("sent");
+/// By session and ClOrdID, the fills that it has been told of. A halt may yet undo them.
+const FILLS: TableDefinition<(&str, &str), ()> = TableDefinition::new("fills");
 
 const CACHE_BYTES: usize = 4 << 20;
 pub const MAX_SESSIONS: u64 = 64;
@@ -38,6 +40,7 @@ impl Journal {
         let transaction = database.begin_write().map_err(disk)?;
         transaction.open_table(MARKS).map_err(disk)?;
         transaction.open_table(SENT).map_err(disk)?;
+        transaction.open_table(FILLS).map_err(disk)?;
         transaction.commit().map_err(disk)?;
         Ok(Self(database))
     }
@@ -61,9 +64,20 @@ impl Journal {
             for sent in kept {
                 table.insert((client, sent.number), encode(sent)?.as_slice()).map_err(disk)?;
             }
+            let mut fills = transaction.open_table(FILLS).map_err(disk)?;
+            for (id, stands) in kept.iter().filter_map(|sent| reports::trade(&sent.body)) {
+                if stands { fills.insert((client, id), ()) } else { fills.remove((client, id)) }.map_err(disk)?;
+            }
             transaction.open_table(MARKS).map_err(disk)?.insert(client, encode(mark)?.as_slice()).map_err(disk)?;
         }
         transaction.commit().map_err(disk)
+    }
+
+    /// The orders whose fills a session has been told of, and not that they are void.
+    pub fn fills(&self, client: &str) -> Result<Vec<String>, StoreError> {
+        let table = self.0.begin_read().map_err(disk)?.open_table(FILLS).map_err(disk)?;
+        let range = table.range((client, "")..(client, "\u{7f}")).map_err(disk)?;
+        range.map(|entry| Ok(entry.map_err(disk)?.0.value().1.to_owned())).collect()
     }
 
     /// The first `most` kept messages with these numbers.

@@ -16,6 +16,7 @@ const REJECTED: char = '8';
 const SUSPENDED: char = '9';
 const PENDING_NEW: char = 'A';
 const TRADE: char = 'F';
+const TRADE_CANCEL: char = 'H';
 const ORDER_STATUS: char = 'I';
 
 /// How much a client has been told of an order. It only moves on.
@@ -26,6 +27,7 @@ pub enum Told {
     Placed,
     Late,
     Outcome,
+    Void,
 }
 
 impl Told {
@@ -35,6 +37,7 @@ impl Told {
             OrderState::Placed => Self::Placed,
             OrderState::Unknown => Self::Late,
             OrderState::Filled | OrderState::Unfilled | OrderState::Lost => Self::Outcome,
+            OrderState::Void => Self::Void,
         }
     }
 }
@@ -81,7 +84,10 @@ pub fn due(told: Told, ticket: &Ticket, now: Time) -> Vec<Message> {
     if told < stage && ticket.state == OrderState::Filled {
         let price = ticket.price.as_ref();
         reports.push(event("end", TRADE, FILLED).with(tag::LAST_QTY, ticket.size).with_any(tag::LAST_PX, price));
-    } else if told < stage && stage == Told::Outcome {
+    } else if told == Told::Outcome && stage == Told::Void {
+        let undone = event("void", TRADE_CANCEL, CANCELED).with(tag::EXEC_REF_ID, format!("{}-end", ticket.number));
+        reports.push(undone.with(tag::LAST_QTY, ticket.size).with_any(tag::LAST_PX, ticket.price.as_ref()));
+    } else if told < stage && stage >= Told::Outcome {
         let why = if ticket.reason == Some(Reason::Unfunded) { Refusal::ExceedsLimit } else { Refusal::Other };
         let end = event("end", standing(ticket), standing(ticket));
         reports.push(end.with_any(tag::ORD_REJ_REASON, (standing(ticket) == REJECTED).then_some(why as u8)));
@@ -90,6 +96,12 @@ pub fn due(told: Told, ticket: &Ticket, now: Time) -> Vec<Message> {
         reports.push(status(ticket, now));
     }
     reports
+}
+
+/// The order that a message tells of a fill of, and whether that fill stands.
+pub fn trade(message: &Message) -> Option<(&str, bool)> {
+    let what = message.get(tag::EXEC_TYPE)?.parse().ok().filter(|what| [TRADE, TRADE_CANCEL].contains(what))?;
+    Some((message.get(tag::CL_ORD_ID)?, what == TRADE))
 }
 
 /// How an order stands. It is not an event, so the standard gives it ExecID 0.
@@ -112,7 +124,7 @@ fn standing(ticket: &Ticket) -> char {
         (OrderState::Placed | OrderState::Unknown, _) => NEW,
         (OrderState::Filled, _) => FILLED,
         (OrderState::Unfilled, Some(Reason::Unfunded | Reason::Invalid)) => REJECTED,
-        (OrderState::Unfilled, _) => CANCELED,
+        (OrderState::Unfilled | OrderState::Void, _) => CANCELED,
         (OrderState::Lost, _) => SUSPENDED,
     }
 }
@@ -147,9 +159,10 @@ fn explain(ticket: &Ticket, status: char) -> String {
     };
     match (status, ticket.reason) {
         _ if ticket.state == OrderState::Unknown => "the answer is late. It may have filled: do not replace it".into(),
+        _ if ticket.state == OrderState::Void => "void: its fill was undone when the venue was halted".into(),
         (PENDING_NEW, _) => "queued".into(),
         (NEW, _) => "placed".into(),
-        (SUSPENDED, _) => "the daemon was away too long. It may have filled: audit with the viewing key".into(),
+        (SUSPENDED, _) => "its outcome cannot be read: three or more nodes are corrupt. It may have filled".into(),
         (FILLED, _) | (_, None) => format!("filled{proof}"),
         (_, Some(reason)) => format!("{reason}{proof}"),
     }

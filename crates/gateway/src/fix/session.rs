@@ -38,7 +38,7 @@ impl Default for Numbers {
 pub struct Sent {
     /// Its MsgSeqNum.
     pub number: u64,
-    at_us: u64,
+    pub(super) at_us: u64,
     /// Without a header.
     pub body: Message,
 }

@@ -21,6 +21,7 @@ tags! {
     CUM_QTY CumQty 14,
     END_SEQ_NO EndSeqNo 16,
     EXEC_ID ExecID 17,
+    EXEC_REF_ID ExecRefID 19,
     LAST_PX LastPx 31,
     LAST_QTY LastQty 32,
     NO_LINES_OF_TEXT NoLinesOfText 33,

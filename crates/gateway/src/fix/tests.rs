@@ -251,9 +251,8 @@ fn an_order_is_read_exactly_or_refused_with_what_to_change() {
     }
 }
 
-#[test]
-fn the_reports_are_the_same_whether_a_client_follows_an_order_or_comes_back_to_it() {
-    let ticket = |state, receipts, reason| Ticket {
+fn ticket(state: OrderState, receipts: u8, reason: Option<Reason>) -> Ticket {
+    Ticket {
         number: 7,
         id: "a".into(),
         side: Side::Buy,
@@ -273,7 +272,11 @@ fn the_reports_are_the_same_whether_a_client_follows_an_order_or_comes_back_to_i
         proof: None,
         revision: 1,
         done: false,
-    };
+    }
+}
+
+#[test]
+fn the_reports_are_the_same_whether_a_client_follows_an_order_or_comes_back_to_it() {
     let reports = |tickets: &[Ticket]| {
         let (mut told, mut reports) = (Told::Nothing, Vec::new());
         for ticket in tickets {
@@ -293,4 +296,22 @@ fn the_reports_are_the_same_whether_a_client_follows_an_order_or_comes_back_to_i
         assert_eq!(reports(&[queued, placed.clone(), end.clone(), placed, end.clone()]), all);
         assert_eq!(reports(&[end]), all);
     }
+}
+
+#[test]
+fn a_session_that_was_told_of_a_fill_is_told_once_that_a_halt_has_undone_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let journal = super::journal::Journal::open(&folder.path().join("fix")).unwrap();
+    let tell = |told, state| {
+        let reports = due(told, &Ticket { price: Some("1.50".into()), ..ticket(state, 7, None) }, START);
+        let kept =
+            Vec::from_iter(reports.iter().map(|body| super::session::Sent { number: 1, at_us: 0, body: body.clone() }));
+        journal.commit("FUND", &Default::default(), &kept, false).unwrap();
+        Vec::from_iter(reports.iter().map(|it| show(it, &[17, 19, 150, 39, 14, 32])))
+    };
+    tell(Told::Placed, OrderState::Filled);
+    assert_eq!(["FUN", "FUND"].map(|client| journal.fills(client).unwrap()), [vec![], vec!["a".to_owned()]]);
+    assert_eq!(tell(Told::Outcome, OrderState::Void), ["8|17=7-void|19=7-end|150=H|39=4|14=0|32=5"]);
+    assert!(journal.fills("FUND").unwrap().is_empty() && tell(Told::Void, OrderState::Void).is_empty());
+    assert_eq!(tell(Told::Placed, OrderState::Void), ["8|17=7-end|150=4|39=4|14=0"]);
 }

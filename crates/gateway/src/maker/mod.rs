@@ -55,6 +55,6 @@ impl Maker {
 
     /// The last `most` fills whose numbers are below `before`, newest first.
     pub async fn fills(&self, before: Option<u64>, most: usize) -> Result<Vec<Fill>, Problem> {
-        self.call(move |_, line| Ok(line.store.latest(before.unwrap_or(u64::MAX), most)?)).await
+        self.call(move |_, line| Ok(Quoter::fills(line, before.unwrap_or(u64::MAX), most)?)).await
     }
 }

@@ -39,6 +39,8 @@ pub struct Fill {
     pub lots: u32,
     /// For each lot.
     pub price: String,
+    /// The venue has since been halted at the balances from before it. So it did not trade.
+    pub void: bool,
 }
 
 /// A maker's rules, and how they fare. Nobody else is told any of it.
@@ -291,6 +293,12 @@ impl Quoter {
         Quoting { slot: slot.map(|slot| slot.0), halted, rules, not_live }
     }
 
+    /// The last `most` fills whose numbers are below `before`, newest first.
+    pub(crate) fn fills(line: &Line, before: u64, most: usize) -> Result<Vec<Fill>, StoreError> {
+        let as_it_stands = |fill: Fill| Fill { void: line.is_void(Slot(fill.slot)), ..fill };
+        Ok(line.store.latest(before, most)?.into_iter().map(as_it_stands).collect())
+    }
+
     fn read(&mut self, line: &mut Line, settled: &Settled) {
         let Some((own, references)) = settled.makers.first().zip(settled.verdict.references()) else { return };
         for traded in &own.report.lines {
@@ -302,6 +310,7 @@ impl Quoter {
                 orders: traded.fills,
                 lots: traded.lots.0,
                 price: line.listing.cash(own.prices[traded.book.index()].0),
+                void: line.is_void(settled.slot),
             };
             self.counted.push_back((fill.number, settled.slot));
             line.entries.push(Entry::new(fill.number, None, &fill));

@@ -1,0 +1,159 @@
+//! Which slots are an order's, and what their verdicts say of it. Nothing here knows a clock, or what was sent.
+//!
+//! A packet holds an order's terms and not its id. So an order **claims** a run of slots when it is taken, and a packet
+//! with its terms in one of them is that order, unless an older order with the same terms claims the slot too. A claim
+//! never grows, and shrinks only by certified facts, taken in order of slot. So every copy of the records that has the
+//! order, however old, comes to the same ending.
+
+use std::ops::Range;
+
+use qm_client::{Settled, TraderOutcome};
+use qm_market::{Order, Price, Slot, Status};
+use qm_primitives::SMALL_CREW;
+use serde::{Deserialize, Serialize};
+
+use crate::{OrderState, Proof, Reason};
+
+/// An order ends once none of its tries has been served for this long, which is longer than any wait for its turn. So one
+/// that was stopped, or cut short by a restart, keeps others with its terms waiting for no longer than this.
+const LAPSE_SLOTS: u64 = 48;
+
+/// What one slot's verdict says of the order in it.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Fact {
+    pub slot: Slot,
+    /// `None` if the outcome cannot be read.
+    pub order: Option<Order>,
+    /// `None` for a fill.
+    pub reason: Option<Reason>,
+    pub price: Option<Price>,
+    pub reference: Option<Price>,
+    pub receipts: u8,
+    pub proof: Option<Proof>,
+    /// The start of the verdict's digest, which names an order that the records lack.
+    pub digest: u32,
+}
+
+impl Fact {
+    /// Nothing, if the slot held cover.
+    pub fn of(settled: &Settled) -> Option<Self> {
+        let (slot, digest) = (settled.slot, u32::from_le_bytes(settled.digest.0.as_chunks().0[0]));
+        let Some(&TraderOutcome { order, outcome, receipts, .. }) = settled.traders.first() else {
+            return Some(Self { order: None, reason: None, digest, ..Self::missed(slot, None) });
+        };
+        let order = order?;
+        let reason = match outcome.status {
+            Status::Filled => None,
+            Status::NoQuote => Some(Reason::NoQuote),
+            Status::Unfunded => Some(Reason::Unfunded),
+            Status::Invalid => Some(Reason::Invalid),
+            Status::Busy => Some(Reason::Busy),
+            Status::Refused | Status::Missed | Status::Cover => {
+                let is_refused = outcome.status == Status::Refused;
+                return Some(Self { digest, ..Self::unserved(slot, order, is_refused, receipts) });
+            }
+        };
+        let price = outcome.fill.map(|fill| fill.price);
+        let reference = settled.verdict.references().and_then(|references| references.get(order.asset));
+        Some(Self { slot, order: Some(order), reason, price, reference, receipts, proof: Some(Proof::Pending), digest })
+    }
+
+    /// A try that did not reach the market.
+    pub fn unserved(slot: Slot, order: Order, is_refused: bool, receipts: u8) -> Self {
+        let reason = match (is_refused, usize::from(receipts) >= SMALL_CREW) {
+            (true, _) => Reason::Refused,
+            (false, true) => Reason::Expired,
+            (false, false) => Reason::Missed,
+        };
+        Self { reason: Some(reason), receipts, ..Self::missed(slot, Some(order)) }
+    }
+
+    fn missed(slot: Slot, order: Option<Order>) -> Self {
+        let reason = Some(Reason::Missed);
+        Self { slot, order, reason, price: None, reference: None, receipts: 0, proof: None, digest: 0 }
+    }
+
+    /// Whether the sealed slot itself shows the order, to whoever has the account's keys.
+    fn is_served(&self) -> bool {
+        !matches!(self.reason, Some(Reason::Missed | Reason::Expired | Reason::Refused))
+    }
+
+    /// The state of an order that ends so.
+    pub fn state(&self) -> OrderState {
+        match (self.order, self.reason) {
+            (None, _) => OrderState::Lost,
+            (_, None) => OrderState::Filled,
+            (_, Some(_)) => OrderState::Unfilled,
+        }
+    }
+}
+
+/// See the module.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Claim {
+    /// The order's entry in the records.
+    pub number: u64,
+    pub order: Order,
+    retry_slots: u32,
+    /// Earlier slots have been taken in, or never held the order.
+    next: Slot,
+    /// The first slot that it can never be in.
+    end: Slot,
+    /// Its next try to be served, if it has one, is before this slot.
+    lapse: Slot,
+    /// How many tries have had their verdicts.
+    pub tries: u32,
+    /// How it ends, if no other slot holds it.
+    pub ending: Fact,
+}
+
+impl Claim {
+    /// For an order whose first try is meant for `slot`.
+    pub fn new(number: u64, order: Order, retry_slots: u32, slots: Range<Slot>, slot: Slot) -> Self {
+        let (ending, lapse) = (Fact::missed(slot, Some(order)), Slot(slot.0 + LAPSE_SLOTS));
+        Self { number, order, retry_slots, next: slots.start, end: slots.end, lapse, tries: 0, ending }
+    }
+
+    /// For an order that the records lacked.
+    pub fn found(number: u64, order: Order, fact: Fact) -> Self {
+        let end = fact.slot.next();
+        Self { number, order, retry_slots: 0, next: end, end, lapse: end, tries: 1, ending: fact }
+    }
+
+    /// Those that it may yet turn out to be in.
+    pub fn slots(&self) -> Range<Slot> {
+        self.next..self.end
+    }
+
+    /// Whether its next try can be in this slot.
+    pub fn allows(&self, slot: Slot) -> bool {
+        self.slots().contains(&slot) && slot < self.lapse
+    }
+
+    /// It has had its last try, and that has been taken in.
+    pub fn close(&mut self) {
+        self.end = self.end.min(self.lapse);
+    }
+
+    /// The end of the tries of an order that had its first in `slot`.
+    pub fn tries_end(&self, slot: Slot) -> Slot {
+        Slot(slot.0 + u64::from(self.retry_slots) + 1)
+    }
+
+    /// No slot before this one holds the order, but for those that have been taken in.
+    pub fn skip_to(&mut self, slot: Slot) {
+        self.next = self.next.max(slot);
+    }
+
+    /// Takes in a try. The last that was served outranks all that were not, as only it can be read again after the
+    /// daemon's own memory is gone.
+    pub fn take(&mut self, fact: Fact) {
+        if fact.is_served() {
+            let may_pass = matches!(fact.reason, Some(Reason::NoQuote | Reason::Busy));
+            self.end = self.end.min(if may_pass { self.tries_end(fact.slot) } else { fact.slot.next() });
+            (self.ending, self.lapse) = (fact, Slot(fact.slot.0 + LAPSE_SLOTS));
+        } else if self.ending.reason == Some(Reason::Missed) && fact.reason != Some(Reason::Missed) {
+            self.ending = fact;
+        }
+    }
+}

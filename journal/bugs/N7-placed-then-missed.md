@@ -1,0 +1,14 @@
+# N7: a placed order ended as missed
+
+**A new account, with no fault at all.** Nodes sign receipts for a trader as soon as it is admitted, but a run reads its packet only once the stock has turned over. So for up to 120 slots its orders were `placed`, and then `missed`.
+
+Now the daemon of an account that is not in the genesis file takes no order until a result's roster has had the account. It is not ready meanwhile, and says why. The client likewise reports no such account as placed. The tests are
+`a_new_account_is_told_that_it_cannot_take_part_until_a_result_has_it` and `a_placed_order_is_not_missed_when_nothing_goes_wrong`. It costs such a daemon a wait for one result at each start.
+
+**Two corrupt nodes and the relays.** The relays pass a packet to one honest node and to the two. Those give the relay their receipts in time, and the ledger too late, so the seal lacks the packet.
+
+Nobody can be fined for that, since an honest node on a slow link does the same. Nor can the seal wait for them, or two silent nodes would stop every slot. Nor can `placed` wait for more receipts: with four nodes down there are
+only three. So the order does not fill, and what was wrong is its ending. It is now `expired`, which the daemon says only with the slot's certificate in hand, and a path which shows that the slot lacks the packet.
+That is the order's signed no-quote. The test is `a_placed_order_that_the_certified_slot_lacks_has_expired`.
+
+**What is left.** Such an order never reached the market, and nobody pays. `a_placed_order_is_not_missed_unless_a_node_pays_for_it` shows that, and is expected to fail.
