@@ -1,17 +1,23 @@
 //! A process's folder: `config.toml`, `key`, and `data/`.
 
 use std::collections::BTreeMap;
-use std::fs::{self, OpenOptions};
+use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::Write;
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use qm_protocol::{Endpoint, Secrets, Venue};
+use qm_net::FolderDisk;
+use qm_protocol::{Disk, Endpoint, Secrets, Venue};
 use qm_selftest::Extent;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
+
+/// The file in `data/` that names the venue whose data it is.
+const STAMP: &str = "venue";
+/// The file beside `data/` without which a validator never helps to make a first block.
+const FOUNDING: &str = "founding";
 
 /// An operator's own choices. Only `genesis` is needed.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -113,6 +119,48 @@ impl Folder {
     pub fn data(&self) -> PathBuf {
         self.0.join("data")
     }
+
+    /// Makes `data/` if need be, and stamps it with the venue's id. It refuses one that holds another venue's data, which
+    /// a process would take for damaged, and delete.
+    pub fn claim_data(&self, venue: &Venue) -> Result<()> {
+        let data = self.data();
+        // Keys and orders are kept there.
+        DirBuilder::new().recursive(true).mode(0o700).create(&data).with_context(|| {
+            format!("cannot make {}: check its folder's owner, and the room on the disk", data.display())
+        })?;
+        let disk = FolderDisk::inspect(&data)?;
+        match disk.read(STAMP)? {
+            Some(stamp) if stamp == venue.id.0 => return Ok(()),
+            Some(stamp) => ensure!(
+                disk.list("")? == [STAMP],
+                "{} holds the data of venue {}, and the genesis file is that of venue {}. Put the right genesis file \
+                 back, or give the new venue a folder of its own",
+                data.display(),
+                hex::encode(stamp),
+                hex::encode(venue.id.0)
+            ),
+            None => {}
+        }
+        Ok(disk.write(STAMP, &venue.id.0)?)
+    }
+
+    /// Marks a new validator's folder.
+    pub fn allow_founding(&self) -> Result<()> {
+        let text = "While this file is here, this validator may start a new ledger. Its first block removes it.\n";
+        Ok(qm_net::write_atomically(&self.0.join(FOUNDING), &[text.as_bytes()])?)
+    }
+
+    /// Whether the validator has never had a block, wherever its `data/` may be.
+    pub fn is_founding(&self) -> bool {
+        self.0.join(FOUNDING).exists()
+    }
+
+    /// From now on, an empty `data/` is a lost one.
+    pub fn end_founding(&self) -> Result<()> {
+        let path = self.0.join(FOUNDING);
+        let removed = fs::remove_file(&path).and_then(|()| File::open(&self.0)?.sync_all());
+        removed.with_context(|| format!("cannot remove {}: a validator must be able to, once", path.display()))
+    }
 }
 
 /// Reads a genesis file. It refuses one whose proofs are too weak, or whose known answers this build does not give.
@@ -128,4 +176,24 @@ pub fn read_venue_for(path: &Path, extent: Extent) -> Result<Arc<Venue>> {
 /// Reads a file, with an error that names it.
 pub fn read_text(path: &Path) -> Result<String> {
     fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use qm_ledger::testing::Stage;
+
+    use super::*;
+
+    #[test]
+    fn data_that_is_another_venues_is_refused_and_left_as_it_is() {
+        let [first, second] = [1000, 2000].map(|slot_ms| Stage::new(|it| it.terms.slot_ms = slot_ms).venue);
+        let place = tempfile::tempdir().unwrap();
+        let folder = Folder(place.path().into());
+        // A wrong genesis file does no harm while there is nothing to lose.
+        [&second, &first].into_iter().for_each(|venue| folder.claim_data(venue).unwrap());
+        fs::create_dir(folder.data().join("ledger")).unwrap();
+        let refusal = folder.claim_data(&second).unwrap_err().to_string();
+        assert!(refusal.contains(&format!("holds the data of venue {}", hex::encode(first.id.0))), "{refusal}");
+        folder.claim_data(&first).unwrap();
+    }
 }

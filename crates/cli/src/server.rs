@@ -1,8 +1,6 @@
 //! A node, relay or validator, as its operator runs it.
 
-use std::fs::DirBuilder;
 use std::net::TcpListener;
-use std::os::unix::fs::DirBuilderExt;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,6 +24,8 @@ const RELAY_GUESTS: usize = 16_384;
 const KEEP_MINUTES: u32 = 60;
 /// A relay whose last block is older than this is catching up.
 const RELAY_LAG: Duration = Duration::from_secs(3);
+/// A validator whose timeouts are this many times their shortest cannot keep to slots of a second.
+const TOO_SLOW: u32 = 8;
 
 /// A server's folder, read and checked.
 pub struct Server {
@@ -151,9 +151,26 @@ impl Server {
                 .keep_gb
                 .map_or(qm_validator::Config::default().keep_bytes, |gb| u64::from(gb) << 30),
             recover: self.config.recover,
+            founding: self.folder.is_founding(),
         };
-        let process = qm_validator::Process::start(venue, &self.secrets, &self.folder.data(), config, self.settings)?;
-        Err(process.serve_with(|height| gauges.set(height, None, &[])).await.into())
+        let mut is_founding = config.founding;
+        let mut process =
+            qm_validator::Process::start(venue, &self.secrets, &self.folder.data(), config, self.settings)?;
+        loop {
+            let (height, standing) = process.stored().await?;
+            if height > 0 && std::mem::take(&mut is_founding) {
+                self.folder.end_founding()?;
+            }
+            let readings = [
+                ("voting", "Whether this validator takes part in consensus", standing.is_voting.into()),
+                ("slowdown", "How many times their shortest the timeouts of consensus are", standing.slowdown.into()),
+            ];
+            let idle =
+                (!standing.is_voting).then_some("this validator is not voting: it is catching up, or see its log");
+            let slow =
+                (standing.slowdown >= TOO_SLOW).then_some("consensus is slow: check the validators' disks and links");
+            gauges.set(height, slow.or(idle), &readings);
+        }
     }
 
     /// Says for how many slots the server keeps its part of the history, and starts to watch that an archive has it.
@@ -184,17 +201,12 @@ impl Server {
         let address = self.config.listen.clone().or(in_genesis).with_context(|| {
             format!("the genesis file lists no {role} with this folder's key: check the key, or set `listen` if it is to join later")
         })?;
+        self.folder.claim_data(&self.venue)?;
         info!(role, address, venue = %self.venue.id, "starting");
         self.settings.listen = Some(address);
 
         let gauges = Gauges::serve(&self.venue, &self.settings.meter, self.config.monitor.as_deref())?;
-        let data = self.folder.data();
-        // A node's epoch keys are kept there.
-        let made = DirBuilder::new().recursive(true).mode(0o700).create(&data);
-        made.with_context(|| {
-            format!("cannot make {}: check its folder's owner, and the room on the disk", data.display())
-        })?;
-        gauges.watch_disk(data);
+        gauges.watch_disk(self.folder.data());
         Ok(gauges)
     }
 }

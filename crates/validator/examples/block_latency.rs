@@ -89,6 +89,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             listen: (Ipv4Addr::LOCALHOST, port + index as u16).into(),
             partition: "bench".into(),
             damaged: false,
+            founding: true,
             recover: false,
             cut_off: Arc::new(|| false),
             meter: qm_net::Meter::default(),

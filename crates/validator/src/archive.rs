@@ -57,10 +57,14 @@ pub(crate) struct Archive {
 }
 
 /// What a file's name says besides its height, so that none has to be read to choose what to keep or to send.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 struct File {
     bytes: u64,
     results: u64,
+}
+
+pub(crate) fn is_result(bulletin: &Bulletin) -> bool {
+    matches!(bulletin, Bulletin::Verdict(_, Verdict::Result { .. }))
 }
 
 fn name(kind: &str, height: u64, File { bytes, results }: File) -> String {
@@ -92,13 +96,6 @@ impl Archive {
         let mut blocks: Vec<FinalBlock> = blocks.unwrap_or_default();
         blocks.retain(|block| block.certificate.header.height >= height);
         blocks
-    }
-
-    /// Removes what lies beyond a damaged file, which would hide the files that take its place.
-    pub fn forget_after(&mut self, height: u64) -> io::Result<()> {
-        let (blocks, snapshots) = (self.blocks.split_off(&(height + 1)), self.snapshots.split_off(&(height + 1)));
-        self.remove(BLOCKS, blocks)?;
-        self.remove(SNAPSHOT, snapshots)
     }
 
     fn remove(&self, kind: &str, files: impl IntoIterator<Item = (u64, File)>) -> io::Result<()> {
@@ -159,11 +156,16 @@ impl Archive {
             Errand::WriteBlocks(blocks) => {
                 let (Some(first), Some(last)) = (blocks.first(), blocks.last()) else { return Ok(None) };
                 let bulletins = blocks.iter().flat_map(|block| &block.certificate.header.bulletins);
-                let results = bulletins.filter(|it| matches!(it, Bulletin::Verdict(_, Verdict::Result { .. }))).count();
+                let results = bulletins.filter(|it| is_result(it)).count();
                 let height = first.certificate.header.height;
                 let file = self.write(BLOCKS, height, &encode(&blocks), results as u64)?;
+                // Files from beyond a damaged one are kept until others take their place, which they would hide.
+                let last = last.certificate.header.height;
+                let mut replaced = Vec::from_iter(self.blocks.extract_if(height..=last, |_, _| true));
+                replaced.retain(|&old| old != (height, file));
+                self.remove(BLOCKS, replaced)?;
                 self.blocks.insert(height, file);
-                Some(Errand::Written(last.certificate.header.height))
+                Some(Errand::Written(last))
             }
             Errand::WriteSnapshot(snapshot) => {
                 let height = snapshot.certificate.header.height;

@@ -62,11 +62,16 @@ impl Attestations {
         self.executed.get_mut(usize::try_from(index).ok()?)
     }
 
-    /// The oldest block, if a quorum has signed its header, and the state that goes with it.
-    pub fn pop_certified(&mut self, venue: &Venue) -> Option<(FinalBlock, Option<Vec<u8>>)> {
+    /// The oldest block, if a quorum has signed its header, and the state that goes with it. The certificate has `me`
+    /// among its signers if it can, which shows a follower that this validator takes part.
+    pub fn pop_certified(&mut self, venue: &Venue, me: ValidatorId) -> Option<(FinalBlock, Option<Vec<u8>>)> {
         let Executed { header, block, state, signatures } =
             self.executed.pop_front_if(|executed| executed.signatures.len() >= venue.quorum())?;
-        let certificate = Certificate { header, signatures: signatures.into_iter().take(venue.quorum()).collect() };
+        let mut signatures = Vec::from_iter(signatures);
+        signatures.sort_by_key(|&(signer, _)| signer != me);
+        signatures.truncate(venue.quorum());
+        signatures.sort_by_key(|&(signer, _)| signer);
+        let certificate = Certificate { header, signatures };
         Some((FinalBlock { certificate, block }, state))
     }
 

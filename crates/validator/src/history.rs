@@ -19,13 +19,14 @@ use std::time::Duration;
 use qm_primitives::{ClockStep, NodeSet, Time};
 use qm_protocol::{Abridged, Action, Bulletin, FinalBlock, LedgerMessage, Message, Peer, Snapshot, WorkerId};
 
-use crate::archive::Errand;
+use crate::archive::{Errand, is_result};
 use crate::pool::account;
 use crate::{Note, Out, Reply};
 
 pub(crate) const ARCHIVE: WorkerId = WorkerId(0);
 
-/// Blocks go to disk this long after the first of them, or once they fill a file.
+/// Blocks go to disk this long after the first of them, or once they fill a file or bring a result. A validator that
+/// is started alone can serve only what is written, as it cannot have a block certified again.
 const WRITE_AFTER: Duration = Duration::from_millis(500);
 const FILE_BLOCKS: usize = 64;
 const FILE_BYTES: usize = 4 << 20;
@@ -159,10 +160,11 @@ impl History {
         let bytes = weight(&block);
         self.recent.push_back((block.clone(), bytes));
         self.recent_bytes += bytes;
+        let has_result = block.certificate.header.bulletins.iter().any(is_result);
         self.unwritten.push(block);
         self.unwritten_bytes += bytes;
         self.write_at.get_or_insert(now + WRITE_AFTER);
-        if self.unwritten.len() >= FILE_BLOCKS || self.unwritten_bytes >= FILE_BYTES {
+        if has_result || self.unwritten.len() >= FILE_BLOCKS || self.unwritten_bytes >= FILE_BYTES {
             self.write_blocks(out);
         }
         while self.recent_bytes > RECENT_BYTES

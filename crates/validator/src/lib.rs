@@ -33,9 +33,8 @@ mod tests;
 mod validator;
 
 pub use archive::ArchiveNote;
-pub use chain::read_ledger;
 pub use ordering::{Reply, Request};
-pub use process::{Process, ProcessError, consensus_address, run};
+pub use process::{Process, ProcessError, consensus_address, read_ledger, run};
 pub use validator::{Config, Note, StartError, Validator};
 
 type Out = Vec<qm_protocol::Action<Note>>;

@@ -7,11 +7,19 @@ use std::sync::Arc;
 
 use futures::channel::oneshot;
 use futures::future::{Either, select};
+use qm_ledger::Ledger;
 use qm_net::{FolderDisk, Halted, Settings, Shell};
 use qm_protocol::{Block, Secrets, Venue};
 
-use crate::consensus::{self, Desk, Service, Stopped};
+use crate::archive::Archive;
+use crate::chain::reload;
+use crate::consensus::{self, Desk, Service, Standing, Stopped};
 use crate::{Config, Note, Reply, StartError, Validator};
+
+/// In a validator's folder: the certified blocks, and the files of consensus, whose names start with the last.
+const LEDGER: &str = "ledger";
+const CONSENSUS: &str = "consensus";
+const PARTITION: &str = "simplex";
 
 /// Why a validator's process did not start, or has ended.
 #[derive(Debug, thiserror::Error)]
@@ -53,8 +61,8 @@ impl Process {
         config: Config,
         settings: Settings,
     ) -> Result<Self, ProcessError> {
-        let disk = Arc::new(FolderDisk::open(folder.join("ledger"))?);
-        let recover = config.recover;
+        let disk = Arc::new(FolderDisk::open(folder.join(LEDGER))?);
+        let Config { recover, founding, .. } = config;
         let core = Validator::new(venue.clone(), secrets.identity.clone(), disk, config)?;
         let validators = &venue.genesis.validators;
         let address = settings.listen.clone().unwrap_or_else(|| validators[usize::from(core.me.0)].address.clone());
@@ -69,8 +77,9 @@ impl Process {
             secrets: secrets.clone(),
             validators: validators.collect::<Result<_, _>>()?,
             listen,
-            partition: "simplex".into(),
+            partition: PARTITION.into(),
             damaged: false,
+            founding,
             recover,
             cut_off: Arc::new(move || !cable.is_plugged()),
             meter: settings.meter.clone(),
@@ -81,32 +90,46 @@ impl Process {
         // Consensus has far fewer requests open than the shell has room for, so this does not wait.
         let desk = Desk::new(move |request| _ = notes.blocking_send(Note::Request(request)));
         let (stop, stopped) = oneshot::channel();
-        let service = Service::start(consensus, folder.join("consensus"), desk.clone(), |why| _ = stop.send(why))?;
+        let service = Service::start(consensus, folder.join(CONSENSUS), desk.clone(), |why| _ = stop.send(why))?;
         Ok(Self { _consensus: service, stopped, desk, shell })
     }
 
     /// Passes the core's replies to consensus, until one of them cannot go on. It needs no particular runtime.
-    pub async fn serve(self) -> ProcessError {
-        self.serve_with(|_| {}).await
-    }
-
-    /// The same, and calls `stored` with the height of each final block.
-    pub async fn serve_with(mut self, mut stored: impl FnMut(u64)) -> ProcessError {
+    pub async fn serve(mut self) -> ProcessError {
         loop {
-            match select(std::pin::pin!(self.shell.report()), &mut self.stopped).await {
-                Either::Left((Ok(Note::Reply(reply)), _)) => {
-                    if let Reply::Stored(height) = reply {
-                        stored(height);
-                    }
-                    self.desk.reply(reply);
-                }
-                Either::Left((Ok(_), _)) => {}
-                Either::Left((Err(halted), _)) => return halted.into(),
-                Either::Right((Ok(stopped), _)) => return stopped.into(),
-                Either::Right((Err(_), _)) => return Halted("consensus has crashed".into()).into(),
+            if let Err(error) = self.stored().await {
+                return error;
             }
         }
     }
+
+    /// The same, until more blocks are on disk. Gives the height of the last, and how this validator stands.
+    pub async fn stored(&mut self) -> Result<(u64, Standing), ProcessError> {
+        loop {
+            match select(std::pin::pin!(self.shell.report()), &mut self.stopped).await {
+                Either::Left((Ok(Note::Reply(Reply::Stored(height))), _)) => {
+                    self.desk.reply(Reply::Stored(height));
+                    return Ok((height, self.desk.standing()));
+                }
+                Either::Left((Ok(Note::Reply(reply)), _)) => self.desk.reply(reply),
+                Either::Left((Ok(_), _)) => {}
+                Either::Left((Err(halted), _)) => return Err(halted.into()),
+                Either::Right((Ok(stopped), _)) => return Err(stopped.into()),
+                Either::Right((Err(_), _)) => return Err(Halted("consensus has crashed".into()).into()),
+            }
+        }
+    }
+}
+
+/// The ledger after the last final block in a validator's folder, which is left as it is. That block may have no
+/// certificate there, but the folder has every block whose header this validator has signed.
+pub fn read_ledger(venue: &Arc<Venue>, folder: &Path) -> io::Result<Ledger> {
+    let certified = Archive::open(Arc::new(FolderDisk::inspect(&folder.join(LEDGER))?), Config::default())?;
+    let (mut ledger, _) = reload(venue, &certified)?;
+    for block in consensus::final_blocks_after::<Block>(venue, &folder.join(CONSENSUS), PARTITION, ledger.height())? {
+        ledger.apply(&block);
+    }
+    Ok(ledger)
 }
 
 /// Runs a validator on this thread, for as long as it can.

@@ -58,7 +58,7 @@ impl Cluster {
     /// Tests that run at once take different `lane`s, so that they look for free ports in different places.
     fn new(lane: u16) -> Self {
         let is_free = |port: u16| TcpListener::bind(("127.0.0.1", port)).is_ok();
-        let bases = (0..200).map(|step| 11_000 + (std::process::id() as u16 % 200 + step) % 200 * 24 + lane * 8);
+        let bases = (0..200).map(|step| 11_000 + (std::process::id() as u16 % 150 + step) % 150 * 32 + lane * 8);
         let base = bases.into_iter().find(|&base| (base..base + 8).all(is_free)).unwrap();
         let addresses = (0..4).map(|index| format!("127.0.0.1:{}", base + 2 * index)).collect();
         let Stage { venue, keyring, .. } = Stage::new(|blueprint| {
@@ -86,7 +86,7 @@ impl Cluster {
         let secrets = self.keyring.validator(index);
         let settings = Settings::new(secrets.identity.clone(), &self.venue, Recipient::Validator)
             .cable(self.cables[index].clone());
-        let config = Config { recover: self.recover, ..Config::default() };
+        let config = Config { recover: self.recover, founding: self.headers.is_empty(), ..Config::default() };
         let process = Process::start(self.venue.clone(), &secrets, &self.folder(index), config, settings).unwrap();
         self.running[index] = Some(tokio::spawn(process.serve()));
     }
@@ -104,7 +104,7 @@ impl Cluster {
     }
 
     /// Gives a transaction to this validator alone, so it has to lead, and reads its whole chain until that is there.
-    async fn transact_through(&mut self, index: usize) {
+    async fn transact_through(&mut self, index: usize) -> Certificate {
         self.prices += 1;
         let references = References { from: Slot(0), prices: vec![(Asset(self.prices), Price(100))] };
         let transaction =
@@ -124,7 +124,7 @@ impl Cluster {
                 }
             }
             if block.block.transactions.contains(&transaction) {
-                return;
+                return block.certificate;
             }
             assert!(header.height < 2000, "validator{index} does not lead");
         }
@@ -188,6 +188,28 @@ async fn the_chain_is_recovered_when_two_of_four_disks_are_lost() {
     }
     for index in 0..4 {
         cluster.kill(index).await;
+    }
+}
+
+/// Whoever put the certificate together, its honest signers have the block.
+#[tokio::test]
+async fn a_block_that_anybody_has_been_shown_is_on_the_disk_of_each_of_its_signers() {
+    let mut cluster = Cluster::new(3);
+    (0..4).for_each(|index| cluster.start(index));
+    let shown = cluster.transact_through(0).await;
+    for index in 0..4 {
+        cluster.kill(index).await;
+    }
+    for (signer, _) in &shown.signatures {
+        let folder = cluster.folder(signer.0.into());
+        // As if it had never seen a certificate.
+        fs::read_dir(folder.join("ledger")).unwrap().for_each(|file| fs::remove_file(file.unwrap().path()).unwrap());
+        let ledger = qm_validator::read_ledger(&cluster.venue, &folder).unwrap();
+        assert!(ledger.height() >= shown.header.height, "validator{} has {} blocks", signer.0, ledger.height());
+        assert!(ledger.height() > shown.header.height || ledger.head() == shown.header.digest());
+
+        damage(&folder.join("consensus"));
+        assert_eq!(qm_validator::read_ledger(&cluster.venue, &folder).unwrap().height(), 0);
     }
 }
 

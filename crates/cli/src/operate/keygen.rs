@@ -47,7 +47,10 @@ impl Keygen {
         made.with_context(|| format!("cannot make {shown}"))?;
         let listen = self.listen.or(self.address);
         let config = Config { genesis: "genesis.json".into(), listen, monitor: self.monitor, ..Config::default() };
-        Folder::create(self.folder.clone(), &config, &[secrets])?;
+        let folder = Folder::create(self.folder.clone(), &config, &[secrets])?;
+        if matches!(self.role, Party::Validator) {
+            folder.allow_founding()?;
+        }
         fs::write(self.folder.join("public.json"), &card).with_context(|| format!("cannot write in {shown}"))?;
         output::print_done(&card);
         remark!("Hand over {shown}/public.json, and show {shown}/key to nobody. Put genesis.json beside them.");

@@ -115,8 +115,7 @@ impl LastResort {
 async fn read_ledger(venue: &Arc<Venue>, copies: &[PathBuf]) -> Result<Ledger> {
     let read = |data: &PathBuf| {
         let ledger =
-            FolderDisk::inspect(&data.join("ledger")).and_then(|disk| qm_validator::read_ledger(venue, Arc::new(disk)));
-        let ledger = ledger.with_context(|| format!("cannot read {}", data.display()))?;
+            qm_validator::read_ledger(venue, data).with_context(|| format!("cannot read {}", data.display()))?;
         ensure!(ledger.height() > 0, "{} holds no block of this venue's ledger", data.display());
         Ok(ledger)
     };

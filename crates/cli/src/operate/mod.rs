@@ -12,6 +12,7 @@ mod keygen;
 #[allow(clippy::print_stdout, clippy::print_stderr)]
 mod last_resort;
 mod prices;
+mod roll_call;
 mod status;
 
 pub use card::{Card, read_archive};

@@ -11,6 +11,7 @@ use qm_protocol::{Task, Verdict};
 use serde::Serialize;
 
 use super::custodian::handover;
+use super::roll_call::silent_validators;
 use crate::folder::read_venue;
 use crate::reader::Reader;
 
@@ -98,7 +99,13 @@ impl ShowStatus {
     pub async fn run(self) -> Result<()> {
         let venue = read_venue(&self.genesis).context("name the venue with --genesis or QUILLMARK_GENESIS")?;
         let reader = Reader::connect_even_if_stalled(&venue).await?;
-        let status = Status::of(&reader.ledger, reader.is_stalled);
+        let mut status = Status::of(&reader.ledger, reader.is_stalled);
+        if !reader.is_stalled {
+            status.alarms.extend(silent_validators(&reader.ledger).await?.into_iter().map(|id| Alarm {
+                name: "ValidatorSilent",
+                detail: format!("validator{} signs no block, or cannot be reached from here", id.0),
+            }));
+        }
         let text = if self.json { serde_json::to_string_pretty(&status)? + "\n" } else { status.to_string() };
         crate::output::print(&text)?;
         ensure!(

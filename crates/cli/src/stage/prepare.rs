@@ -246,5 +246,8 @@ fn write_member(
         ),
     };
     let folder = Folder::create(machine.join(member.to_string()), config, &secrets)?;
+    if matches!(member.role, Role::Validator) {
+        folder.allow_founding()?;
+    }
     Ok(script.map_or(Ok(()), |script| fs::write(folder.0.join("script"), encode(&script)))?)
 }

@@ -25,8 +25,7 @@ pub struct EpochSecrets {
 
 fn ledger(site: &Site) -> Ledger {
     let venue = Arc::new(Venue::from_json(&site.read("genesis.json")).unwrap());
-    qm_validator::read_ledger(&venue, Arc::new(FolderDisk::inspect(&site.path("validator0/data/ledger")).unwrap()))
-        .unwrap()
+    qm_validator::read_ledger(&venue, &site.path("validator0/data")).unwrap()
 }
 
 impl EpochSecrets {

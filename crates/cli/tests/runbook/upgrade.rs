@@ -61,6 +61,9 @@ fn upgrade(site: &mut Site, load: &Load) {
     for (role, name) in servers().chain([("prices", "prices".into())]) {
         site.until("there to be no alarm", || site.run("status --check --json", "").0);
         site.terminate(&name);
+        if name == "validator3" {
+            site.until("its absence to be an alarm", || site.ok("status").contains("ValidatorSilent: validator3"));
+        }
         site.start_unit(role, &name);
         site.until_healthy(&name);
         load.until_a_fill(site);

@@ -1,6 +1,6 @@
 //! Turns consensus's calls into [`Request`]s, and the core's [`Reply`]s into their results.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,6 +24,17 @@ use crate::{Reply, Request};
 const MAX_ANCESTORS: usize = 16;
 /// A validator whose core is more than this many final blocks behind neither proposes nor votes for blocks.
 const MAX_LAG_BLOCKS: u64 = 64;
+/// One that has voted for none of so many blocks is not taking part.
+const MAX_BLOCKS_WITHOUT_A_VOTE: u64 = 128;
+
+/// How a validator is doing in consensus.
+#[derive(Clone, Copy, Debug)]
+pub struct Standing {
+    /// Whether it has lately voted to finalise a block.
+    pub is_voting: bool,
+    /// How many times longer than the shortest its timeouts are.
+    pub slowdown: u32,
+}
 
 /// Where consensus and the core meet. Clones share it, across threads.
 pub struct Desk<B>(Arc<Mutex<State<B>>>);
@@ -36,8 +47,13 @@ struct State<B> {
     unstored: VecDeque<(u64, Exact)>,
     /// The highest block known to be final.
     tip: Option<u64>,
+    /// The heights after `delivered` that are known to have finalizations of their own.
+    finalized: BTreeSet<u64>,
     delivered: u64,
     stored: u64,
+    /// How many blocks the core had at this validator's last vote to finalise.
+    voted_at: Option<u64>,
+    slowdown: u32,
 }
 
 impl<B> State<B> {
@@ -48,6 +64,12 @@ impl<B> State<B> {
 
     fn lags(&self) -> bool {
         self.tip.is_some_and(|tip| tip > self.known() + MAX_LAG_BLOCKS)
+    }
+
+    fn give(&mut self, height: u64, block: Option<Arc<B>>) {
+        if let Some(block) = block.filter(|_| height > self.stored) {
+            (self.ask)(Request::Final { height, block });
+        }
     }
 
     fn acknowledge_stored(&mut self) {
@@ -66,8 +88,11 @@ impl<B: Payload> Desk<B> {
             open: BTreeMap::new(),
             unstored: VecDeque::new(),
             tip: None,
+            finalized: BTreeSet::new(),
             delivered: 0,
             stored: 0,
+            voted_at: None,
+            slowdown: 1,
         })))
     }
 
@@ -86,11 +111,39 @@ impl<B: Payload> Desk<B> {
         }
     }
 
+    /// How this validator is doing.
+    pub fn standing(&self) -> Standing {
+        let state = self.0.lock();
+        let is_voting = state.voted_at.is_some_and(|height| state.known() <= height + MAX_BLOCKS_WITHOUT_A_VOTE);
+        Standing { is_voting, slowdown: state.slowdown }
+    }
+
+    pub(super) fn note_vote(&self) {
+        let mut state = self.0.lock();
+        state.voted_at = Some(state.known());
+    }
+
+    pub(super) fn note_slowdown(&self, slowdown: u32) {
+        self.0.lock().slowdown = slowdown;
+    }
+
     /// Forgets an earlier run of consensus.
     pub(super) fn reconnect(&self) {
         let mut state = self.0.lock();
         state.unstored.clear();
-        (state.tip, state.delivered) = (None, 0);
+        state.finalized.clear();
+        (state.tip, state.delivered, state.voted_at, state.slowdown) = (None, 0, None, 1);
+    }
+
+    /// Of the blocks with finalizations of their own that have not been delivered, the last up to `height`, and the next.
+    pub(super) fn finalized_around(&self, height: u64) -> (Option<u64>, Option<u64>) {
+        let finalized = &self.0.lock().finalized;
+        (finalized.range(..=height).next_back().copied(), finalized.range(height + 1..).next().copied())
+    }
+
+    /// Gives the core a final block that marshal cannot deliver, as it lacks earlier ones.
+    pub(super) fn give(&self, entry: &Entry<B>) {
+        self.0.lock().give(entry.height().get(), entry.block.clone());
     }
 
     /// The last block given to the core, and the last that it has stored.
@@ -164,12 +217,14 @@ impl<B: Payload> Reporter for Desk<B> {
     fn report(&mut self, update: Self::Activity) -> Feedback {
         let mut state = self.0.lock();
         match update {
-            Update::Tip(_, height, _) => state.tip = state.tip.max(Some(height.get())),
+            Update::Tip(_, height, _) => {
+                state.tip = state.tip.max(Some(height.get()));
+                state.finalized.insert(height.get());
+            }
             Update::Block(entry, ack) => {
                 let height = entry.height().get();
-                if let Some(block) = entry.inner().block.clone().filter(|_| height > state.stored) {
-                    (state.ask)(Request::Final { height, block });
-                }
+                state.give(height, entry.inner().block.clone());
+                state.finalized = state.finalized.split_off(&(height + 1));
                 state.delivered = state.delivered.max(height);
                 state.unstored.push_back((height, ack));
                 state.acknowledge_stored();

@@ -10,14 +10,15 @@ use commonware_actor::{Feedback, Unreliable};
 use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
 use commonware_cryptography::{ChaCha20Poly1305, Signer};
 use commonware_p2p::authenticated::lookup;
+use commonware_p2p::utils::StaticProvider;
 use commonware_p2p::{
-    Address, AddressableManager, CheckedSender, Ingress, LimitedSender, Message, Receiver, Recipients,
+    Address, AddressableManager, AddressableTrackedPeers, CheckedSender, Ingress, LimitedSender, Message, Receiver,
+    Recipients,
 };
 use commonware_runtime::{Handle, IoBufs, Quota};
 use commonware_stream::cups::{self, Cups};
 use commonware_stream::sake::{self, Sake};
-use commonware_utils::ordered::Map;
-use commonware_utils::vec::NonEmptyVec;
+use commonware_utils::ordered::{Map, Set};
 use commonware_utils::{Hostname, NZU32, NZUsize};
 use qm_net::Meter;
 
@@ -40,7 +41,7 @@ pub(super) struct Links<E: Runtime> {
 
 pub(super) struct BlockLinks<E: Runtime> {
     pub me: PublicKey,
-    pub peers: NonEmptyVec<PublicKey>,
+    pub peers: StaticProvider<PublicKey>,
     pub oracle: lookup::Oracle<PublicKey>,
     pub proposed: Channel<E>,
     pub missing: Channel<E>,
@@ -50,13 +51,14 @@ impl<E: Runtime> Links<E> {
     /// Also gives the network's task, which ends only if it cannot listen.
     pub fn start(context: &E, config: &Config, signer: PrivateKey) -> Result<(Self, Handle<()>), Stopped> {
         let addresses = config.validators.iter().map(|(key, host, port)| Ok((public_key(key)?, address(host, *port)?)));
-        let addresses = Map::from_iter_dedup(addresses.collect::<Result<Vec<_>, Stopped>>()?);
+        let mut addresses = addresses.collect::<Result<Vec<_>, Stopped>>()?;
+        let everybody = Set::from_iter_dedup(addresses.iter().map(|(key, _)| key.clone()));
         let me = signer.public_key();
-        let peers: Vec<_> = addresses.keys().iter().filter(|&key| *key != me).cloned().collect();
-        let peers = NonEmptyVec::try_from(peers).map_err(|_| Stopped::Config("there is only one validator".into()))?;
+        let validators = NonZeroUsize::new(addresses.len()).filter(|count| count.get() > 1);
+        let validators = validators.ok_or_else(|| Stopped::Config("there is only one validator".into()))?;
 
-        // Blocks, not handshakes, are where a wrong clock is noticed.
-        let skew = Duration::from_hours(24);
+        // Blocks, not handshakes, are where a wrong clock is noticed. This clock does not even tell the time of day.
+        let skew = Duration::from_millis(u64::MAX);
         let handshake = Sake { signer, synchrony_bound: skew, max_handshake_age: skew, version: sake::Version::V1 };
         let settings = lookup::Config {
             // Peers are known by their keys, and may call from anywhere.
@@ -64,8 +66,9 @@ impl<E: Runtime> Links<E> {
             tracked_peer_sets: NZUsize!(1),
             dial_frequency: Duration::from_millis(25),
             peer_connection_cooldown: Duration::from_millis(100),
-            dial_timeout: Duration::from_secs(2),
-            handshake_timeout: Duration::from_secs(2),
+            // A call takes one round trip, and a handshake two more.
+            dial_timeout: Duration::from_secs(3),
+            handshake_timeout: Duration::from_secs(6),
             allowed_handshake_rate_per_ip: Quota::per_second(NZU32!(256)),
             allowed_handshake_rate_per_subnet: Quota::per_second(NZU32!(1024)),
             ping_frequency: Duration::from_millis(500),
@@ -75,13 +78,16 @@ impl<E: Runtime> Links<E> {
                 Cups::<_, ChaCha20Poly1305>::new(handshake, cups::Version::V1),
                 &namespace(super::LINK_LABEL, &config.venue),
                 config.listen,
-                peers.len().saturating_add(1),
+                validators,
                 (MAX_BLOCK_BYTES + ENVELOPE_BYTES) as u32,
                 NZUsize!(1024),
             )
         };
         let (mut network, mut oracle) = lookup::Network::new(context.child("network"), settings);
-        oracle.track(0, addresses);
+        // Each calls only those listed before it. While a call is being made, the peer's own is turned away, so on a slow
+        // link two that called each other would never meet.
+        let callers = addresses.split_off(addresses.iter().take_while(|(key, _)| *key != me).count() + 1);
+        oracle.track(0, AddressableTrackedPeers::new(Map::from_iter_dedup(addresses), Map::from_iter_dedup(callers)));
 
         // The burst is also how many of a peer's messages may wait, so it is small where they are long.
         let mut channel = |number, burst: NonZeroU32| {
@@ -94,7 +100,7 @@ impl<E: Runtime> Links<E> {
             missing_certificates: channel(2, NZU32!(64)),
             blocks: BlockLinks {
                 me,
-                peers,
+                peers: StaticProvider::new(0, everybody),
                 oracle: oracle.clone(),
                 proposed: channel(3, NZU32!(16)),
                 missing: channel(4, NZU32!(32)),

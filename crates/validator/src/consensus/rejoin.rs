@@ -13,6 +13,9 @@
 //! vote of its own, in a view that is still open, that the journal lacks. A journal that ends before `c - 1` may be
 //! old, so it first waits longer. An empty one needs peers that have been running all along, and so would know.
 //! Otherwise it waits, and the ledger with it, until a quorum can go on without it.
+//!
+//! **At the founding** no journal holds anything, which is also how it looks when a quorum has lost its disks. So a
+//! validator takes part in the first views only if it is told, from outside its data, that it has never had a block.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -36,7 +39,8 @@ const ALARM_EVERY: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(50);
 /// How long the others must have stood still before a journal that is up to date is used.
 const PATIENCE: Duration = Duration::from_millis(750);
-/// The same for a journal that is behind. By then a quorum with better journals would have started.
+/// The same for a journal that is or may be behind. By then a quorum with better journals would have started, and any
+/// follower that is up has shown the core how far the ledger had got.
 const LONG_PATIENCE: Duration = Duration::from_millis(2500);
 
 /// Where a validator enters consensus.
@@ -60,7 +64,12 @@ impl<E: Runtime> Rejoin<E> {
     }
 
     /// Waits until it is safe to vote. `journal` is `None` if it is not to be relied on.
-    pub async fn find_entrance(&mut self, mut context: E, journal: Option<Vec<Artifact<Scheme, Hash>>>) -> Entrance {
+    pub async fn find_entrance(
+        &mut self,
+        mut context: E,
+        journal: Option<Vec<Artifact<Scheme, Hash>>>,
+        founding: bool,
+    ) -> Entrance {
         let validators = self.scheme.participants().len();
         let peers_needed = validators - (validators - 1) / 3 - 1;
         let mut latest = self.witness.testify(None);
@@ -97,13 +106,16 @@ impl<E: Runtime> Rejoin<E> {
             }
 
             let afresh = latest.finalized_view() >= last_possible_vote;
-            let patience = if journal_view + 1 >= latest.view() { PATIENCE } else { LONG_PATIENCE };
-            let needed = context.current() >= still_since + patience;
             let witnesses = answers.values().filter(|answer| answer.watched).count();
+            // The disks of all who have answered may be old together.
+            let is_unconfirmed = journal_view > 0 && witnesses == 0 && answers.len() + 1 < validators;
+            let patience = if journal_view + 1 < latest.view() || is_unconfirmed { LONG_PATIENCE } else { PATIENCE };
+            let needed = context.current() >= still_since + patience;
             let trusted = journal.as_deref().is_some_and(|journal| {
                 let open = answers.values().flat_map(|answer| &answer.vote);
                 let mut open = open.filter(|vote| vote.view().get() > latest.finalized_view());
-                let vouched = !journal.is_empty() || latest.finalized_view() == 0 || witnesses >= peers_needed;
+                let is_new = founding && latest.finalized_view() == 0;
+                let vouched = !journal.is_empty() || is_new || witnesses >= peers_needed;
                 vouched && open.all(|vote| holds(journal, vote))
             });
             if afresh || (needed && trusted) {
@@ -112,10 +124,17 @@ impl<E: Runtime> Rejoin<E> {
             }
             if needed && context.current() >= next_alarm {
                 next_alarm = context.current() + ALARM_EVERY;
-                tracing::error!(
-                    "the ledger is stalled, and this validator cannot be sure which votes it has cast. Start any that \
-                     are down. If a third or more have lost their disks, all must restart with `recover = true`"
-                );
+                if latest.finalized_view() == 0 && !founding {
+                    tracing::error!(
+                        "neither this validator nor those that answer have the ledger, and it will not start another. \
+                         Check that each has its data folder, and start any that are down"
+                    );
+                } else {
+                    tracing::error!(
+                        "the ledger is stalled, and this validator cannot be sure which votes it has cast. Start any \
+                         that are down. If a third or more have lost their disks, all must restart with `recover = true`"
+                    );
+                }
             }
         }
     }

@@ -25,7 +25,7 @@ pub(super) struct Partitions {
     page_cache: CacheRef,
 }
 
-fn failed(error: impl std::fmt::Display) -> Stopped {
+pub(super) fn failed(error: impl std::fmt::Display) -> Stopped {
     Stopped::Storage(error.to_string())
 }
 
@@ -90,14 +90,18 @@ impl Partitions {
         prunable::Archive::init(context, config).await.map_err(failed)
     }
 
+    /// The partitions of the [`ARCHIVES`].
+    pub fn final_blocks(&self) -> impl Iterator<Item = String> {
+        ARCHIVES.iter().flat_map(|name| ARCHIVE_PARTS.map(|part| format!("{}-{name}-{part}", self.prefix)))
+    }
+
     /// Removes everything. The runtime cannot list partitions, so this names marshal's own; a test keeps that honest.
     pub async fn wipe<E: Runtime>(&self, context: &E) -> Result<(), Stopped> {
         let marshal = self.marshal();
-        let archives = ARCHIVES.map(|name| format!("{}-{name}", self.prefix));
         let caches = MARSHAL_CACHES.map(|name| format!("{marshal}-cache-cache-0-{name}"));
-        let parts = archives.iter().chain(&caches).flat_map(|name| ARCHIVE_PARTS.map(|part| format!("{name}-{part}")));
+        let parts = caches.iter().flat_map(|name| ARCHIVE_PARTS.map(|part| format!("{name}-{part}")));
         let rest = [self.journal(), format!("{marshal}-cache-metadata"), format!("{marshal}-application-metadata")];
-        for partition in rest.into_iter().chain(parts).collect::<Vec<_>>() {
+        for partition in rest.into_iter().chain(self.final_blocks()).chain(parts).collect::<Vec<_>>() {
             match context.remove(&partition, None).await {
                 Ok(()) | Err(commonware_runtime::Error::PartitionMissing(_)) => {}
                 Err(error) => return Err(failed(error)),

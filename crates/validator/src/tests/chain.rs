@@ -169,6 +169,32 @@ fn a_validator_with_an_old_or_damaged_disk_fetches_what_it_lacks() {
 }
 
 #[test]
+fn a_file_that_cannot_be_read_for_once_costs_none_of_those_after_it() {
+    let mut bench = bench(None);
+    bench.run(3 * SECOND);
+    (0..4).for_each(|index| bench.kill(index));
+    let disk = bench.seats[3].disk.clone();
+    let files = disk.list("blocks").unwrap();
+    disk.remove(&files[0]).unwrap();
+    bench.skip_to_tip(3);
+    bench.start(3);
+    bench.run(SECOND);
+    assert_eq!(disk.list("blocks").unwrap(), files[1..]);
+}
+
+#[test]
+fn each_validator_signs_the_certificates_that_it_sends() {
+    let mut bench = bench(None);
+    bench.run(SECOND);
+    for index in 0..4 {
+        follow(&mut bench, GUEST, index, 1);
+        bench.run(10 * MS);
+        let (_, LedgerMessage::Block(block)) = &bench.received[&GUEST][0] else { panic!() };
+        assert!(block.certificate.signatures.iter().any(|(signer, _)| usize::from(signer.0) == index));
+    }
+}
+
+#[test]
 fn old_blocks_give_way_to_a_snapshot() {
     let mut bench = bench(Some(1));
     let snapshots = |bench: &Bench| bench.seats[0].disk.list("snapshot").unwrap();
@@ -270,7 +296,7 @@ fn a_full_disk_stops_one_validator_with_a_clear_reason() {
 #[test]
 fn history_is_kept_by_checkpoints_within_a_bound_and_a_guest_is_offered_the_oldest() {
     let oldest = |keep_slots, keep_bytes| {
-        let mut bench = Bench::new(&Stage::new(|_| {}), Config { keep_slots, keep_bytes, recover: false });
+        let mut bench = Bench::new(&Stage::new(|_| {}), Config { keep_slots, keep_bytes, ..Config::default() });
         bench.run_until(|bench| bench.chain.len() > 4 * 2048 + 20);
         follow(&mut bench, GUEST, 0, 1);
         bench.run(SECOND);

@@ -6,13 +6,15 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::SystemTime;
 
 use commonware_runtime::deterministic::{self, Context};
-use commonware_runtime::{Blob, Handle, Runner as _, Supervisor, WriteOptions};
+use commonware_runtime::{Blob, Handle, Listener, Runner as _, Sink, Stream, Supervisor, WriteOptions};
 use commonware_utils::sync::Mutex;
 use futures::StreamExt;
 
 use super::blocks::KEPT_BLOCKS;
 use super::*;
 use crate::{Reply, Request};
+
+mod hostility;
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -34,6 +36,13 @@ struct Record {
     signs_up_to: Option<u64>,
 }
 
+impl Record {
+    /// A hostile validator does not wait for certificates.
+    fn stored_at(&self, index: usize) -> u64 {
+        if index == 0 && self.signs_up_to.is_some() { self.certified.max(self.given[0]) } else { self.certified }
+    }
+}
+
 struct Venue {
     context: Context,
     record: Arc<Mutex<Record>>,
@@ -44,6 +53,11 @@ struct Venue {
     boots: u8,
     /// Those that are booted from now on are told to recover.
     recover: bool,
+    /// If it is set, those that are booted are called through a proxy, which holds all back for so many milliseconds.
+    delay_ms: Option<Arc<AtomicU64>>,
+    /// The host at which one validator looks for another, if that is not the usual one.
+    routes: BTreeMap<(usize, usize), &'static str>,
+    desks: [Option<Desk<u64>>; 4],
 }
 
 impl Venue {
@@ -56,6 +70,9 @@ impl Venue {
             fuse: Arc::default(),
             boots: 0,
             recover: false,
+            delay_ms: None,
+            routes: BTreeMap::new(),
+            desks: Default::default(),
         };
         members.iter().for_each(|&index| venue.boot(index, "first"));
         venue
@@ -66,6 +83,12 @@ impl Venue {
     }
 
     fn boot_with(&mut self, index: usize, disk: &str, damaged: bool) {
+        let config = Config { damaged, ..self.place(index, &format!("host{index}"), disk) };
+        self.running[index] = Some(self.launch(index, config));
+    }
+
+    /// Gives a new life of a validator its address.
+    fn place(&mut self, index: usize, host: &str, disk: &str) -> Config {
         let key = |index: usize| Secrets::from_seed(&[index as u8; 32]);
         let (cut, fuse) = (self.cut[index].clone(), self.fuse.clone());
         let burns_out =
@@ -73,27 +96,41 @@ impl Venue {
         // This runtime never frees a port, so each life has a new address behind the same name.
         self.boots += 1;
         let ip = Ipv4Addr::new(10, 0, 0, self.boots);
-        self.context.resolver_register(format!("host{index}"), Some(vec![ip.into()]));
-        let config = Config {
+        let front = Ipv4Addr::new(10, 0, self.delay_ms.is_some().into(), self.boots);
+        if let Some(delay_ms) = self.delay_ms.clone() {
+            self.context.child("proxy").spawn(move |context| proxy(context, front, ip, delay_ms));
+        }
+        self.context.resolver_register(host, Some(vec![front.into()]));
+        let host_of = |other| self.routes.get(&(index, other)).map_or(format!("host{other}"), |&host| host.into());
+        Config {
             venue: Digest([7; 32]),
             secrets: key(index),
-            validators: (0..4).map(|other| (key(other).identity.public(), format!("host{other}"), 9000)).collect(),
+            validators: (0..4).map(|other| (key(other).identity.public(), host_of(other), 9000)).collect(),
             listen: (ip, 9000).into(),
             partition: format!("{disk}{index}"),
-            damaged,
+            damaged: false,
+            founding: disk == "first",
             recover: self.recover,
             cut_off: Arc::new(move || cut.fetch_or(index == 2 && burns_out(), Ordering::Relaxed)),
             meter: qm_net::Meter::default(),
-        };
+        }
+    }
+
+    fn launch(&mut self, index: usize, config: Config) -> Handle<Stopped> {
         let record = self.record.clone();
         let life = self.context.child("validator").with_attribute("index", index);
-        self.running[index] = Some(life.spawn(move |context| async move {
-            let (requests, inbox) = futures::channel::mpsc::unbounded();
-            let desk = Desk::new(move |request| drop(requests.unbounded_send(request)));
+        let (requests, inbox) = futures::channel::mpsc::unbounded();
+        let desk = Desk::new(move |request| drop(requests.unbounded_send(request)));
+        self.desks[index] = Some(desk.clone());
+        life.spawn(move |context| async move {
             let core = desk.clone();
             context.child("core").spawn(move |context| count_blocks(context, index, record, core, inbox));
             run(context.child("consensus"), config, desk).await
-        }));
+        })
+    }
+
+    fn standing(&self, index: usize) -> Standing {
+        self.desks[index].as_ref().unwrap().standing()
     }
 
     async fn kill(&mut self, index: usize) {
@@ -119,6 +156,28 @@ impl Venue {
     }
 }
 
+async fn proxy(context: Context, front: Ipv4Addr, behind: Ipv4Addr, delay_ms: Arc<AtomicU64>) {
+    let mut listener = context.bind((front, 9000).into()).await.unwrap();
+    while let Ok((_, to_caller, from_caller)) = listener.accept().await {
+        let Ok((to_called, from_called)) = context.dial((behind, 9000).into()).await else { continue };
+        for (mut from, mut to) in [(from_caller, to_called), (from_called, to_caller)] {
+            let (delay_ms, (send, mut under_way)) = (delay_ms.clone(), futures::channel::mpsc::unbounded());
+            context.child("take").spawn(move |context| async move {
+                while let Ok(bytes) = from.recv(from.peek(usize::MAX).len().max(1)).await {
+                    let due = context.current() + Duration::from_millis(delay_ms.load(Ordering::Relaxed));
+                    let _ = send.unbounded_send((due, bytes));
+                }
+            });
+            context.child("give").spawn(move |context| async move {
+                while let Some((due, bytes)) = under_way.next().await {
+                    context.sleep_until(due).await;
+                    let _ = to.send(bytes).await;
+                }
+            });
+        }
+    }
+}
+
 /// A core that proposes a new number after 50 ms, and learns of certified blocks as the real one does, from its peers.
 async fn count_blocks(
     context: Context,
@@ -131,8 +190,8 @@ async fn count_blocks(
         let (record, desk) = (record.clone(), desk.clone());
         move |context| async move {
             loop {
-                let certified = record.lock().certified;
-                desk.reply(Reply::Stored(certified));
+                let stored = record.lock().stored_at(index);
+                desk.reply(Reply::Stored(stored));
                 context.sleep(Duration::from_millis(400)).await;
             }
         }
@@ -409,6 +468,16 @@ fn a_disk_that_takes_no_more_writes_is_reported() {
     });
 }
 
+#[test]
+fn a_disk_that_takes_no_more_writes_is_not_reported_as_a_panic() {
+    let mut test = std::process::Command::new(std::env::current_exe().unwrap());
+    let output =
+        test.args(["--exact", "consensus::tests::a_disk_that_takes_no_more_writes_is_reported", "--nocapture"]);
+    let output = output.output().unwrap();
+    let [said, errors] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+    assert!(said.contains("1 passed") && !errors.contains("panicked"), "{said}{errors}");
+}
+
 /// Validator 0 is hostile, and validator 3 is restarted with its own, whole disk. Meanwhile validator 0 votes for `run`
 /// blocks without voting to finalise any, so that none of them has a finalization of its own. It lets the last become
 /// final, and signs all but the last few headers. Once validator 3 is back it falls silent for good.
@@ -429,7 +498,8 @@ async fn restart_beside_a_hostile_validator(mut venue: Venue, run: u64) {
         assert_eq!(venue.blocks_in(SECOND / 20).await, 0);
     }
     hostile::withhold_finalizations(&format!("{disk}0"), false);
-    assert_eq!(venue.blocks_in(SECOND / 2).await, run);
+    // The cores store 256 blocks at a time.
+    assert_eq!(venue.blocks_in(SECOND / 2 * (1 + run as u32 / 256)).await, run);
 
     venue.boot(3, "first");
     venue.blocks_in(SECOND).await;
@@ -454,4 +524,90 @@ fn a_validator_restarts_beside_a_hostile_one_that_keeps_back_a_few_finalizations
 #[test]
 fn a_validator_restarts_beside_a_hostile_one_that_keeps_back_forty_finalizations() {
     with_venue(|venue| restart_beside_a_hostile_validator(venue, 40));
+}
+
+#[test]
+fn a_validator_restarts_beside_a_hostile_one_that_keeps_back_more_finalizations_than_blocks_are_kept() {
+    with_venue(|venue| restart_beside_a_hostile_validator(venue, KEPT_BLOCKS + 2 * storage::ITEMS_PER_SECTION.get()));
+}
+
+#[test]
+fn timeouts_grow_until_blocks_are_final_over_slow_links_and_shrink_again() {
+    runner(1).start(|context| async move {
+        let (mut venue, delay_ms) = (Venue::start(context, Arc::default(), &[]), Arc::<AtomicU64>::default());
+        venue.delay_ms = Some(delay_ms.clone());
+        (0..4).for_each(|index| venue.boot(index, "first"));
+        assert!(venue.blocks_in(3 * SECOND).await >= 20);
+        for (each_way_ms, blocks) in [(200, 30), (1000, 6)] {
+            delay_ms.store(each_way_ms, Ordering::Relaxed);
+            venue.blocks_in(15 * SECOND).await;
+            let made = venue.blocks_in(20 * SECOND).await;
+            assert!(made >= blocks, "{made} blocks with {each_way_ms} ms each way");
+            assert!(venue.standing(0).slowdown > 1);
+        }
+
+        // One comes back over such links, with an empty disk, and is then needed.
+        venue.kill(3).await;
+        venue.boot(3, "empty");
+        venue.blocks_in(60 * SECOND).await;
+        venue.kill(0).await;
+        venue.blocks_in(30 * SECOND).await;
+        assert!(venue.blocks_in(30 * SECOND).await >= 6);
+
+        delay_ms.store(0, Ordering::Relaxed);
+        venue.blocks_in(10 * SECOND).await;
+        assert!((1..4).all(|index| venue.standing(index).slowdown == 1));
+        venue.assert_takes_part(3).await;
+    });
+}
+
+#[test]
+fn timeouts_do_not_keep_growing_in_an_outage() {
+    with_venue(|mut venue| async move {
+        venue.kill(0).await;
+        venue.blocks_in(2 * SECOND).await;
+        venue.kill(1).await;
+        venue.blocks_in(20 * SECOND).await;
+        // It may begin just after the dead leader's turn.
+        assert!([2, 3].iter().all(|&index| venue.standing(index).slowdown <= 2));
+    });
+}
+
+#[test]
+fn validators_with_empty_disks_never_found_the_chain_again() {
+    with_venue(|mut venue| async move {
+        for index in 0..4 {
+            venue.kill(index).await;
+        }
+        let asked = venue.record.lock().asked;
+        (0..3).for_each(|index| venue.boot(index, "empty"));
+        venue.blocks_in(10 * SECOND).await;
+        assert_eq!(venue.record.lock().asked, asked);
+
+        for index in 0..3 {
+            venue.kill(index).await;
+            venue.boot(index, "first");
+        }
+        venue.blocks_in(5 * SECOND).await;
+        venue.assert_takes_part(0).await;
+    });
+}
+
+#[test]
+fn a_validator_that_keeps_up_without_voting_says_so() {
+    with_venue(|mut venue| async move {
+        assert!((0..4).all(|index| venue.standing(index).is_voting));
+        // Its core still fetches the blocks.
+        venue.cut[3].store(true, Ordering::Relaxed);
+        venue.blocks_in(10 * SECOND).await;
+        assert!(!venue.standing(3).is_voting);
+
+        venue.kill(3).await;
+        venue.boot(3, "empty");
+        venue.blocks_in(SECOND).await;
+        assert!(!venue.standing(3).is_voting);
+        venue.cut[3].store(false, Ordering::Relaxed);
+        venue.blocks_in(5 * SECOND).await;
+        assert!(venue.standing(3).is_voting);
+    });
 }

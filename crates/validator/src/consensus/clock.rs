@@ -1,0 +1,216 @@
+//! A runtime whose clock never goes back, and can be made to run slow.
+//!
+//! commonware reads its deadlines and rate limits from the wall clock, and fixes its timeouts for an engine's life. On
+//! this clock a step of the wall clock can at most end a wait early, and every timeout is as many times longer as the
+//! clock is slow. It measures only spans: its readings are not the time of day.
+
+use std::fmt::Display;
+use std::net::{IpAddr, SocketAddr};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use commonware_runtime::signal::Signal;
+use commonware_runtime::telemetry::metrics::{Metric, Registered};
+use commonware_runtime::{
+    BlobVersion, Clock, Error, Handle, Metrics, Name, Network, Resolver, SinkOf, Spawner, Storage, StreamOf, Supervisor,
+};
+use commonware_utils::sync::Mutex;
+use rand_core::{TryCryptoRng, TryRng};
+
+use super::Runtime;
+
+/// `E` in all but its clock, which it shares with its children.
+pub(super) struct Steady<E> {
+    inner: E,
+    regulator: Regulator,
+}
+
+/// Sets how slow a clock runs.
+#[derive(Clone)]
+pub(super) struct Regulator(Arc<Mutex<Reading>>);
+
+struct Reading {
+    shown: SystemTime,
+    /// What the inner clock showed then.
+    inner: SystemTime,
+    slowdown: u32,
+}
+
+impl Regulator {
+    fn starting_at(now: SystemTime) -> Self {
+        Self(Arc::new(Mutex::new(Reading { shown: now, inner: now, slowdown: 1 })))
+    }
+
+    pub fn slowdown(&self) -> u32 {
+        self.0.lock().slowdown
+    }
+
+    pub fn set(&self, slowdown: u32) {
+        self.0.lock().slowdown = slowdown.max(1);
+    }
+
+    fn read(&self, inner: impl FnOnce() -> SystemTime) -> SystemTime {
+        let reading = &mut *self.0.lock();
+        let earlier = std::mem::replace(&mut reading.inner, inner());
+        reading.shown += reading.inner.duration_since(earlier).unwrap_or_default() / reading.slowdown;
+        reading.shown
+    }
+}
+
+impl<E: Runtime> Steady<E> {
+    pub fn new(inner: E) -> Self {
+        Self { regulator: Regulator::starting_at(inner.current()), inner }
+    }
+
+    pub fn regulator(&self) -> Regulator {
+        self.regulator.clone()
+    }
+}
+
+impl<E: Runtime> Clock for Steady<E> {
+    fn current(&self) -> SystemTime {
+        self.regulator.read(|| self.inner.current())
+    }
+
+    fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<E> {
+        self.inner.sleep(duration.saturating_mul(self.regulator.slowdown()))
+    }
+
+    fn sleep_until(&self, deadline: SystemTime) -> impl Future<Output = ()> + Send + 'static + use<E> {
+        self.sleep(deadline.duration_since(self.current()).unwrap_or_default())
+    }
+}
+
+impl<E: Runtime> governor::clock::Clock for Steady<E> {
+    type Instant = SystemTime;
+
+    fn now(&self) -> SystemTime {
+        self.current()
+    }
+}
+
+impl<E: Runtime> governor::clock::ReasonablyRealtime for Steady<E> {}
+
+impl<E: Runtime> Supervisor for Steady<E> {
+    fn name(&self) -> Name {
+        self.inner.name()
+    }
+
+    fn child(&self, label: &'static str) -> Self {
+        Self { inner: self.inner.child(label), regulator: self.regulator.clone() }
+    }
+
+    fn with_attribute(self, key: &'static str, value: impl Display) -> Self {
+        Self { inner: self.inner.with_attribute(key, value), ..self }
+    }
+}
+
+impl<E: Runtime> Spawner for Steady<E> {
+    fn shared(self, blocking: bool) -> Self {
+        Self { inner: self.inner.shared(blocking), ..self }
+    }
+
+    fn dedicated(self) -> Self {
+        Self { inner: self.inner.dedicated(), ..self }
+    }
+
+    fn spawn<F, Fut, T>(self, task: F) -> Handle<T>
+    where
+        F: FnOnce(Self) -> Fut + Send + 'static,
+        Fut: Future<Output = T> + Send + 'static,
+        T: Send + 'static,
+    {
+        let Self { inner, regulator } = self;
+        inner.spawn(move |inner| task(Self { inner, regulator }))
+    }
+
+    fn stop(self, value: i32, timeout: Option<Duration>) -> impl Future<Output = Result<(), Error>> + Send {
+        self.inner.stop(value, timeout)
+    }
+
+    fn stopped(&self) -> Signal {
+        self.inner.stopped()
+    }
+}
+
+impl<E: Runtime> Metrics for Steady<E> {
+    fn register<N: Into<String>, H: Into<String>, M: Metric>(&self, name: N, help: H, metric: M) -> Registered<M> {
+        self.inner.register(name, help, metric)
+    }
+
+    fn encode(&self) -> String {
+        self.inner.encode()
+    }
+}
+
+impl<E: Runtime> Network for Steady<E> {
+    type Listener = E::Listener;
+
+    fn bind(&self, socket: SocketAddr) -> impl Future<Output = Result<E::Listener, Error>> + Send {
+        self.inner.bind(socket)
+    }
+
+    fn dial(&self, socket: SocketAddr) -> impl Future<Output = Result<(SinkOf<E>, StreamOf<E>), Error>> + Send {
+        self.inner.dial(socket)
+    }
+}
+
+impl<E: Runtime> Resolver for Steady<E> {
+    fn resolve(&self, host: &str) -> impl Future<Output = Result<Vec<IpAddr>, Error>> + Send {
+        self.inner.resolve(host)
+    }
+}
+
+impl<E: Runtime> Storage for Steady<E> {
+    type Blob = E::Blob;
+
+    fn open_versioned(
+        &self,
+        partition: &str,
+        name: &[u8],
+        versions: RangeInclusive<BlobVersion>,
+    ) -> impl Future<Output = Result<(E::Blob, u64, BlobVersion), Error>> + Send {
+        self.inner.open_versioned(partition, name, versions)
+    }
+
+    fn remove(&self, partition: &str, name: Option<&[u8]>) -> impl Future<Output = Result<(), Error>> + Send {
+        self.inner.remove(partition, name)
+    }
+
+    fn scan(&self, partition: &str) -> impl Future<Output = Result<Vec<Vec<u8>>, Error>> + Send {
+        self.inner.scan(partition)
+    }
+}
+
+impl<E: Runtime> TryRng for Steady<E> {
+    type Error = E::Error;
+
+    fn try_next_u32(&mut self) -> Result<u32, E::Error> {
+        self.inner.try_next_u32()
+    }
+
+    fn try_next_u64(&mut self) -> Result<u64, E::Error> {
+        self.inner.try_next_u64()
+    }
+
+    fn try_fill_bytes(&mut self, bytes: &mut [u8]) -> Result<(), E::Error> {
+        self.inner.try_fill_bytes(bytes)
+    }
+}
+
+impl<E: Runtime> TryCryptoRng for Steady<E> {}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_clock_goes_on_from_where_it_is_when_the_wall_clock_steps_back() {
+        let at = |seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds);
+        let regulator = Regulator::starting_at(at(100));
+        assert_eq!([3700, 101, 103].map(|wall| regulator.read(|| at(wall))), [3700, 3700, 3702].map(at));
+        regulator.set(4);
+        assert_eq!(regulator.read(|| at(111)), at(3704));
+    }
+}

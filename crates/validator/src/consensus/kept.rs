@@ -1,0 +1,89 @@
+//! Reads the final blocks out of the files of a validator that is not running.
+//!
+//! A validator signs a header only once its block is in these files, with a finalization of that block or of a later
+//! one. So whatever anybody has been shown a certificate for is here at every honest signer, even if none of them has
+//! seen the certificate itself.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::{fs, io};
+
+use commonware_consensus::simplex::types::Finalization;
+use commonware_consensus::{Block as _, Heightable};
+use commonware_cryptography::Digestible;
+use commonware_cryptography::certificate::Scheme as _;
+use commonware_parallel::Sequential;
+use commonware_runtime::{Runner, tokio};
+use commonware_storage::archive::{Archive, Identifier};
+use qm_protocol::Venue;
+
+use super::storage::{Partitions, failed};
+use super::{Entry, Hash, Payload, Runtime, Scheme, Stopped, VOTE_LABEL, namespace, participants};
+
+/// The blocks after `height` that a quorum's votes show to be final, oldest first. Damaged files give none.
+pub(crate) fn final_blocks_after<B: Payload>(
+    venue: &Venue,
+    folder: &Path,
+    partition: &str,
+    height: u64,
+) -> io::Result<Vec<Arc<B>>> {
+    let keys = participants(venue.genesis.validators.iter().map(|it| &it.key)).map_err(io::Error::other)?;
+    let (scheme, partitions) = (Scheme::verifier(&namespace(VOTE_LABEL, &venue.id), keys), Partitions::new(partition));
+    // commonware repairs what it opens, and the folder must be left as it is.
+    let copy = tempfile::tempdir()?;
+    for name in partitions.final_blocks() {
+        copy_files(&folder.join(&name), &copy.path().join(&name))?;
+    }
+    let runtime = tokio::Config::new().with_worker_threads(1).with_storage_directory(copy.path());
+    // The caller's thread may belong to another runtime.
+    let reading = std::thread::spawn(move || {
+        tokio::Runner::new(runtime).start(|context| async move { read(context, &scheme, &partitions, height).await })
+    });
+    Ok(reading.join().unwrap_or_else(|_| Err(failed("it could not be opened"))).unwrap_or_else(|error| {
+        tracing::warn!(%error, "the last blocks in {} cannot be read", folder.display());
+        Vec::new()
+    }))
+}
+
+/// A file that cannot be read is left out, as a damaged one. One that cannot be written is an error.
+fn copy_files(from: &Path, to: &Path) -> io::Result<()> {
+    for file in fs::read_dir(from).into_iter().flatten().flatten() {
+        if let Ok(bytes) = fs::read(file.path()) {
+            fs::create_dir_all(to)?;
+            fs::write(to.join(file.file_name()), bytes)?;
+        }
+    }
+    Ok(())
+}
+
+async fn read<E: Runtime, B: Payload>(
+    mut context: E,
+    scheme: &Scheme,
+    partitions: &Partitions,
+    after: u64,
+) -> Result<Vec<Arc<B>>, Stopped> {
+    let validators = scheme.participants().len();
+    let finalizations = context.child("finalizations");
+    let finalizations =
+        partitions.archive::<_, Finalization<Scheme, Hash>>(finalizations, "finalizations", validators).await?;
+    let entries = partitions.archive::<_, Entry<B>>(context.child("blocks"), "blocks", ()).await?;
+    let last = entries.next_gap(after + 1).0.unwrap_or(after);
+
+    // A block is final if a finalization names it, or it is the parent of one that is final.
+    let (mut newest_first, mut final_digest) = (Vec::new(), None);
+    for height in (after + 1..=last).rev() {
+        if final_digest.is_none() {
+            let finalization = finalizations.get(Identifier::Index(height)).await.ok().flatten();
+            let finalization = finalization.filter(|it| it.verify(&mut context, scheme, &Sequential));
+            final_digest = finalization.map(|it| it.proposal.payload);
+        }
+        let entry = entries.get(Identifier::Index(height)).await.ok().flatten();
+        let entry = entry.filter(|entry| Some(entry.digest()) == final_digest && entry.height().get() == height);
+        final_digest = entry.as_ref().map(Entry::parent);
+        match entry.and_then(|entry| entry.block) {
+            Some(block) => newest_first.push(block),
+            None => newest_first.clear(),
+        }
+    }
+    Ok(newest_first.into_iter().rev().collect())
+}

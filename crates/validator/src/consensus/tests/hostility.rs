@@ -1,0 +1,110 @@
+//! Validator 0 is hostile, against the real engine, while the honest ones restart.
+
+use commonware_codec::Encode;
+use commonware_consensus::simplex::types::{Nullify, Vote};
+use commonware_consensus::types::{Height, Round, View};
+use commonware_p2p::{Recipients, Sender};
+
+use super::super::hostile::Withheld;
+use super::*;
+
+/// With all four up, the hostile one costs no more than a view's timeout in each of its turns. Then each honest one
+/// restarts, and is needed as soon as the hostile one has fallen silent. One of them comes back with `second_disk`.
+async fn outlast(mut venue: Venue, second_disk: &str) {
+    venue.blocks_in(2 * SECOND).await;
+    let round = VIEW_TIMEOUT + 4 * Duration::from_millis(60);
+    let blocks = venue.blocks_in(8 * round).await;
+    assert!(blocks >= 3 * 8, "{blocks} blocks");
+    assert!((1..4).all(|index| venue.standing(index).slowdown == 1));
+
+    for (index, disk) in [(3, "first"), (2, second_disk), (1, "first")] {
+        venue.kill(index).await;
+        venue.blocks_in(2 * SECOND).await;
+        venue.boot(index, disk);
+        venue.blocks_in(15 * SECOND).await;
+        assert!(venue.standing(index).is_voting, "validator{index} is not back");
+        let blocks = venue.blocks_in(4 * round).await;
+        assert!(blocks >= 3 * 4, "{blocks} blocks after validator{index} restarted");
+    }
+    venue.kill(0).await;
+    venue.blocks_in(2 * SECOND).await;
+    for index in 1..4 {
+        venue.assert_takes_part(index).await;
+    }
+}
+
+fn withholding(what: Withheld) {
+    with_venue(|mut venue| async move {
+        venue.kill(0).await;
+        let disk = format!("without{what:?}");
+        venue.boot(0, &disk);
+        venue.blocks_in(2 * SECOND).await;
+        hostile::withhold(&format!("{disk}0"), what);
+        // A lost disk is a second fault, which is outlasted only while the hostile one votes.
+        outlast(venue, if what == Withheld::Votes { "first" } else { "empty" }).await;
+    });
+}
+
+#[test]
+fn one_that_withholds_its_votes_is_outlasted() {
+    withholding(Withheld::Votes);
+}
+
+#[test]
+fn one_that_withholds_its_blocks_is_outlasted() {
+    withholding(Withheld::Blocks);
+}
+
+#[test]
+fn one_whose_blocks_are_all_unsound_is_outlasted() {
+    with_venue(|venue| async move {
+        venue.record.lock().distrusted = Some(0);
+        outlast(venue, "empty").await;
+    });
+}
+
+/// It runs twice, once for validator 1 and once for the other two, so it proposes and votes for two blocks in a view.
+#[test]
+fn one_that_equivocates_is_outlasted() {
+    runner(1).start(|context| async move {
+        let mut venue = Venue::start(context, Arc::default(), &[]);
+        venue.routes = [((0, 2), "nowhere"), ((0, 3), "nowhere")].into();
+        let twin = Config { founding: true, ..venue.place(0, "twin", "twin") };
+        venue.launch(0, twin);
+        venue.routes = [((0, 1), "nowhere"), ((1, 0), "twin")].into();
+        (0..4).for_each(|index| venue.boot(index, "first"));
+        outlast(venue, "empty").await;
+    });
+}
+
+/// On every channel it sends what is well formed, so as not to be cut off: votes for every view, blocks that nobody
+/// proposed, and questions. Every few seconds it also sends what is not.
+#[test]
+fn one_that_floods_is_outlasted() {
+    with_venue(|mut venue| async move {
+        venue.kill(0).await;
+        let config = venue.place(0, "host0", "flood");
+        venue.running[0] = Some(venue.context.child("flood").spawn(move |context| async move {
+            let (signer, scheme) = signer(&config).unwrap();
+            let (mut links, _network) = Links::start(&context, &config, signer).unwrap();
+            for nth in 0.. {
+                let round = Round::new(Epoch::zero(), View::new(nth % 2000));
+                let vote = Vote::<Scheme, Hash>::Nullify(Nullify::sign::<Hash>(&scheme, round).unwrap());
+                links.votes.0.send(Recipients::All, vote.encode(), true);
+                let parent = Entry::<u64>::genesis(&config.venue).digest();
+                let junk = Entry::after(Height::new(nth % 2000), parent, Arc::new(nth)).unwrap();
+                links.blocks.proposed.0.send(Recipients::All, junk.encode(), true);
+                links.status.0.send(Recipients::All, bytes::Bytes::new(), true);
+                if nth % 1000 == 999 {
+                    let Links { certificates, missing_certificates, status, leap, blocks, .. } = &mut links;
+                    for (sender, _) in [certificates, missing_certificates, status, leap, &mut blocks.missing] {
+                        sender.send(Recipients::All, vec![0xa5; 1 << 20], true);
+                    }
+                }
+                context.sleep(Duration::from_millis(5)).await;
+            }
+            unreachable!()
+        }));
+        outlast(venue, "first").await;
+    });
+}

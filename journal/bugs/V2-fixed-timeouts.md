@@ -1,0 +1,19 @@
+# V2: slow disks or links stopped the ledger altogether
+
+**How it showed.** With 40 ms for a sync, or 160 ms on a link, no block was ever final, and nothing was logged.
+
+**Cause.** The wait for a leader was always 200 ms, and for a view 500 ms. Every view timed out.
+
+**Fix.** commonware fixes its timeouts for an engine's life, so the engine is given a clock that can run slow (`consensus/clock.rs`), and nothing is restarted.
+`consensus/pace.rs` doubles the slowdown when views keep failing, up to 32, and takes it back as soon as blocks are quick. One faulty leader does not lengthen it.
+The log says when it changes, `quillmark_slowdown` shows it, and from 8 on `/health` says that consensus is slow. That clock also never goes back, so a step
+of the wall clock cannot hold up a timeout or a link's rate limit.
+
+**What that left.** With 1 s on a link, a validator that restarted never got its links back. Both ends called at once, and the library turns a call
+away while its own is under way. Each validator now calls only those listed before it, and a handshake may take 6 s. What it fetches while it catches up is given longer too.
+
+**Tests.** `timeouts_grow_until_blocks_are_final_over_slow_links_and_shrink_again` and `timeouts_do_not_keep_growing_in_an_outage`, in `validator/src/consensus/tests`.
+Slow disks are tried only by `scripts/durability/slow_disks.py`.
+
+**Cost.** After a spell in which every view failed, a dead or hostile leader can cost up to 16 s once, until three blocks have been final.
+A handshake no longer checks the peer's clock, which was allowed to be a day off.

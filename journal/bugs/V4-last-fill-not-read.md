@@ -1,0 +1,21 @@
+# V4: the last resort left out a fill that the trader had been told of
+
+This is the validators' side of M4.
+
+**How it showed.** Every process was killed just after a daemon said `filled`. With all four validators' disks, the final balances lacked the fill.
+
+**Cause.** The last resort read only `ledger/`, which a validator writes up to half a second after it has sent a block out.
+
+**A fix that was not taken.** Holding a certified block back until it is written costs two syncs on the way of every verdict, and is not enough. A corrupt
+validator can put a certificate together from two honest signatures, and show it before any honest one has it.
+
+**Fix.** The block was on disk all along. Consensus gives a block to the core, which then signs it, only once the block and the votes that finalise it are synced.
+So every honest signer has it, which is two of four at least. `read_ledger` now reads on from `ledger/` into `consensus/`, and checks those votes against the genesis file
+(`consensus/kept.rs`). One such disk is enough. A block with a result is also written to `ledger/` at once, so that a validator which is started alone can nearly always serve it.
+
+One window is left. A validator that is catching up may be given blocks out of turn (V1) while their sync is still under way. Any other honest signer has them.
+
+**Test.** `a_block_that_anybody_has_been_shown_is_on_the_disk_of_each_of_its_signers`, in `validator/tests/loopback.rs`.
+
+**Cost.** Nothing on a verdict's way, and up to one more file a slot. The last resort copies consensus's final blocks, about the last 1,024, to a temporary folder,
+as the library writes to what it opens.

@@ -1,0 +1,14 @@
+# V8: a validator that was started once with another genesis file deleted its ledger
+
+**How it showed.** `bad_files.py`: "validator0 had 40 files of the ledger, and has 0".
+
+**Cause.** Nothing said whose data a folder held. At its start a validator removed every file after the first that did not verify, which with another genesis file
+is the first. One file that could not be read, for once, had the same effect on all after it.
+
+**Fix.** Every node, validator, relay and daemon stamps `data/` with the venue's id, and refuses to start on another venue's data (`Folder::claim_data`).
+An archive's record already did. And a validator removes nothing at its start: a file goes only when another is written in its place.
+
+**Tests.** `data_that_is_another_venues_is_refused_and_left_as_it_is`, in `cli/src/folder.rs`, and `a_file_that_cannot_be_read_for_once_costs_none_of_those_after_it`,
+in `validator/src/tests/chain.rs`.
+
+**Cost.** One more file, `data/venue`. A folder without it, or with a damaged one, is stamped at its next start.
