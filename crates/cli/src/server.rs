@@ -169,7 +169,7 @@ impl Server {
                 (!standing.is_voting).then_some("this validator is not voting: it is catching up, or see its log");
             let slow =
                 (standing.slowdown >= TOO_SLOW).then_some("consensus is slow: check the validators' disks and links");
-            gauges.set(height, slow.or(idle), &readings);
+            gauges.set(height, idle.or(slow), &readings);
         }
     }
 

@@ -49,6 +49,8 @@ pub struct Follower {
     ledger: Ledger,
     /// The latest that it has been sent, or has passed.
     checkpoint: Option<Arc<Snapshot>>,
+    /// The latest certificate that is short enough to show to a validator, whose disk may be an old one.
+    seen: Option<qm_protocol::Certificate>,
     sources: Vec<Source>,
     /// Where in `sources` to look next for a replacement.
     turn: usize,
@@ -132,6 +134,7 @@ impl Follower {
         Self {
             ledger,
             checkpoint: None,
+            seen: None,
             sources,
             turn: 0,
             silence: SILENCE,
@@ -211,6 +214,9 @@ impl Follower {
         (source.connected, source.heard, source.offer) = (true, None, None);
         self.teller.hurry();
         self.tell_time(now, out);
+        if let (Peer::Validator(_), Some(seen)) = (peer, &self.seen) {
+            send(vec![peer], LedgerMessage::Seen(seen.clone()), out);
+        }
         self.pending.iter().for_each(|it| send(vec![peer], LedgerMessage::Submit(it.transaction.clone()), out));
         self.ask(now, out);
     }
@@ -339,6 +345,9 @@ impl Follower {
         self.tell_time(now, out);
         for source in &mut self.sources {
             source.offer.take_if(|(snapshot, _)| snapshot.certificate.header.height <= applied.header.height);
+        }
+        if borsh::object_length(&next.certificate).is_ok_and(|bytes| bytes <= LedgerMessage::SEEN_BYTES) {
+            self.seen = Some(next.certificate.clone());
         }
         if let Some(state) = applied.snapshot {
             self.checkpoint = Some(Arc::new(Snapshot { certificate: next.certificate.clone(), state }));

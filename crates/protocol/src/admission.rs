@@ -73,6 +73,7 @@ pub enum Kind {
     Attest,
     Accuse,
     Clock,
+    Seen,
     Recall,
     ShortToArchive,
     Recalled,
@@ -108,6 +109,7 @@ impl Kind {
             [10, 7, ..] => Self::Rewind,
             [10, 8, ..] => Self::Accuse,
             [10, 9, ..] => Self::Clock,
+            [10, 10, ..] => Self::Seen,
             [11, ..] => Self::Fetch,
             [12, ..] => Self::Fetched,
             [13, ..] => Self::Body,
@@ -126,7 +128,10 @@ impl Kind {
     /// Whether it can take many times more memory than bytes, as it may hold a list of bulletins, or of empty lists.
     pub fn may_swell(self) -> bool {
         use Kind::*;
-        matches!(self, Certificate | Missed | Submit | Block | Abridged | Snapshot | Accuse | Recalled | Evidence)
+        matches!(
+            self,
+            Certificate | Missed | Submit | Block | Abridged | Snapshot | Accuse | Seen | Recalled | Evidence
+        )
     }
 }
 
@@ -166,6 +171,7 @@ impl Message {
             Self::Ledger(LedgerMessage::Rewind(_)) => Kind::Rewind,
             Self::Ledger(LedgerMessage::Accuse(_)) => Kind::Accuse,
             Self::Ledger(LedgerMessage::Clock(_)) => Kind::Clock,
+            Self::Ledger(LedgerMessage::Seen(_)) => Kind::Seen,
             Self::Fetch(_) => Kind::Fetch,
             Self::Fetched(..) => Kind::Fetched,
             Self::Body(..) => Kind::Body,
@@ -186,7 +192,7 @@ impl Recipient {
     pub fn takes(self, from: Peer, kind: Kind) -> bool {
         use Kind::*;
         let is_for_followers = matches!(kind, Block | Snapshot | Rejected);
-        let is_for_validators = matches!(kind, Submit | Follow | Rewind | Accuse | Clock);
+        let is_for_validators = matches!(kind, Submit | Follow | Rewind | Accuse | Clock | Seen);
         let is_for_archives = matches!(kind, Recall | ShortToArchive | Fetch | Follow);
         match (self, from) {
             (Self::Node, Peer::Node(_)) => matches!(kind, Work | ShortToNode | Proof | Fetch | Fetched),
@@ -284,6 +290,7 @@ impl Admission {
             Position | ShortToClient | BareReceipt | Release | Wanted | ShortToNode | Fetch => 0,
             Follow | Rewind | Attest | Clock | ShortToArchive | Progress => 0,
             Rejected => REASON_BYTES,
+            Seen => LedgerMessage::SEEN_BYTES,
             Carry | TradersPackets => ACCOUNTS_PER_MESSAGE * size_of::<Packet>(),
             MakersPackets => MAKERS_PER_MESSAGE * sizes.makers_packet,
             Batch => sizes.batch,

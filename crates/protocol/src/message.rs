@@ -99,6 +99,14 @@ pub enum LedgerMessage {
     Accuse(Box<crate::FalseProof>),
     /// To a validator, while the ledger's time is old: the sender's own.
     Clock(Time),
+    /// From a follower to a validator that it has just called: how far the ledger had got. It is a recent certificate
+    /// of at most [`LedgerMessage::SEEN_BYTES`].
+    Seen(crate::Certificate),
+}
+
+impl LedgerMessage {
+    /// Nearly every certificate is shorter, with a few dozen validators.
+    pub const SEEN_BYTES: usize = 4 << 10;
 }
 
 impl Message {

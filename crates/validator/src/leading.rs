@@ -73,7 +73,7 @@ impl Turn {
 impl Validator {
     /// When to propose, unless something comes first.
     pub(crate) fn propose_at(&self) -> Option<Time> {
-        let turn = self.turn.as_ref()?;
+        let turn = self.turn.as_ref().filter(|_| !self.lacks_final_blocks())?;
         if self.pool.has_urgent(&turn.transactions) || self.new_result(turn).is_some() {
             return Some(turn.since);
         }
@@ -141,6 +141,9 @@ impl Validator {
         }
         if self.is_stuffed(block) {
             return Judgement::Unsound("it holds more than a block may");
+        }
+        if self.lacks_final_blocks() {
+            return Judgement::Wait(None);
         }
         let not_before = block.time - self.venue.genesis.terms.span(1) / 2;
         if now < not_before {

@@ -183,6 +183,51 @@ fn a_file_that_cannot_be_read_for_once_costs_none_of_those_after_it() {
 }
 
 #[test]
+fn validators_whose_disks_are_all_old_make_no_block_in_place_of_one_that_a_follower_has() {
+    let mut lost = bench(None);
+    follow(&mut lost, GUEST, 0, 1);
+    lost.run(2 * SECOND);
+    let (peer, mut out) = (Peer::Validator(ValidatorId(0)), Vec::<Action<()>>::new());
+    let mut follower = qm_ledger::Follower::of_validators(lost.venue.clone(), 0);
+    for (at, message) in lost.received[&GUEST].clone() {
+        follower.receive(at, peer, message);
+        follower.advance(at, &mut out);
+    }
+    follower.connected(lost.now, peer, &mut out);
+
+    let mut restored = bench(None);
+    restored.run(SECOND);
+    restored.kill(3);
+    for action in out {
+        let Action::Send(_, message) = action else { continue };
+        restored.send(GUEST, 0..2, message);
+    }
+    let height = restored.chain.len();
+    restored.run(5 * SECOND);
+    assert_eq!(restored.chain.len(), height);
+
+    // They go on once a colleague has given them those blocks.
+    restored.chain = lost.chain.clone();
+    for (_, message) in lost.received[&GUEST].clone() {
+        restored.send(Peer::Validator(ValidatorId(3)), 0..3, Message::Ledger(message));
+    }
+    restored.run(2 * SECOND);
+    assert!(restored.core(0).ledger().height() > lost.chain.len() as u64);
+}
+
+#[test]
+fn a_forged_certificate_keeps_no_validator_from_voting() {
+    let mut bench = bench(None);
+    follow(&mut bench, GUEST, 0, 1);
+    bench.run(SECOND);
+    let (_, LedgerMessage::Block(mut block)) = bench.received[&GUEST][0].clone() else { panic!() };
+    block.certificate.header.height = u64::MAX;
+    bench.send(GUEST, 0..4, Message::Ledger(LedgerMessage::Seen(block.certificate)));
+    bench.run(SECOND);
+    assert_eq!(bench.chain.len(), 40);
+}
+
+#[test]
 fn each_validator_signs_the_certificates_that_it_sends() {
     let mut bench = bench(None);
     bench.run(SECOND);

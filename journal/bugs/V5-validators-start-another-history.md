@@ -1,0 +1,21 @@
+# V5: validators with empty or old disks started another history
+
+This is the validators' side.
+
+**How it showed.** After an outage, three validators were started without their `data/`, and founded the chain again (`empty_validators.py`). And three
+whose disks were old, two of them from backups, went on from there while the fourth was still starting (`old_disks.py`).
+
+**Cause.** To a quorum that has lost the same blocks, nothing on its own disks or its peers' shows the loss.
+
+**Fix.** Both need a word from outside `data/`.
+- `keygen` leaves a file `founding` in a validator's folder, and its first block removes it. With no journal and no such file, it never votes in the first views.
+- A follower shows its latest certificate to every validator that it calls. A validator that lacks that block neither proposes nor votes for one until it has it.
+  After a cold start with a validator missing, the others wait 2.5 s and not 0.75, as followers call once a second.
+
+**What is left.** If every process that has the later blocks is down or cut off for those 2.5 s, a quorum with old disks still goes on. To rule that out, every
+cold start would have to wait for all four validators, and one that is dead would then stop the ledger. A copy of the folder from before its first start has `founding` in it.
+
+**Tests.** `validators_with_empty_disks_never_found_the_chain_again`, in `validator/src/consensus/tests`, and
+`validators_whose_disks_are_all_old_make_no_block_in_place_of_one_that_a_follower_has`, in `validator/src/tests/chain.rs`.
+
+**Cost.** A new message, `Seen`. A cold start with one validator down takes 1.75 s longer. A validator must be able to write in its own folder, once.
