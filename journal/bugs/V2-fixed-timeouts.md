@@ -11,6 +11,7 @@ of the wall clock cannot hold up a timeout or a link's rate limit.
 
 **What that left.** With 1 s on a link, a validator that restarted never got its links back. Both ends called at once, and the library turns a call
 away while its own is under way. Each validator now calls only those listed before it, and a handshake may take 6 s. What it fetches while it catches up is given longer too.
+With 500 ms a sync, a proposal could take more than the 3 s by which a voter lets its time be old, so that bound now grows with the timeouts.
 
 **Tests.** `timeouts_grow_until_blocks_are_final_over_slow_links_and_shrink_again` and `timeouts_do_not_keep_growing_in_an_outage`, in `validator/src/consensus/tests`.
 Slow disks are tried only by `scripts/durability/slow_disks.py`.

@@ -136,7 +136,7 @@ impl Validator {
     }
 
     fn judge(&self, now: Time, Proposal { block, seen, .. }: &Proposal) -> Judgement {
-        if block.time > *seen + AHEAD || (block.time < *seen - BEHIND && !self.may_be_old(block)) {
+        if block.time > *seen + AHEAD || (block.time < *seen - BEHIND - self.allowance && !self.may_be_old(block)) {
             return Judgement::Unsound("its time is far from this validator's clock");
         }
         if self.is_stuffed(block) {

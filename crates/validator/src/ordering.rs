@@ -7,6 +7,7 @@
 //! - It may skip blocks that a quorum has certified. The core then fetches them from its peers.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 /// What the ordering service asks of the core. A request may be abandoned without notice.
 #[derive(Clone, Debug)]
@@ -32,6 +33,8 @@ pub enum Request<B> {
         /// The block.
         block: Arc<B>,
     },
+    /// From now on a view may take this much longer than usual, and so may a proposal's journey.
+    Allow(Duration),
 }
 
 /// What the core tells the ordering service.

@@ -39,6 +39,7 @@ async fn core(desk: Desk<u64>, mut requests: mpsc::UnboundedReceiver<Request<u64
                 Reply::Proposed { ticket, block: Arc::new(ticket) }
             }
             Request::Vet { ticket, .. } => Reply::Vetted { ticket, sound: true },
+            Request::Allow(_) => continue,
             Request::Final { height, .. } => {
                 highest.send_modify(|highest| *highest = height.max(*highest));
                 Reply::Stored(height)

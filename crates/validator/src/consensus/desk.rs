@@ -17,7 +17,7 @@ use commonware_utils::channel::oneshot;
 use commonware_utils::sync::Mutex;
 use futures::StreamExt;
 
-use super::{Entry, Hash, Payload, Runtime, Scheme};
+use super::{Entry, Hash, Payload, Runtime, Scheme, VIEW_TIMEOUT};
 use crate::{Reply, Request};
 
 /// The most ancestors that a proposer is shown. Repeating a transaction from an older one does no harm.
@@ -124,15 +124,18 @@ impl<B: Payload> Desk<B> {
     }
 
     pub(super) fn note_slowdown(&self, slowdown: u32) {
-        self.0.lock().slowdown = slowdown;
+        let mut state = self.0.lock();
+        state.slowdown = slowdown;
+        (state.ask)(Request::Allow(VIEW_TIMEOUT * (slowdown - 1)));
     }
 
     /// Forgets an earlier run of consensus.
     pub(super) fn reconnect(&self) {
+        self.note_slowdown(1);
         let mut state = self.0.lock();
         state.unstored.clear();
         state.finalized.clear();
-        (state.tip, state.delivered, state.voted_at, state.slowdown) = (None, 0, None, 1);
+        (state.tip, state.delivered, state.voted_at) = (None, 0, None);
     }
 
     /// Of the blocks with finalizations of their own that have not been delivered, the last up to `height`, and the next.

@@ -212,6 +212,7 @@ async fn count_blocks(
                 record.asked[index] += 1;
                 desk.reply(Reply::Vetted { ticket, sound: record.distrusted != Some(*block as usize % 4) });
             }
+            Request::Allow(_) => {}
             Request::Final { height, block } => {
                 let signs_up_to = record.signs_up_to;
                 let (first, given, _) = record.chain.entry(height).or_insert((*block, [].into(), context.current()));
