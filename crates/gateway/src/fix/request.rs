@@ -11,6 +11,9 @@ use super::tag::{self, kind};
 use super::wire::{Flaw, Message, Why, digits};
 use crate::{Code, Listing, OrderRequest, Problem};
 
+/// A refusal names up to this many.
+const NAMED_FIELDS: usize = 8;
+
 /// An application message, read.
 pub enum Request {
     /// A NewOrderSingle that the venue could take.
@@ -67,9 +70,10 @@ fn order(message: &Message, listing: &Listing) -> Result<Request, Flaw> {
         let advice = "only fill-or-kill limit orders are taken: send OrdType (40=2) and TimeInForce (59=4)";
         return Ok(Request::BadOrder { id, why: Refusal::Unsupported, advice: advice.into() });
     }
-    let limit = message.required(tag::PRICE)?.into();
-    let is_repeat = message.flag(tag::POSS_DUP_FLAG);
-    let first_sent = message.time(if is_repeat { tag::ORIG_SENDING_TIME } else { tag::SENDING_TIME })?;
+    if let Err(problem) = check_honoured(message) {
+        return Ok(Request::BadOrder { id, why: Refusal::Unsupported, advice: problem.message });
+    }
+    let (limit, first_sent) = (message.required(tag::PRICE)?.into(), first_sent(message)?);
     let request = lots(size).map(|size| OrderRequest { id: id.clone(), side, size, symbol, limit, retry_slots: 0 });
     Ok(match request.and_then(|request| request.order(listing).map(|_| request)) {
         Ok(request) => Request::Order { request, first_sent },
@@ -84,10 +88,32 @@ fn quote(message: &Message, listing: &Listing) -> Result<Request, Flaw> {
     }
     let (symbol, side) = (message.required(tag::SYMBOL)?, message.optional(tag::SIDE)?.map(side).transpose()?);
     let size = message.optional(tag::ORDER_QTY)?;
-    Ok(match listing.asset(symbol).and_then(|_| size.map(lots).transpose()) {
+    Ok(match check_honoured(message).and(listing.asset(symbol)).and_then(|_| size.map(lots).transpose()) {
         Ok(size) => Request::Quote { symbol: symbol.into(), side, size },
         Err(problem) => Request::Refused(reports::no_quote(message, &problem)),
     })
+}
+
+fn check_honoured(message: &Message) -> Result<(), Problem> {
+    let unhonoured = message.fields.iter().filter(|(tag, value)| !tag::is_honoured(*tag, value));
+    let names = Vec::from_iter(unhonoured.map(|&(tag, _)| tag::name(tag)).take(NAMED_FIELDS)).join(", ");
+    if names.is_empty() {
+        return Ok(());
+    }
+    Err(Code::Malformed.because(format!("the venue cannot honour {names}: send it without, if it then means the same")))
+}
+
+/// An engine's resend says when it was first sent. An application's is a new message, whose age only its body shows.
+fn first_sent(message: &Message) -> Result<Time, Flaw> {
+    let mut first = message.time(tag::SENDING_TIME)?;
+    let has_original = message.optional(tag::ORIG_SENDING_TIME)?.is_some();
+    if has_original || message.flag(tag::POSS_DUP_FLAG) {
+        first = first.min(message.time(tag::ORIG_SENDING_TIME)?);
+    }
+    if message.optional(tag::POSS_RESEND)?.is_some_and(|flag| flag != "N") {
+        first = first.min(message.time(tag::TRANSACT_TIME)?);
+    }
+    Ok(first)
 }
 
 fn side(text: &str) -> Result<Side, Flaw> {

@@ -42,6 +42,7 @@ tags! {
     TEXT Text 58,
     TIME_IN_FORCE TimeInForce 59,
     TRANSACT_TIME TransactTime 60,
+    POSS_RESEND PossResend 97,
     ENCRYPT_METHOD EncryptMethod 98,
     ORD_REJ_REASON OrdRejReason 103,
     HEART_BT_INT HeartBtInt 108,
@@ -68,6 +69,40 @@ tags! {
     MID_PX MidPx 631,
     QUOTE_REQUEST_REJECT_REASON QuoteRequestRejectReason 658,
     ORD_STATUS_REQ_ID OrdStatusReqID 790,
+}
+
+/// The tags that an order or a request for a quote may have, whatever their values. Either they are read, or they say
+/// nothing of what is to be traded, for whom, when or at what price. Any other might, so it is refused.
+#[rustfmt::skip]
+const UNDERSTOOD: &[u32] = &[
+    // The header and the trailer, less what would pass the message on to another firm, or hide fields.
+    MSG_SEQ_NUM, POSS_DUP_FLAG, SENDER_COMP_ID, SENDING_TIME, TARGET_COMP_ID, POSS_RESEND, ORIG_SENDING_TIME,
+    50, 57, 142, 143,   // the sender's and the target's SubID and LocationID
+    115, 116, 144,      // OnBehalfOfCompID, and the same
+    347, 369,           // MessageEncoding, LastMsgSeqNumProcessed
+    627, 628, 629, 630, // the hops
+    89, 93,             // Signature
+    // The terms.
+    CL_ORD_ID, SYMBOL, SIDE, ORDER_QTY, ORD_TYPE, PRICE, TIME_IN_FORCE, TRANSACT_TIME, QUOTE_REQ_ID, NO_RELATED_SYM,
+    // The sender's own notes.
+    TEXT, 354, 355,     // EncodedText
+    21,                 // HandlInst
+    526, 583,           // SecondaryClOrdID, ClOrdLinkID
+    528, 582,           // OrderCapacity, CustOrderCapacity
+];
+
+/// The tags that it may have with one value, which says what the venue does anyway.
+const USUAL: [(u32, &str); 5] = [
+    (167, "CS"), // SecurityType: common stock
+    (423, "2"),  // PriceType: for each unit
+    (854, "0"),  // QtyType: units
+    (63, "0"),   // SettlType: regular
+    (QUOTE_TYPE, "0"),
+];
+
+/// Whether the venue does all that this field of a request can mean.
+pub fn is_honoured(tag: u32, value: &str) -> bool {
+    UNDERSTOOD.contains(&tag) || USUAL.contains(&(tag, value))
 }
 
 /// The tags that give the length of a field of raw data, each with that field's tag. Raw data may hold a separator.

@@ -251,6 +251,35 @@ fn an_order_is_read_exactly_or_refused_with_what_to_change() {
     }
 }
 
+fn read_order(more: &str) -> Result<Request, Flaw> {
+    Request::read(&from_client(&format!("D|11=a|55=ACME|54=1|38=1|40=2|44=5|59=4|{more}"), START), &Listing::example())
+}
+
+#[test]
+fn an_order_with_a_field_that_is_not_honoured_is_rejected_by_its_name() {
+    let fields = "167=OPT 65=PRA 15=JPY 48=JP3633400001 423=9 126=20200101-00:00:00 168=20990101-00:00:00 1=FUND \
+                  18=6 99=4 128=OTHER 152=100 453=1 854=1 63=6 9999=x";
+    for field in fields.split(' ') {
+        let Ok(Request::BadOrder { advice, .. }) = read_order(&format!("167=CS|{field}")) else { panic!("{field}") };
+        assert!(advice.contains(&format!("tag {}:", field.split('=').next().unwrap())), "{advice}");
+    }
+    assert!(matches!(read_order("21=1|50=desk|58=hello|60=20200101-00:00:00|167=CS|423=2"), Ok(Request::Order { .. })));
+    let quote = Request::read(&from_client("R|131=q|146=1|55=ACME|167=OPT", START), &Listing::example());
+    assert!(matches!(quote, Ok(Request::Refused(answer)) if answer.get(58).unwrap().contains("tag 167")));
+}
+
+#[test]
+fn an_order_that_its_application_sends_again_is_as_old_as_it_says() {
+    let earlier = START - Duration::from_secs(3600);
+    let (then, now) = (timestamp(earlier), timestamp(START));
+    for more in
+        [format!("97=Y|60={then}"), format!("97=Y|122={then}|60={now}"), format!("97=Y|43=Y|122={now}|60={then}")]
+    {
+        assert!(matches!(read_order(&more), Ok(Request::Order { first_sent, .. }) if first_sent == earlier), "{more}");
+    }
+    assert!(read_order("97=Y").is_err_and(|flaw| flaw.advice.contains("TransactTime (60) is missing")));
+}
+
 fn ticket(state: OrderState, receipts: u8, reason: Option<Reason>) -> Ticket {
     Ticket {
         number: 7,
