@@ -168,13 +168,17 @@ pub struct Recalled {
     pub proof: Option<Checked>,
 }
 
-/// As the reports of the same names, but this is final: a slot is unchecked if its proof has expired, or never came.
+/// What the archives' fingerprints of a slot showed. All but the last are final.
 #[derive(Clone, Debug, PartialEq, Eq)]
-#[allow(missing_docs, reason = "the reports say it")]
 pub enum Checked {
+    /// As [`Report::Proved`].
     Proved,
+    /// As [`Report::Mismatch`].
     Mismatch(Vec<Account>),
+    /// Every archive has supplied the slot without them: its proof has expired, or never came.
     Unchecked,
+    /// One archive had none, and another has yet to say. The slot will be reported again.
+    Pending,
 }
 
 /// One trader's slot.

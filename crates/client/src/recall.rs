@@ -6,6 +6,8 @@
 //!    **gap**. So do all those before its start, for an embedder that has no records, and each result whose
 //!    fingerprints the relays did not supply.
 //! 3. It goes on asking for its gaps, for as long as it has any, and reports each slot when it comes.
+//! 4. A slot that comes without its fingerprints stays a gap until every archive has supplied it so. Otherwise one
+//!    archive could hide a false proof that another has.
 //!
 //! **What it asks for, and when, does not depend on any order.** It asks for every slot that it lacks, for all its
 //! accounts, at the send point. A worker checks each answer without unmasking anything, and the outcomes are read at the
@@ -42,6 +44,8 @@ pub(crate) struct Recalling {
     pub behind_since: Option<Time>,
     /// Those that are linked, and what each has been asked and has not answered.
     links: BTreeMap<ArchiveId, Option<(Range<Slot>, Time)>>,
+    /// The slots of the gaps that each has supplied without their fingerprints. It is not asked for those again.
+    denied: BTreeMap<ArchiveId, Gaps>,
     is_calling: bool,
     /// How many requests it has made, and how many since one last brought anything.
     turn: usize,
@@ -49,7 +53,7 @@ pub(crate) struct Recalling {
     /// It makes no request before this, or while an answer is being checked or waits to be read.
     ask_at: Time,
     checking: usize,
-    checked: Vec<Vec<Past>>,
+    checked: Vec<(ArchiveId, Vec<Past>)>,
 }
 
 /// An archive's answer, on its way to the client's worker or back from it.
@@ -98,15 +102,30 @@ impl Recalling {
         let Work::Checked(archive, checked) = work else { return };
         (self.checking, self.ask_at) = (self.checking - 1, Time(0));
         match checked {
-            Ok(past) => self.checked.push(past),
+            Ok(past) => self.checked.push((archive, past)),
             Err(fault) => out.push(report(Report::Trouble(Trouble::Archive { archive, fault }))),
         }
     }
 
+    /// The gaps, less what this archive has denied.
+    fn wanted_of(&self, archive: ArchiveId) -> Gaps {
+        let mut wanted = self.gaps.clone();
+        self.denied.get(&archive).into_iter().flat_map(Gaps::ranges).for_each(|slots| _ = wanted.remove(slots));
+        wanted
+    }
+
+    /// Notes that an archive has supplied a slot without its fingerprints, and gives how many now have.
+    fn deny(&mut self, archive: ArchiveId, slot: Slot) -> usize {
+        self.denied.entry(archive).or_default().insert(slot..slot.next());
+        self.fruitless = 0;
+        self.denied.values().filter(|denied| denied.contains(slot)).count()
+    }
+
     /// Turn about, the end of the latest gap, which matters most to a client that has lost its disk, and each gap from its
     /// start, which is where one that was away had its last orders.
-    fn gap_to_ask_for(&self, round: usize) -> Option<Range<Slot>> {
-        let (gaps, latest) = (self.gaps.ranges(), self.gaps.ranges().last()?);
+    fn gap_to_ask_for(&self, archive: ArchiveId, round: usize) -> Option<Range<Slot>> {
+        let wanted = self.wanted_of(archive);
+        let (gaps, latest) = (wanted.ranges(), wanted.ranges().last()?);
         Some(if round.is_multiple_of(2) {
             Slot(latest.end.0.saturating_sub(RECALL_SLOTS)).max(latest.start)..latest.end
         } else {
@@ -142,14 +161,16 @@ impl Client {
         }
         let is_free =
             |asked: &Option<(_, Time)>| asked.as_ref().is_none_or(|(_, at)| *at + terms.span(ANSWER_SLOTS) < now);
-        let free = Vec::from_iter(recalling.links.iter().filter(|(_, asked)| is_free(asked)).map(|(&id, _)| id));
+        let mut free = Vec::from_iter(recalling.links.iter().filter(|(_, asked)| is_free(asked)).map(|(&id, _)| id));
+        free.retain(|&archive| is_behind || recalling.wanted_of(archive).count() > 0);
         if free.is_empty() || now < recalling.ask_at || recalling.checking > 0 || !recalling.checked.is_empty() {
             return;
         }
         // A relay that only claims to lack the next slot must not keep the gaps from their turn.
         let (archive, round) = (free[recalling.turn % free.len()], recalling.turn / free.len());
         let is_turn_of_next = is_behind && (recalling.behind_since.is_some() || round.is_multiple_of(2));
-        let gap = recalling.gap_to_ask_for(if is_behind { round / 2 } else { round }).filter(|_| !is_turn_of_next);
+        let gap =
+            recalling.gap_to_ask_for(archive, if is_behind { round / 2 } else { round }).filter(|_| !is_turn_of_next);
         let Some(slots) = gap.or(is_behind.then_some(self.next..self.outbox.slot())) else { return };
         if recalling.fruitless > 2 * self.config.archives.len() * (recalling.gaps.ranges().len() + 1) {
             (recalling.fruitless, recalling.ask_at) = (0, now + terms.span(REST_SLOTS));
@@ -170,7 +191,8 @@ impl Client {
                 out.push(report(Report::Recovered(Arc::new(std::mem::take(batch)))));
             }
         };
-        for past in std::mem::take(&mut self.recalling.checked).into_iter().flatten() {
+        let answers = std::mem::take(&mut self.recalling.checked).into_iter();
+        for (archive, past) in answers.flat_map(|(archive, all)| all.into_iter().map(move |past| (archive, past))) {
             match past {
                 Past::Outage(slots) => {
                     batch.void.extend(self.recalling.gaps.remove(&slots));
@@ -185,13 +207,20 @@ impl Client {
                     let (settled, alarms) = reading.read(now);
                     inbox.wronged.extend(alarms.iter().filter_map(Trouble::alarm).map(|(_, account)| account));
                     let proof = keys.map(|keys| match self.mismatches(slot, &inbox, &keys) {
+                        None if self.recalling.deny(archive, slot) < self.config.archives.len() => Checked::Pending,
                         None => Checked::Unchecked,
                         Some(wrong) if wrong.is_empty() => Checked::Proved,
                         Some(wrong) => Checked::Mismatch(wrong),
                     });
                     batch.void.extend(self.recalling.gaps.remove(&self.before_admission(slot, &settled.verdict)));
+                    let alone = slot..slot.next();
+                    if proof == Some(Checked::Pending) {
+                        self.recalling.gaps.insert(alone);
+                    } else {
+                        self.recalling.gaps.remove(&alone);
+                        self.recalling.denied.values_mut().for_each(|denied| _ = denied.remove(&alone));
+                    }
                     batch.slots.push(Recalled { settled, alarms, proof });
-                    self.recalling.gaps.remove(&(slot..slot.next()));
                     if slot == self.next {
                         self.overtake(slot, out);
                         self.move_on(slot.next(), out);

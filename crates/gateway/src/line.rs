@@ -170,6 +170,7 @@ impl Line {
         match proof {
             Some(Checked::Proved) => self.status.proved = self.status.proved.max(Some(slot.0)),
             Some(Checked::Mismatch(_)) => self.mismatch(slot),
+            Some(Checked::Pending) => self.mark.unchecked.insert(slot..slot.next()),
             Some(Checked::Unchecked) | None => {}
         }
     }

@@ -103,6 +103,7 @@ impl<K: Keeper> Rig<K> {
             packets: digest,
             outcomes: digest,
             references: [Some(qm_market::Price(10_000)); 2].into_iter().collect(),
+            transferred: Vec::new(),
         };
         let mut settled =
             Settled { slot: Slot(slot), verdict, digest, heard: self.now, traders: vec![], makers: vec![] };

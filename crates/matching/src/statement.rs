@@ -100,6 +100,15 @@ impl StatementReader {
         }
     }
 
+    /// Forgets a balance that has moved by an unknown amount. Both of the cash's words go, as a word from before the
+    /// move and one from after it would join to a sum that the account never had.
+    pub fn forget(&mut self, holding: Holding) {
+        match holding {
+            Holding::Lots(asset) => self.lots.get_mut(asset.index()).into_iter().for_each(|lots| *lots = None),
+            Holding::Cash => (self.cash_residue, self.cash_roughly) = (None, None),
+        }
+    }
+
     fn add(&mut self, holding: Holding, amount: i64) {
         let balance = match holding {
             Holding::Lots(asset) => self.lots.get_mut(asset.index()).and_then(Option::as_mut),

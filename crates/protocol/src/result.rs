@@ -1,7 +1,7 @@
 //! How a slot ends.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qm_market::{ReferencePrices, Slot};
+use qm_market::{Account, Holding, ReferencePrices, Slot};
 use qm_mpc::{JobId, Reveal};
 use qm_primitives::{Digest, NodeId, Pages, Signature, Statement, Words, encode};
 
@@ -82,6 +82,8 @@ pub enum Verdict {
         outcomes: Digest,
         /// The references that it was matched on, as they were announced.
         references: ReferencePrices,
+        /// The balances that had a deposit or a withdrawal in it, covered or not. Their owners must learn them afresh.
+        transferred: Vec<(Account, Holding)>,
     },
     /// Nothing happened in the slot.
     Refused(Refusal),

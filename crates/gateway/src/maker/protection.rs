@@ -28,6 +28,9 @@ pub struct Stops {
     pub(super) jumps: BTreeMap<u8, [u32; 2]>,
     /// By asset, the latest reference that the guard has seen.
     pub(super) references: BTreeMap<u8, u32>,
+    /// By asset, the first slot without the last streamed rule. The rule itself is not kept, and it may have been a
+    /// stop or a cap, so a daemon that no longer has it quotes nothing in that asset before then.
+    pub(super) streamed_until: BTreeMap<u8, Slot>,
     /// Whether any rule has had a cap since the last reset. One that has lapsed may be streamed again.
     pub(super) has_had_cap: bool,
     /// The fills up to this number count towards no cap: they are too old, or from before the last reset.

@@ -172,8 +172,10 @@ impl Quoter {
 
     pub(crate) fn stream(&mut self, line: &mut Line, now: Time, rules: &RuleSet) -> Result<Quoting, Problem> {
         let (checked, slot) = (rules.checked(&line.listing)?, line.next_to_send(now)?);
+        let lapses = Slot(slot.0 + u64::from(rules.life_slots));
         for (asset, rule) in checked {
-            self.positions[asset.index()].set_streamed(Some((rule, Slot(slot.0 + u64::from(rules.life_slots)))), slot);
+            self.positions[asset.index()].set_streamed(Some((rule, lapses)), slot);
+            line.mark.stops.streamed_until.insert(asset.0, lapses);
         }
         Ok(self.requote(line, now))
     }
@@ -254,6 +256,14 @@ impl Quoter {
             ));
         }
         require(line.mark.stops.halted.is_none(), "the maker is halted")?;
+        if let Some(lapses) = line.mark.stops.streamed_until.get(&asset.0)
+            && position.streamed.is_none()
+            && slot < *lapses
+        {
+            return Err(format!(
+                "a streamed rule stands until slot {lapses}, and a restart has lost it: send a rule again"
+            ));
+        }
         require(line.mark.alarm.is_none(), "the daemon has an alarm: see its status")?;
         require(
             self.first_sent <= line.mark.next,
@@ -320,7 +330,7 @@ impl Quoter {
         if !line.is_latest(settled.slot) {
             return;
         }
-        line.tally.add_maker(settled.slot, own);
+        line.tally.add_maker(settled, own);
         let is_old = |(_, slot): &mut (u64, Slot)| slot.0 + u64::from(*WINDOW_SLOTS.end()) < settled.slot.0;
         while let Some((number, _)) = self.counted.pop_front_if(is_old) {
             line.mark.stops.forgiven = number;

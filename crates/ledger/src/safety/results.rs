@@ -118,9 +118,10 @@ impl Safety {
         self.hand_on(cx, attempt.job);
         let (packets, outcomes) = (attempt.packets.root(), claim.outcomes);
         let (claim, references) = (claim.digest(), attempt.references.clone());
+        let transferred = attempt.transfers.iter().map(|it| (it.transfer.account, it.transfer.holding)).collect();
         self.give_verdict(
             cx,
-            Verdict::Result { claim, epoch, tape, roster, below_floor, packets, outcomes, references },
+            Verdict::Result { claim, epoch, tape, roster, below_floor, packets, outcomes, references, transferred },
             out,
         );
         self.announce_proof(cx, slot, out);
