@@ -19,11 +19,11 @@ BPS_PER_100_LOTS, MOST_BPS = 0.25, 20
 if len(sys.argv) != 4 or not Path(sys.argv[1], "address").exists():
     sys.exit(f"{__doc__}\nThe folder must be that of a running daemon.")
 folder, symbol, target = Path(sys.argv[1]), sys.argv[2], int(sys.argv[3])
-address, token = ((folder / name).read_text().strip() for name in ("address", "token"))
 direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 def call(path, body=None):
+    token, address = ((folder / name).read_text().strip() for name in ("pass", "address"))
     data = body and json.dumps(body).encode()
     request = urllib.request.Request(f"http://{address}/v1/{path}", data, {"Authorization": f"Bearer {token}"})
     with direct.open(request, timeout=30) as answer:

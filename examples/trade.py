@@ -21,14 +21,14 @@ direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))  # no prox
 def call(path, body=None):
     """Every call is safe to repeat, an order too, because an id is never traded twice."""
     for _ in range(60):
-        address, token = ((folder / name).read_text().strip() for name in ("address", "token"))
+        token, address = ((folder / name).read_text().strip() for name in ("pass", "address"))
         data = body and json.dumps(body).encode()
         request = urllib.request.Request(f"http://{address}/v1/{path}", data, {"Authorization": f"Bearer {token}"})
         try:
             with direct.open(request, timeout=30) as answer:
                 return json.load(answer)
         except urllib.error.HTTPError as refusal:
-            if refusal.code not in (429, 503):
+            if refusal.code not in (401, 429, 503):
                 sys.exit(json.load(refusal)["message"])
         except OSError:
             pass  # the daemon may be restarting

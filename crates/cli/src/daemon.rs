@@ -1,5 +1,6 @@
 //! `quillmark trader`, `maker` and `console`.
 
+use std::fs::File;
 use std::io::IsTerminal;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -11,7 +12,8 @@ use qm_gateway::fix::{Acceptor, FixSettings};
 use qm_gateway::http::{self, Access, Token};
 use qm_gateway::{Console, Desk, Event, Keeper, Listing, Maker, Office, RuleSet, Setup};
 use qm_market::{Account, MakerId, TraderId};
-use qm_net::Meter;
+use qm_net::{Meter, make_private_folder, write_privately};
+use qm_primitives::{Digest, VerifyingKey, encode};
 use qm_protocol::{RelayId, Secrets, Venue};
 use tokio::net::TcpListener;
 use tokio::sync::broadcast::error::RecvError;
@@ -96,6 +98,8 @@ pub struct RunConsole {
 /// Something that has started, and serves until it is dropped.
 pub struct Serving {
     pub address: SocketAddr,
+    /// A daemon's pass, locked. It is dropped before the tasks, which have the port.
+    pass: Option<File>,
     tasks: JoinSet<Result<()>>,
 }
 
@@ -145,7 +149,7 @@ impl Premises {
         let listener = self.listen("--listen", address).await?;
         let file = self.folder.join("token");
         let token = Token::read_or_make(&file).with_context(|| format!("cannot use {}", file.display()))?;
-        let account = find_account(&venue, &secrets).await?;
+        let account = find_account(&folder, &venue, &secrets).await?;
         let relays = if self.relays.is_empty() { usual_relays(&venue, account) } else { self.relays.clone() };
         let relays = relays.into_iter().map(RelayId).collect();
         let (via, send_lead) = (config.via, self.send_lead_ms.or(config.send_lead_ms).map(Duration::from_millis));
@@ -159,21 +163,28 @@ impl Premises {
             send_lead,
             meter: Meter::default(),
         };
-        Ok(Opened { account, setup, access: Access { token, names: self.host_names.clone() }, listener })
+        Ok(Opened {
+            account,
+            setup,
+            access: Access { token, pass: Token::random(), names: self.host_names.clone() },
+            listener,
+        })
     }
 
-    /// Leaves the address in the folder, where the other commands look for it.
+    /// Leaves the address and the pass in the folder, where the other commands look for them.
     fn serve<K: Keeper>(
         &self,
         office: Office<K>,
         (venue, meter): (&Venue, &Meter),
-        listener: TcpListener,
-        routes: http::Router,
+        (listener, access): (TcpListener, Access),
+        routes: fn(Office<K>, Access) -> http::Router,
     ) -> Result<Serving> {
         let monitor = self.monitor.clone().or(Folder(self.folder.clone()).config()?.monitor);
         let gauges = Gauges::serve(venue, meter, monitor.as_deref())?;
-        let mut serving = start_serving(listener, routes)?;
+        let pass = access.pass.clone();
+        let mut serving = start_serving(listener, routes(office.clone(), access))?;
         std::fs::write(self.folder.join("address"), format!("{}\n", serving.address))?;
+        serving.pass = Some(crate::pass::publish(&self.folder, &pass)?);
         serving.tasks.spawn(async move {
             loop {
                 tokio::select! {
@@ -209,8 +220,7 @@ impl RunTrader {
         let fix =
             FixSettings { name: self.fix_name.clone(), token: access.token.clone(), journal: setup.folder.join("fix") };
         let desk = Desk::start(setup, trader)?;
-        let routes = http::trader(desk.clone(), access);
-        let mut serving = self.premises.serve(desk.clone(), (&venue, &meter), listener, routes)?;
+        let mut serving = self.premises.serve(desk.clone(), (&venue, &meter), (listener, access), http::trader)?;
         if let Some(address) = &self.fix {
             let listener = self.premises.listen("--fix", address).await?;
             let acceptor = Acceptor::open(desk.clone(), fix).context("cannot open the FIX journal")?;
@@ -236,8 +246,7 @@ impl RunMaker {
         let file = self.rules.clone().or(Some(self.premises.folder.join("rules.toml")).filter(|file| file.exists()));
         let rules = file.map(|file| read_rules(&file, &Listing::of(&venue.genesis))).transpose()?;
         let maker = Maker::start(setup, id, &rules.unwrap_or_default())?;
-        let routes = http::maker(maker.clone(), access);
-        Ok((self.premises.serve(maker.clone(), (&venue, &meter), listener, routes)?, maker))
+        Ok((self.premises.serve(maker.clone(), (&venue, &meter), (listener, access), http::maker)?, maker))
     }
 
     pub async fn run(self) -> Result<()> {
@@ -279,7 +288,7 @@ impl RunConsole {
 }
 
 fn start_serving(listener: TcpListener, routes: http::Router) -> Result<Serving> {
-    let mut serving = Serving { address: listener.local_addr()?, tasks: JoinSet::new() };
+    let mut serving = Serving { address: listener.local_addr()?, pass: None, tasks: JoinSet::new() };
     serving.tasks.spawn(async { match http::serve(listener, routes).await {} });
     Ok(serving)
 }
@@ -291,14 +300,28 @@ pub fn read_rules(file: &Path, listing: &Listing) -> Result<RuleSet> {
     rules.with_context(|| format!("{} is wrong", file.display()))
 }
 
-async fn find_account(venue: &Arc<Venue>, secrets: &Secrets) -> Result<Account> {
+async fn find_account(folder: &Folder, venue: &Arc<Venue>, secrets: &Secrets) -> Result<Account> {
     let (genesis, key) = (&venue.genesis, secrets.identity.public());
     let [trader, maker] =
         [&genesis.traders, &genesis.makers].map(|all| all.iter().position(|(keys, _)| keys.identity == key));
     let founding =
         trader.map(|at| Account::Trader(TraderId(at as u32))).or(maker.map(|at| Account::Maker(MakerId(at as u16))));
-    let admitted = if founding.is_some() { founding } else { Reader::connect(venue).await?.account_of(&key) };
-    admitted.context("the venue has no account with this folder's key: have the custodian admit its public.json")
+    if let Some(account) = founding {
+        return Ok(account);
+    }
+    // The ledger is asked only once, so that a later start needs no validator.
+    let (file, owner) = (folder.data().join("account"), (venue.id, key));
+    let kept =
+        std::fs::read(&file).ok().and_then(|bytes| borsh::from_slice::<((Digest, VerifyingKey), Account)>(&bytes).ok());
+    if let Some((_, account)) = kept.filter(|(of, _)| *of == owner) {
+        return Ok(account);
+    }
+    let account = Reader::connect(venue, folder.config()?.via).await?.account_of(&key);
+    let account =
+        account.context("the venue has no account with this folder's key: have the custodian admit its public.json")?;
+    make_private_folder(&folder.data())?;
+    write_privately(&file, &[&encode(&(owner, account))])?;
+    Ok(account)
 }
 
 /// Spreads accounts over the relays.

@@ -1,14 +1,14 @@
 //! A process's folder: `config.toml`, `key`, and `data/`.
 
 use std::collections::BTreeMap;
-use std::fs::{self, DirBuilder, File, OpenOptions};
+use std::fs::{self, File, OpenOptions};
 use std::io::Write;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use qm_net::FolderDisk;
+use qm_net::{FolderDisk, make_private_folder, write_atomically};
 use qm_protocol::{Disk, Endpoint, Secrets, Venue};
 use qm_selftest::Extent;
 use serde::{Deserialize, Serialize};
@@ -18,6 +18,9 @@ use zeroize::Zeroizing;
 const STAMP: &str = "venue";
 /// The file beside `data/` without which a validator never helps to make a first block.
 const FOUNDING: &str = "founding";
+
+/// For some of the addresses in the genesis file, what to dial instead, such as a proxy.
+pub type Via = BTreeMap<String, String>;
 
 /// An operator's own choices. Only `genesis` is needed.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -49,9 +52,9 @@ pub struct Config {
     /// For a validator, when a third or more have lost their disks: start again together with all the others.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub recover: bool,
-    /// For some of the addresses in the genesis file, what to dial instead, such as a proxy.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub via: BTreeMap<String, String>,
+    /// It holds for every call that is made with this folder.
+    #[serde(default, skip_serializing_if = "Via::is_empty")]
+    pub via: Via,
 }
 
 /// Everything that one process keeps.
@@ -61,8 +64,7 @@ pub struct Folder(pub PathBuf);
 impl Folder {
     /// Makes a folder with these settings and keys.
     pub fn create(path: PathBuf, config: &Config, secrets: &[Secrets]) -> Result<Self> {
-        fs::create_dir_all(&path).with_context(|| format!("cannot make {}", path.display()))?;
-        Self(path.clone()).configure(config)?;
+        make_private_folder(&path).with_context(|| format!("cannot make {}", path.display()))?;
         let mut text = Zeroizing::new(String::with_capacity(65 * secrets.len()));
         for secret in secrets {
             text.push_str(&Zeroizing::new(hex::encode(secret.seed())));
@@ -70,12 +72,14 @@ impl Folder {
         }
         let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path.join("key"))?;
         file.write_all(text.as_bytes()).and_then(|()| file.sync_all()).context("cannot write the key")?;
-        Ok(Self(path))
+        // That syncs the folder, and so the key's name in it.
+        let folder = Self(path);
+        folder.configure(config).map(|()| folder)
     }
 
     /// Writes `config.toml`.
     pub fn configure(&self, config: &Config) -> Result<()> {
-        Ok(fs::write(self.0.join("config.toml"), toml::to_string(config)?)?)
+        Ok(write_atomically(&self.0.join("config.toml"), &[toml::to_string(config)?.as_bytes()])?)
     }
 
     /// Reads `config.toml`.
@@ -125,7 +129,7 @@ impl Folder {
     pub fn claim_data(&self, venue: &Venue) -> Result<()> {
         let data = self.data();
         // Keys and orders are kept there.
-        DirBuilder::new().recursive(true).mode(0o700).create(&data).with_context(|| {
+        make_private_folder(&data).with_context(|| {
             format!("cannot make {}: check its folder's owner, and the room on the disk", data.display())
         })?;
         let disk = FolderDisk::inspect(&data)?;

@@ -14,6 +14,7 @@ mod gauges;
 mod observer;
 mod operate;
 mod output;
+mod pass;
 mod reader;
 mod replay;
 mod server;

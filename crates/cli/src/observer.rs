@@ -10,6 +10,8 @@ use qm_protocol::{
     Action, Core, Event, FinalBlock, Message, Peer, Recipient, RelayId, Transaction, ValidatorId, Venue,
 };
 
+use crate::folder::Via;
+
 /// What an observer is asked, and what it reports.
 pub enum Note {
     /// Asks one of the relays for the proof with this hash. There may be no answer.
@@ -30,24 +32,25 @@ struct Observer(Follower);
 
 /// Starts one at the first block.
 pub fn start_observer(venue: &Arc<Venue>, meter: &Meter) -> Result<Shell<Note>> {
-    start(Follower::of_validators(venue.clone(), 0), meter)
+    start(Follower::of_validators(venue.clone(), 0), Via::new(), meter)
 }
 
 /// Starts one at the block after this ledger's last.
 pub fn start_observer_after(ledger: Ledger, meter: &Meter) -> Result<Shell<Note>> {
     let validators = (0..=u8::MAX).take(ledger.venue().genesis.validators.len());
-    start(Follower::new(ledger, validators.map(|id| Peer::Validator(ValidatorId(id)))), meter)
+    start(Follower::new(ledger, validators.map(|id| Peer::Validator(ValidatorId(id)))), Via::new(), meter)
 }
 
 /// Starts one at the validators' latest checkpoint, for those who need the ledger and not its history.
-pub fn start_observer_at_checkpoint(venue: &Arc<Venue>, meter: &Meter) -> Result<Shell<Note>> {
-    start(Follower::of_validators(venue.clone(), rand::random::<u8>().into()).skipping_history(), meter)
+pub fn start_observer_at_checkpoint(venue: &Arc<Venue>, via: Via, meter: &Meter) -> Result<Shell<Note>> {
+    start(Follower::of_validators(venue.clone(), rand::random::<u8>().into()).skipping_history(), via, meter)
 }
 
-fn start(follower: Follower, meter: &Meter) -> Result<Shell<Note>> {
+fn start(follower: Follower, via: Via, meter: &Meter) -> Result<Shell<Note>> {
     let venue = follower.ledger().venue();
     let settings = Settings {
         meter: meter.clone(),
+        via,
         ..Settings::new(SigningKey::from_seed(&rand::random()), venue, Recipient::Reader)
     };
     Ok(Shell::start(Observer(follower), settings)?)

@@ -11,6 +11,7 @@ use qm_primitives::{Digest, Time, VerifyingKey};
 use qm_protocol::{Transaction, Venue};
 use tokio::time::Instant;
 
+use crate::folder::Via;
 use crate::observer::{Note, start_observer_at_checkpoint};
 use crate::status_line::StatusLine;
 
@@ -29,20 +30,20 @@ pub struct Reader {
 
 impl Reader {
     /// Has read nothing yet.
-    pub fn start(venue: &Arc<Venue>, meter: &Meter) -> Result<Self> {
-        let observer = start_observer_at_checkpoint(venue, meter)?;
+    pub fn start(venue: &Arc<Venue>, via: Via, meter: &Meter) -> Result<Self> {
+        let observer = start_observer_at_checkpoint(venue, via, meter)?;
         Ok(Self { ledger: Ledger::new(venue.clone()), is_stalled: false, observer })
     }
 
     /// Reads up to a block that was made after this call, so it has all that any earlier command saw.
-    pub async fn connect(venue: &Arc<Venue>) -> Result<Self> {
-        let reader = Self::connect_even_if_stalled(venue).await?;
+    pub async fn connect(venue: &Arc<Venue>, via: Via) -> Result<Self> {
+        let reader = Self::connect_even_if_stalled(venue, via).await?;
         reader.check_moving().map(|()| reader)
     }
 
     /// The same, or as far as the validators have got.
-    pub async fn connect_even_if_stalled(venue: &Arc<Venue>) -> Result<Self> {
-        let (mut reader, began) = (Self::start(venue, &Meter::default())?, Time::now());
+    pub async fn connect_even_if_stalled(venue: &Arc<Venue>, via: Via) -> Result<Self> {
+        let (mut reader, began) = (Self::start(venue, via, &Meter::default())?, Time::now());
         let is_new = |it: &Ledger| it.time() >= began;
         reader
             .watch(|it, _| is_new(it).then_some(()).ok_or(format!("reading the ledger: block {}", it.height())))

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use qm_gateway::Desk;
-use qm_gateway::http::Token;
 use qm_market::{Balances, Holding, TraderId};
 use qm_protocol::{Keyring, Secrets};
 use tempfile::TempDir;
@@ -18,6 +17,7 @@ use crate::daemon::{
 use crate::folder::{Config, Folder, read_text};
 use crate::operate::Card;
 use crate::output::tell;
+use crate::pass::Pass;
 use crate::stage::{Fault, Host, Layout, MarketSize, Staging, Workload, prepare};
 use crate::status_line::StatusLine;
 
@@ -123,12 +123,11 @@ impl Up {
         local.host.open(&mut status).await?;
         local.host.during(can_trade(&desk)).await?;
         drop(status);
-        let (program, token) =
-            (std::env::args().next().unwrap_or_default(), Token::read(&folder.join("trader/token"))?);
+        let (program, pass) = (std::env::args().next().unwrap_or_default(), Pass::read(&folder.join("trader"))?);
         let (fix, folder) = (read_text(&folder.join("trader/fix-address"))?, folder.display());
         tell!("\nThe venue is open.");
         tell!("  console     http://{}/", console.address);
-        tell!("  trader      http://{}/#{}", trader.address, token.expose());
+        tell!("  trader      http://{}/#{}", trader.address, pass.secret.expose());
         tell!("  FIX 4.4     {}, as {FIX_NAME}, with trader/token as the password", fix.trim());
         tell!("  maker       http://{}/openapi.json", maker.address);
         tell!("  archive     {}, which `audit` reads", archive_folder.display());

@@ -9,8 +9,6 @@
 //! If its own disk fails it tells its subscribers and refuses all calls, and the client goes on sending cover.
 
 use std::collections::BTreeMap;
-use std::fs::DirBuilder;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -112,7 +110,7 @@ impl<K: Keeper> Office<K> {
         account: Account,
         keeper: impl FnOnce(&mut Line) -> Result<K, StoreError>,
     ) -> Result<Self, SetupError> {
-        DirBuilder::new().recursive(true).mode(0o700).create(&setup.folder)?;
+        qm_net::make_private_folder(&setup.folder)?;
         let mut line = Line::open(&setup.venue, account, &setup.folder.join("records"))?;
         line.send_lead = setup.send_lead;
         let keeper = keeper(&mut line)?;

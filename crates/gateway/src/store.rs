@@ -48,6 +48,14 @@ pub fn disk(error: impl Into<redb::Error>) -> StoreError {
     }
 }
 
+/// Opens a database that only its owner can read. One whose making was cut short could never be opened, so a new one is
+/// made beside its place.
+pub fn open_database(file: &Path, cache_bytes: usize) -> Result<Database, StoreError> {
+    let make = |draft: &Path| Database::create(draft).map(drop).map_err(std::io::Error::other);
+    qm_net::make_private_file(file, make).map_err(disk)?;
+    Database::builder().set_cache_size(cache_bytes).create(file).map_err(disk)
+}
+
 /// How far the records go.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Mark {
@@ -92,7 +100,7 @@ pub struct Store(Database);
 
 impl Store {
     pub fn open(file: &Path, owner: String) -> Result<(Self, Mark), StoreError> {
-        let store = Self(Database::builder().set_cache_size(CACHE_BYTES).create(file).map_err(disk)?);
+        let store = Self(open_database(file, CACHE_BYTES)?);
         let found = match store.0.begin_read().map_err(disk)?.open_table(MARK) {
             Err(redb::TableError::TableDoesNotExist(_)) => None,
             table => table.map_err(disk)?.get(()).map_err(disk)?.map(|json| decode(json.value())).transpose()?,

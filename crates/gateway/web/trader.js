@@ -14,7 +14,8 @@ const REASONS = {
 const TONES = { filled: "good", proved: "good", placed: "other", unfilled: "warn", unknown: "bad", lost: "bad", void: "bad", mismatch: "bad" };
 const SHOWN_ORDERS = 50;
 
-// The token comes after the "#", which is never sent. It is moved out of the address bar, and kept for this tab alone.
+// The daemon's pass, which is worth nothing once that daemon has stopped, comes
+// after the "#", which is never sent. It is moved out of the address bar, and kept for this tab alone.
 if (location.hash) sessionStorage.token = location.hash.slice(1);
 history.replaceState(null, "", location.pathname);
 addEventListener("hashchange", () => location.reload());
@@ -136,7 +137,7 @@ for (;;) {
   $("send").disabled = true;
   if (problem?.error === "unauthorized") {
     showLink("bad", "no token");
-    say("notice", "This page needs the daemon's token. Run “quillmark page”, and open the address that it prints.");
+    say("notice", "This page needs the daemon's token, which changes at each start. Run “quillmark page”, and open the address that it prints.");
     break;
   }
   showLink("bad", "the daemon does not answer");

@@ -1,7 +1,8 @@
-//! A [`Disk`] that is a folder.
+//! A [`Disk`] that is a folder, and the ways in which files are written so that they are whole, and private.
 
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -9,8 +10,11 @@ use parking_lot::Mutex;
 use qm_protocol::Disk;
 
 const UNFINISHED: &str = ".unfinished";
+/// The modes of new files, before the umask.
+const PRIVATE: u32 = 0o600;
+const PUBLIC: u32 = 0o666;
 
-/// One file for each name: the contents, and then a hash of the name and the contents.
+/// One file for each name: the contents, and then a hash of the name and the contents. Only its owner can read it.
 #[derive(Debug)]
 pub struct FolderDisk {
     folder: PathBuf,
@@ -26,11 +30,12 @@ struct Draft {
 }
 
 impl Draft {
-    fn beside(path: &Path) -> io::Result<Self> {
+    fn beside(path: &Path, mode: u32) -> io::Result<Self> {
         static WRITES: AtomicU64 = AtomicU64::new(0);
         let mut path = path.as_os_str().to_owned();
         path.push(format!(".{}{UNFINISHED}", WRITES.fetch_add(1, Ordering::Relaxed)));
-        Ok(Self { file: File::create(&path)?, path: path.into() })
+        let file = File::options().write(true).create(true).truncate(true).mode(mode).open(&path)?;
+        Ok(Self { file, path: path.into() })
     }
 
     fn append(mut self, parts: &[&[u8]]) -> io::Result<Self> {
@@ -49,12 +54,13 @@ impl FolderDisk {
     /// Opens a folder for the process that owns it. It is made if need be, and cleared of writes that were cut short.
     pub fn open(folder: impl Into<PathBuf>) -> io::Result<Self> {
         let folder = folder.into();
-        fs::create_dir_all(&folder)?;
-        sync_parent(&folder)?;
+        make_private_folder(&folder)?;
         for entry in fs::read_dir(&folder)? {
             let path = entry?.path();
             if path.to_string_lossy().ends_with(UNFINISHED) {
                 fs::remove_file(path)?;
+            } else if path.is_file() {
+                keep_private(&path)?;
             }
         }
         Ok(Self { folder, ahead: Mutex::default() })
@@ -79,14 +85,57 @@ fn checksum(name: &str, bytes: &[u8]) -> blake3::Hash {
     blake3::keyed_hash(blake3::hash(name.as_bytes()).as_bytes(), bytes)
 }
 
+fn parent(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
 fn sync_parent(path: &Path) -> io::Result<()> {
-    let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
-    File::open(parent.unwrap_or(Path::new(".")))?.sync_all()
+    File::open(parent(path))?.sync_all()
+}
+
+/// Takes from others whatever they may do with a file or a folder.
+fn keep_private(path: &Path) -> io::Result<()> {
+    let mode = fs::metadata(path)?.permissions().mode();
+    if mode & 0o077 == 0 {
+        return Ok(());
+    }
+    fs::set_permissions(path, Permissions::from_mode(mode & 0o700)).map_err(|error| {
+        let advice = "make this user its owner";
+        io::Error::new(error.kind(), format!("cannot keep others out of {}: {error}: {advice}", path.display()))
+    })
+}
+
+/// Sees that a folder is there, that it outlasts a power cut, and that only its owner can enter it. That goes for one
+/// that was there before too, such as a mounted volume.
+pub fn make_private_folder(folder: &Path) -> io::Result<()> {
+    let missing_parents = folder.ancestors().skip(1).take_while(|path| !path.as_os_str().is_empty() && !path.exists());
+    let unsynced = Vec::from_iter(missing_parents.chain([folder]));
+    DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+    keep_private(folder)?;
+    unsynced.into_iter().try_for_each(sync_parent)
+}
+
+/// Sees that a file is there, and that only its owner can read it. `fill` writes a new one in an empty draft, which takes
+/// its place only once it is whole and on disk.
+pub fn make_private_file(path: &Path, fill: impl FnOnce(&Path) -> io::Result<()>) -> io::Result<()> {
+    // Of two processes, the second must not replace the file that the first is using.
+    let folder = File::open(parent(path))?;
+    folder.lock()?;
+    if path.try_exists()? {
+        return keep_private(path);
+    }
+    let filled = Draft::beside(path, PRIVATE).and_then(|draft| fill(&draft.path).map(|()| draft));
+    finish(filled, path, &[])
 }
 
 /// Replaces a file with `parts`, one after another. Whenever the power is cut, the file is whole: old or new.
 pub fn write_atomically(path: &Path, parts: &[&[u8]]) -> io::Result<()> {
-    finish(Draft::beside(path), path, parts)
+    finish(Draft::beside(path, PUBLIC), path, parts)
+}
+
+/// The same, for a file that only its owner may read.
+pub fn write_privately(path: &Path, parts: &[&[u8]]) -> io::Result<()> {
+    finish(Draft::beside(path, PRIVATE), path, parts)
 }
 
 fn finish(draft: io::Result<Draft>, path: &Path, parts: &[&[u8]]) -> io::Result<()> {
@@ -104,12 +153,12 @@ impl Disk for FolderDisk {
         let ahead = self.ahead.lock().take_if(|(head, _)| bytes.starts_with(head));
         match ahead {
             Some((head, draft)) => finish(Ok(draft), &path, &[&bytes[head.len()..], sum.as_bytes()]),
-            None => write_atomically(&path, &[bytes, sum.as_bytes()]),
+            None => write_privately(&path, &[bytes, sum.as_bytes()]),
         }
     }
 
     fn write_ahead(&self, head: Vec<u8>) -> io::Result<()> {
-        let draft = Draft::beside(&self.folder.join("ahead"))?.append(&[&head])?;
+        let draft = Draft::beside(&self.folder.join("ahead"), PRIVATE)?.append(&[&head])?;
         let unused = self.ahead.lock().replace((head, draft));
         drop(unused);
         Ok(())
@@ -165,6 +214,37 @@ mod tests {
         disk.remove("tape/2").unwrap();
         assert_eq!(disk.read("tape/2").unwrap(), None);
         assert!(disk.write("../outside", b"").is_err());
+    }
+
+    fn mode(path: &Path) -> u32 {
+        fs::metadata(path).unwrap().permissions().mode() & 0o777
+    }
+
+    #[test]
+    fn a_folder_and_its_files_are_private_even_if_they_were_there_before() {
+        let folder = tempfile::tempdir().unwrap();
+        let old = folder.path().join("keys-0");
+        fs::write(&old, "").unwrap();
+        for path in [folder.path(), &old] {
+            fs::set_permissions(path, Permissions::from_mode(0o755)).unwrap();
+        }
+        let disk = FolderDisk::open(folder.path()).unwrap();
+        disk.write("keys-1", b"secret").unwrap();
+        disk.write_ahead(b"sec".into()).unwrap();
+        disk.write("keys-2", b"secret").unwrap();
+        assert_eq!(["", "keys-0", "keys-1", "keys-2"].map(|name| mode(&folder.path().join(name)) & 0o077), [0; 4]);
+    }
+
+    #[test]
+    fn a_private_file_is_there_whole_or_not_at_all_and_is_never_replaced() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = folder.path().join("token");
+        let cut_short = make_private_file(&file, |draft| fs::write(draft, "ha").and(Err(io::Error::other("cut"))));
+        assert!(cut_short.is_err() && !file.exists());
+        for text in ["whole", "other"] {
+            make_private_file(&file, |draft| fs::write(draft, text)).unwrap();
+            assert_eq!((fs::read_to_string(&file).unwrap().as_str(), mode(&file)), ("whole", 0o600));
+        }
     }
 
     #[test]

@@ -32,7 +32,7 @@ mod threads;
 mod tls;
 
 pub use cable::Cable;
-pub use disk::{FolderDisk, write_atomically};
+pub use disk::{FolderDisk, make_private_file, make_private_folder, write_atomically, write_privately};
 pub use meter::{Meter, SlotTraffic};
 pub use monitor::{Health, serve_monitor};
 pub use shell::{Bounds, Halted, Notes, Settings, Shell};

@@ -69,8 +69,10 @@ impl Process {
         let (host, port) = consensus_address(&address)?;
         let listen = format!("{host}:{port}").to_socket_addrs()?.next();
         let listen = listen.ok_or_else(|| ProcessError::Address(address.clone()))?;
-        let validators =
-            validators.iter().map(|it| consensus_address(&it.address).map(|(host, port)| (it.key, host, port)));
+        let validators = validators.iter().map(|listed| {
+            let dialled = settings.via.get(&listed.address).unwrap_or(&listed.address);
+            consensus_address(dialled).map(|(host, port)| (listed.key, host, port))
+        });
         let cable = settings.cable.clone();
         let consensus = consensus::Config {
             venue: venue.id,

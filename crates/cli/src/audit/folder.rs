@@ -24,7 +24,7 @@ use qm_protocol::{Snapshot, Venue};
 use qm_record::Record;
 
 use super::running::{STALL, live_source, run_to_end};
-use crate::folder::{Folder, read_venue};
+use crate::folder::{Folder, Via, read_venue};
 use crate::status_line::StatusLine;
 
 /// A crash loses no more work than this, and no finding.
@@ -58,6 +58,14 @@ impl AuditFolder {
             serde_json::from_slice(&bytes).with_context(|| self.damaged("report.json"))?;
         ensure!(id == venue.id.to_string(), "{} holds the audit of another venue", self.0.display());
         Ok(Report { accepted: self.accepted()?, ..report })
+    }
+
+    /// The `[via]` of the custodian in whose folder this is, if it is in one.
+    pub fn via(&self) -> Result<Via> {
+        let custodian = Folder(self.0.join(".."));
+        let is_custodians = Self::of_custodian(&custodian).0.canonicalize().ok() == Some(self.0.canonicalize()?);
+        let has_config = is_custodians && custodian.0.join("config.toml").exists();
+        Ok(if has_config { custodian.config()?.via } else { Via::new() })
     }
 
     /// Records a person's decision. An auditor that is running takes it up within a second.
@@ -168,7 +176,8 @@ impl Tenancy {
 
     fn audit(mut self, venue: &Arc<Venue>, to: Slot, archive: Option<&str>) -> Result<Report> {
         let scope = Scope { from: Slot(0), to: Some(to), as_of: Some(Time::now()), needs_every_proof: true };
-        let (mut auditor, mut source) = (self.resume(venue, scope)?, live_source(venue, archive, &Meter::default())?);
+        let (mut auditor, mut source) =
+            (self.resume(venue, scope)?, live_source(venue, self.folder.via()?, archive, &Meter::default())?);
         run_to_end(&mut auditor, &mut source, |auditor| {
             let events = auditor.take_events();
             self.keep(auditor, &events)

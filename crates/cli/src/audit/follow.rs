@@ -29,19 +29,20 @@ pub async fn follow(
     let meter = Meter::default();
     let gauges = Gauges::serve(&venue, &meter, monitor)?;
     let scope = Scope { from, needs_every_proof: true, ..Scope::default() };
-    let (tenancy, auditor) = match folder {
+    let (tenancy, auditor, via) = match folder {
         Some(folder) => {
             let tenancy = wait_for(&folder).await?;
+            let via = folder.via()?;
             gauges.watch_disk(folder.0);
             let auditor = tenancy.resume(&venue, scope)?;
-            (Some(tenancy), auditor)
+            (Some(tenancy), auditor, via)
         }
         None => {
             warn!("it has no folder, so a restart forgets its place and its findings");
-            (None, Auditor::new(venue.clone(), scope, Vec::new()))
+            (None, Auditor::new(venue.clone(), scope, Vec::new()), Default::default())
         }
     };
-    let source = live_source(&venue, archive, &meter)?;
+    let source = live_source(&venue, via, archive, &meter)?;
     info!(name = venue.genesis.name, venue = %venue.id, from = from.0, height = auditor.ledger().height(), "auditing");
     tokio::task::spawn_blocking(move || run(auditor, source, tenancy, &gauges)).await?
 }

@@ -153,7 +153,10 @@ impl Audit {
         let trusted = self.genesis.as_deref().map(read_venue).transpose()?;
         let Some(location) = &self.folder else {
             let venue = trusted.context("give --genesis")?;
-            return Ok((venue.clone(), live_source(&venue, self.archive.as_deref(), &Meter::default())?));
+            return Ok((
+                venue.clone(),
+                live_source(&venue, Default::default(), self.archive.as_deref(), &Meter::default())?,
+            ));
         };
         ensure!(self.archive.is_none(), "--archive backs a running venue: give it or {location}, and not both");
         let record = Record::open(location)?;

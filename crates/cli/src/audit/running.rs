@@ -13,6 +13,7 @@ use qm_protocol::{FalseProof, Recipient, Venue};
 use qm_record::Record;
 use tokio::sync::mpsc;
 
+use crate::folder::Via;
 use crate::status_line::StatusLine;
 
 /// How long an auditor that is waiting for its source sleeps.
@@ -47,9 +48,10 @@ impl Source for Connected {
 }
 
 /// Calls the venue's servers, as a guest.
-pub fn live_source(venue: &Arc<Venue>, archive: Option<&str>, meter: &Meter) -> Result<BoxedSource> {
+pub fn live_source(venue: &Arc<Venue>, via: Via, archive: Option<&str>, meter: &Meter) -> Result<BoxedSource> {
     let settings = Settings {
         meter: meter.clone(),
+        via,
         ..Settings::new(SigningKey::from_seed(&rand::random()), venue, Recipient::Reader)
     };
     let live = Live::new(venue.clone());

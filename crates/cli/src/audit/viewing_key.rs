@@ -5,7 +5,6 @@
 //! attacker's choosing, it would give away what the account shares with that point's owner.
 
 use std::fs::{File, OpenOptions};
-use std::io::Write;
 use std::ops::RangeInclusive;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
@@ -47,7 +46,7 @@ impl MakeViewingKey {
         let archive = self.archive.as_deref().map(Record::open).transpose()?;
         let ledger = match &archive {
             Some(archive) => latest_ledger(&venue, archive)?,
-            None => Reader::connect_even_if_stalled(&venue).await?.ledger,
+            None => Reader::connect_even_if_stalled(&venue, folder.config()?.via).await?.ledger,
         };
         let own = ledger.accounts().find(|(_, keys)| keys.identity == secrets.identity.public());
         let (account, _) = own.context("this folder's key has no account at the venue")?;
@@ -58,7 +57,9 @@ impl MakeViewingKey {
         };
         let committees = committees(&ledger, archive.as_ref(), &epochs)?;
         let keys = ViewingKeys::new(venue.id, account, &secrets, committees.iter().map(|it| &**it))?;
-        create_private(&self.file)?.write_all(keys.to_text().as_bytes())?;
+        // The empty file only claims the name.
+        create_private(&self.file)?;
+        qm_net::write_privately(&self.file, &[keys.to_text().as_bytes()])?;
 
         let (first, last) = (&committees[0], u64::from(committees[committees.len() - 1].epoch.0));
         let reads_on = last >= serving;

@@ -61,7 +61,7 @@ impl Audience {
         let client = start_client(&venue, vec![(Account::Trader(trader), secrets)], 0, &meter)?;
         let observer = start_observer(&venue, &Meter::default())?;
         let auditor = Auditor::new(venue.clone(), Scope::default(), Vec::new());
-        let auditor = Watch::start(auditor, audit::live_source(&venue, None, &Meter::default())?);
+        let auditor = Watch::start(auditor, audit::live_source(&venue, Default::default(), None, &Meter::default())?);
         let schedule = local.host.open(&mut StatusLine::default()).await?;
         let (ledger, slots, dossiers) = (Ledger::new(venue.clone()), BTreeMap::new(), Vec::new());
         Ok(Self { local, venue, trader, schedule, ledger, slots, dossiers, client, meter, observer, auditor })

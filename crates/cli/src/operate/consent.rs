@@ -66,7 +66,7 @@ impl GiveConsent {
     pub async fn run(self) -> Result<()> {
         let folder = Folder(self.folder);
         let (venue, identity) = (folder.venue()?, folder.secrets()?.identity);
-        let (key, reader) = (identity.public(), Reader::connect(&venue).await?);
+        let (key, reader) = (identity.public(), Reader::connect(&venue, folder.config()?.via).await?);
         let command = match self.to {
             Subject::Withdraw(amount) => {
                 let account = reader.account_of(&key).context("this folder's key has no account at the venue")?;

@@ -95,7 +95,8 @@ impl Custodian {
             "{} does not hold this venue's custodian key",
             folder.0.display()
         );
-        let (reader, audit) = (Reader::connect(&venue).await?, AuditFolder::of_custodian(&folder));
+        let (reader, audit) =
+            (Reader::connect(&venue, folder.config()?.via).await?, AuditFolder::of_custodian(&folder));
         let mut session = Session { venue, key, reader, waits: !self.no_wait, audit, archive: self.archive };
         match self.task {
             Task::Admit { keys } => session.admit(&keys).await,

@@ -1,10 +1,9 @@
 //! `quillmark keygen`: one party's folder, made on its own machine.
 
-use std::fs::{self, DirBuilder};
-use std::os::unix::fs::DirBuilderExt;
+use std::fs;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use qm_protocol::Secrets;
 use zeroize::Zeroizing;
 
@@ -43,15 +42,13 @@ impl Keygen {
         let is_unused = fs::read_dir(&self.folder).map_or(true, |mut entries| entries.next().is_none());
         ensure!(is_unused, "{shown} is not empty, and keys are never overwritten: name a new folder");
 
-        let made = DirBuilder::new().recursive(true).mode(0o700).create(&self.folder);
-        made.with_context(|| format!("cannot make {shown}"))?;
         let listen = self.listen.or(self.address);
         let config = Config { genesis: "genesis.json".into(), listen, monitor: self.monitor, ..Config::default() };
         let folder = Folder::create(self.folder.clone(), &config, &[secrets])?;
         if matches!(self.role, Party::Validator) {
             folder.allow_founding()?;
         }
-        fs::write(self.folder.join("public.json"), &card).with_context(|| format!("cannot write in {shown}"))?;
+        qm_net::write_atomically(&self.folder.join("public.json"), &[card.as_bytes()])?;
         output::print_done(&card);
         remark!("Hand over {shown}/public.json, and show {shown}/key to nobody. Put genesis.json beside them.");
         Ok(())

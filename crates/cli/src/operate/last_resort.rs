@@ -96,7 +96,7 @@ impl LastResort {
             "{} does not hold this venue's custodian key",
             folder.0.display()
         );
-        let ledger = read_ledger(&venue, &self.ledger).await?;
+        let ledger = read_ledger(&venue, &folder, &self.ledger).await?;
         match ledger.hidden_state().slot {
             Some(slot) => eprintln!("At block {} of the ledger, the last result is slot {slot}'s.", ledger.height()),
             None => eprintln!("At block {} of the ledger, no slot has had a result.", ledger.height()),
@@ -112,7 +112,7 @@ impl LastResort {
     }
 }
 
-async fn read_ledger(venue: &Arc<Venue>, copies: &[PathBuf]) -> Result<Ledger> {
+async fn read_ledger(venue: &Arc<Venue>, folder: &Folder, copies: &[PathBuf]) -> Result<Ledger> {
     let read = |data: &PathBuf| {
         let ledger =
             qm_validator::read_ledger(venue, data).with_context(|| format!("cannot read {}", data.display()))?;
@@ -122,7 +122,10 @@ async fn read_ledger(venue: &Arc<Venue>, copies: &[PathBuf]) -> Result<Ledger> {
     let on_disk = copies.iter().map(read).collect::<Result<Vec<_>>>()?;
     match on_disk.into_iter().max_by_key(Ledger::height) {
         Some(ledger) => Ok(ledger),
-        None => Ok(Reader::connect_even_if_stalled(venue).await.context("without validators, give --ledger")?.ledger),
+        None => Ok(Reader::connect_even_if_stalled(venue, folder.config()?.via)
+            .await
+            .context("without validators, give --ledger")?
+            .ledger),
     }
 }
 

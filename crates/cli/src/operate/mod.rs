@@ -14,6 +14,7 @@ mod last_resort;
 mod prices;
 mod roll_call;
 mod status;
+mod unsigned;
 
 pub use card::{Card, read_archive};
 pub use consent::GiveConsent;

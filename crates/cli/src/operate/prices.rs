@@ -1,11 +1,11 @@
 //! `quillmark prices`: signs reference prices, and puts them on the ledger.
 //!
 //! Each price that is read is signed once. It is never repeated, because going stale is what protects the makers when
-//! the feed behind this command stops.
+//! the feed behind this command stops. Nor is it made to look newer than it is: see [`super::unsigned`].
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::io::BufRead;
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -13,11 +13,14 @@ use anyhow::{Context, Result, bail, ensure};
 use qm_gateway::Listing;
 use qm_market::{Asset, Price, Slot};
 use qm_net::Meter;
-use qm_primitives::{Digest, SigningKey, Time};
-use qm_protocol::{References, Transaction};
+use qm_primitives::{Digest, SigningKey};
+use qm_protocol::Transaction;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::Errno;
 use tokio::sync::mpsc;
 use tracing::{info, warn};
 
+use super::unsigned::{Moment, Unsigned};
 use crate::folder::{Folder, read_text};
 use crate::gauges::Gauges;
 use crate::reader::Reader;
@@ -26,6 +29,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// While the ledger is down, newer prices replace older ones here, and do not pile up behind it.
 const MAX_PENDING: usize = 4;
 const WAITING_LINES: usize = 1024;
+/// As much as a pipe can hold, so that one read leaves nothing behind.
+const READ_BYTES: usize = 1 << 20;
 
 #[derive(clap::Args)]
 pub struct Prices {
@@ -40,10 +45,7 @@ struct Source {
     key: SigningKey,
     listing: Listing,
     reader: Reader,
-    /// The latest price of each asset that has been read since the last signing.
-    unsigned: BTreeMap<Asset, Price>,
-    /// The ledger takes one price for an asset and a slot.
-    last_slot: Option<Slot>,
+    unsigned: Unsigned,
     pending: BTreeMap<Digest, (Slot, Vec<Asset>)>,
     /// For each asset, the last slot whose price the ledger took.
     taken: BTreeMap<Asset, Slot>,
@@ -64,9 +66,8 @@ impl Prices {
         let mut source = Source {
             key,
             listing: Listing::of(&venue.genesis),
-            reader: Reader::start(&venue, &meter)?,
-            unsigned: BTreeMap::new(),
-            last_slot: None,
+            reader: Reader::start(&venue, folder.config()?.via, &meter)?,
+            unsigned: Unsigned::default(),
             pending: BTreeMap::new(),
             taken: BTreeMap::new(),
             failures: 0,
@@ -76,7 +77,7 @@ impl Prices {
         while !(has_ended && source.unsigned.is_empty() && source.pending.is_empty()) {
             tokio::select! {
                 line = lines.recv(), if !has_ended => match line {
-                    Some(line) => source.read(&line),
+                    Some((line, read)) => source.read(&line, read),
                     None => has_ended = true,
                 },
                 ended = source.reader.step() => if let Some((id, rejection)) = ended? {
@@ -94,9 +95,10 @@ impl Prices {
 }
 
 impl Source {
-    fn read(&mut self, line: &str) {
+    fn read(&mut self, line: &str, read: Moment) {
         match parse(&self.listing, line) {
-            Ok(price) => self.unsigned.extend(price),
+            Ok(Some((asset, price))) => self.unsigned.put(asset, price, read),
+            Ok(None) => {}
             Err(why) => {
                 self.failures += 1;
                 warn!(line, "{why:#}");
@@ -104,19 +106,21 @@ impl Source {
         }
     }
 
-    /// Prices are signed when traders send, so that both are as fresh as each other at the seal.
     async fn sign(&mut self) -> Result<()> {
-        let (now, venue) = (Time::now(), self.reader.ledger.venue().id);
-        let Some(schedule) = self.reader.ledger.schedule() else { return Ok(()) };
-        let from = schedule.open_slot(now);
-        let is_due = self.last_slot < Some(from) && now >= schedule.send_time(from);
-        if self.unsigned.is_empty() || !is_due || self.pending.len() >= MAX_PENDING {
+        let (now, ledger) = (Moment::now(), &self.reader.ledger);
+        self.unsigned.see_ledger(ledger.time(), now);
+        let Some(schedule) = ledger.schedule() else { return Ok(()) };
+        let premature = self.unsigned.drop_premature(schedule, now);
+        if premature > 0 {
+            self.failures += 1;
+            warn!(assets = premature, "prices from before the venue opened are too old to sign");
+        }
+        if self.pending.len() >= MAX_PENDING {
             return Ok(());
         }
-        let prices = Vec::from_iter(std::mem::take(&mut self.unsigned));
-        self.last_slot = Some(from);
-        let assets = prices.iter().map(|&(asset, _)| asset).collect();
-        let transaction = Transaction::References(self.key.sign(&venue, References { from, prices }));
+        let Some(references) = self.unsigned.take_due(schedule, now) else { return Ok(()) };
+        let (from, assets) = (references.from, references.prices.iter().map(|&(asset, _)| asset).collect());
+        let transaction = Transaction::References(self.key.sign(&ledger.venue().id, references));
         self.pending.insert(transaction.id(), (from, assets));
         self.reader.send(transaction).await
     }
@@ -141,7 +145,9 @@ impl Source {
             ("price_failures", "Lines that could not be read, and updates that were not taken", self.failures),
         ];
         let trouble = (stale > 0).then_some("an asset has no fresh price, so it is not quoted: check the feed");
-        gauges.set(ledger.height(), trouble, &readings);
+        let is_ahead = ledger.schedule().is_some_and(|it| self.unsigned.is_ahead_of_ledger(it, Moment::now()));
+        let ahead = is_ahead.then_some("nothing is signed, as the clock is ahead of the ledger's: check both");
+        gauges.set(ledger.height(), ahead.or(trouble), &readings);
     }
 }
 
@@ -155,31 +161,55 @@ fn parse(listing: &Listing, line: &str) -> Result<Option<(Asset, Price)>> {
     }
 }
 
-fn read_lines(file: Option<PathBuf>) -> Result<mpsc::Receiver<String>> {
+/// Each line comes with the start of the look before the one that found it. It is no older than that, even if this
+/// process was stopped in between.
+fn read_lines(file: Option<PathBuf>) -> Result<mpsc::Receiver<(String, Moment)>> {
     let (sender, lines) = mpsc::channel(WAITING_LINES);
-    let send = move |line: &str| sender.blocking_send(line.to_owned()).ok();
+    let send = move |line: &str, read| sender.blocking_send((line.to_owned(), read)).ok();
     let read = move || match file {
         Some(file) => watch(&file, send),
-        None => std::io::stdin()
-            .lock()
-            .split(b'\n')
-            .map_while(Result::ok)
-            .try_for_each(|it| send(&String::from_utf8_lossy(&it))),
+        None => follow(std::io::stdin(), send),
     };
     std::thread::Builder::new().name("prices".into()).spawn(read).context("cannot start a thread")?;
     Ok(lines)
 }
 
+/// Sends a stream's lines until it ends.
+fn follow(input: impl AsFd, send: impl Fn(&str, Moment) -> Option<()>) -> Option<()> {
+    let patience = Timespec::try_from(LOOK_EVERY).ok()?;
+    let (mut bytes, mut unsent, mut looked) = (vec![0; READ_BYTES], Vec::new(), Moment::now());
+    loop {
+        let look = Moment::now();
+        let ready = poll(&mut [PollFd::new(&input, PollFlags::IN)], Some(&patience));
+        let read = ready.and_then(|ready| (ready > 0).then(|| rustix::io::read(&input, &mut bytes[..])).transpose());
+        match read {
+            Ok(None) => {}
+            Ok(Some(0)) => return send(&String::from_utf8_lossy(&unsent), looked),
+            Ok(Some(count)) => {
+                unsent.extend(&bytes[..count]);
+                let whole = unsent.iter().rposition(|&byte| byte == b'\n').map_or(0, |last| last + 1);
+                String::from_utf8_lossy(&unsent[..whole]).lines().try_for_each(|line| send(line, looked))?;
+                unsent.drain(..whole);
+            }
+            Err(Errno::INTR) => continue,
+            Err(_) => return None,
+        }
+        looked = look;
+    }
+}
+
 /// Sends the file's lines each time that it changes. What it held at the start is of unknown age, and is skipped.
-fn watch(file: &Path, send: impl Fn(&str) -> Option<()>) -> Option<()> {
+fn watch(file: &Path, send: impl Fn(&str, Moment) -> Option<()>) -> Option<()> {
     let modified = || -> Option<SystemTime> { fs::metadata(file).ok()?.modified().ok() };
-    let mut seen = modified();
+    let (mut looked, mut seen) = (Moment::now(), modified());
     loop {
         std::thread::sleep(LOOK_EVERY);
+        let before = std::mem::replace(&mut looked, Moment::now());
         if std::mem::replace(&mut seen, modified()) != seen {
             // A line without its end may be half written, and half a price is another price.
             let text = fs::read_to_string(file).unwrap_or_default();
-            text.split_inclusive('\n').filter_map(|line| line.strip_suffix('\n')).try_for_each(&send)?;
+            let mut lines = text.split_inclusive('\n').filter_map(|line| line.strip_suffix('\n'));
+            lines.try_for_each(|line| send(line, before))?;
         }
     }
 }
@@ -189,6 +219,27 @@ mod tests {
     use qm_market::Limits;
 
     use super::*;
+
+    #[test]
+    fn a_line_that_waited_in_the_pipe_is_dated_before_it_was_written() {
+        let (input, feed) = std::io::pipe().unwrap();
+        let (feed, dates) = (std::cell::RefCell::new(Some(feed)), std::cell::RefCell::new(Vec::new()));
+        let write = |feed: &mut std::io::PipeWriter, text| std::io::Write::write_all(feed, text).unwrap();
+        write(feed.borrow_mut().as_mut().unwrap(), &b"first\nsec"[..]);
+        let written = std::cell::Cell::new(None);
+        follow(input, |line, read| {
+            // The feed writes its last line and ends, while the reader is held up.
+            if let Some(mut feed) = feed.take() {
+                written.set(Some(Moment::now().time));
+                write(&mut feed, b"ond");
+                std::thread::sleep(5 * LOOK_EVERY);
+                write(&mut feed, b"\n");
+            }
+            dates.borrow_mut().push((line.to_owned(), Some(read.time) <= written.get()));
+            Some(())
+        });
+        assert_eq!(dates.take()[..2], [("first".into(), true), ("second".into(), true)]);
+    }
 
     #[test]
     fn a_line_is_a_symbol_and_a_price_or_says_what_is_wrong() {

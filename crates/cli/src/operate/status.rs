@@ -98,7 +98,7 @@ struct Alarm {
 impl ShowStatus {
     pub async fn run(self) -> Result<()> {
         let venue = read_venue(&self.genesis).context("name the venue with --genesis or QUILLMARK_GENESIS")?;
-        let reader = Reader::connect_even_if_stalled(&venue).await?;
+        let reader = Reader::connect_even_if_stalled(&venue, Default::default()).await?;
         let mut status = Status::of(&reader.ledger, reader.is_stalled);
         if !reader.is_stalled {
             status.alarms.extend(silent_validators(&reader.ledger).await?.into_iter().map(|id| Alarm {

@@ -43,7 +43,7 @@ pub enum Trading {
         #[command(flatten)]
         target: Target,
     },
-    /// Print the address of a trader's own web page. It holds the token
+    /// Print the address of a trader's own web page. It holds a secret, and lasts until the daemon stops
     Page(Target),
     /// Check, send, show, pull or reset a maker's rules
     #[command(subcommand)]

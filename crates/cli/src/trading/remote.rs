@@ -4,12 +4,14 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use qm_gateway::http::Token;
 use qm_gateway::{Problem, Status};
 use serde::{Serialize, de::DeserializeOwned};
 
+use crate::pass::Pass;
+
 /// Longer than the daemon's longest wait.
 const PATIENCE: Duration = Duration::from_secs(30);
+pub const NOT_A_MAKER: &str = "that is a trader's daemon: name a maker's folder with --daemon";
 
 #[derive(clap::Args)]
 pub struct Target {
@@ -24,23 +26,25 @@ pub struct Target {
 pub struct Remote {
     agent: ureq::Agent,
     address: String,
-    token: Token,
+    pass: Pass,
 }
 
 impl Target {
     pub fn connect(&self) -> Result<Remote> {
+        // A pass that is still live later shows that the address, read after it, is its own daemon's.
+        let pass = Pass::read(&self.daemon);
         let address = std::fs::read_to_string(self.daemon.join("address")).ok().with_context(|| {
             format!(
                 "no daemon has run in {:?}: start one, and name its folder with --daemon or QUILLMARK_DAEMON",
                 self.daemon
             )
         })?;
-        let file = self.daemon.join("token");
-        let token = Token::read(&file).with_context(|| format!("cannot use {}", file.display()))?;
+        let pass = pass
+            .with_context(|| format!("cannot use the pass in {:?}: check that the daemon is running", self.daemon))?;
         // A proxy named in the environment must not see orders.
         let config =
             ureq::Agent::config_builder().proxy(None).http_status_as_error(false).timeout_global(Some(PATIENCE));
-        Ok(Remote { agent: config.build().into(), address: address.trim().to_owned(), token })
+        Ok(Remote { agent: config.build().into(), address: address.trim().to_owned(), pass })
     }
 
     pub fn trader(&self) -> Result<Remote> {
@@ -51,7 +55,7 @@ impl Target {
 
     pub fn maker(&self) -> Result<Remote> {
         let remote = self.connect()?;
-        ensure!(remote.is_maker()?, "that is a trader's daemon: name a maker's folder with --daemon");
+        ensure!(remote.is_maker()?, NOT_A_MAKER);
         Ok(remote)
     }
 
@@ -84,22 +88,24 @@ impl Remote {
 
     /// If the daemon refuses, the error is a [`Problem`].
     pub fn text(&self, path: &str, body: Option<String>) -> Result<String> {
-        let (url, bearer) = (format!("http://{}{path}", self.address), format!("Bearer {}", self.token.expose()));
+        let (url, bearer) = (format!("http://{}{path}", self.address), format!("Bearer {}", self.pass.secret.expose()));
+        let silent = || format!("no answer from {}: check that the daemon is running", self.address);
+        ensure!(self.pass.is_live(), silent());
         let sent = match body {
             Some(body) => self.agent.post(url).header("authorization", bearer).send(body),
             None => self.agent.get(url).header("authorization", bearer).call(),
         };
-        let silent = || format!("no answer from {}: check that the daemon is running", self.address);
         let mut response = sent.with_context(silent)?;
         let text = response.body_mut().read_to_string().with_context(silent)?;
+        ensure!(self.pass.is_live(), silent());
         if response.status().is_success() {
             return Ok(text);
         }
         Err(serde_json::from_str::<Problem>(&text).with_context(silent)?.into())
     }
 
-    /// A browser does not send the part after `#`, so the token reaches no log.
+    /// A browser does not send the part after `#`, so the pass reaches no log.
     pub fn page(&self) -> String {
-        format!("http://{}/#{}", self.address, self.token.expose())
+        format!("http://{}/#{}", self.address, self.pass.secret.expose())
     }
 }

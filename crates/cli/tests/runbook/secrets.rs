@@ -59,7 +59,7 @@ fn keys(site: &Site) -> Vec<String> {
     let (mut tokens, mut seeds) = (Vec::new(), Vec::new());
     for name in site.names().into_iter().chain(["custodian".into(), "prices".into()]) {
         let read = |file: &str| Some(fs::read_to_string(site.path(&name).join(file)).ok()?.trim().to_owned());
-        tokens.extend(read("token"));
+        tokens.extend(read("token").into_iter().chain(read("pass")));
         seeds.extend(read("key").map(|key| hex::decode(key).unwrap()));
         let data = fs::read_dir(site.path(&name).join("data")).into_iter().flatten().flatten();
         let epochs = data.filter(|file| file.file_name().to_string_lossy().starts_with(qm_node::KEYS_PREFIX));

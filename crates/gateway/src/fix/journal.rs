@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::reports::{self, Told};
 use super::session::{Numbers, Sent};
 use crate::StoreError;
-use crate::store::{decode, disk};
+use crate::store::{decode, disk, open_database};
 
 const MARKS: TableDefinition<&str, &[u8]> = TableDefinition::new("marks");
 const SENT: TableDefinition<(&str, u64), &[u8]> = TableDefinition::new("sent");
@@ -36,7 +36,7 @@ pub struct Journal(Database);
 
 impl Journal {
     pub fn open(file: &Path) -> Result<Self, StoreError> {
-        let database = Database::builder().set_cache_size(CACHE_BYTES).create(file).map_err(disk)?;
+        let database = open_database(file, CACHE_BYTES)?;
         let transaction = database.begin_write().map_err(disk)?;
         transaction.open_table(MARKS).map_err(disk)?;
         transaction.open_table(SENT).map_err(disk)?;

@@ -1,9 +1,9 @@
 //! Who may call, and how often.
 
-use std::fs::{self, OpenOptions};
-use std::io::{self, Write};
+use std::fs;
+use std::io;
 use std::net::IpAddr;
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
@@ -45,10 +45,14 @@ impl Token {
     /// The same, but a missing file is made.
     pub fn read_or_make(file: &Path) -> io::Result<Self> {
         if !file.exists() {
-            let token = Zeroizing::new(hex::encode(rand::random::<[u8; 24]>()));
-            OpenOptions::new().write(true).create_new(true).mode(0o600).open(file)?.write_all(token.as_bytes())?;
+            qm_net::make_private_file(file, |draft| fs::write(draft, Self::random().expose()))?;
         }
         Self::read(file)
+    }
+
+    /// A new one.
+    pub fn random() -> Self {
+        Self(Zeroizing::new(hex::encode(rand::random::<[u8; 24]>())))
     }
 
     /// For showing it to a daemon, or to its owner.
@@ -59,8 +63,10 @@ impl Token {
 
 /// Who may call a daemon.
 pub struct Access {
-    /// What they must show.
+    /// What they must show: this, which lasts,
     pub token: Token,
+    /// or this, which is good only until the daemon stops.
+    pub pass: Token,
     /// The names that they may call it by, besides `localhost` and any IP address.
     pub names: Vec<String>,
 }
@@ -139,12 +145,16 @@ pub(super) async fn check_token(
     // A browser can set no other header on a WebSocket.
     let protocols = text(request.headers(), header::SEC_WEBSOCKET_PROTOCOL).and_then(|it| it.split_once(','));
     let shown = bearer.or(protocols).filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
-    let advice = "send `Authorization: Bearer <token>`, with the contents of the file `token` in the daemon's folder";
+    let advice =
+        "send `Authorization: Bearer <token>`, with the contents of the file `pass` or `token` in the daemon's folder";
     let (_, shown) = shown.ok_or_else(|| Code::Unauthorized.because(format!("there is no token: {advice}")))?;
-    if !bool::from(shown.trim().as_bytes().ct_eq(guard.access.token.expose().as_bytes())) {
+    let is = |secret: &Token| shown.trim().as_bytes().ct_eq(secret.expose().as_bytes());
+    if !bool::from(is(&guard.access.token) | is(&guard.access.pass)) {
         return Err(Code::Unauthorized.because(format!("the token is wrong: {advice}")));
     }
-    guard.pace()?;
+    if !super::maker::is_pull(&request) {
+        guard.pace()?;
+    }
     request.extensions_mut().insert(guard);
     Ok(next.run(request).await)
 }

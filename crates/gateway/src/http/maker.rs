@@ -1,6 +1,7 @@
 //! A maker's own paths.
 
-use axum::extract::State;
+use axum::extract::{Request, State};
+use axum::http::Method;
 use axum::{Json, Router, routing::get, routing::post};
 use serde::Deserialize;
 use utoipa::{IntoParams, OpenApi};
@@ -18,10 +19,17 @@ use crate::{Fill, Maker, Problem, Quoting, RuleSet};
 )]
 pub struct Api;
 
+const PULL: &str = "/v1/pull";
+
+/// A maker pulls when its own program has run away, so no bound that such a program can reach applies to a pull.
+pub fn is_pull(request: &Request) -> bool {
+    request.method() == Method::POST && request.uri().path() == PULL
+}
+
 pub fn routes() -> Router<Maker> {
     Router::new()
         .route("/v1/rules", get(quoting).post(replace))
-        .route("/v1/pull", post(pull))
+        .route(PULL, post(pull))
         .route("/v1/reset", post(reset))
         .route("/v1/fills", get(fills))
 }

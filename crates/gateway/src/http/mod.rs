@@ -5,7 +5,7 @@
 //! | another user of the machine calls | a bearer token. There are no cookies, so a browser adds nothing by itself | `guard` |
 //! | a web page calls from another site | its `Origin` is refused | `guard` |
 //! | a web page's name is rebound to this machine | its `Host` is refused | `guard` |
-//! | a caller floods | a rate for calls with the token, and a bound on connections and streams | `guard`, `serve` |
+//! | a caller floods | a rate for calls with the token, and a bound on connections and streams. A pull is held to none | `guard`, `serve` |
 //! | a caller is slow to send or to read | deadlines. A stream that falls behind is told, and closed | `serve`, `stream` |
 
 mod account;

@@ -1,29 +1,34 @@
 //! Takes connections, with a bound on how many there are and on how long each may idle.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io::{self, ErrorKind};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::{Router, middleware::from_fn};
+use axum::middleware::{Next, from_fn};
+use axum::{Router, extract::Request, response::Response};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
+use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 
 use super::extract::read_first;
-use crate::Code;
+use super::maker::is_pull;
+use crate::{Code, Problem};
 
-const MAX_CONNECTIONS: usize = 512;
+pub(super) const MAX_CONNECTIONS: usize = 512;
 /// For a request's head, for its body, and for a stream to take a message.
 pub(super) const PATIENCE: Duration = Duration::from_secs(5);
 /// A connection is then asked to end, and has as long again. That frees those whose callers never read.
 const LIFE: Duration = Duration::from_secs(60);
-const TURNING_AWAY: usize = 64;
+/// Connections beyond the bound get one request each. A new one takes the place of the oldest, so that a pull gets in.
+pub(super) const TURNING_AWAY: usize = 64;
 
 /// Listens, or says what to change.
 pub async fn listen(address: &str) -> io::Result<TcpListener> {
@@ -43,29 +48,42 @@ pub async fn listen_as(option: &str, address: &str) -> io::Result<TcpListener> {
 
 /// Serves until it is dropped.
 pub async fn serve(listener: TcpListener, routes: Router) -> Infallible {
-    let crowded = || async { Code::TooMany.because(format!("{MAX_CONNECTIONS} connections are open: close some")) };
-    let doors = [(MAX_CONNECTIONS, routes, true), (TURNING_AWAY, Router::new().fallback(crowded), false)];
-    let doors =
-        doors.map(|(most, routes, keep)| (Arc::new(Semaphore::new(most)), routes.layer(from_fn(read_first)), keep));
+    let crowded = routes.clone().layer(from_fn(only_pulls)).layer(from_fn(read_first));
+    let (routes, room) = (routes.layer(from_fn(read_first)), Arc::new(Semaphore::new(MAX_CONNECTIONS)));
+    let mut turning_away = VecDeque::<JoinHandle<()>>::new();
     loop {
         match listener.accept().await {
-            Ok((socket, _)) => {
-                let mut open = doors.iter().filter_map(|(room, routes, keep)| {
-                    Some((room.clone().try_acquire_owned().ok()?, routes.clone(), *keep))
-                });
-                if let Some((place, routes, keep_alive)) = open.next() {
+            Ok((socket, _)) => match room.clone().try_acquire_owned() {
+                Ok(place) => {
+                    let routes = routes.clone();
                     tokio::spawn(async move {
-                        converse(socket, routes, keep_alive).await;
+                        converse(socket, routes, true).await;
                         drop(place);
                     });
                 }
-            }
+                Err(_) => {
+                    turning_away.retain(|task| !task.is_finished());
+                    turning_away.push_back(tokio::spawn(converse(socket, crowded.clone(), false)));
+                    if turning_away.len() > TURNING_AWAY {
+                        turning_away.pop_front().inspect(JoinHandle::abort);
+                    }
+                    // It is read before a queue of later ones can push it out.
+                    tokio::task::yield_now().await;
+                }
+            },
             Err(error) => {
                 warn!(%error, "cannot take a connection");
                 sleep(Duration::from_millis(100)).await;
             }
         }
     }
+}
+
+async fn only_pulls(request: Request, next: Next) -> Result<Response, Problem> {
+    if !is_pull(&request) {
+        return Err(Code::TooMany.because(format!("{MAX_CONNECTIONS} connections are open: close some")));
+    }
+    Ok(next.run(request).await)
 }
 
 /// A connection that breaks harms only its caller, so how it ended is not looked at.

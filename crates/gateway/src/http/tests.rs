@@ -37,15 +37,26 @@ fn first_trader(stage: Stage, folder: &std::path::Path) -> Setup {
 
 impl Daemon {
     fn start() -> Self {
+        Self::start_with(|setup, access| trader(Desk::start(setup, TraderId(0)).unwrap(), access))
+    }
+
+    fn start_maker() -> Self {
+        Self::start_with(|setup, access| {
+            let setup = Setup { secrets: Stage::new(|_| {}).keyring.maker(0), ..setup };
+            maker(Maker::start(setup, qm_market::MakerId(0), &Default::default()).unwrap(), access)
+        })
+    }
+
+    fn start_with(routes: fn(Setup, Access) -> Router) -> Self {
         let (stage, folder) =
             (Stage::new(|it| it.relays = vec!["127.0.0.1:1".into(); 2]), tempfile::tempdir().unwrap());
         let setup = first_trader(stage, folder.path());
         let token = Token::read_or_make(&folder.path().join("token")).unwrap();
-        let access = Access { token: token.clone(), names: vec!["desk.example".into()] };
+        let access = Access { token: token.clone(), pass: Token::random(), names: vec!["desk.example".into()] };
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let listener = runtime.block_on(listen("127.0.0.1:0")).unwrap();
         let address = listener.local_addr().unwrap();
-        runtime.spawn(serve(listener, trader(Desk::start(setup, TraderId(0)).unwrap(), access)));
+        runtime.spawn(serve(listener, routes(setup, access)));
         Self { address, token: token.expose().into(), runtime, _folder: folder }
     }
 
@@ -161,8 +172,11 @@ fn a_refused_caller_whose_body_comes_late_keeps_its_connection() {
 #[tokio::test(start_paused = true)]
 async fn a_flood_is_refused_until_it_slows() {
     let folder = tempfile::tempdir().unwrap();
-    let guard =
-        guard::Guard::new(Access { token: Token::read_or_make(&folder.path().join("token")).unwrap(), names: vec![] });
+    let guard = guard::Guard::new(Access {
+        token: Token::read_or_make(&folder.path().join("token")).unwrap(),
+        pass: Token::random(),
+        names: vec![],
+    });
     let allowed = || (0..1000).filter(|_| guard.pace().is_ok()).count() as u32;
     assert_eq!(allowed(), guard::CALLS_A_SECOND);
     tokio::time::advance(Duration::from_millis(500)).await;
@@ -226,4 +240,41 @@ fn a_daemon_dials_its_proxy_and_never_the_relay_itself() {
         assert!(relay.accept().is_err(), "it connected directly");
         std::thread::sleep(Duration::from_millis(5));
     }
+}
+
+/// On a clock that stands still, so that the rate stays used up.
+#[tokio::test(start_paused = true)]
+async fn a_pull_is_taken_though_the_rate_is_used_up() {
+    use hyper::service::Service;
+    let token = Token::random();
+    let guard = guard::Guard::new(Access { token: token.clone(), pass: Token::random(), names: vec![] });
+    while guard.pace().is_ok() {}
+    let routes = Router::new().fallback(async || ()).layer(middleware::from_fn_with_state(guard, guard::check_token));
+    let service = hyper_util::service::TowerToHyperService::new(routes);
+    for (path, shown, status) in
+        [("/v1/rules", token.expose(), 429), ("/v1/pull", token.expose(), 200), ("/v1/pull", "no", 401)]
+    {
+        let request = axum::http::Request::post(path).header("authorization", format!("Bearer {shown}"));
+        assert_eq!(service.call(request.body(axum::body::Body::empty()).unwrap()).await.unwrap().status(), status);
+    }
+}
+
+#[test]
+fn a_pull_is_taken_though_every_connection_is() {
+    let daemon = Daemon::start_maker();
+    let leak = |_| TcpStream::connect(daemon.address).unwrap();
+    let _leaked = Vec::from_iter((0..serve::MAX_CONNECTIONS + serve::TURNING_AWAY).map(leak));
+    daemon.expect(&daemon.request("POST /v1/pull", ""), 200, "the quotes were pulled");
+}
+
+#[test]
+fn the_records_are_private_even_in_a_folder_that_was_there_before() {
+    use std::os::unix::fs::PermissionsExt;
+    let (stage, folder) = (Stage::new(|it| it.relays = vec!["127.0.0.1:1".into(); 2]), tempfile::tempdir().unwrap());
+    let setup = first_trader(stage, folder.path());
+    let paths = [setup.folder.clone(), setup.folder.join("records")];
+    std::fs::create_dir(&paths[0]).and_then(|()| std::fs::write(&paths[1], "")).unwrap();
+    paths.iter().for_each(|path| std::fs::set_permissions(path, PermissionsExt::from_mode(0o755)).unwrap());
+    let _desk = Desk::start(setup, TraderId(0)).unwrap();
+    assert_eq!(paths.map(|path| path.metadata().unwrap().permissions().mode() & 0o077), [0; 2]);
 }

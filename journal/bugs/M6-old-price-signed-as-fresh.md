@@ -1,0 +1,19 @@
+# M6: after a stall the price source signed an old price as fresh
+
+**How it showed.** `scripts/money/stale_price_signed_as_fresh.py` pauses two validators, and then stops the feed. When the ledger went on, a maker
+sold on a price that was 77 s old, where its rule allowed 10 s.
+
+**Cause.** The ledger reckons a reference's age from the slot that it is signed for. A price that waited, behind unanswered transactions or
+for the ledger's schedule, had no time of its own, and was signed for whichever slot was open at last.
+
+**Fix.** A price is signed for the slot in which it was read (`cli/src/operate/unsigned.rs`). Dropping a price after a slot or two would also have done,
+but would lose the only price of a command that is slow to reach the ledger. Three other ways to make a price look new went with it:
+- A line may have waited in the pipe, or the file, while the process was stopped. It is now dated by the look before the one that found it.
+- A fast clock signs for a slot that is yet to come, and the ledger keeps the price until then. Nothing is signed while the clock is ahead of
+  the ledger's, and a price's date is the earlier of what the wall clock and the monotonic clock say.
+- All times before the opening belong to slot 0. A price that is over a slot older than that slot's signing is dropped.
+
+**Tests.** Those in `unsigned.rs`, and `a_line_that_waited_in_the_pipe_is_dated_before_it_was_written`.
+
+**Cost.** With a clock that is ahead by over a slot and over a second, there are no references, and so no quotes. The same goes for a source that has never had a block
+within that time of its making. A clock that is ahead by less can still take that much off a price's age.
