@@ -16,7 +16,7 @@ Commitments follow from the keys, so the newcomer can open its predecessor's. If
 
 **Results that are left unproved.** Reading the rules again showed a second way in. The old epoch's last results were to be proved by its own members, who might now be two makers, or four with no way
 to salvage a proof. Its keys would then never be erased. So a committee that has filled the empty seats proves them when it takes over, and until then no proof may touch a reserve.
-One case is left: a guarded proof that has just failed when its epoch is cut down to five waits for all five.
+Joins and inquiries [now pass to it too](bugs/L3-work-left-behind.md).
 
 **What it gives away.** The newcomer has one share of the epochs in use. A corrupt newcomer already [counted against the old epoch](rotation.md#two-and-two), so the assumption is the same.
 

@@ -9,13 +9,13 @@ use qm_protocol::{
     ANNOUNCED_AHEAD, Block, Bulletin, CertificateError, Header, Receipt, Schedule, Seal, Snapshot, Transaction, Venue,
 };
 
-use crate::Rejection;
 use crate::accountability::Accountability;
 use crate::context::{Context, Effect};
 use crate::registry::Registry;
 use crate::rejection::{Checked, early_if, valid_if};
 use crate::safety::{Proposal, Safety};
 use crate::scheduling::Scheduler;
+use crate::{Lineage, Rejection};
 
 /// A checkpoint is due after this many slots, or this many blocks. It waits for a quiet moment, but not twice as long.
 pub const CHECKPOINT_SLOTS: u64 = 30;
@@ -41,6 +41,7 @@ pub(crate) struct State {
     pub time: Time,
     /// The height of the last checkpoint, and the next slot to be sealed at the time.
     checkpoint: (u64, Slot),
+    lineage: Lineage,
     pub registry: Registry,
     pub safety: Safety,
     pub accountability: Accountability,
@@ -76,6 +77,7 @@ impl Ledger {
             height: 0,
             time: Time::default(),
             checkpoint: (0, Slot(0)),
+            lineage: Lineage::default(),
             registry: Registry::new(genesis),
             safety: Safety::new(&venue),
             accountability: Accountability::new(genesis),
@@ -121,18 +123,23 @@ impl Ledger {
 
     /// The same, under any scheduler.
     pub(crate) fn apply_with(&mut self, block: &Block, scheduler: impl FnOnce(&mut Self)) -> Applied {
+        let work_done = |ledger: &Self| (ledger.state.safety.jobs_opened(), ledger.hidden_state().slot);
+        let (work_before, digest) = (work_done(self), block.digest());
         self.begin(block.time);
         let results = block.transactions.iter().map(|transaction| self.execute(transaction));
         let rejected = results.enumerate().filter_map(|(at, result)| Some((at, result.err()?))).collect();
         self.react();
         scheduler(self);
+        if work_done(self) != work_before {
+            self.state.lineage.extend(Digest::of("quillmark milestone", &(self.head, digest)));
+        }
 
         let snapshot = self.checkpoint_is_due().then(|| self.take_checkpoint());
         let header = Header {
             height: self.state.height,
             time: self.state.time,
             parent: self.head,
-            block: block.digest(),
+            block: digest,
             bulletins: std::mem::take(&mut self.bulletins),
             checkpoint: snapshot.as_deref().map(Snapshot::checkpoint),
         };
@@ -217,6 +224,7 @@ impl Ledger {
         let (holding, next_seal) = (self.state.safety.holding_epoch(self.cx()), self.next_seal());
         self.state.registry.rotate_if_due(&self.venue, holding, next_seal, &mut self.effects);
         self.state.registry.advance_ceremony(&self.venue, self.state.time);
+        self.state.registry.replace_if_stuck(&self.venue, self.state.time, &mut self.effects);
         let latest = self.latest_epoch();
         if latest.committee.is_none()
             && latest.ceremony.is_complete
@@ -316,6 +324,11 @@ impl Ledger {
     /// The time of the last block.
     pub fn time(&self) -> Time {
         self.state.time
+    }
+
+    /// What tells its history from any other.
+    pub fn lineage(&self) -> &Lineage {
+        &self.state.lineage
     }
 
     /// The hash of the last header, or of the genesis file.

@@ -19,6 +19,7 @@ mod accountability;
 mod context;
 mod follower;
 mod ledger;
+mod lineage;
 #[cfg(test)]
 mod models;
 mod notices;
@@ -35,6 +36,7 @@ pub use accountability::{
 };
 pub use follower::{Followed, Follower, TimeTeller};
 pub use ledger::{Applied, CHECKPOINT_SLOTS, Ledger, RestoreError};
+pub use lineage::Lineage;
 pub use registry::{Ceremony, EpochRecord, Instructed, PairKey, SettledTransfer};
 pub use rejection::Rejection;
 pub use safety::{

@@ -89,6 +89,13 @@ fn parent(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
+/// Whether the process is out of memory or of descriptors, which says nothing about the file.
+fn is_shortage(error: &io::Error) -> bool {
+    const ENFILE: i32 = 23;
+    const EMFILE: i32 = 24;
+    error.kind() == io::ErrorKind::OutOfMemory || matches!(error.raw_os_error(), Some(ENFILE | EMFILE))
+}
+
 fn sync_parent(path: &Path) -> io::Result<()> {
     File::open(parent(path))?.sync_all()
 }
@@ -167,6 +174,10 @@ impl Disk for FolderDisk {
     fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
         let mut bytes = match fs::read(self.path(name)?) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            Err(error) if !is_shortage(&error) => {
+                tracing::warn!(name, %error, "a file cannot be read, and is ignored");
+                return Ok(None);
+            }
             other => other?,
         };
         let sum = bytes.split_off(bytes.len().saturating_sub(blake3::OUT_LEN));
@@ -257,6 +268,18 @@ mod tests {
             disk.write(name, bytes.as_bytes()).unwrap();
             assert_eq!((disk.read(name).unwrap().unwrap(), files()), (bytes.into(), count));
         }
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_file_that_cannot_be_read_reads_as_absent_and_stays_until_it_is_replaced() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = FolderDisk::open(folder.path()).unwrap();
+        // Reading this fails as a bad sector does.
+        std::os::unix::fs::symlink("/proc/self/mem", folder.path().join("a")).unwrap();
+        assert_eq!((disk.read("a").unwrap(), disk.list("").unwrap()), (None, vec!["a".to_owned()]));
+        disk.write("a", b"again").unwrap();
+        assert_eq!(disk.read("a").unwrap().unwrap(), b"again");
     }
 
     #[test]

@@ -18,6 +18,11 @@ pub(crate) struct Life {
 }
 
 impl Life {
+    /// Whether the node has read as far as its notice.
+    pub fn has_begun(&self) -> bool {
+        self.is_on_ledger
+    }
+
     /// Where this life's right to sign begins, once the ledger has its notice.
     pub fn mark(&mut self, cx: &mut Context) -> Option<AwayMark> {
         let (nonce, notice) = self.notice.get_or_insert_with(|| {

@@ -82,7 +82,9 @@ impl Lottery {
         });
         let Some((reveal, collector)) = own.get().filter(|_| slot < cx.ledger.next_seal()) else { return };
         if cx.repeat(&mut self.send_at, cx.slots(1)) {
-            cx.send_to_nodes(record.members(), Message::Lottery(slot, reveal.clone()));
+            // An inquiry may be by a later committee, which has filled seats that this one lost.
+            let members = record.members() | cx.ledger.epoch_of(cx.ledger.next_verdict()).members();
+            cx.send_to_nodes(members, Message::Lottery(slot, reveal.clone()));
             tracing::debug!(%slot, ms = cx.since_close_ms(slot), "sealed");
         }
         let collector = self.collector.get_or_insert_with(|| collector.clone());

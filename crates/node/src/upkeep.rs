@@ -39,9 +39,12 @@ pub(crate) fn fetch_stock(cx: &mut Context, store: &mut Store) {
 pub(crate) fn prune(cx: &mut Context, store: &mut Store) {
     let (ledger, config) = (cx.ledger, &cx.own.config);
     let (runs, states) = runs_in_use(ledger);
-    // A tape is proved long before the slot that uses it, and that slot's proof stands on it.
-    let keep_slots = config.keep_proofs_slots.saturating_add(cx.own.venue.genesis.terms.stock_slots.into());
-    store.sweep(cx, keep_slots, |label| {
+    // An archive asks for a making's proof only when a result stands on it, and a quiet venue may keep a tape for days.
+    // So none that is in stock grows older than this, which a busy venue's never reach, and all are kept that much longer.
+    let oldest_in_stock = 2 * u64::from(cx.own.venue.genesis.terms.stock_slots);
+    let in_stock = ledger.stock().flat_map(|item| &item.makings).map(|making| making.proof);
+    store.renew_proofs(cx, oldest_in_stock, in_stock.clone());
+    store.sweep(cx, config.keep_proofs_slots.saturating_add(oldest_in_stock), |label| {
         let tape = JobId(label.number);
         match label.kind {
             Kind::State => runs.contains(&tape) || states.contains(&tape),
@@ -54,7 +57,7 @@ pub(crate) fn prune(cx: &mut Context, store: &mut Store) {
                 let is_unspent = ledger.stock_item(tape).is_some_and(|item| item.assigned.is_none());
                 is_being_made || is_unspent || runs.contains(&tape) || states.contains(&tape)
             }
-            Kind::Proof => ledger.stock().flat_map(|item| &item.makings).any(|it| it.proof == label.digest),
+            Kind::Proof => in_stock.clone().any(|proof| proof == label.digest),
         }
     });
 }

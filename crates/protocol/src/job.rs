@@ -25,8 +25,8 @@ pub struct Job {
     pub opened: Time,
 }
 
-/// How many accounts had been admitted at some moment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// How many accounts had been admitted at some moment. Both numbers only grow, so the later roster is the greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Roster {
     /// Traders numbered below this.
     pub traders: u32,

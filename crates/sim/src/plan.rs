@@ -67,7 +67,8 @@ pub struct Plan {
     pub openings: u8,
     /// Whether proofs are of full strength, so that the program will read the genesis file. That is much slower.
     pub secure_proofs: bool,
-    /// A planted bug: a process that starts again draws the same random numbers as before.
+    /// A planted bug: a process that starts again draws the same random numbers as before, and a node has lost its mark
+    /// of the ledger.
     pub stale_entropy: bool,
     /// In any order. Those of one role must not overlap.
     pub faults: Vec<Fault>,

@@ -47,6 +47,8 @@ pub struct Record {
     pub proved: Vec<Slot>,
     /// Every proof that some node had on its disk at the end, by its hash.
     pub proofs: BTreeMap<Digest, Arc<Vec<u8>>>,
+    /// The hash of the proof of each tape's or sheet's making.
+    pub making_proofs: BTreeMap<JobId, Digest>,
     /// Every penalty.
     pub slashings: Vec<Slashing>,
     /// The evidence file of each, as anyone who follows the ledger can make it.
@@ -114,6 +116,7 @@ impl Record {
             filed_height: 0,
             blocks: Vec::new(),
             proofs: BTreeMap::new(),
+            making_proofs: BTreeMap::new(),
             jobs: BTreeMap::new(),
             news: Vec::new(),
             disk_bytes: Vec::new(),
@@ -232,6 +235,7 @@ impl Record {
     }
 
     fn note_jobs(&mut self) {
+        self.making_proofs.extend(self.ledger.stock().map(|item| (item.id, item.makings[0].proof)));
         for (&id, history) in self.jobs.iter_mut().filter(|(_, history)| history.ended.is_none()) {
             history.ended = self.ledger.job(id).is_none().then(|| self.ledger.time());
         }

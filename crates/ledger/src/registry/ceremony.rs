@@ -10,7 +10,8 @@
 //!    Each node says that it is **ready** once it has its 15 keys, and has agreed keys with every account. The ceremony
 //!    is complete when five are, so that three honest nodes hold all 21, and the rest are too or have had their time.
 //!
-//! Two nodes, dead or hostile, can only delay this.
+//! Two nodes, dead or hostile, can only delay this. If a third loses its disk meanwhile, too few may be left to accept
+//! a key, or to hand it on. So the ledger gives up a ceremony that takes far too long, and starts another.
 
 use std::time::Duration;
 
@@ -73,15 +74,15 @@ impl Ceremony {
         self.pairs.get(pair.index()).ok_or(Rejection::Early("dealing has not started"))
     }
 
+    /// Two pairs may have the same key. A dealer proves that it knows its own, so it can copy only what it could give away
+    /// anyhow. Were a copy refused, it could get in first with an honest dealer's key, and shut that one out.
     pub(super) fn check_deal(&self, place: &DealingPlace, dealing: &Dealing, members: NodeSet) -> Checked {
         let turn = self.turn(place.dealer, place.pair)?;
         obsolete_if(turn.dealer != place.dealer || turn.dealing.is_some(), "it is not this node's turn to deal")?;
         dealing.verify(place).map_err(Rejection::invalid)?;
         let recipients = dealing.recipients(place.pair);
         valid_if(self.posted().covers(recipients), "it deals to a node that has posted no key")?;
-        obsolete_if(!members.covers(recipients), "it deals to a node that has been ejected")?;
-        let mut others = self.pairs.iter().filter_map(|other| other.dealing.as_ref());
-        valid_if(others.all(|other| other.key != dealing.key), "another pair has that key")
+        obsolete_if(!members.covers(recipients), "it deals to a node that has been ejected")
     }
 
     pub(super) fn record_deal(&mut self, pair: Pair, dealing: &Dealing, now: Time) {
@@ -134,6 +135,11 @@ impl Ceremony {
             }
         }
         settled.try_into().ok()
+    }
+
+    /// Whether five nodes posted their keys this long ago, and it is still not complete.
+    pub(super) fn is_stuck(&self, now: Time, patience: Duration) -> bool {
+        !self.is_complete && self.five_posted.is_some_and(|since| now.since(since) >= patience)
     }
 
     /// A node that posted no key is not waited for a second time.

@@ -30,6 +30,13 @@ use crate::{Ceremony, Rejection};
 /// What a process that holds many traders' keys needs for each, to derive its pads for a new committee.
 const NOTICE_PER_TRADER: Duration = Duration::from_micros(100);
 
+/// A ceremony is given up after this many tolerances, and this long for agreeing keys with each trader. Two corrupt
+/// nodes can draw one out for seven.
+const CEREMONY_TOLERANCES: u32 = 12;
+const AGREEMENT_PER_TRADER: Duration = Duration::from_millis(10);
+/// Each that follows has twice as long, up to this many times, in case the machines are only slow.
+const CEREMONY_DOUBLINGS: usize = 6;
+
 /// An epoch that is out of use is remembered until this many more have begun, so that evidence can still be brought.
 const KEPT_EPOCHS: u32 = 32;
 
@@ -260,6 +267,17 @@ impl Registry {
         };
         let has_served_its_time = next_seal.0 >= first.0 + u64::from(venue.genesis.terms.rotation_slots);
         if has_served_its_time || self.departure.handovers_owed > 0 {
+            self.record_new_epoch(&[], out);
+        }
+    }
+
+    /// Starts another epoch in place of one whose ceremony is stuck.
+    pub fn replace_if_stuck(&mut self, venue: &Venue, now: Time, out: &mut Vec<Effect>) {
+        let terms = &venue.genesis.terms;
+        let given_up = self.epochs.iter().rev().skip(1).take_while(|record| record.committee.is_none()).count();
+        let patience =
+            terms.span(terms.tolerance_slots) * CEREMONY_TOLERANCES + AGREEMENT_PER_TRADER * self.roster(venue).traders;
+        if self.latest_epoch().ceremony.is_stuck(now, patience * (1 << given_up.min(CEREMONY_DOUBLINGS))) {
             self.record_new_epoch(&[], out);
         }
     }

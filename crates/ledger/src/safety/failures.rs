@@ -20,7 +20,7 @@ use crate::rejection::{Checked, obsolete_if};
 
 /// How often one inquiry is tried. Each try stays open for some seconds, so this is minutes with five nodes present.
 const INQUIRY_TRIES: u8 = 32;
-/// The most failed jobs that may wait for an inquiry.
+/// The most failed jobs that may wait for an inquiry that is not a salvage.
 const MAX_INQUIRIES: usize = 16;
 /// The most abandoned makings that are void at once. Each costs every maker a replay, and is remembered for six
 /// tolerances.
@@ -41,6 +41,8 @@ pub struct FailedJob {
     abandoned: bool,
     /// How many more inquiries into it may be opened. Its crew keeps the messages that it saw while this is not zero.
     pub inquiries_left: u8,
+    /// When the latest was opened.
+    pub(crate) last_inquiry: Option<Time>,
 }
 
 impl FailedJob {
@@ -111,12 +113,14 @@ impl Safety {
 
     pub fn remember_failure(&mut self, cx: Context, work: OpenJob) {
         let inquiries_left = work.guarded_permit().is_some().into();
-        let failed = FailedJob { work, ended: cx.time, spoilt: false, abandoned: false, inquiries_left };
+        let failed =
+            FailedJob { work, ended: cx.time, spoilt: false, abandoned: false, inquiries_left, last_inquiry: None };
         self.failed.insert(failed.work.job.id, failed);
     }
 
     fn mark_spoilt(&mut self, id: JobId) {
-        let has_room = self.failed_jobs().filter(|failed| failed.inquiries_left > 0).count() < MAX_INQUIRIES;
+        let searches = self.failed_jobs().filter(|failed| failed.inquiries_left > 0 && !failed.awaits_salvage());
+        let has_room = searches.count() < MAX_INQUIRIES;
         let Some(failed) = self.failed.get_mut(&id).filter(|failed| !failed.spoilt) else { return };
         failed.spoilt = true;
         // A run that was still following another has no parent on the ledger to start from.
@@ -139,7 +143,7 @@ impl Safety {
             // A member that has lost its bond for anything else may only be covering for the one that lied.
             let convicted = !(convicted(job.epoch) & job.crew.members).is_empty();
             let is_moot = if failed.awaits_salvage() { !self.is_wanted(cx, job) } else { convicted };
-            if failed.inquiries_left > 0 && (is_moot || cx.members(failed.work.job.epoch).len() < FULL_CREW) {
+            if failed.inquiries_left > 0 && (is_moot || cx.registry.latest_epoch().members().len() < FULL_CREW) {
                 self.close_inquiry(id);
             } else if failed.inquiries_left == 0 && cx.since(failed.ended) >= cx.tolerance() * memory {
                 self.failed.remove(&id);

@@ -23,9 +23,11 @@ impl Safety {
     pub(super) fn start_inquiry(&mut self, cx: Context, id: JobId, members: NodeSet) -> Checked {
         let failed = self.failed_job(id).filter(|failed| failed.inquiries_left > 0);
         let work = &failed.ok_or_else(|| Rejection::invalid("that job awaits no inquiry"))?.work;
-        valid_if(members.len() >= FULL_CREW && cx.members(work.job.epoch).covers(members), "an inquiry takes five")?;
+        let epoch = self.working_epoch(cx, work.job.epoch);
+        valid_if(members.len() >= FULL_CREW && cx.members(epoch).covers(members), "an inquiry takes five")?;
         valid_if(self.jobs().all(|it| it.job.task != Task::Inquire(id)), "that job is being played again")?;
-        self.open_job(cx, work.job.epoch, Task::Inquire(id), Crew { members, mode: Mode::Vouched });
+        self.open_job(cx, epoch, Task::Inquire(id), Crew { members, mode: Mode::Vouched });
+        self.failed.entry(id).and_modify(|failed| failed.last_inquiry = Some(cx.time));
         Ok(())
     }
 

@@ -77,6 +77,10 @@ impl Safety {
         self.jobs.get(&id)
     }
 
+    pub fn jobs_opened(&self) -> u64 {
+        self.jobs_opened
+    }
+
     pub fn known_job(&self, id: JobId) -> Checked<&OpenJob> {
         early_if(Task::serial(id) >= self.jobs_opened, "that job has not been opened")?;
         self.job(id).ok_or(Rejection::Obsolete("that job is over"))

@@ -36,7 +36,7 @@ pub use proofs::{ProofRecord, ProofRoots};
 use qm_market::Slot;
 use qm_mpc::{Crew, JobId};
 use qm_primitives::NodeSet;
-use qm_protocol::{Epoch, Halt, Refusal, Venue};
+use qm_protocol::{Epoch, Halt, Refusal, Roster, Venue};
 pub use slots::SlotRecord;
 pub use statements::{ProofError, ProvedResult, Signers};
 pub(crate) use stock::RESERVED_OPENINGS;
@@ -52,6 +52,8 @@ pub(crate) struct Safety {
     next_verdict: Slot,
     slots: BTreeMap<Slot, SlotRecord>,
     hidden: HiddenState,
+    /// The accounts that have taken part in a result.
+    established: Roster,
     stock: BTreeMap<JobId, StockItem>,
     /// The tapes of the latest proved states that have left the stock, oldest first.
     past: VecDeque<StockItem>,
@@ -91,6 +93,7 @@ impl Safety {
             next_verdict: Slot(0),
             slots: BTreeMap::new(),
             hidden: HiddenState::opening(venue),
+            established: Roster { traders: 0, makers: 0 },
             stock: BTreeMap::new(),
             past: VecDeque::new(),
             halt: None,
@@ -139,6 +142,14 @@ impl Safety {
     /// The epoch whose keys the balances are under. The opening balances are under none, so any that serves has them.
     pub fn holding_epoch(&self, cx: Context) -> Epoch {
         self.hidden.tape.map_or_else(|| cx.registry.epoch_of(self.next_verdict).epoch, |(epoch, _)| epoch)
+    }
+
+    /// The committee that does the proofs, joins and inquiries that an epoch has left. If that one has lost operators, and
+    /// one with more has taken over, it is the later: it has the seats' old keys, and those who are left may be too few,
+    /// or corrupt.
+    pub fn working_epoch(&self, cx: Context, epoch: Epoch) -> Epoch {
+        let serving = cx.registry.epoch_of(self.next_verdict).epoch;
+        if cx.registry.is_fuller(serving, epoch) { serving } else { epoch }
     }
 
     /// Forgets what is finished with. An inquiry is not needed once a member of the failed crew is `convicted`.

@@ -21,9 +21,9 @@ use qm_protocol::{Epoch, Task};
 use super::Safety;
 use super::jobs::commonest;
 use super::stock::RESERVED_OPENINGS;
-use crate::OpenJob;
 use crate::context::{Context, Effect};
 use crate::rejection::{Checked, obsolete_if, valid_if};
+use crate::{OpenJob, StockItem};
 
 impl OpenJob {
     /// The transcript on which the whole crew has asked for a permit.
@@ -60,7 +60,8 @@ impl Safety {
 
     /// Whether a commitment can afford to have an opening wasted.
     pub fn has_slack(&self, cx: Context, item: JobId) -> bool {
-        let may_join = self.stock_item(item).map_or(0, |it| (cx.members(it.epoch) - it.makers()).len());
+        let outsiders = |it: &StockItem| cx.members(self.working_epoch(cx, it.epoch)) - it.makers();
+        let may_join = self.stock_item(item).map_or(0, |it| outsiders(it).len());
         self.openings_left(cx, item) > self.proofs_to_serve(item) + may_join + MAX_CORRUPT
     }
 

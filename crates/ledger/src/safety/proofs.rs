@@ -11,7 +11,7 @@ use qm_market::Slot;
 use qm_mpc::{Crew, JobId};
 use qm_primitives::{Digest, NodeSet, SMALL_CREW, Time};
 use qm_proof::{Roots, SlotCommitments};
-use qm_protocol::{Bulletin, Epoch, Task};
+use qm_protocol::{Bulletin, Task};
 
 use super::{Safety, Signers};
 use crate::context::{Context, Effect};
@@ -54,18 +54,11 @@ impl Safety {
         self.slots().filter(|record| record.is_in_backlog()).count()
     }
 
-    /// The committee that proves an attempt. If its own has lost operators, and one with more has taken over, that one
-    /// does: it has the seats' old keys, and those who are left may be too few, or corrupt.
-    pub fn proving_epoch(&self, cx: Context, attempt: &Attempt) -> Epoch {
-        let serving = cx.registry.epoch_of(self.next_verdict).epoch;
-        if cx.registry.is_fuller(serving, attempt.epoch) { serving } else { attempt.epoch }
-    }
-
     /// The nodes that could prove an attempt.
     pub fn provers(&self, cx: Context, attempt: &Attempt) -> NodeSet {
         attempt
             .stock()
-            .fold(cx.members(self.proving_epoch(cx, attempt)), |provers, item| provers & self.makers_of(item))
+            .fold(cx.members(self.working_epoch(cx, attempt.epoch)), |provers, item| provers & self.makers_of(item))
     }
 
     /// The attempts whose results are final, and whose proofs can be started now, oldest first.
@@ -75,7 +68,8 @@ impl Safety {
         unproved.filter_map(move |record| {
             let attempt = record.attempt.as_deref()?;
             // A reserve is not risked on a committee that may be too few to salvage the proof, if a fuller one is coming.
-            let must_wait = cx.registry.is_fuller(cx.registry.latest_epoch().epoch, self.proving_epoch(cx, attempt));
+            let must_wait =
+                cx.registry.is_fuller(cx.registry.latest_epoch().epoch, self.working_epoch(cx, attempt.epoch));
             let may_open = |item| self.can_be_opened(cx, item) && (self.has_slack(cx, item) || !must_wait);
             (record.words_lost || attempt.stock().all(may_open)).then_some(attempt)
         })
@@ -99,7 +93,7 @@ impl Safety {
         let roots = roots_of(attempt.tape).zip(roots_of(attempt.sheet));
         let opens_reserve = slot < self.next_verdict && !attempt.stock().all(|item| self.has_slack(cx, item));
         let guarded = opens_reserve && !record.words_lost;
-        let work = self.open_job(cx, self.proving_epoch(cx, &attempt), task, Crew::whole(triple));
+        let work = self.open_job(cx, self.working_epoch(cx, attempt.epoch), task, Crew::whole(triple));
         work.roots = roots.map(|(tape, sheet)| Arc::new(ProofRoots { tape, sheet, parent }));
         (work.attempt, work.result, work.guarded) = (Some(attempt), result, guarded);
     }

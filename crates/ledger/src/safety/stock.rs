@@ -84,7 +84,13 @@ impl Safety {
 
     /// An epoch's unused tapes, oldest first.
     pub fn tapes(&self, epoch: Epoch) -> impl Iterator<Item = &StockItem> + Clone {
-        self.stock().filter(move |item| item.epoch == epoch && item.sheet_of.is_none() && item.assigned.is_none())
+        let unused = self.stock().filter(|item| item.sheet_of.is_none() && item.assigned.is_none());
+        unused.filter(move |tape| tape.epoch == epoch && !self.is_outgrown(tape))
+    }
+
+    /// Whether it is a tape that would leave out an account which has taken part.
+    fn is_outgrown(&self, item: &StockItem) -> bool {
+        item.sheet_of.is_none() && item.roster < self.established
     }
 
     /// The sheet for a slot.
@@ -156,7 +162,8 @@ impl Safety {
 
     pub(super) fn start_join(&mut self, cx: Context, id: JobId, crew: NodeSet) -> Checked {
         let item = self.stock_item(id).filter(|item| self.may_join(cx, item, crew));
-        let epoch = item.ok_or_else(|| Rejection::invalid("that crew cannot join that commitment"))?.epoch;
+        let item = item.ok_or_else(|| Rejection::invalid("that crew cannot join that commitment"))?;
+        let epoch = self.working_epoch(cx, item.epoch);
         check_preprocessing_crew(cx, epoch, crew)?;
         let guarded = !self.has_slack(cx, id);
         self.open_job(cx, epoch, Task::Join(id), Crew::whole(crew)).guarded = guarded;
@@ -208,7 +215,9 @@ impl Safety {
         let of_failures = self.failed_jobs().filter_map(|failed| failed.work.attempt.as_ref());
         let mut in_use: BTreeSet<_> = of_slots.chain(of_failures).flat_map(|attempt| attempt.stock()).collect();
         in_use.extend(self.hidden.tape.map(|(_, tape)| tape));
-        let has_future = |it: &StockItem| it.assigned.is_none() && self.may_yet_serve(cx, it.epoch, it.sheet_of);
+        let has_future = |it: &StockItem| {
+            it.assigned.is_none() && !self.is_outgrown(it) && self.may_yet_serve(cx, it.epoch, it.sheet_of)
+        };
         let spent: Vec<_> =
             self.stock().filter(|it| !in_use.contains(&it.id) && !has_future(it)).map(|it| it.id).collect();
         // A halted venue's past must not move on, as an earlier proof may yet be shown to be false.

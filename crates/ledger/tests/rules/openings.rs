@@ -107,3 +107,20 @@ fn a_commitment_whose_padding_is_used_up_is_never_opened_again() {
     assert!(stage.ledger.slot(Slot(0)).unwrap().proof.is_none());
     assert_eq!(stage.ledger.stock_item(tape).unwrap().openings, 2);
 }
+
+#[test]
+fn a_salvage_that_never_succeeds_holds_up_no_other_inquiry() {
+    let mut stage = Stage::opened();
+    stage.hold = |job| is_inquiry(&job.task);
+    stage.spoilers = nodes(0..5);
+    stage.until(|ledger| ledger.failed_jobs().filter(|failed| failed.awaits_salvage()).count() >= 2);
+    (stage.senders, stage.spoilers) = (0, NodeSet::EMPTY);
+    let awaiting = stage.ledger.failed_jobs().filter(|failed| failed.inquiries_left > 0);
+    let mut untried = Vec::from_iter(awaiting.map(|failed| Task::Inquire(failed.work.job.id)));
+    assert!(untried.len() > 2);
+    for _ in 0..200 {
+        stage.slots(1);
+        untried.retain(|task| stage.ledger.jobs().all(|work| work.job.task != *task));
+    }
+    assert_eq!(untried, []);
+}

@@ -37,6 +37,9 @@ pub struct Setup {
     pub guarded: bool,
     /// Set if the job looks into another. Its crew must then be vouched.
     pub inquiry: Option<Inquiry>,
+    /// In an inquiry by a later committee than the failed job's: that one. A seat of the failed crew then has two
+    /// signers, the one in `committee` for its record and this one for its part in the inquiry.
+    pub successors: Option<Arc<Committee>>,
 }
 
 impl Setup {
@@ -54,6 +57,7 @@ impl Setup {
             shunned: [NodeSet::EMPTY; NODES],
             guarded: false,
             inquiry: None,
+            successors: None,
         }
     }
 }

@@ -59,7 +59,7 @@ impl Supplies<'_, '_> {
             Some(slot) => Joined::Sheet(slot, self.prepared.pads(self.cx, self.keys, item, self.urgency)?),
             None => Joined::Tape(self.tape(item.id)?.shares.clone()),
         };
-        Some(Plan::Join(Box::new(item.clone()), joined))
+        Some(Plan::Join(Box::new(item.clone()), Box::new(self.keys.of_node(item.epoch)?.clone()), joined))
     }
 
     fn run(&mut self, work: &OpenJob) -> Option<RunPlan> {

@@ -35,7 +35,10 @@ use crate::context::Context;
 use crate::keys::Keys;
 use crate::lottery::Lotteries;
 use crate::mail::Mail;
-use crate::store::Store;
+use crate::store::{Goods, Label, Store};
+
+/// A true record is a few megabytes at most.
+const LONGEST_RECORD: usize = 16 << 20;
 
 #[derive(Default)]
 pub(crate) struct Jobs {
@@ -43,6 +46,8 @@ pub(crate) struct Jobs {
     /// The jobs whose inputs are on their way. They go on through a hush, or what takes longer than the time between
     /// two would be thrown away and begun again for ever.
     gathering: BTreeSet<JobId>,
+    /// The provers whose records it has taken, of guarded proofs that it has no part in.
+    records_taken: BTreeSet<(JobId, NodeId)>,
     mail: Mail,
     prepared: Prepared,
     /// The latest job that has been seen open.
@@ -71,7 +76,16 @@ impl Jobs {
     }
 
     /// Passes a peer's message on, or keeps it for a job that has not started here.
-    pub fn on_message(&mut self, cx: &mut Context, from: NodeId, message: Message) {
+    pub fn on_message(&mut self, cx: &mut Context, store: &mut Store, from: NodeId, message: Message) {
+        if let Message::Record(job, record) = &message
+            && is_guarded_elsewhere(cx, *job, from)
+        {
+            let is_short = borsh::object_length(record).is_ok_and(|bytes| bytes <= LONGEST_RECORD);
+            if is_short && self.records_taken.insert((*job, from)) {
+                store.put(cx, Label::of_record(*job, record), Goods::Record(record.clone().into()), Urgency::Now);
+            }
+            return;
+        }
         match self.posts.get(&message.job()).map(|post| post.worker) {
             Some(Some(worker)) => cx.tell(worker, Order::Receive(from, message)),
             Some(None) => {}
@@ -117,6 +131,7 @@ impl Jobs {
             }
             None => post.wind_up(cx),
         });
+        self.records_taken.retain(|&(job, from)| is_guarded_elsewhere(cx, job, from));
         store.expect(self.posts.values().filter_map(|post| post.is_about_to_make(cx)).collect());
 
         let is_hushed = self.hush.pass(cx);
@@ -154,16 +169,21 @@ impl Jobs {
         work: &OpenJob,
         urgency: Urgency,
     ) -> Option<()> {
+        let mut other_records = Vec::new();
         let (played, inquiry) = match work.job.task {
             Task::Inquire(failed) => {
                 let played = &cx.ledger.failed_job(failed)?.work;
                 let post = self.posts.get(&failed).filter(|post| post.worker.is_some() || post.record.is_some());
-                let record = post.map_or_else(|| store.record_of(cx, failed), |post| post.record.clone())?;
+                other_records = match post {
+                    Some(post) => vec![post.record.clone()?],
+                    None => store.records_of(cx, failed)?,
+                };
+                let record = other_records.pop().unwrap_or_default();
                 (played, Some(Inquiry { job: failed, crew: played.job.crew, record, permit: played.guarded_permit() }))
             }
             _ => (work, None),
         };
-        let own_keys = keys.of_node(work.job.epoch)?.clone();
+        let own_keys = keys.of_node(played.job.epoch)?.clone();
         let (prepared, posts) = (&mut self.prepared, &self.posts);
         let mut supplies = Supplies { cx, keys, store, lotteries, prepared, posts, urgency };
         let Some(plan) = supplies.plan(played) else {
@@ -171,15 +191,29 @@ impl Jobs {
             cx.say(work.job.epoch, Says::Failed(work.job.id, failure));
             return None;
         };
-        let member = member(cx, work, urgency, (played.guarded, inquiry), own_keys, plan)?;
+        let member = member(cx, work, urgency, (played, inquiry), own_keys, plan)?;
         // Traders wait for a candidate's proof, but it gives way to the next run: proofs can overlap, and runs cannot.
         let has_run_behind = cx.ledger.chain().any(|(record, _)| record.slot > work.job.slot);
         let class =
             if matches!(work.job.task, Task::Prove(_)) && has_run_behind { Urgency::Background } else { urgency };
-        self.posts.insert(work.job.id, Post::new(work, cx.spawn(class, member), urgency));
+        let (worker, others) = (cx.spawn(class, member), work.job.crew.members - cx.seat.into());
+        self.posts.insert(work.job.id, Post::new(work, worker, urgency));
+        // Each goes by itself, as a session stops reading one at its first forgery.
+        for (record, from) in other_records.into_iter().zip(others.iter()) {
+            let record = Message::Record(work.job.id, record);
+            cx.send_to_nodes(others, qm_protocol::Message::Work(work.job.slot, record.clone()));
+            cx.tell(worker, Order::Receive(from, record));
+        }
         tracing::debug!(job = work.job.id.0, task = ?work.job.task, crew = ?work.job.crew, ms = cx.since_close_ms(work.job.slot), "started");
         Some(())
     }
+}
+
+/// Whether `prover` is in the crew of a guarded proof that may need salvaging, and this node is not.
+fn is_guarded_elsewhere(cx: &Context, job: JobId, prover: NodeId) -> bool {
+    let work = cx.ledger.job(job).or_else(|| Some(&cx.ledger.failed_job(job)?.work));
+    let crew = work.filter(|work| work.guarded && matches!(work.job.task, Task::Prove(_))).map(|work| work.job.crew);
+    crew.is_some_and(|crew| crew.members.contains(prover) && !crew.members.contains(cx.seat))
 }
 
 /// When a session asks again. Every wait is longer than any in a healthy job, or
@@ -198,12 +232,15 @@ fn member(
     cx: &Context,
     work: &OpenJob,
     urgency: Urgency,
-    (guarded, inquiry): (bool, Option<Inquiry>),
+    (played, inquiry): (&OpenJob, Option<Inquiry>),
     keys: qm_mpc::NodeKeys,
     plan: Plan,
 ) -> Option<Member> {
     let (job, patience) = (&work.job, patience(cx.slots(1), urgency, work.job.crew.mode));
-    let (committee, key) = (Arc::new(cx.ledger.signers(job.epoch)?), cx.own.secrets.identity.clone());
+    let (mut committee, key) = (cx.ledger.signers(job.epoch)?, cx.own.secrets.identity.clone());
+    let successors = (played.job.epoch != job.epoch).then(|| Arc::new(committee.clone()));
+    let signed_by = cx.ledger.signers(played.job.epoch)?.identities;
+    played.job.crew.members.iter().for_each(|seat| committee.identities[seat.index()] = signed_by[seat.index()]);
     let striped_from_words = cx.own.config.striped_from_words;
     let sealed =
         cx.ledger.slot(job.slot).filter(|_| matches!(job.task, Task::Run(_)) && job.crew.mode == Mode::Vouched);
@@ -211,9 +248,10 @@ fn member(
         patience,
         striped_from_words,
         shunned: sealed.map(|record| record.slow).unwrap_or_default(),
-        guarded,
+        guarded: played.guarded,
         inquiry,
-        ..Setup::new(committee, cx.seat, key, job.id, job.crew)
+        successors,
+        ..Setup::new(Arc::new(committee), cx.seat, key, job.id, job.crew)
     };
     let ((accusations, accused), (midway, passed)) = (mpsc::channel(), mpsc::channel());
     let bench = Bench { venue: cx.own.venue.clone(), keys, job: job.clone(), accusations, midway };

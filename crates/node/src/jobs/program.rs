@@ -21,7 +21,8 @@ const MISFIT: Fault = Fault::Unfit("the sealed slot does not fit the circuit");
 pub(super) enum Plan {
     MakeTape(Arc<Accounts>, Roster),
     MakeSheet(Arc<Accounts>, Roster, Slot),
-    Join(Box<StockItem>, Joined),
+    /// The keys are of the item's epoch, which may be earlier than the job's.
+    Join(Box<StockItem>, Box<NodeKeys>, Joined),
     Run(Box<RunPlan>),
     Prove(Box<ProvePlan>),
 }
@@ -85,7 +86,7 @@ pub(crate) enum Report {
 /// What every program has.
 pub(super) struct Bench {
     pub venue: Arc<Venue>,
-    /// Of the job's epoch.
+    /// Of the job's epoch, or in an inquiry the failed job's.
     pub keys: NodeKeys,
     pub job: Job,
     pub accusations: Sender<Evidence>,
@@ -118,8 +119,8 @@ impl Bench {
                 let keepsake = Keepsake { leaves: prover.leaves, outcomes: None, pads: Some(Arc::new(pads)) };
                 Ok(self.stock(Digest::default(), proved, (job, keepsake)))
             }
-            Plan::Join(item, joined) => {
-                let making = self.keys.prss(item.id);
+            Plan::Join(item, keys, joined) => {
+                let making = keys.prss(item.id);
                 let holding = match &joined {
                     Joined::Tape(shares) => Holding::Tape(shares, &making),
                     Joined::Sheet(slot, pads) => Holding::Sheet(slot.0, pads, &making),

@@ -26,7 +26,7 @@ pub(crate) enum Kind {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Label {
     pub kind: Kind,
-    /// What pruning goes by: a proof's slot, a record's job, or the tape that anything else belongs to.
+    /// What pruning goes by: the slot in which a proof was filed, a record's job, or the tape that anything else belongs to.
     pub number: u64,
     /// Its hash, which is on the ledger.
     pub digest: Digest,

@@ -29,6 +29,8 @@ pub(crate) struct Store {
     on_disk: BTreeMap<Digest, Label>,
     /// They are on disk too.
     proofs: KeptProofs,
+    /// A proof's new label, and whether there was a good file to copy to it.
+    renewing: Option<(Label, Later<bool>)>,
     writing: BTreeMap<Digest, (Label, Later<()>)>,
     searches: BTreeMap<Digest, Search>,
     /// What has been asked for since the last sweep.
@@ -72,11 +74,13 @@ impl Store {
         self.in_memory.get(&label.digest).map(|(_, goods)| goods.clone())
     }
 
-    /// The record of a job that an earlier life left on the disk, once it has been read. It is empty if there is none.
-    pub fn record_of(&mut self, cx: &mut Context, job: JobId) -> Option<Vec<Part>> {
-        let kept = self.on_disk.values().find(|label| (label.kind, label.number) == (Kind::Record, job.0));
-        let Some(&label) = kept else { return Some(Vec::new()) };
-        if let Goods::Record(record) = self.need(cx, label)? { Some(record.to_vec()) } else { None }
+    /// The records of a job that are on the disk, once all have been read: an earlier life's, or those of its crew.
+    pub fn records_of(&mut self, cx: &mut Context, job: JobId) -> Option<Vec<Vec<Part>>> {
+        let kept = self.on_disk.values().filter(|label| (label.kind, label.number) == (Kind::Record, job.0));
+        let read = Vec::from_iter(Vec::from_iter(kept.copied()).into_iter().map(|label| self.need(cx, label)));
+        read.into_iter()
+            .map(|goods| if let Goods::Record(parts) = goods? { Some(parts.to_vec()) } else { None })
+            .collect()
     }
 
     /// Puts off looking for what belongs to these tapes.
@@ -98,7 +102,11 @@ impl Store {
     }
 
     /// Takes goods into memory, and starts to write them if they are of a kind that is kept on disk.
-    pub fn put(&mut self, cx: &mut Context, label: Label, goods: Goods, urgency: Urgency) {
+    pub fn put(&mut self, cx: &mut Context, mut label: Label, goods: Goods, urgency: Urgency) {
+        if label.kind == Kind::Proof {
+            // It ages from now, however late it has come.
+            label.number = cx.ledger.next_seal().0;
+        }
         let digest = label.digest;
         if label.kind.is_durable() && self.filed(&digest).is_none() && !self.writing.contains_key(&digest) {
             let (disk, goods) = (cx.own.disk.clone(), goods.clone());
@@ -142,6 +150,31 @@ impl Store {
         }
     }
 
+    /// Takes what a peer has sent unasked, for goods that are not on the disk. They must then be [needed](Self::need).
+    pub fn offer(&mut self, cx: &mut Context, label: Label, from: NodeId, bytes: Arc<Vec<u8>>) {
+        self.searches.entry(label.digest).or_insert_with(|| Search::new(cx, label, false)).check(cx, from, bytes);
+    }
+
+    /// Files again, one at a time, those of the `live` proofs that are more than `slots` old. A proof's age is in the
+    /// name of its file, so that a restart agrees.
+    pub fn renew_proofs(&mut self, cx: &mut Context, slots: u64, live: impl Iterator<Item = Digest>) {
+        if let Some((label, is_copied)) = &self.renewing {
+            match is_copied.get() {
+                None => return,
+                Some(true) => self.proofs.insert(*label),
+                Some(false) => self.proofs.forget(&label.digest),
+            }
+        }
+        self.renewing = self.proofs.oldest(slots, live).map(|old| {
+            let (own, new) = (cx.own.clone(), Label { number: cx.ledger.next_seal().0.max(old.number + 1), ..old });
+            let copy = move || {
+                let proof = own.disk.read(&old.file_name())?.and_then(|bytes| old.check(&own.venue, Arc::new(bytes)));
+                proof.map_or(Ok(false), |proof| own.disk.write(&new.file_name(), &proof.encode()).map(|()| true))
+            };
+            (new, cx.disk_chore(Urgency::Background, copy))
+        });
+    }
+
     /// Ends a pass. Memory keeps what was asked for, and the states and words that are `live`. The disk keeps all
     /// that is `live`, the states that the venue may yet go back to, and the proofs of `proof_slots` slots.
     pub fn sweep(&mut self, cx: &mut Context, proof_slots: u64, live: impl Fn(&Label) -> bool) {
@@ -164,7 +197,12 @@ impl Store {
             cx.disk_chore(Urgency::Background, move || {
                 // Giving megabytes back to the system is slow too.
                 drop(spare);
-                dead.iter().try_for_each(|label| disk.remove(&label.file_name()))
+                for file in dead.iter().map(Label::file_name) {
+                    if let Err(error) = disk.remove(&file) {
+                        tracing::warn!(file, %error, "a file that is no longer needed cannot be removed");
+                    }
+                }
+                Ok(())
             });
         }
     }

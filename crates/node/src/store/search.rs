@@ -102,7 +102,12 @@ impl Search {
         }
         self.awaited.remove(from);
         self.ask_at = cx.now;
-        if let Some(bytes) = bytes {
+        bytes.into_iter().for_each(|bytes| self.check(cx, from, bytes));
+    }
+
+    /// Starts to check what a peer has sent.
+    pub fn check(&mut self, cx: &mut Context, from: NodeId, bytes: Arc<Vec<u8>>) {
+        if self.checking.iter().all(|&(peer, _)| peer != from) {
             let (label, venue) = (self.label, cx.own.venue.clone());
             self.checking.push((from, cx.chore(Urgency::Now, move || label.check(&venue, bytes))));
         }

@@ -47,7 +47,8 @@ impl Store {
             let urgency = if label.kind == Kind::State { Urgency::Now } else { Urgency::Background };
             let bytes = cx.disk_chore(urgency, move || match goods {
                 Some(goods) => Ok(Some(goods.encode())),
-                None => Ok(disk.read(&label.file_name())?.map(Arc::new)),
+                // No caller can halt the node by what it asks for.
+                None => Ok(disk.read(&label.file_name()).unwrap_or_default().map(Arc::new)),
             });
             self.serving.0.push(Answer { to: from, digest, bytes });
         }

@@ -129,6 +129,13 @@ impl Bench {
         }
     }
 
+    /// Gives the node the latest checkpoint, in place of the blocks before it.
+    pub fn jump(&mut self) {
+        let snapshot = Arc::new(self.stage.snapshots.last().unwrap().clone());
+        self.blocks_read = snapshot.certificate.header.height as usize;
+        self.give(Event::Message(VALIDATOR, Message::Ledger(LedgerMessage::Snapshot(snapshot))));
+    }
+
     /// One block: what the node has submitted, what the script says, and the seal if it is due.
     pub fn step(&mut self) {
         if !self.is_paused {

@@ -1,6 +1,9 @@
-use qm_ledger::testing::Stage;
+use std::sync::Arc;
+
+use qm_ledger::testing::{Stage, node};
+use qm_market::Slot;
 use qm_node::{KEYS_PREFIX, STATE_PREFIX};
-use qm_primitives::Digest;
+use qm_primitives::{Digest, encode};
 use qm_protocol::{Disk, Event, MemoryDisk, Message, Peer};
 
 use crate::bench::Bench;
@@ -44,5 +47,23 @@ fn a_guest_is_served_proofs_only_and_a_state_that_nobody_needs_is_pruned() {
         .filter_map(|(_, it)| if let Message::Fetched(_, it) = it { Some(it.as_deref().cloned()) } else { None });
     assert_eq!(Vec::from_iter(answers), [None, Some(b"proof".to_vec())]);
     bench.run(500);
-    assert_eq!(bench.disk.list("").unwrap(), [format!("{KEYS_PREFIX}0"), format!("proof-000000000000-{}", digests[1])]);
+    let files = Vec::from_iter(bench.disk.list("").unwrap().into_iter().filter(|name| !name.starts_with("seen-")));
+    assert_eq!(files, [format!("{KEYS_PREFIX}0"), format!("proof-000000000000-{}", digests[1])]);
+}
+
+#[test]
+fn a_node_fetches_a_slots_proof_that_no_prover_has_sent_it() {
+    let mut bench = Bench::on(Stage::opened(), MemoryDisk::default());
+    let peer = Peer::Node(node(0));
+    bench.give(Event::Connected { peer, key: bench.stage.venue.genesis.nodes[0].endpoint.key });
+    while bench.stage.ledger.slot(Slot(1)).is_none_or(|record| record.proof.is_none()) {
+        bench.step();
+    }
+    let proof = bench.stage.ledger.slot(Slot(1)).unwrap().proof.clone().unwrap();
+    bench.give(Event::Message(peer, Message::Proof(Slot(1), Arc::new(b"another".to_vec()))));
+    bench.run(3000);
+    assert!(bench.sent.iter().any(|(_, message)| matches!(message, Message::Fetch(it) if *it == proof.digest)));
+    bench.give(Event::Message(peer, Message::Fetched(proof.digest, Some(Arc::new(encode(&proof.job))))));
+    bench.run(100);
+    assert!(bench.disk.list("proof-").unwrap().iter().any(|name| name.ends_with(&proof.digest.to_string())));
 }

@@ -1,5 +1,5 @@
 //! Asks for each permit, and then says no more in that job. The opening is counted and nothing is proved, so it is
-//! an attempt to use up a commitment's padding. Nor does it ever give an inquiry its record of such a job.
+//! an attempt to use up a commitment's padding. Nor does it ever give an inquiry, or any other node, its record of such a job.
 
 use std::collections::BTreeSet;
 
@@ -22,8 +22,10 @@ impl Adversary for Squanderer {
             }
             let is_about = |job| self.abandoned.contains(&job);
             match message {
-                Message::Work(_, qm_mpc::Message::Record(_, parts)) => {
-                    !parts.iter().any(|it| is_about(it.header.body.job))
+                Message::Work(_, qm_mpc::Message::Record(job, parts)) => {
+                    let is_copy =
+                        parts.first().is_some_and(|it| (it.header.body.job, it.header.body.round) == (*job, 0));
+                    !(is_copy && scene.is_on() || parts.iter().any(|it| is_about(it.header.body.job)))
                 }
                 Message::Work(_, work) => !is_about(work.job()),
                 _ => true,

@@ -1,0 +1,60 @@
+//! Telling one history from another without its blocks.
+//!
+//! Validators that have lost their data can certify a second history, and a follower that jumps to a checkpoint sees no
+//! header that would give it away. So the state names the **milestones** that led to it: the blocks that opened a job or
+//! changed the balances. It keeps the latest, and of the older ones every second, then every fourth, and so on.
+//!
+//! Only the nodes' work makes milestones, so a history that they refuse never outgrows the record of where it parted.
+//! One that three nodes work on hides it only once it is some 16 times as long as what it has left out.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qm_primitives::Digest;
+
+/// How many are kept at each spacing.
+const KEPT: u64 = 32;
+
+/// Some of a ledger's milestones, always with the first and the last.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Lineage(Vec<(u64, Digest)>);
+
+impl Lineage {
+    /// How many milestones there have been.
+    pub fn count(&self) -> u64 {
+        self.0.last().map_or(0, |(number, _)| number + 1)
+    }
+
+    pub(crate) fn extend(&mut self, milestone: Digest) {
+        let latest = self.count();
+        self.0.push((latest, milestone));
+        self.0.retain(|&(number, _)| number == 0 || (latest - number) >> number.trailing_zeros() < KEPT);
+    }
+
+    /// Whether this ledger can have grown from that one.
+    pub fn descends_from(&self, earlier: &Self) -> bool {
+        let mut common = self.0.iter().take_while(|(number, _)| *number < earlier.count());
+        self.count() >= earlier.count() && common.all(|milestone| earlier.0.binary_search(milestone).is_ok())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn grown(mut lineage: Lineage, history: &str, milestones: u64) -> Lineage {
+        (0..milestones).for_each(|_| lineage.extend(Digest::of(history, &lineage.count())));
+        lineage
+    }
+
+    #[test]
+    fn it_stays_short_and_tells_a_descendant_from_a_fork() {
+        let common = grown(Lineage::default(), "true", 10_001);
+        let seen = grown(common.clone(), "true", 100);
+        for length in [0, 1, 99, 100, 101, 1600] {
+            assert!(grown(seen.clone(), "true", length).descends_from(&seen));
+            assert!(!grown(common.clone(), "false", length).descends_from(&seen));
+        }
+        let long = grown(seen.clone(), "true", 100_000);
+        assert!(long.descends_from(&seen) && long.0.len() < 250);
+        assert!(!grown(Lineage::default(), "false", 100_000).descends_from(&common));
+    }
+}

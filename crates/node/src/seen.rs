@@ -1,0 +1,116 @@
+//! The furthest ledger that this node has seen, in any of its lives.
+//!
+//! Validators that start from empty or old disks can certify a second history. On that one the node would sign again
+//! for slots and jobs that are over, and would prune the true balances. So it keeps a mark on its disk. It does nothing
+//! on a ledger that is behind the mark, and halts on one that differs from it.
+//!
+//! An old, empty or damaged disk has an earlier mark or none. That costs only this protection.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use qm_ledger::{Ledger, Lineage};
+use qm_market::Slot;
+use qm_primitives::{Digest, encode};
+use qm_protocol::{Action, Disk, Urgency};
+
+use crate::chore::Later;
+use crate::context::Context;
+use crate::note::Note;
+
+/// They are written in turn, so that one bad sector leaves a mark.
+const FILES: [&str; 2] = ["seen-0", "seen-1"];
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Mark {
+    height: u64,
+    head: Digest,
+    lineage: Lineage,
+    next_seal: Slot,
+    last_result: Option<Slot>,
+}
+
+#[derive(Default)]
+pub(crate) struct Seen {
+    mark: Mark,
+    has_forked: bool,
+    /// Which of the files has the later mark.
+    file: usize,
+    /// How far that one had come.
+    written: (u64, Slot),
+    writing: Option<Later<()>>,
+}
+
+impl Mark {
+    fn checksum(&self) -> Digest {
+        Digest::of("quillmark seen", self)
+    }
+
+    fn read(disk: &dyn Disk, name: &str) -> io::Result<Self> {
+        let read = disk.read(name)?.and_then(|bytes| borsh::from_slice::<(Self, Digest)>(&bytes).ok());
+        Ok(read.filter(|(mark, checksum)| mark.checksum() == *checksum).unwrap_or_default().0)
+    }
+
+    /// A node signs only for seals and jobs, so other blocks are not worth a write.
+    fn progress(&self) -> (u64, Slot) {
+        (self.lineage.count(), self.next_seal)
+    }
+}
+
+impl Seen {
+    pub fn open(disk: &dyn Disk) -> io::Result<Self> {
+        let (first, second) = (Mark::read(disk, FILES[0])?, Mark::read(disk, FILES[1])?);
+        let (file, mark) = if second.height > first.height { (1, second) } else { (0, first) };
+        Ok(Self { written: mark.progress(), mark, file, ..Self::default() })
+    }
+
+    /// Whether the node may sign and prune on this ledger.
+    pub fn admits(&self, ledger: &Ledger) -> bool {
+        !self.has_forked && ledger.height() >= self.mark.height
+    }
+
+    /// Looks at the ledger after each block, and after each jump.
+    pub fn observe(&mut self, ledger: &Ledger, out: &mut Vec<Action<Note>>) {
+        if !self.admits(ledger) {
+            return;
+        }
+        let is_other_block = ledger.height() == self.mark.height && ledger.head() != self.mark.head;
+        if is_other_block || !ledger.lineage().descends_from(&self.mark.lineage) {
+            return self.refuse(out);
+        }
+        self.mark = Mark {
+            height: ledger.height(),
+            head: ledger.head(),
+            lineage: ledger.lineage().clone(),
+            next_seal: ledger.next_seal(),
+            last_result: ledger.hidden_state().slot,
+        };
+    }
+
+    /// Halts the node, as the ledger is not the one that it has seen.
+    pub fn refuse(&mut self, out: &mut Vec<Action<Note>>) {
+        if !std::mem::replace(&mut self.has_forked, true) {
+            out.push(Action::Halt(format!(
+                "the validators show another history than the one that this node has followed up to block {}. It has \
+                 signed and deleted nothing. See that every validator has its own, latest data",
+                self.mark.height
+            )));
+        }
+    }
+
+    /// Brings the mark on the disk up to date.
+    pub fn pass(&mut self, cx: &mut Context) {
+        let is_writing = self.writing.as_ref().is_some_and(|write| write.get().is_none());
+        if !is_writing && self.written != self.mark.progress() {
+            (self.written, self.file) = (self.mark.progress(), 1 - self.file);
+            let (disk, name) = (cx.own.disk.clone(), FILES[self.file]);
+            let bytes = encode(&(&self.mark, self.mark.checksum()));
+            self.writing = Some(cx.disk_chore(Urgency::Background, move || disk.write(name, &bytes)));
+        }
+    }
+}
+
+/// The slot of the last final result that the node with this disk has seen.
+pub fn last_result(disk: &dyn Disk) -> io::Result<Option<Slot>> {
+    Ok(Seen::open(disk)?.mark.last_result)
+}

@@ -1,0 +1,93 @@
+//! Validators that have lost their data can certify a second history. A node must take no part in it.
+
+use qm_ledger::testing::Stage;
+use qm_node::STATE_PREFIX;
+use qm_primitives::{Digest, NodeSet};
+use qm_protocol::{Disk, MemoryDisk};
+
+use crate::bench::{Bench, seat};
+
+/// The venue as of the validators' backups.
+fn backed_up() -> Stage {
+    let mut stage = Stage::opened();
+    stage.slots(2);
+    stage
+}
+
+/// A node that has seen five more slots, and is switched off with a state on its disk.
+fn stopped() -> Bench {
+    let mut bench = Bench::on(backed_up(), MemoryDisk::default());
+    bench.run(5000);
+    bench.disk.write(&format!("{STATE_PREFIX}000000000000-{}", Digest([1; 32])), b"balances").unwrap();
+    bench
+}
+
+/// The history that the validators make from their backups, with these nodes taking part.
+fn fork(up: NodeSet, slots: u64) -> Stage {
+    let mut stage = backed_up();
+    stage.block(Vec::new());
+    stage.up = up;
+    stage.slots(slots);
+    stage
+}
+
+#[track_caller]
+fn takes_no_part(mut bench: Bench, other: Stage, jumps: bool) {
+    let files = |bench: &Bench| bench.disk.list("").unwrap();
+    let (before, receipts) = (files(&bench), bench.all_receipts().len());
+    bench.stage = other;
+    bench.restart();
+    if jumps {
+        bench.jump();
+    }
+    bench.run(4000);
+    assert_eq!((files(&bench), bench.all_receipts().len()), (before, receipts));
+    assert!(bench.halted.is_some_and(|why| why.contains("another history")));
+}
+
+#[test]
+fn a_node_neither_signs_nor_prunes_on_a_ledger_that_has_been_founded_again() {
+    takes_no_part(stopped(), Stage::opened(), false);
+}
+
+#[test]
+fn nor_on_one_that_has_gone_back_to_a_backup() {
+    takes_no_part(stopped(), backed_up(), false);
+}
+
+#[test]
+fn nor_once_that_has_grown_longer_than_the_true_one() {
+    for up in [NodeSet::EMPTY, NodeSet::ALL - seat().into()] {
+        takes_no_part(stopped(), fork(up, 8), false);
+    }
+}
+
+#[test]
+fn nor_if_it_is_given_only_a_checkpoint_of_that() {
+    for up in [NodeSet::EMPTY, NodeSet::ALL - seat().into()] {
+        takes_no_part(stopped(), fork(up, 70), true);
+    }
+}
+
+#[test]
+fn nor_if_any_one_of_its_files_is_damaged() {
+    for name in stopped().disk.list("").unwrap() {
+        let bench = stopped();
+        bench.disk.write(&name, b"damaged").unwrap();
+        takes_no_part(bench, backed_up(), false);
+    }
+}
+
+#[test]
+fn it_goes_on_from_a_checkpoint_of_the_true_ledger_however_long_it_was_away() {
+    for slots in [35, 300] {
+        let mut bench = stopped();
+        bench.stage.slots(slots);
+        let receipts = bench.all_receipts().len();
+        bench.restart();
+        bench.jump();
+        bench.run(5000);
+        assert!(bench.halted.is_none() && bench.all_receipts().len() > receipts);
+        assert_eq!(bench.disk.list(STATE_PREFIX).unwrap(), [""; 0]);
+    }
+}

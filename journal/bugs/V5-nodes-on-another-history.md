@@ -1,0 +1,21 @@
+# V5, at the nodes: they followed a second history, and deleted the true balances
+
+**How it showed.** Three validators that started without their data founded the chain again. The nodes followed it, signed for old slots again, and pruned every
+state (`scripts/durability/empty_validators.py`). Validators on old disks forked it in the same way (`old_disks.py`).
+
+**Cause.** A node remembered nothing of the ledger, and took whichever one had its away notice for the latest.
+
+**Fix.** It keeps a mark on its disk (`node/src/seen.rs`). On a ledger that is behind the mark it signs, prunes and erases nothing. It halts on one that has another header at that
+height, or that has this life's away notice before it. The notice still goes out before a block is read, so an ordinary restart is excused as before.
+
+A height and a hash were not enough. A second history soon grows longer than the first, and a node that jumps to its checkpoint never sees the header to compare.
+So the ledger's state has a lineage (`ledger/src/lineage.rs`), which only the nodes' own work moves on. The mark has two files, so one that is damaged changes nothing.
+
+**Tests.** `crates/node/tests/node/forks.rs`: a chain founded again, one from a backup, one that has grown longer, by blocks and by a checkpoint, and a damaged file. Its last test
+has a node go on from a true checkpoint.
+
+**Cost.** The state's format, and a few kilobytes of it. About three small writes a slot at each node, in the background. A node that has followed a false history refuses the true one until its
+operator deletes the mark.
+
+**What is left.** The mark can be one write behind what the node has signed. A node with an empty disk has none. If three nodes that never saw the lost blocks trade on the second history until it is
+some 16 times as long as those, a node that then jumps to it cannot tell.
