@@ -65,9 +65,7 @@ impl Copier {
             None => Ledger::new(venue.clone()),
         };
         let (snapshot_slot, mut clerk) = (ledger.next_seal(), Clerk::new(&venue));
-        let terms = &venue.genesis.terms;
-        let look_back = (terms.span(terms.tolerance_slots) * WINDOW_TOLERANCES).div_duration_f64(BLOCK_EVERY) as u64;
-        for block in record.blocks_from(ledger.height().saturating_sub(look_back))? {
+        for block in record.blocks_from(ledger.height().saturating_sub(look_back(&venue)))? {
             let block = block?;
             let header = &block.certificate.header;
             if header.height > from.min(ledger.height() + 1) {
@@ -164,9 +162,7 @@ impl Copier {
 
     fn take_block(&mut self, now: Time, block: FinalBlock) -> io::Result<()> {
         let (ledger, header) = (self.follower.ledger(), &block.certificate.header);
-        for dossier in self.clerk.observe(&block) {
-            self.record.put_evidence(&Record::evidence_name(header.height, &dossier.slashing), dossier.to_bytes())?;
-        }
+        let (height, is_filed) = (header.height, file_evidence(ledger.venue(), &self.record, &mut self.clerk, &block)?);
         let wanted = self.wanted.get_or_insert(Wanted { height: header.height, time: header.time, proofs: Vec::new() });
         for bulletin in &header.bulletins {
             if let Bulletin::Proved { slot, .. } = *bulletin
@@ -187,10 +183,37 @@ impl Copier {
         if is_snapshot_due || self.writer.is_full() {
             self.flush()?;
         }
+        if !is_filed {
+            // The headers that the clerk missed may have been filled in since.
+            self.draw_up_again(height, height)?;
+        }
         match self.follower.checkpoint().cloned() {
             Some(snapshot) if is_snapshot_due => self.put_snapshot(&snapshot),
             _ => Ok(()),
         }
+    }
+
+    /// Files the evidence of the slashings just after the blocks from `first` on, which it has copied into a hole.
+    pub fn draw_up_after_hole(&mut self, first: u64) -> io::Result<()> {
+        self.draw_up_again(first, self.height() + look_back(self.ledger().venue()))
+    }
+
+    /// Reads the record again, for the evidence of the slashings in these blocks. It stores its own blocks first, so that
+    /// of two copiers that each have a part of a silence, the later sees it all.
+    fn draw_up_again(&mut self, first: u64, last: u64) -> io::Result<()> {
+        self.flush()?;
+        let venue = self.ledger().venue();
+        let mut clerk = Clerk::new(venue);
+        for block in self.record.blocks_from(first.saturating_sub(look_back(venue)))? {
+            // Damage is for an audit to find, and must not stop the copying.
+            let Ok(block) = block else { continue };
+            match block.certificate.header.height {
+                height if height < first => _ = clerk.observe(&block),
+                height if height <= last => _ = file_evidence(venue, &self.record, &mut clerk, &block)?,
+                _ => break,
+            }
+        }
+        Ok(())
     }
 
     fn take_jump(&mut self, snapshot: &Snapshot, out: &mut Out) -> io::Result<()> {
@@ -229,6 +252,22 @@ impl Copier {
         (self.stored, self.flush_at) = (self.taken, None);
         Ok(())
     }
+}
+
+/// How many blocks back the evidence of a silence can reach.
+fn look_back(venue: &Venue) -> u64 {
+    let terms = &venue.genesis.terms;
+    (terms.span(terms.tolerance_slots) * WINDOW_TOLERANCES).div_duration_f64(BLOCK_EVERY) as u64
+}
+
+/// Shows the clerk a block, and files the dossiers that are whole. It says whether all were.
+fn file_evidence(venue: &Venue, record: &Record, clerk: &mut Clerk, block: &FinalBlock) -> io::Result<bool> {
+    let (whole, partial): (Vec<_>, Vec<_>) = clerk.observe(block).into_iter().partition(|it| it.is_whole(venue));
+    for dossier in whole {
+        let name = Record::evidence_name(block.certificate.header.height, &dossier.slashing);
+        record.put_evidence(&name, dossier.to_bytes())?;
+    }
+    Ok(partial.is_empty())
 }
 
 /// The validators come first, as they have a block seconds before another archive does.

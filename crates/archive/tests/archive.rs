@@ -96,7 +96,10 @@ impl Scene {
             stage.keyring.node(5).identity.sign(&stage.venue.id, Receipt { root: Digest::default(), ..first.body });
         stage.block(vec![Transaction::Evidence(Epoch(0), Evidence::TwoReceipts(Box::new([first, second])))]);
         stage.slots(97);
+        Self::of(stage)
+    }
 
+    fn of(stage: Stage) -> Self {
         let (mut ledger, mut results) = (Ledger::new(stage.venue.clone()), BTreeMap::new());
         for block in &stage.blocks {
             for bulletin in ledger.apply(&block.block).header.bulletins {
@@ -244,4 +247,29 @@ fn a_hole_and_its_proofs_are_filled_from_another_archive() {
         .start(machine, Filler::new(scene.stage.venue.clone(), record.clone(), config, holes[0].clone()).unwrap());
     scene.run_for(3_600_000);
     scene.assert_whole(&record);
+}
+
+#[test]
+fn the_evidence_of_a_silence_that_began_in_a_hole_is_filed_once_the_hole_is_filled() {
+    let mut stage = Stage::opened();
+    stage.slots(24);
+    stage.up = qm_ledger::testing::nodes(0..6);
+    stage.slots(18);
+    let mut scene = Scene::of(stage);
+    scene.run_past_the_end();
+    scene.held.lock().unwrap().pruned = [scene.checkpoint(0); 4];
+    let ((machine, _), record, venue) = (scene.machine(), scene.record(), scene.stage.venue.clone());
+    let verifies = |(_, name): (u64, String)| {
+        Dossier::from_bytes(&record.evidence(&name).unwrap().unwrap()).unwrap().verify(&venue).is_ok()
+    };
+    let files = || Vec::from_iter(record.evidence_names().unwrap().into_iter().map(verifies));
+    scene.start(machine, &record, &scene.config());
+    scene.run_for(60_000);
+    let before = files();
+
+    scene.held.lock().unwrap().pruned = [0; 4];
+    let ((machine, _), hole) = (scene.machine(), record.holes_after(0).unwrap().remove(0));
+    scene.world.start(machine, Filler::new(venue.clone(), record.clone(), scene.config(), hole).unwrap());
+    scene.run_for(60_000);
+    assert_eq!((before, files()), (vec![], vec![true]));
 }

@@ -7,6 +7,9 @@
 //!
 //! Proofs come in any order, so the auditor's **place** is a checkpoint before which no slot needs more work. Starting
 //! there with its last report, it skips what is covered and tries the rest again.
+//!
+//! A halt makes earlier results void. So an audit of a range goes on through the later headers, up to the moment of
+//! asking, before it concludes.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::error::Error;
@@ -15,11 +18,12 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use qm_ledger::Ledger;
 use qm_market::Slot;
 use qm_mpc::JobId;
 use qm_primitives::{Digest, Time};
-use qm_protocol::{Bulletin, Certificate, FinalBlock, Halt, Refusal, Slashing, Snapshot, Venue, Verdict};
+use qm_protocol::{Bulletin, Certificate, FinalBlock, Halt, Refusal, Slashing, Snapshot, Venue, Verdict, proof_digest};
 use qm_record::Record;
 
 use crate::{Acceptance, Clerk, Dossier, Fetched, Finding, Kind, Next, ProofError, Report};
@@ -29,7 +33,7 @@ use crate::{Slashed, SlotProofs, Source, Viewer};
 const AT_ONCE: usize = 4;
 /// No block is read while this many results wait to be checked.
 const READ_AHEAD: usize = 16;
-/// The results whose missing proofs are asked for again. Any more wait for the auditor's next start.
+/// The results with missing proofs that are kept ready to be checked. Of any more, only the proofs' hashes are kept.
 const MAX_LACKING: usize = 64;
 const RETRY: Duration = Duration::from_millis(500);
 /// A tape's proof serves two results, which are checked close together.
@@ -57,10 +61,19 @@ pub enum Event {
     Refused(Range<Slot>, Refusal),
     /// A node was slashed.
     Slashed(Box<Dossier>),
+    /// A node was slashed for a silence of which the auditor has missed a part, so it has no evidence to file.
+    SlashedUnseen(Slashing),
     /// Something is wrong.
     Found(Finding),
     /// A later place to [resume](Auditor::resume) from. Keep the report first.
-    Place(Arc<Snapshot>),
+    Place(Arc<Place>),
+}
+
+/// A checkpoint, and the headers before it that the evidence of a later slashing may need.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Place {
+    checkpoint: Snapshot,
+    clerk: Clerk,
 }
 
 /// What came of a step.
@@ -86,14 +99,19 @@ pub struct Auditor {
     /// How long the ledger has run. While it stands still nobody can prove anything, so that does not count.
     clock: Duration,
     last_result: Option<Slot>,
+    /// The halt with the earliest void that it has seen, which may be later than its own ledger.
+    halt: Option<Halt>,
+    ahead: Ahead,
     pending: BTreeMap<Slot, Pending>,
     checks: VecDeque<Check>,
     /// The checks for which a proof was missing.
     lacking: VecDeque<Check>,
     retry_at: Time,
+    shelf: Shelf,
     verified_makings: BTreeSet<JobId>,
-    /// The checkpoint that will be its next place, and the first slot that had no verdict there.
-    next_place: Option<(Slot, Arc<Snapshot>)>,
+    place: Option<Arc<Place>>,
+    /// What will be its next place, and the first slot that had no verdict there.
+    next_place: Option<(Slot, Arc<Place>)>,
     /// The slot after the last that it answers for, once that is known.
     end: Option<Slot>,
     reading: Reading,
@@ -106,6 +124,26 @@ enum Reading {
     Ended,
     Cut,
 }
+
+/// How far it has looked for a halt, after the last block that it had to execute.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Ahead {
+    NotBegun,
+    At { height: u64, time: Time },
+    Ended,
+}
+
+/// The results for which `lacking` had no room. A statement is large, so it is read again once its proofs are to be had.
+#[derive(Debug, Default)]
+struct Shelf {
+    wanted: VecDeque<(Slot, Vec<Digest>)>,
+    ask_at: Time,
+    /// The proofs for which it last went back, and the height that it went back from.
+    found: Option<(Slot, Bodies)>,
+    left_at: u64,
+}
+
+type Bodies = BTreeMap<Digest, Option<Arc<Vec<u8>>>>;
 
 #[derive(Debug)]
 struct Pending {
@@ -126,7 +164,7 @@ struct Check {
     /// If not, it can find the result false, and cannot cover it.
     is_released: bool,
     /// The source's answers so far.
-    bodies: BTreeMap<Digest, Option<Arc<Vec<u8>>>>,
+    bodies: Bodies,
 }
 
 impl Pending {
@@ -154,11 +192,15 @@ impl Auditor {
             events: Vec::new(),
             clock: Duration::ZERO,
             last_result: None,
+            halt: None,
+            ahead: Ahead::NotBegun,
             pending: BTreeMap::new(),
             checks: VecDeque::new(),
             lacking: VecDeque::new(),
             retry_at: Time::default(),
             verified_makings: BTreeSet::new(),
+            shelf: Shelf::default(),
+            place: None,
             next_place: None,
             end: scope.to.map(Slot::next),
             reading: Reading::NotBegun,
@@ -166,10 +208,12 @@ impl Auditor {
     }
 
     /// Goes on with an earlier life's report, from its last [place](Event::Place) if it had one.
-    pub fn resume(venue: Arc<Venue>, scope: Scope, report: Report, place: Option<&Snapshot>) -> io::Result<Self> {
+    pub fn resume(venue: Arc<Venue>, scope: Scope, report: Report, place: Option<&Place>) -> io::Result<Self> {
         let mut auditor = Self { report, ..Self::new(venue, scope, Vec::new()) };
         if let Some(place) = place {
-            auditor.jump(place)?;
+            auditor.jump(&place.checkpoint)?;
+            auditor.clerk = place.clerk.clone();
+            auditor.place = Some(Arc::new(place.clone()));
             auditor.reading = Reading::On;
         }
         Ok(auditor)
@@ -183,6 +227,16 @@ impl Auditor {
     /// Its own ledger, after the last block that it has read.
     pub fn ledger(&self) -> &Ledger {
         &self.ledger
+    }
+
+    /// The last block that it has read, which may be later than the last that it has executed.
+    pub fn height(&self) -> u64 {
+        if let Ahead::At { height, .. } = self.ahead { height } else { self.ledger.height() }
+    }
+
+    /// How the venue ended, if it has read so far.
+    pub fn halt(&self) -> Option<Halt> {
+        self.halt
     }
 
     /// Those that it was given.
@@ -203,15 +257,29 @@ impl Auditor {
     /// Reads a block and checks a result, if the source has them at hand. An error is the source's, which cannot be read
     /// or has given what is not this venue's. It is no finding, since anybody could have forged it.
     pub fn step(&mut self, source: &mut dyn Source, now: Time) -> io::Result<Step> {
+        self.ask_for_shelved(source, now)?;
         let has_checked = self.check_next(source, now)?;
         let has_read = self.wants_blocks() && self.checks.len() < READ_AHEAD && self.read_next(source)?;
         self.report_overdue();
         self.move_place();
         if !self.wants_blocks() && self.checks.is_empty() {
+            if self.wants_later_headers() {
+                return self.look_for_halt(source);
+            }
             self.conclude("the source ends before them");
             return Ok(Step::Finished);
         }
         Ok(if has_checked || has_read { Step::Worked } else { Step::Waiting })
+    }
+
+    /// If it only waits for headers after its range, takes it that there are none, and says so. A ledger that has
+    /// stalled makes no more.
+    pub fn stop_looking_ahead(&mut self) -> bool {
+        let is_looking = matches!(self.ahead, Ahead::At { .. });
+        if is_looking {
+            self.ahead = Ahead::Ended;
+        }
+        is_looking
     }
 
     /// Ends an audit whose source has failed. The report does not pass.
@@ -219,10 +287,7 @@ impl Auditor {
         let unread = self.ledger.next_verdict().max(self.scope.from);
         self.end = Some(self.end.map_or(unread.next(), |end| end.max(unread.next())));
         self.reading = Reading::Ended;
-        self.conclude(&format!(
-            "the audit stopped after block {}, and read nothing later: {why}",
-            self.ledger.height()
-        ));
+        self.conclude(&format!("the audit stopped after block {}, and read nothing later: {why}", self.height()));
     }
 
     fn wants_blocks(&self) -> bool {
@@ -272,7 +337,15 @@ impl Auditor {
         }
         match source.next(self.ledger.height() + 1)? {
             Next::Block(block) => self.apply(&block, source)?,
-            Next::Checkpoint(checkpoint) => self.jump(&checkpoint)?,
+            Next::Checkpoint(checkpoint) => {
+                let known = self.halt;
+                self.jump(&checkpoint)?;
+                if let Some(halt) = self.halt.filter(|&halt| Some(halt) != known) {
+                    // Any of the slots that it skipped may have had a result.
+                    self.last_result = self.ledger.next_verdict().0.checked_sub(1).map(Slot);
+                    self.take_halt(halt);
+                }
+            }
             Next::Wait => return Ok(false),
             Next::End | Next::Cut if self.ledger.height() == 0 => return Err(io::Error::other("there are no blocks")),
             Next::End => self.reading = Reading::Ended,
@@ -295,6 +368,8 @@ impl Auditor {
             return Err(io::Error::other("the checkpoint in place of the next block is an earlier one"));
         }
         self.ledger = ledger;
+        self.last_result = self.last_result.max(self.ledger.hidden_state().slot);
+        self.halt = self.ledger.halt();
         let unfinished = self.pending.extract_if(.., |_, pending| pending.checked != Some(true));
         let mut skipped = Vec::from_iter(unfinished.map(|(slot, _)| slot..slot.next()));
         skipped.extend(self.to_cover(left..self.ledger.next_verdict()));
@@ -339,11 +414,62 @@ impl Auditor {
         self.start_checks();
         let range = self.range();
         self.view(|viewer, ledger| viewer.observe(ledger, block, &range));
-        if let Some(state) = applied.snapshot {
-            let checkpoint = Arc::new(Snapshot { certificate: block.certificate.clone(), state });
-            self.next_place.get_or_insert((self.ledger.next_verdict(), checkpoint));
+        if let Some(state) = applied.snapshot.filter(|_| self.next_place.is_none()) {
+            let checkpoint = Snapshot { certificate: block.certificate.clone(), state };
+            let place = Place { checkpoint, clerk: self.clerk.clone() };
+            self.next_place = Some((self.ledger.next_verdict(), Arc::new(place)));
         }
         Ok(())
+    }
+
+    fn wants_later_headers(&self) -> bool {
+        let time = match self.ahead {
+            Ahead::NotBegun => self.ledger.time(),
+            Ahead::At { time, .. } => time,
+            Ahead::Ended => return false,
+        };
+        self.reading == Reading::On && self.scope.as_of.is_some_and(|as_of| time < as_of)
+    }
+
+    /// Goes to the source's last checkpoint, and then reads one header at a time. It takes the validators' word.
+    fn look_for_halt(&mut self, source: &mut dyn Source) -> io::Result<Step> {
+        let (venue, height) = (self.ledger.venue().clone(), self.height());
+        let mut latest = None;
+        if self.ahead == Ahead::NotBegun {
+            self.ahead = Ahead::At { height, time: self.ledger.time() };
+            latest = source.checkpoint_before(Slot(u64::MAX))?.filter(|it| it.certificate.header.height > height);
+        }
+        let (reached, time, halt) =
+            match latest.map_or_else(|| source.next(height + 1), |it| Ok(Next::Checkpoint(it)))? {
+                Next::Block(block) => {
+                    let header = block.certificate.verify(&venue).map_err(io::Error::other)?;
+                    if header.height != height + 1 {
+                        return Err(io::Error::other(format!(
+                            "the next block is missing, and block {} comes",
+                            header.height
+                        )));
+                    }
+                    let halted = |it: &Bulletin| if let Bulletin::Halted(halt) = *it { Some(halt) } else { None };
+                    (header.height, header.time, header.bulletins.iter().rev().find_map(halted))
+                }
+                Next::Checkpoint(checkpoint) => {
+                    let ledger = Ledger::restore(venue, &checkpoint).map_err(io::Error::other)?;
+                    if ledger.height() <= height {
+                        return Err(io::Error::other("the checkpoint in place of the next block is an earlier one"));
+                    }
+                    (ledger.height(), ledger.time(), ledger.halt())
+                }
+                Next::Wait => return Ok(Step::Waiting),
+                Next::End | Next::Cut => {
+                    self.ahead = Ahead::Ended;
+                    return Ok(Step::Worked);
+                }
+            };
+        self.ahead = Ahead::At { height: reached, time };
+        if let Some(halt) = halt.filter(|&halt| Some(halt) != self.halt) {
+            self.take_halt(halt);
+        }
+        Ok(Step::Worked)
     }
 
     fn take_result(&mut self, slot: Slot) {
@@ -363,7 +489,8 @@ impl Auditor {
     }
 
     /// Results after a false one may verify, and are void all the same. Those without their proofs will never have them.
-    fn take_halt(&mut self, Halt { void_from }: Halt) {
+    fn take_halt(&mut self, halt @ Halt { void_from }: Halt) {
+        self.halt = Some(halt);
         let Some(last) = self.last_result else { return };
         let void = void_from.max(self.range().start)..last.next().min(self.range().end);
         self.pending.retain(|slot, pending| !void.contains(slot) || pending.proved.is_some());
@@ -378,11 +505,20 @@ impl Auditor {
         if let Some(Err(why)) = source.evidence(&evidence).map(|file| self.check_file(file, &dossier.slashing)) {
             self.find(Kind::Evidence, slot..slot.next(), format!("{evidence}: {why}"));
         }
-        let slashed = Slashed { slot, node: node.to_string(), offence: offence.name().into(), amount, evidence };
-        if !self.report.slashings.contains(&slashed) {
-            self.report.slashings.push(slashed);
-            self.events.push(Event::Slashed(Box::new(dossier)));
+        let (node, offence, is_drawn_up) =
+            (node.to_string(), offence.name().into(), dossier.is_whole(self.ledger.venue()));
+        let slashed = Slashed { slot, node, offence, amount, evidence, is_drawn_up };
+        match self.report.slashings.iter_mut().find(|known| Slashed { is_drawn_up, ..Slashed::clone(known) } == slashed)
+        {
+            Some(known) if is_drawn_up && !known.is_drawn_up => known.is_drawn_up = true,
+            Some(_) => return,
+            None => self.report.slashings.push(slashed),
         }
+        self.events.push(if is_drawn_up {
+            Event::Slashed(Box::new(dossier))
+        } else {
+            Event::SlashedUnseen(dossier.slashing)
+        });
     }
 
     fn check_file(&self, file: io::Result<Vec<u8>>, slashing: &Slashing) -> Result<(), Box<dyn Error>> {
@@ -406,7 +542,8 @@ impl Auditor {
         let settled = self.report.settled();
         let done_until = settled.get(&self.scope.from.0).map_or(self.scope.from.0, |range| range.end() + 1);
         if next_verdict.0 <= done_until {
-            self.events.extend(self.next_place.take().map(|(_, checkpoint)| Event::Place(checkpoint)));
+            self.place = self.next_place.take().map(|(_, place)| place);
+            self.events.extend(self.place.clone().map(Event::Place));
         }
     }
 }
@@ -421,7 +558,9 @@ impl Auditor {
             if pending.proved.is_none() || pending.checked.replace(pending.is_released) == Some(pending.is_released) {
                 continue;
             }
-            let check = |proofs| Check { proofs, is_released: pending.is_released, bodies: BTreeMap::new() };
+            let found = self.shelf.found.as_ref().filter(|(found, _)| *found == slot);
+            let bodies = found.map(|(_, bodies)| bodies.clone()).unwrap_or_default();
+            let check = |proofs| Check { proofs, is_released: pending.is_released, bodies };
             self.checks.extend(SlotProofs::new(&self.ledger, slot).map(check));
         }
     }
@@ -490,11 +629,44 @@ impl Auditor {
     fn try_later(&mut self, check: Check) {
         self.lacking.push_back(check);
         if self.lacking.len() > MAX_LACKING
-            && let Some(slot) = self.lacking.pop_front().map(|oldest| oldest.proofs.slot())
-            && let Some((kind, detail)) = self.pending.remove(&slot).and_then(|pending| pending.awaited())
+            && let Some(Check { proofs, .. }) = self.lacking.pop_front()
+            && let Some((kind, detail)) = self.pending.remove(&proofs.slot()).and_then(|pending| pending.awaited())
         {
-            self.find(kind, slot..slot.next(), detail);
+            self.find(kind, proofs.slot()..proofs.slot().next(), detail);
+            if self.scope.as_of.is_none() && self.viewers.is_empty() {
+                self.shelf.wanted.push_back((proofs.slot(), proofs.digests().collect()));
+            }
         }
+    }
+
+    /// Asks for one shelved result's proofs. If they all come, it goes back to its place, as a restart would. It holds
+    /// on to them, so no source can send it back for nothing.
+    fn ask_for_shelved(&mut self, source: &mut dyn Source, now: Time) -> io::Result<()> {
+        let is_due = self.shelf.ask_at <= now && self.shelf.left_at <= self.ledger.height();
+        let Some((slot, digests)) = self.shelf.wanted.front().filter(|_| is_due).cloned() else { return Ok(()) };
+        if self.report.settled().contains(&slot.0) {
+            self.shelf.wanted.pop_front();
+            return Ok(());
+        }
+        let mut bodies = Bodies::new();
+        for digest in &digests {
+            match source.proof(digest)? {
+                Fetched::Found(body) if proof_digest(&body) == *digest => _ = bodies.insert(*digest, Some(body)),
+                Fetched::Wait => {}
+                Fetched::Found(_) | Fetched::Missing => {
+                    self.shelf.wanted.rotate_left(1);
+                    self.shelf.ask_at = now + RETRY;
+                    return Ok(());
+                }
+            }
+        }
+        if digests.iter().all(|digest| bodies.contains_key(digest)) {
+            let again =
+                Self::resume(self.ledger.venue().clone(), self.scope, self.report.clone(), self.place.as_deref())?;
+            let shelf = Shelf { found: Some((slot, bodies)), left_at: self.ledger.height(), ..Shelf::default() };
+            *self = Self { shelf, events: self.take_events(), ..again };
+        }
+        Ok(())
     }
 
     fn report_overdue(&mut self) {
@@ -530,7 +702,8 @@ impl Auditor {
         if !unread.is_empty() {
             self.find(Kind::Gap, unread, why_unread.into());
         }
-        self.view(Viewer::finish);
+        let halt = self.halt;
+        self.view(|viewer, ledger| viewer.finish(ledger, halt));
     }
 }
 

@@ -88,6 +88,11 @@ impl Dossier {
         Ok(&self.slashing)
     }
 
+    /// Whether its clerk saw all that it rests on. One that missed part of a silence draws up what does not verify.
+    pub fn is_whole(&self, venue: &Venue) -> bool {
+        matches!(self.slashing.ground, Ground::Evidence(_)) || self.verify_silence(venue).is_ok()
+    }
+
     fn verify_false_proof(&self, venue: &Venue, false_proof: &FalseProof) -> Result<(), DossierError> {
         let Slashing { epoch, node, offence, ground, .. } = self.slashing;
         let charge = Charge::new(venue, false_proof)?;
@@ -239,14 +244,14 @@ fn shown<'a>(header: &'a Header, slashing: &'a Slashing) -> impl Iterator<Item =
 }
 
 /// Reads the blocks as they come, and draws up a dossier for each slashing.
-#[derive(Debug)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Clerk {
     /// For each node, the recent headers that could be cited against it: of seals, of absences and of calls.
     exhibits: BTreeMap<(NodeId, Exhibit), VecDeque<Arc<Certificate>>>,
     most: usize,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 enum Exhibit {
     Seal,
     Absence,

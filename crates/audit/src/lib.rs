@@ -23,7 +23,7 @@ mod source;
 mod viewer;
 
 pub use accuser::Accuser;
-pub use auditor::{Auditor, Event, Scope, Step};
+pub use auditor::{Auditor, Event, Place, Scope, Step};
 pub use dossier::{Clerk, Dossier, DossierError};
 pub use live::Live;
 pub use proofs::SlotProofs;

@@ -9,6 +9,7 @@ use qm_primitives::{Digest, Time};
 use qm_protocol::{FinalBlock, Snapshot, Venue};
 use qm_record::{Manifest, Record};
 
+use crate::source::is_damage;
 use crate::{Fetched, Next, Source};
 
 /// An archive whose last block is older than this is taken to have been stopped.
@@ -18,7 +19,7 @@ const POLL: Duration = Duration::from_millis(250);
 
 type Blocks = Box<dyn Iterator<Item = io::Result<FinalBlock>> + Send>;
 
-/// Reads a [`Record`], which may still be growing.
+/// Reads a [`Record`], which may still be growing. A block that is damaged or forged is one that it lacks.
 pub struct RecordSource {
     venue: Arc<Venue>,
     record: Record,
@@ -77,16 +78,23 @@ impl Source for RecordSource {
             _ if is_recent(self.ran_out) => return Ok(Next::Wait),
             _ => Box::new(self.record.blocks_from(height)?),
         };
-        match blocks.next().transpose()? {
-            Some(block) if block.certificate.header.height == height => {
-                self.blocks = Some((height + 1, blocks));
-                Ok(Next::Block(block))
-            }
-            Some(later) => match self.record.snapshot_from(height)? {
-                Some(checkpoint) => Ok(Next::Checkpoint(Arc::new(checkpoint))),
-                None => Ok(Next::Block(later)),
+        let why = match blocks.next() {
+            None => return self.at_end(),
+            Some(Ok(block)) => match block.verify(&self.venue).map(|header| header.height) {
+                Ok(found) if found == height => {
+                    self.blocks = Some((height + 1, blocks));
+                    return Ok(Next::Block(block));
+                }
+                Ok(found) => format!("the next block is missing, and block {found} comes"),
+                Err(why) => format!("the next block's certificate is bad: {why}"),
             },
-            None => self.at_end(),
+            Some(Err(error)) if is_damage(&error) => error.to_string(),
+            Some(Err(error)) => return Err(error),
+        };
+        let checkpoint = self.record.snapshot_from(height)?;
+        match checkpoint.filter(|it| it.certificate.header.height >= height && it.verify(&self.venue).is_ok()) {
+            Some(checkpoint) => Ok(Next::Checkpoint(Arc::new(checkpoint))),
+            None => Err(io::Error::new(io::ErrorKind::InvalidData, why)),
         }
     }
 
@@ -96,7 +104,14 @@ impl Source for RecordSource {
 
     fn checkpoint_before(&mut self, slot: Slot) -> io::Result<Option<Arc<Snapshot>>> {
         // From the first slot on, nothing need be taken on the validators' word.
-        if slot == Slot(0) { Ok(None) } else { Ok(self.record.snapshot_before_slot(slot)?.map(Arc::new)) }
+        if slot == Slot(0) {
+            return Ok(None);
+        }
+        // A damaged one saves no reading, and that is all.
+        match self.record.snapshot_before_slot(slot) {
+            Err(error) if is_damage(&error) => Ok(None),
+            checkpoint => Ok(checkpoint?.filter(|it| it.verify(&self.venue).is_ok()).map(Arc::new)),
+        }
     }
 
     /// The keeper's word is not enough: the genesis file says how long proofs are kept, and the validators how late it is.

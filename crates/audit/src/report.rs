@@ -51,6 +51,8 @@ pub struct Slashed {
     pub amount: u64,
     /// The name of its evidence file.
     pub evidence: String,
+    /// Whether the auditor read all the headers that such a file needs. If not, it has drawn up none.
+    pub is_drawn_up: bool,
 }
 
 /// Something that is wrong with a run of slots.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use qm_market::Slot;
 use qm_primitives::{Digest, Time};
-use qm_protocol::{FalseProof, FinalBlock, Snapshot};
+use qm_protocol::{FalseProof, FinalBlock, Snapshot, proof_digest};
 
 /// A venue's history. No call waits for the venue: what is not at hand is asked for again.
 pub trait Source {
@@ -68,8 +68,13 @@ pub enum Fetched {
     Missing,
 }
 
+/// Whether a source holds something that is not the venue's. Unlike a failure to read it, that will not pass.
+pub(crate) fn is_damage(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::InvalidData
+}
+
 /// A running venue, with an archive for whatever its servers no longer keep. An archive that cannot be read is an error
-/// only when blocks would otherwise be skipped.
+/// only when blocks would otherwise be skipped, and a damaged one never is.
 #[derive(Debug)]
 pub struct Backed<L, A> {
     live: L,
@@ -95,7 +100,10 @@ impl<L: Source, A: Source> Source for Backed<L, A> {
         self.is_catching_up = false;
         let live = self.live.next(height)?;
         let Next::Checkpoint(offered) = &live else { return Ok(live) };
-        let archived = self.archive.next(height)?;
+        let archived = match self.archive.next(height) {
+            Err(error) if is_damage(&error) => Next::End,
+            archived => archived?,
+        };
         self.is_catching_up = match &archived {
             Next::Block(_) => true,
             Next::Checkpoint(kept) => kept.certificate.header.height < offered.certificate.header.height,
@@ -106,9 +114,10 @@ impl<L: Source, A: Source> Source for Backed<L, A> {
 
     fn proof(&mut self, digest: &Digest) -> io::Result<Fetched> {
         if self.is_catching_up
-            && let Ok(found @ Fetched::Found(_)) = self.archive.proof(digest)
+            && let Ok(Fetched::Found(body)) = self.archive.proof(digest)
+            && proof_digest(&body) == *digest
         {
-            return Ok(found);
+            return Ok(Fetched::Found(body));
         }
         match self.live.proof(digest)? {
             Fetched::Missing => Ok(self.archive.proof(digest).unwrap_or(Fetched::Missing)),

@@ -13,7 +13,7 @@ use qm_matching::{Garbled, Matching};
 use qm_mpc::{PartyKeys, ViewingKey};
 use qm_primitives::{Time, Word};
 use qm_proof::{Fingerprint, FingerprintWeights, SlotCommitments, fingerprints};
-use qm_protocol::{Bulletin, Epoch, FinalBlock, PacketWords, Seal, Transaction};
+use qm_protocol::{Bulletin, Epoch, FinalBlock, Halt, PacketWords, Seal, Transaction};
 
 use crate::Slots;
 
@@ -159,14 +159,13 @@ impl Viewer {
     }
 
     /// There are no more blocks, so it reads the results that are released and not proved, and marks what is void.
-    pub(crate) fn finish(&mut self, ledger: &Ledger) -> Vec<(Slot, ViewError)> {
+    pub(crate) fn finish(&mut self, ledger: &Ledger, halt: Option<Halt>) -> Vec<(Slot, ViewError)> {
         let wrong = self.read_where(ledger, |record| record.is_settled() && record.missing_nonces().is_empty());
-        self.mark_void(ledger);
+        halt.into_iter().for_each(|halt| self.mark_void(halt));
         wrong
     }
 
-    fn mark_void(&mut self, ledger: &Ledger) {
-        let Some(halt) = ledger.halt() else { return };
+    fn mark_void(&mut self, halt: Halt) {
         for entry in self.entries.range_mut(halt.void_from..).flat_map(|(_, entries)| entries) {
             entry.is_void =
                 !matches!(entry.activity, Activity::Order { outcome, .. } if outcome.status == Status::Refused);

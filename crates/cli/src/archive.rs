@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use qm_archive::{Archive, Filler, Note, Status};
@@ -132,6 +132,8 @@ pub struct Watch {
     pub kept: fn(Progress) -> Time,
     /// For how long it keeps that.
     pub keep: Duration,
+    /// A folder that is pruned sooner if it outgrows so many bytes.
+    pub budget: Option<(PathBuf, u64)>,
     pub archives: Vec<Endpoint>,
     /// Holds the best progress so far, so that a restart does not silence the alarm.
     pub file: PathBuf,
@@ -162,20 +164,31 @@ impl Watch {
                     spawn_blocking(move || write_atomically(&file, &[&qm_primitives::encode(&archived)]));
                 }
                 let unarchived = now.since(archived);
-                let is_raised = unarchived > self.keep / 4;
+                let budget = self.budget.clone();
+                let lasts = spawn_blocking(move || budget_lasts(&budget?, archived, unarchived)).await;
+                let keep = lasts.ok().flatten().map_or(self.keep, |lasts| lasts.min(self.keep));
+                let is_raised = unarchived > keep / 4;
                 if is_raised && !std::mem::replace(&mut was_raised, true) {
-                    warn!(seconds = unarchived.as_secs(), kept_seconds = self.keep.as_secs(), "{UNARCHIVED}");
+                    warn!(seconds = unarchived.as_secs(), kept_seconds = keep.as_secs(), "{UNARCHIVED}");
                 }
                 was_raised = is_raised;
                 gauges.add(&[
                     ("unarchived_seconds", "How much of what this server keeps is in no archive", unarchived.as_secs()),
-                    ("kept_seconds", "For how long this server keeps it", self.keep.as_secs()),
+                    ("kept_seconds", "For how long this server keeps it", keep.as_secs()),
                 ]);
                 gauges.raise(is_raised.then_some(UNARCHIVED));
             }
         });
         Ok(())
     }
+}
+
+/// How long a history fits in a folder's budget, at the rate at which it has grown in the time since `archived`.
+fn budget_lasts((folder, budget): &(PathBuf, u64), archived: Time, since: Duration) -> Option<Duration> {
+    let files = std::fs::read_dir(folder).ok()?.filter_map(|entry| entry.ok()?.metadata().ok());
+    let archived = UNIX_EPOCH + Duration::from_micros(archived.0);
+    let grown: u64 = files.filter(|file| file.modified().is_ok_and(|at| at > archived)).map(|file| file.len()).sum();
+    Duration::try_from_secs_f64(since.as_secs_f64() * *budget as f64 / grown as f64).ok()
 }
 
 const UNARCHIVED: &str = "history that no archive has will soon be pruned: start an archive, and name it in `archives`";
@@ -211,5 +224,24 @@ impl Core for Asker {
 
     fn wake_at(&self) -> Option<Time> {
         Some(self.ask_at)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn history_that_fills_its_budget_is_kept_for_less_time() {
+        let (folder, minute) = (tempfile::TempDir::new().unwrap(), Duration::from_secs(60));
+        for (name, written) in [("archived", 100), ("unarchived", 300)] {
+            let file = std::fs::File::create(folder.path().join(name)).unwrap();
+            file.set_len(1000).unwrap();
+            file.set_modified(UNIX_EPOCH + Duration::from_secs(written)).unwrap();
+        }
+        let lasts =
+            |bytes, archived: u64| budget_lasts(&(folder.path().into(), bytes), Time(archived * 1_000_000), minute);
+        assert_eq!([lasts(3000, 200), lasts(0, 200)], [Some(3 * minute), Some(Duration::ZERO)]);
+        assert_eq!([lasts(3000, 400), lasts(0, 400)], [None; 2], "all of it is in an archive");
     }
 }

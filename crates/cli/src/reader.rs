@@ -1,5 +1,6 @@
 //! The ledger as it stands now, for a command that acts on it. Every block is checked from the genesis file.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,24 +19,69 @@ use crate::status_line::StatusLine;
 /// Blocks come several times a second. A command that gets none for this long says so.
 const STALL: Duration = Duration::from_secs(15);
 const SHOW_EVERY: Duration = Duration::from_millis(100);
+/// For how long the ledger must keep pace, if its blocks are new by this machine's clock, and if they are not.
+const BRIEF_PACE: Duration = Duration::from_millis(100);
+const LONG_PACE: Duration = Duration::from_secs(5);
 
 /// Follows the validators.
 pub struct Reader {
     /// After the last block that has been read.
     pub ledger: Ledger,
-    /// The validators had no new block.
+    /// The validators had no new block, or it was read from a copy.
     pub is_stalled: bool,
-    observer: Shell<Note>,
+    /// `None` for a copy.
+    observer: Option<Shell<Note>>,
+}
+
+/// Tells when a reader has caught up, without trusting this machine's clock.
+///
+/// Old blocks come far faster than they were made. At the tip, the ledger's time keeps pace with the time that passes.
+#[derive(Default)]
+struct Pace {
+    /// A block's time, and when it was read. Every block since has kept pace with that one.
+    since: Option<(Time, Duration)>,
+}
+
+impl Pace {
+    /// Takes a block's time, read after `elapsed` by a reader that began at `began` by its own clock.
+    fn has_caught_up(&mut self, time: Time, elapsed: Duration, began: Time) -> bool {
+        // A clock that agrees is a second witness. If the blocks are older than it says, it is probably right.
+        let (slack, wait) = if time >= began { (BRIEF_PACE / 2, BRIEF_PACE) } else { (LONG_PACE / 5, LONG_PACE) };
+        let (first, read_at) = *self.since.get_or_insert((time, elapsed));
+        let (made_in, read_in) = (time.since(first), elapsed - read_at);
+        let has_paused = time < began && read_in > made_in + slack;
+        if made_in > read_in + slack || has_paused {
+            self.since = Some((time, elapsed));
+            return false;
+        }
+        read_in >= wait
+    }
 }
 
 impl Reader {
     /// Has read nothing yet.
     pub fn start(venue: &Arc<Venue>, via: Via, meter: &Meter) -> Result<Self> {
         let observer = start_observer_at_checkpoint(venue, via, meter)?;
-        Ok(Self { ledger: Ledger::new(venue.clone()), is_stalled: false, observer })
+        Ok(Self { ledger: Ledger::new(venue.clone()), is_stalled: false, observer: Some(observer) })
     }
 
-    /// Reads up to a block that was made after this call, so it has all that any earlier command saw.
+    /// Reads the copy of a validator's data folder that is furthest on. With none, it asks the validators, who may have
+    /// stalled.
+    pub async fn open(venue: &Arc<Venue>, via: Via, copies: &[PathBuf]) -> Result<Self> {
+        let read = |data: &PathBuf| {
+            let ledger = qm_validator::read_ledger(venue, data);
+            let ledger = ledger.with_context(|| format!("cannot read {}", data.display()))?;
+            ensure!(ledger.height() > 0, "{} holds no block of this venue's ledger", data.display());
+            Ok(ledger)
+        };
+        let on_disk = copies.iter().map(read).collect::<Result<Vec<_>>>()?;
+        match on_disk.into_iter().max_by_key(Ledger::height) {
+            Some(ledger) => Ok(Self { ledger, is_stalled: true, observer: None }),
+            None => Self::connect_even_if_stalled(venue, via).await.context("without validators, give --ledger"),
+        }
+    }
+
+    /// Reads up to the blocks that are being made now.
     pub async fn connect(venue: &Arc<Venue>, via: Via) -> Result<Self> {
         let reader = Self::connect_even_if_stalled(venue, via).await?;
         reader.check_moving().map(|()| reader)
@@ -44,10 +90,13 @@ impl Reader {
     /// The same, or as far as the validators have got.
     pub async fn connect_even_if_stalled(venue: &Arc<Venue>, via: Via) -> Result<Self> {
         let (mut reader, began) = (Self::start(venue, via, &Meter::default())?, Time::now());
-        let is_new = |it: &Ledger| it.time() >= began;
-        reader
-            .watch(|it, _| is_new(it).then_some(()).ok_or(format!("reading the ledger: block {}", it.height())))
-            .await?;
+        let (started, mut pace, mut height) = (Instant::now(), Pace::default(), 0);
+        let at_tip = |it: &Ledger, _| {
+            let is_new = std::mem::replace(&mut height, it.height()) < it.height();
+            let has_caught_up = is_new && pace.has_caught_up(it.time(), started.elapsed(), began);
+            has_caught_up.then_some(()).ok_or(format!("reading the ledger: block {}", it.height()))
+        };
+        reader.watch(at_tip).await?;
         let addresses = Vec::from_iter(venue.genesis.validators.iter().map(|it| it.address.as_str())).join(", ");
         ensure!(
             reader.ledger.height() > 0,
@@ -64,12 +113,14 @@ impl Reader {
 
     /// Has a transaction sent until the ledger answers for it, as [`Reader::step`] will tell.
     pub async fn send(&self, transaction: Transaction) -> Result<()> {
-        Ok(self.observer.notes().send(Note::Submit(Box::new(transaction))).await?)
+        let observer = self.observer.as_ref().context("a copy of the ledger takes nothing")?;
+        Ok(observer.notes().send(Note::Submit(Box::new(transaction))).await?)
     }
 
     /// Takes in a block, or gives the ledger's answer to a transaction. It is safe to cancel.
     pub async fn step(&mut self) -> Result<Option<(Digest, Option<Rejection>)>> {
-        match self.observer.report().await? {
+        let Some(observer) = &mut self.observer else { return std::future::pending().await };
+        match observer.report().await? {
             Note::Block(followed) => self.ledger = followed.1,
             Note::Ended(id, rejection) => return Ok(Some((id, rejection))),
             _ => {}
@@ -77,14 +128,16 @@ impl Reader {
         Ok(None)
     }
 
-    /// Sees a transaction applied, and gives the height of its block.
-    pub async fn submit(&mut self, transaction: Transaction) -> Result<u64> {
+    /// Takes in what comes for a moment.
+    pub async fn idle(&mut self) -> Result<()> {
+        tokio::time::timeout(SHOW_EVERY, self.step()).await.map_or(Ok(()), |stepped| stepped.map(drop))
+    }
+
+    /// Sees a transaction applied in the last block that it reads, or gives the ledger's rejection.
+    pub async fn submit(&mut self, transaction: Transaction) -> Result<Option<Rejection>> {
         self.send(transaction).await?;
         let answer = self.watch(|_, ended| ended.ok_or("waiting for the ledger to take it".into())).await?;
-        match answer.context("the ledger has stalled. It may still take this when it goes on")? {
-            Some(rejection) => Err(rejection.into()),
-            None => Ok(self.ledger.height()),
-        }
+        answer.context("the ledger has stalled. It may still take this when it goes on")
     }
 
     /// Reads blocks until `known` gives a value. Its errors are shown as progress.
@@ -96,7 +149,7 @@ impl Reader {
     /// Gives nothing if the ledger stalls. `known` is also given any answer to a transaction.
     async fn watch<T>(
         &mut self,
-        known: impl Fn(&Ledger, Option<Option<Rejection>>) -> Result<T, String>,
+        mut known: impl FnMut(&Ledger, Option<Option<Rejection>>) -> Result<T, String>,
     ) -> Result<Option<T>> {
         let (mut status, mut heard, mut answer) = (StatusLine::default(), Instant::now(), None);
         loop {
@@ -107,19 +160,46 @@ impl Reader {
             if let Ok(ended) = tokio::time::timeout(SHOW_EVERY, self.step()).await {
                 (heard, answer) = (Instant::now(), ended?.map(|(_, rejection)| rejection));
             }
-            self.is_stalled = heard.elapsed() > STALL;
+            self.is_stalled = self.observer.is_none() || heard.elapsed() > STALL;
             if self.is_stalled {
                 return Ok(None);
             }
         }
     }
 
-    fn check_moving(&self) -> Result<()> {
+    /// Fails unless the ledger can take a transaction.
+    pub fn check_moving(&self) -> Result<()> {
+        ensure!(self.observer.is_some(), "--ledger gives only what the ledger has already");
         let (height, quorum) = (self.ledger.height(), self.ledger.venue().quorum());
         ensure!(
             !self.is_stalled,
             "the ledger has stalled at block {height}: it needs {quorum} validators to be running"
         );
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Blocks are 50 ms apart, and the first 600 are old. Gives the block at which a reader stops.
+    fn stops_at(clock_error_ms: i64) -> u64 {
+        let (now_ms, mut pace) = (1_000_000_000, Pace::default());
+        let began = Time(1000 * (now_ms + clock_error_ms) as u64);
+        let has_caught_up = |&height: &i64| {
+            let made_ms = 50 * (height - 600);
+            let elapsed = Duration::from_millis(made_ms.max(height / 10) as u64);
+            pace.has_caught_up(Time(1000 * (now_ms + made_ms) as u64), elapsed, began)
+        };
+        (1..100_000).find(has_caught_up).unwrap() as u64
+    }
+
+    #[test]
+    fn a_reader_stops_at_the_tip_whatever_its_clock_says() {
+        for clock_error_ms in [-3_600_000, -5000, 0] {
+            assert!((600..605).contains(&stops_at(clock_error_ms)), "{}", stops_at(clock_error_ms));
+        }
+        assert!((600..720).contains(&stops_at(3_600_000)));
     }
 }

@@ -1,6 +1,7 @@
 //! A node, relay or validator, as its operator runs it.
 
 use std::net::TcpListener;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -69,7 +70,7 @@ impl Server {
         let gauges = self.take_place(Recipient::Node, venue.genesis.nodes.iter().map(|node| &node.endpoint))?;
         let disk = Arc::new(FolderDisk::open(self.folder.data())?);
         let config = qm_node::Config {
-            keep_proofs_slots: self.keep(&gauges, |progress| progress.proofs)?,
+            keep_proofs_slots: self.keep(&gauges, |progress| progress.proofs, None)?,
             ..Default::default()
         };
         // Not `rand::random`, whose generator keeps a key in this process from which its earlier output follows.
@@ -144,12 +145,12 @@ impl Server {
         let (host, port) = qm_validator::consensus_address(self.settings.listen.as_deref().unwrap_or_default())?;
         TcpListener::bind(format!("{host}:{port}"))
             .with_context(|| format!("cannot listen on {host}:{port}: a validator needs the port after its own too"))?;
+        let keep_bytes =
+            self.config.keep_gb.map_or(qm_validator::Config::default().keep_bytes, |gb| u64::from(gb) << 30);
+        let budget = (self.folder.data().join("ledger"), keep_bytes);
         let config = qm_validator::Config {
-            keep_slots: self.keep(&gauges, |progress| progress.blocks)?,
-            keep_bytes: self
-                .config
-                .keep_gb
-                .map_or(qm_validator::Config::default().keep_bytes, |gb| u64::from(gb) << 30),
+            keep_slots: self.keep(&gauges, |progress| progress.blocks, Some(budget))?,
+            keep_bytes,
             recover: self.config.recover,
             founding: self.folder.is_founding(),
         };
@@ -174,11 +175,12 @@ impl Server {
     }
 
     /// Says for how many slots the server keeps its part of the history, and starts to watch that an archive has it.
-    fn keep(&self, gauges: &Gauges, kept: fn(Progress) -> Time) -> Result<u64> {
+    fn keep(&self, gauges: &Gauges, kept: fn(Progress) -> Time, budget: Option<(PathBuf, u64)>) -> Result<u64> {
         let minutes = self.config.keep_minutes.unwrap_or(KEEP_MINUTES);
         ensure!(minutes > 0, "keep_minutes: at least 1");
         let keep = Duration::from_secs(60 * u64::from(minutes));
-        let watch = Watch { kept, keep, archives: self.folder.archives()?, file: self.folder.data().join("archived") };
+        let watch =
+            Watch { kept, keep, budget, archives: self.folder.archives()?, file: self.folder.data().join("archived") };
         watch.start(&self.venue, &self.settings, gauges.clone())?;
         Ok((keep.as_millis() as u64).div_ceil(self.venue.genesis.terms.slot_ms.into()))
     }

@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | `genesis.json` | the venue that it audits |
 //! | `report.json` | all that it has covered and found. It is replaced whole, and always before `place` |
-//! | `place` | the checkpoint that it goes on from |
+//! | `place` | the checkpoint that it goes on from, and the earlier headers that evidence may need |
 //! | `accepted.jsonl` | each gap that a person has accepted. It is only ever added to |
 //! | `evidence/` | a file for each slashing |
 //! | `lock` | held by the one auditor that may write the rest |
@@ -16,11 +16,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use qm_audit::{Acceptance, Auditor, Event, Report, Scope, Unverified};
+use qm_audit::{Acceptance, Auditor, Event, Place, Report, Scope, Unverified};
+use qm_ledger::Ledger;
 use qm_market::Slot;
 use qm_net::{Meter, write_atomically};
 use qm_primitives::{Time, encode};
-use qm_protocol::{Snapshot, Venue};
+use qm_protocol::Venue;
 use qm_record::Record;
 
 use super::running::{STALL, live_source, run_to_end};
@@ -89,8 +90,10 @@ impl AuditFolder {
         }
     }
 
-    /// The report, once it has the last word on every slot up to `slot`. If no auditor is running here, this is one.
-    pub async fn verify_through(&self, venue: &Arc<Venue>, slot: Slot, archive: Option<&str>) -> Result<Report> {
+    /// The report, once it has the last word on every slot up to `slot`. If no auditor is running here, this is one, and
+    /// it reads as far as `ledger` has got.
+    pub async fn verify_through(&self, ledger: &Ledger, slot: Slot, archive: Option<&str>) -> Result<Report> {
+        let (venue, as_of) = (ledger.venue(), ledger.time());
         let (mut status, mut moved, mut time) = (StatusLine::default(), Instant::now(), 0);
         loop {
             let (tenancy, report) = (self.take()?, self.report(venue)?);
@@ -98,7 +101,7 @@ impl AuditFolder {
                 (Ok(()), _) | (Err(Unverified::Found(_)), None) => return Ok(report),
                 (Err(_), Some(tenancy)) => {
                     let (venue, archive) = (venue.clone(), archive.map(str::to_owned));
-                    return tokio::task::spawn_blocking(move || tenancy.audit(&venue, slot, archive.as_deref()))
+                    return tokio::task::spawn_blocking(move || tenancy.audit(&venue, slot, as_of, archive.as_deref()))
                         .await?;
                 }
                 (Err(Unverified::NotYet(first)), None) => {
@@ -141,7 +144,7 @@ impl Tenancy {
         write_atomically(&folder.0.join("genesis.json"), &[venue.genesis.to_json().as_bytes()])?;
         // A place is good only with the report that led to it.
         let place = folder.read("place")?.filter(|_| !report.blocks.is_empty());
-        let place = place.map(|bytes| borsh::from_slice::<Snapshot>(&bytes)).transpose();
+        let place = place.map(|bytes| borsh::from_slice::<Place>(&bytes)).transpose();
         let resumed = place.and_then(|place| Auditor::resume(venue.clone(), scope, report, place.as_ref()));
         resumed.with_context(|| folder.damaged("place"))
     }
@@ -159,8 +162,8 @@ impl Tenancy {
             self.save(auditor)?;
         }
         for event in events {
-            if let Event::Place(checkpoint) = event {
-                write_atomically(&self.folder.0.join("place"), &[&encode(checkpoint)])?;
+            if let Event::Place(place) = event {
+                write_atomically(&self.folder.0.join("place"), &[&encode(place)])?;
             }
         }
         Ok(())
@@ -174,8 +177,8 @@ impl Tenancy {
         Ok(())
     }
 
-    fn audit(mut self, venue: &Arc<Venue>, to: Slot, archive: Option<&str>) -> Result<Report> {
-        let scope = Scope { from: Slot(0), to: Some(to), as_of: Some(Time::now()), needs_every_proof: true };
+    fn audit(mut self, venue: &Arc<Venue>, to: Slot, as_of: Time, archive: Option<&str>) -> Result<Report> {
+        let scope = Scope { from: Slot(0), to: Some(to), as_of: Some(as_of), needs_every_proof: true };
         let (mut auditor, mut source) =
             (self.resume(venue, scope)?, live_source(venue, self.folder.via()?, archive, &Meter::default())?);
         run_to_end(&mut auditor, &mut source, |auditor| {

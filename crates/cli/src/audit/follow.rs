@@ -81,6 +81,9 @@ fn log(venue: &Venue, event: &Event) {
         }
         Event::Refused(slots, why) => (slots.start.0..slots.end.0).for_each(|slot| info!(slot, %why, "refused")),
         Event::Slashed(dossier) => warn!(node = %dossier.slashing.node, "{}", dossier.explain(venue)),
+        Event::SlashedUnseen(it) => {
+            warn!(node = %it.node, slot = it.slot.0, "slashed for a silence that began in a gap: an archive has the evidence");
+        }
         Event::Found(it) => error!(slot = it.first.0, last = it.last.0, kind = ?it.kind, "NOT VERIFIED: {}", it.detail),
         Event::Place(_) => {}
     }

@@ -130,7 +130,7 @@ impl Audit {
         let lists_entries = csv.is_none();
         csv.map(|file| history::write_csv(&venue, viewers, file)).transpose().context("cannot write the CSV")?;
         summary::print(&venue, report, viewers, lists_entries, self.json)?;
-        let stands = |finding: &&Finding| auditor.ledger().halt().is_none_or(|halt| finding.first < halt.void_from);
+        let stands = |finding: &&Finding| auditor.halt().is_none_or(|halt| finding.first < halt.void_from);
         let false_proof = report.findings.iter().filter(stands).find(|finding| finding.kind == Kind::FalseProof);
         if let Some((finding, location)) = false_proof.zip(self.folder) {
             let (first, last) = (finding.first, finding.last);

@@ -70,16 +70,17 @@ pub fn run_to_end(
 ) -> Result<()> {
     let (mut status, mut moved) = (StatusLine::default(), Instant::now());
     let failure = loop {
-        let (height, verified) = (auditor.ledger().height(), auditor.report().verified);
+        let (height, verified) = (auditor.height(), auditor.report().verified);
         let step = auditor.step(&mut **source, Time::now());
         after_step(auditor)?;
         auditor.take_events();
-        if (height, verified) != (auditor.ledger().height(), auditor.report().verified) {
+        if (height, verified) != (auditor.height(), auditor.report().verified) {
             moved = Instant::now();
         }
         match step {
             Ok(Step::Finished) => break None,
             Err(error) => break Some(error.to_string()),
+            Ok(_) if moved.elapsed() > STALL && auditor.stop_looking_ahead() => moved = Instant::now(),
             Ok(_) if moved.elapsed() > STALL => {
                 break Some(format!("nothing came for {} s: is the venue running, and in reach?", STALL.as_secs()));
             }

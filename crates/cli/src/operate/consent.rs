@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use qm_gateway::Listing;
+use qm_ledger::Instructed;
 use qm_market::{Account, Direction, Transfer};
 use qm_primitives::{NodeId, Signature, VerifyingKey};
 use qm_protocol::{Command, Instruction, Operator, Venue};
@@ -121,6 +122,11 @@ impl Consent {
         let signature = Signature(hex::decode(&self.signature).ok()?.try_into().ok()?);
         key.verify(&venue.id, instruction, &signature).is_ok().then_some(signature)
     }
+}
+
+/// A transfer's instruction in words.
+pub fn describe_transfer(venue: &Venue, instructed: &Instructed) -> String {
+    describe(venue, &Instruction::new(instructed.sequence, Command::Transfer(instructed.transfer)))
 }
 
 /// An instruction in words.

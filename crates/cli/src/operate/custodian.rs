@@ -1,7 +1,8 @@
 //! `quillmark custodian`: accounts, money and epochs.
 //!
 //! Each command reads the ledger, signs one numbered instruction, and waits for what certified blocks say of it. A
-//! number is applied once, so a command that was cut short is safe to repeat under the same number.
+//! number is applied once, so a command that was cut short is safe to repeat under the same number. Commands
+//! in one folder take turns, and each signs a random reference, so equal deposits are never taken for one.
 //!
 //! The ledger takes a withdrawal's verdict on the nodes' word. So the custodian is told to pay only once its own
 //! auditor, which keeps its place in `audit/`, has verified every result up to that slot.
@@ -10,16 +11,19 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use qm_ledger::{Instructed, Ledger, SettledTransfer};
+use qm_ledger::{Instructed, Ledger};
 use qm_market::{Account, Direction, MakerId, Slot, TraderId, Transfer};
 use qm_primitives::{NodeId, SigningKey, VerifyingKey};
-use qm_protocol::{Command, Epoch, Floor, Instruction, Operator, Transaction, Venue};
+use qm_protocol::{Command, Epoch, Floor, Instruction, Memo, Operator, Transaction, Venue};
 
+use super::books::{Books, Fate, Turn};
 use super::card::Card;
-use super::consent::{Amount, Consent, Seats, describe};
+use super::consent::{Amount, Consent, Seats, describe, describe_transfer};
 use crate::audit::AuditFolder;
 use crate::folder::Folder;
+use crate::output::{self, remark, tell};
 use crate::reader::Reader;
+use crate::status_line::StatusLine;
 
 #[derive(clap::Args)]
 pub struct Custodian {
@@ -30,9 +34,13 @@ pub struct Custodian {
     /// Return once the ledger has the instruction, without waiting for it to take effect
     #[arg(long, global = true)]
     no_wait: bool,
-    /// An archive, as a folder or s3://BUCKET/PREFIX, for what its auditor needs and the servers no longer keep
+    /// An archive, as a folder or s3://BUCKET/PREFIX, for what its auditor or its books need and the servers no longer keep
     #[arg(long, global = true)]
     archive: Option<String>,
+    /// Read verdicts from a copy of a validator's data folder, and send nothing. Give several, and the one that is
+    /// furthest on is used [default: ask the validators]
+    #[arg(long, global = true, value_name = "DATA")]
+    ledger: Vec<PathBuf>,
 }
 
 #[derive(clap::Subcommand)]
@@ -62,7 +70,7 @@ enum Task {
         #[arg(long)]
         consent: PathBuf,
     },
-    /// List the transfers that are waiting, and the latest verdicts
+    /// List every transfer, and what has become of it
     Transfers,
     /// Change the fewest traders among whom orders are served. It takes effect after the notice in the genesis file
     Floor { traders: u32 },
@@ -76,11 +84,17 @@ enum Task {
     },
 }
 
+const PAID_AND_VOID: &str =
+    "you were told to pay it, and a halt has since voided it. The last resort takes it off the final balances";
+
 /// A custodian that has read the ledger.
 struct Session {
     venue: Arc<Venue>,
     key: SigningKey,
     reader: Reader,
+    books: Books,
+    /// Held until the ledger has this command's instruction.
+    turn: Option<Turn>,
     waits: bool,
     audit: AuditFolder,
     archive: Option<String>,
@@ -95,9 +109,20 @@ impl Custodian {
             "{} does not hold this venue's custodian key",
             folder.0.display()
         );
-        let (reader, audit) =
-            (Reader::connect(&venue, folder.config()?.via).await?, AuditFolder::of_custodian(&folder));
-        let mut session = Session { venue, key, reader, waits: !self.no_wait, audit, archive: self.archive };
+        let mut reader = Reader::open(&venue, folder.config()?.via, &self.ledger).await?;
+        let turn =
+            if matches!(self.task, Task::Transfers) { None } else { Some(take_turn(&folder, &mut reader).await?) };
+        let mut books = Books::open(&folder.0, &venue)?;
+        if !reader.is_stalled {
+            let is_seen = |ledger: &Ledger| ledger.next_instruction() >= books.next_instruction();
+            reader.until(|it| is_seen(it).then_some(()).ok_or("reading up to your last instruction".into())).await?;
+        }
+        if let Some(archive) = self.archive.as_ref().filter(|_| books.lacking(&reader.ledger) > 0) {
+            books = books.filled_from(archive, &reader.ledger).await?;
+            books.write()?;
+        }
+        let (audit, waits) = (AuditFolder::of_custodian(&folder), !self.no_wait);
+        let mut session = Session { venue, key, reader, books, turn, waits, audit, archive: self.archive };
         match self.task {
             Task::Admit { keys } => session.admit(&keys).await,
             Task::Deposit { account, amount, number } => {
@@ -119,6 +144,18 @@ impl Custodian {
     }
 }
 
+/// Goes on reading the ledger while another command has the folder's turn.
+async fn take_turn(folder: &Folder, reader: &mut Reader) -> Result<Turn> {
+    let mut status = StatusLine::default();
+    loop {
+        if let Some(turn) = Turn::take(&folder.0)? {
+            return Ok(turn);
+        }
+        status.show(&"waiting for another command in this folder to send its instruction");
+        reader.idle().await?;
+    }
+}
+
 impl Session {
     async fn admit(&mut self, card: &Path) -> Result<()> {
         let roster = self.reader.ledger.roster();
@@ -128,98 +165,159 @@ impl Session {
             _ => bail!("{} is not a trader's or a maker's", card.display()),
         };
         if let Some(account) = self.reader.account_of(&keys.identity) {
-            println!("Those keys are {account} already.");
+            tell!("Those keys are {account} already.");
             return Ok(());
         }
         self.instruct(None, Command::Admit(account, keys), &[], &[]).await?;
         let stock = self.venue.genesis.terms.stock_slots;
-        println!("Those keys are now {account}. It takes part once the stock has turned over, in about {stock} slots.");
+        tell!("Those keys are now {account}. It takes part once the stock has turned over, in about {stock} slots.");
         Ok(())
     }
 
     async fn transfer(&mut self, number: Option<u64>, transfer: Transfer, consents: &[Consent]) -> Result<()> {
-        let ledger = &self.reader.ledger;
-        let instructed = Instructed { sequence: number.unwrap_or(ledger.next_instruction()), transfer, reference: 0 };
-        let verdict = |ledger: &Ledger| ledger.settled_transfers().find(|it| it.instructed == instructed).copied();
-        if is_on_record(ledger, &instructed) {
-            println!("The ledger has instruction {} already, so it is not sent again.", instructed.sequence);
-        } else {
-            let owner = ledger.account(transfer.account).filter(|_| transfer.direction == Direction::Withdrawal);
-            let signers = Vec::from_iter(owner.map(|keys| keys.identity));
-            self.instruct(number, Command::Transfer(transfer), &signers, consents).await?;
-        }
-        if !self.waits {
-            println!("It has no verdict yet. `transfers` will show one.");
-            return Ok(());
-        }
-        let awaited = |ledger: &Ledger| match ledger.next_tapes().first() {
-            Some(tape) if !tape.roster.covers(transfer.account) => "waiting for stock that covers the new account",
-            _ => "waiting for a slot with a result",
-        };
-        let fate = |ledger: &Ledger| match verdict(ledger) {
-            None if ledger.halt().is_none() => Err(awaited(ledger).into()),
-            settled => Ok(settled),
-        };
-        let settled = self.reader.until(fate).await?;
-        let settled =
-            settled.context("NOT APPLIED: the venue has halted, and its final balances lack this. Pay nothing")?;
-        let slot = settled.slot;
+        let next = self.reader.ledger.next_instruction();
+        let is_cut_short = self.books.signed(next).iter().any(|signed| signed.transfer == transfer);
         ensure!(
-            settled.took_effect,
-            "NOT COVERED: in slot {slot} the balance was too small, and nothing moved. Pay nothing"
+            number.is_some() || !is_cut_short,
+            "nothing was sent: an equal deposit was cut short as instruction {next}, and the ledger may yet take it. \
+             Repeat that one with --number {next}"
         );
+        let number = number.unwrap_or(next);
+        let is_repeat = number < next || self.books.fate(&self.reader.ledger, number).is_some();
+        if is_repeat {
+            self.check_repeat(number, transfer)?;
+            self.turn = None;
+            tell!("The ledger has instruction {number} already, so it is not sent again.");
+        } else {
+            let owner = self.reader.ledger.account(transfer.account);
+            let signers = owner.filter(|_| transfer.direction == Direction::Withdrawal).map(|keys| keys.identity);
+            self.instruct(Some(number), Command::Transfer(transfer), signers.as_slice(), consents).await?;
+        }
+
+        let slot = match self.await_verdict(number, transfer).await? {
+            Fate::Done(slot) => slot,
+            Fate::Waiting | Fate::Unreleased(_) => {
+                tell!("It has no verdict yet. `transfers` will show one.");
+                return Ok(());
+            }
+            Fate::NotCovered(slot) => {
+                bail!("NOT COVERED: in slot {slot} the balance was too small, and nothing moved. Pay nothing")
+            }
+            Fate::Void if self.books.is_paid(number) => bail!("NOT APPLIED: {PAID_AND_VOID}. Pay nothing more"),
+            Fate::Void => bail!("NOT APPLIED: the venue has halted, and its final balances lack this. Pay nothing"),
+        };
         match transfer.direction {
-            Direction::Deposit => println!("Credited in slot {slot}."),
-            Direction::Withdrawal => self.clear_payment(instructed.sequence, slot).await?,
+            Direction::Deposit if is_repeat => {
+                tell!("Instruction {number} was given before, and is one deposit: it was credited in slot {slot}.");
+            }
+            Direction::Deposit => tell!("Credited in slot {slot}."),
+            Direction::Withdrawal => self.clear_payment(number, slot).await?,
         }
         Ok(())
     }
 
+    /// Fails unless the instruction that the ledger took under this number is the one that is being repeated.
+    fn check_repeat(&self, number: u64, transfer: Transfer) -> Result<()> {
+        let Some((taken, _)) = self.books.fate(&self.reader.ledger, number) else {
+            let unknown = || format!("instruction {number} may be this transfer, so do not give it another number");
+            self.books.check_whole(&self.reader.ledger).with_context(unknown)?;
+            bail!("nothing was sent: the ledger's instruction {number} is no transfer")
+        };
+        let in_words = describe_transfer(&self.venue, &taken);
+        ensure!(taken.transfer == transfer, "nothing was sent: that number has other terms. The ledger has {in_words}");
+        // A withdrawal is the one that its owner consented to, whoever sent it.
+        let mut own = self.books.signed(number).iter().filter(|signed| signed.transfer == transfer).peekable();
+        ensure!(
+            transfer.direction == Direction::Withdrawal || own.peek().is_none() || own.any(|signed| *signed == taken),
+            "NOT CREDITED BY THIS FOLDER: the ledger has {in_words}, as another copy of it gave that. Find out whether \
+             the two were for the same money"
+        );
+        Ok(())
+    }
+
+    /// With `--no-wait`, it gives what is known now.
+    async fn await_verdict(&mut self, number: u64, transfer: Transfer) -> Result<Fate> {
+        let (books, waits) = (&self.books, self.waits);
+        let known = |ledger: &Ledger| match books.fate(ledger, number).map(|(_, fate)| fate) {
+            Some(fate) if !waits || !matches!(fate, Fate::Waiting | Fate::Unreleased(_)) => Ok(fate),
+            _ => Err(String::from(match ledger.next_tapes().first() {
+                Some(tape) if !tape.roster.covers(transfer.account) => "waiting for stock that covers the new account",
+                _ => "waiting for a slot with a result",
+            })),
+        };
+        let fate = self.reader.until(known).await;
+        let fate =
+            fate.with_context(|| format!("NO VERDICT YET on instruction {number}. {}", how_to_repeat(number)))?;
+        self.books.note_verdicts(&self.reader.ledger);
+        self.write_books_if_possible();
+        Ok(fate)
+    }
+
+    /// For entries that the ledger can give again. A command whose deed is done must not fail for them.
+    fn write_books_if_possible(&mut self) {
+        if let Err(error) = self.books.write() {
+            remark!("WARNING: {error:#}");
+        }
+    }
+
     /// Says to pay a withdrawal that the ledger has as covered, if the custodian's own auditor agrees.
-    async fn clear_payment(&self, number: u64, slot: Slot) -> Result<()> {
+    async fn clear_payment(&mut self, number: u64, slot: Slot) -> Result<()> {
         let not_verified = || {
             format!(
                 "NOT VERIFIED: pay nothing. The ledger has instruction {number} as debited in slot {slot}, and your \
                  auditor has not verified every result up to there. It is safe to repeat this command"
             )
         };
-        let report = self.audit.verify_through(&self.venue, slot, self.archive.as_deref()).await;
+        let report = self.audit.verify_through(&self.reader.ledger, slot, self.archive.as_deref()).await;
         let report = report.with_context(not_verified)?;
         report.vouches_for(slot).with_context(not_verified)?;
         for accepted in report.accepted.iter().filter(|it| it.first <= slot) {
-            println!("This rests on a gap that was accepted: {accepted}");
+            tell!("This rests on a gap that was accepted: {accepted}");
         }
-        println!("Covered, debited in slot {slot}, and verified by your auditor. Pay instruction {number} once.");
+        if self.books.is_paid(number) {
+            tell!("You have been told this before. If you paid then, do not pay again.");
+        } else {
+            self.books.note_paid(number);
+            self.books.write().context("pay nothing yet. It is safe to repeat this command")?;
+        }
+        tell!("Covered, debited in slot {slot}, and verified by your auditor. Pay instruction {number} once.");
         Ok(())
     }
 
     fn list_transfers(&self) -> Result<()> {
-        let (ledger, report) = (&self.reader.ledger, self.audit.report(&self.venue)?);
-        let settled = ledger.settled_transfers().map(|&SettledTransfer { instructed, slot, took_effect }| {
-            let fate = match (took_effect, instructed.transfer.direction) {
-                (false, _) => format!("NOT COVERED in slot {slot}"),
-                (true, Direction::Deposit) => format!("credited in slot {slot}"),
-                (true, Direction::Withdrawal) => match report.vouches_for(slot) {
-                    Ok(()) => format!("covered in slot {slot}, and verified"),
+        let (ledger, report, mut list) = (&self.reader.ledger, self.audit.report(&self.venue)?, String::new());
+        for (number, (instructed, fate)) in self.books.fates(ledger) {
+            let is_paid = self.books.is_paid(number);
+            let fate = match (fate, instructed.transfer.direction) {
+                (Fate::Waiting, _) => "waiting".into(),
+                (Fate::Unreleased(slot), _) => format!("waiting for the verdict from slot {slot}"),
+                (Fate::NotCovered(slot), _) => format!("NOT COVERED in slot {slot}"),
+                (Fate::Void, _) if is_paid => format!("NOT APPLIED: {PAID_AND_VOID}"),
+                (Fate::Void, _) => "NOT APPLIED, as the venue has halted".into(),
+                (Fate::Done(slot), Direction::Deposit) => format!("credited in slot {slot}"),
+                (Fate::Done(slot), Direction::Withdrawal) => match report.vouches_for(slot) {
+                    _ if is_paid => format!("covered in slot {slot}, and verified. You were told to pay it"),
+                    Ok(()) => format!("covered in slot {slot}, and verified. No command here has said to pay it"),
                     Err(why) => format!("NOT VERIFIED, so do not pay. Debited in slot {slot}, but {why}"),
                 },
             };
-            (instructed, fate)
-        });
-        let unsettled = if ledger.halt().is_some() { "NOT APPLIED, as the venue has halted" } else { "waiting" };
-        for (Instructed { sequence, transfer, .. }, fate) in
-            settled.chain(ledger.queued_transfers().iter().map(|&it| (it, unsettled.into())))
-        {
-            println!("{}: {fate}", describe(&self.venue, &Instruction::new(sequence, Command::Transfer(transfer))));
+            list += &format!("{}: {fate}\n", describe_transfer(&self.venue, &instructed));
         }
-        println!("The next instruction is number {}.", ledger.next_instruction());
-        Ok(())
+        for instructed in self.books.unsent(ledger) {
+            let (in_words, advice) = (describe_transfer(&self.venue, &instructed), how_to_repeat(instructed.sequence));
+            list += &format!("{in_words}: signed, and not on the ledger yet. {advice}\n");
+        }
+        output::print(&format!("{list}The next instruction is number {}.\n", ledger.next_instruction()))?;
+        if self.reader.is_stalled {
+            remark!("The ledger is not moving. This is how things stood at block {}.", ledger.height());
+        }
+        self.books.check_whole(ledger)
     }
 
     async fn set_floor(&mut self, traders: u32) -> Result<()> {
         self.instruct(None, Command::SetFloor(traders), &[], &[]).await?;
         if let Some(Floor { from, traders }) = self.reader.ledger.coming_floor() {
-            println!("The floor will be {traders} traders from slot {from}.");
+            tell!("The floor will be {traders} traders from slot {from}.");
         }
         Ok(())
     }
@@ -237,7 +335,7 @@ impl Session {
             };
             let holding = self.reader.until(taken_over).await?;
             let nodes = self.reader.ledger.epoch(holding).map_or(0, |record| record.members().len());
-            println!("Epoch {} has taken over, with {nodes} nodes. The balances are under its keys.", holding.0);
+            tell!("Epoch {} has taken over, with {nodes} nodes. The balances are under its keys.", holding.0);
         }
         Ok(())
     }
@@ -250,13 +348,13 @@ impl Session {
         signers: &[VerifyingKey],
         consents: &[Consent],
     ) -> Result<()> {
+        self.reader.check_moving().context("nothing was sent")?;
         let next = self.reader.ledger.next_instruction();
         let instruction = Instruction::new(number.unwrap_or(next), command);
         let (sequence, in_words) = (instruction.sequence, describe(&self.venue, &instruction));
         ensure!(
             sequence == next,
-            "the ledger's next instruction is number {next}, and not {sequence}. Check `transfers` for what {sequence} \
-             was, and go on with --number {next}, for which any consent must be given again"
+            "nothing was sent: the ledger's next instruction is number {next}, and not {sequence}"
         );
         let consent_of = |key| consents.iter().find_map(|consent| consent.signature(&self.venue, &instruction, key));
         let consents = signers.iter().map(consent_of).collect::<Option<_>>().with_context(|| {
@@ -264,12 +362,30 @@ impl Session {
                 "the owner, or each new operator, must consent to exactly this: {in_words}. Give --consent for each"
             )
         })?;
-        let transaction =
-            Transaction::Instruction { instruction: self.key.sign(&self.venue.id, instruction), consents };
+        let memo = Memo { reference: rand::random(), booked: self.books.note_verdicts(&self.reader.ledger) };
+        let instructed = match instruction.command {
+            Command::Transfer(transfer) => Some(Instructed { sequence, transfer, reference: memo.reference }),
+            _ => None,
+        };
+        let instruction = self.key.sign(&self.venue.id, Instruction { memo, ..instruction });
+        let transaction = Transaction::Instruction { instruction, consents };
         self.reader.ledger.check(&transaction).with_context(|| format!("the ledger would not take {in_words}"))?;
-        println!("Sending {in_words}");
-        let height = self.reader.submit(transaction).await.with_context(|| format!("instruction {sequence}"))?;
-        println!("The ledger took it in block {height}.");
+        instructed.into_iter().for_each(|instructed| self.books.note_signed(instructed));
+        self.books.write().context("nothing was sent")?;
+
+        tell!("Sending {in_words}");
+        let answer = self.reader.submit(transaction).await;
+        let answer =
+            answer.with_context(|| format!("NO ANSWER to instruction {sequence}. {}", how_to_repeat(sequence)))?;
+        // A reader that has jumped over the block cannot tell its own instruction from a rival, and the reference can.
+        let taken = self.books.fate(&self.reader.ledger, sequence).map(|(taken, _)| taken);
+        if let Some(rejection) = answer.filter(|_| instructed.is_none() || taken != instructed) {
+            return Err(rejection).context(format!("the ledger did not take {in_words}. {}", how_to_repeat(sequence)));
+        }
+        tell!("The ledger took it in block {}.", self.reader.ledger.height());
+        self.books.note_taken(sequence);
+        self.write_books_if_possible();
+        self.turn = None;
         Ok(())
     }
 
@@ -287,11 +403,8 @@ impl Session {
     }
 }
 
-/// Whether a transfer is waiting, is in a result whose verdicts are not out yet, or has a verdict.
-fn is_on_record(ledger: &Ledger, instructed: &Instructed) -> bool {
-    let in_slots = ledger.slots().filter_map(|record| record.attempt.as_ref()).flat_map(|it| it.transfers.iter());
-    let settled = ledger.settled_transfers().map(|it| &it.instructed);
-    ledger.queued_transfers().iter().chain(in_slots).chain(settled).any(|it| it == instructed)
+fn how_to_repeat(number: u64) -> String {
+    format!("It is safe to repeat the command under that number only: for a deposit, give --number {number}")
 }
 
 /// Whether the latest epoch holds the balances, and if not, how far it has got.

@@ -7,24 +7,28 @@
 use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
+use qm_audit::{Kind, Report};
 use qm_gateway::Listing;
-use qm_ledger::{Instructed, Ledger};
-use qm_market::{Direction, Holding, Transfer};
+use qm_ledger::Ledger;
+use qm_market::{Direction, Holding, Slot, Transfer};
 use qm_mpc::{Ciphertext, Point};
 use qm_net::{FolderDisk, write_atomically};
 use qm_node::{BalanceShare, FinalBalances};
 use qm_primitives::{Digest, NodeId, Signed, Statement, encode};
-use qm_protocol::{Command, Instruction, Secrets, Venue};
+use qm_protocol::Secrets;
 use zeroize::Zeroizing;
 
-use super::consent::describe;
+use super::books::{Books, is_void};
+use super::winding_up::WindingUp;
 use crate::audit::AuditFolder;
 use crate::folder::{Folder, read_text};
+use crate::output::remark;
 use crate::reader::Reader;
+
+const LATER_COPY: &str = "Start again, with --ledger for every validator's data folder that is left";
 
 #[derive(clap::Args)]
 pub struct LastResort {
@@ -53,12 +57,15 @@ enum Step {
         #[arg(long)]
         out: PathBuf,
     },
-    /// For the custodian: check three or more shares, and print every balance as CSV
+    /// For the custodian: check three or more shares, print every balance as CSV, and list what is owed and paid
     Balances {
         /// The custodian's folder
         folder: PathBuf,
         /// What the operators' `last-resort share` wrote
         shares: Vec<PathBuf>,
+        /// An archive, as a folder or s3://BUCKET/PREFIX, for old verdicts that the custodian's books lack
+        #[arg(long)]
+        archive: Option<String>,
     },
 }
 
@@ -96,49 +103,58 @@ impl LastResort {
             "{} does not hold this venue's custodian key",
             folder.0.display()
         );
-        let ledger = read_ledger(&venue, &folder, &self.ledger).await?;
+        let ledger = Reader::open(&venue, folder.config()?.via, &self.ledger).await?.ledger;
         match ledger.hidden_state().slot {
-            Some(slot) => eprintln!("At block {} of the ledger, the last result is slot {slot}'s.", ledger.height()),
-            None => eprintln!("At block {} of the ledger, no slot has had a result.", ledger.height()),
+            Some(slot) => remark!("At block {} of the ledger, the last result is slot {slot}'s.", ledger.height()),
+            None => remark!("At block {} of the ledger, no slot has had a result.", ledger.height()),
         }
         match &self.step {
-            Step::Request { .. } => request(&ledger, &secrets),
+            Step::Request { .. } => {
+                let report = AuditFolder::of_custodian(&folder).report(&venue)?;
+                check_against_custodian(&ledger, &Books::open(&folder.0, &venue)?, &report)?;
+                request(&ledger, &secrets)
+            }
             Step::Share { request, out, .. } => share(&ledger, &folder, &secrets, request, out),
-            Step::Balances { shares, .. } => {
-                balances(&ledger, &secrets, shares)?;
-                say_whether_verified(&ledger, &folder)
+            Step::Balances { shares, archive, .. } => {
+                let report = AuditFolder::of_custodian(&folder).report(&venue)?;
+                let mut books = Books::open(&folder.0, &venue)?;
+                check_against_custodian(&ledger, &books, &report)?;
+                if let Some(archive) = archive.as_ref().filter(|_| books.lacking(&ledger) > 0) {
+                    books = books.filled_from(archive, &ledger).await?;
+                }
+                balances(&ledger, &secrets, &books, &report, shares)?;
+                say_whether_verified(&ledger, &report);
+                Ok(())
             }
         }
     }
 }
 
-async fn read_ledger(venue: &Arc<Venue>, folder: &Folder, copies: &[PathBuf]) -> Result<Ledger> {
-    let read = |data: &PathBuf| {
-        let ledger =
-            qm_validator::read_ledger(venue, data).with_context(|| format!("cannot read {}", data.display()))?;
-        ensure!(ledger.height() > 0, "{} holds no block of this venue's ledger", data.display());
-        Ok(ledger)
-    };
-    let on_disk = copies.iter().map(read).collect::<Result<Vec<_>>>()?;
-    match on_disk.into_iter().max_by_key(Ledger::height) {
-        Some(ledger) => Ok(ledger),
-        None => Ok(Reader::connect_even_if_stalled(venue, folder.config()?.via)
-            .await
-            .context("without validators, give --ledger")?
-            .ledger),
+/// A result that anybody has seen as final may have been acted on, so a ledger without it is of no use.
+fn check_not_older(ledger: &Ledger, seen: Option<Slot>, by: &str) -> Result<()> {
+    match seen.filter(|&slot| slot >= ledger.next_verdict()) {
+        Some(slot) => bail!("this ledger is too old: {by} has seen a final result in slot {slot}. {LATER_COPY}"),
+        None => Ok(()),
     }
+}
+
+/// The same for what the custodian has seen. `report` is its auditor's.
+fn check_against_custodian(ledger: &Ledger, books: &Books, report: &Report) -> Result<()> {
+    check_not_older(ledger, books.last_slot(), "one of your commands")?;
+    let void = report.findings.iter().find(|finding| finding.kind == Kind::Void && !is_void(ledger, finding.first));
+    void.map_or(Ok(()), |void| bail!("this ledger is too old: your auditor has seen a halt, at {void}. {LATER_COPY}"))
 }
 
 fn request(ledger: &Ledger, custodian: &Secrets) -> Result<()> {
     for (record, _) in ledger.chain() {
-        eprintln!(
+        remark!(
             "WARNING: slot {} was under way. If any validator got further, it may have a result, and traders may have seen it.",
             record.slot
         );
     }
     let request = Request { state: ledger.hidden_state().digest, key: custodian.exchange.public() };
-    println!("{}", hex::encode(encode(&custodian.identity.sign(&ledger.venue().id, request))));
-    Ok(())
+    let signed = custodian.identity.sign(&ledger.venue().id, request);
+    Ok(crate::output::print(&(hex::encode(encode(&signed)) + "\n"))?)
 }
 
 fn share(ledger: &Ledger, folder: &Folder, operator: &Secrets, request: &Path, out: &Path) -> Result<()> {
@@ -154,7 +170,7 @@ fn share(ledger: &Ledger, folder: &Folder, operator: &Secrets, request: &Path, o
     let encrypted = Ciphertext::new(&request.key, &Zeroizing::new(encode(&share)), &rand::random())?;
     let answer = operator.identity.sign(&venue.id, Answer { state, seat: share.seat, share: encrypted });
     write_atomically(out, &[&encode(&answer)])?;
-    eprintln!("{} is the share of {}. Hand it to the custodian.", out.display(), share.seat);
+    remark!("{} is the share of {}. Hand it to the custodian.", out.display(), share.seat);
     Ok(())
 }
 
@@ -168,21 +184,22 @@ fn read_share(ledger: &Ledger, custodian: &Secrets, path: &Path) -> Result<Balan
     share.filter(|share| share.seat == *seat).with_context(|| format!("{seat} signed something that is not its share"))
 }
 
-fn balances(ledger: &Ledger, custodian: &Secrets, paths: &[PathBuf]) -> Result<()> {
+fn balances(ledger: &Ledger, custodian: &Secrets, books: &Books, report: &Report, paths: &[PathBuf]) -> Result<()> {
     let mut shares = Vec::new();
     for path in paths {
         match read_share(ledger, custodian, path) {
             Ok(share) => shares.push(share),
-            Err(error) => eprintln!("WARNING: {} is left out: {error:#}.", path.display()),
+            Err(error) => remark!("WARNING: {} is left out: {error:#}.", path.display()),
         }
     }
     let read = FinalBalances::from_shares(ledger, &shares).context("get a share from another operator")?;
-    read.wrong.iter().for_each(|seat| eprintln!("WARNING: the share of {seat} is wrong, and is left out."));
+    read.wrong.iter().for_each(|seat| remark!("WARNING: the share of {seat} is wrong, and is left out."));
 
+    let wound_up = WindingUp::new(ledger, &read, books, report);
     let (venue, listing) = (ledger.venue(), Listing::of(&ledger.venue().genesis));
     let holdings = || Holding::all(venue.genesis.limits.assets);
     let mut csv = String::from("account,holding,amount\n");
-    for (account, held) in &read.balances {
+    for (account, held) in &wound_up.balances {
         let account = account.to_string().replace(' ', "");
         for holding in holdings().filter(|&holding| held.get(holding) > 0) {
             writeln!(csv, "{account},{},{}", listing.holding(holding), listing.amount(holding, held.get(holding)))?;
@@ -190,41 +207,29 @@ fn balances(ledger: &Ledger, custodian: &Secrets, paths: &[PathBuf]) -> Result<(
     }
     crate::output::print(&csv)?;
 
-    let in_words = |&Instructed { sequence, transfer, .. }: &Instructed| {
-        describe(venue, &Instruction::new(sequence, Command::Transfer(transfer)))
-    };
-    for settled in &read.late_verdicts {
-        let fate = if settled.took_effect { "done, and is in these balances" } else { "NOT COVERED" };
-        eprintln!("{}: {fate}.", in_words(&settled.instructed));
+    wound_up.lines.iter().for_each(|line| remark!("{line}"));
+    if books.lacking(ledger) > 0 {
+        check_totals(ledger, &read)?;
+        remark!("The balances add up to the ledger's totals.");
     }
-    ledger.queued_transfers().iter().for_each(|it| eprintln!("{}: never applied.", in_words(it)));
-    for (holding, expected) in expected_totals(ledger, &read) {
-        let sum: u64 = read.balances.iter().map(|(_, held)| held.get(holding)).sum();
-        let [name, sum_text, expected_text] =
-            [listing.holding(holding), &listing.amount(holding, sum), &listing.amount(holding, expected)];
-        ensure!(
-            sum == expected,
-            "the balances of {name} add up to {sum_text}, and the ledger's total is {expected_text}"
-        );
-    }
-    eprintln!("The shares fit the commitments on the ledger, and the balances add up to its totals.");
+    books.check_whole(ledger).context("not all that is owed or was paid is listed")?;
+    wound_up.add_up(ledger)?.iter().for_each(|sum| remark!("{sum}"));
+    remark!("The shares fit the commitments on the ledger, and the balances add up with what is owed and was paid.");
     Ok(())
 }
 
 /// Balances that add up can still have been moved between accounts. Only the proofs rule that out.
-fn say_whether_verified(ledger: &Ledger, custodian: &Folder) -> Result<()> {
-    let report = AuditFolder::of_custodian(custodian).report(ledger.venue())?;
+fn say_whether_verified(ledger: &Ledger, report: &Report) {
     match ledger.hidden_state().slot.map_or(Ok(()), |slot| report.vouches_for(slot)) {
         Ok(()) => {
-            eprintln!("Your auditor has verified every result that led to them, but for any gap that was accepted.")
+            remark!("Your auditor has verified every result that led to them, but for any gap that was accepted.")
         }
-        Err(why) => eprintln!("WARNING: NOT VERIFIED. From here on, these balances rest on the nodes' word: {why}."),
+        Err(why) => remark!("WARNING: NOT VERIFIED. From here on, these balances rest on the nodes' word: {why}."),
     }
-    Ok(())
 }
 
 /// The ledger counts a deposit from when it is queued, and a withdrawal from when its verdict is out.
-fn expected_totals(ledger: &Ledger, read: &FinalBalances) -> BTreeMap<Holding, u64> {
+fn check_totals(ledger: &Ledger, read: &FinalBalances) -> Result<()> {
     let goes = |direction| move |it: &Transfer| it.direction == direction;
     let unapplied = ledger.queued_transfers().iter().map(|it| it.transfer).filter(goes(Direction::Deposit));
     let applied = read.late_verdicts.iter().filter(|it| it.took_effect).map(|it| it.instructed.transfer);
@@ -233,5 +238,15 @@ fn expected_totals(ledger: &Ledger, read: &FinalBalances) -> BTreeMap<Holding, u
     for transfer in unapplied.chain(applied.filter(goes(Direction::Withdrawal))) {
         totals.entry(transfer.holding).and_modify(|total| *total = total.saturating_sub(transfer.amount));
     }
-    totals
+    let listing = Listing::of(&ledger.venue().genesis);
+    for (holding, expected) in totals {
+        let sum: u64 = read.balances.iter().map(|(_, held)| held.get(holding)).sum();
+        let [name, sum_text, expected_text] =
+            [listing.holding(holding), &listing.amount(holding, sum), &listing.amount(holding, expected)];
+        ensure!(
+            sum == expected,
+            "the balances of {name} add up to {sum_text}, and the ledger's total is {expected_text}"
+        );
+    }
+    Ok(())
 }

@@ -3,18 +3,18 @@
 //! Each party has a folder of its own, and no command reads two parties' secrets. What passes between them is public:
 //! a [`Card`](card::Card), the genesis file, and a [`Consent`](consent::Consent).
 
+mod books;
 mod card;
 mod consent;
-#[allow(clippy::print_stdout, clippy::print_stderr)]
 mod custodian;
 mod description;
 mod keygen;
-#[allow(clippy::print_stdout, clippy::print_stderr)]
 mod last_resort;
 mod prices;
 mod roll_call;
 mod status;
 mod unsigned;
+mod winding_up;
 
 pub use card::{Card, read_archive};
 pub use consent::GiveConsent;

@@ -6,11 +6,11 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use qm_audit::{Acceptance, Activity, Auditor, Event, Fetched, Kind, Next, Report, Scope, Source, Standing, Step};
-use qm_audit::{Unverified, Viewer};
+use qm_audit::{Place, Unverified, Viewer};
 use qm_ledger::{Ledger, ProofError};
 use qm_market::{Account, Slot, TraderId};
 use qm_primitives::{Digest, NodeSet, Time};
-use qm_protocol::{Bulletin, FinalBlock, Snapshot, ViewingKeys};
+use qm_protocol::{Bulletin, FinalBlock, ViewingKeys};
 use qm_sim::{Plan, Record};
 
 use crate::keeps_its_promises;
@@ -63,12 +63,12 @@ fn proof_of(wanted: u64) -> Digest {
 /// A custodian's auditor, and what it keeps on disk.
 struct Follower {
     auditor: Auditor,
-    place: Option<Arc<Snapshot>>,
+    place: Option<Arc<Place>>,
     now: Time,
 }
 
 impl Follower {
-    fn start(report: Report, place: Option<Arc<Snapshot>>) -> Self {
+    fn start(report: Report, place: Option<Arc<Place>>) -> Self {
         let scope = Scope { needs_every_proof: true, ..Scope::default() };
         let auditor = Auditor::resume(RUN.0.ledger.venue().clone(), scope, report, place.as_deref());
         Self { auditor: auditor.expect("the place is its own"), place, now: RUN.0.ledger.time() }
@@ -130,6 +130,18 @@ fn a_missing_proof_stops_payments_from_its_slot_on_and_its_alarm_outlasts_a_rest
     assert_eq!(report.alarms().count(), 1);
     follower.accept(7);
     assert_eq!(follower.auditor.report().alarms().count(), 0);
+}
+
+#[test]
+fn a_follower_keeps_asking_for_every_missing_proof_however_many_there_are() {
+    let mut follower = Follower::start(Report::default(), None);
+    let results = RUN.0.proved.len();
+    assert!(results > 64, "it holds only so many statements");
+    let mut bare = History { withheld: RUN.0.proofs.keys().copied().collect(), ..History::whole() };
+    assert_eq!(follower.follow(&mut bare).verified, 0);
+    (0..40).for_each(|_| _ = follower.follow(&mut History::whole()));
+    let report = follower.auditor.report();
+    assert_eq!((report.verified as usize, report.vouches_for(Slot(69))), (results, Ok(())));
 }
 
 #[test]

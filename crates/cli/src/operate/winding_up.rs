@@ -1,0 +1,185 @@
+//! What the custodian has left to pay when the venue is over.
+//!
+//! All that came in is in a final balance, is owed, or has been paid. For each holding:
+//!
+//! ```text
+//! opening + deposits = balances + owed + paid - overpaid
+//! ```
+//!
+//! A withdrawal that was paid and then voided by a halt is back in its owner's balance, and is taken off that again. What
+//! the balance does not cover was overpaid.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, ensure};
+use qm_audit::Report;
+use qm_gateway::Listing;
+use qm_ledger::Ledger;
+use qm_market::{Account, Balances, Direction, Holding, Transfer};
+use qm_node::FinalBalances;
+
+use super::books::{Books, Fate};
+use super::consent::describe_transfer;
+
+pub struct WindingUp {
+    /// What each account is to be given, besides what is owed for its transfers.
+    pub balances: BTreeMap<Account, Balances>,
+    /// For each transfer but the deposits that were credited, what became of it.
+    pub lines: Vec<String>,
+    sums: BTreeMap<Holding, Sums>,
+}
+
+#[derive(Default)]
+struct Sums {
+    deposits: u64,
+    owed: u64,
+    paid: u64,
+    overpaid: u64,
+}
+
+impl WindingUp {
+    /// `report` is that of the custodian's auditor.
+    pub fn new(ledger: &Ledger, read: &FinalBalances, books: &Books, report: &Report) -> Self {
+        let (venue, listing) = (ledger.venue(), Listing::of(&ledger.venue().genesis));
+        let mut balances = BTreeMap::from_iter(read.balances.iter().cloned());
+        let mut totals = BTreeMap::from_iter(Holding::all(venue.genesis.limits.assets).map(|it| (it, Sums::default())));
+        let (mut fates, mut lines) = (books.fates(ledger), Vec::new());
+        fates.extend(read.late_verdicts.iter().map(|it| (it.instructed.sequence, (it.instructed, Fate::of(it)))));
+        for (number, (instructed, fate)) in fates {
+            let Transfer { account, holding, amount, direction } = instructed.transfer;
+            let sums = totals.entry(holding).or_default();
+            if direction == Direction::Deposit {
+                sums.deposits += amount;
+            }
+            let words = match (direction, fate, books.is_paid(number)) {
+                (Direction::Deposit, Fate::Done(_), _) => continue,
+                (Direction::Deposit, ..) => {
+                    sums.owed += amount;
+                    "OWED, as it was never applied".into()
+                }
+                (Direction::Withdrawal, Fate::Done(slot), true) => {
+                    sums.paid += amount;
+                    format!("PAID. It was debited in slot {slot}, and you were told to pay it")
+                }
+                (Direction::Withdrawal, Fate::Done(slot), false) => {
+                    sums.owed += amount;
+                    let mut words =
+                        format!("OWED. It was debited in slot {slot}, and no command here has said to pay it");
+                    if books.signed(number).is_empty() {
+                        words += ". It is not in these books, so make sure that it was not paid from other ones";
+                    }
+                    if let Err(why) = report.vouches_for(slot) {
+                        words += &format!(". NOT VERIFIED: {why}");
+                    }
+                    words
+                }
+                (Direction::Withdrawal, _, true) => {
+                    let held = balances.entry(account).or_default();
+                    let covered = held.get(holding).min(amount);
+                    held.set(holding, held.get(holding) - covered);
+                    sums.paid += amount;
+                    sums.overpaid += amount - covered;
+                    let [taken, short] = [covered, amount - covered].map(|it| listing.amount(holding, it));
+                    let words = format!("PAID, and then voided. So {taken} is taken off its balance in this table");
+                    if covered == amount { words } else { format!("{words}, and {account} OWES YOU {short}") }
+                }
+                (Direction::Withdrawal, Fate::NotCovered(_), false) => "NOT COVERED".into(),
+                (Direction::Withdrawal, _, false) => "never applied".into(),
+            };
+            lines.push(format!("{}: {words}.", describe_transfer(venue, &instructed)));
+        }
+        for instructed in books.unsent(ledger) {
+            let advice = match instructed.transfer.direction {
+                Direction::Deposit => "If you have the money, give it back",
+                Direction::Withdrawal => "Pay nothing for it",
+            };
+            let what = describe_transfer(venue, &instructed);
+            lines.push(format!("{what}: NOT ON THE LEDGER, and in none of these sums. {advice}."));
+        }
+        Self { balances, lines, sums: totals }
+    }
+
+    /// The sum for each holding, in words. It fails if one does not add up.
+    pub fn add_up(&self, ledger: &Ledger) -> Result<Vec<String>> {
+        let (genesis, listing) = (&ledger.venue().genesis, Listing::of(&ledger.venue().genesis));
+        let add_up = |(&holding, &Sums { deposits, owed, paid, overpaid }): (&Holding, &Sums)| {
+            let (opening, held) = (genesis.total(holding), self.balances.values().map(|it| it.get(holding)).sum());
+            let adds_up = opening + deposits + overpaid == held + owed + paid;
+            let [opening, deposits, held, owed, paid, overpaid] =
+                [opening, deposits, held, owed, paid, overpaid].map(|amount| listing.amount(holding, amount));
+            let name = listing.holding(holding);
+            let came = format!("opening {opening} + deposits {deposits}");
+            let went = format!("balances {held} + owed {owed} + paid {paid} - overpaid {overpaid}");
+            ensure!(adds_up, "{name} does not add up: {came} is not {went}");
+            Ok(format!("{name}: {came} = {went}"))
+        };
+        self.sums.iter().map(add_up).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use qm_ledger::testing::Stage;
+    use qm_market::{Slot, TraderId};
+    use qm_protocol::{Accusation, Command};
+    use tempfile::TempDir;
+
+    use super::*;
+
+    const TRADER: Account = Account::Trader(TraderId(0));
+
+    fn transfer(stage: &mut Stage, direction: Direction, amount: u64) {
+        let owner = Vec::from_iter((direction == Direction::Withdrawal).then(|| stage.keyring.trader(0)));
+        let transfer = Transfer { account: TRADER, holding: Holding::Cash, amount, direction };
+        stage.block(vec![stage.instruct(Command::Transfer(transfer), &owner)]);
+        stage.slots(2);
+    }
+
+    /// Every account has its opening 1,000, but for the trader. Gives the trader's balance, and all that is said.
+    fn wind_up(stage: &Stage, books: &Books, cash: u64) -> Result<(u64, String)> {
+        let opening = |account| Balances { cash: if account == TRADER { cash } else { 1000 }, ..Balances::default() };
+        let balances = stage.ledger.accounts().map(|(account, _)| (account, opening(account))).collect();
+        let read = FinalBalances { balances, late_verdicts: Vec::new(), wrong: Default::default() };
+        let wound = WindingUp::new(&stage.ledger, &read, books, &Report::default());
+        let sums = wound.add_up(&stage.ledger)?;
+        Ok((wound.balances[&TRADER].cash, [wound.lines, sums].concat().join("\n")))
+    }
+
+    #[test]
+    fn a_withdrawal_that_is_debited_is_paid_or_owed_and_the_sums_fit_no_other_balance() {
+        let (mut stage, folder) = (Stage::opened(), TempDir::new().unwrap());
+        let mut books = Books::open(folder.path(), &stage.venue).unwrap();
+        transfer(&mut stage, Direction::Withdrawal, 100);
+        transfer(&mut stage, Direction::Withdrawal, 200);
+        transfer(&mut stage, Direction::Deposit, 50);
+        books.note_paid(0);
+        let (cash, said) = wind_up(&stage, &books, 750).unwrap();
+        assert!(cash == 750 && said.contains("1.00 cash from trader 0: PAID"), "{said}");
+        assert!(said.contains("2.00 cash from trader 0: OWED") && said.contains("NOT VERIFIED"), "{said}");
+        assert!(said.contains("opening 80.00 + deposits 0.50 = balances 77.50 + owed 2.00 + paid 1.00"), "{said}");
+        assert!(wind_up(&stage, &books, 751).is_err());
+    }
+
+    #[test]
+    fn a_withdrawal_that_was_paid_and_then_voided_is_not_given_back() {
+        let (mut stage, folder) = (Stage::opened(), TempDir::new().unwrap());
+        let mut books = Books::open(folder.path(), &stage.venue).unwrap();
+        let accusation = Arc::new(Accusation::FalseProof(stage.false_proofs(Slot(1)).remove(0)));
+        transfer(&mut stage, Direction::Withdrawal, 600);
+        transfer(&mut stage, Direction::Deposit, 900);
+        transfer(&mut stage, Direction::Withdrawal, 700);
+        books.note_verdicts(&stage.ledger);
+        for validator in [0, 1] {
+            stage.block(vec![stage.finding(validator, &accusation, true)]);
+        }
+        books.note_paid(0);
+        let (cash, said) = wind_up(&stage, &books, 1000).unwrap();
+        assert!(cash == 400 && said.contains("7.00 cash from trader 0: never applied"), "{said}");
+        books.note_paid(2);
+        let (cash, said) = wind_up(&stage, &books, 1000).unwrap();
+        assert!(cash == 0 && said.contains("trader 0 OWES YOU 3.00"), "{said}");
+        assert!(said.contains("balances 70.00 + owed 9.00 + paid 13.00 - overpaid 3.00"), "{said}");
+    }
+}

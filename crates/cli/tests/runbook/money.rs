@@ -1,0 +1,100 @@
+//! The custodian's commands overlap and are cut short, and the venue dies with a withdrawal unpaid.
+
+use std::process::Command;
+
+use crate::site::{Site, take_turn};
+use crate::withdraw;
+
+const DEPOSIT: &str = "deposit bob.json 1000.00 cash";
+const LEDGER: &str = "--ledger validator1/data --ledger validator2/data --ledger validator3/data";
+const UNPAID: &str = "custodian custodian withdraw alice.json 60000.00 cash --consent alice.consent";
+
+#[test]
+fn all_that_was_credited_is_in_a_balance_or_owed_or_paid() {
+    let _turn = take_turn();
+    let mut site = Site::founded();
+    copy(&site, "custodian", "branch");
+    site.open();
+    let deposits = equal_deposits_are_never_one(&mut site);
+
+    site.stop("validator0");
+    copy(&site, "validator0/data", "old");
+    site.start_unit("validator", "validator0");
+    site.write("alice.consent", &site.ok("consent alice withdraw 60000.00 cash"));
+    site.ok(&format!("{UNPAID} --no-wait"));
+    site.write("bob.consent", &site.ok("consent bob withdraw 60000.00 cash"));
+    let uncovered = "custodian custodian withdraw bob.json 60000.00 cash --consent bob.consent --no-wait";
+    site.ok(uncovered);
+    assert!(withdraw(&site, "bob", "100.00 cash"));
+    site.refuses(uncovered, "NOT COVERED");
+
+    site.names().iter().for_each(|name| site.stop(name));
+    a_ledger_that_is_too_old_is_refused(&site);
+    let said = wind_up(&site);
+    for fate in ["60000.00 cash from trader 0: OWED", "100.00 cash from trader 1: PAID", "trader 1: NOT COVERED"] {
+        assert!(said.contains(fate), "{said}");
+    }
+    assert!(said.contains(&format!("deposits {deposits}000.00 = ")) && said.contains("owed 60000.00 + paid 100.00"));
+
+    assert!(site.ok(&format!("custodian custodian transfers {LEDGER}")).contains("No command here has said to pay it"));
+    site.refuses(&format!("custodian custodian {DEPOSIT} {LEDGER}"), "nothing was sent");
+    assert!(site.ok(&format!("{UNPAID} {LEDGER}")).contains("Pay instruction"));
+    assert!(wind_up(&site).contains("owed 0.00 + paid 60100.00"));
+}
+
+/// Gives how many were credited.
+fn equal_deposits_are_never_one(site: &mut Site) -> usize {
+    assert_eq!(deposit_at_once(site, &["custodian"; 3]), 3, "commands in one folder take turns");
+    let next = 3 + deposit_at_once(site, &["custodian", "branch"]);
+    assert_eq!(site.ok("custodian custodian transfers").matches("credited in slot").count(), next);
+    assert!(!site.ok(&format!("custodian custodian {DEPOSIT} --number 0")).contains("Credited"));
+
+    // A command is cut short just before it sends.
+    let books = site.read("custodian/books.jsonl");
+    let signed = books.lines().find(|line| line.contains("signed")).unwrap();
+    let signed = signed.replace("\"sequence\":0", &format!("\"sequence\":{next}"));
+    site.write("custodian/books.jsonl", &format!("{books}{signed}\n"));
+    site.refuses(&format!("custodian custodian {DEPOSIT}"), &format!("--number {next}"));
+    assert!(site.ok(&format!("custodian branch {DEPOSIT}")).contains("Credited"));
+    site.refuses(&format!("custodian custodian {DEPOSIT} --number {next}"), "NOT CREDITED");
+
+    let (_, closed) = std::io::pipe().unwrap();
+    let mut unheard = Command::new(site.path("quillmark"));
+    unheard.args(format!("custodian custodian {DEPOSIT}").split(' ')).current_dir(site.path("")).stdout(closed);
+    assert!(unheard.status().unwrap().success(), "it is credited, though nobody reads that");
+    next + 2
+}
+
+/// Gives how many of the commands succeeded.
+fn deposit_at_once(site: &mut Site, folders: &[&str]) -> usize {
+    let clerks = Vec::from_iter((0..folders.len()).map(|nth| format!("clerk{nth}-of-{}", folders.len())));
+    for (clerk, folder) in clerks.iter().zip(folders) {
+        site.start(clerk, &format!("custodian {folder} {DEPOSIT}"));
+    }
+    let has_credited = |clerk: &&String| {
+        let said = || site.read(&format!("{clerk}.log"));
+        site.until("a deposit to end", || said().contains("Credited") || said().contains("error:"));
+        said().contains("Credited")
+    };
+    clerks.iter().filter(has_credited).count()
+}
+
+/// The custodian's books know better.
+fn a_ledger_that_is_too_old_is_refused(site: &Site) {
+    site.refuses("last-resort request custodian --ledger old", "too old");
+}
+
+/// Gives what the last resort says beside its table.
+fn wind_up(site: &Site) -> String {
+    site.write("request", &site.ok(&format!("last-resort request custodian {LEDGER}")));
+    for node in ["node0", "node3", "node6"] {
+        site.ok(&format!("last-resort share {node} request --out {node}.share {LEDGER}"));
+    }
+    let table = site.ok(&format!("last-resort balances custodian node0.share node3.share node6.share {LEDGER}"));
+    assert!(table.contains("trader0,cash,40000.00\n"), "{table}");
+    site.read("errors")
+}
+
+fn copy(site: &Site, from: &str, to: &str) {
+    assert!(Command::new("cp").arg("-a").args([site.path(from), site.path(to)]).status().unwrap().success());
+}
