@@ -10,7 +10,7 @@
 **Fix.** All are written beside their place, synced, and renamed, and their folders are synced: see `net/src/disk.rs`. `make_private_file` does so under a lock
 on the folder, so that of two daemons the second cannot replace the records that the first has opened.
 
-**Tests.** `a_private_file_is_there_whole_or_not_at_all_and_is_never_replaced`, and `a_first_start_that_is_cut_short_leaves_nothing_in_the_way_of_the_next`, which
-ends the daemon as it writes its token. No test in `cargo test` cuts the power: `first-power-cut` does.
+**Tests.** `a_private_file_is_there_whole_or_not_at_all_and_is_never_replaced`, and
+`a_start_that_is_cut_short_as_it_makes_the_token_leaves_nothing_in_the_way`. No test in `cargo test` cuts the power: `first-power-cut` does.
 
 **Cost.** A few more syncs at a start.

@@ -180,9 +180,13 @@ fn whoever_has_a_stopped_daemons_port_gets_no_call_and_no_secret_that_is_of_use(
 }
 
 #[test]
-fn a_first_start_that_is_cut_short_leaves_nothing_in_the_way_of_the_next() {
+fn a_start_that_is_cut_short_as_it_makes_the_token_leaves_nothing_in_the_way() {
     let home = folder_of(|stage| stage.keyring.trader(0), "127.0.0.1:1", "");
-    // The limit kills it at its first write to a file.
+    // The limit kills it at its first write to a file. With all else made, that is the token.
+    let earlier = Running::start(home.path(), "trader . --listen 127.0.0.1:0");
+    until("the daemon", || run(home.path(), "balances").status.success());
+    drop(earlier);
+    fs::remove_file(home.path().join("token")).unwrap();
     let script = "ulimit -c 0; ulimit -f 0; exec \"$0\" trader . --listen 127.0.0.1:0";
     let mut first = Command::new("sh");
     first.args(["-c", script, env!("CARGO_BIN_EXE_quillmark")]).current_dir(home.path());
@@ -232,7 +236,9 @@ fn so_does_a_validator_for_consensus_on_the_port_after() {
         [&server, &proxy].map(|it| it.local_addr().unwrap()).map(|it| format!("{}:{}", it.ip(), it.port() - 1));
     let own = listed.replace("77.1", "77.3");
     let config = format!("listen = '{own}'\n[via]\n'{listed}' = '{instead}'");
-    let folder = folder_of(|stage| stage.keyring.validator(0), &listed, &config);
+    // Each calls only those that are listed before it.
+    let folder = folder_of(|stage| stage.keyring.validator(3), &listed, &config);
+    fs::write(folder.path().join("founding"), "").unwrap();
     let _running = Running::start(folder.path(), "validator .");
     until("a call", || {
         assert!(server.accept().is_err(), "it connected directly");
