@@ -37,9 +37,9 @@ impl Allowance {
         Self { room: Arc::new(Semaphore::new(bytes)), bytes, messages }
     }
 
-    /// A message that is heavier than the whole allowance waits until it can be the only one.
+    /// However heavy a message is, it leaves an eighth, as a few light ones may be with a worker for long.
     pub async fn take(&self, weight: usize) -> Result<OwnedSemaphorePermit, LinkError> {
-        let charge = weight.clamp(self.bytes / self.messages, self.bytes);
+        let charge = weight.clamp(self.bytes / self.messages, self.bytes - self.bytes / 8);
         self.room.clone().acquire_many_owned(charge as u32).await.map_err(|_| LinkError::HungUp)
     }
 }

@@ -1,0 +1,25 @@
+# N2: one frame from a relay or an archive killed a node or a validator
+
+**How it showed.** A frame of 256 MB that was a list of one-byte messages asked for 24 GB, and the process aborted. A stranger's 4 MB cost a relay 900. With that list bounded, a list of bulletins still took 23
+times its length, and a relay could keep a node busy for 4.7 s with batches of empty quotes.
+
+**Cause.** Any message was decoded from anybody, up to 256 MB from a listed peer, before anything asked whether that peer may send it. What waited for the core was counted in bytes on the wire, and
+afresh for each new connection.
+
+**Fix.**
+- Each role has a table of the kinds that it takes from each role, with lengths that follow from the genesis file (`protocol/src/admission.rs`). A link decides by a frame's length and its first two bytes,
+  and reads past anything else.
+- A message may have 65,536 short bulletins in all its headers, and an archive's lists are bounded (`protocol/src/lists.rs`).
+- Kinds that can swell are counted at 24 times their length while they wait, and a listed peer's allowance outlasts its links.
+- A node looks at a maker's packet only if it has the right length, and a validator hashes a snapshot only if it would help.
+
+**Not done, and why.** Ending the link on a message of the wrong kind would cut off a node whose seat is changing hands, and a node that had too long a transaction to send, again and again. A budget of memory
+for each frame, in proportion to its length, would let a corrupt leader make final a block that followers cannot read. So the bounds on lists are in the types' own decoders, which consensus uses too.
+
+**Cost.** No encoding has changed, but a header with more short bulletins than that no longer decodes. A proof over 64 MB is not carried; one over 16 MB could already not be disputed. A new message, or an old one on a new
+path, must be entered in the table. A guest that sends a relay a kind that is not for it gets no grievance. The worst frames still take up to 24 times their length while they are decoded, which for a block of 40 MB is under 1 GB.
+Snapshots and messages between nodes are still bounded only by 256 MB.
+
+**Tests.** `a_kind_or_a_length_that_the_sender_may_not_send_is_never_decoded`, `lists_of_short_entries_are_bounded_in_a_whole_message`, `nobody_can_fill_a_busy_cores_inbox_by_calling_again_and_again` and
+`all_that_one_relay_may_have_waiting_holds_a_node_up_for_under_a_slot`. That nothing honest is lost: `the_longest_honest_messages_are_taken_at_every_size_of_venue` and
+`a_shell_takes_all_that_honest_processes_send_each_other`. On real processes, the three tests of single frames in `cli/tests/hostile`. The fuzzer for frames [measures memory and time](../fuzzing.md).
