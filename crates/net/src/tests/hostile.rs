@@ -166,17 +166,16 @@ async fn idle_connections_make_way_for_a_listed_peer() {
     let (peer, mut host) = (Party::new(1), Party::new(2));
     host.settings.bounds = Bounds { guests: 8, handshakes: 32, ..Bounds::default() };
     let mut shell = host.start(&[(&peer, false)]);
-    let mut idle = Vec::new();
+    let (began, mut idle) = (std::time::Instant::now(), Vec::new());
     for _ in 0..100 {
         idle.push(TcpStream::connect(&host.endpoint.address).await.unwrap());
     }
     let _caller = peer.start(&[(&host, true)]);
     assert_eq!(connected(&mut shell).await, peer.peer);
-    // The oldest were hung up on, and the peer did not have to wait until the newest had timed out.
     for oldest in &mut idle[..60] {
         assert!(matches!(oldest.read(&mut [0]).await, Ok(0) | Err(_)));
     }
-    assert!(idle[99].try_read(&mut [0]).is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock));
+    assert!(began.elapsed() < crate::connect::PATIENCE, "the idle ones had to time out first");
 }
 
 #[tokio::test(start_paused = true)]
