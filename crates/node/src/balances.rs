@@ -30,6 +30,8 @@ pub struct BalanceShare {
     pub seat: NodeId,
     /// `None` if no slot has had a result, so that the balances are those of the genesis file.
     pub masks: Option<MaskShare>,
+    /// The last result that its node saw as final. A ledger that lacks it is too old to give the final balances.
+    pub last_result: Option<Slot>,
     /// The masked state, which is no secret. Five nodes had it on disk before its result was final.
     state: Option<Words>,
     /// The release keys of final results whose transfers still have no verdict.
@@ -83,7 +85,8 @@ impl BalanceShare {
             let record = ledger.epoch(epoch).ok_or(BalancesError::NoKeys(epoch))?;
             keys_on_disk(record, seat, disk)?.ok_or(BalancesError::NoKeys(epoch))
         };
-        let mut share = Self { seat, masks: None, state: None, releases: BTreeMap::new() };
+        let last_result = crate::seen::last_result(disk)?;
+        let mut share = Self { seat, masks: None, last_result, state: None, releases: BTreeMap::new() };
         let hidden = ledger.hidden_state();
         if let Some(((epoch, tape), label)) = hidden.tape.zip(Label::of_state(hidden)) {
             share.masks = Some(MaskShare::new(&venue.setting(), &keys(epoch)?.prss(tape)));

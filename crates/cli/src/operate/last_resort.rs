@@ -167,6 +167,7 @@ fn share(ledger: &Ledger, folder: &Folder, operator: &Secrets, request: &Path, o
         "the request is for other balances than the last on this ledger. If the venue is still trading, give no share"
     );
     let share = BalanceShare::new(ledger, operator, &FolderDisk::inspect(&folder.data())?)?;
+    check_not_older(ledger, share.last_result, "this node")?;
     let encrypted = Ciphertext::new(&request.key, &Zeroizing::new(encode(&share)), &rand::random())?;
     let answer = operator.identity.sign(&venue.id, Answer { state, seat: share.seat, share: encrypted });
     write_atomically(out, &[&encode(&answer)])?;
@@ -191,6 +192,9 @@ fn balances(ledger: &Ledger, custodian: &Secrets, books: &Books, report: &Report
             Ok(share) => shares.push(share),
             Err(error) => remark!("WARNING: {} is left out: {error:#}.", path.display()),
         }
+    }
+    for share in &shares {
+        check_not_older(ledger, share.last_result, &share.seat.to_string())?;
     }
     let read = FinalBalances::from_shares(ledger, &shares).context("get a share from another operator")?;
     read.wrong.iter().for_each(|seat| remark!("WARNING: the share of {seat} is wrong, and is left out."));

@@ -1,5 +1,6 @@
 //! The custodian's commands overlap and are cut short, and the venue dies with a withdrawal unpaid.
 
+use std::fs;
 use std::process::Command;
 
 use crate::site::{Site, take_turn};
@@ -79,9 +80,12 @@ fn deposit_at_once(site: &mut Site, folders: &[&str]) -> usize {
     clerks.iter().filter(has_credited).count()
 }
 
-/// The custodian's books know better.
+/// The custodian's books know better. So does a node, if the custodian has none.
 fn a_ledger_that_is_too_old_is_refused(site: &Site) {
     site.refuses("last-resort request custodian --ledger old", "too old");
+    fs::remove_file(site.path("branch/books.jsonl")).unwrap();
+    site.write("request", &site.ok("last-resort request branch --ledger old"));
+    site.refuses("last-resort share node0 request --out node0.share --ledger old", "too old");
 }
 
 /// Gives what the last resort says beside its table.

@@ -1,0 +1,15 @@
+# M4: the last resort took a copy of the ledger that was older than the nodes' state
+
+This is the commands' part. The validators' part is that a verdict is on their disks before anybody is shown it.
+
+**How it showed.** Given one validator's data, or one running validator, `balances` lacked a fill that a trader had been told of, and said that all added up.
+
+**Cause.** Nothing compared the ledger with what anybody else had seen.
+
+**Fix.** A share names the last result that its node saw as final. `share` and `balances` refuse a ledger without it, or without a verdict in the custodian's books, or a halt that its auditor has seen.
+
+**Not chosen.** The newest state on a node's disk is no test: it is written before the vote, and may never become final.
+
+**Test.** The runbook's `all_that_was_credited_is_in_a_balance_or_owed_or_paid`.
+
+**Cost.** A share's format. If every copy that is left is too old, the last resort gives nothing. A node notes a result in the background, so it can be one write behind.
