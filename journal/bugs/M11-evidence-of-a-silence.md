@@ -11,4 +11,4 @@ This is K6 too.
 **Tests.** `an_auditor_that_restarts_during_a_silence_still_draws_up_evidence_that_verifies`, `an_auditor_that_has_missed_part_of_a_silence_files_no_evidence_until_it_has_read_that`, and
 `the_evidence_of_a_silence_that_began_in_a_hole_is_filed_once_the_hole_is_filled`.
 
-**Cost.** The formats of `place` and `report.json`. An archive reads up to 40 minutes of blocks again, and the hole's own, after filling one. If it is killed just then, that file is never drawn up.
+**Cost.** The formats of `place` and `report.json`. An archive that fills a hole reads up to an hour of the blocks around it again, and the hole's own.

@@ -74,7 +74,7 @@ impl Copier {
             if header.height > ledger.height() && ledger.apply(&block.block).header != *header {
                 return Err(io::Error::other(format!("block {} in {record} is damaged", header.height)));
             }
-            clerk.observe(&block);
+            file_evidence(&venue, &record, &mut clerk, &block)?;
         }
 
         let sources = Vec::from_iter(sources(&venue, &config).map(|(peer, _)| peer));
@@ -163,6 +163,13 @@ impl Copier {
     fn take_block(&mut self, now: Time, block: FinalBlock) -> io::Result<()> {
         let (ledger, header) = (self.follower.ledger(), &block.certificate.header);
         let (height, is_filed) = (header.height, file_evidence(ledger.venue(), &self.record, &mut self.clerk, &block)?);
+        if height == self.until {
+            // Once this block is stored there is no hole, and after a crash nobody would come back for the evidence.
+            let (venue, mut clerk) = (ledger.venue(), self.clerk.clone());
+            for later in self.record.blocks_from(height + 1)?.take(look_back(venue) as usize).flatten() {
+                file_evidence(venue, &self.record, &mut clerk, &later)?;
+            }
+        }
         let wanted = self.wanted.get_or_insert(Wanted { height: header.height, time: header.time, proofs: Vec::new() });
         for bulletin in &header.bulletins {
             if let Bulletin::Proved { slot, .. } = *bulletin
