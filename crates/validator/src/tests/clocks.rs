@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use qm_ledger::testing::{Stage, node};
 use qm_market::Slot;
-use qm_primitives::Time;
+use qm_primitives::{NodeSet, Time};
 use qm_protocol::{LedgerMessage, Message, Peer, RelayId};
 
 use super::bench::Bench;
@@ -91,4 +91,18 @@ fn with_the_nodes_down_it_takes_the_time_of_a_relay_or_else_of_a_command() {
         tell(&mut bench, [witness], now);
         assert_eq!(minutes_behind(&mut bench), 0);
     }
+}
+
+#[test]
+fn validators_that_differ_on_how_long_an_outage_was_make_blocks_and_none_that_is_old_trades() {
+    let stage = Stage::opened();
+    let mut bench = bench(&stage);
+    (1..4).for_each(|index| bench.kill(index));
+    bench.now = bench.now + HOUR;
+    (1..3).for_each(|index| bench.start(index));
+    assert_eq!(minutes_behind(&mut bench), 60);
+
+    let (slot, time) = (bench.core(0).ledger().next_seal(), bench.core(0).ledger().time());
+    let old = qm_protocol::Block { time, transactions: vec![stage.seal(slot, NodeSet::ALL)] };
+    assert!(!bench.core(0).may_be_old(&old));
 }
