@@ -10,4 +10,6 @@ Sending cover for far slots, and holding back only the orders, was the first ide
 
 **Tests.** Those of `client/tests/client/clocks.rs`, and `a_daemon_that_is_not_sending_is_not_ready_and_says_why`.
 
+Two scenarios of `scripts/daemon_faults.py` took the bug for granted. `clock-jump` called any fill wrong, as it could only be a late one, and `slow-clock` waited for `sent` to rise while nothing was sent. They now allow a fill only in the next two slots, and also ask that the daemon blames its clock and then trades again.
+
 **Cost.** A daemon that starts while the ledger is down, or is handed only certificates that are older than the deadline, sends nothing until it hears a fresh one, and for a slot more. `Report::Silent` takes the place of `Trouble::Clock`.

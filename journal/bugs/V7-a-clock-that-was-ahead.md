@@ -9,10 +9,11 @@
 - a relay goes back to forwarding the present slot;
 - a node drops the tables of slots that are still far off, which would have pushed out the present one's;
 - an archive does not take a step forward to mean that a proof is too old to keep;
+- a maker's daemon writes its quotes for the slot that its client is at, if the clock shows one far beyond, or it could miss a pull;
 - commonware keeps its timeouts and rate limits by the wall clock, and is given a steady one.
 
 No core is started again and none forgets anything, so nothing is signed twice. Halting the process was the simpler cure, but it needs a supervisor, and ends a daemon's sessions.
 
-**Tests.** `a_cores_time_comes_back_with_a_clock_that_was_ahead` (the driver's clock), `validators_whose_clocks_were_an_hour_off_in_turn_are_all_back_at_work` and `nodes_and_relays_whose_clocks_were_an_hour_fast_together_are_all_back_at_work` (the simulator), and `relays_whose_clocks_were_an_hour_off_serve_the_slot_after_next`.
+**Tests.** `a_cores_time_comes_back_with_a_clock_that_was_ahead` (the driver's clock), `validators_whose_clocks_were_an_hour_off_in_turn_are_all_back_at_work` and `nodes_and_relays_whose_clocks_were_an_hour_fast_together_are_all_back_at_work` (the simulator), `relays_whose_clocks_were_an_hour_off_serve_the_slot_after_next` and `a_pull_empties_the_next_packet_though_the_clock_is_an_hour_fast`.
 
 **Cost.** Three more readings of a clock for each event. Whoever gives a main core a new timer must shift it.

@@ -567,6 +567,8 @@ impl Auditor {
 
     /// Finishes the first check for which the source has answered, and says whether there was one.
     fn check_next(&mut self, source: &mut dyn Source, now: Time) -> io::Result<bool> {
+        // The clock may have been set back.
+        self.retry_at = self.retry_at.min(now + RETRY);
         if self.retry_at <= now && self.checks.len() < AT_ONCE && self.wants_blocks() {
             self.retry_at = now + RETRY;
             self.checks.extend(self.lacking.pop_front());

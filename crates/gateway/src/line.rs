@@ -19,6 +19,8 @@ use crate::{Code, Event, Holdings, Keeper, Listing, Problem, Quotes, Status, Sto
 
 /// References that are more slots old than this are not shown.
 const QUOTES_LIFE_SLOTS: u64 = 10;
+/// A clock that is more slots than this past the last packet is not believed.
+const MOST_UNSENT_SLOTS: u64 = 12;
 const TROUBLE_SHOWN: Duration = Duration::from_secs(60);
 
 /// See the module.
@@ -357,6 +359,12 @@ impl Line {
         }
         self.first_unfrozen(now)
             .ok_or_else(|| not_ready("the venue has not opened yet, or the daemon has only just started"))
+    }
+
+    /// The slot that a maker's quotes are for. If the clock shows one that is far beyond the client's, it may be wrong.
+    pub(crate) fn next_to_quote(&self, now: Time) -> Option<Slot> {
+        let (after_sent, by_the_clock) = (Slot(self.status.sent?).next(), self.first_unfrozen(now)?);
+        Some(if by_the_clock.0 > after_sent.0 + MOST_UNSENT_SLOTS { after_sent } else { by_the_clock })
     }
 
     /// The first slot that has been neither frozen nor entered.

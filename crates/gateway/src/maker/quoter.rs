@@ -172,6 +172,7 @@ impl Quoter {
 
     pub(crate) fn stream(&mut self, line: &mut Line, now: Time, rules: &RuleSet) -> Result<Quoting, Problem> {
         let (checked, slot) = (rules.checked(&line.listing)?, line.next_to_send(now)?);
+        let slot = line.next_to_quote(now).unwrap_or(slot);
         let lapses = Slot(slot.0 + u64::from(rules.life_slots));
         for (asset, rule) in checked {
             self.positions[asset.index()].set_streamed(Some((rule, lapses)), slot);
@@ -202,7 +203,7 @@ impl Quoter {
     /// Brings the next packet up to date, and tells the subscribers of any news.
     fn requote(&mut self, line: &mut Line, now: Time) -> Quoting {
         line.mark.stops.has_had_cap |= self.has_cap();
-        if let Some(slot) = line.first_unfrozen(now) {
+        if let Some(slot) = line.next_to_quote(now) {
             self.fill_packet(line, slot);
         }
         let view = self.view(line);

@@ -100,7 +100,10 @@ fn validators_that_differ_on_how_long_an_outage_was_make_blocks_and_none_that_is
     (1..4).for_each(|index| bench.kill(index));
     bench.now = bench.now + HOUR;
     (1..3).for_each(|index| bench.start(index));
-    assert_eq!(minutes_behind(&mut bench), 60);
+    // The two that doubt refuse the third's blocks, and it passes theirs.
+    let height = bench.chain.len();
+    bench.run_until(|bench| bench.chain.len() > height + 10);
+    assert!(bench.core(0).ledger().time() + HOUR <= bench.now + SECOND);
 
     let (slot, time) = (bench.core(0).ledger().next_seal(), bench.core(0).ledger().time());
     let old = qm_protocol::Block { time, transactions: vec![stage.seal(slot, NodeSet::ALL)] };
