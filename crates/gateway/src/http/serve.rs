@@ -22,7 +22,7 @@ use super::extract::read_first;
 use super::maker::is_pull;
 use crate::{Code, Problem};
 
-pub(super) const MAX_CONNECTIONS: usize = 512;
+const MAX_CONNECTIONS: usize = 512;
 /// For a request's head, for its body, and for a stream to take a message.
 pub(super) const PATIENCE: Duration = Duration::from_secs(5);
 /// A connection is then asked to end, and has as long again. That frees those whose callers never read.
@@ -48,8 +48,12 @@ pub async fn listen_as(option: &str, address: &str) -> io::Result<TcpListener> {
 
 /// Serves until it is dropped.
 pub async fn serve(listener: TcpListener, routes: Router) -> Infallible {
+    serve_up_to(MAX_CONNECTIONS, listener, routes).await
+}
+
+pub(super) async fn serve_up_to(connections: usize, listener: TcpListener, routes: Router) -> Infallible {
     let crowded = routes.clone().layer(from_fn(only_pulls)).layer(from_fn(read_first));
-    let (routes, room) = (routes.layer(from_fn(read_first)), Arc::new(Semaphore::new(MAX_CONNECTIONS)));
+    let (routes, room) = (routes.layer(from_fn(read_first)), Arc::new(Semaphore::new(connections)));
     let mut turning_away = VecDeque::<JoinHandle<()>>::new();
     loop {
         match listener.accept().await {

@@ -14,6 +14,8 @@ use super::*;
 use crate::Setup;
 
 const ORDER: &str = r#"{"id": "a", "side": "buy", "size": 250, "symbol": "ACME", "limit": "101.25"}"#;
+/// A test can use these up within the usual limit on open files.
+const CONNECTIONS: usize = 64;
 
 struct Daemon {
     address: SocketAddr,
@@ -56,7 +58,7 @@ impl Daemon {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let listener = runtime.block_on(listen("127.0.0.1:0")).unwrap();
         let address = listener.local_addr().unwrap();
-        runtime.spawn(serve(listener, routes(setup, access)));
+        runtime.spawn(serve::serve_up_to(CONNECTIONS, listener, routes(setup, access)));
         Self { address, token: token.expose().into(), runtime, _folder: folder }
     }
 
@@ -263,7 +265,7 @@ async fn a_pull_is_taken_though_the_rate_is_used_up() {
 fn a_pull_is_taken_though_every_connection_is() {
     let daemon = Daemon::start_maker();
     let leak = |_| TcpStream::connect(daemon.address).unwrap();
-    let _leaked = Vec::from_iter((0..serve::MAX_CONNECTIONS + serve::TURNING_AWAY).map(leak));
+    let _leaked = Vec::from_iter((0..CONNECTIONS + serve::TURNING_AWAY).map(leak));
     daemon.expect(&daemon.request("POST /v1/pull", ""), 200, "the quotes were pulled");
 }
 
