@@ -6,8 +6,8 @@
 
 **Fix.** commonware fixes its timeouts for an engine's life, so the engine is given a clock that can run slow (`consensus/clock.rs`), and nothing is restarted.
 `consensus/pace.rs` doubles the slowdown when views keep failing, up to 32, and takes it back as soon as blocks are quick. One faulty leader does not lengthen it.
-The log says when it changes, `quillmark_slowdown` shows it, and from 8 on `/health` says that consensus is slow. That clock also never goes back, so a step
-of the wall clock cannot hold up a timeout or a link's rate limit.
+The log says when it changes, `quillmark_slowdown` shows it, and from 8 on `/health` says that consensus is slow. All of consensus also runs on the machine's monotonic clock, so a step
+of the wall clock neither holds up a timeout or a link's rate limit, nor cuts short the wait before a journal is used.
 
 **What that left.** With 1 s on a link, a validator that restarted never got its links back. Both ends called at once, and the library turns a call
 away while its own is under way. Each validator now calls only those listed before it, and a handshake may take 6 s. What it fetches while it catches up is given longer too.

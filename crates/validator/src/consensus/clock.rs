@@ -1,14 +1,14 @@
-//! A runtime whose clock never goes back, and can be made to run slow.
+//! A runtime whose clock is never set, and can be made to run slow.
 //!
 //! commonware reads its deadlines and rate limits from the wall clock, and fixes its timeouts for an engine's life. On
-//! this clock a step of the wall clock can at most end a wait early, and every timeout is as many times longer as the
+//! this clock a step of the wall clock makes no wait shorter or longer, and every timeout is as many times longer as the
 //! clock is slow. It measures only spans: its readings are not the time of day.
 
 use std::fmt::Display;
 use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use commonware_runtime::signal::Signal;
 use commonware_runtime::telemetry::metrics::{Metric, Registered};
@@ -24,6 +24,14 @@ use super::Runtime;
 pub(super) struct Steady<E> {
     inner: E,
     regulator: Regulator,
+    start: Start,
+}
+
+/// When it started, by the clock that it follows.
+#[derive(Clone, Copy)]
+enum Start {
+    Inner(SystemTime),
+    Machine(Instant),
 }
 
 /// Sets how slow a clock runs.
@@ -32,14 +40,14 @@ pub(super) struct Regulator(Arc<Mutex<Reading>>);
 
 struct Reading {
     shown: SystemTime,
-    /// What the inner clock showed then.
-    inner: SystemTime,
+    /// How long it had been running then.
+    age: Duration,
     slowdown: u32,
 }
 
 impl Regulator {
     fn starting_at(now: SystemTime) -> Self {
-        Self(Arc::new(Mutex::new(Reading { shown: now, inner: now, slowdown: 1 })))
+        Self(Arc::new(Mutex::new(Reading { shown: now, age: Duration::ZERO, slowdown: 1 })))
     }
 
     pub fn slowdown(&self) -> u32 {
@@ -50,17 +58,24 @@ impl Regulator {
         self.0.lock().slowdown = slowdown.max(1);
     }
 
-    fn read(&self, inner: impl FnOnce() -> SystemTime) -> SystemTime {
+    fn read(&self, age: impl FnOnce() -> Duration) -> SystemTime {
         let reading = &mut *self.0.lock();
-        let earlier = std::mem::replace(&mut reading.inner, inner());
-        reading.shown += reading.inner.duration_since(earlier).unwrap_or_default() / reading.slowdown;
+        let earlier = std::mem::replace(&mut reading.age, age());
+        reading.shown += reading.age.saturating_sub(earlier) / reading.slowdown;
         reading.shown
     }
 }
 
 impl<E: Runtime> Steady<E> {
+    /// Follows the clock of `inner`, which is a steady one or a simulated one.
     pub fn new(inner: E) -> Self {
-        Self { regulator: Regulator::starting_at(inner.current()), inner }
+        let now = inner.current();
+        Self { inner, regulator: Regulator::starting_at(now), start: Start::Inner(now) }
+    }
+
+    /// Follows the machine's monotonic clock.
+    pub fn monotonic(inner: E) -> Self {
+        Self { start: Start::Machine(Instant::now()), ..Self::new(inner) }
     }
 
     pub fn regulator(&self) -> Regulator {
@@ -70,7 +85,10 @@ impl<E: Runtime> Steady<E> {
 
 impl<E: Runtime> Clock for Steady<E> {
     fn current(&self) -> SystemTime {
-        self.regulator.read(|| self.inner.current())
+        self.regulator.read(|| match self.start {
+            Start::Inner(start) => self.inner.current().duration_since(start).unwrap_or_default(),
+            Start::Machine(start) => start.elapsed(),
+        })
     }
 
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<E> {
@@ -98,7 +116,7 @@ impl<E: Runtime> Supervisor for Steady<E> {
     }
 
     fn child(&self, label: &'static str) -> Self {
-        Self { inner: self.inner.child(label), regulator: self.regulator.clone() }
+        Self { inner: self.inner.child(label), regulator: self.regulator.clone(), start: self.start }
     }
 
     fn with_attribute(self, key: &'static str, value: impl Display) -> Self {
@@ -121,8 +139,8 @@ impl<E: Runtime> Spawner for Steady<E> {
         Fut: Future<Output = T> + Send + 'static,
         T: Send + 'static,
     {
-        let Self { inner, regulator } = self;
-        inner.spawn(move |inner| task(Self { inner, regulator }))
+        let Self { inner, regulator, start } = self;
+        inner.spawn(move |inner| task(Self { inner, regulator, start }))
     }
 
     fn stop(self, value: i32, timeout: Option<Duration>) -> impl Future<Output = Result<(), Error>> + Send {
@@ -203,14 +221,19 @@ impl<E: Runtime> TryCryptoRng for Steady<E> {}
 
 #[cfg(test)]
 mod tests {
+    use commonware_runtime::{Runner, deterministic};
+
     use super::*;
 
     #[test]
-    fn the_clock_goes_on_from_where_it_is_when_the_wall_clock_steps_back() {
-        let at = |seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds);
-        let regulator = Regulator::starting_at(at(100));
-        assert_eq!([3700, 101, 103].map(|wall| regulator.read(|| at(wall))), [3700, 3700, 3702].map(at));
-        regulator.set(4);
-        assert_eq!(regulator.read(|| at(111)), at(3704));
+    fn a_slow_clock_lengthens_waits_and_a_monotonic_one_ignores_the_wall_clock() {
+        deterministic::Runner::default().start(|context| async move {
+            let (slow, monotonic) = (Steady::new(context.child("slow")), Steady::monotonic(context.child("real")));
+            slow.regulator().set(4);
+            let (began, day) = (context.current(), Duration::from_hours(24));
+            slow.sleep_until(began + day).await;
+            let days = [context.current(), slow.current(), monotonic.current()];
+            assert_eq!(days.map(|now| now.duration_since(began).unwrap().as_secs() / day.as_secs()), [4, 1, 0]);
+        });
     }
 }

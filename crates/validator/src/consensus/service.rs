@@ -11,6 +11,7 @@ use commonware_runtime::{Runner, tokio};
 use futures::channel::oneshot;
 use futures::future::{Either, select};
 
+use super::clock::Steady;
 use super::{Config, Desk, MAX_BLOCK_BYTES, Payload, Stopped, run};
 
 /// Enough for a block to be hashed or decoded while votes pass.
@@ -66,7 +67,7 @@ fn serve<B: Payload>(
             .with_read_write_timeout(SILENT_LINK)
             .with_storage_directory(folder);
         let stopped = tokio::Runner::new(runtime).start(|context| async {
-            match select(pin!(run(context, config.clone(), desk.clone())), &mut stop_asked).await {
+            match select(pin!(run(Steady::monotonic(context), config.clone(), desk.clone())), &mut stop_asked).await {
                 Either::Left((stopped, _)) => Some(stopped),
                 Either::Right(_) => None,
             }

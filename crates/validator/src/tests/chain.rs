@@ -9,6 +9,7 @@ use qm_protocol::*;
 
 use super::bench::{Bench, MS};
 use crate::Config;
+use crate::attest::{Attestations, Executed};
 use crate::pool::{MAX_IN_A_BLOCK, Pool};
 
 const GUEST: Peer = Peer::Guest(1);
@@ -228,15 +229,16 @@ fn a_forged_certificate_keeps_no_validator_from_voting() {
 }
 
 #[test]
-fn each_validator_signs_the_certificates_that_it_sends() {
-    let mut bench = bench(None);
-    bench.run(SECOND);
-    for index in 0..4 {
-        follow(&mut bench, GUEST, index, 1);
-        bench.run(10 * MS);
-        let (_, LedgerMessage::Block(block)) = &bench.received[&GUEST][0] else { panic!() };
-        assert!(block.certificate.signatures.iter().any(|(signer, _)| usize::from(signer.0) == index));
-    }
+fn the_last_validator_to_sign_is_in_the_certificate_that_it_sends() {
+    let stage = Stage::opened();
+    let FinalBlock { certificate: Certificate { header, .. }, block } = stage.blocks[0].clone();
+    let sign = |id: u8| stage.keyring.validator(id.into()).identity.signature(&stage.venue.id, &header);
+    let signatures = (0..4).map(|id| (ValidatorId(id), sign(id))).collect();
+    let mut attestations = Attestations::default();
+    attestations.push(&stage.venue, Executed { header, block, state: None, signatures });
+    let (certified, _) = attestations.pop_certified(&stage.venue, ValidatorId(3)).unwrap();
+    assert!(certified.verify(&stage.venue).is_ok());
+    assert!(certified.certificate.signatures.iter().any(|(signer, _)| signer.0 == 3));
 }
 
 #[test]
