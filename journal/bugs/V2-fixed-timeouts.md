@@ -16,5 +16,11 @@ With 500 ms a sync, a proposal could take more than the 3 s by which a voter let
 **Tests.** `timeouts_grow_until_blocks_are_final_over_slow_links_and_shrink_again` and `timeouts_do_not_keep_growing_in_an_outage`, in `validator/src/consensus/tests`.
 Slow disks are tried only by `scripts/durability/slow_disks.py`.
 
+On real processes, on a busy machine:
+
+| | 40 ms a sync | 150 ms | 500 ms | 200 ms each way | 1 s each way |
+| --- | --- | --- | --- | --- | --- |
+| blocks in 12 s, where there were none | 21 | 6 | 2, after half a minute of none | 24 | 5 |
+
 **Cost.** After a spell in which every view failed, a dead or hostile leader can cost up to 16 s once, until three blocks have been final.
 A handshake no longer checks the peer's clock, which was allowed to be a day off.

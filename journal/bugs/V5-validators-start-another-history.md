@@ -1,6 +1,6 @@
 # V5: validators with empty or old disks started another history
 
-This is the validators' side.
+This is the validators' side. [The nodes'](V5-nodes-on-another-history.md) keeps the balances safe whatever the validators do.
 
 **How it showed.** After an outage, three validators were started without their `data/`, and founded the chain again (`empty_validators.py`). And three
 whose disks were old, two of them from backups, went on from there while the fourth was still starting (`old_disks.py`).
@@ -13,7 +13,8 @@ whose disks were old, two of them from backups, went on from there while the fou
   After a cold start with a validator missing, the others wait 2.5 s and not 0.75, as followers call once a second.
 
 **What is left.** If every process that has the later blocks is down or cut off for those 2.5 s, a quorum with old disks still goes on. To rule that out, every
-cold start would have to wait for all four validators, and one that is dead would then stop the ledger. A copy of the folder from before its first start has `founding` in it.
+cold start would have to wait for all four validators, and one that is dead would then stop the ledger.
+`a_quorum_with_old_disks_waits_though_nobody_who_knows_better_is_up` shows it, and is expected to fail. A follower shows only what it has seen since it started. A copy of the folder from before its first start has `founding` in it.
 
 **Tests.** `validators_with_empty_disks_never_found_the_chain_again`, in `validator/src/consensus/tests`, and
 `validators_whose_disks_are_all_old_make_no_block_in_place_of_one_that_a_follower_has`, in `validator/src/tests/chain.rs`.

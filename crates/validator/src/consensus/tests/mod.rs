@@ -594,6 +594,26 @@ fn validators_with_empty_disks_never_found_the_chain_again() {
     });
 }
 
+/// What is left of V5. To these three it looks just like a power cut after which the fourth stays down.
+#[test]
+#[should_panic(expected = "a quorum went on from old disks")]
+fn a_quorum_with_old_disks_waits_though_nobody_who_knows_better_is_up() {
+    with_venue(|mut venue| async move {
+        for index in 0..3 {
+            venue.kill(index).await;
+            venue.boot(index, "second");
+            venue.blocks_in(2 * SECOND).await;
+        }
+        for index in 0..4 {
+            venue.kill(index).await;
+        }
+        let asked = venue.record.lock().asked;
+        (0..3).for_each(|index| venue.boot(index, "first"));
+        venue.blocks_in(10 * SECOND).await;
+        assert_eq!(venue.record.lock().asked, asked, "a quorum went on from old disks");
+    });
+}
+
 #[test]
 fn a_validator_that_keeps_up_without_voting_says_so() {
     with_venue(|mut venue| async move {
