@@ -73,6 +73,14 @@ No target judged a validator's finding, and none reached a salvage. Two were add
 
 They found no fault in the venue. `salvage` does not ask that the inquiry finishes, and is of a slot proof and not of a join.
 
+### Memory and time
+`frame` stopped at 1 MB and looked only for panics, so it missed [N2](bugs/N2-one-frame-kills.md). It now also fills one list of a real message with short entries, to at most 2 MB as a rule, and now and then to the most that any
+role takes. Decoding may take 48 MB and 24 times the length, and 50 ms of processor time and 200 ns a byte, and may keep no more than a link reckons with.
+
+At 84922c5, in 20 minutes each on one core of a busy machine, `frame` tried 51,109 inputs and reached over 5,100 edges, and `ledger` 391,785 and over 12,000. They found nothing.
+With the bound on short bulletins taken out, `frame` missed that in its first 2,627 inputs. It failed on one of 140 that were made by hand to fill each kind's first lists to the limit: 8 MB took 412.
+So the longest frames are too rare in a short run.
+
 ## Can they fail?
 Ten checks were taken out, and each target was started from its seeds alone.
 

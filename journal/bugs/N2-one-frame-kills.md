@@ -23,3 +23,6 @@ Snapshots and messages between nodes are still bounded only by 256 MB.
 **Tests.** `a_kind_or_a_length_that_the_sender_may_not_send_is_never_decoded`, `lists_of_short_entries_are_bounded_in_a_whole_message`, `nobody_can_fill_a_busy_cores_inbox_by_calling_again_and_again` and
 `all_that_one_relay_may_have_waiting_holds_a_node_up_for_under_a_slot`. That nothing honest is lost: `the_longest_honest_messages_are_taken_at_every_size_of_venue` and
 `a_shell_takes_all_that_honest_processes_send_each_other`. On real processes, the three tests of single frames in `cli/tests/hostile`. The fuzzer for frames [measures memory and time](../fuzzing.md).
+
+**A replay afterwards.** 3,000 traders, each with its own links, played 20 slots of 4 s on four cores of a very busy machine. No promise was broken and no slot refused. In one run, beside a compiler, 11 of 600 orders
+missed their slots. In a second none did, nor in one of the build before this change.
