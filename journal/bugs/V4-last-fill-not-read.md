@@ -11,7 +11,10 @@ validator can put a certificate together from two honest signatures, and show it
 
 **Fix.** The block was on disk all along. Consensus gives a block to the core, which then signs it, only once the block and the votes that finalise it are synced.
 So every honest signer has it, which is two of four at least. `read_ledger` now reads on from `ledger/` into `consensus/`, and checks those votes against the genesis file
-(`consensus/kept.rs`). One such disk is enough. A block with a result is also written to `ledger/` at once, so that a validator which is started alone can nearly always serve it.
+(`consensus/kept.rs`). One such disk is enough. A block with a result is also written to `ledger/` at once, so that a validator which is started alone can more often serve it.
+
+With all four disks, 32 kills that came just after a fill lost none. Asking one validator that had been started alone still missed the fill in one of two tries, as that serves
+only certified blocks. It is the commands that must refuse such a ledger (M4), and the remedy is to give them the folders.
 
 One window is left. A validator that is catching up may be given blocks out of turn (V1) while their sync is still under way. Any other honest signer has them.
 
