@@ -3,6 +3,8 @@
 mod blotter;
 mod claim;
 #[cfg(test)]
+mod schedules;
+#[cfg(test)]
 mod tests;
 mod ticket;
 

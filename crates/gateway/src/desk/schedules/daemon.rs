@@ -1,0 +1,186 @@
+//! One trader's daemon as the office runs it, but with its disk's delays and its clocks on virtual time.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use qm_client::{Command, Config, Report};
+use qm_market::{Account, Order, Slot, TraderId};
+use qm_primitives::Time;
+use qm_protocol::{Endpoint, MemoryDisk};
+use qm_sim::world::MachineId;
+use tempfile::TempDir;
+
+use super::rig::Rig;
+use crate::line::Line;
+use crate::office::ROUNDS;
+use crate::{Blotter, Event, Keeper, OrderRequest, Ticket};
+
+pub enum Input {
+    Report(Report),
+    Submit(OrderRequest),
+    Stop(String),
+}
+
+/// All that a daemon keeps.
+pub struct Backup(Vec<u8>, MemoryDisk);
+
+/// What the caller was told, and what the client was given, in all of a daemon's lives.
+#[derive(Default)]
+pub struct Words {
+    pub tickets: Vec<(Time, Ticket)>,
+    /// The answers to stops.
+    pub stops: Vec<Ticket>,
+    /// The ids of which it said that nothing was done.
+    pub refused: Vec<String>,
+    pub given: Vec<(Slot, Order, String)>,
+}
+
+pub struct Daemon {
+    pub trader: TraderId,
+    pub machine: MachineId,
+    pub journal: MemoryDisk,
+    pub skew_us: i64,
+    /// How long a write of the records takes, or `None` if it fails.
+    pub write_time: Option<Duration>,
+    pub has_archives: bool,
+    pub words: Words,
+    /// When the office was last down, stopped or waiting for the disk.
+    pub held_up: Vec<Time>,
+    pub office: Option<Office>,
+    folder: TempDir,
+}
+
+pub struct Office {
+    pub line: Line,
+    pub inputs: VecDeque<Input>,
+    pub is_frozen: bool,
+    blotter: Blotter,
+    started: Time,
+    /// When the write under way ends, and how many rounds of this turn follow it.
+    writing: Option<(Time, usize)>,
+    stop: Option<Ticket>,
+    idle_until: Time,
+}
+
+impl Daemon {
+    pub fn new(rig: &mut Rig, trader: TraderId, write_time: Duration) -> Self {
+        // Where there is a disk in memory, the records' syncs take no real time.
+        let folder = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
+        let (journal, words, held_up) = Default::default();
+        let (machine, write_time) = (rig.machine(), Some(write_time));
+        Self {
+            trader,
+            machine,
+            journal,
+            skew_us: 0,
+            has_archives: false,
+            write_time,
+            words,
+            held_up,
+            office: None,
+            folder,
+        }
+    }
+
+    pub fn start(&mut self, rig: &mut Rig, archives: Vec<Endpoint>) {
+        self.kill(rig);
+        let records = self.folder.path().join("records");
+        let mut line = Line::open(&rig.venue, Account::Trader(self.trader), &records).unwrap();
+        let blotter = Blotter::load(self.trader, &mut line).unwrap();
+        self.has_archives = !archives.is_empty();
+        let config = Config { archives, ..line.client_config() };
+        rig.start(self.machine, rig.traders(self.trader.0..self.trader.0 + 1), config, Some(&self.journal));
+        let (started, inputs) = (rig.world.now(), VecDeque::new());
+        let (is_frozen, writing, stop) = (false, None, None);
+        self.office = Some(Office { line, inputs, is_frozen, blotter, started, writing, stop, idle_until: started });
+    }
+
+    pub fn kill(&mut self, rig: &mut Rig) {
+        rig.world.kill(self.machine);
+        rig.reports.remove(&self.machine);
+        self.office = None;
+        self.held_up.push(rig.world.now());
+    }
+
+    pub fn back_up(&self) -> Backup {
+        Backup(std::fs::read(self.folder.path().join("records")).unwrap(), self.journal.copy())
+    }
+
+    pub fn restore(&mut self, rig: &mut Rig, Backup(records, journal): &Backup) {
+        self.kill(rig);
+        std::fs::write(self.folder.path().join("records"), records).unwrap();
+        self.journal = journal.copy();
+        self.journal.set_full(false);
+    }
+
+    pub fn history(&self) -> BTreeMap<String, Ticket> {
+        let tickets = self.office.as_ref().unwrap().line.store.latest::<Ticket>(u64::MAX, usize::MAX).unwrap();
+        tickets.into_iter().map(|ticket| (ticket.id.clone(), ticket)).collect()
+    }
+
+    /// Whether it is ready, and has nothing more to find out.
+    pub fn is_at_rest(&self) -> bool {
+        let line = &self.office.as_ref().unwrap().line;
+        let status = line.status();
+        let is_whole = status.ready && status.missing_slots == 0 && line.tally.balances().is_some();
+        is_whole && self.office.as_ref().unwrap().writing.is_none() && self.history().values().all(|ticket| ticket.done)
+    }
+
+    /// Lets the office do all that it can by now.
+    pub fn work(&mut self, rig: &mut Rig) {
+        let (now, reports) = (rig.world.now(), rig.reports.remove(&self.machine));
+        let clock = Time(now.0.saturating_add_signed(self.skew_us));
+        let Some(office) = &mut self.office else { return };
+        office.inputs.extend(reports.into_iter().flatten().map(Input::Report));
+        office.line.uptime = now.since(office.started);
+        loop {
+            let rounds = match office.writing {
+                _ if office.is_frozen => return self.held_up.push(now),
+                Some((end, _)) if now < end => return self.held_up.push(now),
+                Some((_, rounds)) => {
+                    office.writing = None;
+                    let events = office.line.commit().unwrap().into_iter();
+                    let tickets =
+                        events.filter_map(|it| if let Event::Order(it) = it { Some((now, it)) } else { None });
+                    self.words.tickets.extend(tickets);
+                    self.words.stops.extend(office.stop.take());
+                    rounds
+                }
+                None if office.inputs.is_empty() && now < office.idle_until => return,
+                None => {
+                    office.idle_until = now + office.line.span(1);
+                    office.take_input(clock, &mut self.words);
+                    ROUNDS
+                }
+            };
+            if rounds == 0 {
+                continue;
+            }
+            office.blotter.tick(&mut office.line, clock).unwrap();
+            for command in office.line.prompt_commands.drain(..) {
+                if let Command::Order { order, slot: Some(slot), .. } = command {
+                    self.words.given.push((slot, order, office.blotter.id_out_in(slot)));
+                }
+                rig.tell(self.machine, command);
+            }
+            let delay = if office.line.entries.is_empty() { Some(Duration::ZERO) } else { self.write_time };
+            // An office whose disk has failed does no more, and its client goes on.
+            office.writing = Some((delay.map_or(Time(u64::MAX), |delay| now + delay), rounds - 1));
+        }
+    }
+}
+
+impl Office {
+    fn take_input(&mut self, clock: Time, words: &mut Words) {
+        let (blotter, line) = (&mut self.blotter, &mut self.line);
+        match self.inputs.pop_front() {
+            Some(Input::Report(report)) => line.take_in(blotter, clock, &report),
+            Some(Input::Submit(request)) => {
+                let id = request.id.clone();
+                words.refused.extend(blotter.submit(line, clock, request).is_err().then_some(id));
+            }
+            Some(Input::Stop(id)) => self.stop = blotter.stop_retrying(line, &id).ok(),
+            None => {}
+        }
+    }
+}

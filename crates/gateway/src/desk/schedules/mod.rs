@@ -1,0 +1,363 @@
+//! Real desks with their real clients, in front of real relays, archives and a real ledger, through drawn schedules of
+//! faults on virtual time.
+//!
+//! Each trader of a venue has a schedule of its own: crashes, restores from any earlier disk, slow and full disks, wrong
+//! clocks, freezes, absences, and lives with no archive. The venue adds stalls of the ledger and of the nodes, rotations,
+//! and relays and archives that are away, withhold or lie. `QUILLMARK_DESK_VENUES=FIRST..END` runs other venues.
+
+mod checks;
+mod daemon;
+#[allow(dead_code, unused_imports, reason = "the client's own tests use the rest")]
+#[path = "../../../../client/tests/client/rig/mod.rs"]
+mod rig;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+use std::time::Duration;
+
+use daemon::{Backup, Daemon, Input};
+use qm_archive::Archive;
+use qm_market::{Side, Slot, TraderId};
+use qm_matching::Shape;
+use qm_primitives::Time;
+use qm_protocol::{Action, Core, Endpoint, Event, FromArchive, Message, ToClient};
+use qm_relay::Relay;
+use qm_sim::world::{MachineId, Weather};
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
+use rig::{Program, Rig};
+
+use crate::{Blotter, Listing, OrderRequest};
+
+/// The schedules in one venue.
+const DAEMONS: u32 = 40;
+const STEP_MS: u64 = 40;
+const STEPS_IN_A_SLOT: u64 = 1000 / STEP_MS;
+const TROUBLED_SLOTS: u64 = 70;
+/// After those, how long a daemon is watched, and how long it may take to put everything right.
+const WATCHED_SLOTS: u64 = 15;
+const PEACEFUL_SLOTS: u64 = 300;
+const RETRY_SLOTS: [u32; 6] = [0, 0, 0, 2, 6, 40];
+/// Of the slots of any order here.
+const LONGEST_SPAN: u64 = 150;
+
+/// A fault that lasts.
+#[derive(Clone, Copy, Debug)]
+enum Harm {
+    Down,
+    Frozen,
+    CutOff,
+    Clock,
+    SlowDisk,
+    FullRecords,
+    FullJournal,
+}
+
+struct Trader {
+    daemon: Daemon,
+    dice: ChaCha8Rng,
+    usual_write_time: Duration,
+    backups: Vec<Backup>,
+    /// Each with the step at which it ends.
+    harms: Vec<(u64, Harm)>,
+    asked: Vec<OrderRequest>,
+    /// How many of the daemon's words it has seen.
+    read: usize,
+    has_left: bool,
+}
+
+struct Venue {
+    rig: Rig,
+    dice: ChaCha8Rng,
+    archives: Vec<(MachineId, Endpoint)>,
+    /// How each relay, and then each archive, treats its clients. See [`lie`].
+    lies: [Arc<AtomicU8>; 4],
+    step: u64,
+}
+
+/// An honest relay or archive, or one of its workers, whose messages pass through [`lie`].
+struct Lying<Note>(Box<dyn Core<Note = Note>>, Arc<AtomicU8>);
+
+impl<Note: Send + 'static> Core for Lying<Note> {
+    type Note = Note;
+
+    fn handle(&mut self, now: Time, event: Event<Note>, out: &mut Vec<Action<Note>>) {
+        let mut honest = Vec::new();
+        self.0.handle(now, event, &mut honest);
+        out.extend(honest.into_iter().filter_map(|action| match action {
+            Action::Spawn(id, urgency, worker) => {
+                Some(Action::Spawn(id, urgency, Box::new(Self(worker, self.1.clone()))))
+            }
+            Action::Send(to, message) => Some(Action::Send(to, lie(self.1.load(Relaxed), message)?)),
+            other => Some(other),
+        }));
+    }
+
+    fn wake_at(&self) -> Option<Time> {
+        self.0.wake_at()
+    }
+}
+
+/// What a relay or an archive of this kind makes of a message.
+fn lie(kind: u8, message: Message) -> Option<Message> {
+    let is_withheld = |told: &ToClient| match (kind, told) {
+        (1, _) | (2, ToClient::Receipts(..)) | (3, ToClient::Nonces(..)) => true,
+        (4, ToClient::Openings(openings)) => openings.slot.0 % 3 == 0,
+        _ => false,
+    };
+    match message {
+        Message::ToClient(ToClient::Nonces(slot, _)) if kind == 5 => {
+            Some(Message::ToClient(ToClient::KeptFrom(Slot(slot.0 + 3))))
+        }
+        Message::ToClient(ref told) if is_withheld(told) => None,
+        Message::FromArchive(FromArchive::Recalled(mut answer)) => {
+            answer.retain(|told| !is_withheld(told));
+            Some(Message::FromArchive(FromArchive::Recalled(answer)))
+        }
+        other => Some(other),
+    }
+}
+
+impl Venue {
+    fn new(seed: u64) -> Self {
+        let (mut dice, traders) = (ChaCha8Rng::seed_from_u64(seed), rig::TRADERS + DAEMONS);
+        let mut rig = Rig::with(Shape::for_peak(traders + 1, 1, 1, DAEMONS / 3).unwrap(), traders, Weather::FAIR);
+        let lies: [Arc<AtomicU8>; 4] = Default::default();
+        let retention_slots = *[4, 8, 300].choose(&mut dice).unwrap();
+        for (machine, kind) in rig.relays.into_iter().zip(lies.clone()) {
+            let relay = Relay::new(rig.venue.clone(), qm_relay::Config { retention_slots });
+            rig.world.start(machine, Lying(Box::new(relay), kind));
+        }
+        let archives = Vec::from_iter(lies[2..].iter().cloned().map(|kind| {
+            let (machine, record) = (rig.machine(), qm_record::Record::in_memory(&rig.venue).unwrap());
+            let archive = Archive::new(rig.venue.clone(), record, qm_archive::Config::new(&rig.venue)).unwrap();
+            rig.world.start(machine, Lying(Box::new(archive), kind));
+            (machine, Endpoint { key: rig.link_key(machine), address: "archive:1".into() })
+        }));
+        Self { rig, dice, archives, lies, step: 0 }
+    }
+
+    fn endpoints(&self) -> Vec<Endpoint> {
+        self.archives.iter().map(|(_, endpoint)| endpoint.clone()).collect()
+    }
+
+    /// Once in each slot. Most faults last a few slots, and a stall at times lasts past the desk's reach.
+    fn trouble(&mut self) {
+        let Self { rig, dice, .. } = self;
+        rig.program = if dice.random_bool(0.6) { Program::Silent } else { Program::Follows };
+        let mut turn = |is_on: bool, starts: f64| dice.random_bool(if is_on { 0.85 } else { starts });
+        {
+            let mut backstage = rig.backstage();
+            backstage.frozen = turn(backstage.frozen, 0.012);
+            let conduct = &mut backstage.nodes.conduct;
+            conduct.stall = turn(conduct.stall, 0.012);
+        }
+        if dice.random_bool(0.015) {
+            rig.instruct(qm_protocol::Command::NewEpoch(Vec::new()));
+        }
+        for kind in &self.lies {
+            if dice.random_bool(0.1) {
+                kind.store(if dice.random_bool(0.3) { dice.random_range(1..=5) } else { 0 }, Relaxed);
+            }
+        }
+        for machine in self.archives.iter().map(|&(machine, _)| machine).chain([rig.relays[1]]) {
+            if dice.random_bool(0.05) {
+                rig.world.set_side(machine, usize::from(dice.random_bool(0.3)) * machine.0);
+            }
+        }
+    }
+
+    fn make_peace(&mut self) {
+        self.lies.iter().for_each(|kind| kind.store(0, Relaxed));
+        let machines = self.archives.iter().map(|&(machine, _)| machine).chain(self.rig.relays);
+        machines.for_each(|machine| self.rig.world.set_side(machine, 0));
+        let mut backstage = self.rig.backstage();
+        (backstage.frozen, backstage.nodes.conduct.stall) = (false, false);
+    }
+}
+
+impl Trader {
+    /// Whether something happens in this step that happens once in so many slots.
+    fn once_in(&mut self, slots: u64) -> bool {
+        self.dice.random_range(0..slots * STEPS_IN_A_SLOT) == 0
+    }
+
+    fn start(&mut self, venue: &mut Venue) {
+        let archives = if self.dice.random_bool(0.7) { venue.endpoints() } else { Vec::new() };
+        self.daemon.start(&mut venue.rig, archives);
+    }
+
+    fn call(&mut self, listing: &Listing) {
+        let (asks, stops) = (self.once_in(4), self.once_in(15));
+        let (Some(office), dice) = (&mut self.daemon.office, &mut self.dice) else { return };
+        if stops && let Some(request) = self.asked.iter().rev().take(3).collect::<Vec<_>>().choose(dice) {
+            office.inputs.push_back(Input::Stop(request.id.clone()));
+        }
+        if !asks {
+            return;
+        }
+        let number = self.asked.len() as u64;
+        let mut request = OrderRequest {
+            id: format!("order-{number}"),
+            side: Side::Buy,
+            size: *[5, 15, 30, 70].choose(dice).unwrap(),
+            symbol: listing.symbols[0].clone(),
+            limit: listing.cash(if dice.random_bool(0.8) { 1100 } else { 500 } + number),
+            retry_slots: *RETRY_SLOTS.choose(dice).unwrap(),
+        };
+        // A desk cannot keep an order apart from one with the same terms that its records have lost.
+        let is_known = |request: &OrderRequest| Blotter::find(&office.line, &request.id).is_ok();
+        let is_free = |last: &&OrderRequest| self.asked.iter().filter(|it| it.limit == last.limit).all(is_known);
+        if let Some(last) = self.asked.last().filter(is_free).filter(|_| dice.random_bool(0.4)) {
+            (request.size, request.limit) = (last.size, last.limit.clone());
+        }
+        office.inputs.push_back(Input::Submit(request.clone()));
+        self.asked.push(request);
+    }
+
+    fn trouble(&mut self, venue: &mut Venue) {
+        let has_sent = self.daemon.office.as_ref().is_some_and(|office| office.line.status().sent.is_some());
+        // The copies that know least of an order are those from just after it was taken.
+        let told = &self.daemon.words.tickets;
+        let has_new_order =
+            told[std::mem::replace(&mut self.read, told.len())..].iter().any(|(_, it)| it.revision == 1);
+        let is_due = if has_new_order {
+            self.daemon.write_time != Some(Duration::ZERO) || self.dice.random()
+        } else {
+            self.once_in(8)
+        };
+        // A backup from before the journal's first write would rightly raise the alarm.
+        if is_due && has_sent && self.daemon.journal.used_bytes() > 0 {
+            self.backups.push(self.daemon.back_up());
+        }
+        if self.once_in(25) && !self.backups.is_empty() {
+            let oldest = if self.dice.random_bool(0.7) { self.backups.len().min(3) } else { self.backups.len() };
+            let age = self.dice.random_range(0..oldest);
+            self.daemon.restore(&mut venue.rig, &self.backups[self.backups.len() - 1 - age]);
+            self.harm(venue, Harm::Down);
+        }
+        if self.once_in(12) && !self.backups.is_empty() {
+            use Harm::*;
+            let harms = [Down, Frozen, CutOff, Clock, SlowDisk, SlowDisk, FullRecords, FullJournal];
+            let harm = *harms.choose(&mut self.dice).unwrap();
+            self.harm(venue, harm);
+        }
+    }
+
+    fn harm(&mut self, venue: &mut Venue, harm: Harm) {
+        let (daemon, world, dice) = (&mut self.daemon, &mut venue.rig.world, &mut self.dice);
+        let slots = *[1, 1, 4, 12, 30].choose(dice).unwrap();
+        self.harms.push((venue.step + dice.random_range(0..slots * STEPS_IN_A_SLOT), harm));
+        match harm {
+            Harm::Down => daemon.kill(&mut venue.rig),
+            Harm::Frozen => {
+                world.pause(daemon.machine);
+                daemon.office.iter_mut().for_each(|office| office.is_frozen = true);
+            }
+            Harm::CutOff => world.set_side(daemon.machine, daemon.machine.0),
+            Harm::Clock => {
+                daemon.skew_us = 1000 * [-3_600_000, -10_000, -700, 700, 4000, 20_000, 3_600_000].choose(dice).unwrap();
+                world.set_skew(daemon.machine, daemon.skew_us);
+            }
+            Harm::SlowDisk => daemon.write_time = Some(Duration::from_millis(*[150, 400, 2800].choose(dice).unwrap())),
+            Harm::FullRecords => daemon.write_time = None,
+            Harm::FullJournal => daemon.journal.set_full(true),
+        }
+    }
+
+    /// Ends the harms that are due by this step.
+    fn heal(&mut self, venue: &mut Venue, step: u64) {
+        for (_, harm) in Vec::from_iter(self.harms.extract_if(.., |&mut (end, _)| end <= step)) {
+            let (daemon, world) = (&mut self.daemon, &mut venue.rig.world);
+            match harm {
+                Harm::Down => self.start(venue),
+                Harm::Frozen => {
+                    world.resume(daemon.machine);
+                    daemon.office.iter_mut().for_each(|office| office.is_frozen = false);
+                }
+                Harm::CutOff => world.set_side(daemon.machine, 0),
+                Harm::Clock => {
+                    daemon.skew_us = 0;
+                    world.set_skew(daemon.machine, 0);
+                }
+                Harm::SlowDisk => daemon.write_time = Some(self.usual_write_time),
+                Harm::FullRecords => {
+                    daemon.write_time = Some(self.usual_write_time);
+                    self.start(venue);
+                }
+                Harm::FullJournal => daemon.journal.set_full(false),
+            }
+        }
+    }
+}
+
+/// The promises that were broken in one venue, and how many orders filled in it.
+fn play(seed: u64) -> (Vec<String>, usize) {
+    let mut venue = Venue::new(seed);
+    let (schedule, listing) = (venue.rig.schedule(), Listing::of(&venue.rig.venue.genesis));
+    let mut traders = Vec::from_iter((rig::TRADERS..rig::TRADERS + DAEMONS).map(|id| {
+        let usual_write_time = Duration::from_millis(if id % 4 == 0 { 200 } else { 0 });
+        let daemon = Daemon::new(&mut venue.rig, TraderId(id), usual_write_time);
+        let (backups, harms, asked) = Default::default();
+        Trader {
+            daemon,
+            usual_write_time,
+            dice: ChaCha8Rng::seed_from_u64(venue.dice.random()),
+            backups,
+            harms,
+            asked,
+            read: 0,
+            has_left: false,
+        }
+    }));
+    traders.iter_mut().for_each(|trader| trader.start(&mut venue));
+    let peace = TROUBLED_SLOTS * STEPS_IN_A_SLOT;
+    for step in 0..peace + PEACEFUL_SLOTS * STEPS_IN_A_SLOT {
+        venue.step = step;
+        if step == peace {
+            venue.make_peace();
+        } else if step < peace && step % STEPS_IN_A_SLOT == 0 {
+            venue.trouble();
+        }
+        for trader in traders.iter_mut().filter(|trader| !trader.has_left) {
+            trader.heal(&mut venue, if step < peace { step } else { u64::MAX });
+            if step < peace {
+                trader.trouble(&mut venue);
+                trader.call(&listing);
+            } else if step == peace && !trader.daemon.has_archives {
+                let archives = venue.endpoints();
+                trader.daemon.start(&mut venue.rig, archives);
+            }
+            trader.daemon.work(&mut venue.rig);
+            let is_due = step >= peace + WATCHED_SLOTS * STEPS_IN_A_SLOT && step % STEPS_IN_A_SLOT == 0;
+            if is_due && trader.daemon.is_at_rest() {
+                trader.has_left = true;
+                venue.rig.world.kill(trader.daemon.machine);
+            }
+        }
+        if traders.iter().all(|trader| trader.has_left) {
+            break;
+        }
+        venue.rig.reports.remove(&venue.rig.crowd);
+        // An odd length brings the steps to every phase of a slot.
+        venue.rig.run_for(STEP_MS + 1);
+    }
+    let broken = traders.iter().filter_map(|Trader { daemon, .. }| {
+        let why = checks::check(&venue.rig, schedule, daemon).err()?;
+        Some(format!("venue {seed}, trader {}: {why}", daemon.trader.0))
+    });
+    let broken = broken.collect();
+    (broken, venue.rig.backstage().nodes.served.values().filter(|(_, outcome)| outcome.fill.is_some()).count())
+}
+
+#[test]
+fn every_word_that_a_caller_is_given_is_what_the_ledger_settled() {
+    let venues = std::env::var("QUILLMARK_DESK_VENUES").unwrap_or_else(|_| "0..4".into());
+    let (first, end) = venues.split_once("..").expect("FIRST..END");
+    let seeds = first.parse::<u64>().unwrap()..end.parse().unwrap();
+    let (broken, fills): (Vec<_>, Vec<_>) = Vec::from_iter(seeds).into_par_iter().with_max_len(1).map(play).unzip();
+    assert!(broken.iter().all(Vec::is_empty), "{:#?}", broken.concat());
+    assert!(fills.iter().sum::<usize>() >= DAEMONS as usize * fills.len(), "too few fills to show much: {fills:?}");
+}
