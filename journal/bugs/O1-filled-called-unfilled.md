@@ -20,7 +20,8 @@ Each closed one order of events, and left another.
 5. No order is given to the client for a slot that is 12 or more beyond the last verdict heard. That bounds, with no clock, how late it can trade and how far an earlier life can have gone.
 
 **Tests.** `a_try_that_was_put_off_after_a_backup_is_still_the_orders_own`, `an_order_that_was_stopped_is_not_sent_again_from_a_backup_that_lacks_the_stop`,
-`an_order_is_not_sent_in_a_slot_that_another_with_its_terms_claims`.
+`an_order_is_not_sent_in_a_slot_that_another_with_its_terms_claims`. And `every_word_that_a_caller_is_given_is_what_the_ledger_settled` drives real desks and clients through drawn faults. With the faults of T1, T3, T7, O1 and O7 put back
+into the new desk one at a time, it found each within 80 schedules. It missed O1 until its backups were aimed at the moment after an order is taken. It also found [D1](D1-proof-pending-for-good.md).
 
 **What it cost.**
 - A restart ends an order's tries, where it used to go on. It is `unknown` until its slots have been heard of, for up to about 16 slots after the restart.

@@ -53,7 +53,6 @@ pub struct Line {
     silence: Option<Silence>,
     status: Status,
     links: BTreeSet<RelayId>,
-    unproved: BTreeSet<Slot>,
     trouble_at: Time,
     /// Those of the last result.
     references: Option<(Slot, ReferencePrices)>,
@@ -101,7 +100,6 @@ impl Line {
             first_sent: None,
             silence: None,
             links: BTreeSet::new(),
-            unproved: mark.unproved.into_iter().collect(),
             trouble_at: Time(0),
             references: None,
             stored: mark.clone(),
@@ -117,7 +115,7 @@ impl Line {
     /// Where the client is to go on from. It goes back for every awaited proof, and not only for those of slots with
     /// orders, which would show the relays which those were.
     pub(crate) fn resume(&self) -> Option<Slot> {
-        self.mark.unproved.into_iter().chain(self.mark.next).min()
+        self.mark.unproved.first().copied().into_iter().chain(self.mark.next).min()
     }
 
     /// The slots before that which it is to ask the archives for.
@@ -165,7 +163,7 @@ impl Line {
     fn recall(&mut self, Recalled { settled, alarms, proof, .. }: &Recalled) {
         let slot = settled.slot;
         self.note_verdict(settled);
-        self.unproved.remove(&slot);
+        self.mark.unproved.remove(&slot);
         self.mark.unchecked.remove(&(slot..slot.next()));
         self.status.settled = self.status.settled.max(Some(slot.0));
         alarms.iter().for_each(|alarm| self.alarm(alarm.to_string()));
@@ -212,7 +210,7 @@ impl Line {
             Report::Settled(settled) => {
                 self.status.settled = Some(settled.slot.0);
                 self.note_verdict(settled);
-                self.unproved.extend(matches!(settled.verdict, Verdict::Result { .. }).then_some(settled.slot));
+                self.mark.unproved.extend(matches!(settled.verdict, Verdict::Result { .. }).then_some(settled.slot));
                 if let Some(references) = settled.verdict.references() {
                     self.references = Some((settled.slot, references.clone()));
                 }
@@ -224,23 +222,23 @@ impl Line {
                 self.events.push(Event::Status(self.status()));
             }
             Report::Proved(slot) => {
-                self.unproved.remove(slot);
+                self.mark.unproved.remove(slot);
                 self.status.proved = self.status.proved.max(Some(slot.0));
             }
             Report::Unchecked(slot) => {
-                self.unproved.remove(slot);
+                self.mark.unproved.remove(slot);
                 self.mark.unchecked.insert(*slot..slot.next());
                 self.trouble(now, format!("no relay supplied the fingerprints of slot {slot}: it takes an archive"));
             }
             Report::Mismatch(slot, _) => {
-                self.unproved.remove(slot);
+                self.mark.unproved.remove(slot);
                 self.mismatch(*slot);
             }
             // To new records all earlier slots are missing, and that is no trouble.
             Report::Missing(slots) => {
                 let Some(next) = self.mark.next else { return };
                 self.mark.unchecked.insert(slots.start..slots.end.min(next));
-                self.unproved.retain(|slot| !slots.contains(slot));
+                self.mark.unproved.retain(|slot| !slots.contains(slot));
                 let (first, last) = (slots.start, slots.end.0 - 1);
                 let advice = "Their outcomes will follow once one of those in `archives` does";
                 self.trouble(now, format!("no relay or archive has supplied slots {first} to {last}. {advice}"));
@@ -325,7 +323,7 @@ impl Line {
 
     /// Writes what has changed, and then gives what may go to subscribers.
     pub(crate) fn commit(&mut self) -> Result<Vec<Event>, StoreError> {
-        (self.mark.unproved, self.mark.balances) = (self.unproved.first().copied(), self.tally.balances());
+        self.mark.balances = self.tally.balances();
         let can_wait =
             self.is_in_outage && (&self.mark.stops, &self.mark.alarm) == (&self.stored.stops, &self.stored.alarm);
         if (self.mark != self.stored && !can_wait) || !self.entries.is_empty() {

@@ -3,6 +3,7 @@
 //! Entries and the mark change in one transaction. So after a crash each slot is either wholly in the records or is
 //! reported again. The file is locked, which keeps a second daemon off the same folder, and so off the same pads.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use qm_market::{Balances, Slot};
@@ -67,8 +68,8 @@ pub struct Mark {
     pub gaps: qm_client::Gaps,
     /// The slots that are in them, and whose fingerprints must come from an archive.
     pub unchecked: qm_client::Gaps,
-    /// The first result whose fingerprints are awaited from a relay. Both are the same with orders and without.
-    pub unproved: Option<Slot>,
+    /// The results whose fingerprints are awaited from a relay. Both are the same with orders and without.
+    pub unproved: BTreeSet<Slot>,
     /// Before `next`, if all were known.
     pub balances: Option<Balances>,
     /// How many entries there are. They are numbered from 1.

@@ -354,7 +354,7 @@ fn play(seed: u64) -> (Vec<String>, usize) {
 
 #[test]
 fn every_word_that_a_caller_is_given_is_what_the_ledger_settled() {
-    let venues = std::env::var("QUILLMARK_DESK_VENUES").unwrap_or_else(|_| "0..4".into());
+    let venues = std::env::var("QUILLMARK_DESK_VENUES").unwrap_or_else(|_| "0..8".into());
     let (first, end) = venues.split_once("..").expect("FIRST..END");
     let seeds = first.parse::<u64>().unwrap()..end.parse().unwrap();
     let (broken, fills): (Vec<_>, Vec<_>) = Vec::from_iter(seeds).into_par_iter().with_max_len(1).map(play).unzip();
