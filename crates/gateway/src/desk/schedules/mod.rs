@@ -357,7 +357,10 @@ fn every_word_that_a_caller_is_given_is_what_the_ledger_settled() {
     let venues = std::env::var("QUILLMARK_DESK_VENUES").unwrap_or_else(|_| "0..8".into());
     let (first, end) = venues.split_once("..").expect("FIRST..END");
     let seeds = first.parse::<u64>().unwrap()..end.parse().unwrap();
-    let (broken, fills): (Vec<_>, Vec<_>) = Vec::from_iter(seeds).into_par_iter().with_max_len(1).map(play).unzip();
+    // The other tests would wait behind this one for the common pool.
+    let pool = rayon::ThreadPoolBuilder::new().build().unwrap();
+    let (broken, fills): (Vec<_>, Vec<_>) =
+        pool.install(|| Vec::from_iter(seeds).into_par_iter().with_max_len(1).map(play).unzip());
     assert!(broken.iter().all(Vec::is_empty), "{:#?}", broken.concat());
     assert!(fills.iter().sum::<usize>() >= DAEMONS as usize * fills.len(), "too few fills to show much: {fills:?}");
 }
