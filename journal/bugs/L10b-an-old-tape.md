@@ -9,4 +9,6 @@ with the fewest accounts first.
 
 **Test.** `an_account_that_has_taken_part_for_three_stocks_is_never_left_out_again`.
 
-**Cost.** The state's format. A triple that must skip tapes, across an admission, wastes those. Sheets are as before: one that is made again can cover a new account a few slots before its neighbours do.
+**Cost.** The state's format. A triple that must skip tapes, across an admission, wastes those.
+
+**What is left.** Sheets are as before: one that is made again can cover a new account a few slots before its neighbours do. `an_account_is_not_left_out_of_the_slot_after_its_first` is expected to fail.

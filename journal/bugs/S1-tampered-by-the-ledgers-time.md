@@ -6,4 +6,4 @@
 
 **Fix.** The record keeps only the shares that a node sent while its program was tampered with, and the check uses no time at all. So it now also counts a tampered run that a block dates too early.
 
-**Test.** That seed, which CI runs in `schedules_of_mixed_faults_keep_every_promise_when_a_nodes_program_is_tampered_with`.
+**Test.** That seed, which CI runs in `schedules_of_mixed_faults_keep_every_promise_when_a_nodes_program_is_tampered_with`. `a_tampered_program_that_goes_unpunished` shows that the check still fires.

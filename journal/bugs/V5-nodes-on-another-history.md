@@ -18,4 +18,4 @@ has a node go on from a true checkpoint.
 operator deletes the mark.
 
 **What is left.** The mark can be one write behind what the node has signed. A node with an empty disk has none. If three nodes that never saw the lost blocks trade on the second history until it is
-some 16 times as long as those, a node that then jumps to it cannot tell.
+some 16 times as long as those, a node that then jumps to it cannot tell: `nor_however_long_the_other_nodes_have_traded_on_that` is expected to fail.

@@ -9,4 +9,7 @@ the file. No error in answering a fetch, or in pruning, halts a node. Nothing th
 
 **Test.** `a_file_that_cannot_be_read_reads_as_absent_and_stays_until_it_is_replaced`, in `qm-net`.
 
+**What a review found.** At first a file that this user may not read counted as damaged too, in every role. With files that root had put back, a node would have started without its mark, and a client without its journal,
+and each would have written over the sound file. That is an error again, which names the file. `a_file_that_this_user_may_not_read_is_not_taken_for_lost` shows it.
+
 **Cost.** None.

@@ -172,8 +172,14 @@ impl Disk for FolderDisk {
     }
 
     fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
-        let mut bytes = match fs::read(self.path(name)?) {
+        let path = self.path(name)?;
+        let mut bytes = match fs::read(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            // The file is sound, and whoever took it for lost would write over it.
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                let advice = "make this user its owner";
+                return Err(io::Error::new(error.kind(), format!("cannot read {}: {error}: {advice}", path.display())));
+            }
             Err(error) if !is_shortage(&error) => {
                 tracing::warn!(name, %error, "a file cannot be read, and is ignored");
                 return Ok(None);
@@ -280,6 +286,21 @@ mod tests {
         assert_eq!((disk.read("a").unwrap(), disk.list("").unwrap()), (None, vec!["a".to_owned()]));
         disk.write("a", b"again").unwrap();
         assert_eq!(disk.read("a").unwrap().unwrap(), b"again");
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_file_that_this_user_may_not_read_is_not_taken_for_lost() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = FolderDisk::open(folder.path()).unwrap();
+        // Root may read the first, but not the second.
+        File::options().write(true).create_new(true).mode(0o200).open(folder.path().join("a")).unwrap();
+        std::os::unix::fs::symlink("/proc/sys/vm/drop_caches", folder.path().join("b")).unwrap();
+        for name in ["a", "b"] {
+            let is_denied =
+                fs::read(folder.path().join(name)).is_err_and(|it| it.kind() == io::ErrorKind::PermissionDenied);
+            assert_eq!(disk.read(name).is_err(), is_denied);
+        }
     }
 
     #[test]

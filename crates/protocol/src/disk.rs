@@ -14,7 +14,7 @@ pub trait Disk: Send + Sync + 'static {
     fn write_ahead(&self, _head: Vec<u8>) -> io::Result<()> {
         Ok(())
     }
-    /// A file's contents, or `None` if it is absent, cannot be read or fails its checksum.
+    /// A file's contents, or `None` if it is absent, is on a bad sector or fails its checksum.
     fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>>;
     /// Removes a file, if it is there.
     fn remove(&self, name: &str) -> io::Result<()>;

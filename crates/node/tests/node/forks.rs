@@ -41,7 +41,7 @@ fn takes_no_part(mut bench: Bench, other: Stage, jumps: bool) {
         bench.jump();
     }
     bench.run(4000);
-    assert_eq!((files(&bench), bench.all_receipts().len()), (before, receipts));
+    assert_eq!((files(&bench), bench.all_receipts().len()), (before, receipts), "it has taken part");
     assert!(bench.halted.is_some_and(|why| why.contains("another history")));
 }
 
@@ -67,6 +67,13 @@ fn nor_if_it_is_given_only_a_checkpoint_of_that() {
     for up in [NodeSet::EMPTY, NodeSet::ALL - seat().into()] {
         takes_no_part(stopped(), fork(up, 70), true);
     }
+}
+
+/// The lineage has by then let go of the milestones at which the two parted.
+#[test]
+#[should_panic(expected = "it has taken part")]
+fn nor_however_long_the_other_nodes_have_traded_on_that() {
+    takes_no_part(stopped(), fork(NodeSet::ALL - seat().into(), 700), true);
 }
 
 #[test]

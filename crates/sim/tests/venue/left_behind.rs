@@ -1,7 +1,7 @@
 //! While five honest nodes are up, no work waits for a member that is gone, or for a disk that is lost.
 
 use qm_market::Slot;
-use qm_protocol::Epoch;
+use qm_protocol::{Epoch, Task};
 use qm_sim::Role;
 use qm_sim::adversary::Misbehaviour::{Lie, Squander};
 
@@ -46,6 +46,19 @@ fn and_to_name_a_liar_who_ran_a_slot_with_its_predecessor() {
     let lies = record.slashings.iter().filter(|slashing| slashing.offence != Offence::Silence);
     let lies = Vec::from_iter(lies.map(|slashing| (slashing.node.index(), slashing.offence, slashing.slot < Slot(70))));
     assert_eq!(lies, [(0, Offence::WrongShare, true)]);
+}
+
+/// Evidence holds the signatures of one committee, and only four of the liar's own are there to be witnesses.
+#[test]
+#[should_panic(expected = "the liar has gone free")]
+fn a_liar_that_has_itself_been_replaced_is_named_too() {
+    let plan = Plan { new_epoch: Some((6, seats(&[0, 6]))), stock_slots: 14, ..Plan::calm(53, 50) }
+        .with(1500..7000, Role::nodes(3..5), Harm::Pause)
+        .with(1500..70_000, Role::nodes([5, 6]), KILL)
+        .with(2000..4000, Role::nodes([0]), Harm::Misbehave(Lie));
+    let record = simulate(&plan);
+    assert!(record.jobs.values().any(|it| matches!(it.work.job.task, Task::Inquire(_))), "nobody looked for a liar");
+    assert!(offences(&record).contains(&(0, Offence::WrongShare)), "the liar has gone free");
 }
 
 /// It has posted a key that it can no longer open dealings with, so some pairs have only two holders who can accept.

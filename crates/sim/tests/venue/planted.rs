@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use qm_client::{Report, Settled};
 use qm_market::{Outcome, Status};
-use qm_sim::adversary::Misbehaviour;
+use qm_sim::adversary::{Misbehaviour, Tampering};
 use qm_sim::{Costs, Demand, Harm, Leftovers, Plan, Record, Role, simulate};
 
 const CLIENT: Role = Role::Traders(0);
@@ -85,6 +85,16 @@ fn a_second_vote_a_wrong_tape_or_shirking_that_goes_unpunished() {
     use Misbehaviour::{LieOnTape, Shirk, VoteTwice};
     for (how, ms) in [(VoteTwice, 0..3000), (LieOnTape, 0..3000), (Shirk, 0..16_000)] {
         let plan = plan().with(ms, Role::nodes([2]), Harm::Misbehave(how));
+        is_caught_by("an offender loses its bond", &plan, |record| record.slashings.clear());
+    }
+}
+
+/// Among seven, and in a triple, where it shows only at the end of a run.
+#[test]
+fn a_tampered_program_that_goes_unpunished() {
+    let triple = Plan { stock_slots: 14, catch_all: true, ..Plan::calm(1, 14) };
+    for plan in [plan(), triple.with(500..9000, Role::nodes(3..7), Harm::Pause)] {
+        let plan = plan.with(1500..6000, Role::nodes([2]), Harm::Tamper(Tampering::Traders));
         is_caught_by("an offender loses its bond", &plan, |record| record.slashings.clear());
     }
 }
