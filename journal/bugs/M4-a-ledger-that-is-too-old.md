@@ -8,8 +8,11 @@ This is the commands' part. The validators' part is that a verdict is on their d
 
 **Fix.** A share names the last result that its node saw as final. `share` and `balances` refuse a ledger without it, or without a verdict in the custodian's books, or a halt that its auditor has seen.
 
+That alone failed. A node notes a result in the background, and in one of three kills just after a fill none of the three had done so: one restarted validator then gave balances without the fill.
+So a stalled ledger must be read from the disks of enough validators to include one that signed for its last result: two of four.
+
 **Not chosen.** The newest state on a node's disk is no test: it is written before the vote, and may never become final.
 
 **Test.** The runbook's `all_that_was_credited_is_in_a_balance_or_owed_or_paid`.
 
-**Cost.** A share's format. If every copy that is left is too old, the last resort gives nothing. A node notes a result in the background, so it can be one write behind.
+**Cost.** A share's format. If every copy that is left is too old, the last resort gives nothing. Asking one running validator is no longer enough. With one disk left it takes `--no-other-copy`, and a result of the last moment can then be missed.

@@ -35,9 +35,12 @@ pub struct LastResort {
     #[command(subcommand)]
     step: Step,
     /// Read the ledger from a copy of a validator's data folder. Give several, and the one that is furthest on is used
-    /// [default: ask the validators, of which one is enough]
+    /// [default: ask the validators, if their ledger is moving]
     #[arg(long, global = true, value_name = "DATA")]
     ledger: Vec<PathBuf>,
+    /// Go on with too few copies to be sure of the last result, as every other validator's data is lost
+    #[arg(long, global = true, requires = "ledger")]
+    no_other_copy: bool,
 }
 
 #[derive(clap::Subcommand)]
@@ -103,7 +106,14 @@ impl LastResort {
             "{} does not hold this venue's custodian key",
             folder.0.display()
         );
-        let ledger = Reader::open(&venue, folder.config()?.via, &self.ledger).await?.ledger;
+        let Reader { ledger, is_stalled, .. } = Reader::open(&venue, folder.config()?.via, &self.ledger).await?;
+        // A result is on the disks of the quorum that signed for it. One of them that runs alone does not show it.
+        let needed = venue.genesis.validators.len() - venue.quorum() + 1;
+        ensure!(
+            !is_stalled || self.ledger.len() >= needed || self.no_other_copy,
+            "this ledger may be too old: it has stalled, and it takes the data of {needed} validators to be sure of its \
+             last result. {LATER_COPY}. If fewer are left, add --no-other-copy"
+        );
         match ledger.hidden_state().slot {
             Some(slot) => remark!("At block {} of the ledger, the last result is slot {slot}'s.", ledger.height()),
             None => remark!("At block {} of the ledger, no slot has had a result.", ledger.height()),

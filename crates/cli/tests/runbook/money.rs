@@ -82,10 +82,11 @@ fn deposit_at_once(site: &mut Site, folders: &[&str]) -> usize {
 
 /// The custodian's books know better. So does a node, if the custodian has none.
 fn a_ledger_that_is_too_old_is_refused(site: &Site) {
-    site.refuses("last-resort request custodian --ledger old", "too old");
+    site.refuses("last-resort request custodian --ledger old --no-other-copy", "is too old");
     fs::remove_file(site.path("branch/books.jsonl")).unwrap();
-    site.write("request", &site.ok("last-resort request branch --ledger old"));
-    site.refuses("last-resort share node0 request --out node0.share --ledger old", "too old");
+    site.refuses("last-resort request branch --ledger old", "the data of 2 validators");
+    site.write("request", &site.ok("last-resort request branch --ledger old --no-other-copy"));
+    site.refuses("last-resort share node0 request --out node0.share --ledger old --no-other-copy", "is too old");
 }
 
 /// Gives what the last resort says beside its table.
