@@ -32,3 +32,4 @@ into the new desk one at a time, it found each within 80 schedules. It missed O1
 
 **What is left.** A backup forgets the ids of the orders that were taken after it, so one that is sent again is a new order. And if a daemon is given an old backup, takes an order with the very terms of one
 that the backup lacks and within that one's slots, and is then given a newer backup that has the first, it takes the second's fill for the first's. Both need an id in the packet.
+`an_id_that_a_backup_lacks_does_not_trade_again` and `an_order_is_told_apart_from_one_with_its_terms_that_was_taken_on_an_older_backup` show them, and are expected to fail.
