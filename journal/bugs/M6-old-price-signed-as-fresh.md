@@ -17,3 +17,7 @@ but would lose the only price of a command that is slow to reach the ledger. Thr
 
 **Cost.** With a clock that is ahead by over a slot and over a second, there are no references, and so no quotes. The same goes for a source that has never had a block
 within that time of its making. A clock that is ahead by less can still take that much off a price's age.
+
+**What a review found.** The ledger takes one update for a slot, so a price whose slot was used went with the first free one. After a pause the source may sign in between
+lines that waited together, and each then took a slot later than the last. A price now goes with its own slot or the next, or is dropped and counted as a failure.
+`lines_that_waited_together_do_not_each_take_a_later_slot` shows it. It was not seen on real processes.

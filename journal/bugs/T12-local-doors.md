@@ -13,6 +13,7 @@ prove that it knows the token would not have done: whoever has the port serves t
 
 **Cost.** After a restart the page needs `quillmark page` again. The command line needs the daemon's own folder, and not a copy.
 **What is left.** A FIX engine, or a program of the trader's own that shows `token`, still gives it to whoever answers. Nor can a page tell who has answered.
+`whoever_has_a_stopped_daemons_port_gets_no_secret_of_use_from_a_program_either` is expected to fail.
 
 ## Modes
 **Cause.** Folders were made private only when they were made, and the files in them not at all. That went for a node's `keys-N` too, which is one of M13's five.

@@ -52,7 +52,7 @@ fn answer(listener: TcpListener, mut script: impl FnMut(&str) -> (u16, Value) + 
 
 /// The folder of a stand-in, and its locked pass.
 fn stand_in(script: impl FnMut(&str) -> (u16, Value) + Send + 'static) -> (TempDir, File) {
-    let (folder, listener) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let (folder, listener) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.77.6:0").unwrap());
     fs::write(folder.path().join("address"), listener.local_addr().unwrap().to_string()).unwrap();
     ["pass", "token"].into_iter().for_each(|name| write_private(&folder.path().join(name), "0123456789abcdef"));
     let pass = File::open(folder.path().join("pass")).unwrap();
@@ -179,6 +179,32 @@ fn whoever_has_a_stopped_daemons_port_gets_no_call_and_no_secret_that_is_of_use(
     assert_eq!([page.split_once('#').unwrap().1, &read("pass"), &read("token")].map(opens), [false, true, true]);
 }
 
+/// A program that cannot read the folder, and so has been given the lasting token, calls while the daemon is down.
+#[test]
+#[should_panic(expected = "a stranger can call the daemon")]
+fn whoever_has_a_stopped_daemons_port_gets_no_secret_of_use_from_a_program_either() {
+    let home = folder_of(|stage| stage.keyring.trader(0), "127.0.0.1:1", "");
+    let (folder, read) = (home.path(), |name| fs::read_to_string(home.path().join(name)).unwrap());
+    let start = || {
+        let daemon = Running::start(folder, "trader . --listen 127.0.77.5:0");
+        until("the daemon", || run(folder, "balances").status.success());
+        daemon
+    };
+    let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+    let call = |authorization: &str| {
+        let request = agent.get(format!("http://{}/v1/balances", read("address").trim()));
+        request.header("authorization", authorization).call().is_ok()
+    };
+    drop(start());
+    let heard = answer(TcpListener::bind(read("address").trim()).unwrap(), |_| (200, json!({})));
+    call(&format!("Bearer {}", read("token").trim()));
+    let head = heard.recv_timeout(PATIENCE).unwrap();
+
+    let _daemon = start();
+    let overheard = head.lines().find_map(|line| line.strip_prefix("authorization: "));
+    assert!(!overheard.is_some_and(call), "a stranger can call the daemon");
+}
+
 #[test]
 fn a_start_that_is_cut_short_as_it_makes_the_token_leaves_nothing_in_the_way() {
     let home = folder_of(|stage| stage.keyring.trader(0), "127.0.0.1:1", "");
@@ -215,7 +241,8 @@ fn every_command_with_a_folder_dials_its_proxy_and_never_the_server_itself() {
         (|stage| stage.keyring.trader(0), "trader . --listen 127.0.0.1:0"),
     ];
     for (party, words) in cases {
-        let [server, proxy] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        // An address of their own, as other tests' processes go on dialling ports that have been given up.
+        let [server, proxy] = [(); 2].map(|()| TcpListener::bind("127.0.77.7:0").unwrap());
         [&server, &proxy].into_iter().for_each(|listener| listener.set_nonblocking(true).unwrap());
         let [listed, instead] = [&server, &proxy].map(|listener| listener.local_addr().unwrap().to_string());
         let folder = folder_of(party, &listed, &format!("[via]\n'{listed}' = '{instead}'"));

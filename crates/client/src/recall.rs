@@ -42,6 +42,8 @@ pub(crate) struct Recalling {
     pub gaps: Gaps,
     /// Since when the relays have been believed that the next slot is gone.
     pub behind_since: Option<Time>,
+    /// The slot to which it last skipped. A gap that only lacks fingerprints was not skipped.
+    pub went_on_from: Option<Slot>,
     /// Those that are linked, and what each has been asked and has not answered.
     links: BTreeMap<ArchiveId, Option<(Range<Slot>, Time)>>,
     /// The slots of the gaps that each has supplied without their fingerprints. It is not asked for those again.

@@ -110,10 +110,10 @@ impl Source {
         let (now, ledger) = (Moment::now(), &self.reader.ledger);
         self.unsigned.see_ledger(ledger.time(), now);
         let Some(schedule) = ledger.schedule() else { return Ok(()) };
-        let premature = self.unsigned.drop_premature(schedule, now);
-        if premature > 0 {
+        let dropped = self.unsigned.drop_too_old(schedule, now);
+        if dropped > 0 {
             self.failures += 1;
-            warn!(assets = premature, "prices from before the venue opened are too old to sign");
+            warn!(assets = dropped, "prices are too old for any slot that can still be signed for");
         }
         if self.pending.len() >= MAX_PENDING {
             return Ok(());

@@ -68,12 +68,14 @@ impl Unsigned {
         self.ledger_clock.is_none_or(|clock| clock.carried_to(now) + tolerance < now.time)
     }
 
-    /// Drops the prices that came too long before the first slot to be signed for it, once that slot is due.
-    pub fn drop_premature(&mut self, schedule: Schedule, now: Moment) -> usize {
+    /// Drops the prices that came too long before the first slot to be signed for it, once that slot is due, and those
+    /// whose own slot and the next have both been signed for.
+    pub fn drop_too_old(&mut self, schedule: Schedule, now: Moment) -> usize {
         let (first, count) = (schedule.send_time(Slot(0)), self.prices.len());
         if now.time >= first {
             self.prices.retain(|_, (_, read)| read.earliest(now) + schedule.slot_length() >= first);
         }
+        self.prices.retain(|_, (_, read)| self.last_slot <= Some(schedule.open_slot(read.earliest(now))));
         count - self.prices.len()
     }
 
@@ -142,6 +144,19 @@ mod tests {
         assert_eq!(signed, [Some((14, vec![0])), Some((91, vec![1])), None]);
     }
 
+    /// The process was stopped, and now signs in between the lines that waited in its pipe.
+    #[test]
+    fn lines_that_waited_together_do_not_each_take_a_later_slot() {
+        let (mut unsigned, now) = (in_touch(), at(125_600));
+        let signed = [0, 1, 2, 3].map(|asset| {
+            unsigned.put(Asset(asset), Price(1), at(113_200));
+            unsigned.drop_too_old(SCHEDULE, now);
+            sign(&mut unsigned, now).map(|(slot, _)| slot)
+        });
+        assert_eq!(signed, [Some(14), Some(15), None, None]);
+        assert!(unsigned.is_empty());
+    }
+
     #[test]
     fn a_fast_clock_makes_no_price_look_newer() {
         let mut unsigned = in_touch();
@@ -155,7 +170,7 @@ mod tests {
         let mut unsigned = in_touch();
         unsigned.put(Asset(0), Price(1), at(20_000));
         unsigned.put(Asset(1), Price(1), at(99_000));
-        assert_eq!([99_100, 99_500].map(|ms| unsigned.drop_premature(SCHEDULE, at(ms))), [0, 1]);
+        assert_eq!([99_100, 99_500].map(|ms| unsigned.drop_too_old(SCHEDULE, at(ms))), [0, 1]);
         assert_eq!(sign(&mut unsigned, at(99_500)), Some((0, vec![1])));
     }
 }
