@@ -201,15 +201,30 @@ async fn a_block_that_anybody_has_been_shown_is_on_the_disk_of_each_of_its_signe
         cluster.kill(index).await;
     }
     for (signer, _) in &shown.signatures {
-        let folder = cluster.folder(signer.0.into());
-        // As if it had never seen a certificate.
-        fs::read_dir(folder.join("ledger")).unwrap().for_each(|file| fs::remove_file(file.unwrap().path()).unwrap());
-        let ledger = qm_validator::read_ledger(&cluster.venue, &folder).unwrap();
+        // As if it had never seen that certificate. It needs its older files, as consensus skips blocks that the core
+        // has fetched for itself. They are copied, as a write may still be under way.
+        let (own, copy) = (cluster.folder(signer.0.into()), tempfile::tempdir().unwrap());
+        let (folder, mut files) = (copy.path(), Vec::new());
+        fs::create_dir(folder.join("ledger")).unwrap();
+        for file in fs::read_dir(own.join("ledger")).unwrap().map(Result::unwrap) {
+            let (name, to) = (file.file_name().into_string().unwrap(), folder.join("ledger").join(file.file_name()));
+            let height = name.split('-').nth(1).and_then(|height| height.parse::<u64>().ok());
+            files.extend(fs::copy(file.path(), &to).is_ok().then_some((height, to)));
+        }
+        files.sort();
+        let read = || qm_validator::read_ledger(&cluster.venue, folder).unwrap();
+        while read().height() >= shown.header.height {
+            fs::remove_file(files.pop().unwrap().1).unwrap();
+        }
+        let certified = read().height();
+
+        fs::rename(own.join("consensus"), folder.join("consensus")).unwrap();
+        let ledger = read();
         assert!(ledger.height() >= shown.header.height, "validator{} has {} blocks", signer.0, ledger.height());
         assert!(ledger.height() > shown.header.height || ledger.head() == shown.header.digest());
 
         damage(&folder.join("consensus"));
-        assert_eq!(qm_validator::read_ledger(&cluster.venue, &folder).unwrap().height(), 0);
+        assert_eq!(read().height(), certified);
     }
 }
 

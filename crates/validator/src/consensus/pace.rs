@@ -3,7 +3,7 @@
 //! They **double** whenever this validator has given up on more of the last `n` views than can have had a faulty
 //! leader, with none of them final. A view that is not final has some honest validator give up on it, or else a faulty
 //! one is needed and holds its vote back. So slow disks, slow links and long blocks lengthen them, while a faulty leader
-//! does not, and nor does an outage, in which the view stands still.
+//! does not. In an outage the view stands still, so it doubles them once at most, if it follows a faulty leader's turn.
 //!
 //! They **shrink** as soon as two blocks have become final within a shorter wait for a leader than the present one.
 

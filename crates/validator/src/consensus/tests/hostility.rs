@@ -55,6 +55,49 @@ fn one_that_withholds_its_blocks_is_outlasted() {
     withholding(Withheld::Blocks);
 }
 
+/// It votes, so it is never taken for dead.
+#[test]
+#[should_panic(expected = "it is waited for in each of its turns")]
+fn one_that_withholds_its_blocks_is_soon_skipped() {
+    with_venue(|mut venue| async move {
+        let healthy = venue.blocks_in(4 * SECOND).await;
+        venue.kill(0).await;
+        venue.boot(0, "unskipped");
+        venue.blocks_in(2 * SECOND).await;
+        hostile::withhold("unskipped0", Withheld::Blocks);
+        venue.blocks_in(10 * SECOND).await;
+        let blocks = venue.blocks_in(4 * SECOND).await;
+        assert!(blocks > 0);
+        assert!(blocks >= healthy * 3 / 4, "it is waited for in each of its turns: {blocks} blocks, not {healthy}");
+    });
+}
+
+/// These are two faults. The one without a disk has voted in the open view, so it must not be the third.
+#[test]
+fn a_disk_that_is_lost_while_one_withholds_its_votes_stalls_the_ledger_only_for_that_long() {
+    with_venue(|mut venue| async move {
+        venue.kill(0).await;
+        venue.boot(0, "mute");
+        venue.blocks_in(2 * SECOND).await;
+        hostile::withhold("mute0", Withheld::Votes);
+        venue.blocks_in(2 * SECOND).await;
+        venue.cut[3].store(true, Ordering::Relaxed);
+        venue.blocks_in(SECOND).await;
+        venue.kill(2).await;
+        venue.cut[3].store(false, Ordering::Relaxed);
+        venue.blocks_in(2 * SECOND).await;
+        venue.boot(2, "empty");
+        assert_eq!(venue.blocks_in(15 * SECOND).await, 0);
+        assert!(!venue.standing(2).is_voting);
+
+        hostile::withhold("mute0", Withheld::Nothing);
+        venue.blocks_in(5 * SECOND).await;
+        venue.kill(0).await;
+        venue.blocks_in(2 * SECOND).await;
+        venue.assert_takes_part(2).await;
+    });
+}
+
 #[test]
 fn one_whose_blocks_are_all_unsound_is_outlasted() {
     with_venue(|venue| async move {

@@ -571,6 +571,20 @@ fn timeouts_do_not_keep_growing_in_an_outage() {
         venue.blocks_in(20 * SECOND).await;
         // It may begin just after the dead leader's turn.
         assert!([2, 3].iter().all(|&index| venue.standing(index).slowdown <= 2));
+
+        venue.boot(1, "first");
+        venue.blocks_in(5 * SECOND).await;
+        assert!((1..4).all(|index| venue.standing(index).slowdown == 1));
+        venue.assert_takes_part(1).await;
+    });
+}
+
+#[test]
+fn timeouts_do_not_grow_in_an_outage_that_comes_all_at_once() {
+    with_venue(|venue| async move {
+        venue.cut[..2].iter().for_each(|cut| cut.store(true, Ordering::Relaxed));
+        venue.blocks_in(20 * SECOND).await;
+        assert!((0..4).all(|index| venue.standing(index).slowdown == 1));
     });
 }
 
