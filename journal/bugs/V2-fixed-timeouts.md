@@ -14,6 +14,7 @@ away while its own is under way. Each validator now calls only those listed befo
 With 500 ms a sync, a proposal could take more than the 3 s by which a voter lets its time be old, so that bound now grows with the timeouts.
 
 **Tests.** `timeouts_grow_until_blocks_are_final_over_slow_links_and_shrink_again` and `timeouts_do_not_keep_growing_in_an_outage`, in `validator/src/consensus/tests`.
+An outage that begins just after a dead leader's turn doubles the timeouts once, until blocks are final again. One that comes all at once does not, which has a test of its own.
 Slow disks are tried only by `scripts/durability/slow_disks.py`.
 
 On real processes, on a busy machine:

@@ -17,8 +17,9 @@ With all four disks, 32 kills that came just after a fill lost none. Asking one 
 only certified blocks. It is the commands that must refuse such a ledger (M4), and the remedy is to give them the folders.
 
 One window is left. A validator that is catching up may be given blocks out of turn (V1) while their sync is still under way. Any other honest signer has them.
+A review confirmed this from the library's code, which answers `get_block` from its write buffer. To lose a block so, two signers must both be catching up and lose power within that one sync.
 
-**Test.** `a_block_that_anybody_has_been_shown_is_on_the_disk_of_each_of_its_signers`, in `validator/tests/loopback.rs`.
+**Test.** `a_block_that_anybody_has_been_shown_is_on_the_disk_of_each_of_its_signers`, in `validator/tests/loopback.rs`. It fails if only `ledger/` is read.
 
 **Cost.** Nothing on a verdict's way, and up to one more file a slot. The last resort copies consensus's final blocks, about the last 1,024, to a temporary folder,
 as the library writes to what it opens.

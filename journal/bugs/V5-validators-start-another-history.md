@@ -16,6 +16,9 @@ whose disks were old, two of them from backups, went on from there while the fou
 cold start would have to wait for all four validators, and one that is dead would then stop the ledger.
 `a_quorum_with_old_disks_waits_though_nobody_who_knows_better_is_up` shows it, and is expected to fail. A follower shows only what it has seen since it started. A copy of the folder from before its first start has `founding` in it.
 
+**What a review tried.** A `Seen` holds a validator back only with a quorum's signatures, so an honest validator has that block and the votes that finalise it.
+A hostile validator showed a restarted one its latest certificates, also those on which it had kept back its signature, and then fell silent. The three went on.
+
 **Tests.** `validators_with_empty_disks_never_found_the_chain_again`, in `validator/src/consensus/tests`, and
 `validators_whose_disks_are_all_old_make_no_block_in_place_of_one_that_a_follower_has`, in `validator/src/tests/chain.rs`.
 
