@@ -21,3 +21,4 @@ within that time of its making. A clock that is ahead by less can still take tha
 **What a review found.** The ledger takes one update for a slot, so a price whose slot was used went with the first free one. After a pause the source may sign in between
 lines that waited together, and each then took a slot later than the last. A price now goes with its own slot or the next, or is dropped and counted as a failure.
 `lines_that_waited_together_do_not_each_take_a_later_slot` shows it. It was not seen on real processes.
+The script had also come to pass for another reason: a daemon takes no order just after a stall. It now waits until its order is taken, and requires that it ends unfilled.
