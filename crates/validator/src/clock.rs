@@ -9,7 +9,7 @@
 //!
 //! | who | why that is enough |
 //! | --- | --- |
-//! | a final block | the ledger is there already |
+//! | a final block, less what a leader may add | an honest voter was there already |
 //! | three nodes, or more colleagues than can be corrupt | one of them is honest |
 //! | most of the nodes and relays that are linked | with fewer than three nodes, traders are still owed their refusals |
 //! | a guest, if none of those is linked, and only for the gap at the start | commands wait for a block of the present |
@@ -21,6 +21,8 @@ use std::time::Duration;
 
 use qm_primitives::{ClockStep, SMALL_CREW, Time};
 use qm_protocol::Peer;
+
+use crate::leading::AHEAD;
 
 /// A leap that is no longer is believed at once. If it is wrong, it costs the slots of as long again.
 const TRUSTED: Duration = Duration::from_secs(5);
@@ -78,8 +80,10 @@ impl Clock {
             0 => self.lead_over(1, |peer| matches!(peer, Peer::Guest(_))).map(|lead| lead.max(self.stepped)),
             servers => self.lead_over(servers / 2 + 1, is_server),
         };
+        // Were it to take a block's time in full, a corrupt leader could add as much again at each of its turns.
+        let behind = machine.since(ledger_time);
         let shown = [
-            Some(machine.since(ledger_time)),
+            Some(if behind <= TRUSTED { behind } else { behind + AHEAD }),
             self.lead_over(SMALL_CREW, |peer| matches!(peer, Peer::Node(_))),
             self.lead_over(faulty + 1, |peer| matches!(peer, Peer::Validator(_))),
             of_the_linked,

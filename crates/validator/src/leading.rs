@@ -27,7 +27,7 @@ use crate::{Note, Out, Reply, Validator};
 const IDLE: Duration = Duration::from_millis(50);
 /// How far a block's time may be ahead of a voter's clock. With short slots the voter first waits until it is only
 /// half a slot ahead, so that no leader can bring a deadline forward by more.
-const AHEAD: Duration = Duration::from_millis(500);
+pub(crate) const AHEAD: Duration = Duration::from_millis(500);
 /// How far it may be behind, which includes the block's journey. An old time only holds the ledger's still.
 const BEHIND: Duration = Duration::from_secs(3);
 /// Consensus abandons proposals without notice, so only the latest few are kept.
@@ -136,7 +136,9 @@ impl Validator {
     }
 
     fn judge(&self, now: Time, Proposal { block, seen, .. }: &Proposal) -> Judgement {
-        if block.time > *seen + AHEAD || (block.time < *seen - BEHIND - self.allowance && !self.may_be_old(block)) {
+        // One that doubts its clock may have the time only from final blocks. It is then behind, and waits.
+        let latest = *seen + if self.clock.doubt().is_zero() { AHEAD } else { AHEAD + BEHIND };
+        if block.time > latest || (block.time < *seen - BEHIND - self.allowance && !self.may_be_old(block)) {
             return Judgement::Unsound("its time is far from this validator's clock");
         }
         if self.is_stuffed(block) {
@@ -145,7 +147,7 @@ impl Validator {
         if self.lacks_final_blocks() {
             return Judgement::Wait(None);
         }
-        let not_before = block.time - self.venue.genesis.terms.span(1) / 2;
+        let not_before = block.time - AHEAD.min(self.venue.genesis.terms.span(1) / 2);
         if now < not_before {
             return Judgement::Wait(Some(not_before));
         }

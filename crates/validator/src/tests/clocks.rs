@@ -7,7 +7,7 @@ use qm_market::Slot;
 use qm_primitives::{NodeSet, Time};
 use qm_protocol::{LedgerMessage, Message, Peer, RelayId};
 
-use super::bench::Bench;
+use super::bench::{Bench, MS};
 use crate::Config;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -37,6 +37,11 @@ fn nodes(seats: std::ops::Range<usize>) -> impl Iterator<Item = Peer> {
 
 fn tell(bench: &mut Bench, peers: impl IntoIterator<Item = Peer>, time: Time) {
     peers.into_iter().for_each(|peer| bench.send(peer, 0..4, Message::Ledger(LedgerMessage::Clock(time))));
+}
+
+/// How far the ledger's time is ahead of the true time.
+fn lead(bench: &Bench) -> Duration {
+    bench.core(0).ledger().time().since(bench.now)
 }
 
 /// Checks that blocks come for four seconds, and gives how many whole minutes the ledger's time is then behind.
@@ -100,12 +105,70 @@ fn validators_that_differ_on_how_long_an_outage_was_make_blocks_and_none_that_is
     (1..4).for_each(|index| bench.kill(index));
     bench.now = bench.now + HOUR;
     (1..3).for_each(|index| bench.start(index));
-    // The two that doubt refuse the third's blocks, and it passes theirs.
-    let height = bench.chain.len();
-    bench.run_until(|bench| bench.chain.len() > height + 10);
-    assert!(bench.core(0).ledger().time() + HOUR <= bench.now + SECOND);
+    // The two that doubt refuse the third's blocks, and it passes theirs. So a round takes a timeout and two blocks.
+    let (height, failed) = (bench.chain.len(), bench.failed);
+    bench.run(4 * SECOND);
+    assert!(bench.chain.len() >= height + 12 && bench.failed <= failed + 7);
+    assert_eq!(bench.now.since(bench.core(0).ledger().time()).as_secs(), HOUR.as_secs());
 
     let (slot, time) = (bench.core(0).ledger().next_seal(), bench.core(0).ledger().time());
     let old = qm_protocol::Block { time, transactions: vec![stage.seal(slot, NodeSet::ALL)] };
     assert!(!bench.core(0).may_be_old(&old));
+    assert!(bench.core(0).may_be_old(&qm_protocol::Block { transactions: Vec::new(), ..old }));
+}
+
+#[test]
+fn a_corrupt_leader_cannot_walk_the_ledgers_time_towards_the_validators_wrong_clocks() {
+    let mut bench = bench(&Stage::opened());
+    bench.set_clocks(0..4, YEAR_MS);
+    for _ in 0..100 {
+        bench.forge(lead(&bench) + SECOND / 2, Vec::new(), |_| {});
+    }
+    assert!(lead(&bench) <= SECOND / 2, "the ledger is {:?} ahead", lead(&bench));
+}
+
+/// One that has the time only from final blocks is behind by as much as a leader may be ahead, and by their journey.
+#[test]
+fn a_validator_that_doubts_its_clock_waits_for_the_time_of_a_block_that_is_a_little_too_early() {
+    let mut bench = bench(&Stage::opened());
+    assert!(!bench.forge(700 * MS, Vec::new(), |_| {}));
+    bench.set_clocks(0..4, YEAR_MS);
+    assert!(bench.forge(700 * MS, Vec::new(), |_| {}));
+    assert!(lead(&bench) <= SECOND / 2);
+}
+
+/// Puts the validators' clocks right, and checks that the ledger's time is not left ahead.
+fn assert_not_carried_ahead(mut bench: Bench) {
+    bench.run(SECOND);
+    bench.set_clocks(0..4, 0);
+    bench.run(SECOND);
+    assert!(lead(&bench) < 30 * SECOND, "the ledger's time was carried ahead");
+}
+
+#[test]
+#[should_panic(expected = "the ledger's time was carried ahead")]
+fn an_hour_on_the_clocks_of_the_validators_and_of_three_nodes_does_not_outlast_itself() {
+    let mut bench = bench(&Stage::opened());
+    bench.set_clocks(0..4, HOUR.as_millis() as i64);
+    let wrong = bench.now + HOUR;
+    tell(&mut bench, nodes(0..3), wrong);
+    assert_not_carried_ahead(bench);
+}
+
+#[test]
+#[should_panic(expected = "the ledger's time was carried ahead")]
+fn short_steps_of_all_their_clocks_do_not_add_up() {
+    let mut bench = bench(&Stage::opened());
+    (1..=15).for_each(|steps| bench.set_clocks(0..4, steps * 4000));
+    assert_not_carried_ahead(bench);
+}
+
+#[test]
+#[should_panic(expected = "the ledger's time was carried ahead")]
+fn a_stranger_cannot_confirm_the_wrong_clocks_of_validators_that_start_alone() {
+    let mut bench = after_an_outage(&Stage::opened(), HOUR.as_millis() as i64);
+    nodes(0..7).for_each(|node| bench.link(node, false));
+    bench.run(4 * SECOND);
+    tell(&mut bench, [GUEST], Time(u64::MAX));
+    assert_not_carried_ahead(bench);
 }
