@@ -16,4 +16,6 @@ No core is started again and none forgets anything, so nothing is signed twice. 
 
 **Tests.** `a_cores_time_comes_back_with_a_clock_that_was_ahead` (the driver's clock), `validators_whose_clocks_were_an_hour_off_in_turn_are_all_back_at_work` and `nodes_and_relays_whose_clocks_were_an_hour_fast_together_are_all_back_at_work` (the simulator), `relays_whose_clocks_were_an_hour_off_serve_the_slot_after_next` and `a_pull_empties_the_next_packet_though_the_clock_is_an_hour_fast`.
 
+**What a review found.** A following auditor that lacked over 64 proofs asked for the oldest by a timer that a step back left in the future, so it vouched for nothing for the length of the step: `a_follower_whose_clock_was_an_hour_fast_keeps_asking_for_missing_proofs`.
+
 **Cost.** Three more readings of a clock for each event. Whoever gives a main core a new timer must shift it.

@@ -644,6 +644,8 @@ impl Auditor {
     /// Asks for one shelved result's proofs. If they all come, it goes back to its place, as a restart would. It holds
     /// on to them, so no source can send it back for nothing.
     fn ask_for_shelved(&mut self, source: &mut dyn Source, now: Time) -> io::Result<()> {
+        // The clock may have been set back.
+        self.shelf.ask_at = self.shelf.ask_at.min(now + RETRY);
         let is_due = self.shelf.ask_at <= now && self.shelf.left_at <= self.ledger.height();
         let Some((slot, digests)) = self.shelf.wanted.front().filter(|_| is_due).cloned() else { return Ok(()) };
         if self.report.settled().contains(&slot.0) {

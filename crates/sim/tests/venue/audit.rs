@@ -145,6 +145,17 @@ fn a_follower_keeps_asking_for_every_missing_proof_however_many_there_are() {
 }
 
 #[test]
+fn a_follower_whose_clock_was_an_hour_fast_keeps_asking_for_missing_proofs() {
+    let mut follower = Follower::start(Report::default(), None);
+    let right = follower.now;
+    follower.now = right + Duration::from_hours(1);
+    follower.follow(&mut History { withheld: RUN.0.proofs.keys().copied().collect(), ..History::whole() });
+    follower.now = right;
+    (0..40).for_each(|_| _ = follower.follow(&mut History::whole()));
+    assert_eq!(follower.auditor.report().verified as usize, RUN.0.proved.len());
+}
+
+#[test]
 fn an_accepted_gap_lets_payments_go_on_and_excuses_no_other_slot() {
     let mut history = History { withheld: [proof_of(7), proof_of(8)].into(), ..History::whole() };
     let mut follower = Follower::start(Report::default(), None);
