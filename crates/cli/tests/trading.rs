@@ -157,12 +157,16 @@ fn a_daemon_that_is_killed_over_and_over_trades_each_order_once(trader: &Home) {
         trader.until("order buy 1 ACME --limit 1 --no-proof", Value::is_object);
         Running::start(&mut trader.command(&order(size))).wait_for(last_word);
     }
+    let restarted = qm_primitives::Time::now().since(qm_primitives::Time(0)).as_millis() as u64;
     let _daemon = trader.start("trader");
     let paid = [1, 2, 4].map(|size| {
         let mut ticket = trader.until(&order(size), Value::is_object);
+        assert!(ticket["taken_ms"].as_u64().unwrap() <= restarted, "the order was lost, and taken afresh: {ticket}");
         // A restart ends an order's tries. Should one that is called unfilled have traded, the balance will show both.
         if size != 4 && ticket["state"] == "unfilled" {
-            ticket = trader.until(&format!("order buy {size} ACME --limit 111 --retry-slots 300"), Value::is_object);
+            assert!(size == 1 || ticket["reason"] != "missed", "it had been placed: {ticket}");
+            let again = format!("order buy {size} ACME --limit 111 --retry-slots 300 --id again-{size}");
+            ticket = trader.until(&again, Value::is_object);
         }
         assert_eq!((&ticket["state"], &ticket["proof"]), (&"filled".into(), &"proved".into()));
         size * cents(&ticket["price"])

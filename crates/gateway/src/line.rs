@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
-use qm_client::{Checked, Command, Config, Gaps, Recalled, Report, Settled, Silence, Tally, Timetable};
+use qm_client::{Checked, Command, Config, Gaps, Recalled, Report, Settled, Silence, Tally, Timetable, Trouble};
 use qm_market::{Account, Holding, ReferencePrices, Slot};
 use qm_primitives::Time;
 use qm_protocol::{Halt, Refusal, RelayId, Venue, Verdict};
@@ -51,6 +51,9 @@ pub struct Line {
     first_sent: Option<Slot>,
     /// Why the client has stopped sending.
     silence: Option<Silence>,
+    /// A write of the client's journal has failed, and this is the last slot for which that counts. A disk that stays
+    /// full fails again in every slot.
+    journal_fails_until: Option<u64>,
     status: Status,
     links: BTreeSet<RelayId>,
     trouble_at: Time,
@@ -99,6 +102,7 @@ impl Line {
             takes_part: venue.genesis.accounts().any(|(founder, _)| founder == account),
             first_sent: None,
             silence: None,
+            journal_fails_until: None,
             links: BTreeSet::new(),
             trouble_at: Time(0),
             references: None,
@@ -201,6 +205,7 @@ impl Line {
             }
             Report::Sent(slot) => {
                 self.silence = None;
+                self.journal_fails_until.take_if(|last| *last < slot.0);
                 self.first_sent.get_or_insert(*slot);
                 self.status.sent = Some(slot.0);
                 self.mark.next.get_or_insert(*slot);
@@ -250,7 +255,12 @@ impl Line {
                 self.status.new_floor = Some(notice);
             }
             Report::Trouble(trouble) if trouble.alarm().is_some() => self.alarm(trouble.to_string()),
-            Report::Trouble(trouble) => self.trouble(now, trouble.to_string()),
+            Report::Trouble(trouble) => {
+                if matches!(trouble, Trouble::Disk(_)) {
+                    self.journal_fails_until = self.status.sent.map(|sent| sent + 1);
+                }
+                self.trouble(now, trouble.to_string());
+            }
             _ => {}
         }
     }
@@ -385,6 +395,8 @@ impl Line {
             Some("the daemon has earlier slots to hear of first")
         } else if slot >= self.reach() {
             Some("the daemon has heard of no recent slot: the venue has stalled, or this machine's clock is fast")
+        } else if self.journal_fails_until.is_some() {
+            Some("the disk failed, so only cover is sent until it works again: see whether it is full")
         } else if !self.takes_part {
             Some("the account cannot take part yet: a new one waits until the venue's stock has turned over")
         } else {
@@ -398,7 +410,7 @@ impl Line {
         let bar = next.and_then(|slot| self.bars_orders(slot)).map(str::to_owned);
         let why_not = self.silence.map(|why| why.to_string()).or(bar);
         Status {
-            ready: ready && !self.is_behind && why_not.is_none(),
+            ready: ready && !self.is_behind && self.journal_fails_until.is_none() && why_not.is_none(),
             trouble: why_not.or_else(|| self.status.trouble.clone()),
             // A restarted client goes back for its proofs, and the records do not.
             settled: self.status.settled.and(self.mark.next).and_then(|next| next.0.checked_sub(1)),

@@ -53,7 +53,7 @@ function showStatus(status) {
 
 function showTraffic(slots) {
   const points = slots.map(({ slot, bytes_out }) => [slot, bytes_out]);
-  lines("traffic", 64, points.at(-1)?.[0] ?? 0, [{ tone: "good", points }], new Set([...orders.values()].map((it) => it.slot)));
+  lines("traffic", 64, points.at(-1)?.[0] ?? 0, [{ tone: "good", points }], new Set([...orders.values()].map((it) => it.try_slot)));
 }
 
 function showBalances({ cash, lots }) {

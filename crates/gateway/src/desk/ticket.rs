@@ -79,8 +79,10 @@ pub struct Ticket {
     pub taken_ms: u64,
     /// Where it has got to.
     pub state: OrderState,
-    /// The slot of its latest try. Once it has ended, that of the try which it ended on.
+    /// The slot whose verdict it waits for. Once it has ended, the last whose verdict that rests on: for a fill, its own.
     pub slot: u64,
+    /// The slot of its latest known try. Once it has ended, that of the try which its reason and its proof are about.
+    pub try_slot: u64,
     /// The last slot in which it may try. It is fixed when the order is taken, and only a stop lowers it.
     pub last_slot: u64,
     /// Counted from 1.

@@ -292,6 +292,7 @@ fn ticket(state: OrderState, receipts: u8, reason: Option<Reason>) -> Ticket {
         taken_ms: 0,
         state,
         slot: 1,
+        try_slot: 1,
         last_slot: 1,
         tries: 1,
         receipts,

@@ -40,8 +40,11 @@ pub fn check(rig: &Rig, schedule: Schedule, daemon: &Daemon) -> Result<(), Strin
         require!(tries.iter().rev().skip(1).all(|(_, it)| it.fill.is_none()), "{id} went again after it had filled");
         require!(!words.refused.iter().any(|it| it == id), "{id} was refused, and sent");
     }
+    if let Some((ticket, later)) = words.out_of_order.first() {
+        return Err(format!("{} was told after a result of slot {later}", show(ticket)));
+    }
     for stopped in &words.stops {
-        let last = if stopped.state.is_working() { stopped.last_slot } else { stopped.slot };
+        let last = if stopped.state.is_working() { stopped.last_slot } else { stopped.try_slot };
         require!(tries_of(&stopped.id).iter().all(|(slot, _)| slot.0 <= last), "{} went after its stop", stopped.id);
     }
     let mut by_id = BTreeMap::<&str, Vec<_>>::new();
@@ -96,7 +99,8 @@ fn is_true(listing: &Listing, ticket: &Ticket, tries: &[(Slot, Outcome)]) -> boo
     };
     let price = outcome.fill.map(|fill| listing.cash(fill.price.0));
     ticket.state.is_working()
-        || (ticket.state, ticket.reason, ticket.slot, &ticket.price) == (state, reason, slot.0, &price)
+        || (ticket.state, ticket.reason, ticket.try_slot, &ticket.price) == (state, reason, slot.0, &price)
+            && (ticket.slot == slot.0 || ticket.slot > slot.0 && state != OrderState::Filled)
 }
 
 fn slots(tries: &[(Slot, Outcome)]) -> Vec<u64> {

@@ -33,6 +33,8 @@ pub struct Words {
     /// The ids of which it said that nothing was done.
     pub refused: Vec<String>,
     pub given: Vec<(Slot, Order, String)>,
+    /// The endings that came after one of a later slot, and not from an archive, each with that slot.
+    pub out_of_order: Vec<(Ticket, u64)>,
 }
 
 pub struct Daemon {
@@ -60,6 +62,10 @@ pub struct Office {
     writing: Option<(Time, usize)>,
     stop: Option<Ticket>,
     idle_until: Time,
+    /// The slot of each ending in the records, by the order's number.
+    ended: BTreeMap<u64, u64>,
+    /// This turn's input is from an archive.
+    is_recovering: bool,
 }
 
 impl Daemon {
@@ -92,7 +98,20 @@ impl Daemon {
         rig.start(self.machine, rig.traders(self.trader.0..self.trader.0 + 1), config, Some(&self.journal));
         let (started, inputs) = (rig.world.now(), VecDeque::new());
         let (is_frozen, writing, stop) = (false, None, None);
-        self.office = Some(Office { line, inputs, is_frozen, blotter, started, writing, stop, idle_until: started });
+        let tickets = line.store.latest::<Ticket>(u64::MAX, usize::MAX).unwrap();
+        let ended = tickets.iter().filter(|it| !it.state.is_working()).map(|it| (it.number, it.slot)).collect();
+        self.office = Some(Office {
+            line,
+            inputs,
+            is_frozen,
+            blotter,
+            started,
+            writing,
+            stop,
+            idle_until: started,
+            ended,
+            is_recovering: false,
+        });
     }
 
     pub fn kill(&mut self, rig: &mut Rig) {
@@ -139,10 +158,11 @@ impl Daemon {
                 Some((end, _)) if now < end => return self.held_up.push(now),
                 Some((_, rounds)) => {
                     office.writing = None;
-                    let events = office.line.commit().unwrap().into_iter();
-                    let tickets =
-                        events.filter_map(|it| if let Event::Order(it) = it { Some((now, it)) } else { None });
-                    self.words.tickets.extend(tickets);
+                    for event in office.line.commit().unwrap() {
+                        let Event::Order(ticket) = event else { continue };
+                        office.note_ending(&ticket, &mut self.words);
+                        self.words.tickets.push((now, ticket));
+                    }
                     self.words.stops.extend(office.stop.take());
                     rounds
                 }
@@ -171,7 +191,14 @@ impl Daemon {
 }
 
 impl Office {
+    fn note_ending(&mut self, ticket: &Ticket, words: &mut Words) {
+        let is_new = !ticket.state.is_working() && self.ended.insert(ticket.number, ticket.slot).is_none();
+        let later = self.ended.values().copied().max().filter(|&latest| latest > ticket.slot);
+        words.out_of_order.extend(later.filter(|_| is_new && !self.is_recovering).map(|later| (ticket.clone(), later)));
+    }
+
     fn take_input(&mut self, clock: Time, words: &mut Words) {
+        self.is_recovering = matches!(self.inputs.front(), Some(Input::Report(Report::Recovered(_))));
         let (blotter, line) = (&mut self.blotter, &mut self.line);
         match self.inputs.pop_front() {
             Some(Input::Report(report)) => line.take_in(blotter, clock, &report),
