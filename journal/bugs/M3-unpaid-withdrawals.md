@@ -10,3 +10,12 @@
 **Tests.** `a_withdrawal_that_is_debited_is_paid_or_owed_and_the_sums_fit_no_other_balance`, and the runbook's `all_that_was_credited_is_in_a_balance_or_owed_or_paid`.
 
 **Cost.** With books that lack old verdicts, and no `--archive`, it prints the table and then fails.
+
+**What a review found.**
+- Two commands for one withdrawal could overlap. Each had read the books before the verdict, so both said "Pay" as if for the first time. A command now takes the folder's turn, and reads the books again,
+  before it books a payment. The runbook's test starts two at once.
+- Books from a backup that had a withdrawal as signed listed it as owed with no word of doubt, and `withdraw` and `transfers` had none even with lost books. All three now say that the books may be behind, if the
+  ledger has that instruction or a later one that they do not (`books_that_lack_a_later_instruction_are_said_to_be_behind`, and the runbook's test).
+
+**Still open.** A payment is recorded only in the books, so a backup that lacks nothing else cannot be told from the latest. Mending that takes an instruction on the ledger for each payment, which a stalled
+ledger cannot take (`a_withdrawal_that_was_paid_after_the_last_backup_of_the_books_is_not_owed`, expected to fail).

@@ -9,10 +9,13 @@ This is the commands' part. The validators' part is that a verdict is on their d
 **Fix.** A share names the last result that its node saw as final. `share` and `balances` refuse a ledger without it, or without a verdict in the custodian's books, or a halt that its auditor has seen.
 
 That alone failed. A node notes a result in the background, and in one of three kills just after a fill none of the three had done so: one restarted validator then gave balances without the fill.
-So a stalled ledger must be read from the disks of enough validators to include one that signed for its last result: two of four.
+So a stalled ledger must be read from the disks of enough validators to include one that signed for its last result.
+
+**What a review found.** Two of four were asked for, which is enough only if both are honest, and one folder that was named twice counted as two. It now takes three different folders.
 
 **Not chosen.** The newest state on a node's disk is no test: it is written before the vote, and may never become final.
 
 **Test.** The runbook's `all_that_was_credited_is_in_a_balance_or_owed_or_paid`.
 
-**Cost.** A share's format. If every copy that is left is too old, the last resort gives nothing. Asking one running validator is no longer enough. With one disk left it takes `--no-other-copy`, and a result of the last moment can then be missed.
+**Cost.** A share's format. If every copy that is left is too old, the last resort gives nothing. Asking one running validator is no longer enough. With fewer than three disks left it takes `--no-other-copy`. With one, or a dishonest one of two, a result of the last moment can then be missed
+(`the_only_copy_that_is_left_is_refused_if_it_lacks_the_last_result`, expected to fail).

@@ -25,6 +25,8 @@ use serde::{Deserialize, Serialize};
 use crate::status_line::with_progress;
 
 const BOOKS: &str = "books.jsonl";
+pub const MAY_BE_BEHIND: &str = "THESE BOOKS MAY BE BEHIND, as the ledger has an instruction that was not given from \
+                                 them. Make sure that this was not paid from other ones";
 
 /// As they were when they were opened, with what this command has added.
 pub struct Books {
@@ -32,7 +34,7 @@ pub struct Books {
     venue: String,
     /// The transfers that were signed in this folder, by number. At most one of each number is on the ledger.
     signed: BTreeMap<u64, Vec<Instructed>>,
-    next_instruction: u64,
+    taken: BTreeSet<u64>,
     verdicts: BTreeMap<u64, SettledTransfer>,
     paid: BTreeSet<u64>,
     unwritten: Vec<Entry>,
@@ -88,9 +90,9 @@ impl Fate {
 impl Books {
     /// They are empty if the folder has none. This writes nothing.
     pub fn open(folder: &Path, venue: &Venue) -> Result<Self> {
-        let (path, (signed, next_instruction, verdicts, paid, unwritten)) = (folder.join(BOOKS), Default::default());
+        let (path, (signed, taken, verdicts, paid, unwritten)) = (folder.join(BOOKS), Default::default());
         let venue = venue.id.to_string();
-        let mut books = Self { folder: folder.into(), venue, signed, next_instruction, verdicts, paid, unwritten };
+        let mut books = Self { folder: folder.into(), venue, signed, taken, verdicts, paid, unwritten };
         let mut bytes = match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
             bytes => bytes.with_context(|| format!("cannot read {}", path.display()))?,
@@ -115,7 +117,7 @@ impl Books {
         match entry {
             Entry::Venue(_) => {}
             Entry::Signed(instructed) => self.signed.entry(instructed.sequence).or_default().push(instructed),
-            Entry::Taken(number) => self.next_instruction = self.next_instruction.max(number + 1),
+            Entry::Taken(number) => _ = self.taken.insert(number),
             Entry::Verdict(settled) => _ = self.verdicts.insert(settled.instructed.sequence, settled),
             Entry::Pay(number) => _ = self.paid.insert(number),
         }
@@ -171,7 +173,7 @@ impl Books {
 
     /// The ledger's next instruction has at least this number.
     pub fn next_instruction(&self) -> u64 {
-        self.next_instruction
+        self.taken.last().map_or(0, |number| number + 1)
     }
 
     /// The transfers that were signed in this folder under a number.
@@ -193,6 +195,13 @@ impl Books {
     /// Whether a command in this folder has said to pay it.
     pub fn is_paid(&self, number: u64) -> bool {
         self.paid.contains(&number)
+    }
+
+    /// The last instruction on the ledger that they do not know as their own. If there is one, they are an old copy or
+    /// not the only ones, and others may say "pay" for any withdrawal up to there.
+    pub fn last_given_elsewhere(&self, ledger: &Ledger) -> Option<u64> {
+        let is_signed = |number| self.fate(ledger, number).is_some_and(|(it, _)| self.signed(number).contains(&it));
+        (0..ledger.next_instruction()).rfind(|&number| !self.taken.contains(&number) && !is_signed(number))
     }
 
     /// The last slot in which they know of a verdict.

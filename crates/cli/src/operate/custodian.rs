@@ -16,7 +16,7 @@ use qm_market::{Account, Direction, MakerId, Slot, TraderId, Transfer};
 use qm_primitives::{NodeId, SigningKey, VerifyingKey};
 use qm_protocol::{Command, Epoch, Floor, Instruction, Memo, Operator, Transaction, Venue};
 
-use super::books::{Books, Fate, Turn};
+use super::books::{Books, Fate, MAY_BE_BEHIND, Turn};
 use super::card::Card;
 use super::consent::{Amount, Consent, Seats, describe, describe_transfer};
 use crate::audit::AuditFolder;
@@ -89,6 +89,7 @@ const PAID_AND_VOID: &str =
 
 /// A custodian that has read the ledger.
 struct Session {
+    folder: Folder,
     venue: Arc<Venue>,
     key: SigningKey,
     reader: Reader,
@@ -122,7 +123,7 @@ impl Custodian {
             books.write()?;
         }
         let (audit, waits) = (AuditFolder::of_custodian(&folder), !self.no_wait);
-        let mut session = Session { venue, key, reader, books, turn, waits, audit, archive: self.archive };
+        let mut session = Session { folder, venue, key, reader, books, turn, waits, audit, archive: self.archive };
         match self.task {
             Task::Admit { keys } => session.admit(&keys).await,
             Task::Deposit { account, amount, number } => {
@@ -274,18 +275,31 @@ impl Session {
         for accepted in report.accepted.iter().filter(|it| it.first <= slot) {
             tell!("This rests on a gap that was accepted: {accepted}");
         }
-        if self.books.is_paid(number) {
+        let is_news = self.book_payment(number).await.context("pay nothing yet. It is safe to repeat this command")?;
+        if !is_news {
             tell!("You have been told this before. If you paid then, do not pay again.");
-        } else {
-            self.books.note_paid(number);
-            self.books.write().context("pay nothing yet. It is safe to repeat this command")?;
+        } else if self.books.last_given_elsewhere(&self.reader.ledger) >= Some(number) {
+            tell!("{MAY_BE_BEHIND}.");
         }
         tell!("Covered, debited in slot {slot}, and verified by your auditor. Pay instruction {number} once.");
         Ok(())
     }
 
+    /// Says whether this command is the first to book it. Another may have done so since this one read the books.
+    async fn book_payment(&mut self, number: u64) -> Result<bool> {
+        let _turn = take_turn(&self.folder, &mut self.reader).await?;
+        self.books = Books::open(&self.folder.0, &self.venue)?;
+        if self.books.is_paid(number) {
+            return Ok(false);
+        }
+        self.books.note_verdicts(&self.reader.ledger);
+        self.books.note_paid(number);
+        self.books.write().map(|()| true)
+    }
+
     fn list_transfers(&self) -> Result<()> {
         let (ledger, report, mut list) = (&self.reader.ledger, self.audit.report(&self.venue)?, String::new());
+        let elsewhere = self.books.last_given_elsewhere(ledger);
         for (number, (instructed, fate)) in self.books.fates(ledger) {
             let is_paid = self.books.is_paid(number);
             let fate = match (fate, instructed.transfer.direction) {
@@ -297,6 +311,9 @@ impl Session {
                 (Fate::Done(slot), Direction::Deposit) => format!("credited in slot {slot}"),
                 (Fate::Done(slot), Direction::Withdrawal) => match report.vouches_for(slot) {
                     _ if is_paid => format!("covered in slot {slot}, and verified. You were told to pay it"),
+                    Ok(()) if elsewhere >= Some(number) => {
+                        format!("covered in slot {slot}, and verified. {MAY_BE_BEHIND}")
+                    }
                     Ok(()) => format!("covered in slot {slot}, and verified. No command here has said to pay it"),
                     Err(why) => format!("NOT VERIFIED, so do not pay. Debited in slot {slot}, but {why}"),
                 },

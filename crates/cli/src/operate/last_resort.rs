@@ -4,7 +4,7 @@
 //! [share](qm_node::BalanceShare) of that state, encrypted to that key and signed. Nothing has to be running: each
 //! party can read the ledger from a copy of a validator's data, which it checks against the genesis file.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use std::path::{Path, PathBuf};
 
@@ -107,10 +107,12 @@ impl LastResort {
             folder.0.display()
         );
         let Reader { ledger, is_stalled, .. } = Reader::open(&venue, folder.config()?.via, &self.ledger).await?;
-        // A result is on the disks of the quorum that signed for it. One of them that runs alone does not show it.
-        let needed = venue.genesis.validators.len() - venue.quorum() + 1;
+        // A result is on the disks of the quorum that signed for it. One of them that runs alone does not show it. So
+        // many may not have signed, and as many again may have signed and hand in an older copy.
+        let needed = 2 * (venue.genesis.validators.len() - venue.quorum()) + 1;
+        let copies = self.ledger.iter().map(std::fs::canonicalize).collect::<Result<BTreeSet<_>, _>>()?;
         ensure!(
-            !is_stalled || self.ledger.len() >= needed || self.no_other_copy,
+            !is_stalled || copies.len() >= needed || self.no_other_copy,
             "this ledger may be too old: it has stalled, and it takes the data of {needed} validators to be sure of its \
              last result. {LATER_COPY}. If fewer are left, add --no-other-copy"
         );
@@ -263,4 +265,28 @@ fn check_totals(ledger: &Ledger, read: &FinalBalances) -> Result<()> {
         );
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use qm_ledger::testing::Stage;
+    use tempfile::TempDir;
+
+    use super::*;
+
+    /// The one disk that is left is of the validator that had not signed for the last result. A trader has seen that
+    /// result, and the nodes died before they had noted it.
+    #[test]
+    #[should_panic(expected = "the last result is lost")]
+    fn the_only_copy_that_is_left_is_refused_if_it_lacks_the_last_result() {
+        let (mut stage, folder) = (Stage::opened(), TempDir::new().unwrap());
+        stage.slots(2);
+        let (copy, noted) = (stage.ledger.clone(), stage.ledger.hidden_state().slot);
+        stage.slots(1);
+        assert!(check_not_older(&copy, stage.ledger.hidden_state().slot, "a trader").is_err());
+        let books = Books::open(folder.path(), &stage.venue).unwrap();
+        let checked =
+            check_against_custodian(&copy, &books, &Report::default()).and(check_not_older(&copy, noted, "a node"));
+        assert!(checked.is_err(), "the last result is lost");
+    }
 }

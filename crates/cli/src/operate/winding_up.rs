@@ -18,7 +18,7 @@ use qm_ledger::Ledger;
 use qm_market::{Account, Balances, Direction, Holding, Transfer};
 use qm_node::FinalBalances;
 
-use super::books::{Books, Fate};
+use super::books::{Books, Fate, MAY_BE_BEHIND};
 use super::consent::describe_transfer;
 
 pub struct WindingUp {
@@ -45,6 +45,7 @@ impl WindingUp {
         let mut totals = BTreeMap::from_iter(Holding::all(venue.genesis.limits.assets).map(|it| (it, Sums::default())));
         let (mut fates, mut lines) = (books.fates(ledger), Vec::new());
         fates.extend(read.late_verdicts.iter().map(|it| (it.instructed.sequence, (it.instructed, Fate::of(it)))));
+        let elsewhere = books.last_given_elsewhere(ledger);
         for (number, (instructed, fate)) in fates {
             let Transfer { account, holding, amount, direction } = instructed.transfer;
             let sums = totals.entry(holding).or_default();
@@ -65,8 +66,8 @@ impl WindingUp {
                     sums.owed += amount;
                     let mut words =
                         format!("OWED. It was debited in slot {slot}, and no command here has said to pay it");
-                    if books.signed(number).is_empty() {
-                        words += ". It is not in these books, so make sure that it was not paid from other ones";
+                    if elsewhere >= Some(number) {
+                        words += &format!(". {MAY_BE_BEHIND}");
                     }
                     if let Err(why) = report.vouches_for(slot) {
                         words += &format!(". NOT VERIFIED: {why}");
@@ -84,6 +85,9 @@ impl WindingUp {
                     if covered == amount { words } else { format!("{words}, and {account} OWES YOU {short}") }
                 }
                 (Direction::Withdrawal, Fate::NotCovered(_), false) => "NOT COVERED".into(),
+                (Direction::Withdrawal, Fate::Void, false) if elsewhere >= Some(number) => {
+                    format!("never applied, or voided. {MAY_BE_BEHIND}")
+                }
                 (Direction::Withdrawal, _, false) => "never applied".into(),
             };
             lines.push(format!("{}: {words}.", describe_transfer(venue, &instructed)));
@@ -160,6 +164,38 @@ mod tests {
         assert!(said.contains("2.00 cash from trader 0: OWED") && said.contains("NOT VERIFIED"), "{said}");
         assert!(said.contains("opening 80.00 + deposits 0.50 = balances 77.50 + owed 2.00 + paid 1.00"), "{said}");
         assert!(wind_up(&stage, &books, 751).is_err());
+    }
+
+    /// Gives books that were copied just after the ledger took a withdrawal. The real ones went on to say "pay".
+    fn backup_before_a_payment(stage: &mut Stage, folder: &TempDir) -> Books {
+        let mut backup = Books::open(folder.path(), &stage.venue).unwrap();
+        transfer(stage, Direction::Withdrawal, 100);
+        backup.note_signed(stage.ledger.settled_transfers().next().unwrap().instructed);
+        backup
+    }
+
+    #[test]
+    fn books_that_lack_a_later_instruction_are_said_to_be_behind() {
+        let (mut stage, folder) = (Stage::opened(), TempDir::new().unwrap());
+        let mut backup = backup_before_a_payment(&mut stage, &folder);
+        assert!(!wind_up(&stage, &backup, 900).unwrap().1.contains("BEHIND"));
+        transfer(&mut stage, Direction::Deposit, 50);
+        assert!(wind_up(&stage, &backup, 950).unwrap().1.contains("BEHIND"));
+
+        // They are put back and used, and only what came before the hole stays in doubt.
+        transfer(&mut stage, Direction::Withdrawal, 200);
+        backup.note_taken(2);
+        let (_, said) = wind_up(&stage, &backup, 750).unwrap();
+        assert!(said.matches("BEHIND").count() == 1 && said.lines().next().unwrap().contains("BEHIND"), "{said}");
+    }
+
+    #[test]
+    #[should_panic(expected = "it would be paid twice")]
+    fn a_withdrawal_that_was_paid_after_the_last_backup_of_the_books_is_not_owed() {
+        let (mut stage, folder) = (Stage::opened(), TempDir::new().unwrap());
+        let backup = backup_before_a_payment(&mut stage, &folder);
+        let (_, said) = wind_up(&stage, &backup, 900).unwrap();
+        assert!(!said.contains("OWED"), "it would be paid twice: {said}");
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! All seven nodes mint cash for an accomplice, and the custodian's auditor is all that stands in their way.
 
 use qm_sim::adversary::{Colluder, CoverUp};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::last_resort::read_balances_from_the_dead;
 use crate::site::{Site, servers, take_turn};
@@ -31,10 +31,51 @@ fn mint(site: &Site, cover_up: CoverUp) {
     site.ok(&format!("custodian custodian deposit bob.json {units}.{cents:02} cash --no-wait"));
 }
 
+/// The slot whose result has the deposit that calls for minting, which is the only deposit.
+fn slot_of_minting(site: &Site) -> u64 {
+    let list = site.ok("custodian custodian transfers");
+    list.lines().find_map(|line| line.split_once("credited in slot ")?.1.parse().ok()).unwrap()
+}
+
+/// That of the custodian's auditor.
+fn own_report(site: &Site) -> Value {
+    serde_json::from_str(&site.run("audit show custodian/audit --json", "").1).unwrap()
+}
+
+fn has_slot(ranges: &Value, slot: u64) -> bool {
+    ranges.as_array().unwrap().iter().any(|range| (range[0].as_u64()..=range[1].as_u64()).contains(&Some(slot)))
+}
+
 /// Those that stand. On a busy machine an honest proof can be late too, and that finding is mended when it comes.
 fn findings(site: &Site) -> Vec<Value> {
-    let report: Value = serde_json::from_str(&site.run("audit show custodian/audit --json", "").1).unwrap();
+    let report = own_report(site);
     report["findings"].as_array().unwrap().iter().filter(|finding| finding["standing"] != "mended").cloned().collect()
+}
+
+/// A finding that has mended itself is still an alarm, until a person clears it.
+fn clear_mended_findings(site: &Site) {
+    for finding in own_report(site)["findings"].as_array().unwrap().iter().filter(|it| it["standing"] == "mended") {
+        let (first, last) = (&finding["first"], &finding["last"]);
+        site.ok(&format!("audit accept custodian/audit --by erin --reason late --slots {first}-{last}"));
+    }
+}
+
+/// An outsider's audit fails for this slot, and for no other once the honest proofs are in.
+fn is_the_only_slot_without_a_proof(site: &Site, slot: u64) {
+    let failed_audit = |range: &str| {
+        let (passed, report, _) = site.run(&format!("audit --genesis genesis.json --json {range}"), "");
+        assert!(!passed, "{report}");
+        serde_json::from_str::<Value>(&report).unwrap()
+    };
+    let report = failed_audit("");
+    assert!(has_slot(&report["uncovered"], slot), "{report}");
+    let last = report["asked"][0][1].as_u64().unwrap();
+    site.until("every honest proof", || {
+        let report = own_report(site);
+        (0..=last).all(|other| other == slot || has_slot(&report["covered"], other))
+    });
+    let report = failed_audit(&format!("--to {last}"));
+    assert_eq!(report["uncovered"], json!([[slot, slot]]), "{report}");
 }
 
 /// Waits for the custodian's auditor to find this, and gives the slot.
@@ -53,12 +94,13 @@ fn nobody_is_paid_after_a_result_that_is_never_proved_until_a_person_accepts_the
     site.write("consent", &site.ok(&format!("consent bob withdraw {LOOT}")));
     let pay = format!("custodian custodian withdraw bob.json {LOOT} --consent consent");
     site.refuses(&pay, "NOT VERIFIED");
-    let slot = until_found(&site, "unproved");
+    let slot = slot_of_minting(&site);
+    let is_the_colluders = |it: &Value| it["kind"] == "unproved" && has_slot(&json!([[it["first"], it["last"]]]), slot);
+    site.until("the auditor to find it unproved", || findings(&site).iter().any(is_the_colluders));
+    site.until("the auditor to be unhealthy", || site.monitor("auditor", "/health").contains("503"));
     assert!(site.ok("custodian custodian transfers").contains("NOT VERIFIED, so do not pay"));
 
-    let (passed, report, _) = site.run("audit --genesis genesis.json --json", "");
-    let report: Value = serde_json::from_str(&report).unwrap();
-    assert!(!passed && report["uncovered"] == serde_json::json!([[slot, slot]]), "{report}");
+    is_the_only_slot_without_a_proof(&site, slot);
     site.ok(&format!("audit --genesis genesis.json --to {}", slot - 1));
 
     // With no auditor running, the command is its own, and goes on from the same place.
@@ -66,12 +108,16 @@ fn nobody_is_paid_after_a_result_that_is_never_proved_until_a_person_accepts_the
     site.refuses(&pay, "has no proof on the ledger");
     site.start_auditor();
     site.until("the auditor to go on", || site.monitor("auditor", "/health").contains("audit accept"));
-    assert_eq!(findings(&site).len(), 1, "the restarts have left no gap");
+    assert!(findings(&site).iter().all(|finding| finding["kind"] != "gap"), "the restarts have left no gap");
+    site.until("no other finding to stand", || matches!(&findings(&site)[..], [only] if is_the_colluders(only)));
 
     let accept = "audit accept custodian/audit --by dana --reason rashly --slots";
     site.refuses(&format!("{accept} {slot}-{}", slot + 1000), "has said nothing of slot");
     site.ok(&format!("{accept} {slot}"));
-    site.until_healthy("auditor");
+    site.until("the auditor to be healthy", || {
+        clear_mended_findings(&site);
+        site.monitor("auditor", "/health").ends_with("ok\n")
+    });
     let paid = site.ok(&pay);
     assert!(paid.contains("by dana") && paid.contains("Pay instruction"), "{paid}");
     assert!(site.read("custodian/audit/accepted.jsonl").contains("rashly"));

@@ -4,7 +4,7 @@ use std::fs;
 
 use crate::site::Site;
 
-const LEDGER: &str = "--ledger validator0/data --ledger validator3/data";
+const LEDGER: &str = "--ledger validator0/data --ledger validator2/data --ledger validator3/data";
 
 /// Gives the lines of the custodian's table.
 pub fn read_balances_from_the_dead(site: &mut Site, operators: [&str; 3]) -> String {

@@ -4,7 +4,6 @@ use std::fs;
 use std::process::Command;
 
 use crate::site::{Site, take_turn};
-use crate::withdraw;
 
 const DEPOSIT: &str = "deposit bob.json 1000.00 cash";
 const LEDGER: &str = "--ledger validator1/data --ledger validator2/data --ledger validator3/data";
@@ -26,8 +25,9 @@ fn all_that_was_credited_is_in_a_balance_or_owed_or_paid() {
     site.write("bob.consent", &site.ok("consent bob withdraw 60000.00 cash"));
     let uncovered = "custodian custodian withdraw bob.json 60000.00 cash --consent bob.consent --no-wait";
     site.ok(uncovered);
-    assert!(withdraw(&site, "bob", "100.00 cash"));
+    of_two_commands_for_one_withdrawal_only_one_is_the_first_to_say_pay(&mut site);
     site.refuses(uncovered, "NOT COVERED");
+    a_validator_with_no_room_for_history_says_so(&mut site);
 
     site.names().iter().for_each(|name| site.stop(name));
     a_ledger_that_is_too_old_is_refused(&site);
@@ -41,6 +41,11 @@ fn all_that_was_credited_is_in_a_balance_or_owed_or_paid() {
     site.refuses(&format!("custodian custodian {DEPOSIT} {LEDGER}"), "nothing was sent");
     assert!(site.ok(&format!("{UNPAID} {LEDGER}")).contains("Pay instruction"));
     assert!(wind_up(&site).contains("owed 0.00 + paid 60100.00"));
+
+    fs::remove_file(site.path("custodian/books.jsonl")).unwrap();
+    for command in ["custodian custodian transfers", UNPAID] {
+        assert!(site.ok(&format!("{command} {LEDGER}")).contains("THESE BOOKS MAY BE BEHIND"));
+    }
 }
 
 /// Gives how many were credited.
@@ -80,11 +85,32 @@ fn deposit_at_once(site: &mut Site, folders: &[&str]) -> usize {
     clerks.iter().filter(has_credited).count()
 }
 
+fn of_two_commands_for_one_withdrawal_only_one_is_the_first_to_say_pay(site: &mut Site) {
+    site.write("consent", &site.ok("consent bob withdraw 100.00 cash"));
+    let (clerks, pay) = (["payer0", "payer1"], "withdraw bob.json 100.00 cash --consent consent");
+    clerks.iter().for_each(|clerk| site.start(clerk, &format!("custodian custodian {pay}")));
+    let said = clerks.map(|clerk| {
+        let said = || site.read(&format!("{clerk}.log"));
+        site.until("a withdrawal to end", || said().contains("Pay instruction") || said().contains("error:"));
+        said()
+    });
+    assert!(said.iter().all(|it| it.contains("Pay instruction") && !it.contains("BEHIND")), "{said:?}");
+    assert_eq!(said.concat().matches("told this before").count(), 1, "{said:?}");
+}
+
+fn a_validator_with_no_room_for_history_says_so(site: &mut Site) {
+    site.write("validator0/config.toml", &format!("keep_gb = 0\n{}", site.read("validator0/config.toml")));
+    site.start_unit("validator", "validator0");
+    site.until("the alarm", || site.read("validator0.log").contains("will soon be pruned"));
+}
+
 /// The custodian's books know better. So does a node, if the custodian has none.
 fn a_ledger_that_is_too_old_is_refused(site: &Site) {
     site.refuses("last-resort request custodian --ledger old --no-other-copy", "is too old");
     fs::remove_file(site.path("branch/books.jsonl")).unwrap();
-    site.refuses("last-resort request branch --ledger old", "the data of 2 validators");
+    for others in ["", "--ledger ./old --ledger old/", "--ledger validator1/data"] {
+        site.refuses(&format!("last-resort request branch --ledger old {others}"), "the data of 3 validators");
+    }
     site.write("request", &site.ok("last-resort request branch --ledger old --no-other-copy"));
     site.refuses("last-resort share node0 request --out node0.share --ledger old --no-other-copy", "is too old");
 }
