@@ -236,13 +236,15 @@ fn disks_stay_flat() {
 /// `QUILLMARK_SCHEDULES` says how many. Each seed that is `known_to_refuse` must break that promise just so many times.
 fn schedules_keep_every_promise(draw: fn(u64) -> Plan, flags: &str, known_to_refuse: &[(u64, usize)]) {
     let count = std::env::var("QUILLMARK_SCHEDULES").map_or(8, |text| text.parse().expect("a number"));
-    let mut failures = explore(0..count, draw);
+    let is_new = |(seed, _): &(u64, _)| known_to_refuse.iter().all(|(known, _)| known != seed);
+    let new = explore(0..count, draw).into_iter().filter(is_new);
+    let mut failures = Vec::from_iter(new.map(|(seed, broken)| format!("seed {seed}: {broken}")));
     for &(seed, times) in known_to_refuse.iter().filter(|&&(seed, _)| seed < count) {
         let broken = Vec::from_iter(simulate(&draw(seed)).broken_promises().iter().map(|broken| broken.promise));
-        assert_eq!(broken, vec!["no slot is refused needlessly"; times], "seed {seed}");
-        failures.retain(|&(other, _)| other != seed);
+        if broken != vec!["no slot is refused needlessly"; times] {
+            failures.push(format!("seed {seed} is known to refuse {times} times, but breaks {broken:?}"));
+        }
     }
-    let failures = Vec::from_iter(failures.iter().map(|(seed, broken)| format!("seed {seed}: {broken}")));
     let repeat = format!("to repeat one: cargo run --release -p qm-sim --example simulate -- {flags}SEED");
     assert!(failures.is_empty(), "{}\n{repeat}", failures.join("\n"));
 }
