@@ -48,13 +48,13 @@ pub(crate) struct Flow {
     fills: [u64; MAKERS as usize],
     market: ChaCha8Rng,
     orders: ChaCha8Rng,
-    instructions: u64,
+    instructions: Vec<Command>,
 }
 
 impl Flow {
     pub fn new(seed: u64) -> Self {
         let (market, orders) = (ChaCha8Rng::seed_from_u64(!seed), ChaCha8Rng::seed_from_u64(seed << 1));
-        Self { seed, announced: Slot(0), fills: [0; _], market, orders, instructions: 0 }
+        Self { seed, announced: Slot(0), fills: [0; _], market, orders, instructions: Vec::new() }
     }
 
     /// The orders for one slot.
@@ -118,7 +118,7 @@ impl Flow {
                 let operator = |seat| cast.secrets(Role::Newcomer(seat)).operator(format!("new{seat}:1"));
                 Custody::NewEpoch(seats.iter().map(|seat| (seat, operator(seat))).collect())
             }
-            _ if self.instructions == 0 => Custody::Admit(newcomer, cast.secrets_of(newcomer).account_keys()),
+            _ if self.instructions.is_empty() => Custody::Admit(newcomer, cast.secrets_of(newcomer).account_keys()),
             _ => Custody::Transfer(transfer(&mut self.market)),
         };
         commands.push((Role::Feed, self.instruct(cast, order)));
@@ -131,10 +131,18 @@ impl Flow {
             Custody::NewEpoch(seats) => seats.iter().map(|&(seat, _)| cast.secrets(Role::Newcomer(seat))).collect(),
             _ => Vec::new(),
         };
-        let instruction = Instruction::new(self.instructions, command);
-        self.instructions += 1;
+        let instruction = Instruction::new(self.instructions.len() as u64, command);
         let consents = consenting.iter().map(|party| party.identity.signature(&cast.venue.id, &instruction)).collect();
-        Feed::new(&cast.venue, cast.keyring.custodian().identity).instruction(instruction, consents)
+        let command = Feed::new(&cast.venue, cast.keyring.custodian().identity).instruction(instruction, consents);
+        self.instructions.push(command.clone());
+        command
+    }
+
+    /// What the custodian must send again for its new epoch to begin, if the ledger has only `applied` instructions.
+    /// One that was lost on its way to every relay holds up all the rest, and is its sender's to repeat.
+    pub fn overdue(&self, plan: &Plan, applied: u64) -> Vec<Command> {
+        let needed = plan.new_epoch.map_or(0, |(at, _)| at + 3);
+        self.instructions.iter().take(needed as usize).skip(applied as usize).cloned().collect()
     }
 }
 

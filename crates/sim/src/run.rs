@@ -28,6 +28,8 @@ pub(crate) const START: Time = Time(1_800_000_000_000_000);
 const OPENING_LIMIT: Duration = Duration::from_secs(60);
 /// A run ends as soon as the venue is well again, and at the latest this long after the last fault and order.
 const RECOVERY_LIMIT_SLOTS: u64 = 40;
+/// This far into that time, an instruction that is not on the ledger has been lost.
+const REMINDER_SLOTS: u64 = 5;
 
 enum Cue {
     Feed(Slot),
@@ -36,6 +38,8 @@ enum Cue {
     Strike(Fault),
     Heal(Fault),
     BackUp,
+    /// The custodian looks whether its new epoch has begun.
+    Remind,
     /// Ends the run if the venue has recovered.
     Look,
 }
@@ -160,6 +164,7 @@ impl Run {
         for slot in quiet..quiet + RECOVERY_LIMIT_SLOTS {
             cue(at(slot * SLOT_MS + SLOT_MS * 9 / 10), Cue::Look);
         }
+        cue(at((quiet + REMINDER_SLOTS) * SLOT_MS), Cue::Remind);
     }
 
     fn take(&mut self, cue: Cue) {
@@ -180,6 +185,11 @@ impl Run {
             Cue::Strike(fault) => self.strike(&fault),
             Cue::Heal(fault) => self.heal(&fault),
             Cue::BackUp => self.cast.back_up(),
+            Cue::Remind => {
+                for command in self.flow.overdue(&self.record.plan, self.record.ledger.next_instruction()) {
+                    self.command(Role::Feed, command);
+                }
+            }
             Cue::Look if self.record.has_recovered() => self.cues.clear(),
             Cue::Look => {}
         }
