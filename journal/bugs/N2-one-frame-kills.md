@@ -24,5 +24,10 @@ Snapshots and messages between nodes are still bounded only by 256 MB.
 `all_that_one_relay_may_have_waiting_holds_a_node_up_for_under_a_slot`. That nothing honest is lost: `the_longest_honest_messages_are_taken_at_every_size_of_venue` and
 `a_shell_takes_all_that_honest_processes_send_each_other`. On real processes, the three tests of single frames in `cli/tests/hostile`. The fuzzer for frames [measures memory and time](../fuzzing.md).
 
+**What a review found.** Only three simulated runs were held against the table, so a message on a rare path could have been left out unseen. Now every run is, as the promise "a shell reads what honest processes send".
+CI tried only a node that is called, and not a server that calls its archive: `an_archive_that_is_called_cannot_have_its_caller_decode_what_it_did_not_ask_for` and
+`no_server_takes_an_archives_answer_to_a_client_from_anybody` do the rest. What is left is shown by `a_certificate_that_is_taken_needs_little_more_memory_than_its_length` and
+`a_node_of_a_tiny_venue_takes_no_message_of_the_greatest_length`, which are expected to fail.
+
 **A replay afterwards.** 3,000 traders, each with its own links, played 20 slots of 4 s on four cores of a very busy machine. No promise was broken and no slot refused. In one run, beside a compiler, 11 of 600 orders
 missed their slots. In a second none did, nor in one of the build before this change.

@@ -14,3 +14,6 @@ the processor time that nobody else wants.
 
 **Tests.** `a_flood_of_guests_or_from_one_peer_costs_the_others_about_as_long_as_their_own_letters_take`, and over sockets `a_listed_peers_message_passes_all_that_guests_have_waiting`. In the case that first showed
 it, `a_stranger_who_floods_two_validators_with_forged_notices_does_not_stop_the_ledger`, the validator now took 712 blocks in 40 s, and all 18 orders were served.
+
+**What a review found.** It still holds beside the messages that were added since. Under forged notices, forged certificates (`Seen`) and false times (`Clock`), a validator took 715, 617 and 717 blocks in 40 s, and every
+order was served. The last two are new tests in `cli/tests/hostile`, which are run by hand.

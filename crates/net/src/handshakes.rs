@@ -112,4 +112,22 @@ mod tests {
     fn a_listed_peers_handshakes_outlast_a_flood_from_any_number_of_addresses() {
         assert!(lasts(true, |nth| Ipv4Addr::from_bits(nth).into()));
     }
+
+    /// A known issue: until a listed peer has called, its address is known only if it is listed by that.
+    #[test]
+    #[should_panic(expected = "a flood ends the peer's handshake")]
+    fn the_first_handshakes_of_a_peer_that_is_listed_by_name_outlast_a_flood_from_many_addresses() {
+        assert!(lasts(false, |nth| Ipv4Addr::from_bits(nth).into()), "a flood ends the peer's handshake");
+    }
+
+    /// A known issue: until a key is proved, nothing tells calls from one address apart.
+    #[test]
+    #[should_panic(expected = "a flood ends the peer's handshake")]
+    fn a_listed_peers_handshake_outlasts_a_flood_from_its_own_address() {
+        let mut handshakes = Handshakes::default();
+        for caller in ["honest"].into_iter().chain(["flood"; 100]) {
+            handshakes.add(Ipv4Addr::LOCALHOST.into(), true, |_| caller);
+        }
+        assert_eq!(handshakes.next_to_go(), Some("flood"), "a flood ends the peer's handshake");
+    }
 }

@@ -140,6 +140,9 @@ impl Run {
         self.record.proofs = self.cast.proofs();
         self.record.objections = self.ordering.objections;
         self.record.trace = self.world.trace().to_vec();
+        for unlisted in &self.world.unlisted {
+            self.wire.see_unlisted(&self.record, self.cast.roles(), unlisted);
+        }
         self.record.on_the_wire = self.wire.broken;
         self.record
     }

@@ -340,15 +340,34 @@ fn under_flood(site: &Site, callers: &[(SigningKey, String)], message: &Message)
     during
 }
 
+fn assert_a_flood_at_two_validators_stops_nothing(message: LedgerMessage) {
+    let _turn = take_turn();
+    let site = open();
+    let callers = Vec::from_iter((0..2 * 240).map(|nth| (stranger(), format!("validator{}", nth % 2))));
+    assert!(all_served(&under_flood(&site, &callers, &Message::Ledger(message))));
+}
+
 #[test]
 #[ignore = "floods a whole venue"]
 fn a_stranger_who_floods_two_validators_with_forged_notices_does_not_stop_the_ledger() {
-    let _turn = take_turn();
-    let site = open();
     let notice = Notice { epoch: Epoch(0), node: NodeId::new(0).unwrap(), says: Says::Ready };
     let forged = LedgerMessage::Submit(Transaction::Notice(stranger().sign(&Digest::default(), notice)));
-    let callers = Vec::from_iter((0..2 * 240).map(|nth| (stranger(), format!("validator{}", nth % 2))));
-    assert!(all_served(&under_flood(&site, &callers, &Message::Ledger(forged))));
+    assert_a_flood_at_two_validators_stops_nothing(forged);
+}
+
+/// Each is ahead of the ledger, so it is hashed and a signature is checked.
+#[test]
+#[ignore = "floods a whole venue"]
+fn a_stranger_who_floods_two_validators_with_forged_certificates_does_not_stop_the_ledger() {
+    let mut forged = false_certificate(250);
+    forged.header.height = u64::MAX;
+    assert_a_flood_at_two_validators_stops_nothing(LedgerMessage::Seen(forged));
+}
+
+#[test]
+#[ignore = "floods a whole venue"]
+fn a_stranger_who_floods_two_validators_with_a_false_time_does_not_stop_the_ledger() {
+    assert_a_flood_at_two_validators_stops_nothing(LedgerMessage::Clock(Time(u64::MAX)));
 }
 
 /// No key is needed, so a firewall that lets in the venue's own machines lets a corrupt relay or node do this.

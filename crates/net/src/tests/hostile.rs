@@ -4,7 +4,7 @@ use std::sync::mpsc::{Sender, channel};
 
 use qm_market::Limits;
 use qm_matching::Shape;
-use qm_protocol::{Admission, Blueprint, Keyring, Kind, Recipient, Venue};
+use qm_protocol::{Admission, ArchiveId, Blueprint, Keyring, Kind, Recipient, ValidatorId, Venue};
 
 use super::*;
 use crate::link::Lane;
@@ -44,11 +44,15 @@ async fn until(holds: impl Fn() -> bool) {
     tokio::time::timeout(Duration::from_secs(60), wait).await.unwrap();
 }
 
+fn tiny_venue() -> Venue {
+    let blueprint = Blueprint::new(Limits::default(), Shape::for_peak(4, 2, 32, 2).unwrap(), qm_proof::Params::toy());
+    Venue::new(blueprint.found(&Keyring::new(&[1; 32]))).unwrap()
+}
+
 /// Neither frame is a message, so a receiver that decoded one would end the link.
 #[tokio::test]
 async fn a_kind_or_a_length_that_the_sender_may_not_send_is_never_decoded() {
-    let blueprint = Blueprint::new(Limits::default(), Shape::for_peak(4, 2, 32, 2).unwrap(), qm_proof::Params::toy());
-    let venue = Venue::new(blueprint.found(&Keyring::new(&[1; 32]))).unwrap();
+    let venue = tiny_venue();
     let (relay, mut node) = (Party::new(1), Party::new(2));
     node.settings.admission = Admission::new(&venue, Recipient::Node);
     let mut shell = node.start(&[(&relay, false)]);
@@ -67,6 +71,87 @@ async fn a_kind_or_a_length_that_the_sender_may_not_send_is_never_decoded() {
         drop(stream);
         assert!(matches!(next(&mut shell).await, Event::Disconnected(peer) if peer == sender));
     }
+}
+
+/// It is the server that calls, with the watch on its archives.
+#[tokio::test]
+async fn an_archive_that_is_called_cannot_have_its_caller_decode_what_it_did_not_ask_for() {
+    let (mut archive, mut watch) = (Party::new(1), Party::new(2));
+    archive.peer = Peer::Archive(ArchiveId(0));
+    watch.settings = Settings::new(watch.settings.identity, &tiny_venue(), Recipient::Watch);
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    archive.endpoint.address = listener.local_addr().unwrap().to_string();
+    let mut shell = watch.start(&[(&archive, true)]);
+    let tls = Tls::new(archive.settings.identity).unwrap();
+    let (mut stream, _) = tls.accept(listener.accept().await.unwrap().0).await.unwrap();
+    stream.read_exact(&mut [0; 41]).await.unwrap();
+    write(&mut stream, &encode(&1u64)).await.unwrap();
+    connected(&mut shell).await;
+    for (start, length) in [([21u8, 0], 100), ([21, 1], 100), ([21, 2], MB), ([21, 0], 16 * MB)] {
+        write(&mut stream, &encode(&[&start[..], &vec![5; length - 2]].concat())).await.unwrap();
+    }
+    let progress = Message::FromArchive(qm_protocol::FromArchive::Progress(Default::default()));
+    write(&mut stream, &frame(&progress)).await.unwrap();
+    assert_eq!(message(&mut shell).await, progress);
+}
+
+/// That kind is the one that swells most, and no server asks for it.
+#[test]
+fn no_server_takes_an_archives_answer_to_a_client_from_anybody() {
+    let (venue, node) = (tiny_venue(), Peer::Node(qm_primitives::NodeId::new(0).unwrap()));
+    let listed = [node, Peer::Validator(ValidatorId(0)), Peer::Relay(RelayId(0)), Peer::Archive(ArchiveId(0))];
+    for server in [Recipient::Node, Recipient::Validator, Recipient::Relay, Recipient::Archive, Recipient::Watch] {
+        for from in listed.into_iter().chain([Peer::Guest(1)]) {
+            assert_eq!(Admission::new(&venue, server).longest(from, Kind::Recalled), 0, "{server:?} from {from}");
+        }
+    }
+}
+
+/// A known issue: a guest keeps its place for as long as it sends heartbeats.
+#[tokio::test]
+#[should_panic(expected = "idle strangers keep a newcomer out")]
+async fn strangers_who_say_nothing_cannot_take_every_guests_place() {
+    let mut host = Party::new(1);
+    host.settings.bounds.guests = 4;
+    let mut shell = host.start(&[]);
+    let mut strangers = Vec::new();
+    for _ in 0..4 {
+        strangers.push(host.raw_call().await.unwrap());
+        connected(&mut shell).await;
+    }
+    for stream in &mut strangers {
+        _ = write(stream, &crate::frame::HEARTBEAT).await;
+    }
+    let newcomer = host.raw_call_as(SigningKey::from_seed(&[9; 32])).await;
+    assert!(newcomer.is_ok(), "idle strangers keep a newcomer out");
+}
+
+/// A known issue. `cli/tests/hostile` allows a stranger's frame 16 times its length.
+#[test]
+#[should_panic(expected = "times its length")]
+fn a_certificate_that_is_taken_needs_little_more_memory_than_its_length() {
+    use qm_protocol::{Bulletin, Certificate, Halt, Header};
+    let (parent, block) = Default::default();
+    let bulletins = vec![Bulletin::Halted(Halt { void_from: Slot(0) }); 50_000];
+    let header = Header { height: 1, time: Time(0), parent, block, bulletins, checkpoint: None };
+    let bytes = encode(&Message::Missed(Certificate { header, signatures: Vec::new() }));
+    let longest = Admission::new(&tiny_venue(), Recipient::Node).longest(Peer::Validator(ValidatorId(0)), Kind::Missed);
+    if let (true, Ok(Message::Missed(taken))) = (bytes.len() <= longest, crate::frame::decode(Kind::Missed, &bytes)) {
+        let times = size_of_val(&taken.header.bulletins[..]) / bytes.len();
+        assert!(times <= 16, "it takes {times} times its length");
+    }
+}
+
+/// A known issue: their bound does not follow from the genesis file.
+#[test]
+#[should_panic(expected = "[Snapshot, Work, Fetched] may be as long as any frame")]
+fn a_node_of_a_tiny_venue_takes_no_message_of_the_greatest_length() {
+    let (node, validator) = (Peer::Node(qm_primitives::NodeId::new(0).unwrap()), Peer::Validator(ValidatorId(0)));
+    let admission = Admission::new(&tiny_venue(), Recipient::Node);
+    let paths = [(validator, Kind::Snapshot), (node, Kind::Work), (node, Kind::Fetched)].into_iter();
+    let unbounded = paths.filter(|&(from, kind)| admission.longest(from, kind) == qm_protocol::LONGEST_MESSAGE_BYTES);
+    let unbounded = Vec::from_iter(unbounded.map(|(_, kind)| kind));
+    assert!(unbounded.is_empty(), "{unbounded:?} may be as long as any frame");
 }
 
 #[tokio::test]

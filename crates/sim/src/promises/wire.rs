@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 use qm_market::{MakerId, Slot, TraderId};
 use qm_mpc::{JobId, Kind, Purpose, Reveal};
 use qm_primitives::Digest;
-use qm_protocol::{LedgerMessage, Message, Says, ToRelay, Transaction};
+use qm_protocol::{LedgerMessage, Message, Peer, Says, ToRelay, Transaction};
 
 use super::promise;
+use crate::world::Unlisted;
 use crate::{Broken, Record, Role};
 
 /// Somewhere that only one thing may ever be said.
@@ -33,6 +34,20 @@ pub struct Wire {
 }
 
 impl Wire {
+    /// `roles` are in the order of their machines.
+    pub fn see_unlisted(&mut self, record: &Record, roles: &[Role], &Unlisted { from, to, peer, kind }: &Unlisted) {
+        use qm_protocol::Kind::{BareReceipt, Body, Fetched, Proof, ShortToNode, Work};
+        let (from, to) = (roles[from.0], roles[to.0]);
+        // A node is a guest while its seat changes hands, and no core heeds these from a guest.
+        let is_unseated = from.is_node()
+            && matches!(peer, Peer::Guest(_))
+            && matches!(kind, Work | ShortToNode | Proof | Fetched | BareReceipt | Body);
+        // A corrupt process may be answered what an honest one in its place would never ask.
+        let is_no_loss = is_unseated || record.plan.is_corrupt(from) || record.plan.is_corrupt(to);
+        let promise = "a shell reads what honest processes send";
+        promise!(self.broken, promise, is_no_loss, "{to:?} drops {kind:?} from {from:?}, whom it calls {peer}");
+    }
+
     pub fn see(&mut self, record: &Record, from: Role, message: &Message) {
         if record.plan.is_corrupt(from) {
             return;

@@ -11,8 +11,9 @@ use std::any::Any;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use borsh::BorshSerialize;
 use qm_primitives::{ClockStep, Time, VerifyingKey};
-use qm_protocol::{Core, Message, Peer, WorkerId};
+use qm_protocol::{Admission, Core, Kind, Message, Peer, WorkerId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -37,6 +38,15 @@ pub enum Happening {
     Sent(MachineId, Box<Message>),
     /// A core halted its process.
     Halt(MachineId, String),
+}
+
+/// A message that a core was given, though a real shell would have dropped it unread.
+pub(crate) struct Unlisted {
+    pub from: MachineId,
+    pub to: MachineId,
+    /// What the receiver calls the sender.
+    pub peer: Peer,
+    pub kind: Kind,
 }
 
 struct Machine {
@@ -78,6 +88,7 @@ enum Entry {
         set_for: Time,
     },
     Arrival {
+        from: MachineId,
         to: MachineId,
         link: LinkId,
         message: Message,
@@ -104,6 +115,9 @@ pub struct World {
     pub(crate) load: Load,
     /// Sees all that main cores are given.
     pub(crate) listener: Option<Listener>,
+    /// What each machine's shell would take. Its core is given the rest too, as it must be safe without that help.
+    pub(crate) admissions: BTreeMap<MachineId, Admission>,
+    pub(crate) unlisted: Vec<Unlisted>,
 }
 
 type Listener = Box<dyn FnMut(MachineId, Time, &Input)>;
@@ -111,6 +125,14 @@ type Listener = Box<dyn FnMut(MachineId, Time, &Input)>;
 const DIAL_PERIOD: Duration = Duration::from_millis(100);
 /// The most that a worker takes to get to a note.
 const WORKER_LAG_US: u64 = 200;
+
+/// Whether a real shell would read this message, going by its first two bytes and its length.
+fn is_read(admission: &Admission, from: Peer, message: &Message) -> bool {
+    let mut start = [0; 2];
+    // It fails for lack of room once it has written those.
+    _ = message.serialize(&mut start.as_mut_slice());
+    Kind::of(&start) == Some(message.kind()) && admission.admits(from, message)
+}
 
 impl World {
     /// An empty world.
@@ -125,6 +147,8 @@ impl World {
             happenings: Vec::new(),
             load: Load::default(),
             listener: None,
+            admissions: BTreeMap::new(),
+            unlisted: Vec::new(),
         };
         world.enter(start, Entry::Dial);
         world
@@ -279,9 +303,12 @@ impl World {
             }
             Entry::Step { to, life, effects } if self.machines[to.0].life == life => self.carry_out(to, effects),
             Entry::Input { .. } | Entry::Alarm { .. } | Entry::Step { .. } => {}
-            Entry::Arrival { to, link, message } => {
-                if let Some(from) = self.network.sender(link, to) {
-                    self.feed(to, None, Input::Message(from, message));
+            Entry::Arrival { from, to, link, message } => {
+                if let Some(peer) = self.network.sender(link, to) {
+                    if self.admissions.get(&to).is_some_and(|admission| !is_read(admission, peer, &message)) {
+                        self.unlisted.push(Unlisted { from, to, peer, kind: message.kind() });
+                    }
+                    self.feed(to, None, Input::Message(peer, message));
                 }
             }
             Entry::Dial => {
@@ -341,7 +368,7 @@ impl World {
     fn send(&mut self, from: MachineId, peers: &[Peer], message: &Message) {
         for &peer in peers {
             for (at, to, link) in self.network.carry(self.now, from, peer, message, &mut self.rng) {
-                self.enter(at, Entry::Arrival { to, link, message: message.clone() });
+                self.enter(at, Entry::Arrival { from, to, link, message: message.clone() });
             }
         }
     }
