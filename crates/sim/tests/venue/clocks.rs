@@ -43,3 +43,20 @@ fn validators_that_were_all_down_learn_from_the_nodes_or_the_relays_for_how_long
         record.assert_promises_kept();
     }
 }
+
+#[test]
+fn a_validator_that_starts_an_hour_fast_takes_the_time_from_blocks_and_makes_up_a_quorum() {
+    let plan = Plan::calm(65, 12).with(1200..2200, [Role::Validator(0)], KILL);
+    let plan = plan.with(1500..11_000, [Role::Validator(0)], Harm::Skew(HOUR_MS));
+    costs_no_slot(&plan.with(5000..10_000, [Role::Validator(2)], KILL));
+}
+
+#[test]
+fn trading_goes_on_after_all_the_validators_or_all_the_nodes_had_wrong_clocks() {
+    let validators = Vec::from_iter((0..4).map(Role::Validator));
+    let nodes = Vec::from_iter(Role::nodes(0..7));
+    for (wrong, error) in [(&validators, -HOUR_MS), (&nodes, -HOUR_MS), (&nodes, HOUR_MS)] {
+        let record = simulate(&Plan::calm(66, 20).with(1200..9200, wrong.clone(), Harm::Skew(error)));
+        assert!(record.slashings.is_empty() && record.refused().iter().all(|slot| slot.0 < 12));
+    }
+}
