@@ -14,4 +14,6 @@ Refusing such blocks was the first idea, but the ledger would then stand still f
 
 **What a review found.** A validator in doubt took each final block's time as its own. A leader may date its block half a second ahead, so while the clocks were wrong one corrupt validator could add that much at each of its turns, all the way to the wrong time. A block now counts for half a second less, which an honest voter had reached. A validator that has the time only from blocks is then a little behind, so it waits before it votes, where it would have refused: `a_corrupt_leader_cannot_walk_the_ledgers_time_towards_the_validators_wrong_clocks`.
 
+It also found the same fault at the nodes. A slot was sealed as soon as every node that was up had signed, so if all their clocks were fast they used up slots as quickly as blocks came, and those stayed used. Now no slot is sealed more than ten seconds before its close by the validators' time. The cost is that nothing trades while all the validators' clocks are over ten seconds slow. Tests: `nodes_whose_clocks_are_all_fast_use_up_only_ten_seconds_of_slots` and `trading_goes_on_after_all_the_validators_or_all_the_nodes_had_wrong_clocks`.
+
 **What no validator can know.** If a quorum's clocks are wrong, and so are those of three nodes, all the evidence agrees. The same goes for the relays or guests whose word stands in when the nodes are down, for steps of under five seconds that add up, and for a venue's first block. These tests are expected to fail: `an_hour_on_the_clocks_of_the_validators_and_of_three_nodes_does_not_outlast_itself`, `short_steps_of_all_their_clocks_do_not_add_up` and `a_stranger_cannot_confirm_the_wrong_clocks_of_validators_that_start_alone`.

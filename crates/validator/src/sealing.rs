@@ -26,6 +26,8 @@ const GRACE: Duration = Duration::from_millis(250);
 const PATIENCE: Duration = Duration::from_millis(750);
 /// A node counts as up for this long after its last receipt, and two slots more.
 const UP_FOR: Duration = Duration::from_secs(1);
+/// No slot is sealed longer than this before its close. Nodes whose clocks were all fast would use up slots for good.
+const EARLIEST: Duration = Duration::from_secs(10);
 /// Receipts are kept for this many slots after the next, as nodes may see a seal before this validator does.
 const SLOTS_AHEAD: u64 = 2;
 
@@ -131,7 +133,7 @@ impl Sealing {
     pub fn due(&self, schedule: &Schedule) -> Time {
         if self.nodes().covers(self.required | self.returning) {
             // Three receipts include an honest node's word that the slot has closed.
-            self.since
+            self.since.max(schedule.close(self.slot) - EARLIEST)
         } else {
             self.cutoff(schedule)
         }
@@ -146,7 +148,7 @@ impl Sealing {
     pub fn judge(&self, now: Time, schedule: &Schedule, seen: Time, nodes: NodeSet) -> Judgement {
         // An honest leader may have got a receipt this much later than its voters did.
         let margin = grace(schedule) / 2;
-        let cutoff = self.cutoff(schedule);
+        let (cutoff, earliest) = (self.cutoff(schedule), schedule.close(self.slot) - EARLIEST);
         let censored = self.receipts().filter(|(full, arrived)| {
             let node = full.receipt.body.node;
             let by = if self.required.contains(node) { cutoff.max(seen) } else { seen };
@@ -157,6 +159,8 @@ impl Sealing {
             Judgement::Censors(censored)
         } else if !nodes.covers(self.required) && now < cutoff - margin {
             Judgement::Wait(Some(cutoff - margin))
+        } else if now < earliest {
+            Judgement::Wait(Some(earliest))
         } else {
             Judgement::Sound
         }
