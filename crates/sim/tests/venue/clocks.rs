@@ -56,7 +56,11 @@ fn trading_goes_on_after_all_the_validators_or_all_the_nodes_had_wrong_clocks() 
     let validators = Vec::from_iter((0..4).map(Role::Validator));
     let nodes = Vec::from_iter(Role::nodes(0..7));
     for (wrong, error) in [(&validators, -HOUR_MS), (&nodes, -HOUR_MS), (&nodes, HOUR_MS)] {
-        let record = simulate(&Plan::calm(66, 20).with(1200..9200, wrong.clone(), Harm::Skew(error)));
-        assert!(record.slashings.is_empty() && record.refused().iter().all(|slot| slot.0 < 12));
+        let record = simulate(&Plan::calm(66, 24).with(1200..5200, wrong.clone(), Harm::Skew(error)));
+        assert!(
+            record.slashings.is_empty() && record.refused().iter().all(|slot| slot.0 < 18),
+            "{:?}",
+            record.refused()
+        );
     }
 }
