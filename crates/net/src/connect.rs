@@ -26,8 +26,8 @@ use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, warn};
 
 use crate::Cable;
+use crate::callers::Callers;
 use crate::frame::LinkError;
-use crate::handshakes::Handshakes;
 use crate::link::Lane;
 use crate::links::{Admitted, Links};
 use crate::tls::Stream;
@@ -75,7 +75,7 @@ pub(crate) fn bind(runtime: &Runtime, address: &str) -> io::Result<TcpListener> 
 
 /// Takes every call. If there are then too many handshakes, one of them makes way.
 pub(crate) async fn keep_answering(links: Arc<Links>, listener: TcpListener) {
-    let (mut handshakes, (finish, mut finished)) = (Handshakes::default(), mpsc::unbounded_channel());
+    let (mut handshakes, (finish, mut finished)) = (Callers::default(), mpsc::unbounded_channel());
     loop {
         let (socket, from) = match listener.accept().await {
             Ok((socket, from)) => (socket, from.ip().to_canonical()),
@@ -125,8 +125,7 @@ async fn answer(links: &Arc<Links>, socket: TcpStream, from: IpAddr) -> io::Resu
     if hello.joins != 0 {
         return links.attach_bulk(hello.joins, key, stream);
     }
-    let Admitted { link, drain } = links.admit(key, false, hello.two_lanes)?;
-    links.called_from(&link, from);
+    let Admitted { link, drain } = links.admit(key, Some(from), hello.two_lanes)?;
     let links = links.clone();
     links.runtime_for(link.peer, Lane::Urgent).spawn(async move {
         match within(PATIENCE, send(&mut stream, &link.id)).await {
@@ -158,6 +157,16 @@ pub(crate) async fn keep_dialling(links: Arc<Links>, peer: Peer, endpoint: Endpo
     }
 }
 
+/// The addresses behind a listed one. It goes on asking until there are some.
+pub(crate) async fn look_up(address: &str) -> Vec<IpAddr> {
+    loop {
+        match tokio::net::lookup_host(address).await {
+            Ok(found) => return found.map(|address| address.ip().to_canonical()).collect(),
+            Err(_) => sleep(SLOWEST_REDIAL).await,
+        }
+    }
+}
+
 fn needs_link(links: &Links, peer: Peer) -> bool {
     links.link_to(peer).is_none_or(|link| link.is_doubtful())
 }
@@ -179,7 +188,7 @@ async fn dial(links: &Arc<Links>, peer: Peer, endpoint: &Endpoint) -> io::Result
     send(&mut stream, &hello).await?;
     let refused = |_| io::Error::other("the call was refused: the peer is full, or has another genesis file");
     let joins = within(patience, stream.read_u64_le()).await.map_err(refused)?;
-    let Admitted { link, drain } = links.admit(endpoint.key, true, hello.two_lanes)?;
+    let Admitted { link, drain } = links.admit(endpoint.key, None, hello.two_lanes)?;
     tokio::spawn(link.clone().serve(links.clone(), Lane::Urgent, stream, drain));
     if !hello.two_lanes {
         return Ok(());

@@ -34,6 +34,8 @@ pub(crate) enum LinkError {
     Stuck,
     #[error("guests hold too much memory, and this one has held some for longest")]
     OverBudget,
+    #[error("the guests' places are all taken, and its address has most of them")]
+    MadeWay,
     #[error("its second connection was not made")]
     NoBulk,
     #[error("this side hung up")]

@@ -12,12 +12,12 @@
 
 mod budget;
 mod cable;
+mod callers;
 mod clock;
 mod connect;
 mod disk;
 mod driver;
 mod frame;
-mod handshakes;
 mod hush;
 mod inbox;
 mod link;

@@ -19,6 +19,7 @@ use tokio_util::sync::CancellationToken;
 use tracing::{debug, error, info, warn};
 
 use crate::budget::{Allowance, Budget};
+use crate::callers::{Call, Callers};
 use crate::connect::{self, PATIENCE};
 use crate::frame::{self, Frame, LinkError};
 use crate::hush::Hush;
@@ -71,6 +72,9 @@ struct Table {
     awaiting_bulk: HashMap<(u64, VerifyingKey), oneshot::Sender<Stream>>,
     links_made: u64,
     quotas: HashMap<Peer, Quota>,
+    /// The guests that are up, by the address that they called from.
+    guests: Callers<Peer>,
+    guest_calls: HashMap<Peer, Call>,
 }
 
 /// What a listed peer may have waiting for the core. It outlasts the peer's links, so a new call gains it nothing.
@@ -82,8 +86,9 @@ struct Quota {
 struct Acquaintance {
     endpoint: Endpoint,
     dial: bool,
-    /// The address that it is listed at, unless that is a name, and the one that it last called from.
-    homes: [Option<IpAddr>; 2],
+    /// The addresses that it is listed at.
+    homes: Vec<IpAddr>,
+    last_called_from: Option<IpAddr>,
     forgotten: CancellationToken,
 }
 
@@ -183,14 +188,8 @@ impl Links {
 
     /// Whether a listed peer is likely to call from this address.
     pub fn is_home(&self, address: IpAddr) -> bool {
-        self.table.read().known.values().any(|known| known.homes.contains(&Some(address)))
-    }
-
-    /// Notes where a link's call came from.
-    pub fn called_from(&self, link: &Link, address: IpAddr) {
-        if link.holding.is_none() {
-            self.table.write().known.entry(link.peer).and_modify(|known| known.homes[1] = Some(address));
-        }
+        let is_home = |known: &Acquaintance| known.homes.contains(&address) || known.last_called_from == Some(address);
+        self.table.read().known.values().any(is_home)
     }
 
     pub fn deliver(&self, link: &Link, message: Message, ticket: Ticket) {
@@ -223,16 +222,27 @@ impl Links {
             self.threads.urgent.spawn(forgotten.clone().run_until_cancelled_owned(dialling));
         }
         let listed = endpoint.address.parse::<SocketAddr>().ok().map(|address| address.ip().to_canonical());
-        table.known.insert(peer, Acquaintance { endpoint, dial, homes: [listed, None], forgotten });
+        if listed.is_none() && self.is_server {
+            let (links, endpoint) = (self.clone(), endpoint.clone());
+            self.threads.urgent.spawn(forgotten.clone().run_until_cancelled_owned(async move {
+                let (homes, mut table) = (connect::look_up(&endpoint.address).await, links.table.write());
+                if let Some(known) = table.known.get_mut(&peer).filter(|known| known.endpoint == endpoint) {
+                    known.homes = homes;
+                }
+            }));
+        }
+        let homes = Vec::from_iter(listed);
+        table.known.insert(peer, Acquaintance { endpoint, dial, homes, last_called_from: None, forgotten });
     }
 
-    /// Names the holder of `key`, and makes a link to it.
-    pub fn admit(self: &Arc<Self>, key: VerifyingKey, dialled_here: bool, two_lanes: bool) -> io::Result<Admitted> {
+    /// Names the holder of `key`, and makes a link to it. It has called `from` that address, or else was called.
+    pub fn admit(self: &Arc<Self>, key: VerifyingKey, from: Option<IpAddr>, two_lanes: bool) -> io::Result<Admitted> {
         let mut table = self.table.write();
         table.links_made += 1;
-        let id = table.links_made;
+        let (id, dialled_here) = (table.links_made, from.is_none());
         let name = table.known.iter().find(|(_, known)| known.endpoint.key == key).map(|(&peer, _)| peer);
-        if name.is_none() && (dialled_here || self.meter.guests.get() >= self.bounds.guests as i64) {
+        let is_full = table.guests.len() >= self.bounds.guests;
+        if name.is_none() && from.is_none_or(|from| is_full && !table.guests.owes_place_to(from)) {
             return Err(io::Error::other("there is no room for another guest"));
         }
         let peer = name.unwrap_or(Peer::Guest(id));
@@ -247,6 +257,11 @@ impl Links {
                 return Err(io::Error::other("there is a link already"));
             }
             self.remove(&mut table, &old, &LinkError::Replaced);
+        }
+        match (from, table.known.get_mut(&peer)) {
+            (None, _) => {}
+            (Some(_), Some(known)) => known.last_called_from = from,
+            (Some(from), None) => self.seat_guest(&mut table, peer, from),
         }
 
         let (frame_limit, queue_limit) = match name {
@@ -291,6 +306,19 @@ impl Links {
         Ok(Admitted { link, drain })
     }
 
+    /// If there is no place free, the guest is given the oldest of the address that has most.
+    fn seat_guest(&self, table: &mut Table, guest: Peer, from: IpAddr) {
+        if table.guests.len() >= self.bounds.guests
+            && let Some(link) = table.guests.next_to_go().and_then(|other| table.up.get(&other).cloned())
+        {
+            self.remove(table, &link, &LinkError::MadeWay);
+        }
+        table.guests.add(from, false, |call| {
+            table.guest_calls.insert(guest, call);
+            guest
+        });
+    }
+
     fn quota(&self, table: &mut Table, peer: Peer) -> ([Allowance; 2], Arc<Semaphore>) {
         if let Peer::Guest(_) = peer {
             let both_lanes = Allowance::new(GUEST_WAITING_MESSAGES, GUEST_WAITING_MESSAGES);
@@ -322,6 +350,9 @@ impl Links {
         }
         link.ended.cancel();
         table.up.remove(&peer);
+        if let Some(call) = table.guest_calls.remove(&peer) {
+            table.guests.remove(call);
+        }
         table.awaiting_bulk.remove(&(link.id, link.key));
         self.gauge(peer).dec();
         self.meter.links_lost.inc();

@@ -107,7 +107,35 @@ fn no_server_takes_an_archives_answer_to_a_client_from_anybody() {
     }
 }
 
-/// A known issue: a guest keeps its place for as long as it sends heartbeats.
+#[test]
+fn strangers_at_a_few_addresses_cannot_hold_the_guests_places_against_another() {
+    let mut settings = Party::new(1).settings;
+    settings.bounds.guests = 8;
+    let links = Links::new(settings, drop).unwrap();
+    let call = |host: u8| {
+        let admitted = links.admit(SigningKey::from_seed(&[9; 32]).public(), Some([10, 0, 0, host].into()), false);
+        admitted.ok().map(|admitted| admitted.link)
+    };
+    let flood = || (0..100).filter_map(|nth| call(nth % 2)).count();
+    assert_eq!(flood(), 8);
+    let honest = [2, 2, 3].map(|host| call(host).expect("strangers keep a newcomer out"));
+    assert_eq!((flood(), links.meter.guests.get()), (0, 8));
+    assert!(honest.iter().all(|link| !link.ended.is_cancelled()));
+    links.end(&honest[0], &crate::frame::LinkError::Closed);
+    assert_eq!((flood(), links.meter.guests.get()), (1, 8));
+}
+
+/// `callers.rs` shows that calls from such an address outlast any flood from elsewhere.
+#[tokio::test]
+async fn a_peer_that_is_listed_by_name_has_its_address_known_before_it_calls() {
+    let (links, mut peer) = (Links::new(Party::new(1).settings, drop).unwrap(), Party::new(2));
+    peer.endpoint.address = "localhost:1".into();
+    links.know(peer.peer, peer.endpoint, false);
+    let address = tokio::net::lookup_host("localhost:1").await.unwrap().next().unwrap().ip();
+    until(|| links.is_home(address)).await;
+}
+
+/// A known issue: nothing tells guests at one address apart, and each keeps its place while it sends heartbeats.
 #[tokio::test]
 #[should_panic(expected = "idle strangers keep a newcomer out")]
 async fn strangers_who_say_nothing_cannot_take_every_guests_place() {
@@ -267,7 +295,8 @@ async fn idle_connections_make_way_for_a_listed_peer() {
 async fn a_link_ends_if_only_its_bulk_lane_falls_silent_and_not_if_that_is_only_idle() {
     let link_of = |number| {
         let links = Links::new(Party::new(number).settings, drop).unwrap();
-        let Admitted { link, drain } = links.admit(SigningKey::from_seed(&[9; 32]).public(), false, true).unwrap();
+        let Admitted { link, drain } =
+            links.admit(SigningKey::from_seed(&[9; 32]).public(), Some([10, 0, 0, 1].into()), true).unwrap();
         move |stream| async move { link.move_frames(&links, Lane::Bulk, stream, drain).await }
     };
     let (near, far) = tokio::io::duplex(MB);

@@ -3,6 +3,8 @@
 //! It is the oldest from the address that has most. So a caller loses its handshake only to a flood from its own address,
 //! or from more addresses than there are places, and then only if the flood turns over all the places while it lasts.
 //! A few calls from each listed peer's address are not counted, so those outlast any flood from elsewhere.
+//!
+//! The guests who have their places are kept in the same way, so that no address can hold them all against another.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,40 +21,46 @@ struct Origin {
     is_home: bool,
 }
 
-/// Names one handshake.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Call(Origin, u64);
-
-/// How many calls count against an origin, and its oldest. The greatest goes first.
-type Rank = (usize, Reverse<u64>, Origin);
-
-pub(crate) struct Handshakes<T> {
-    calls: BTreeMap<Origin, BTreeMap<u64, T>>,
-    ranks: BTreeSet<Rank>,
-    len: usize,
-    made: u64,
-}
-
-impl<T> Default for Handshakes<T> {
-    fn default() -> Self {
-        Self { calls: BTreeMap::new(), ranks: BTreeSet::new(), len: 0, made: 0 }
-    }
-}
-
-impl<T> Handshakes<T> {
-    pub fn len(&self) -> usize {
-        self.len
-    }
-
-    pub fn add(&mut self, from: IpAddr, is_home: bool, start: impl FnOnce(Call) -> T) {
+impl Origin {
+    fn new(from: IpAddr, is_home: bool) -> Self {
         let address = match from {
             IpAddr::V6(address) if !is_home => {
                 Ipv6Addr::from_bits(address.to_bits() & !(u128::MAX >> IPV6_SITE_BITS)).into()
             }
             _ => from,
         };
+        Self { address, is_home }
+    }
+}
+
+/// Names one call.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Call(Origin, u64);
+
+/// How many calls count against an origin, and its oldest. The greatest goes first.
+type Rank = (usize, Reverse<u64>, Origin);
+
+pub(crate) struct Callers<T> {
+    calls: BTreeMap<Origin, BTreeMap<u64, T>>,
+    ranks: BTreeSet<Rank>,
+    len: usize,
+    made: u64,
+}
+
+impl<T> Default for Callers<T> {
+    fn default() -> Self {
+        Self { calls: BTreeMap::new(), ranks: BTreeSet::new(), len: 0, made: 0 }
+    }
+}
+
+impl<T> Callers<T> {
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn add(&mut self, from: IpAddr, is_home: bool, start: impl FnOnce(Call) -> T) {
         self.made += 1;
-        let call = Call(Origin { address, is_home }, self.made);
+        let call = Call(Origin::new(from, is_home), self.made);
         self.change(call.0, |calls| calls.insert(call.1, start(call)));
     }
 
@@ -64,6 +72,12 @@ impl<T> Handshakes<T> {
     pub fn next_to_go(&mut self) -> Option<T> {
         let &(_, Reverse(oldest), origin) = self.ranks.last()?;
         self.remove(Call(origin, oldest))
+    }
+
+    /// Whether some address would still have as many as this one, if it gave this one a place.
+    pub fn owes_place_to(&self, from: IpAddr) -> bool {
+        let own = self.calls.get(&Origin::new(from, false)).map_or(0, BTreeMap::len);
+        self.ranks.last().is_some_and(|&(most, ..)| most > own + 1)
     }
 
     fn change<R>(&mut self, origin: Origin, change: impl FnOnce(&mut BTreeMap<u64, T>) -> R) -> R {
@@ -94,7 +108,7 @@ mod tests {
 
     /// Whether two calls from one address last through a flood of these, in a table of 100.
     fn lasts(is_home: bool, flood: impl Fn(u32) -> IpAddr) -> bool {
-        let mut handshakes = Handshakes::default();
+        let mut handshakes = Callers::default();
         (0..2).for_each(|_| handshakes.add(Ipv4Addr::LOCALHOST.into(), is_home, |_| "honest"));
         (0..10_000).all(|nth| {
             handshakes.add(flood(nth), false, |_| "flood");
@@ -113,18 +127,11 @@ mod tests {
         assert!(lasts(true, |nth| Ipv4Addr::from_bits(nth).into()));
     }
 
-    /// A known issue: until a listed peer has called, its address is known only if it is listed by that.
-    #[test]
-    #[should_panic(expected = "a flood ends the peer's handshake")]
-    fn the_first_handshakes_of_a_peer_that_is_listed_by_name_outlast_a_flood_from_many_addresses() {
-        assert!(lasts(false, |nth| Ipv4Addr::from_bits(nth).into()), "a flood ends the peer's handshake");
-    }
-
     /// A known issue: until a key is proved, nothing tells calls from one address apart.
     #[test]
     #[should_panic(expected = "a flood ends the peer's handshake")]
     fn a_listed_peers_handshake_outlasts_a_flood_from_its_own_address() {
-        let mut handshakes = Handshakes::default();
+        let mut handshakes = Callers::default();
         for caller in ["honest"].into_iter().chain(["flood"; 100]) {
             handshakes.add(Ipv4Addr::LOCALHOST.into(), true, |_| caller);
         }
