@@ -11,4 +11,6 @@ with the fewest accounts first.
 
 **Cost.** The state's format. A triple that must skip tapes, across an admission, wastes those.
 
-**What is left.** Sheets are as before: one that is made again can cover a new account a few slots before its neighbours do. `an_account_is_not_left_out_of_the_slot_after_its_first` is expected to fail.
+**Sheets did the same.** One that was made again could cover a new account a few slots before its neighbours did, and the account was then placed and left out. Now an attempt has only the accounts that the sheets of all later slots
+cover too, and old tapes go when it is opened, as the next may be opened before its result. Throwing the older sheets away would have refused their slots. It costs the account those few slots.
+`an_account_is_not_left_out_of_the_slot_after_its_first` and `no_tape_that_lacks_an_account_is_used_once_an_attempt_has_it` failed before.

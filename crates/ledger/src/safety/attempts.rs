@@ -159,7 +159,7 @@ impl Safety {
         let sheet = self.sheet_of(cx, slot).ok_or_else(|| Rejection::invalid("the slot has no sheet"))?;
         let check_seed =
             Digest::of("quillmark quote checks", &(cx.venue.id, slot, packets.root(), sheet.roots.origin()));
-        let (roster, sheet) = (unused.roster.common(sheet.roster), sheet.id);
+        let (roster, sheet) = (self.covered_from(slot, unused.roster), sheet.id);
         // Only traders who take part hide each other.
         let taking_part = packets.packets().take_while(|(trader, _)| trader.0 < roster.traders);
         let floor = cx.registry.floor_of(slot) as usize;
@@ -206,6 +206,7 @@ impl Safety {
             transfers,
         };
         self.set_attempt(attempt);
+        self.established = self.established.max(roster);
         self.slots.entry(slot).and_modify(|record| record.tried.push(crew));
         self.stock.entry(tape).and_modify(|tape| (tape.assigned, tape.used_in) = (Some(job), Some(slot)));
         Ok(())

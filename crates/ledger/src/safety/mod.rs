@@ -52,7 +52,7 @@ pub(crate) struct Safety {
     next_verdict: Slot,
     slots: BTreeMap<Slot, SlotRecord>,
     hidden: HiddenState,
-    /// The accounts that have taken part in a result.
+    /// The accounts that have been in an attempt.
     established: Roster,
     stock: BTreeMap<JobId, StockItem>,
     /// The tapes of the latest proved states that have left the stock, oldest first.

@@ -114,7 +114,6 @@ impl Safety {
     fn settle(&mut self, cx: Context, attempt: &Arc<Attempt>, claim: &Claim, out: &mut Vec<Effect>) {
         let Attempt { epoch, slot, tape, roster, below_floor, .. } = **attempt;
         self.hidden = attempt.state(cx.venue, claim);
-        self.established = self.established.max(roster);
         out.push(Effect::Settled(Arc::clone(attempt)));
         self.hand_on(cx, attempt.job);
         let (packets, outcomes) = (attempt.packets.root(), claim.outcomes);

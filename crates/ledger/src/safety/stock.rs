@@ -93,6 +93,17 @@ impl Safety {
         item.sheet_of.is_none() && item.roster < self.established
     }
 
+    /// Those of a tape's accounts that the sheets of this slot and of all later ones cover, made or being made. A sheet
+    /// that was made again may have more than the next, and an account that has taken part must not be left out again.
+    pub(super) fn covered_from(&self, slot: Slot, tape: Roster) -> Roster {
+        let made = self.stock().filter(|item| item.sheet_of >= Some(slot)).map(|item| item.roster);
+        let coming = self.jobs().filter_map(|work| match work.job.task {
+            Task::MakeSheet(of, roster) if of > slot => Some(roster),
+            _ => None,
+        });
+        made.chain(coming).fold(tape, Roster::common)
+    }
+
     /// The sheet for a slot.
     pub fn sheet_of(&self, cx: Context, slot: Slot) -> Option<&StockItem> {
         let epoch = cx.registry.epoch_of(slot).epoch;
