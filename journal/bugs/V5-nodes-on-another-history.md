@@ -17,5 +17,9 @@ has a node go on from a true checkpoint.
 **Cost.** The state's format, and a few kilobytes of it. About three small writes a slot at each node, in the background. A node that has followed a false history refuses the true one until its
 operator deletes the mark.
 
-**What is left.** The mark can be one write behind what the node has signed. A node with an empty disk has none. If three nodes that never saw the lost blocks trade on the second history until it is
-some 16 times as long as those, a node that then jumps to it cannot tell: `nor_however_long_the_other_nodes_have_traded_on_that` is expected to fail.
+**A long second history.** If three nodes that never saw the lost blocks traded on it until it was some 16 times as long as those, a node that then jumped to it could not tell, and pruned the true balances. Now the lineage also
+keeps the point at which each seat's receipt was last taken. A node that signed in the lost blocks never signs on the other history, so its seat stays behind there. Counting only the receipts in seals failed, as a node that lacks
+the state gives late ones. `nor_however_long_the_other_nodes_have_traded_on_that` failed before.
+
+**What is left.** The mark can be one write behind what the node has signed. A node with an empty disk has none. A long second history still hides itself if every seat that signed in the lost blocks has signed on that too, which takes
+the loss or replacement of each, or somebody who posts their old receipts there late. `nor_if_all_who_signed_in_the_lost_blocks_have_traded_on_that` is expected to fail.

@@ -172,6 +172,7 @@ impl Ledger {
     }
 
     pub(crate) fn record_seal(&mut self, seal: &Seal) {
+        self.state.lineage.witness(seal.nodes());
         let (cx, safety, accountability, out) = self.parts();
         safety.record_seal(cx, seal, out);
         // The operators of a halted venue owe nothing, and may switch their nodes off.
@@ -182,6 +183,7 @@ impl Ledger {
     }
 
     fn record_late_receipt(&mut self, receipt: &Receipt) {
+        self.state.lineage.witness(receipt.node.into());
         let (cx, _, accountability, _) = self.parts();
         accountability.hear(cx, receipt.epoch, receipt.node, receipt.slot);
         self.with_scheduler(|scheduler, ledger| scheduler.on_receipt(ledger, receipt));

@@ -5,34 +5,49 @@
 //! changed the balances. It keeps the latest, and of the older ones every second, then every fourth, and so on.
 //!
 //! Only the nodes' work makes milestones, so a history that they refuse never outgrows the record of where it parted.
-//! One that three nodes work on hides it only once it is some 16 times as long as what it has left out.
+//! One that three nodes work on does, so the state also keeps the milestone at which each seat last signed for a slot.
+//! A node that signed in the blocks that were lost refuses the second history, and its seat there stays behind for good.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qm_primitives::Digest;
+use qm_primitives::{Digest, NODES, NodeSet};
 
 /// How many are kept at each spacing.
 const KEPT: u64 = 32;
 
 /// Some of a ledger's milestones, always with the first and the last.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Lineage(Vec<(u64, Digest)>);
+pub struct Lineage {
+    milestones: Vec<(u64, Digest)>,
+    /// By seat, how many there had been when the ledger last took its receipt.
+    witnessed: [u64; NODES],
+}
 
 impl Lineage {
     /// How many milestones there have been.
     pub fn count(&self) -> u64 {
-        self.0.last().map_or(0, |(number, _)| number + 1)
+        self.milestones.last().map_or(0, |(number, _)| number + 1)
     }
 
     pub(crate) fn extend(&mut self, milestone: Digest) {
         let latest = self.count();
-        self.0.push((latest, milestone));
-        self.0.retain(|&(number, _)| number == 0 || (latest - number) >> number.trailing_zeros() < KEPT);
+        self.milestones.push((latest, milestone));
+        self.milestones.retain(|&(number, _)| {
+            number == 0 || (latest - number) >> number.trailing_zeros() < KEPT || self.witnessed.contains(&(number + 1))
+        });
+    }
+
+    /// Notes that these seats' receipts have been taken.
+    pub(crate) fn witness(&mut self, seats: NodeSet) {
+        let count = self.count();
+        seats.iter().for_each(|seat| self.witnessed[seat.index()] = count);
     }
 
     /// Whether this ledger can have grown from that one.
     pub fn descends_from(&self, earlier: &Self) -> bool {
-        let mut common = self.0.iter().take_while(|(number, _)| *number < earlier.count());
-        self.count() >= earlier.count() && common.all(|milestone| earlier.0.binary_search(milestone).is_ok())
+        let mut common = self.milestones.iter().take_while(|(number, _)| *number < earlier.count());
+        self.count() >= earlier.count()
+            && self.witnessed.iter().zip(&earlier.witnessed).all(|(now, then)| now >= then)
+            && common.all(|milestone| earlier.milestones.binary_search(milestone).is_ok())
     }
 }
 
@@ -54,7 +69,20 @@ mod tests {
             assert!(!grown(common.clone(), "false", length).descends_from(&seen));
         }
         let long = grown(seen.clone(), "true", 100_000);
-        assert!(long.descends_from(&seen) && long.0.len() < 250);
+        assert!(long.descends_from(&seen) && long.milestones.len() < 250);
         assert!(!grown(Lineage::default(), "false", 100_000).descends_from(&common));
+    }
+
+    #[test]
+    fn a_seat_that_signed_in_the_lost_blocks_gives_a_fork_away_though_its_receipt_is_sealed_there_too() {
+        let signed = |mut lineage: Lineage| {
+            lineage.witness(NodeSet::ALL.iter().take(1).collect());
+            lineage
+        };
+        let common = signed(grown(Lineage::default(), "true", 10_001));
+        let seen = grown(signed(grown(common.clone(), "true", 3)), "true", 2);
+        assert!(grown(seen.clone(), "true", 100_000).descends_from(&seen));
+        assert!(!grown(common.clone(), "false", 100_000).descends_from(&seen));
+        assert!(!grown(signed(grown(common, "false", 3)), "false", 100_000).descends_from(&seen));
     }
 }

@@ -71,9 +71,15 @@ fn nor_if_it_is_given_only_a_checkpoint_of_that() {
 
 /// The lineage has by then let go of the milestones at which the two parted.
 #[test]
-#[should_panic(expected = "it has taken part")]
 fn nor_however_long_the_other_nodes_have_traded_on_that() {
     takes_no_part(stopped(), fork(NodeSet::ALL - seat().into(), 700), true);
+}
+
+/// A known issue: only nodes that signed in the lost blocks give a long fork away, and none does that has lost its mark.
+#[test]
+#[should_panic(expected = "it has taken part")]
+fn nor_if_all_who_signed_in_the_lost_blocks_have_traded_on_that() {
+    takes_no_part(stopped(), fork(NodeSet::ALL, 700), true);
 }
 
 #[test]
