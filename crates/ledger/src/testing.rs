@@ -408,7 +408,7 @@ impl Stage {
         let turns =
             Pair::all().zip(&ceremony.pairs).filter(|(pair, turn)| (pair.holders() - turn.accepted).contains(node));
         let notice = |(pair, turn): (Pair, &PairKey)| match &turn.dealing {
-            Some(dealing) => dealing.recipients(pair).contains(node).then_some(Says::Accept(pair, dealing.key)),
+            Some(dealing) => dealing.recipients(pair).contains(node).then_some(Says::Accept(pair, dealing.digest())),
             None => (turn.dealer == node)
                 .then(|| Says::Deal(pair, self.deal(pair, &self.ledger.latest_epoch().recipients()))),
         };

@@ -165,8 +165,8 @@ pub enum Says {
     EpochKey(Point),
     /// It has picked a pair's key.
     Deal(Pair, Dealing),
-    /// Its part of the dealing with this public key is right.
-    Accept(Pair, Point),
+    /// Its part of the dealing with this [hash](Dealing::digest) is right.
+    Accept(Pair, Digest),
     /// Its part of a dealing is wrong.
     Complain(Pair, Complaint),
     /// It holds its keys for this epoch, and has agreed keys with every account.

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_mpc::{Complaint, Dealing, DealingPlace, PAIRS, Pair, Point, Scope};
-use qm_primitives::{FULL_CREW, NODES, NodeId, NodeSet, SMALL_CREW, Time};
+use qm_primitives::{Digest, FULL_CREW, NODES, NodeId, NodeSet, SMALL_CREW, Time};
 
 use crate::Rejection;
 use crate::rejection::{Checked, early_if, obsolete_if, valid_if};
@@ -90,10 +90,10 @@ impl Ceremony {
         (turn.dealing, turn.accepted, turn.since) = (Some(dealing.clone()), turn.dealer.into(), now);
     }
 
-    pub(super) fn check_accept(&self, node: NodeId, pair: Pair, key: &Point) -> Checked {
+    pub(super) fn check_accept(&self, node: NodeId, pair: Pair, dealing: &Digest) -> Checked {
         let turn = self.turn(node, pair)?;
         early_if(turn.dealing.is_none(), "nothing has been dealt for that pair")?;
-        obsolete_if(turn.dealing.as_ref().is_some_and(|it| it.key != *key), "that dealing has been replaced")?;
+        obsolete_if(turn.dealing.as_ref().is_some_and(|it| it.digest() != *dealing), "that dealing has been replaced")?;
         obsolete_if(turn.accepted.contains(node), "the node has accepted that dealing")
     }
 

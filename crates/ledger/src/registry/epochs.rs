@@ -231,7 +231,7 @@ impl Registry {
             Says::Deal(pair, ref dealing) => {
                 ceremony.check_deal(&DealingPlace { scope, pair, dealer: node }, dealing, record.members())
             }
-            Says::Accept(pair, ref key) => ceremony.check_accept(node, pair, key),
+            Says::Accept(pair, ref dealing) => ceremony.check_accept(node, pair, dealing),
             Says::Complain(pair, ref complaint) => ceremony.check_complaint(scope, node, pair, complaint),
             _ => unreachable!("that is not part of a ceremony"),
         }

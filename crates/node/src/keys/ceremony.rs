@@ -30,7 +30,7 @@ pub(super) fn take_part(cx: &mut Context, record: &EpochRecord, file: &KeyFile) 
                 Dealing::new(&place, &record.recipients(), &file.dealing_seed).ok().map(|it| Says::Deal(pair, it))
             }
             Some(dealing) if !turn.accepted.contains(seat) => match dealing.open(&place, seat, &file.secret) {
-                Ok(Ok(_)) => Some(Says::Accept(pair, dealing.key)),
+                Ok(Ok(_)) => Some(Says::Accept(pair, dealing.digest())),
                 Ok(Err(complaint)) => Some(Says::Complain(pair, complaint)),
                 // It has no part for this node, which will ask the other holders for the key.
                 Err(_) => None,
