@@ -12,3 +12,6 @@ Giving such a salvage up was the other way. But two corrupt nodes could then was
 **Tests.** `a_guarded_proof_is_salvaged_though_its_only_honest_prover_loses_its_disk`, and `a_salvage_that_never_succeeds_holds_up_no_other_inquiry`. The `squanderer` now keeps those copies back too.
 
 **Cost.** Twelve more messages for a guarded proof, of which a healthy venue has none. Two inquiries may run at once. The state's format.
+
+**What a review found.** All three provers have the same record, and a node keeps one file for equal goods. A corrupt prover that sent it first, in the name of another guarded proof, had it filed there, and the honest prover's copy was then
+not kept. Now a record is taken only for the job that its headers name. `a_prover_cannot_have_the_record_of_one_guarded_proof_filed_under_another` failed before.

@@ -81,7 +81,9 @@ impl Jobs {
             && is_guarded_elsewhere(cx, *job, from)
         {
             let is_short = borsh::object_length(record).is_ok_and(|bytes| bytes <= LONGEST_RECORD);
-            if is_short && self.records_taken.insert((*job, from)) {
+            // Equal goods have one file, so another job's record would take the place of the honest prover's copy.
+            let is_of_job = record.iter().all(|part| part.header.body.job == *job);
+            if is_short && is_of_job && self.records_taken.insert((*job, from)) {
                 store.put(cx, Label::of_record(*job, record), Goods::Record(record.clone().into()), Urgency::Now);
             }
             return;
