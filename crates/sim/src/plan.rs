@@ -61,6 +61,8 @@ pub struct Plan {
     pub catch_all: bool,
     /// Whether tapes are long enough to be opened in slices, as they are in a real venue. That is slower.
     pub sliced_tapes: bool,
+    /// Whether secret coins choose the orders of a slot that has too many, as in a real venue. That is slower.
+    pub coins: bool,
     /// The shortest round that nodes send in stripes. The tiny market has none of the usual length.
     pub striped_from_words: usize,
     /// How many times a commitment may be opened. With few, proofs are soon guarded.
@@ -160,6 +162,7 @@ impl Plan {
             tapped: false,
             catch_all: false,
             sliced_tapes: false,
+            coins: false,
             striped_from_words: STRIPED_FROM_WORDS,
             openings: Params::toy().openings,
             secure_proofs: false,

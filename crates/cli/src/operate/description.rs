@@ -166,7 +166,8 @@ impl Description {
         let is_plain =
             |symbol: &String| symbol != "cash" && symbol.bytes().all(|it| it.is_ascii_graphic() && it != b',');
         ensure!(self.symbols.iter().all(is_plain), "symbols: use ASCII with no space or comma, and not \"cash\"");
-        let shape = Shape::for_peak(self.capacity.traders, self.capacity.makers, limits.assets, self.capacity.peak)?;
+        let terms = terms(self.terms, self.traders.len() as u32).context("in [terms]")?;
+        let shape = self.capacity.shape(limits.assets, terms.slot_ms)?;
         let ladder = self.ladder.ladder(&self.symbols)?;
         let matching = Matching::new(shape, limits, ladder.clone())?;
         let listing = Listing { symbols: self.symbols.clone(), decimals: self.cash_decimals, limits, ladder };
@@ -181,7 +182,7 @@ impl Description {
             price_source: card!(folder.join(&self.prices), Prices)?.identity,
             traders: each(&self.traders, |it| it.account(card!(folder.join(&it.keys), Trader)?, &listing))?,
             makers: each(&self.makers, |it| it.account(card!(folder.join(&it.keys), Maker)?, &listing))?,
-            terms: terms(self.terms, self.traders.len() as u32).context("in [terms]")?,
+            terms,
             proof: Params::secure(&matching.circuit()),
             name: self.name,
             symbols: self.symbols,
@@ -191,6 +192,20 @@ impl Description {
             shape,
             build: Default::default(),
         })
+    }
+}
+
+impl Capacity {
+    fn shape(&self, assets: u8, slot_ms: u32) -> Result<Shape> {
+        let Self { traders, makers, peak } = *self;
+        let highest = Shape::highest_peak(traders, makers, assets, slot_ms)?;
+        let ever = Shape::highest_peak(traders, makers, assets, u32::MAX)?;
+        ensure!(
+            peak.min(traders) <= highest,
+            "capacity.peak: nodes cannot keep up with {peak} orders in slots of {slot_ms} ms, as a slot's work grows \
+             with the square of the peak. At most {highest} would work, and at most {ever} with longer slots"
+        );
+        Ok(Shape::for_peak(traders, makers, assets, peak)?)
     }
 }
 
@@ -233,5 +248,22 @@ fn check_ports(genesis: &Genesis) -> Result<()> {
     match addresses.iter().find(|&address| !taken.insert(address)) {
         Some(twice) => bail!("two servers would listen on {twice}: a validator uses the port after its own too"),
         None => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peak_that_nodes_cannot_keep_up_with_is_turned_down_and_one_that_would_work_is_named() {
+        let shape = |traders, peak, slot_ms| Capacity { traders, makers: 120, peak }.shape(32, slot_ms);
+        for peak in [823, 2_000, 20_000] {
+            let complaint = shape(40_000, peak, 1000).unwrap_err().to_string();
+            assert!(complaint.contains("At most 822 would work, and at most 1500 with longer slots"), "{complaint}");
+        }
+        assert_eq!(shape(40_000, 822, 1000).unwrap().admits, 822);
+        assert!(shape(40_000, 1_500, 4000).is_ok() && shape(40_000, 600, 250).is_err());
+        assert_eq!(shape(8, 2_000, 100).unwrap().admits, 8, "nobody sends two orders");
     }
 }
