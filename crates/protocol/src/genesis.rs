@@ -83,7 +83,8 @@ pub struct Terms {
     pub backlog_slots: u32,
     /// An archive keeps a result's proofs for at least this long after it is proved. Until then, an audit demands them.
     pub keep_proofs_slots: u32,
-    /// Nodes keep the balances that this many proved results left, in case a later proof is shown to be false.
+    /// Nodes keep the balances that this many proved results left, for this many slots, in case a later proof is shown
+    /// to be false.
     pub challenge_slots: u32,
     /// Slot 0 starts once this many tapes and sheets are in stock.
     pub opening_stock_slots: u32,

@@ -24,13 +24,12 @@ impl Safety {
 
     /// Whether nodes must keep the balances that were left under a tape, in case the venue goes back to them.
     pub fn keeps_state(&self, tape: JobId) -> bool {
-        self.stock_item(tape).is_some_and(|item| item.state_root.is_some())
-            || self.past.iter().any(|item| item.id == tape)
+        self.stock_item(tape).is_some_and(|item| item.state_root.is_some()) || self.past().any(|item| item.id == tape)
     }
 
     /// No halt can go back to balances from before this slot: it is that of the oldest tape that is still known.
     pub fn undoable_from(&self) -> Slot {
-        self.stock().chain(&self.past).filter_map(|tape| tape.used_in).min().unwrap_or(self.next_verdict)
+        self.stock().chain(self.past()).filter_map(|tape| tape.used_in).min().unwrap_or(self.next_verdict)
     }
 
     /// Declares an attempt's result void, with all after it. An earlier result that is still unproved or unreleased now
@@ -43,7 +42,7 @@ impl Safety {
         }
         let halt = Halt { void_from: first.slot };
         (self.halt, self.hidden) = (Some(halt), first.parent);
-        let tape = self.past.iter().find(|item| self.hidden.tape.is_some_and(|(_, tape)| tape == item.id));
+        let tape = self.past().find(|item| self.hidden.tape.is_some_and(|(_, tape)| tape == item.id));
         self.stock.extend(tape.map(|item| (item.id, item.clone())));
 
         let void = self.slots.range(halt.void_from..).filter_map(|(_, record)| record.attempt.as_ref());

@@ -55,8 +55,10 @@ pub(crate) struct Safety {
     /// The accounts that have been in an attempt.
     established: Roster,
     stock: BTreeMap<JobId, StockItem>,
-    /// The tapes of the latest proved states that have left the stock, oldest first.
-    past: VecDeque<StockItem>,
+    /// The tapes of the latest proved states that have left the stock, oldest first, with `seals` as it was then.
+    past: VecDeque<(u64, StockItem)>,
+    /// How many slots have been sealed. Nobody can bring evidence in an outage, and this leaves those out.
+    seals: u64,
     halt: Option<Halt>,
     jobs_opened: u64,
     jobs: BTreeMap<JobId, OpenJob>,
@@ -96,6 +98,7 @@ impl Safety {
             established: Roster { traders: 0, makers: 0 },
             stock: BTreeMap::new(),
             past: VecDeque::new(),
+            seals: 0,
             halt: None,
             jobs_opened: 0,
             jobs: BTreeMap::new(),
@@ -131,7 +134,7 @@ impl Safety {
 
     /// The epochs whose keys are still needed, oldest first.
     pub fn epochs_in_use<'a>(&self, cx: Context<'a>) -> impl Iterator<Item = &'a EpochRecord> + use<'a> {
-        let of_stock = self.stock.values().chain(&self.past).map(|item| item.epoch);
+        let of_stock = self.stock.values().chain(self.past()).map(|item| item.epoch);
         let of_jobs = self.jobs.values().chain(self.failed.values().map(|failed| &failed.work));
         let needed = BTreeSet::from_iter(of_stock.chain(of_jobs.map(|work| work.job.epoch)));
         let serving = cx.registry.epoch_of(self.next_verdict).epoch;

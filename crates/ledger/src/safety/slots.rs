@@ -140,7 +140,7 @@ impl Safety {
     pub fn record_seal(&mut self, cx: Context, seal: &Seal, out: &mut Vec<Effect>) {
         let (slot, receipts, epoch) = (seal.slot, seal.nodes(), cx.registry.epoch_of(seal.slot).epoch);
         out.push(Bulletin::Sealed { slot, receipts, packets: seal.packets.root() }.into());
-        self.next_seal = slot.next();
+        (self.next_seal, self.seals) = (slot.next(), self.seals + 1);
         let record = SlotRecord {
             slot,
             epoch,

@@ -232,10 +232,20 @@ impl Safety {
         let spent: Vec<_> =
             self.stock().filter(|it| !in_use.contains(&it.id) && !has_future(it)).map(|it| it.id).collect();
         // A halted venue's past must not move on, as an earlier proof may yet be shown to be false.
-        for id in spent.into_iter().filter(|_| self.halt.is_none()) {
-            self.past.extend(self.stock.remove(&id).filter(|item| item.state_root.is_some()));
+        if self.halt.is_some() {
+            return;
         }
-        self.past.drain(..self.past.len().saturating_sub(cx.terms().challenge_slots as usize));
+        for id in spent {
+            self.past.extend(self.stock.remove(&id).filter(|it| it.state_root.is_some()).map(|it| (self.seals, it)));
+        }
+        // A venue that has few results must not keep old keys for the longer.
+        let kept = cx.terms().challenge_slots;
+        let aged = self.past.partition_point(|(since, _)| since + u64::from(kept) < self.seals);
+        self.past.drain(..aged.max(self.past.len().saturating_sub(kept as usize)));
+    }
+
+    pub(super) fn past(&self) -> impl Iterator<Item = &StockItem> {
+        self.past.iter().map(|(_, tape)| tape)
     }
 }
 
