@@ -9,7 +9,8 @@
 //!
 //! The handover opens sums of old and new shares. Whoever knows a seat's new keys, and what any member was sent in that
 //! run, can work out that seat's old share of the balances. So privacy needs at most two corrupt seats in two
-//! consecutive epochs *together*, and it takes two handovers for an operator that has left to stop counting.
+//! consecutive epochs *together*. It takes two handovers for old keys to stop counting, so a rotation that the ledger
+//! starts, on schedule or because an operator has left, is a double one.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -89,13 +90,19 @@ impl EpochRecord {
     }
 }
 
-/// The rotations that are owed because an operator has left with keys.
+/// The rotations that are owed because an epoch has served its time, or an operator has left with keys.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Departure {
-    /// The last epoch that it can have been dealt keys in.
+    /// The last epoch whose keys must stop counting.
     epoch: Epoch,
     /// How many more times the balances must pass to a later one.
     handovers_owed: u8,
+}
+
+impl Departure {
+    fn after(epoch: Epoch) -> Self {
+        Self { epoch, handovers_owed: 2 }
+    }
 }
 
 impl Registry {
@@ -207,7 +214,7 @@ impl Registry {
     pub fn unseat(&mut self, key: VerifyingKey, out: &mut Vec<Effect>) {
         let seat_in = |record: &EpochRecord| NodeId::all().find(|it| record.nodes[it.index()].endpoint.key == key);
         out.extend(seat_in(self.latest_epoch()).map(Effect::Vacated));
-        let departure = Departure { epoch: self.latest_epoch().epoch, handovers_owed: 2 };
+        let departure = Departure::after(self.latest_epoch().epoch);
         for record in &mut self.epochs {
             if let Some(seat) = seat_in(record).filter(|&seat| !record.out.contains(seat)) {
                 record.out.insert(seat);
@@ -255,8 +262,8 @@ impl Registry {
         epoch == self.latest_epoch().epoch || self.epoch(epoch).is_some_and(|record| record.committee.is_some())
     }
 
-    /// Takes note of the epoch whose keys the balances are under, and starts another if that one is the latest and has
-    /// served its time, or if an operator has lately left.
+    /// Takes note of the epoch whose keys the balances are under, and starts another if that one is the latest and a
+    /// rotation is owed.
     pub fn rotate_if_due(&mut self, venue: &Venue, holding: Epoch, next_seal: Slot, out: &mut Vec<Effect>) {
         if holding > self.holding.max(self.departure.epoch) {
             self.departure.handovers_owed = self.departure.handovers_owed.saturating_sub(1);
@@ -265,8 +272,10 @@ impl Registry {
         let Some(first) = self.latest_epoch().first_slot().filter(|_| holding == self.latest_epoch().epoch) else {
             return;
         };
-        let has_served_its_time = next_seal.0 >= first.0 + u64::from(venue.genesis.terms.rotation_slots);
-        if has_served_its_time || self.departure.handovers_owed > 0 {
+        if next_seal.0 >= first.0 + u64::from(venue.genesis.terms.rotation_slots) {
+            self.departure = Departure::after(holding);
+        }
+        if self.departure.handovers_owed > 0 {
             self.record_new_epoch(&[], out);
         }
     }

@@ -1,4 +1,4 @@
-//! Why privacy is assumed of two consecutive epochs together. This is an attack that works.
+//! Why privacy is assumed of two consecutive epochs together, and a rotation has two handovers. Across one, this attack works.
 
 use std::sync::Arc;
 
@@ -72,15 +72,13 @@ fn balances_and_readings() -> [Vec<Word>; 3] {
 
 #[test]
 fn three_seats_in_two_consecutive_epochs_read_the_balances() {
-    let [balances, next, later] = balances_and_readings();
+    let [balances, next, _] = balances_and_readings();
     assert_eq!(next, balances);
-    assert!(later.iter().zip(&balances).all(|(read, balance)| read != balance), "one epoch on, it fails");
 }
 
-/// C5.
+/// The ledger's `a_scheduled_rotation_is_a_double_one_and_refuses_no_slot` shows that there is an epoch in between.
 #[test]
-#[should_panic(expected = "they read the balances")]
 fn two_seats_before_a_rotation_and_two_after_it_learn_nothing() {
-    let [balances, next, _] = balances_and_readings();
-    assert_ne!(next, balances, "they read the balances");
+    let [balances, _, later] = balances_and_readings();
+    assert!(later.iter().zip(&balances).all(|(read, balance)| read != balance), "they read the balances");
 }
