@@ -8,7 +8,7 @@ Rotation was meant to bound what a theft opens. A review of caed1e9 found five w
 | whoever delayed a node's notice put it back on that lasting key | the same | the same. It asks the other holders, as after a lost disk |
 | 21 of 21 erased keys came out of three nodes' memory | every seed was a hash of one value that lived as long as the process | each is drawn from the operating system |
 | three thefts in a year opened all history | rotation was by hand, and made a second stock, so it could refuse slots | daily, and it makes no more stock than usual |
-| two corrupt nodes on each side of a rotation read the balances | [below](#two-and-two) | the assumption says so |
+| two corrupt nodes on each side of a rotation read the balances | [below](#two-and-two) | the assumption says so, and [a scheduled rotation is double](bugs/C5-two-and-two.md) |
 
 ## Less ceremony
 Dealing under the lasting key was there so that a node that had been away would find its keys. But holders had since learnt to [hand keys back](lost-keys.md), which serves as well. That also
