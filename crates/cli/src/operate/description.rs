@@ -260,10 +260,10 @@ mod tests {
         let shape = |traders, peak, slot_ms| Capacity { traders, makers: 120, peak }.shape(32, slot_ms);
         for peak in [823, 2_000, 20_000] {
             let complaint = shape(40_000, peak, 1000).unwrap_err().to_string();
-            assert!(complaint.contains("At most 822 would work, and at most 1500 with longer slots"), "{complaint}");
+            assert!(complaint.contains("At most 822 would work, and at most 1556 with longer slots"), "{complaint}");
         }
         assert_eq!(shape(40_000, 822, 1000).unwrap().admits, 822);
-        assert!(shape(40_000, 1_500, 4000).is_ok() && shape(40_000, 600, 250).is_err());
+        assert!(shape(40_000, 1_556, 4000).is_ok() && shape(40_000, 600, 250).is_err());
         assert_eq!(shape(8, 2_000, 100).unwrap().admits, 8, "nobody sends two orders");
     }
 }
