@@ -16,7 +16,7 @@ Drawn into 150 schedules and 64 sieges, and held to a conviction for any wrong s
 | put the sums in the transcript in every round | A node that gets one wrong would be out of step from then on, and could not be convicted of the shares that follow from it |
 | report the lie as soon as five headers disagree | With six or seven members the run then goes on, and needs no inquiry |
 
-**What is still free.** It can lie in a triple's run, and vanish before the end, as in `--tampered 158`. Three shares always fit, so nobody has seen anything, and only the first option above would find it. A corrupt member can
+**What was still free,** until [a few such runs were played again](bugs/K9-lies-that-keep-the-bond.md). It can lie in a triple's run, and vanish before the end, as in `--tampered 158`. Three shares always fit, so nobody has seen anything, and only the first option above would find it. A corrupt member can
 fail several attempts in each slot, so no bound on replays would find every such lie. The run is never used, as if it had only vanished.
 
 In a proof or a making its transcript starts from its own circuit, so it is out of step before it sends a share. That is [the same as giving up](../docs/security.md#what-costs-no-bond-and-why),

@@ -87,6 +87,12 @@ impl Signer {
                 qm_mpc::Evidence::TwoHeaders(both) => both.iter_mut().for_each(|header| self.header(header)),
                 qm_mpc::Evidence::WrongTape(wrong) => self.header(&mut wrong.accused),
             },
+            Evidence::WrongResult(it) => {
+                let votes = it.witnesses.iter_mut().map(|vote| (vote, &it.right)).chain([(&mut it.accused, &it.wrong)]);
+                for ((node, signature), claim) in votes {
+                    *signature = self.key(*node).map_or(*signature, |key| key.signature(&self.venue, claim));
+                }
+            }
             Evidence::Proof(evidence) => {
                 accused.into_iter().for_each(|key| qm_proof::testing::pledge_again(evidence, &self.venue, key));
             }

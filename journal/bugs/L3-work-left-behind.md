@@ -12,4 +12,4 @@ the new one for its own shares, so a session takes either, and a node brings evi
 
 **Cost.** The ledger's rules. A commitment's reserve counts a newcomer that may have to join it.
 
-**What is left.** Evidence holds the signatures of one committee. So a liar that has itself been replaced is convicted only if five of its own are witnesses: `a_liar_that_has_itself_been_replaced_is_named_too` is expected to fail.
+**What was left.** A liar that had itself been replaced went free: see [L6d](L6d-a-replaced-liar.md).

@@ -16,8 +16,8 @@ use qm_ledger::WINDOW_TOLERANCES;
 use qm_market::Slot;
 use qm_mpc::Unproven;
 use qm_primitives::{NodeId, NodeSet, SMALL_CREW, encode};
+use qm_protocol::{Bench, FalseProof, Slashing, Transaction, Venue};
 use qm_protocol::{Bulletin, Call, Certificate, CertificateError, Evidence, FinalBlock, Ground, Header, Offence};
-use qm_protocol::{FalseProof, Slashing, Transaction, Venue};
 
 const MAGIC: &[u8] = b"quillmark evidence 1\n";
 
@@ -106,16 +106,19 @@ impl Dossier {
 
     fn verify_evidence(&self, venue: &Venue, evidence: &Evidence) -> Result<(), DossierError> {
         let Slashing { epoch, node, offence, ground, .. } = self.slashing;
-        let id = evidence.id(epoch);
-        let bench = self.certificate.header.bulletins.iter().find_map(|bulletin| match bulletin {
-            Bulletin::Accused(bench) if bench.epoch == epoch => Some(bench),
-            _ => None,
-        });
+        if (Ground::Evidence(evidence.id(epoch)), evidence.accused(), evidence.offence()) != (ground, node, offence) {
+            return Err(DossierError::OtherEvidence);
+        }
         // The first committee is in the genesis file, so not even the validators can misname it.
-        let bench = bench.filter(|bench| epoch.0 > 0 || bench.nodes == venue.genesis.nodes);
-        let is_the_one = (Ground::Evidence(id), evidence.accused(), evidence.offence()) == (ground, node, offence);
-        let bench = bench.filter(|_| is_the_one).ok_or(DossierError::OtherEvidence)?;
-        Ok(evidence.verify(venue, &bench.nodes, bench.keys.as_ref())?)
+        let bench = self.bench().filter(|it| it.epoch == epoch && (epoch.0 > 0 || it.nodes == venue.genesis.nodes));
+        Ok(bench.ok_or(DossierError::OtherEvidence)?.verify(venue, evidence)?)
+    }
+
+    /// The committee that the header names just before the slashing.
+    fn bench(&self) -> Option<&Bench> {
+        let slashed = Bulletin::Slashed(self.slashing.clone());
+        let before = self.certificate.header.bulletins.iter().take_while(|&bulletin| *bulletin != slashed);
+        before.filter_map(|bulletin| if let Bulletin::Accused(bench) = bulletin { Some(&**bench) } else { None }).last()
     }
 
     fn verify_silence(&self, venue: &Venue) -> Result<(), DossierError> {
@@ -157,7 +160,14 @@ impl Dossier {
         let (terms, seconds, shown) = (&venue.genesis.terms, self.span().as_secs_f64(), self.shown());
         let tolerance = terms.tolerance_slots;
         let what = match (&self.evidence, ground) {
-            (Some(evidence), _) => describe(evidence),
+            (Some(evidence), _) => {
+                let stand_ins = self.bench().into_iter().flat_map(|bench| &bench.stand_ins);
+                stand_ins.fold(describe(evidence), |said, (seat, _)| {
+                    format!(
+                        "{said} The witness for {seat} is its operator in another epoch, whose key the header names."
+                    )
+                })
+            }
             (None, Ground::Evidence(_)) => self.describe_false_proof(venue).unwrap_or_default(),
             (None, Ground::Gap(from)) => format!(
                 "It gave no receipt from slot {from} to slot {slot}. {shown} certified seals, over {seconds:.1} seconds, \
@@ -184,6 +194,10 @@ impl Dossier {
             ),
         };
         let charge = match offence {
+            Offence::WrongShare if matches!(self.evidence, Some(Evidence::Proof(_))) => {
+                "sent a wrong message while a result was being proved"
+            }
+            Offence::WrongResult => "signed a wrong result",
             Offence::WrongShare => "sent a wrong share",
             Offence::WrongTape => "sent a wrong message while stock was being made",
             Offence::Equivocation => "signed two conflicting statements",
@@ -209,6 +223,13 @@ fn describe(evidence: &Evidence) -> String {
         }
         Evidence::TwoClaims(_, both) => {
             return format!("It signed two different results for one attempt at slot {}.", both[0].0.slot);
+        }
+        Evidence::WrongResult(wrong) => {
+            return format!(
+                "For job {}, a run of slot {}, it signed another result than the one that four other nodes signed. At \
+                 least two of those four are honest, and honest nodes never differ on a run.",
+                wrong.right.attempt.0, wrong.right.slot
+            );
         }
         Evidence::Proof(proof) => {
             return format!("In job {} it {}.", proof.job().0, proof.charge());

@@ -94,6 +94,17 @@ fn two_results() {
 }
 
 #[test]
+fn a_wrong_result() {
+    after(Harm::Misbehave(Misbehaviour::VoteWrongly), 3, ["signed a wrong result", "four other nodes signed"]);
+}
+
+#[test]
+fn roots_that_do_not_parse() {
+    let how = Misbehaviour::Forge(qm_sim::adversary::Forgery::ShortRoots);
+    after(Harm::Misbehave(how), 3, ["sent a wrong message", "roots of the wrong length"]);
+}
+
+#[test]
 fn a_gap_in_its_receipts() {
     after(Harm::Pause, 5, ["was silent for longer than the tolerance", "It gave no receipt from slot"]);
 }

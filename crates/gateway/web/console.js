@@ -5,6 +5,7 @@ import { $, el, fill, grouped, lines, pill, rows, showLink, svg, timeline } from
 const OFFENCES = {
   wrong_share: "sent a wrong share",
   wrong_tape: "spoilt a tape",
+  wrong_result: "signed a wrong result",
   equivocation: "equivocated",
   silence: "went silent",
 };

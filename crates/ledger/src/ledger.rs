@@ -266,7 +266,7 @@ impl Ledger {
         self.state.height += 1;
         self.state.time = self.state.time.max(time);
         let (cx, safety, accountability, _) = self.parts();
-        safety.prune(cx, |epoch| accountability.convicted(epoch));
+        safety.prune(cx);
         accountability.prune(cx, safety);
         let State { registry, safety, .. } = &mut self.state;
         registry.prune_transfers(|| safety.undoable_from());

@@ -9,7 +9,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use p3_field::PrimeCharacteristicRing;
-use qm_mpc::{Committee, Header, JobId, Unproven, hash_words};
+use qm_mpc::{Committee, Excerpt, Header, JobId, Unproven, after_terms, hash_words};
 use qm_primitives::{Digest, NodeId, Signed, Statement, Word, Words};
 
 use crate::Params;
@@ -37,6 +37,33 @@ pub enum Evidence {
     Response(Box<BrokenPledge>),
     /// It signed columns or paths that do not parse, or do not fit its commitment.
     Opening(Box<FalseOpening>),
+    /// It announced something else than the roots that were asked of it.
+    Roots(Box<FalseRoots>),
+}
+
+/// An announcement that is not as long as the roots that its terms ask for. Any bytes of that length are roots.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FalseRoots {
+    /// The transcript before the terms.
+    pub(crate) before: Digest,
+    pub(crate) count: u8,
+    pub(crate) excerpt: Excerpt,
+}
+
+impl FalseRoots {
+    /// The terms on which a crew announces this many roots each.
+    pub(crate) fn terms(count: u8) -> Digest {
+        Digest::of("quillmark roots terms", &count)
+    }
+
+    fn verify(&self, committee: &Committee) -> Result<NodeId, Unproven> {
+        let header = self.excerpt.verify(committee)?;
+        if header.transcript != after_terms(self.before, Self::terms(self.count)) {
+            return Err(Unproven::Place);
+        }
+        let is_sound = self.excerpt.has_length(usize::from(self.count) * size_of::<Digest>());
+        if is_sound { Err(Unproven::Innocent) } else { Ok(header.author) }
+    }
 }
 
 /// A pledge, and one column that says otherwise.
@@ -60,6 +87,7 @@ impl Evidence {
         match self {
             Self::Response(broken) => broken.pledge.body.job,
             Self::Opening(opening) => opening.header().job,
+            Self::Roots(roots) => roots.excerpt.header.body.job,
         }
     }
 
@@ -68,13 +96,14 @@ impl Evidence {
         match self {
             Self::Response(broken) => broken.pledge.body.author,
             Self::Opening(opening) => opening.header().author,
+            Self::Roots(roots) => roots.excerpt.header.body.author,
         }
     }
 
     /// What other nodes signed, if it rests on their word.
     pub fn witnesses(&self) -> &[Signed<Header>] {
         match self {
-            Self::Response(_) => &[],
+            Self::Response(_) | Self::Roots(_) => &[],
             Self::Opening(opening) => opening.witnesses(),
         }
     }
@@ -84,6 +113,7 @@ impl Evidence {
         match self {
             Self::Response(broken) => broken.verify(params, committee),
             Self::Opening(opening) => opening.verify(params, committee),
+            Self::Roots(roots) => roots.verify(committee),
         }
     }
 
@@ -92,6 +122,7 @@ impl Evidence {
         match self {
             Self::Response(_) => "signed a response that its own committed column contradicts",
             Self::Opening(opening) => opening.charge(),
+            Self::Roots(_) => "signed roots of the wrong length",
         }
     }
 }

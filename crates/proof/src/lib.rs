@@ -37,7 +37,7 @@ mod vector;
 mod verifier;
 
 pub use commitment::Leaves;
-pub use evidence::{BrokenPledge, Evidence};
+pub use evidence::{BrokenPledge, Evidence, FalseRoots};
 pub use fingerprint::{Fingerprint, FingerprintWeights, fingerprints};
 pub use params::Params;
 pub use prover::{Holding, ParentState, ProvedSlot, ProvedStock, Prover, SlotWitness, replay_tape};

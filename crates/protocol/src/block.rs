@@ -179,6 +179,19 @@ pub struct Bench {
     pub nodes: [Operator; NODES],
     /// The 21 public keys, if they have been made.
     pub keys: Option<PairKeys>,
+    /// The seats for which another epoch's operator bore witness, as happens in an inquiry after a replacement.
+    pub stand_ins: Vec<(NodeId, Operator)>,
+}
+
+impl Bench {
+    /// Checks evidence against one of its nodes. Nobody can stand in for the accused.
+    pub fn verify(&self, venue: &Venue, evidence: &crate::Evidence) -> Result<(), qm_mpc::Unproven> {
+        let mut nodes = self.nodes.clone();
+        for (seat, operator) in self.stand_ins.iter().filter(|(seat, _)| *seat != evidence.accused()) {
+            nodes[seat.index()] = operator.clone();
+        }
+        evidence.verify(venue, &nodes, self.keys.as_ref())
+    }
 }
 
 /// A penalty.

@@ -19,6 +19,46 @@ pub enum Evidence {
     Engine(Box<qm_mpc::Evidence>),
     /// A wrong commitment, or a response that differs from the node's own columns.
     Proof(Box<qm_proof::Evidence>),
+    /// A claim that differs from the one that four others signed for the same attempt.
+    WrongResult(Box<WrongResult>),
+}
+
+/// Two honest nodes never sign different claims for one attempt. In a full crew each has used only words that five vouched
+/// for. In a triple each has seen the other confirm all the inputs and words. Nobody else signs, and no id is used twice.
+/// So one honest witness is enough, and three would include one. Four are a majority, so that no three nodes which are
+/// wrong in the same way, as after a bad release, can convict the rest.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct WrongResult {
+    /// The accused, and its signature on `wrong`.
+    pub accused: (NodeId, Signature),
+    /// What it signed.
+    pub wrong: Claim,
+    /// Their signatures on `right`.
+    pub witnesses: [(NodeId, Signature); Self::WITNESSES],
+    /// What they signed.
+    pub right: Claim,
+}
+
+impl WrongResult {
+    /// How many it takes.
+    pub const WITNESSES: usize = NODES / 2 + 1;
+
+    fn witnesses(&self) -> NodeSet {
+        self.witnesses.iter().map(|&(node, _)| node).collect()
+    }
+
+    fn verify(&self, signers: &qm_mpc::Committee) -> Result<(), Unproven> {
+        if (self.witnesses() - self.accused.0.into()).len() < Self::WITNESSES {
+            return Err(Unproven::Witnesses);
+        }
+        let votes = self.witnesses.iter().map(|vote| (vote, &self.right)).chain([(&self.accused, &self.wrong)]);
+        for ((node, signature), claim) in votes {
+            signers.identities[node.index()]
+                .verify(&signers.venue, claim, signature)
+                .map_err(|_| Unproven::Signature)?;
+        }
+        conflict(&self.wrong, &self.right, |claim| claim.attempt)
+    }
 }
 
 impl Evidence {
@@ -29,20 +69,28 @@ impl Evidence {
             Self::TwoClaims(node, _) => *node,
             Self::Engine(evidence) => evidence.accused().body.author,
             Self::Proof(evidence) => evidence.accused(),
+            Self::WrongResult(wrong) => wrong.accused.0,
         }
     }
 
     /// The nodes on whose word it rests. It holds only if at most two of them are corrupt.
     pub fn witnesses(&self) -> NodeSet {
-        let headers: &[_] = match self {
-            Self::TwoReceipts(_) | Self::TwoClaims(..) => &[],
+        match self {
+            Self::WrongResult(wrong) => wrong.witnesses(),
+            _ => self.testimony().iter().map(|header| header.body.author).collect(),
+        }
+    }
+
+    /// The headers that its witnesses signed, if that is how they bear witness.
+    pub fn testimony(&self) -> &[Signed<qm_mpc::Header>] {
+        match self {
+            Self::TwoReceipts(_) | Self::TwoClaims(..) | Self::WrongResult(_) => &[],
             Self::Engine(evidence) => match &**evidence {
                 qm_mpc::Evidence::WrongShare(wrong) => &wrong.witnesses,
                 qm_mpc::Evidence::TwoHeaders(_) | qm_mpc::Evidence::WrongTape(_) => &[],
             },
             Self::Proof(evidence) => evidence.witnesses(),
-        };
-        headers.iter().map(|header| header.body.author).collect()
+        }
     }
 
     /// Its name in a slashing.
@@ -63,6 +111,7 @@ impl Evidence {
             Self::Engine(evidence) if matches!(**evidence, qm_mpc::Evidence::TwoHeaders(_)) => Offence::Equivocation,
             Self::Engine(evidence) => wrong(evidence.job()),
             Self::Proof(evidence) => wrong(evidence.job()),
+            Self::WrongResult(_) => Offence::WrongResult,
         }
     }
 
@@ -93,6 +142,7 @@ impl Evidence {
                 evidence.verify(&signers, &making).map(drop)
             }
             Self::Proof(evidence) => evidence.verify(&venue.genesis.proof, &signers).map(drop),
+            Self::WrongResult(wrong) => wrong.verify(&signers),
         }
     }
 }
@@ -152,11 +202,13 @@ pub enum Offence {
     Silence,
     /// Its signature on the hash of a proof that does not verify.
     FalseProof,
+    /// Its vote for another result than the true one.
+    WrongResult,
 }
 
 impl Offence {
     /// The name that records and interfaces use.
     pub fn name(self) -> &'static str {
-        ["wrong_share", "wrong_tape", "equivocation", "silence", "false_proof"][self as usize]
+        ["wrong_share", "wrong_tape", "equivocation", "silence", "false_proof", "wrong_result"][self as usize]
     }
 }

@@ -26,6 +26,9 @@ struct Args {
     /// Has the first node that is struck run a tampered program instead.
     #[arg(long)]
     tampered: bool,
+    /// Has it sign a wrong result, wrong roots or a made-up header instead.
+    #[arg(long)]
+    forging: bool,
 }
 
 fn main() -> ExitCode {
@@ -38,6 +41,7 @@ fn main() -> ExitCode {
             (true, true) => Plan::siege_with_costs(seed),
         };
         let plan = if args.tampered { plan.tampered() } else { plan };
+        let plan = if args.forging { plan.forging() } else { plan };
         let costs = if args.main_job { Some(Costs::MAIN_JOB) } else { plan.costs };
         let stock_slots = if args.main_job { plan.stock_slots.max(plan.least_stock()) } else { plan.stock_slots };
         Plan { costs, stock_slots, ..plan }

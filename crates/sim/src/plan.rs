@@ -9,7 +9,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::adversary::{Misbehaviour, Tactic, Tampering};
+use crate::adversary::{Forgery, Misbehaviour, Tactic, Tampering};
 use crate::cast::{RELAYS, TRADER_CLIENTS, VALIDATORS};
 use crate::world::Weather;
 use crate::{Costs, Demand, Pricing, Role};
@@ -261,6 +261,17 @@ impl Plan {
         let how = if self.seed.is_multiple_of(3) { Tampering::Traders } else { Tampering::Everybody };
         let first = self.faults.iter_mut().find(|fault| matches!(fault.role, Role::Node(_)));
         first.into_iter().for_each(|fault| fault.harm = Harm::Tamper(how));
+        self
+    }
+
+    /// The same plan, in which the first node that is struck instead signs something false, and no share in a full crew.
+    #[must_use]
+    pub fn forging(mut self) -> Self {
+        use Misbehaviour::{Forge, Procrastinate, Sneak, VoteWrongly};
+        let ways = [VoteWrongly, Forge(Forgery::ShortRoots), VoteWrongly, Procrastinate(self.seed % 7 * 1000), Sneak];
+        let how = ways[(self.seed % 5) as usize];
+        let first = self.faults.iter_mut().find(|fault| matches!(fault.role, Role::Node(_)));
+        first.into_iter().for_each(|fault| fault.harm = Harm::Misbehave(how));
         self
     }
 

@@ -88,6 +88,8 @@ pub struct Record {
     pub salvages: BTreeSet<JobId>,
     /// How many stripes with any words in them nodes sent.
     pub stripes: usize,
+    /// Who has sent a vote on each attempt.
+    pub(crate) voters: BTreeMap<(Slot, JobId), BTreeSet<Role>>,
     /// At each seal: the unused tapes of every epoch, and the results that lack their proofs.
     pub levels: Vec<(usize, usize)>,
     /// Each slot from which the ledger counted a node absent.
@@ -126,6 +128,7 @@ impl Record {
             multiplied: BTreeSet::new(),
             shared: BTreeMap::new(),
             voted: BTreeSet::new(),
+            voters: BTreeMap::new(),
             testimony: Vec::new(),
             salvages: BTreeSet::new(),
             stripes: 0,
@@ -271,7 +274,10 @@ impl Record {
             {
                 self.testimony.push((from, it.clone()));
             }
-            Message::Vote(vote) => _ = self.voted.insert((from, vote.claim.slot)),
+            Message::Vote(vote) => {
+                self.voted.insert((from, vote.claim.slot));
+                self.voters.entry((vote.claim.slot, vote.claim.attempt)).or_default().insert(from);
+            }
             Message::Work(slot, qm_mpc::Message::Part(job, part)) => {
                 if part.header.body.kind == Kind::Shares && is_tampered {
                     self.shared.entry((from, *job)).or_default().insert(part.header.body.round);

@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use qm_ledger::{Applied, Rejection};
 use qm_primitives::{NodeId, Signed, Time, VerifyingKey};
 use qm_protocol::{
-    Action, Block, Bulletin, Epoch, FullReceipt, LedgerMessage, Message, Peer, Receipt, SlotResult, Transaction,
+    Action, Block, Bulletin, Epoch, Evidence, FullReceipt, LedgerMessage, Message, Peer, Receipt, SlotResult,
+    Transaction,
 };
 
 use crate::conflicts::Heard;
@@ -47,6 +48,9 @@ impl Validator {
                 Transaction::Result(result) => _ = self.hear_votes(result),
                 _ => {}
             }
+        }
+        for wrong in self.conflicts.wrong_results() {
+            self.submit_own(Transaction::Evidence(wrong.right.epoch, Evidence::WrongResult(Box::new(wrong))));
         }
         for bulletin in &applied.header.bulletins {
             if let (Bulletin::Sealed { slot, receipts, .. }, Some(schedule)) = (bulletin, self.ledger.schedule()) {
@@ -134,11 +138,23 @@ impl Validator {
         None
     }
 
-    fn take_vote(&mut self, peer: Peer, vote: SlotResult) -> Option<SlotResult> {
+    /// Takes note of a vote that has come without its outcomes. If it is a wrong one, they may never come.
+    pub(crate) fn hear_bare_vote(&mut self, peer: Peer, vote: &SlotResult) {
+        if self.voter(peer, vote).is_some() && !self.ledger.is_early_for(vote.claim.attempt) {
+            self.hear_votes(vote);
+        }
+    }
+
+    /// The seat of the peer, if this is its own vote.
+    fn voter(&self, peer: Peer, vote: &SlotResult) -> Option<NodeId> {
         let &[(node, signature)] = vote.signatures.as_slice() else { return None };
         let key = self.seat_key(vote.claim.epoch, node).filter(|key| self.peers.get(&peer) == Some(key))?;
         key.verify(&self.venue.id, &vote.claim, &signature).ok()?;
-        self.has_room_for(&vote).then_some(())?;
+        self.has_room_for(vote).then_some(node)
+    }
+
+    fn take_vote(&mut self, peer: Peer, vote: SlotResult) -> Option<SlotResult> {
+        let node = self.voter(peer, &vote)?;
         if self.ledger.is_early_for(vote.claim.attempt) {
             return Some(vote);
         }
@@ -169,14 +185,14 @@ impl Validator {
         self.is_first(receipt.body.epoch, heard)
     }
 
-    /// Whether checked votes are all their nodes' first for the attempt.
+    /// Whether checked votes are all for the first claim that their nodes signed for the attempt.
     fn hear_votes(&mut self, result: &SlotResult) -> bool {
-        let mut first = true;
+        let mut are_steady = true;
         for &(node, signature) in &result.signatures {
             let heard = self.conflicts.claim(node, &result.claim, signature);
-            first &= self.is_first(result.claim.epoch, heard);
+            are_steady &= matches!(heard, Heard::Again) || self.is_first(result.claim.epoch, heard);
         }
-        first
+        are_steady
     }
 
     fn is_first(&mut self, epoch: Epoch, heard: Heard) -> bool {

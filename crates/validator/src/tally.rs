@@ -6,7 +6,7 @@ use qm_ledger::{Ledger, Rejection};
 use qm_primitives::Digest;
 use qm_protocol::SlotResult;
 
-/// The votes so far for each claim. The caller lets in one vote from each node for each open attempt.
+/// The votes so far for each claim. The caller lets in only one claim from each node for each open attempt.
 #[derive(Default)]
 pub(crate) struct Tallies(BTreeMap<Digest, Tally>);
 

@@ -22,7 +22,7 @@ pub use charge::Charge;
 use qm_market::Slot;
 use qm_mpc::{JobId, Mode};
 use qm_primitives::{NodeSet, VerifyingKey};
-use qm_protocol::{Epoch, Genesis, Offence, Slashing, Task, ValidatorId};
+use qm_protocol::{Genesis, Slashing, Task, ValidatorId};
 pub use silence::AwayMark;
 
 use crate::context::{Context, Effect};
@@ -75,12 +75,6 @@ impl Accountability {
             }
             _ => {}
         }
-    }
-
-    /// The seats whose operators have been slashed for a wrong share in this epoch.
-    pub fn convicted(&self, epoch: Epoch) -> NodeSet {
-        let lies = self.slashings().iter().filter(|it| (it.offence, it.epoch) == (Offence::WrongShare, epoch));
-        lies.map(|slashing| slashing.node).collect()
     }
 
     pub fn prune(&mut self, cx: Context, safety: &Safety) {

@@ -3,8 +3,9 @@
 //! 1. Each node posts a fresh key, for this epoch's dealings to be encrypted to. Nothing is ever dealt under any other
 //!    key, so a node that is ejected, or whose notice is held back, is simply dealt nothing. Dealing starts when all
 //!    have posted, or five have and the rest have had their time.
-//! 2. For each pair, the holders take turns to deal. A turn ends if the dealer is slow, if too few accept, or at once
-//!    on a complaint, which anyone can check. A key is settled when three holders accept it, so one of them is honest,
+//! 2. For each pair, the holders take turns to deal. A dealing must have a part for each that had posted when the turn
+//!    began. A turn ends if the dealer is slow, if too few accept, or at once on a complaint, which anyone can check.
+//!    A key is settled when three holders accept it, so one of them is honest,
 //!    and the other recipients have accepted too or have had their time.
 //! 3. A holder that was left out or cheated asks the other holders for what it lacks, as it would after losing its disk.
 //!    Each node says that it is **ready** once it has its 15 keys, and has agreed keys with every account. The ceremony
@@ -48,6 +49,8 @@ pub struct PairKey {
     pub dealing: Option<Dealing>,
     /// The holders that have accepted the dealing, the dealer included.
     pub accepted: NodeSet,
+    /// The nodes that had posted when the turn began. The dealer has seen their keys.
+    known: NodeSet,
     /// When the turn began, or the dealing came.
     since: Time,
 }
@@ -82,7 +85,9 @@ impl Ceremony {
         dealing.verify(place).map_err(Rejection::invalid)?;
         let recipients = dealing.recipients(place.pair);
         valid_if(self.posted().covers(recipients), "it deals to a node that has posted no key")?;
-        obsolete_if(!members.covers(recipients), "it deals to a node that has been ejected")
+        obsolete_if(!members.covers(recipients), "it deals to a node that has been ejected")?;
+        // An honest dealer's may be from an earlier turn of its own.
+        obsolete_if(!recipients.covers(turn.known & members & place.pair.holders()), "it leaves out a holder")
     }
 
     pub(super) fn record_deal(&mut self, pair: Pair, dealing: &Dealing, now: Time) {
@@ -108,8 +113,8 @@ impl Ceremony {
 
     pub(super) fn record_complaint(&mut self, pair: Pair, members: NodeSet, now: Time) {
         self.barred.insert(self.pairs[pair.index()].dealer);
-        let dealers = (self.posted() & members) - self.barred;
-        self.pairs[pair.index()].pass(pair, dealers, now);
+        let posted = self.posted() & members;
+        self.pairs[pair.index()].pass(pair, posted, self.barred, now);
     }
 
     /// Moves the dealing on where time has run out, and gives the public keys once all are settled.
@@ -120,9 +125,8 @@ impl Ceremony {
         patience: Duration,
     ) -> Option<[Point; PAIRS]> {
         let posted = self.posted() & members;
-        let dealers = posted - self.barred;
         if self.pairs.is_empty() && are_enough(posted, members, &mut self.five_posted, now, patience) {
-            self.pairs = Pair::all().map(|pair| PairKey::first(pair, dealers, now)).collect();
+            self.pairs = Pair::all().map(|pair| PairKey::first(pair, posted, now)).collect();
         }
         let mut settled = Vec::new();
         for (pair, turn) in Pair::all().zip(&mut self.pairs) {
@@ -131,7 +135,7 @@ impl Ceremony {
             if turn.accepted.len() >= SMALL_CREW && (timed_out || turn.accepted.covers(recipients & members)) {
                 settled.extend(turn.dealing.as_ref().map(|dealing| dealing.key));
             } else if timed_out {
-                turn.pass(pair, dealers, now);
+                turn.pass(pair, posted, self.barred, now);
             }
         }
         settled.try_into().ok()
@@ -161,16 +165,16 @@ fn are_enough(
 }
 
 impl PairKey {
-    fn first(pair: Pair, dealers: NodeSet, now: Time) -> Self {
-        let dealer = (pair.holders() & dealers).iter().cycle().nth(pair.index());
+    fn first(pair: Pair, posted: NodeSet, now: Time) -> Self {
+        let dealer = (pair.holders() & posted).iter().cycle().nth(pair.index());
         let dealer = dealer.expect("any five nodes include three of a pair's holders");
-        Self { dealer, dealing: None, accepted: NodeSet::EMPTY, since: now }
+        Self { dealer, dealing: None, accepted: NodeSet::EMPTY, known: posted, since: now }
     }
 
-    fn pass(&mut self, pair: Pair, dealers: NodeSet, now: Time) {
-        let eligible = pair.holders() & dealers;
+    fn pass(&mut self, pair: Pair, posted: NodeSet, barred: NodeSet, now: Time) {
+        let eligible = pair.holders() & (posted - barred);
         let next = eligible.iter().find(|&node| node > self.dealer).or(eligible.iter().next());
-        (self.dealer, self.dealing, self.accepted, self.since) =
-            (next.unwrap_or(self.dealer), None, NodeSet::EMPTY, now);
+        (self.dealer, self.dealing, self.accepted, self.known, self.since) =
+            (next.unwrap_or(self.dealer), None, NodeSet::EMPTY, posted, now);
     }
 }

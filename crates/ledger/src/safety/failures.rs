@@ -6,10 +6,14 @@
 //! seeds may be revealed. So is one that a member gave up on, or a stall could hide an accomplice's lie. It never
 //! entered the stock, so no void tape is ever assigned, nor an assigned one voided. A sheet or a join is never void, as
 //! its seeds would strip the padding from live commitments. A spoilt run or proof gets an **inquiry** (`inquiries.rs`),
-//! once five nodes answer. So does a guarded job that had its permit, until it is salvaged.
+//! once five nodes answer. So does a guarded job that had its permit, until it is salvaged. No conviction ends a search:
+//! the convict may have an accomplice, and may have given itself up to save that one.
+//!
+//! Three shares always fit, so a member of a triple can lie and then stall, with nobody the wiser. A few of the triples'
+//! runs that fail in silence are therefore played again too.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qm_mpc::JobId;
+use qm_mpc::{JobId, Mode};
 use qm_primitives::{FULL_CREW, NodeId, NodeSet, Time};
 use qm_protocol::{Epoch, Failure, Task};
 
@@ -20,11 +24,14 @@ use crate::rejection::{Checked, obsolete_if};
 
 /// How often one inquiry is tried. Each try stays open for some seconds, so this is minutes with five nodes present.
 const INQUIRY_TRIES: u8 = 32;
-/// The most failed jobs that may wait for an inquiry that is not a salvage.
+/// The most failed jobs that may wait for a search on one node's word. So false alarms use up only their own raiser's.
 const MAX_INQUIRIES: usize = 16;
-/// The most abandoned makings that are void at once. Each costs every maker a replay, and is remembered for six
-/// tolerances.
+/// The most abandoned makings that are void at once, and the most abandoned runs that wait for a search. Each making costs
+/// every maker a replay, and is remembered for six tolerances.
 const MAX_ABANDONED: usize = 8;
+/// How often an abandoned run is played again, and for how many tolerances it waits for that. Most hold no lie.
+const ABANDONED_TRIES: u8 = 2;
+const ABANDONED_TOLERANCES: u32 = 60;
 /// How many tolerances a void tape is remembered.
 const PATIENCE_TOLERANCES: u32 = 6;
 
@@ -35,10 +42,10 @@ pub struct FailedJob {
     pub work: OpenJob,
     /// When it ended.
     pub ended: Time,
-    /// Whether a member says that it was spoilt.
-    pub spoilt: bool,
-    /// Whether it is a making that is to be replayed, though nobody has seen a lie in it.
-    abandoned: bool,
+    /// The members that say that it was spoilt, or that the proof of its result was.
+    pub spoilt_for: NodeSet,
+    /// Whether it is a making or a triple's run that is to be replayed, though nobody is known to have seen a lie in it.
+    pub(crate) abandoned: bool,
     /// How many more inquiries into it may be opened. Its crew keeps the messages that it saw while this is not zero.
     pub inquiries_left: u8,
     /// When the latest was opened.
@@ -48,7 +55,27 @@ pub struct FailedJob {
 impl FailedJob {
     /// Whether its seeds may be revealed.
     pub fn is_void(&self) -> bool {
-        (self.spoilt || self.abandoned) && matches!(self.work.job.task, Task::MakeTape(_))
+        (self.is_spoilt() || self.abandoned) && matches!(self.work.job.task, Task::MakeTape(_))
+    }
+
+    /// Whether any member says that it was spoilt.
+    pub fn is_spoilt(&self) -> bool {
+        !self.spoilt_for.is_empty()
+    }
+
+    /// Whether a search for its liar has yet to begin, and can. A salvage is an inquiry too, and one that is over must not be
+    /// made again. A run that was still following another has no parent on the ledger to start from.
+    pub fn is_unsearched(&self) -> bool {
+        matches!(self.work.job.task, Task::Run(_) | Task::Prove(_))
+            && self.work.attempt.as_ref().is_some_and(|attempt| attempt.follows.is_none())
+            && self.work.guarded_permit().is_none()
+            && self.last_inquiry.is_none()
+    }
+
+    /// Whether it would be news that `node` found it spoilt. A liar must not gain by being the first to say so.
+    pub fn lacks_report_of(&self, node: NodeId) -> bool {
+        let can_be_searched = matches!(self.work.job.task, Task::Run(_) | Task::Prove(_));
+        !self.is_spoilt() || can_be_searched && !self.spoilt_for.contains(node)
     }
 }
 
@@ -68,7 +95,7 @@ impl Safety {
         let is_news = |failed: &FailedJob| {
             let job = &failed.work.job;
             matches!(failure, Failure::Spoilt(_))
-                && !failed.spoilt
+                && failed.lacks_report_of(node)
                 && job.epoch == epoch
                 && job.crew.members.contains(node)
         };
@@ -80,7 +107,7 @@ impl Safety {
     }
 
     pub fn record_failure(&mut self, cx: Context, node: NodeId, id: JobId, failure: Failure) {
-        let Some(work) = self.jobs.get_mut(&id) else { return self.mark_spoilt(id) };
+        let Some(work) = self.jobs.get_mut(&id) else { return self.mark_spoilt(id, node.into()) };
         work.gave_up.insert(node, failure);
         if work.has_reported(node) {
             work.first_report.get_or_insert(cx.time);
@@ -90,7 +117,8 @@ impl Safety {
     /// Ends a job that has made nothing.
     pub fn fail(&mut self, cx: Context, id: JobId, out: &mut Vec<Effect>) {
         let work = self.jobs.remove(&id).expect("only an open job fails");
-        let spoilt = work.gave_up.values().any(|failure| matches!(failure, Failure::Spoilt(_)));
+        let alarms = work.gave_up.iter().filter(|(_, failure)| matches!(failure, Failure::Spoilt(_)));
+        let spoilt_for: NodeSet = alarms.map(|(&node, _)| node).collect();
         if self.is_urgent(&work) {
             self.abandon_attempts(cx, work.job.slot, out);
         } else if let Task::Prove(slot) = self.played_by(&work).job.task
@@ -104,45 +132,53 @@ impl Safety {
         out.push(Effect::Failed(Box::new(work.clone())));
         let is_abandoned_tape = matches!(work.job.task, Task::MakeTape(_)) && !work.gave_up.is_empty();
         self.remember_failure(cx, work);
-        if spoilt {
-            self.mark_spoilt(id);
-        } else if is_abandoned_tape && self.failed_jobs().filter(|it| it.abandoned).count() < MAX_ABANDONED {
+        if !spoilt_for.is_empty() {
+            self.mark_spoilt(id, spoilt_for);
+        } else if is_abandoned_tape
+            && self.failed_jobs().filter(|it| it.abandoned && it.is_void()).count() < MAX_ABANDONED
+        {
             self.failed.entry(id).and_modify(|failed| failed.abandoned = true);
         }
     }
 
     pub fn remember_failure(&mut self, cx: Context, work: OpenJob) {
-        let inquiries_left = work.guarded_permit().is_some().into();
-        let failed =
-            FailedJob { work, ended: cx.time, spoilt: false, abandoned: false, inquiries_left, last_inquiry: None };
+        let abandoned = matches!(work.job.task, Task::Run(_))
+            && work.job.crew.mode == Mode::Whole
+            && self.failed_jobs().filter(|it| it.abandoned && it.inquiries_left > 0).count() < MAX_ABANDONED;
+        let inquiries_left = if abandoned { ABANDONED_TRIES } else { work.guarded_permit().is_some().into() };
+        let failed = FailedJob {
+            work,
+            ended: cx.time,
+            spoilt_for: NodeSet::EMPTY,
+            abandoned,
+            inquiries_left,
+            last_inquiry: None,
+        };
         self.failed.insert(failed.work.job.id, failed);
     }
 
-    fn mark_spoilt(&mut self, id: JobId) {
-        let searches = self.failed_jobs().filter(|failed| failed.inquiries_left > 0 && !failed.awaits_salvage());
-        let has_room = searches.count() < MAX_INQUIRIES;
-        let Some(failed) = self.failed.get_mut(&id).filter(|failed| !failed.spoilt) else { return };
-        failed.spoilt = true;
-        // A run that was still following another has no parent on the ledger to start from.
-        let is_replayable = matches!(failed.work.job.task, Task::Run(_) | Task::Prove(_))
-            && failed.work.attempt.as_ref().is_some_and(|attempt| attempt.follows.is_none());
-        // A salvage is an inquiry too, and one that is over must not be made again.
-        if has_room && is_replayable && failed.work.guarded_permit().is_none() {
-            failed.inquiries_left = INQUIRY_TRIES;
+    fn mark_spoilt(&mut self, id: JobId, by: NodeSet) {
+        let searches =
+            || self.failed_jobs().filter(|it| it.inquiries_left > 0 && !it.awaits_salvage() && !it.abandoned);
+        let has_room =
+            by.iter().any(|node| searches().filter(|it| it.spoilt_for.contains(node)).count() < MAX_INQUIRIES);
+        let Some(failed) = self.failed.get_mut(&id).filter(|failed| !failed.spoilt_for.covers(by)) else { return };
+        failed.spoilt_for = failed.spoilt_for | by;
+        if has_room && (failed.is_unsearched() || failed.abandoned && failed.inquiries_left > 0) {
+            (failed.inquiries_left, failed.abandoned) = (INQUIRY_TRIES, false);
         }
         // If it was a candidate's proof, the run has failed with it, and may be what was spoilt.
         if let Some(run) = failed.work.attempt.as_ref().map(|attempt| attempt.job) {
-            self.mark_spoilt(run);
+            self.mark_spoilt(run, by);
         }
     }
 
-    pub fn prune_failures(&mut self, cx: Context, convicted: impl Fn(Epoch) -> NodeSet) {
+    pub fn prune_failures(&mut self, cx: Context) {
         for id in Vec::from_iter(self.failed.keys().copied()) {
             let Some(failed) = self.failed_job(id) else { continue };
-            let (job, memory) = (&failed.work.job, if failed.is_void() { PATIENCE_TOLERANCES } else { 1 });
-            // A member that has lost its bond for anything else may only be covering for the one that lied.
-            let convicted = !(convicted(job.epoch) & job.crew.members).is_empty();
-            let is_moot = if failed.awaits_salvage() { !self.is_wanted(cx, job) } else { convicted };
+            let memory = if failed.is_void() { PATIENCE_TOLERANCES } else { 1 };
+            let is_moot = failed.awaits_salvage() && !self.is_wanted(cx, &failed.work.job)
+                || failed.abandoned && cx.since(failed.ended) >= cx.tolerance() * ABANDONED_TOLERANCES;
             if failed.inquiries_left > 0 && (is_moot || cx.registry.latest_epoch().members().len() < FULL_CREW) {
                 self.close_inquiry(id);
             } else if failed.inquiries_left == 0 && cx.since(failed.ended) >= cx.tolerance() * memory {

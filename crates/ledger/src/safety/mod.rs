@@ -155,10 +155,10 @@ impl Safety {
         if cx.registry.is_fuller(serving, epoch) { serving } else { epoch }
     }
 
-    /// Forgets what is finished with. An inquiry is not needed once a member of the failed crew is `convicted`.
-    pub fn prune(&mut self, cx: Context, convicted: impl Fn(Epoch) -> NodeSet) {
+    /// Forgets what is finished with.
+    pub fn prune(&mut self, cx: Context) {
         self.prune_slots();
-        self.prune_failures(cx, convicted);
+        self.prune_failures(cx);
         self.prune_stock(cx);
     }
 }

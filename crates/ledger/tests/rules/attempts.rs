@@ -188,7 +188,7 @@ fn a_spoilt_candidate_is_looked_into_when_five_are_back_first_its_run_and_then_i
         seen.insert(inquiry.id);
     }
     stage.slots(2);
-    assert_eq!(stage.ledger.failed_jobs().filter(|failed| failed.spoilt).count(), 0);
+    assert_eq!(stage.ledger.failed_jobs().filter(|failed| failed.is_spoilt()).count(), 0);
 }
 
 #[test]

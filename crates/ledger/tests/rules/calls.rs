@@ -50,6 +50,22 @@ fn demanded(stage: &mut Stage) -> Call {
     Call::Header(demand.owed().unwrap())
 }
 
+/// A session would drop it unread, so a made-up one would pay the debt and cost nothing.
+#[test]
+fn a_header_that_no_program_could_sign_answers_no_demand() {
+    let mut stage = Stage::opened();
+    let call @ Call::Header(owed) = demanded(&mut stage) else { unreachable!() };
+    let sound = header(&stage, owed.job, 5, Kind::Shares, 8).body;
+    for (kind, hashes, is_taken) in [(Kind::Ready, 1, false), (Kind::Shares, 4097, false), (Kind::Shares, 4096, true)] {
+        let made_up = qm_mpc::Header { kind, hashes: vec![sound.hashes[0]; hashes], ..sound.clone() };
+        let made_up = stage.operator(FIRST, node(5)).identity.sign(&stage.venue.id, made_up);
+        assert_eq!(
+            stage.ledger.check(&stage.says(FIRST, node(5), Says::Answer(call, Some(made_up)))).is_ok(),
+            is_taken
+        );
+    }
+}
+
 #[test]
 fn a_demand_that_goes_unanswered_is_one_silence_until_it_is_answered() {
     let mut stage = Stage::opened();

@@ -3,9 +3,8 @@
 use std::time::Duration;
 
 use qm_ledger::testing::{Stage, node, nodes};
-use qm_mpc::Pair;
 use qm_primitives::NodeSet;
-use qm_protocol::{Command, Receipt, Says};
+use qm_protocol::{Command, Failure, Receipt, Says};
 
 use crate::*;
 
@@ -82,22 +81,6 @@ fn a_replaced_liars_bond_stays_locked_while_the_ledger_is_down() {
     assert_eq!(stage.ledger.check(&evidence), Ok(()));
 }
 
-/// K9, of a dealer that leaves out a holder.
-#[test]
-#[should_panic(expected = "the dealing is taken, and costs nothing")]
-fn a_dealer_cannot_leave_out_a_holder_that_has_posted_its_key() {
-    let mut stage = Stage::new(|_| {});
-    stage.step();
-    let (pair, ceremony) = (Pair::of(node(5), node(6)).unwrap(), stage.ledger.latest_epoch().ceremony.clone());
-    assert_eq!(ceremony.posted(), NodeSet::ALL);
-    let dealer = ceremony.pairs[pair.index()].dealer;
-    let mut keys = ceremony.exchange;
-    keys[(pair.holders() - dealer.into()).iter().next().unwrap().index()] = None;
-    let applied = stage.block(vec![stage.says(FIRST, dealer, Says::Deal(pair, stage.deal(pair, &keys)))]);
-    let is_free = applied.rejected.is_empty() && stage.ledger.slashings().is_empty();
-    assert!(!is_free, "the dealing is taken, and costs nothing");
-}
-
 /// K9, of evidence that comes after a rotation.
 #[test]
 #[should_panic(expected = "a witness has left the committee")]
@@ -108,4 +91,30 @@ fn evidence_stands_though_one_of_its_witnesses_has_left_since() {
     stage.block(vec![stage.equivocation(node(0))]);
     stage.slots(50);
     assert_eq!(stage.ledger.check(&lie), Ok(()));
+}
+
+/// K9, of a making that is never replayed. Nobody has said anything of it, as when a member has gone.
+#[test]
+#[should_panic(expected = "a lie in it would go free")]
+fn every_making_of_a_tape_that_fails_is_replayed() {
+    let mut stage = Stage::opened();
+    stage.hold = |job| is_tape(&job.task);
+    let job = next_job(&mut stage, is_tape).job.id;
+    stage.propose(qm_ledger::Proposal::End(job)).unwrap();
+    assert!(stage.ledger.failed_job(job).unwrap().is_void(), "a lie in it would go free");
+}
+
+/// K9 and L6b. Node 2 spoils each of a triple's runs, at no cost, by a header for another transcript. Then it lies in one.
+#[test]
+#[should_panic(expected = "a lie in it would go free")]
+fn every_run_that_honest_nodes_find_spoilt_is_played_again() {
+    let mut stage = Stage::new(|it| (it.terms.opening_stock_slots, it.terms.stock_slots) = (30, 30)).open();
+    stage.up = nodes(0..3);
+    stage.hold = |job| is_run(&job.task);
+    for _ in 0..28 {
+        let job = next_job(&mut stage, is_run).job.id;
+        let spoilt = |seat| stage.says(FIRST, node(seat), Says::Failed(job, Failure::Spoilt(nodes([2]))));
+        stage.block(vec![spoilt(0), spoilt(1)]);
+        assert!(stage.ledger.failed_job(job).unwrap().inquiries_left > 0, "a lie in it would go free");
+    }
 }

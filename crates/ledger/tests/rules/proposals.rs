@@ -153,7 +153,7 @@ fn a_proof_is_of_a_final_result_by_three_that_have_committed_and_one_at_a_time()
 #[test]
 fn an_inquiry_takes_five_and_a_job_that_was_spoilt() {
     let mut stage = unscheduled(ALL, 1);
-    let attempt = Attempt(Slot(0), Crew::whole(nodes(0..3)), tape(&stage));
+    let attempt = Attempt(Slot(0), robust(ALL), tape(&stage));
     let job = admits_only(&mut stage, attempt, &[]);
     stage.propose(End(job)).unwrap();
     assert!(stage.propose(Inquire(job, ALL)).is_err());
@@ -336,7 +336,7 @@ fn only_a_proof_or_a_run_from_a_known_state_is_played_again_sixteen_at_most_and_
 }
 
 #[test]
-fn an_inquiry_lasts_until_a_member_of_the_failed_crew_is_convicted() {
+fn an_inquiry_runs_its_course_whoever_is_convicted_meanwhile() {
     let mut stage = unscheduled(ALL, 1);
     stage.hold = |_| true;
     let attempt = Attempt(Slot(0), Crew::whole(nodes(0..3)), tape(&stage));
@@ -351,7 +351,49 @@ fn an_inquiry_lasts_until_a_member_of_the_failed_crew_is_convicted() {
     let evidence = crate::evidence::wrong_share(&stage, job, [0, 3, 4, 5, 6].map(|seat| (seat, 7)), (1, 8));
     accept(&mut stage, evidence);
     stage.step();
-    assert!(stage.ledger.job(inquiry).is_none());
+    assert!(stage.ledger.job(inquiry).is_some(), "so may one that signs a wrong share in an earlier round of that job");
+    say(&mut stage, nodes([0, 3, 4, 5, 6]), &Says::Done(inquiry, Product::Nothing));
+    stage.propose(Accept(inquiry)).unwrap();
+    assert!(stage.ledger.job(inquiry).is_none() && stage.propose(Inquire(job, nodes([0, 3, 4, 5, 6]))).is_err());
+}
+
+#[test]
+fn false_alarms_use_up_no_other_nodes_inquiries_and_no_report_opens_a_search_twice() {
+    let mut stage = unscheduled(ALL, 1);
+    stage.hold = |job| !is_run(&job.task);
+    run(&mut stage, robust(ALL));
+    stage.hold = |_| true;
+    let spoilt = |job| Says::Failed(job, Failure::Spoilt(ALL));
+    let jobs = [(); 17].map(|()| {
+        let job = admits_only(&mut stage, Prove(Slot(0), nodes(0..3)), &[]);
+        say(&mut stage, nodes([0]), &spoilt(job));
+        stage.propose(End(job)).unwrap();
+        job
+    });
+    assert!(stage.propose(Inquire(jobs[16], ALL)).is_err());
+    say(&mut stage, nodes([1]), &spoilt(jobs[16]));
+    let inquiry = admits_only(&mut stage, Inquire(jobs[16], ALL), &[]);
+    say(&mut stage, ALL, &Says::Done(inquiry, Product::Nothing));
+    say(&mut stage, nodes([2]), &spoilt(jobs[16]));
+    assert!(stage.propose(Inquire(jobs[16], ALL)).is_err());
+}
+
+#[test]
+fn eight_runs_of_triples_that_only_stalled_are_played_again_twice_at_most_and_wait_for_ten_minutes() {
+    let mut stage = Stage::new(|it| (it.terms.opening_stock_slots, it.terms.stock_slots) = (12, 12)).open();
+    stage.up = nodes(0..3);
+    stage.hold = |job| is_run(&job.task);
+    let awaiting =
+        |stage: &Stage| Vec::from_iter(stage.ledger.failed_jobs().map(|it| it.inquiries_left).filter(|&it| it > 0));
+    for _ in 0..10 {
+        let job = next_job(&mut stage, is_run).job.id;
+        stage.propose(End(job)).unwrap();
+    }
+    stage.senders = 0;
+    stage.slots(500);
+    assert_eq!(awaiting(&stage), [2; 8]);
+    stage.slots(120);
+    assert_eq!(stage.ledger.failed_jobs().count(), 0);
 }
 
 #[test]

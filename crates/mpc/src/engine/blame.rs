@@ -39,7 +39,10 @@ impl Exchange {
             return false;
         }
         self.authenticate(number, author.into());
+        let is_of_crew = |header| self.setup.committee.verify(header).is_ok();
         match self.rounds.get(&number).and_then(|round| round.header(author)) {
+            // A seat's two operators may differ, and then the one that is held has still to be judged.
+            Some(first) if self.setup.successors.is_some() && is_of_crew(first) != is_of_crew(&second) => {}
             Some(first) => self.convict(Evidence::TwoHeaders(Box::new([first.clone(), second]))),
             None => self.overhear(second),
         }

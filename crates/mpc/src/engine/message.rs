@@ -8,6 +8,8 @@ use qm_primitives::{BadSignature, Digest, NODES, NodeId, NodeSet, Signed, Signin
 use qm_primitives::{Word, Words};
 use rayon::prelude::*;
 
+use super::exchange::{MAX_CHUNKS, MAX_ROUNDS};
+
 /// Shares are hashed this many at a time, so that evidence needs only a small part of a round.
 pub const CHUNK_WORDS: usize = 4096;
 
@@ -155,6 +157,12 @@ impl Header {
     /// Whether `bytes` are what the author announced.
     pub fn announces(&self, bytes: &[u8]) -> bool {
         self.kind == Kind::Announce && self.hashes == hash_bytes(bytes)
+    }
+
+    /// Whether any program could have signed it. A session looks at no other.
+    pub fn is_well_formed(&self) -> bool {
+        let most_hashes = if matches!(self.kind, Kind::Ready | Kind::Confirm) { 0 } else { MAX_CHUNKS };
+        self.round < MAX_ROUNDS && self.hashes.len() <= most_hashes
     }
 
     /// Whether the two are for the same round of the same job, and follow from the same transcript.

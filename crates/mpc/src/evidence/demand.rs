@@ -64,6 +64,8 @@ impl Owed {
             (header.job, header.round, header.transcript) == (self.job, self.round, self.transcript),
             Unproven::Place,
         )?;
+        // Nobody would judge any other.
+        need(header.is_well_formed(), Unproven::Place)?;
         Ok(header.author)
     }
 }

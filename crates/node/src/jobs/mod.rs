@@ -58,7 +58,7 @@ pub(crate) struct Jobs {
 
 impl Jobs {
     pub fn clock_set(&mut self, step: ClockStep) {
-        step.shift(self.posts.values_mut().flat_map(|post| &mut post.closed));
+        step.shift(self.posts.values_mut().flat_map(|post| post.closed.iter_mut().chain(&mut post.called)));
     }
 
     pub fn post(&self, job: JobId) -> Option<&Post> {

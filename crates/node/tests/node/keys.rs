@@ -61,8 +61,11 @@ fn a_node_that_was_dealt_a_false_key_while_away_gets_the_true_one_from_the_other
 #[test]
 fn a_node_that_lacks_one_key_still_gives_the_others_to_a_node_that_asks() {
     let mut stage = Stage::new(|_| {});
-    stage.senders = 0;
+    // Only a node that posts its key after a turn has begun can be left out.
+    (stage.senders, stage.up) = (0, qm_primitives::NodeSet::ALL - seat().into());
     stage.until(|ledger| !ledger.latest_epoch().ceremony.pairs.is_empty());
+    stage.up.insert(seat());
+    stage.block(vec![stage.says(Epoch(0), seat(), Says::EpochKey(Stage::epoch_key(Epoch(0), seat()).public()))]);
     let (lacked, ceremony) = (Pair::of(node(0), node(1)).unwrap(), stage.ledger.latest_epoch().ceremony.clone());
     let (cheat, mut recipients) = (ceremony.pairs[lacked.index()].dealer, ceremony.exchange);
     recipients[seat().index()] = None;

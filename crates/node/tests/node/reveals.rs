@@ -58,7 +58,7 @@ fn seeds_are_revealed_for_void_tapes_and_for_no_other_failed_job() {
     bench.run_to(bench.close(5));
     bench.wake();
     let (void, others): (Vec<_>, Vec<_>) = bench.stage.ledger.failed_jobs().partition(|failed| failed.is_void());
-    assert!(!void.is_empty() && others.iter().any(|failed| failed.spoilt));
+    assert!(!void.is_empty() && others.iter().any(|failed| failed.is_spoilt()));
     let revealed =
         bench.sent.iter().filter_map(|(_, it)| if let Message::Seeds(job, _) = it { Some(*job) } else { None });
     assert_eq!(BTreeSet::from_iter(revealed), void.iter().map(|failed| failed.work.job.id).collect());

@@ -14,12 +14,13 @@ mod stock;
 
 #[cfg(feature = "testing")]
 pub(crate) use opening::Argued;
-use qm_mpc::{Fault, Label, Link, Prss, Shares};
-use qm_primitives::{Digest, encode};
+use qm_mpc::{Announcement, Excerpt, Fault, Label, Link, Prss, Shares};
+use qm_primitives::{Digest, NodeSet};
 pub use slot::{ParentState, ProvedSlot, SlotWitness};
 pub use stock::{Holding, ProvedStock, replay_tape};
 
 use crate::commitment::{Block, Commitment, Leaves, SALT, Shape};
+use crate::evidence::FalseRoots;
 use crate::{Evidence, Params, Rejected, Setting};
 
 /// One node's part in one proof.
@@ -79,15 +80,16 @@ impl Prover<'_> {
 
     /// Tells the crew the roots of some blocks, and gives every member's, in the order of their seats.
     async fn announce_roots(&mut self, blocks: &[Commitment]) -> Result<Vec<Vec<Digest>>, Fault> {
-        let roots: Vec<_> = blocks.iter().map(Commitment::root).collect();
-        let announcements = self.link.announce(encode(&roots)).await?;
-        let read = |announcement: &qm_mpc::Announcement| {
-            let theirs = borsh::from_slice::<Vec<Digest>>(&announcement.bytes).ok();
-            theirs
-                .filter(|theirs| theirs.len() == roots.len())
-                .ok_or(Fault::Spoilt(announcement.header.body.author.into()))
-        };
-        announcements.iter().map(read).collect()
+        let count = u8::try_from(blocks.len()).map_err(|_| Fault::Unfit("there are too many blocks"))?;
+        let (before, own) = (self.link.transcript(), Vec::from_iter(blocks.iter().flat_map(|block| block.root().0)));
+        let (length, mut accused) = (own.len(), NodeSet::EMPTY);
+        let announcements = self.link.announce_on_terms(FalseRoots::terms(count), own).await?;
+        for wrong in announcements.iter().filter(|announcement| announcement.bytes.len() != length) {
+            (self.accuse)(Evidence::Roots(Box::new(FalseRoots { before, count, excerpt: Excerpt::new(wrong, &[]) })));
+            accused.insert(wrong.header.body.author);
+        }
+        let read = |announcement: &Announcement| announcement.bytes.as_chunks().0.iter().copied().map(Digest).collect();
+        if accused.is_empty() { Ok(announcements.iter().map(read).collect()) } else { Err(Fault::Spoilt(accused)) }
     }
 }
 

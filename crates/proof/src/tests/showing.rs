@@ -8,7 +8,7 @@ use super::*;
 use crate::commitment::{Opening, SALT, Shape};
 use crate::evidence::Pledge;
 use crate::showing::{Flaw, Showing, Terms};
-use crate::{Evidence, FalseOpening};
+use crate::{Evidence, FalseOpening, FalseRoots};
 
 type Change = dyn Fn(&mut Vec<u8>);
 
@@ -132,4 +132,25 @@ fn terms_that_no_proof_has_are_refused_before_they_are_laid_out() {
     for (blocks, queries) in [(17, SMALL.queries()), (1, SMALL.queries() + 1)] {
         assert!(charges_against_zeros((blocks, 1), queries, 0).iter().all(|charge| *charge == Err(Unproven::Place)));
     }
+}
+
+#[test]
+fn roots_convict_only_if_they_are_announced_on_their_terms_with_another_length() {
+    let world = world(SMALL);
+    let (committee, before) = (&world.dealer.committee, Digest::default());
+    let author = nodes(&[3]).iter().next().unwrap();
+    let key = world.dealer.setup(author, JobId(0), Crew::whole(nodes(&[1, 2, 3]))).key;
+    let charge = |kind, length, count| {
+        let (bytes, transcript) = (vec![0; length], after_terms(before, FalseRoots::terms(2)));
+        let hashes = if kind == Kind::Announce { hash_bytes(&bytes) } else { Vec::new() };
+        let header = Header { job: JobId(0), round: 1, author, transcript, kind, hashes };
+        let announcement = Announcement { header: key.sign(&committee.venue, header), bytes: bytes.into() };
+        let excerpt = Excerpt::new(&announcement, &[]);
+        Evidence::Roots(Box::new(FalseRoots { before, count, excerpt })).verify(&SMALL, committee)
+    };
+    assert_eq!(charge(Kind::Announce, 63, 2), Ok(author));
+    assert_eq!(charge(Kind::Announce, 64, 2), Err(Unproven::Innocent));
+    assert_eq!(charge(Kind::Announce, 64, 3), Err(Unproven::Place));
+    // An honest node signs that it is ready on the same transcript.
+    assert_eq!(charge(Kind::Ready, 0, 2), Err(Unproven::Place));
 }

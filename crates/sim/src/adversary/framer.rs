@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use qm_mpc::{Demand, Header, JobId, Kind};
 use qm_primitives::{FULL_CREW, NodeId, Signature, Signed};
+use qm_protocol::WrongResult;
 use qm_protocol::{Abridged, Block, Claim, Evidence, LedgerMessage, Message, Peer, Receipt, Says, Transaction};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
@@ -23,6 +24,8 @@ pub struct Framer {
     rounds: BTreeMap<(JobId, u32), BTreeMap<NodeId, Signed<Header>>>,
     receipts: Vec<Signed<Receipt>>,
     votes: Vec<(Claim, Signature)>,
+    /// The last result's claim, and the others' votes for it.
+    last_result: Option<(Claim, Vec<(NodeId, Signature)>)>,
     notices: Vec<Transaction>,
     height: u64,
     is_due: bool,
@@ -32,7 +35,7 @@ impl Framer {
     pub fn new(victim: NodeId) -> Self {
         let (rounds, receipts, votes, notices) = Default::default();
         let rng = ChaCha8Rng::seed_from_u64(0);
-        Self { victim, rng, rounds, receipts, votes, notices, height: 0, is_due: false }
+        Self { victim, rng, rounds, receipts, votes, last_result: None, notices, height: 0, is_due: false }
     }
 
     fn keep_header(&mut self, message: &Message) {
@@ -54,6 +57,8 @@ impl Framer {
                 }
                 Transaction::Result(result) => {
                     let vote = result.signatures.iter().find(|(node, _)| *node == self.victim);
+                    let others = result.signatures.iter().copied().filter(|(node, _)| *node != self.victim);
+                    self.last_result = Some((result.claim.clone(), others.collect()));
                     self.votes.extend(vote.map(|&(_, signature)| (result.claim.clone(), signature)));
                 }
                 Transaction::Notice(it) if it.body.node == self.victim => self.notices.push(transaction.clone()),
@@ -88,6 +93,22 @@ impl Framer {
         })
     }
 
+    /// The victim's vote, against the others' for another attempt, or against its own under their names.
+    fn wrong_result(&self, scene: &Scene<'_>) -> Option<Evidence> {
+        let ((wrong, signature), (mut right, others)) = (self.votes.first()?.clone(), self.last_result.clone()?);
+        let mut witnesses: [_; WrongResult::WITNESSES] = *others.first_chunk()?;
+        if self.height.is_multiple_of(2) {
+            right = Claim { state: *scene.venue, ..wrong.clone() };
+            witnesses.iter_mut().for_each(|(_, signature)| *signature = scene.key.signature(scene.venue, &right));
+        }
+        Some(Evidence::WrongResult(Box::new(WrongResult {
+            accused: (self.victim, signature),
+            wrong,
+            witnesses,
+            right,
+        })))
+    }
+
     fn next_try(&mut self, scene: &Scene<'_>) -> Option<Transaction> {
         match self.rng.random_range(0..8) {
             0 => self.notices.first().cloned(),
@@ -113,6 +134,8 @@ impl Adversary for Framer {
         sent.iter().for_each(|(_, message)| self.keep_header(message));
         if std::mem::take(&mut self.is_due) {
             sent.extend(self.next_try(scene).map(submit));
+            let framed = scene.committee.zip(self.wrong_result(scene));
+            sent.extend(framed.map(|(committee, evidence)| submit(Transaction::Evidence(committee.epoch, evidence))));
         }
     }
 }

@@ -17,7 +17,9 @@ use super::{Adversary, Scene, Sent};
 #[derive(Clone, Copy)]
 pub enum Target {
     Run,
+    TriplesRun,
     Tape,
+    Sheet,
     Proof,
     /// It opens a word of its slice as zero, which a square can also be by chance.
     Slice,
@@ -58,6 +60,12 @@ impl Liar {
     fn aims_at(&self, scene: &Scene<'_>, &Header { job, kind, .. }: &Header) -> bool {
         match self.target {
             Target::Run => kind == Kind::Shares && scene.worker == Some(Urgency::Now),
+            Target::TriplesRun => {
+                kind == Kind::Shares && scene.worker == Some(Urgency::Now) && super::sneak::is_triples_run(scene, job)
+            }
+            Target::Sheet => {
+                kind == Kind::Shares && scene.loot().jobs.get(&job).is_some_and(|it| it.task.sheet_slot().is_some())
+            }
             Target::Tape => kind == Kind::Products,
             Target::Proof => {
                 kind == Kind::Shares && scene.worker == Some(Urgency::Background) && !Task::commits_to_stock(job)

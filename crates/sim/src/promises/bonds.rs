@@ -7,7 +7,7 @@ use std::ops::Range;
 use qm_market::Slot;
 use qm_mpc::Mode;
 use qm_primitives::{NodeId, NodeSet, SMALL_CREW};
-use qm_protocol::{Epoch, Offence, Slashing};
+use qm_protocol::{Epoch, Offence, Slashing, WrongResult};
 
 use super::promise;
 use crate::adversary::Misbehaviour;
@@ -93,6 +93,14 @@ fn sent(messages: &BTreeSet<(Role, Slot)>, fault: &Fault) -> bool {
     messages.iter().any(|(from, slot)| *from == fault.role && fault.slots().contains(slot))
 }
 
+/// Whether it voted on an attempt beside four honest nodes.
+fn is_outvoted(record: &Record, fault: &Fault) -> bool {
+    record.voters.iter().any(|((slot, _), voters)| {
+        let honest = voters.iter().filter(|&&role| !record.plan.is_corrupt(role)).count();
+        fault.slots().contains(slot) && voters.contains(&fault.role) && honest >= WrongResult::WITNESSES
+    })
+}
+
 /// Whether a tampered node got far enough in some run for others to see that it was wrong. Three shares always fit, so
 /// in a triple that is at the end.
 fn has_run_tampered(record: &Record, fault: &Fault) -> bool {
@@ -109,7 +117,7 @@ pub fn only_offenders_are_slashed(record: &Record, broken: &mut Vec<Broken>) {
         let role = offender(record, slashing);
         let did_it = |harm| match harm {
             Harm::Misbehave(how) => how.offences().contains(&slashing.offence),
-            harm => matches!(harm, Harm::Tamper(_)) && slashing.offence == Offence::WrongShare,
+            harm => matches!((harm, slashing.offence), (Harm::Tamper(_), Offence::WrongShare | Offence::WrongResult)),
         };
         let is_guilty = record.plan.faults_of(role).any(|fault| did_it(fault.harm))
             || slashing.offence == Offence::Silence && longest_gap_slots(record, role) >= tolerance(record);
@@ -167,6 +175,10 @@ pub fn offenders_are_slashed(record: &Record, broken: &mut Vec<Broken>) {
             record.provers.range(fault.slots()).any(|(_, provers)| provers.contains(seat))
         }
         (Harm::Misbehave(Misbehaviour::VoteTwice), _) => sent(&record.voted, fault),
+        (Harm::Misbehave(Misbehaviour::VoteWrongly), _) => is_outvoted(record, fault),
+        (Harm::Misbehave(Misbehaviour::Sneak), Role::Node(seat)) => record.attempts.values().any(|run| {
+            run.crew.mode == Mode::Whole && run.crew.members.contains(seat) && fault.slots().contains(&run.slot)
+        }),
         (Harm::Misbehave(Misbehaviour::LieOnTape), _) => sent(&record.multiplied, fault),
         _ => true,
     };

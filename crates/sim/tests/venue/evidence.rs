@@ -52,7 +52,7 @@ fn holds_any(bytes: &[u8], secrets: &BTreeSet<u32>) -> bool {
 
 #[test]
 fn an_evidence_file_is_as_long_with_orders_as_without_and_holds_no_secret_of_any() {
-    for how in [Lie, TwoFaced, LieInProof, LieOnTape, Equivocate, VoteTwice] {
+    for how in [Lie, TwoFaced, LieInProof, LieOnTape, Equivocate, VoteTwice, VoteWrongly] {
         let ((_, idle), (record, busy)) = (slashed(how, Demand::Idle), slashed(how, Demand::Flood));
         assert_eq!(idle.to_bytes().len(), busy.to_bytes().len(), "{how:?}");
         assert_eq!(idle.explain(record.ledger.venue()), busy.explain(record.ledger.venue()));
@@ -99,7 +99,7 @@ const MOST_CHUNKS: usize = 4096;
 /// columns is measured in `crates/proof`.
 #[test]
 fn an_evidence_file_is_under_a_megabyte_however_large_the_market() {
-    for how in [Lie, TwoFaced, LieOnTape, Equivocate, VoteTwice] {
+    for how in [Lie, TwoFaced, LieOnTape, Equivocate, VoteTwice, VoteWrongly] {
         let [mut small, mut larger] = [false, true].map(|sliced_tapes| {
             let plan = Plan { sliced_tapes, ..Plan::calm(52, 3) };
             simulate(&plan.with(0..3000, Role::nodes([1]), Harm::Misbehave(how))).dossiers.remove(0)

@@ -268,6 +268,11 @@ fn schedules_of_mixed_faults_keep_every_promise_when_a_nodes_program_is_tampered
 }
 
 #[test]
+fn schedules_of_mixed_faults_keep_every_promise_when_a_node_signs_false_results_roots_or_headers() {
+    schedules_keep_every_promise(|seed| Plan::drawn(seed).forging(), "--forging ", &[]);
+}
+
+#[test]
 fn relays_that_restart_in_turn_in_a_venue_that_has_pruned_leave_no_hole_for_clients_that_were_away() {
     let plan = Plan { history_slots: Some(60), ..Plan::calm(23, 140) }
         .with(95_100..135_000, [Role::Traders(0), Role::Makers], KILL)

@@ -48,9 +48,8 @@ fn and_to_name_a_liar_who_ran_a_slot_with_its_predecessor() {
     assert_eq!(lies, [(0, Offence::WrongShare, true)]);
 }
 
-/// Evidence holds the signatures of one committee, and only four of the liar's own are there to be witnesses.
+/// Only four of the liar's own committee are there to be witnesses.
 #[test]
-#[should_panic(expected = "the liar has gone free")]
 fn a_liar_that_has_itself_been_replaced_is_named_too() {
     let plan = Plan { new_epoch: Some((6, seats(&[0, 6]))), stock_slots: 14, ..Plan::calm(53, 50) }
         .with(1500..7000, Role::nodes(3..5), Harm::Pause)
@@ -59,6 +58,11 @@ fn a_liar_that_has_itself_been_replaced_is_named_too() {
     let record = simulate(&plan);
     assert!(record.jobs.values().any(|it| matches!(it.work.job.task, Task::Inquire(_))), "nobody looked for a liar");
     assert!(offences(&record).contains(&(0, Offence::WrongShare)), "the liar has gone free");
+    let (venue, lie) =
+        (record.ledger.venue(), record.dossiers.iter().find(|it| it.evidence.is_some()).expect("a file"));
+    assert_eq!(lie.verify(venue).map(|it| (it.epoch, it.node.index())).ok(), Some((Epoch(0), 0)));
+    assert!(lie.explain(venue).contains("The witness for node6 is its operator in another epoch"));
+    assert!(record.ledger.latest_epoch().members().contains(lie.slashing.node), "its successor keeps the seat");
 }
 
 /// It has posted a key that it can no longer open dealings with, so some pairs have only two holders who can accept.
