@@ -16,8 +16,10 @@ So every honest signer has it, which is two of four at least. `read_ledger` now 
 With all four disks, 32 kills that came just after a fill lost none. Asking one validator that had been started alone still missed the fill in one of two tries, as that serves
 only certified blocks. It is the commands that must refuse such a ledger (M4), and the remedy is to give them the folders.
 
-One window is left. A validator that is catching up may be given blocks out of turn (V1) while their sync is still under way. Any other honest signer has them.
-A review confirmed this from the library's code, which answers `get_block` from its write buffer. To lose a block so, two signers must both be catching up and lose power within that one sync.
+**What a review found.** A validator that was catching up was given blocks out of turn (V1) from the library's write buffer, and signed them while their sync was still under way.
+They now wait for it (`consensus/synced.rs`): `a_validator_that_catches_up_is_given_no_block_that_is_not_on_its_disk`, which fails without the wait. That costs one sync for each batch of such blocks.
+
+A validator that restarts beside a moving ledger throws `consensus/` away, and has the blocks that it had signed last only once it has fetched them again. A quorum has by then finalised later ones without it.
 
 **Test.** `a_block_that_anybody_has_been_shown_is_on_the_disk_of_each_of_its_signers`, in `validator/tests/loopback.rs`. It fails if only `ledger/` is read.
 

@@ -483,6 +483,23 @@ fn a_disk_that_takes_no_more_writes_is_not_reported_as_a_panic() {
 /// blocks without voting to finalise any, so that none of them has a finalization of its own. It lets the last become
 /// final, and signs all but the last few headers. Once validator 3 is back it falls silent for good.
 async fn restart_beside_a_hostile_validator(mut venue: Venue, run: u64) {
+    make_a_run_without_finalizations(&mut venue, run).await;
+    venue.boot(3, "first");
+    venue.blocks_in(SECOND).await;
+    venue.kill(0).await;
+    venue.blocks_in(20 * SECOND).await;
+    let blocks = venue.blocks_in(20 * SECOND).await;
+    // Nor does it help to restart the three.
+    for index in 1..4 {
+        venue.kill(index).await;
+        venue.boot(index, "first");
+    }
+    venue.blocks_in(20 * SECOND).await;
+    let later = venue.blocks_in(20 * SECOND).await;
+    assert!(blocks > 0 && later > 0, "three honest validators made {blocks} blocks, and {later} after a restart");
+}
+
+async fn make_a_run_without_finalizations(venue: &mut Venue, run: u64) {
     venue.kill(0).await;
     let disk = format!("hostile{run}-");
     venue.boot(0, &disk);
@@ -501,20 +518,6 @@ async fn restart_beside_a_hostile_validator(mut venue: Venue, run: u64) {
     hostile::withhold_finalizations(&format!("{disk}0"), false);
     // The cores store 256 blocks at a time.
     assert_eq!(venue.blocks_in(SECOND / 2 * (1 + run as u32 / 256)).await, run);
-
-    venue.boot(3, "first");
-    venue.blocks_in(SECOND).await;
-    venue.kill(0).await;
-    venue.blocks_in(20 * SECOND).await;
-    let blocks = venue.blocks_in(20 * SECOND).await;
-    // Nor does it help to restart the three.
-    for index in 1..4 {
-        venue.kill(index).await;
-        venue.boot(index, "first");
-    }
-    venue.blocks_in(20 * SECOND).await;
-    let later = venue.blocks_in(20 * SECOND).await;
-    assert!(blocks > 0 && later > 0, "three honest validators made {blocks} blocks, and {later} after a restart");
 }
 
 #[test]
@@ -530,6 +533,19 @@ fn a_validator_restarts_beside_a_hostile_one_that_keeps_back_forty_finalizations
 #[test]
 fn a_validator_restarts_beside_a_hostile_one_that_keeps_back_more_finalizations_than_blocks_are_kept() {
     with_venue(|venue| restart_beside_a_hostile_validator(venue, KEPT_BLOCKS + 2 * storage::ITEMS_PER_SECTION.get()));
+}
+
+/// It is given the end of the run out of turn. The core would sign it, and a power cut would then take it off the disk.
+#[test]
+fn a_validator_that_catches_up_is_given_no_block_that_is_not_on_its_disk() {
+    with_venue(|mut venue| async move {
+        make_a_run_without_finalizations(&mut venue, 10).await;
+        let given = venue.record.lock().given[3];
+        hostile::withhold("unsynced3", hostile::Withheld::Syncs);
+        venue.boot(3, "unsynced");
+        venue.blocks_in(3 * SECOND).await;
+        assert_eq!(venue.record.lock().given[3], given);
+    });
 }
 
 #[test]
@@ -608,7 +624,8 @@ fn validators_with_empty_disks_never_found_the_chain_again() {
     });
 }
 
-/// What is left of V5. To these three it looks just like a power cut after which the fourth stays down.
+/// What is left of V5. To these three it looks just like a power cut after which the fourth stays down. These cores
+/// propose at once, as real ones do before the venue opens, or once three nodes are linked that know no better.
 #[test]
 #[should_panic(expected = "a quorum went on from old disks")]
 fn a_quorum_with_old_disks_waits_though_nobody_who_knows_better_is_up() {
