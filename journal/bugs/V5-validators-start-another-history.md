@@ -12,9 +12,14 @@ whose disks were old, two of them from backups, went on from there while the fou
 - A follower shows its latest certificate to every validator that it calls. A validator that lacks that block neither proposes nor votes for one until it has it.
   After a cold start with a validator missing, the others wait 2.5 s and not 0.75, as followers call once a second.
 
-**What is left.** If every process that has the later blocks is down or cut off for those 2.5 s, a quorum with old disks still goes on. To rule that out, every
-cold start would have to wait for all four validators, and one that is dead would then stop the ledger.
-`a_quorum_with_old_disks_waits_though_nobody_who_knows_better_is_up` shows it, and is expected to fail. A follower shows only what it has seen since it started. A copy of the folder from before its first start has `founding` in it.
+**What that left.** Backups are put back after an outage, and then every follower had just started too, and had nothing to show. Nor did the validators wait for any.
+- A node now keeps a certificate in its mark, and shows that: `a_node_that_has_restarted_shows_validators_with_old_disks_a_block_that_they_lack`.
+- In a venue that has opened, a validator that starts proposes nothing until three nodes are linked, or all its colleagues have no more than it has, or one that is past this wait proposes:
+  `a_quorum_whose_disks_may_be_old_waits_for_the_other_validator_or_for_three_nodes`.
+
+**What is left, and why.** A quorum with old disks still goes on if the venue had not opened on them, if the three nodes lack the later blocks too, or if one of the three is corrupt and proposes.
+All that it can read or hear is then just what it would after a power cut, with the fourth validator dead and four nodes down. The venue has to trade in that case, so it cannot wait in this one.
+`a_quorum_with_old_disks_waits_though_nobody_who_knows_better_is_up` shows it, and is expected to fail. A copy of the folder from before its first start has `founding` in it.
 
 **What a review tried.** A `Seen` holds a validator back only with a quorum's signatures, so an honest validator has that block and the votes that finalise it.
 A hostile validator showed a restarted one its latest certificates, also those on which it had kept back its signature, and then fell silent. The three went on.
@@ -23,3 +28,5 @@ A hostile validator showed a restarted one its latest certificates, also those o
 `validators_whose_disks_are_all_old_make_no_block_in_place_of_one_that_a_follower_has`, in `validator/src/tests/chain.rs`.
 
 **Cost.** A new message, `Seen`. A cold start with one validator down takes 1.75 s longer. A validator must be able to write in its own folder, once.
+After a cold start with one validator down, there is no block, and so no refusal, until three nodes are up. A node's mark has a new format, and is up to 4 KB longer.
+Whoever has a certificate from a second history that is longer than the true one can hold up the validators that it is shown to, until they restart. A node that followed that history does so until its mark is deleted.

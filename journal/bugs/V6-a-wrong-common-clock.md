@@ -10,10 +10,26 @@ Refusing such blocks was the first idea, but the ledger would then stand still f
 
 **Tests.** Those of `validator/src/tests/clocks.rs`, and in the simulator `a_year_on_all_the_validators_clocks_costs_no_slot` and `validators_that_were_all_down_learn_from_the_nodes_or_the_relays_for_how_long`.
 
-**Cost.** A new message, `LedgerMessage::Clock`. Validators that start after an outage date their blocks in the past until nodes, relays or a command are linked. The ledger's rules are the same.
+**Cost.** A new message, `LedgerMessage::Clock`. Validators that start after an outage date their blocks in the past until nodes or relays are linked. The ledger's rules are the same.
 
 **What a review found.** A validator in doubt took each final block's time as its own. A leader may date its block half a second ahead, so while the clocks were wrong one corrupt validator could add that much at each of its turns, all the way to the wrong time. A block now counts for half a second less, which an honest voter had reached. A validator that has the time only from blocks is then a little behind, so it waits before it votes, where it would have refused: `a_corrupt_leader_cannot_walk_the_ledgers_time_towards_the_validators_wrong_clocks`.
 
 It also found the same fault at the nodes. A slot was sealed as soon as every node that was up had signed, so if all their clocks were fast they used up slots as quickly as blocks came, and those stayed used. Now no slot is sealed more than ten seconds before its close by the validators' time. The cost is that nothing trades while all the validators' clocks are over ten seconds slow. Tests: `nodes_whose_clocks_are_all_fast_use_up_only_ten_seconds_of_slots` and `trading_goes_on_after_all_the_validators_or_all_the_nodes_had_wrong_clocks`.
 
-**What no validator can know.** If a quorum's clocks are wrong, and so are those of three nodes, all the evidence agrees. The same goes for the relays or guests whose word stands in when the nodes are down, for steps of under five seconds that add up, and for a venue's first block. These tests are expected to fail: `an_hour_on_the_clocks_of_the_validators_and_of_three_nodes_does_not_outlast_itself`, `short_steps_of_all_their_clocks_do_not_add_up` and `a_stranger_cannot_confirm_the_wrong_clocks_of_validators_that_start_alone`.
+**What a second review mended.** Each has its test in `validator/src/tests/clocks.rs`.
+- The likeliest case still ended the venue: one source of time for validators and nodes alike. A step of over five seconds must now last 20 s before any node's or relay's word counts,
+  and what they said before is forgotten (`an_hour_on_the_clocks_of_the_validators_and_of_three_nodes_does_not_outlast_itself`, and in the simulator `a_year_on_the_clocks_of_all_the_servers_for_some_seconds_is_over_ten_slots_later`).
+  If the step is right, as after a suspension, the open slots are long overdue, so nothing trades while the nodes agree with it.
+- Steps of four seconds added up. Those that are believed now count against the five seconds until a seal shows that three nodes are as far (`short_steps_of_all_their_clocks_do_not_add_up`).
+- A guest's word counted while no server was linked. It no longer does, as commands find the tip by the ledger's pace (`a_stranger_cannot_confirm_the_wrong_clocks_of_validators_that_start_alone`).
+  The test that asked for a guest's word to be taken now asks for the opposite.
+- A validator with an empty disk had no doubt, so two of them, or one and a corrupt one, vouched for a wrong time (`validators_that_start_with_empty_disks_do_not_vouch_for_wrong_clocks`).
+- A clock that was set back and then put right was doubted, and would now have been on trial. It is believed at once (`clocks_that_were_set_back_are_believed_at_once_when_they_are_put_right`).
+
+That costs 20 s of slots after a true step forward at most validators. With only validators up after an outage, the ledger's time stays behind, and a command takes five seconds to find its tip.
+
+**What no validator can know.** A wrong step that lasts, at a quorum and at three nodes, looks just like the correction of clocks that were all slow, which has to be followed within 30 s.
+So does a wrong clock at a start that the linked servers agree with, and one at a venue's first block. Short steps that the nodes take too, and clocks that are slewed, are not seen either.
+The only cure would be a ledger whose schedule can be moved back. That changes every role's reckoning of slots, and was not tried. These tests are expected to fail:
+`nor_does_an_hour_that_stays_on_the_clocks_of_the_validators_and_of_three_nodes_for_half_a_minute`, `nor_one_that_is_on_the_clocks_of_the_validators_and_of_the_only_relay_when_they_start`
+and `nor_one_that_is_on_their_clocks_for_the_first_block`.

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qm_primitives::{ClockStep, Digest, Time};
-use qm_protocol::{Abridged, Body};
+use qm_protocol::{Abridged, Body, Certificate};
 use qm_protocol::{Action, FinalBlock, LedgerMessage, Message, Peer, Snapshot, Transaction, ValidatorId, Venue};
 
 use crate::{Ledger, Rejection};
@@ -50,7 +50,7 @@ pub struct Follower {
     /// The latest that it has been sent, or has passed.
     checkpoint: Option<Arc<Snapshot>>,
     /// The latest certificate that is short enough to show to a validator, whose disk may be an old one.
-    seen: Option<qm_protocol::Certificate>,
+    seen: Option<Certificate>,
     sources: Vec<Source>,
     /// Where in `sources` to look next for a replacement.
     turn: usize,
@@ -162,6 +162,16 @@ impl Follower {
     /// in time. With no dissent, one source can hold it back by feeding it slowly what the others lack.
     pub fn keeping_history(self, dissent: usize) -> Self {
         Self { offers_needed: self.sources.len().saturating_sub(dissent).max(1), ..self }
+    }
+
+    /// Shows the validators a certificate from its owner's last life, until it has a later one.
+    pub fn showing(self, seen: Option<Certificate>) -> Self {
+        Self { seen, ..self }
+    }
+
+    /// The certificate that it shows.
+    pub fn seen(&self) -> Option<&Certificate> {
+        self.seen.as_ref()
     }
 
     /// The ledger after the last block that it has.
@@ -346,7 +356,8 @@ impl Follower {
         for source in &mut self.sources {
             source.offer.take_if(|(snapshot, _)| snapshot.certificate.header.height <= applied.header.height);
         }
-        if borsh::object_length(&next.certificate).is_ok_and(|bytes| bytes <= LedgerMessage::SEEN_BYTES) {
+        let is_later = self.seen.as_ref().is_none_or(|seen| seen.header.height < applied.header.height);
+        if is_later && borsh::object_length(&next.certificate).is_ok_and(|bytes| bytes <= LedgerMessage::SEEN_BYTES) {
             self.seen = Some(next.certificate.clone());
         }
         if let Some(state) = applied.snapshot {

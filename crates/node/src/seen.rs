@@ -9,10 +9,10 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qm_ledger::{Ledger, Lineage};
+use qm_ledger::{Follower, Ledger, Lineage};
 use qm_market::Slot;
 use qm_primitives::{Digest, encode};
-use qm_protocol::{Action, Disk, Urgency};
+use qm_protocol::{Action, Certificate, Disk, Urgency};
 
 use crate::chore::Later;
 use crate::context::Context;
@@ -28,6 +28,8 @@ struct Mark {
     lineage: Lineage,
     next_seal: Slot,
     last_result: Option<Slot>,
+    /// For validators to see, so that they do not begin a second history.
+    certificate: Option<Certificate>,
 }
 
 #[derive(Default)]
@@ -64,13 +66,18 @@ impl Seen {
         Ok(Self { written: mark.progress(), mark, file, ..Self::default() })
     }
 
+    pub fn certificate(&self) -> Option<Certificate> {
+        self.mark.certificate.clone()
+    }
+
     /// Whether the node may sign and prune on this ledger.
     pub fn admits(&self, ledger: &Ledger) -> bool {
         !self.has_forked && ledger.height() >= self.mark.height
     }
 
     /// Looks at the ledger after each block, and after each jump.
-    pub fn observe(&mut self, ledger: &Ledger, out: &mut Vec<Action<Note>>) {
+    pub fn observe(&mut self, follower: &Follower, out: &mut Vec<Action<Note>>) {
+        let ledger = follower.ledger();
         if !self.admits(ledger) {
             return;
         }
@@ -84,6 +91,7 @@ impl Seen {
             lineage: ledger.lineage().clone(),
             next_seal: ledger.next_seal(),
             last_result: ledger.hidden_state().slot,
+            certificate: follower.seen().cloned(),
         };
     }
 

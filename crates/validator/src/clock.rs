@@ -12,7 +12,9 @@
 //! | a final block, less what a leader may add | an honest voter was there already |
 //! | three nodes, or more colleagues than can be corrupt | one of them is honest |
 //! | most of the nodes and relays that are linked | with fewer than three nodes, traders are still owed their refusals |
-//! | a guest, if none of those is linked, and only for the gap at the start | commands wait for a block of the present |
+//!
+//! Nodes and relays may share its source of time, so a step must outlast a **trial** before their word counts. If they
+//! agree with the step meanwhile, nobody knows the time, and nothing may trade.
 //!
 //! Nobody's word takes it beyond its own clock. So a lie matters only while a quorum's clocks are wrong too.
 
@@ -24,21 +26,29 @@ use qm_protocol::Peer;
 
 use crate::leading::AHEAD;
 
-/// A leap that is no longer is believed at once. If it is wrong, it costs the slots of as long again.
+/// Leaps that come to no more are believed at once. If they are wrong, they cost the slots of as long again.
 const TRUSTED: Duration = Duration::from_secs(5);
 /// After a start, links get this long to come up before those that have are taken for all.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// How long a step is on trial. One that was right costs the slots of that time.
+const TRIAL: Duration = Duration::from_secs(20);
+/// Whoever finds the ledger old says so more often than this.
+const STALE: Duration = Duration::from_secs(2);
 
+/// Its moments are by the machine's clock.
 #[derive(Default)]
 pub(crate) struct Clock {
     /// How far the machine's clock is ahead of the validator's time.
     doubt: Duration,
-    /// How far the machine's clock has been set forward since there was last no doubt.
-    stepped: Duration,
-    /// By the machine's clock.
+    /// The short leaps that it has believed, and that no seal has borne out.
+    believed: Duration,
+    /// How far its time has been set back. Going forward by as much again is no leap.
+    set_back: Duration,
     started: Time,
-    /// How far the machine's clock was ahead of each peer's time, when that last told it.
-    leads: BTreeMap<Peer, Duration>,
+    trial_until: Option<Time>,
+    is_disputed: bool,
+    /// How far the machine's clock was ahead of each peer's time when that last told it, and when that was.
+    leads: BTreeMap<Peer, (Duration, Time)>,
 }
 
 impl Clock {
@@ -52,16 +62,34 @@ impl Clock {
         self.doubt
     }
 
-    pub fn set(&mut self, step: ClockStep) {
-        step.add_to(&mut self.doubt);
-        step.add_to(&mut self.stepped);
-        step.shift([&mut self.started]);
+    /// Whether the nodes agree with a step that is still on trial. If it is right, the open slots are long overdue.
+    pub fn is_disputed(&self) -> bool {
+        self.is_disputed
+    }
+
+    pub fn set(&mut self, machine: Time, step: ClockStep) {
+        step.shift(self.trial_until.iter_mut().chain([&mut self.started]));
         self.leads.clear();
+        let mut rest = Duration::from_micros(step.0.unsigned_abs());
+        let mut undo = |earlier: &mut Duration| {
+            (*earlier, rest) = (earlier.saturating_sub(rest), rest.saturating_sub(*earlier));
+        };
+        if step.0 < 0 {
+            undo(&mut self.doubt);
+            undo(&mut self.believed);
+            self.set_back += rest;
+        } else {
+            undo(&mut self.set_back);
+            self.doubt += rest;
+            if rest > TRUSTED {
+                self.trial_until = Some(machine + TRIAL);
+            }
+        }
     }
 
     pub fn hear(&mut self, machine: Time, peer: Peer, time: Time) {
         if !self.doubt.is_zero() {
-            self.leads.insert(peer, machine.since(time));
+            self.leads.insert(peer, (machine.since(time), machine));
         }
     }
 
@@ -69,34 +97,48 @@ impl Clock {
         self.leads.remove(&peer);
     }
 
+    /// Three nodes have signed for a slot that closed so long ago, by the validator's time.
+    pub fn sealed(&mut self, since_close: Duration) {
+        self.believed = self.believed.min(since_close);
+    }
+
     /// Gives up as much of the doubt as it may. `faulty` is how many validators can be corrupt.
     pub fn review(&mut self, machine: Time, ledger_time: Time, faulty: usize, linked: impl Iterator<Item = Peer>) {
+        if !self.doubt.is_zero() {
+            self.shrink_doubt(machine, machine.since(ledger_time), faulty, linked);
+        }
         if self.doubt.is_zero() {
-            return;
+            (self.trial_until, self.is_disputed) = (None, false);
+            self.leads.clear();
+        }
+    }
+
+    fn shrink_doubt(&mut self, machine: Time, behind: Duration, faulty: usize, linked: impl Iterator<Item = Peer>) {
+        if self.trial_until.take_if(|until| *until <= machine).is_some() {
+            // The others' clocks may have been put right meanwhile.
+            self.leads.retain(|_, (_, told)| machine.since(*told) < STALE);
+            self.is_disputed = false;
         }
         let is_server = |peer: &Peer| matches!(peer, Peer::Node(_) | Peer::Relay(_));
-        let of_the_linked = match linked.filter(is_server).count() {
-            _ if machine < self.started + PATIENCE => None,
-            0 => self.lead_over(1, |peer| matches!(peer, Peer::Guest(_))).map(|lead| lead.max(self.stepped)),
-            servers => self.lead_over(servers / 2 + 1, is_server),
-        };
+        let of_the_linked = self.lead_over(linked.filter(is_server).count() / 2 + 1, is_server);
+        let of_nodes = self.lead_over(SMALL_CREW, |peer| matches!(peer, Peer::Node(_)));
+        let of_colleagues = self.lead_over(faulty + 1, |peer| matches!(peer, Peer::Validator(_)));
+        let mut shown = vec![of_colleagues];
+        if self.trial_until.is_none() {
+            shown.extend([of_nodes, of_the_linked.filter(|_| machine >= self.started + PATIENCE)]);
+        }
         // Were it to take a block's time in full, a corrupt leader could add as much again at each of its turns.
-        let behind = machine.since(ledger_time);
-        let shown = [
-            Some(if behind <= TRUSTED { behind } else { behind + AHEAD }),
-            self.lead_over(SMALL_CREW, |peer| matches!(peer, Peer::Node(_))),
-            self.lead_over(faulty + 1, |peer| matches!(peer, Peer::Validator(_))),
-            of_the_linked,
-        ];
-        self.doubt = shown.into_iter().flatten().fold(self.doubt, Duration::min);
-        if self.doubt <= TRUSTED {
-            *self = Self { started: self.started, ..Self::default() };
+        self.doubt = shown.into_iter().flatten().fold(self.doubt.min(behind + AHEAD), Duration::min);
+        self.is_disputed |= self.trial_until.is_some() && of_nodes.is_some_and(|lead| lead + TRUSTED < self.doubt);
+        let believed = self.believed + self.doubt.min(behind);
+        if believed <= TRUSTED {
+            (self.believed, self.doubt) = (believed, Duration::ZERO);
         }
     }
 
     /// How far the machine's clock is ahead of the latest time that `count` peers of a kind have reached.
     fn lead_over(&self, count: usize, is_of_kind: impl Fn(&Peer) -> bool) -> Option<Duration> {
-        let mut leads = Vec::from_iter(self.leads.iter().filter(|(peer, _)| is_of_kind(peer)).map(|(_, &lead)| lead));
+        let mut leads = Vec::from_iter(self.leads.iter().filter(|(peer, _)| is_of_kind(peer)).map(|(_, it)| it.0));
         leads.sort();
         leads.get(count - 1).copied()
     }

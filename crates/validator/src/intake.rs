@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use qm_ledger::{Applied, Rejection};
-use qm_primitives::{NodeId, Signed, Time, VerifyingKey};
+use qm_primitives::{NodeId, SMALL_CREW, Signed, Time, VerifyingKey};
 use qm_protocol::{
     Action, Block, Bulletin, Epoch, Evidence, FullReceipt, LedgerMessage, Message, Peer, Receipt, SlotResult,
     Transaction,
@@ -54,6 +54,9 @@ impl Validator {
         }
         for bulletin in &applied.header.bulletins {
             if let (Bulletin::Sealed { slot, receipts, .. }, Some(schedule)) = (bulletin, self.ledger.schedule()) {
+                if receipts.len() >= SMALL_CREW {
+                    self.clock.sealed(now.since(schedule.close(*slot)));
+                }
                 for missed in self.sealing.sealed(now, &schedule, *slot, *receipts) {
                     self.submit_own(Transaction::LateReceipt(missed.receipt));
                 }

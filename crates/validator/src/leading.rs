@@ -58,6 +58,10 @@ fn results(block: &Block) -> impl Iterator<Item = &SlotResult> {
     block.transactions.iter().filter_map(|it| if let Transaction::Result(result) = it { Some(result) } else { None })
 }
 
+fn trades(block: &Block) -> bool {
+    results(block).next().is_some() || seals(block).any(|seal| seal.receipts.len() >= SMALL_CREW)
+}
+
 impl Turn {
     pub fn new(now: Time, ticket: u64, ancestors: &[Arc<Block>]) -> Self {
         Self {
@@ -73,7 +77,7 @@ impl Turn {
 impl Validator {
     /// When to propose, unless something comes first.
     pub(crate) fn propose_at(&self) -> Option<Time> {
-        let turn = self.turn.as_ref().filter(|_| !self.lacks_final_blocks())?;
+        let turn = self.turn.as_ref().filter(|_| self.may_lead())?;
         if self.pool.has_urgent(&turn.transactions) || self.new_result(turn).is_some() {
             return Some(turn.since);
         }
@@ -94,6 +98,7 @@ impl Validator {
     }
 
     pub(crate) fn begin_vetting(&mut self, now: Time, ticket: u64, block: Arc<Block>) {
+        self.catch_up.note_proposal();
         if self.proposals.len() == OPEN_PROPOSALS {
             self.proposals.remove(0);
         }
@@ -141,6 +146,9 @@ impl Validator {
         if block.time > latest || (block.time < *seen - BEHIND - self.allowance && !self.may_be_old(block)) {
             return Judgement::Unsound("its time is far from this validator's clock");
         }
+        if self.clock.is_disputed() && trades(block) {
+            return Judgement::Unsound("it trades while this validator does not know the time");
+        }
         if self.is_stuffed(block) {
             return Judgement::Unsound("it holds more than a block may");
         }
@@ -164,8 +172,7 @@ impl Validator {
     /// After an outage a leader may still [doubt its clock](crate::clock), and go by the ledger's time. Its block must
     /// not trade, or an order could fill long after its deadline. A leader that hears three nodes knows the time.
     pub(crate) fn may_be_old(&self, block: &Block) -> bool {
-        let trades = results(block).next().is_some() || seals(block).any(|seal| seal.receipts.len() >= SMALL_CREW);
-        block.time >= self.ledger.time() - BEHIND && !trades
+        block.time >= self.ledger.time() - BEHIND && !trades(block)
     }
 
     /// Whether a block holds more than an honest leader's ever could. Every node has to read it, valid or not.
@@ -186,11 +193,12 @@ impl Validator {
 
     fn seal_at(&self, turn: &Turn) -> Option<Time> {
         let may_seal = !turn.seals.contains(&self.sealing.slot()) && !self.attestations.hide_a_seal();
-        let schedule = self.ledger.schedule().filter(|_| may_seal)?;
+        let schedule = self.ledger.schedule().filter(|_| may_seal && !self.clock.is_disputed())?;
         Some(self.sealing.due(&schedule))
     }
 
     fn new_result(&self, turn: &Turn) -> Option<&SlotResult> {
-        self.tallies.complete().find(|result| !turn.results.contains(&result.claim.attempt))
+        let result = self.tallies.complete().find(|result| !turn.results.contains(&result.claim.attempt));
+        result.filter(|_| !self.clock.is_disputed())
     }
 }

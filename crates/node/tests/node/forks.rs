@@ -3,9 +3,9 @@
 use qm_ledger::testing::Stage;
 use qm_node::STATE_PREFIX;
 use qm_primitives::{Digest, NodeSet};
-use qm_protocol::{Disk, MemoryDisk};
+use qm_protocol::{Disk, LedgerMessage, MemoryDisk, Message};
 
-use crate::bench::{Bench, seat};
+use crate::bench::{Bench, VALIDATOR, seat};
 
 /// The venue as of the validators' backups.
 fn backed_up() -> Stage {
@@ -43,6 +43,21 @@ fn takes_no_part(mut bench: Bench, other: Stage, jumps: bool) {
     bench.run(4000);
     assert_eq!((files(&bench), bench.all_receipts().len()), (before, receipts), "it has taken part");
     assert!(bench.halted.is_some_and(|why| why.contains("another history")));
+}
+
+#[test]
+fn a_node_that_has_restarted_shows_validators_with_old_disks_a_block_that_they_lack() {
+    let mut bench = stopped();
+    bench.stage = backed_up();
+    bench.restart();
+    bench.wake();
+    bench.sent.clear();
+    bench.give(qm_protocol::Event::Connected { peer: VALIDATOR, key: bench.stage.venue.genesis.validators[0].key });
+    let shown = bench.sent.iter().find_map(|(_, message)| match message {
+        Message::Ledger(LedgerMessage::Seen(certificate)) => Some(certificate.header.height),
+        _ => None,
+    });
+    assert!(shown > Some(bench.stage.ledger.height()));
 }
 
 #[test]

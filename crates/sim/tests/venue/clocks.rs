@@ -51,6 +51,16 @@ fn a_validator_that_starts_an_hour_fast_takes_the_time_from_blocks_and_makes_up_
     costs_no_slot(&plan.with(5000..10_000, [Role::Validator(2)], KILL));
 }
 
+/// They all have one source of time.
+#[test]
+fn a_year_on_the_clocks_of_all_the_servers_for_some_seconds_is_over_ten_slots_later() {
+    let servers = (0..4).map(Role::Validator).chain(Role::nodes(0..7)).chain((0..2).map(Role::Relay));
+    let record = simulate(&Plan::calm(67, 24).with(1200..7200, servers, Harm::Skew(365 * 24 * HOUR_MS)));
+    assert!(record.slashings.is_empty() && record.refused().iter().all(|slot| slot.0 < 18), "{:?}", record.refused());
+    let is_last = |report: &Report| matches!(report, Report::Settled(settled) if settled.slot.0 == 23);
+    assert!(record.reports[&Role::Traders(0)].iter().any(|(_, report)| is_last(report)));
+}
+
 #[test]
 fn trading_goes_on_after_all_the_validators_or_all_the_nodes_had_wrong_clocks() {
     let validators = Vec::from_iter((0..4).map(Role::Validator));

@@ -216,6 +216,48 @@ fn validators_whose_disks_are_all_old_make_no_block_in_place_of_one_that_a_follo
     assert!(restored.core(0).ledger().height() > lost.chain.len() as u64);
 }
 
+/// All are down, and then three start, with no node up.
+fn cold_start() -> Bench {
+    let mut bench = Bench::new(&Stage::opened(), Config::default());
+    bench.run(SECOND);
+    (0..4).for_each(|index| bench.kill(index));
+    bench.nodes = qm_primitives::NodeSet::EMPTY;
+    (0..3).for_each(|index| bench.start(index));
+    bench
+}
+
+fn makes_blocks(bench: &mut Bench) -> bool {
+    let height = bench.chain.len();
+    bench.run(5 * SECOND);
+    bench.chain.len() > height
+}
+
+#[test]
+fn a_quorum_whose_disks_may_be_old_waits_for_the_other_validator_or_for_three_nodes() {
+    let mut bench = cold_start();
+    assert!(!makes_blocks(&mut bench), "a quorum went on from disks that may be old");
+    bench.start(3);
+    assert!(makes_blocks(&mut bench));
+
+    let mut bench = cold_start();
+    for (seat, is_enough) in [false, false, true].into_iter().enumerate() {
+        bench.link(Peer::Node(qm_ledger::testing::node(seat)), true);
+        assert_eq!(makes_blocks(&mut bench), is_enough);
+    }
+}
+
+#[test]
+fn validators_that_restart_beside_one_that_has_kept_running_need_no_node() {
+    let mut bench = Bench::new(&Stage::opened(), Config::default());
+    bench.run(SECOND);
+    (1..4).for_each(|index| bench.kill(index));
+    bench.nodes = qm_primitives::NodeSet::EMPTY;
+    (1..3).for_each(|index| bench.start(index));
+    bench.run(2 * SECOND);
+    let failed = bench.failed;
+    assert!(makes_blocks(&mut bench) && bench.failed == failed);
+}
+
 #[test]
 fn a_forged_certificate_keeps_no_validator_from_voting() {
     let mut bench = bench(None);

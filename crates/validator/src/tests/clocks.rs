@@ -12,7 +12,8 @@ use crate::Config;
 
 const SECOND: Duration = Duration::from_secs(1);
 const HOUR: Duration = Duration::from_hours(1);
-const YEAR_MS: i64 = 365 * 24 * 3_600_000;
+const HOUR_MS: i64 = 3_600_000;
+const YEAR_MS: i64 = 365 * 24 * HOUR_MS;
 const GUEST: Peer = Peer::Guest(1);
 
 fn bench(stage: &Stage) -> Bench {
@@ -86,15 +87,15 @@ fn after_an_outage_the_ledger_leaps_to_the_time_of_three_nodes_whatever_the_vali
 }
 
 #[test]
-fn with_the_nodes_down_it_takes_the_time_of_a_relay_or_else_of_a_command() {
-    for witness in [Peer::Relay(RelayId(0)), GUEST] {
+fn with_the_nodes_down_it_takes_the_time_of_a_relay_and_never_of_a_guest() {
+    for (witness, minutes) in [(Peer::Relay(RelayId(0)), 0), (GUEST, 60)] {
         let mut bench = after_an_outage(&Stage::opened(), YEAR_MS);
         nodes(0..7).for_each(|node| bench.link(node, false));
         bench.link(witness, true);
         assert_eq!(minutes_behind(&mut bench), 60);
         let now = bench.now;
         tell(&mut bench, [witness], now);
-        assert_eq!(minutes_behind(&mut bench), 0);
+        assert_eq!(minutes_behind(&mut bench), minutes);
     }
 }
 
@@ -145,30 +146,122 @@ fn assert_not_carried_ahead(mut bench: Bench) {
     assert!(lead(&bench) < 30 * SECOND, "the ledger's time was carried ahead");
 }
 
+/// These tell the validators, once a second, that it is so much later than it is.
+fn insist(bench: &mut Bench, peers: &[Peer], error: Duration, seconds: u32) {
+    for _ in 0..seconds {
+        let wrong = bench.now + error;
+        tell(bench, peers.to_vec(), wrong);
+        bench.run(SECOND);
+    }
+}
+
+/// The clocks of the validators and of three nodes have been an hour ahead for so long.
+fn an_hour_ahead_for(seconds: u32) -> Bench {
+    let mut bench = bench(&Stage::opened());
+    bench.set_clocks(0..4, HOUR_MS);
+    insist(&mut bench, &Vec::from_iter(nodes(0..3)), HOUR, seconds);
+    bench
+}
+
 #[test]
-#[should_panic(expected = "the ledger's time was carried ahead")]
 fn an_hour_on_the_clocks_of_the_validators_and_of_three_nodes_does_not_outlast_itself() {
     let mut bench = bench(&Stage::opened());
     bench.set_clocks(0..4, HOUR.as_millis() as i64);
     let wrong = bench.now + HOUR;
     tell(&mut bench, nodes(0..3), wrong);
     assert_not_carried_ahead(bench);
+    assert_not_carried_ahead(an_hour_ahead_for(18));
 }
 
 #[test]
-#[should_panic(expected = "the ledger's time was carried ahead")]
-fn short_steps_of_all_their_clocks_do_not_add_up() {
-    let mut bench = bench(&Stage::opened());
-    (1..=15).for_each(|steps| bench.set_clocks(0..4, steps * 4000));
+fn what_nodes_said_before_their_clocks_were_put_right_is_not_taken_later() {
+    let mut bench = an_hour_ahead_for(10);
+    bench.run(30 * SECOND);
     assert_not_carried_ahead(bench);
 }
 
+/// As when the machines have all been suspended.
 #[test]
-#[should_panic(expected = "the ledger's time was carried ahead")]
+fn a_step_that_the_nodes_agree_with_is_followed_within_half_a_minute_and_nothing_trades_until_then() {
+    let (stage, mut bench) = (Stage::opened(), an_hour_ahead_for(3));
+    let slot = bench.core(0).ledger().next_seal();
+    assert!(!bench.forge(Duration::ZERO, vec![stage.seal(slot, NodeSet::ALL)], |_| {}));
+    let seals = |bench: &Bench| bench.chain.iter().filter(|block| !block.transactions.is_empty()).count();
+    let before = seals(&bench);
+    insist(&mut bench, &Vec::from_iter(nodes(0..3)), HOUR, 15);
+    assert_eq!(seals(&bench), before);
+    insist(&mut bench, &Vec::from_iter(nodes(0..3)), HOUR, 4);
+    assert!(lead(&bench) > HOUR - SECOND);
+}
+
+#[test]
+fn clocks_that_were_set_back_are_believed_at_once_when_they_are_put_right() {
+    let mut bench = bench(&Stage::opened());
+    bench.set_clocks(0..4, -HOUR_MS);
+    bench.run(60 * SECOND);
+    bench.set_clocks(0..4, 0);
+    assert_eq!(minutes_behind(&mut bench), 0);
+}
+
+#[test]
+fn short_steps_of_all_their_clocks_do_not_add_up() {
+    for pause in [Duration::ZERO, 3 * SECOND] {
+        let mut bench = bench(&Stage::opened());
+        for steps in 1..=15 {
+            bench.set_clocks(0..4, steps * 4000);
+            bench.run(pause);
+        }
+        assert_not_carried_ahead(bench);
+    }
+}
+
+#[test]
 fn a_stranger_cannot_confirm_the_wrong_clocks_of_validators_that_start_alone() {
     let mut bench = after_an_outage(&Stage::opened(), HOUR.as_millis() as i64);
     nodes(0..7).for_each(|node| bench.link(node, false));
     bench.run(4 * SECOND);
     tell(&mut bench, [GUEST], Time(u64::MAX));
+    assert_not_carried_ahead(bench);
+}
+
+#[test]
+fn validators_that_start_with_empty_disks_do_not_vouch_for_wrong_clocks() {
+    let mut bench = bench(&Stage::opened());
+    bench.set_clocks(0..4, HOUR_MS);
+    for index in 0..2 {
+        bench.kill(index);
+        bench.seats[index].disk = Default::default();
+        bench.skip_to_tip(index);
+        bench.start(index);
+        bench.run(2 * SECOND);
+    }
+    assert_not_carried_ahead(bench);
+}
+
+/// Until the clocks are put right, it is just as if they had all been an hour slow.
+#[test]
+#[should_panic(expected = "the ledger's time was carried ahead")]
+fn nor_does_an_hour_that_stays_on_the_clocks_of_the_validators_and_of_three_nodes_for_half_a_minute() {
+    assert_not_carried_ahead(an_hour_ahead_for(30));
+}
+
+/// It is just as if the outage had been longer.
+#[test]
+#[should_panic(expected = "the ledger's time was carried ahead")]
+fn nor_one_that_is_on_the_clocks_of_the_validators_and_of_the_only_relay_when_they_start() {
+    let mut bench = after_an_outage(&Stage::opened(), HOUR_MS);
+    nodes(0..7).for_each(|node| bench.link(node, false));
+    bench.link(Peer::Relay(RelayId(0)), true);
+    insist(&mut bench, &[Peer::Relay(RelayId(0))], HOUR, 4);
+    assert_not_carried_ahead(bench);
+}
+
+#[test]
+#[should_panic(expected = "the ledger's time was carried ahead")]
+fn nor_one_that_is_on_their_clocks_for_the_first_block() {
+    let mut bench = Bench::new(&Stage::new(|_| {}), Config::default());
+    (0..4).for_each(|index| bench.kill(index));
+    bench.set_clocks(0..4, HOUR_MS);
+    (0..4).for_each(|index| bench.start(index));
     assert_not_carried_ahead(bench);
 }
