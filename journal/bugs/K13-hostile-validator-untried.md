@@ -16,4 +16,6 @@ None found a new fault. [V1](V1-a-run-without-finalizations.md) is the one that 
 **What is left.** A leader that withholds its block still costs 500 ms in each of its turns, and is not skipped. A validator that loses its disk while the hostile one
 withholds its votes stays out, and the ledger with it: that is two faults.
 `one_that_withholds_its_blocks_is_soon_skipped` shows the first, and is expected to fail: 19 blocks in 4 s, and not 75. `a_disk_that_is_lost_while_one_withholds_its_votes_stalls_the_ledger_only_for_that_long` holds the second.
+Skipping it was not tried, as it would leave the bound where it is. The leader would send each block just before the timeout instead, as an honest one on a slow link does,
+and voters that gave up on such leaders sooner would bring back [V2](V2-fixed-timeouts.md).
 Virtual time does not count what a flood costs the processor, and junk was not measured at full size.
