@@ -16,7 +16,7 @@ use qm_ledger::WINDOW_TOLERANCES;
 use qm_market::Slot;
 use qm_mpc::Unproven;
 use qm_primitives::{NodeId, NodeSet, SMALL_CREW, encode};
-use qm_protocol::{Bench, FalseProof, Slashing, Transaction, Venue};
+use qm_protocol::{Absence, Bench, FalseProof, Slashing, Transaction, Venue};
 use qm_protocol::{Bulletin, Call, Certificate, CertificateError, Evidence, FinalBlock, Ground, Header, Offence};
 
 const MAGIC: &[u8] = b"quillmark evidence 1\n";
@@ -134,7 +134,18 @@ impl Dossier {
             _ => 1,
         };
         let long_enough = self.shown() >= needed as usize && self.span() >= terms.span(terms.tolerance_slots);
-        (in_order && all_shown && long_enough).then_some(()).ok_or(DossierError::NoSilence)
+        let is_at_fault = !matches!(self.slashing.ground, Ground::Absences(_)) || self.is_in_seal();
+        (in_order && all_shown && long_enough && is_at_fault).then_some(()).ok_or(DossierError::NoSilence)
+    }
+
+    /// Whether the node gave its receipt in time for the slot of the slashing.
+    fn is_in_seal(&self) -> bool {
+        self.certificate.header.bulletins.iter().any(|bulletin| match *bulletin {
+            Bulletin::Sealed { slot, receipts, .. } => {
+                slot == self.slashing.slot && receipts.contains(self.slashing.node)
+            }
+            _ => false,
+        })
     }
 
     fn describe_false_proof(&self, venue: &Venue) -> Option<String> {
@@ -170,8 +181,9 @@ impl Dossier {
             }
             (None, Ground::Evidence(_)) => self.describe_false_proof(venue).unwrap_or_default(),
             (None, Ground::Gap(from)) => format!(
-                "It gave no receipt from slot {from} to slot {slot}. {shown} certified seals, over {seconds:.1} seconds, \
-                 lack it, and have three or more other nodes. The tolerance is {tolerance} slots."
+                "It gave no receipt from slot {from} to slot {slot} that reached the ledger. {shown} certified seals, \
+                 over {seconds:.1} seconds, lack it, and have three or more other nodes. \
+                 The tolerance is {tolerance} slots."
             ),
             (None, Ground::Unanswered(Call::Account(job))) => format!(
                 "Job {} failed with no word from it, and the ledger called on it to speak. {seconds:.1} seconds later it \
@@ -188,8 +200,9 @@ impl Dossier {
                 owed.round, owed.job.0
             ),
             (None, _) => format!(
-                "Certified headers, over {seconds:.0} seconds, name it as absent from {shown} slots. That is more than \
-                 half of {}.",
+                "Certified headers, over {seconds:.0} seconds, name it as absent from {shown} slots in which it was called \
+                 on for its part in a job. That is more than half of {}, so it had to stay out of the seals. It is in that of \
+                 slot {slot}.",
                 tolerance * WINDOW_TOLERANCES
             ),
         };
@@ -202,14 +215,17 @@ impl Dossier {
             Offence::WrongTape => "sent a wrong message while stock was being made",
             Offence::Equivocation => "signed two conflicting statements",
             Offence::FalseProof => "signed a false proof",
-            // No fine is over a tenth.
-            Offence::Silence if amount > terms.bond / 10 => {
-                "was silent for longer than the tolerance, until it was replaced"
-            }
-            Offence::Silence => "was silent for longer than the tolerance",
+            Offence::Silence => match ground {
+                Ground::Absences(_) => "kept taking a place in runs, and left over half of them undone",
+                Ground::Unanswered(_) => "left a call unanswered for longer than the tolerance",
+                _ => "was silent for longer than the tolerance",
+            },
         };
+        // No fine is over a tenth.
+        let until =
+            if offence == Offence::Silence && amount > terms.bond / 10 { ", until it was replaced" } else { "" };
         format!(
-            "{node}, of epoch {}, {charge}.\n{what}\nIn block {}, after slot {slot}, the ledger took {amount} of its bond \
+            "{node}, of epoch {}, {charge}{until}.\n{what}\nIn block {}, after slot {slot}, the ledger took {amount} of its bond \
              of {}.",
             epoch.0, self.certificate.header.height, terms.bond
         )
@@ -219,7 +235,10 @@ impl Dossier {
 fn describe(evidence: &Evidence) -> String {
     let engine = match evidence {
         Evidence::TwoReceipts(both) => {
-            return format!("It signed two receipts for slot {}, which list different packets.", both[0].body.slot);
+            let [first, second] = both.each_ref().map(|receipt| &receipt.body);
+            let how =
+                if first.root == second.root { "say different things of its peers" } else { "list different packets" };
+            return format!("It signed two receipts for slot {}, which {how}.", first.slot);
         }
         Evidence::TwoClaims(_, both) => {
             return format!("It signed two different results for one attempt at slot {}.", both[0].0.slot);
@@ -256,7 +275,9 @@ fn shown<'a>(header: &'a Header, slashing: &'a Slashing) -> impl Iterator<Item =
         (Ground::Gap(from), Bulletin::Sealed { slot, receipts, .. }) => {
             since(from, slot) && receipts.len() >= SMALL_CREW && !receipts.contains(slashing.node)
         }
-        (Ground::Absences(from), Bulletin::Absent(slot, node)) => since(from, slot) && *node == slashing.node,
+        (Ground::Absences(from), Bulletin::Absent(slot, node, Absence::NoHeader)) => {
+            since(from, slot) && *node == slashing.node
+        }
         (Ground::Unanswered(call), Bulletin::Demanded(epoch, nodes, made)) => {
             (slashing.epoch, call) == (*epoch, *made) && nodes.contains(slashing.node)
         }
@@ -294,7 +315,7 @@ impl Clerk {
                 Bulletin::Sealed { receipts, .. } if receipts.len() >= SMALL_CREW => {
                     (NodeSet::ALL - receipts, Exhibit::Seal)
                 }
-                Bulletin::Absent(_, node) => (node.into(), Exhibit::Absence),
+                Bulletin::Absent(_, node, Absence::NoHeader) => (node.into(), Exhibit::Absence),
                 Bulletin::Demanded(_, nodes, _) => (nodes, Exhibit::Call),
                 _ => continue,
             };

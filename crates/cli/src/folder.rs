@@ -18,6 +18,8 @@ use zeroize::Zeroizing;
 const STAMP: &str = "venue";
 /// The file beside `data/` without which a validator never helps to make a first block.
 const FOUNDING: &str = "founding";
+/// The file beside `data/` that names the program and the genesis file that last passed the self-test here.
+const TESTED: &str = "tested";
 
 /// For some of the addresses in the genesis file, what to dial instead, such as a proxy.
 pub type Via = BTreeMap<String, String>;
@@ -92,6 +94,25 @@ impl Folder {
     /// Reads and checks the genesis file that the configuration names.
     pub fn venue(&self) -> Result<Arc<Venue>> {
         read_venue(&self.0.join(self.config()?.genesis))
+    }
+
+    /// The same for a server, which takes the self-test only if this very program has yet to pass it for this very file.
+    /// All that a node does before it opens a link is spent out of its tolerance.
+    pub fn tested_venue(&self, genesis: &Path, extent: Extent) -> Result<Arc<Venue>> {
+        let (path, mark) = (self.0.join(genesis), self.0.join(TESTED));
+        let (text, failed) = (read_text(&path)?, || format!("cannot use {}", path.display()));
+        let passed = File::open("/proc/self/exe").ok().and_then(|program| {
+            let program = blake3::Hasher::new().update_reader(program).ok()?.finalize();
+            Some(format!("program {program}\ngenesis {}\n{extent:?}\n", blake3::hash(text.as_bytes())))
+        });
+        if passed.is_some() && passed == fs::read_to_string(&mark).ok() {
+            return qm_selftest::read(&text).with_context(failed);
+        }
+        let venue = qm_selftest::admit(&text, extent).with_context(failed)?;
+        if let Some(Err(error)) = passed.map(|passed| write_atomically(&mark, &[passed.as_bytes()])) {
+            tracing::warn!(%error, "cannot note that the self-test has passed, so the next start will be as slow");
+        }
+        Ok(venue)
     }
 
     /// Reads the cards of the archives that the configuration names.

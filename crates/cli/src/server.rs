@@ -17,7 +17,7 @@ use rand::rngs::SysRng;
 use tracing::info;
 
 use crate::archive::Watch;
-use crate::folder::{Config, Folder, read_venue_for};
+use crate::folder::{Config, Folder};
 use crate::gauges::Gauges;
 
 /// A relay is open to every trader, and the other servers only to a few auditors.
@@ -47,7 +47,7 @@ impl Server {
     pub fn open(folder: Folder, extent: Extent) -> Result<Self> {
         let config = folder.config()?;
         config.threads.into_iter().for_each(set_threads);
-        let (venue, secrets) = (read_venue_for(&folder.0.join(&config.genesis), extent)?, folder.secrets()?);
+        let (venue, secrets) = (folder.tested_venue(&config.genesis, extent)?, folder.secrets()?);
         allow_many_sockets();
         // It takes next to nothing until it takes its place.
         let mut settings = Settings::new(secrets.identity.clone(), &venue, Recipient::Watch);

@@ -114,20 +114,14 @@ fn an_unanswered_demand() {
     after(
         Harm::Misbehave(Misbehaviour::Shirk),
         7,
-        ["was silent for longer than the tolerance", "seconds later it had"],
+        ["left a call unanswered for longer than the tolerance", "seconds later it had"],
     );
 }
 
 #[test]
 fn too_many_absences() {
-    let play = |stage: &mut Stage| {
-        stage.senders = 0;
-        for nonce in 0..62 {
-            stage.block(vec![stage.says(Epoch(0), node(1), Says::Away([nonce; 16]))]);
-            stage.slots(1);
-        }
-    };
-    staged(play, ["was silent for longer than the tolerance", "name it as absent"]);
+    let play = |stage: &mut Stage| (0..63).for_each(|_| stage.quit_a_run(node(1)));
+    staged(play, ["left over half of them undone", "name it as absent"]);
 }
 
 #[test]
@@ -141,7 +135,10 @@ fn nonces_that_it_kept_back() {
         stage.block([0, 2, 3, 4, 5, 6].map(lost).into());
         stage.slots(4);
     };
-    staged(play, ["was silent for longer than the tolerance", "neither released them nor said that it had lost"]);
+    staged(
+        play,
+        ["left a call unanswered for longer than the tolerance", "neither released them nor said that it had lost"],
+    );
 }
 
 #[test]

@@ -110,9 +110,10 @@ impl Ledger {
         }
     }
 
+    /// It may name an earlier epoch, as a node whose blocks are held up does not know that the committee has changed.
     fn check_late_receipt(&self, signed: &Signed<Receipt>) -> Checked {
         self.state.accountability.check_late_receipt(self.cx(), &signed.body)?;
-        self.check_receipt(signed)?;
+        self.state.safety.check_signer(self.cx(), signed)?;
         early_if(signed.body.slot >= self.next_seal(), "that slot is not sealed")
     }
 
@@ -185,8 +186,10 @@ impl Ledger {
     fn record_late_receipt(&mut self, receipt: &Receipt) {
         self.state.lineage.witness(receipt.node.into());
         let (cx, _, accountability, _) = self.parts();
-        accountability.hear(cx, receipt.epoch, receipt.node, receipt.slot);
-        self.with_scheduler(|scheduler, ledger| scheduler.on_receipt(ledger, receipt));
+        accountability.record_late_receipt(cx, receipt);
+        if receipt.epoch == self.epoch_of(receipt.slot).epoch {
+            self.with_scheduler(|scheduler, ledger| scheduler.on_receipt(ledger, receipt));
+        }
     }
 
     /// Draws the consequences of a block's transactions, and of its time.

@@ -16,7 +16,7 @@ impl Ledger {
         let Notice { epoch, node, ref says } = signed.body;
         let (cx, State { registry, safety, accountability, scheduler, .. }) = (self.cx(), &self.state);
         let record =
-            if matches!(says, Says::Away(_)) { registry.latest_epoch() } else { registry.known_epoch(epoch)? };
+            if matches!(says, Says::Away(..)) { registry.latest_epoch() } else { registry.known_epoch(epoch)? };
         let has_headers = matches!(says, Says::Demand(_) | Says::Answer(..) | Says::Accuse(_));
         let most_bytes = if has_headers { LONG_NOTICE_BYTES } else { NOTICE_BYTES };
         valid_if(borsh::object_length(says).is_ok_and(|bytes| bytes <= most_bytes), "the notice is too long")?;
@@ -32,7 +32,7 @@ impl Ledger {
             Says::Done(job, product) => safety.check_done(epoch, node, *job, product),
             Says::Failed(job, failure) => safety.check_failure(epoch, node, *job, failure),
             Says::Release(slot, reveal) => safety.check_release(cx, *slot, reveal),
-            Says::Away(nonce) => accountability.check_away(key, nonce),
+            Says::Away(nonce, date) => accountability.check_away(key, *nonce, *date),
             Says::Demand(demand) => accountability.check_demand(cx, epoch, node, demand),
             Says::Answer(call, header) => accountability.check_answer(cx, (epoch, node), *call, header.as_ref()),
             Says::Accuse(evidence) => accountability.check_accusation(cx, epoch, node, evidence),
@@ -54,7 +54,7 @@ impl Ledger {
                 safety.record_release(cx, *slot, reveal, out);
                 accountability.note_release(cx, safety, *slot);
             }
-            Says::Away(nonce) => accountability.record_away(cx, safety, node, *nonce, out),
+            Says::Away(nonce, date) => accountability.record_away(cx, safety, node, (*date, *nonce), out),
             Says::Demand(demand) => accountability.record_demand(cx, safety, epoch, demand, out),
             Says::Answer(call, header) => {
                 accountability.record_answer(cx, safety, (epoch, node), *call, header.is_some(), out);

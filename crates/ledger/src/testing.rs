@@ -213,6 +213,29 @@ impl Stage {
         Transaction::Notice(self.operator(epoch, node).identity.sign(&self.venue.id, Notice { epoch, node, says }))
     }
 
+    /// The away notice of one life of a node of the first epoch. Later lives have later dates.
+    pub fn away(&self, node: NodeId, life: u64) -> Transaction {
+        self.says(Epoch(0), node, Says::Away(u128::from(life).to_le_bytes(), Time(life)))
+    }
+
+    /// Lets the next run succeed. The others then demand this node's header, and it says that it has none.
+    pub fn quit_a_run(&mut self, quitter: NodeId) {
+        let run =
+            |ledger: &Ledger| ledger.jobs().map(|work| &work.job).find(|it| matches!(it.task, Task::Run(_))).cloned();
+        self.until(|ledger| run(ledger).is_some());
+        let Job { id: job, epoch, crew, .. } = run(&self.ledger).expect("one is open");
+        self.until(|ledger| ledger.job(job).is_none());
+        let header = |author| {
+            let (transcript, kind, hashes) = (Digest::default(), qm_mpc::Kind::Shares, vec![Digest::default()]);
+            let header = qm_mpc::Header { job, round: 0, author, transcript, kind, hashes };
+            self.operator(epoch, author).identity.sign(&self.venue.id, header)
+        };
+        let headers = Vec::from_iter((crew.members - quitter.into()).iter().take(5).map(header));
+        let (by, demand) = (headers[0].body.author, qm_mpc::Demand { accused: quitter.into(), headers });
+        let none = Says::Answer(qm_protocol::Call::Header(demand.owed().expect("it shows a round")), None);
+        self.block(vec![self.says(epoch, by, Says::Demand(demand)), self.says(epoch, quitter, none)]);
+    }
+
     /// The custodian's next instruction.
     pub fn instruct(&self, command: Command, consenting: &[Secrets]) -> Transaction {
         self.instruct_with(command, consenting, Memo::default())

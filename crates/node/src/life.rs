@@ -4,16 +4,22 @@
 //! seen that notice on the ledger. Every earlier life ended before that block. So none of them saw a job that was
 //! opened since, or the seal that it must see before it signs the receipt after next. Those are this life's to sign.
 //!
-//! The notice goes out before the node has read a block, so the time that catching up takes is never silence.
+//! The notice goes out before the node has read a block, and another follows each half tolerance for as long as it is
+//! reading. So the time that catching up takes is never silence.
 
-use qm_ledger::{AwayMark, Rejection};
-use qm_protocol::{Epoch, Notice, Says, Transaction};
+use qm_ledger::AwayMark;
+use qm_primitives::Time;
+use qm_protocol::{Epoch, Says};
 
 use crate::context::Context;
 
 #[derive(Default)]
 pub(crate) struct Life {
-    notice: Option<([u8; 16], Transaction)>,
+    /// The nonce of all its notices, and the date of the latest.
+    notice: Option<([u8; 16], Time)>,
+    renew_at: Option<Time>,
+    /// Whether a validator has sent anything since the latest notice.
+    pub is_reading: bool,
     is_on_ledger: bool,
 }
 
@@ -25,23 +31,26 @@ impl Life {
 
     /// Where this life's right to sign begins, once the ledger has its notice.
     pub fn mark(&mut self, cx: &mut Context) -> Option<AwayMark> {
-        let (nonce, notice) = self.notice.get_or_insert_with(|| {
+        let (nonce, date) = self.notice.get_or_insert_with(|| {
             let random = cx.random();
-            let nonce = std::array::from_fn(|i| random[i]);
-            let notice = Notice { epoch: Epoch(0), node: cx.seat, says: Says::Away(nonce) };
-            (nonce, Transaction::Notice(cx.own.secrets.identity.sign(&cx.own.venue.id, notice)))
+            (std::array::from_fn(|i| random[i]), cx.now)
         });
-        let mark = cx.ledger.bond(&cx.own.secrets.identity.public())?.away;
+        let bond = cx.ledger.bond(&cx.own.secrets.identity.public())?;
         if !self.is_on_ledger && cx.serves(cx.ledger.latest_epoch()) {
             // An earlier life's notice may land after this one's. Its mark is later, and so is safe too.
-            let was_overtaken = || mark.is_some() && matches!(cx.ledger.check(notice), Err(Rejection::Obsolete(_)));
-            self.is_on_ledger = mark.is_some_and(|mark| mark.nonce == *nonce) || was_overtaken();
+            self.is_on_ledger = bond.was_away(nonce);
             if self.is_on_ledger {
                 tracing::info!(height = cx.ledger.height(), "caught up with the ledger");
             } else {
-                cx.submit(notice.clone());
+                let every = cx.slots(cx.own.venue.genesis.terms.tolerance_slots) / 2;
+                if cx.repeat(&mut self.renew_at, every) && std::mem::take(&mut self.is_reading) {
+                    *date = cx.now.max(Time(date.0.saturating_add(1)));
+                }
+                // The clock may be behind those of earlier lives.
+                *date = bond.earliest_away().max(*date);
+                cx.say(Epoch(0), Says::Away(*nonce, *date));
             }
         }
-        mark.filter(|_| self.is_on_ledger)
+        bond.away.filter(|_| self.is_on_ledger)
     }
 }

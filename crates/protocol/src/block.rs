@@ -108,7 +108,7 @@ pub enum Bulletin {
     /// These nodes are called on, and must answer within the tolerance.
     Demanded(Epoch, NodeSet, Call),
     /// This node has given an excuse in place of its work in this slot.
-    Absent(Slot, NodeId),
+    Absent(Slot, NodeId, Absence),
     /// The committee that some evidence in this block was checked against, so that the header shows it alone.
     Accused(Arc<Bench>),
     /// A node has lost some or all of its bond.
@@ -218,10 +218,19 @@ pub enum Ground {
     Evidence(Digest),
     /// Nothing came from the node for this slot or any since. The gap may have begun earlier.
     Gap(Slot),
-    /// Since this slot the node has been absent from more than half the slots.
+    /// Since this slot the node has given no header in more than half the slots, and it has not rested.
     Absences(Slot),
     /// It has not answered this call.
     Unanswered(Call),
+}
+
+/// How a node was absent from a slot. The graver is the greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Absence {
+    /// It was down, or had lost its keys.
+    Away,
+    /// It was in the seal and in a crew, and did not give the header that was demanded of it.
+    NoHeader,
 }
 
 /// What a node can be called on for.

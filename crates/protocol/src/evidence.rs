@@ -198,7 +198,7 @@ pub enum Offence {
     WrongTape,
     /// Two different statements for one place.
     Equivocation,
-    /// A gap longer than the tolerance.
+    /// A gap or an unanswered call that outlasts the tolerance, or half of all runs left undone.
     Silence,
     /// Its signature on the hash of a proof that does not verify.
     FalseProof,

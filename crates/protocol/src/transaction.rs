@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::{Account, Asset, Price, Slot, Transfer};
 use qm_mpc::{Complaint, Dealing, Demand, JobId, Pair, Point, Reveal};
-use qm_primitives::{Digest, NodeId, NodeSet, Signature, Signed, Statement};
+use qm_primitives::{Digest, NodeId, NodeSet, Signature, Signed, Statement, Time};
 
 use crate::{
     AccountKeys, Call, Epoch, Evidence, Failure, FalseProof, Operator, Product, Receipt, Seal, SlotResult, ValidatorId,
@@ -173,8 +173,9 @@ pub enum Says {
     Ready,
     /// It has started afresh, and cannot know what it signed before. This conflicts with nothing, and stands in for
     /// its receipts up to the next slot to be sealed. The notice may name any epoch, as the node may not know which it
-    /// is. The nonce tells it from those of the node's earlier lives.
-    Away([u8; 16]),
+    /// is. The nonce tells it from those of the node's earlier lives. The date only orders its notices, so that the
+    /// ledger can refuse old ones without remembering them all.
+    Away([u8; 16], Time),
     /// Its crew has confirmed this transcript, and needs an opening of columns counted.
     AskPermit(JobId, Digest),
     /// It has finished a job.

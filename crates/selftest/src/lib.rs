@@ -113,7 +113,14 @@ pub fn record(genesis: Genesis) -> Result<Venue, GenesisError> {
 
 /// Reads a genesis file's text, and checks both the file and this build. Every process starts here.
 pub fn admit(text: &str, extent: Extent) -> Result<Arc<Venue>, Refused> {
-    let venue = Arc::new(Venue::from_json(text).map_err(|source| {
+    let venue = read(text)?;
+    check(&venue, extent)?;
+    Ok(venue)
+}
+
+/// Checks only the file. For a program that has passed the test for it before.
+pub fn read(text: &str) -> Result<Arc<Venue>, Refused> {
+    Ok(Arc::new(Venue::from_json(text).map_err(|source| {
         // Whatever else another version writes differently, it puts its name here.
         let file = serde_json::from_str::<serde_json::Value>(text).unwrap_or_default();
         match file["build"]["version"].as_str() {
@@ -122,9 +129,7 @@ pub fn admit(text: &str, extent: Extent) -> Result<Arc<Venue>, Refused> {
             }
             _ => Refused::Genesis(source),
         }
-    })?);
-    check(&venue, extent)?;
-    Ok(venue)
+    })?))
 }
 
 /// Checks that this build gives every answer that the genesis file has. A later build may know more of them.

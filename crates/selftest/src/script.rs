@@ -99,7 +99,7 @@ fn fail(stage: &mut Stage) {
     stage.up = nodes(0..5);
     stage.slots(1);
     let late = Transaction::LateReceipt(stage.receipt(slot, node(5)).receipt);
-    stage.block(vec![late, stage.says(FIRST, node(6), Says::Away([1; 16]))]);
+    stage.block(vec![late, stage.away(node(6), 1)]);
     for (up, spoilers, slots) in [(0..7, 0..0, 2), (0..4, 0..1, 2), (0..6, 0..0, 4), (0..2, 0..0, 1), (0..7, 0..0, 2)] {
         (stage.up, stage.spoilers) = (nodes(up), nodes(spoilers));
         stage.slots(slots);

@@ -255,6 +255,33 @@ impl Plan {
         Self { costs: Some(costs), stock_slots: 12, ..Self::drawn(seed) }
     }
 
+    /// One honest node has gap after gap, each under the tolerance, for the whole run. Two
+    /// others demand its headers and send its old notices again, and a validator leaves out what it says.
+    pub fn flickering(seed: u64) -> Self {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed ^ 0x666c_6963);
+        let (tolerance, slots) = [(2, 100), (4, 40), (10, 40)][(seed % 3) as usize];
+        let mut plan = Self { tolerance_slots: Some(tolerance), stock_slots: 24, ..Self::calm(seed, slots) };
+        let mut nodes: Vec<_> = NodeId::all().collect();
+        nodes.shuffle(rng);
+        let (victim, whole, longest_ms) = (nodes[0], 0..slots * SLOT_MS, u64::from(tolerance) * SLOT_MS);
+        for (role, how) in [
+            (Role::Node(nodes[1]), Misbehaviour::Hound(victim)),
+            (Role::Node(nodes[2]), Misbehaviour::Frame(victim)),
+            (Role::Validator(rng.random_range(0..VALIDATORS)), Misbehaviour::Censor(victim)),
+        ] {
+            plan = plan.with(whole.clone(), [role], Harm::Misbehave(how));
+        }
+        let usual = rng.random_bool(0.5).then_some(Harm::Kill(Leftovers::Everything));
+        let (mut start, longest_up_ms) =
+            (rng.random_range(1000..3000), [1000, longest_ms * 3 / 4][rng.random_range(0..2)]);
+        while start < whole.end {
+            let end = start + rng.random_range(longest_ms / 2..longest_ms - 50);
+            plan = plan.with(start..end, [Role::Node(victim)], usual.unwrap_or_else(|| brief_accident(rng)));
+            start = end + rng.random_range(500..longest_up_ms);
+        }
+        plan
+    }
+
     /// The same plan, in which the first node that is struck runs a tampered program instead, for as long.
     #[must_use]
     pub fn tampered(mut self) -> Self {

@@ -102,7 +102,7 @@ pub struct Record {
     pub invalid: usize,
     /// How many times a validator voted against a block.
     pub objections: usize,
-    blocks: Vec<(Arc<Block>, Header)>,
+    pub(crate) blocks: Vec<(Arc<Block>, Header)>,
     clerk: Clerk,
     filed_height: u64,
 }
@@ -190,7 +190,7 @@ impl Record {
                 }
                 Bulletin::Proved { slot, .. } => self.proved.push(slot),
                 Bulletin::Demanded(..) => self.demands += 1,
-                Bulletin::Absent(slot, node) => _ = self.absences.insert((node, slot)),
+                Bulletin::Absent(slot, node, _) => _ = self.absences.insert((node, slot)),
                 Bulletin::Slashed(slashing) => self.slashings.push(slashing),
                 _ => {}
             }

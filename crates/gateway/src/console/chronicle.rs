@@ -173,7 +173,7 @@ impl Chronicle {
                 }
             }
             Bulletin::Proved { slot, .. } => self.slots.get_mut(&slot)?.proved_ms = wait_ms(slot),
-            Bulletin::Absent(slot, node) => self.slots.get_mut(&slot)?.absent.push(node.index()),
+            Bulletin::Absent(slot, node, _) => self.slots.get_mut(&slot)?.absent.push(node.index()),
             _ => {}
         }
         Some(())

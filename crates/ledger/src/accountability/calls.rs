@@ -6,7 +6,7 @@
 //! | to account | the ledger, when a job fails, on members that said nothing | any answer | free |
 //! | for nonces | the ledger, when a result has lacked some for two slots | their release | an absence |
 //!
-//! Any of them, left unanswered, is [silence](super::attendance). No call asks for a secret: a header is hashes, and
+//! Any of them, left unanswered by a node that is in every seal, is [silence](super::attendance). No call asks for a secret: a header is hashes, and
 //! nonces are called for only after the verdict.
 //!
 //! A header can be demanded only where an honest member is sure to have it, or soon will: in a whole crew's job that has
@@ -154,7 +154,7 @@ impl Accountability {
         has_header: bool,
         out: &mut Vec<Effect>,
     ) {
-        let unpaid = self.seated(cx, epoch, node).attendance.close_calls(|open| open == call);
+        let unpaid = self.seated(cx, epoch, node).attendance.close_calls(|open| open.call == call);
         if !has_header {
             self.count_absences(cx, safety, (epoch, node), unpaid, out);
         }

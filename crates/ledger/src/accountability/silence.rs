@@ -5,22 +5,21 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;
-use qm_primitives::{NodeId, SMALL_CREW, VerifyingKey};
-use qm_protocol::{Bulletin, Epoch, Ground, Offence, Receipt, Seal, Slashing};
+use qm_primitives::{FULL_CREW, NodeId, SMALL_CREW, Time, VerifyingKey};
+use qm_protocol::{Absence, Bulletin, Epoch, Ground, Offence, Receipt, Seal, Slashing};
 
-use super::Accountability;
+use super::{Accountability, Bond};
 use crate::context::{Context, Effect};
 use crate::rejection::{Checked, obsolete_if};
 use crate::safety::Safety;
 
-/// Replaying an away notice older than these costs its node one absence.
-const KEPT_NONCES: usize = 1024;
+/// So many of a node's away notices are remembered: those with the latest dates. One that is dated no later than all of
+/// them is refused, so none is ever taken twice. One would do, but a clock that has gone back would then delay a start.
+pub(super) const KEPT_NOTICES: usize = 16;
 
 /// A node's latest away notice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct AwayMark {
-    /// The notice's nonce.
-    pub nonce: [u8; 16],
     /// The block that it came in. No earlier life of the node can have worked on a job that was opened in this block
     /// or a later one.
     pub height: u64,
@@ -29,32 +28,40 @@ pub struct AwayMark {
 }
 
 impl Accountability {
-    pub fn check_late_receipt(&self, cx: Context, &Receipt { epoch, slot, node, .. }: &Receipt) -> Checked {
-        let heard = self.bond_of(cx, epoch, node).is_some_and(|bond| slot < bond.owes_from());
+    pub fn check_late_receipt(&self, cx: Context, &Receipt { slot, node, .. }: &Receipt) -> Checked {
+        let bond = self.bond_of(cx, cx.registry.epoch_of(slot).epoch, node);
+        let heard = bond.is_some_and(|bond| slot < bond.owes_from());
         obsolete_if(heard, "the ledger has that receipt, a later one, or an excuse")
     }
 
-    /// Takes a receipt, sealed or late.
-    pub fn hear(&mut self, cx: Context, epoch: Epoch, node: NodeId, slot: Slot) {
-        self.seated(cx, epoch, node).attendance.hear(slot);
+    pub fn record_late_receipt(&mut self, cx: Context, &Receipt { slot, node, .. }: &Receipt) {
+        self.seated(cx, cx.registry.epoch_of(slot).epoch, node).attendance.hear(slot, false);
     }
 
-    pub fn check_away(&self, key: &VerifyingKey, nonce: &[u8; 16]) -> Checked {
-        obsolete_if(self.bond(key).is_some_and(|bond| bond.nonces.contains(nonce)), "that away notice has been applied")
+    pub fn check_away(&self, key: &VerifyingKey, nonce: [u8; 16], date: Time) -> Checked {
+        let is_old = |bond: &Bond| date < bond.earliest_away() || bond.notices.contains(&(date, nonce));
+        obsolete_if(self.bond(key).is_some_and(is_old), "that away notice has been applied, or many later ones")
     }
 
-    pub fn record_away(&mut self, cx: Context, safety: &Safety, node: NodeId, nonce: [u8; 16], out: &mut Vec<Effect>) {
+    pub fn record_away(
+        &mut self,
+        cx: Context,
+        safety: &Safety,
+        node: NodeId,
+        notice: (Time, [u8; 16]),
+        out: &mut Vec<Effect>,
+    ) {
         let (epoch, has_opened) = (cx.registry.latest_epoch().epoch, cx.registry.schedule().is_some());
         let first_slot = if has_opened { safety.next_seal().next() } else { Slot(0) };
         self.spare(node.into());
         let bond = self.seated(cx, epoch, node);
-        if bond.nonces.len() == KEPT_NONCES {
-            bond.nonces.pop_front();
+        bond.notices.insert(notice);
+        if bond.notices.len() > KEPT_NOTICES {
+            bond.notices.pop_first();
         }
-        bond.nonces.push_back(nonce);
-        bond.away = Some(AwayMark { nonce, height: cx.height, first_slot });
+        bond.away = Some(AwayMark { height: cx.height, first_slot });
         if has_opened {
-            let absent = bond.attendance.excuse(safety.next_seal(), cx.terms());
+            let absent = bond.attendance.excuse(safety.next_seal());
             self.count_absences(cx, safety, (epoch, node), absent, out);
         }
     }
@@ -69,36 +76,62 @@ impl Accountability {
         cx: Context,
         safety: &Safety,
         (epoch, node): (Epoch, NodeId),
-        slots: Vec<Slot>,
+        slots: Vec<(Slot, Absence)>,
         out: &mut Vec<Effect>,
     ) {
         if safety.last_receipts().len() < SMALL_CREW {
             return;
         }
         let attendance = &mut self.seated(cx, epoch, node).attendance;
-        let new = slots.into_iter().filter(|&slot| attendance.count_absence(slot));
-        out.extend(new.map(|slot| Bulletin::Absent(slot, node).into()));
+        let new = slots.into_iter().filter(|&(slot, absence)| attendance.count_absence(slot, absence));
+        out.extend(new.map(|(slot, absence)| Bulletin::Absent(slot, node, absence).into()));
     }
 
     /// Takes the seal that `safety` has just recorded.
     pub fn take_attendance(&mut self, cx: Context, safety: &Safety, seal: &Seal, out: &mut Vec<Effect>) {
         let (slot, receipts) = (seal.slot, seal.nodes());
         let epoch = cx.registry.epoch_of(slot).epoch;
-        receipts.iter().for_each(|node| self.hear(cx, epoch, node, slot));
+        let (terms, pause) = (cx.terms(), self.metronome.note_seal(slot, cx.time, cx.terms()));
         self.note_links(seal);
+        for node in cx.members(epoch).iter() {
+            let (attendance, is_in_seal) = (&mut self.seated(cx, epoch, node).attendance, receipts.contains(node));
+            pause.into_iter().for_each(|pause| attendance.allow_for(pause, terms));
+            if is_in_seal {
+                attendance.hear(slot, true);
+            }
+            let can_be_spared = (receipts - node.into()).len() >= FULL_CREW;
+            if let Some(ground) = attendance.review(slot, is_in_seal, can_be_spared, terms) {
+                self.take_a_tenth(cx, safety, (epoch, node), ground, out);
+            }
+        }
         let open = cx.registry.schedule().expect("a slot has been sealed").open_slot(cx.time);
         if receipts.len() < SMALL_CREW || !self.metronome.strikes(open) {
             return;
         }
-        self.call_for_nonces(cx, safety, out);
-        let (beat, bond) = (self.metronome.beats, cx.terms().bond);
+        let beat = self.metronome.beats;
         for node in cx.members(epoch).iter() {
-            let seated = self.seated(cx, epoch, node);
-            if let Some(ground) = seated.attendance.beat(beat, slot, cx.terms()) {
-                let amount = (bond / 10).min(seated.left.saturating_sub(bond.div_ceil(2)));
-                self.fine(cx, safety, (epoch, node), ground, amount, out);
+            let lapsed = self.seated(cx, epoch, node).attendance.lapse(beat, receipts.contains(node), terms);
+            self.count_absences(cx, safety, (epoch, node), lapsed, out);
+        }
+        self.call_for_nonces(cx, safety, out);
+        for node in cx.members(epoch).iter() {
+            if let Some(ground) = self.seated(cx, epoch, node).attendance.beat(beat, slot, terms) {
+                self.take_a_tenth(cx, safety, (epoch, node), ground, out);
             }
         }
+    }
+
+    fn take_a_tenth(
+        &mut self,
+        cx: Context,
+        safety: &Safety,
+        (epoch, node): (Epoch, NodeId),
+        ground: Ground,
+        out: &mut Vec<Effect>,
+    ) {
+        let (bond, left) = (cx.terms().bond, self.seated(cx, epoch, node).left);
+        let amount = (bond / 10).min(left.saturating_sub(bond.div_ceil(2)));
+        self.fine(cx, safety, (epoch, node), ground, amount, out);
     }
 
     /// The holder of this seat has been replaced.

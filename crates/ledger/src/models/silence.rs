@@ -54,7 +54,7 @@ impl World {
         let (slot, window) = (self.next_seal, self.now / TICKS_PER_SLOT);
         self.next_seal += 1;
         if with_receipt {
-            self.attendance.hear(Slot(slot));
+            self.attendance.hear(Slot(slot), true);
             self.heard(slot);
         } else if Slot(slot) >= self.attendance.owes_from {
             self.owed.push((slot, self.now));
@@ -101,11 +101,11 @@ impl Model for Silence {
             Event::Tick => world.now += 1,
             Event::Seal { with_receipt } => world.seal(with_receipt, &self.terms),
             Event::LateReceipt(slot) => {
-                world.attendance.hear(Slot(slot));
+                world.attendance.hear(Slot(slot), false);
                 world.heard(slot);
             }
             Event::Away => {
-                world.attendance.excuse(Slot(world.next_seal), &self.terms);
+                world.attendance.excuse(Slot(world.next_seal));
                 world.heard(world.next_seal);
             }
         }

@@ -113,11 +113,17 @@ impl Safety {
 
     /// Checks that a receipt is signed by a member of the committee that serves its slot.
     pub fn check_receipt(&self, cx: Context, signed: &Signed<Receipt>) -> Result<(), Rejection> {
+        let is_stale = signed.body.epoch < cx.registry.epoch_of(signed.body.slot).epoch;
+        valid_if(!is_stale, "the receipt is not by the committee that serves its slot")?;
+        self.check_signer(cx, signed)
+    }
+
+    /// Checks that a receipt is by whoever holds its seat in its slot.
+    pub fn check_signer(&self, cx: Context, signed: &Signed<Receipt>) -> Checked {
         let Receipt { epoch, slot, node, .. } = signed.body;
         early_if(cx.registry.schedule().is_none(), "the venue has not opened")?;
         let record = cx.registry.epoch_of(slot);
         early_if(epoch > record.epoch, "that committee has not been announced")?;
-        valid_if(epoch == record.epoch, "the receipt is not by the committee that serves its slot")?;
         let key = &record.nodes[node.index()].endpoint.key;
         valid_if(signed.verify(&cx.venue.id, key).is_ok(), "the receipt is not signed by the holder of that seat")?;
         obsolete_if(record.out.contains(node), "the node has been ejected or replaced")

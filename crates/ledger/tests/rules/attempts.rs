@@ -207,7 +207,7 @@ fn a_liar_cannot_escape_an_inquiry_by_giving_up_first() {
 fn a_restarted_node_is_named_in_no_job_that_its_earlier_life_could_have_worked_on() {
     let mut stage = Stage::opened();
     let before = next_job(&mut stage, is_tape).job.id;
-    let away = stage.says(FIRST, node(3), Says::Away([1; 16]));
+    let away = stage.away(node(3), 1);
     accept(&mut stage, away);
     assert!(stage.ledger.job(before).is_none());
     let mark = stage.ledger.bond_of(FIRST, node(3)).unwrap().away.unwrap();

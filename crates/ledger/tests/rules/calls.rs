@@ -4,7 +4,7 @@ use qm_ledger::testing::{Stage, node, nodes};
 use qm_market::Slot;
 use qm_mpc::{Demand, JobId, Kind, Mode, Purpose};
 use qm_primitives::NodeSet;
-use qm_protocol::{Bulletin, Call, Command, Failure, Ground, Says};
+use qm_protocol::{Absence, Bulletin, Call, Command, Failure, Ground, Says};
 
 use crate::evidence::header;
 use crate::*;
@@ -107,7 +107,7 @@ fn a_node_that_no_longer_has_a_demanded_message_can_say_so_for_one_absence() {
     let mut stage = Stage::opened();
     let call = demanded(&mut stage);
     let forgot = stage.says(FIRST, node(5), Says::Answer(call, None));
-    stage.block(vec![forgot, stage.says(FIRST, node(6), Says::Away([0; 16]))]);
+    stage.block(vec![forgot, stage.away(node(6), 0)]);
     stage.slots(15);
     assert_eq!(
         (fined(&stage), [4, 5, 6].map(|seat| absences(&stage, seat))),
@@ -121,13 +121,13 @@ fn a_node_that_excuses_ten_calls_at_once_has_ten_absences() {
     let mut stage = Stage::opened();
     let excuses = [(); 10].map(|()| Says::Answer(demanded(&mut stage), None));
     let excuses = excuses.into_iter().map(|excuse| stage.says(FIRST, node(5), excuse));
-    stage.block(excuses.chain([stage.says(FIRST, node(6), Says::Away([0; 16]))]).collect());
+    stage.block(excuses.chain([stage.away(node(6), 0)]).collect());
     assert_eq!((fined(&stage), [5, 6].map(|seat| absences(&stage, seat))), (vec![], [10, 11]));
 }
 
 #[test]
 fn no_header_is_demanded_of_a_node_that_has_restarted_or_missed_a_seal_nor_after_three_slots() {
-    let away = |stage: &mut Stage| _ = stage.block(vec![stage.says(FIRST, node(6), Says::Away([0; 16]))]);
+    let away = |stage: &mut Stage| _ = stage.block(vec![stage.away(node(6), 0)]);
     let miss = |stage: &mut Stage| {
         stage.up = nodes(0..6);
         stage.slots(1);
@@ -327,4 +327,74 @@ fn only_members_of_the_failed_job_that_were_in_the_last_seal_are_called_to_accou
     stage.up = NodeSet::ALL - nodes([5]);
     stage.until(|ledger| ledger.job(job.id).is_none());
     assert_eq!(called(&stage, Call::Account(job.id)), nodes(0..5));
+}
+
+/// It was at work on the answer for four slots, and was then paused for nine.
+#[test]
+fn a_call_on_a_node_that_misses_a_seal_before_it_falls_due_ends_as_an_absence() {
+    let mut stage = Stage::opened();
+    let call = demanded(&mut stage);
+    stage.slots(4);
+    stage.up = nodes(0..6);
+    stage.slots(7);
+    assert_eq!((called(&stage, call), absences(&stage, 6)), (nodes([5, 6]), 0), "it can still pay");
+    stage.slots(2);
+    stage.up = NodeSet::ALL;
+    stage.slots(15);
+    assert_eq!(fined(&stage), [(5, Ground::Unanswered(call))]);
+    assert_eq!((called(&stage, call), absences(&stage, 6)), (nodes([5]), 1));
+}
+
+/// Nodes 5 and 6 say of each run that they have no header, in 61 of 120 slots.
+fn with_two_quitters() -> Stage {
+    let mut stage = Stage::new(|blueprint| blueprint.terms.tolerance_slots = 2).open();
+    for _ in 0..61 {
+        let call = demanded(&mut stage);
+        assert!(!must_rest(&stage, 5));
+        stage.block([5, 6].map(|seat| stage.says(FIRST, node(seat), Says::Answer(call, None))).to_vec());
+    }
+    stage
+}
+
+fn must_rest(stage: &Stage, seat: usize) -> bool {
+    stage.ledger.bond_of(FIRST, node(seat)).unwrap().must_rest()
+}
+
+#[test]
+fn of_two_nodes_that_have_left_half_of_all_runs_undone_the_one_that_does_not_rest_is_fined() {
+    let mut stage = with_two_quitters();
+    stage.slots(1);
+    assert!(must_rest(&stage, 5) && must_rest(&stage, 6) && fined(&stage).is_empty());
+    stage.up = nodes(0..6);
+    stage.slots(1);
+    stage.up = NodeSet::ALL;
+    stage.slots(5);
+    assert!(matches!(fined(&stage)[..], [(5, Ground::Absences(_))]), "{:?}", fined(&stage));
+}
+
+#[test]
+fn nobody_must_rest_while_the_seals_have_fewer_than_five_others() {
+    let mut stage = with_two_quitters();
+    stage.up = nodes(2..7);
+    stage.slots(2);
+    assert_eq!((fined(&stage), must_rest(&stage, 6)), (vec![], false));
+    stage.up = nodes(1..7);
+    stage.slots(1);
+    assert!(must_rest(&stage, 6));
+}
+
+#[test]
+fn a_demand_that_lapses_or_that_an_away_notice_excuses_is_a_run_left_undone_too() {
+    let mut stage = Stage::opened();
+    let call = demanded(&mut stage);
+    let slot = stage.ledger.bond_of(FIRST, node(5)).unwrap().calls()[0].slot;
+    stage.block(vec![stage.away(node(5), 0)]);
+    stage.up = nodes(0..6);
+    stage.slots(1);
+    stage.up = NodeSet::ALL;
+    stage.slots(11);
+    assert_eq!(called(&stage, call), NodeSet::EMPTY);
+    for seat in [5, 6] {
+        assert!(stage.bulletins().any(|it| *it == Bulletin::Absent(slot, node(seat), Absence::NoHeader)));
+    }
 }

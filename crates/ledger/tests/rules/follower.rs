@@ -5,9 +5,7 @@ use qm_ledger::testing::{Stage, node, nodes};
 use qm_ledger::{Followed, Follower, Ledger};
 use qm_primitives::Time;
 use qm_protocol::{Abridged, Body, Transaction};
-use qm_protocol::{Action, Block, FinalBlock, LedgerMessage, Message, Peer, Says, ValidatorId};
-
-use crate::*;
+use qm_protocol::{Action, Block, FinalBlock, LedgerMessage, Message, Peer, ValidatorId};
 
 fn validator(id: u8) -> Peer {
     Peer::Validator(ValidatorId(id))
@@ -165,7 +163,7 @@ fn sources_that_are_silent_or_only_repeat_old_blocks_are_replaced() {
 fn a_transaction_is_sent_again_until_it_is_applied() {
     let (mut stage, mut out) = (Stage::new(|_| {}), Vec::new());
     let mut follower = follower(&stage, &mut out);
-    let away = stage.says(FIRST, node(0), Says::Away([0; 16]));
+    let away = stage.away(node(0), 0);
     let id = follower.submit(stage.now, away.clone(), &mut out);
     out.clear();
     follower.receive(stage.now, validator(0), LedgerMessage::Rejected(id, "a lie".into()));

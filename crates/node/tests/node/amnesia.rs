@@ -9,7 +9,7 @@ use crate::packets::{forward, tagged};
 
 #[test]
 fn the_away_notice_goes_out_before_a_block_is_read() {
-    let is_away = |(_, message): &(_, Message)| matches!(message, Message::Ledger(LedgerMessage::Submit(Transaction::Notice(it))) if matches!(it.body.says, Says::Away(_)));
+    let is_away = |(_, message): &(_, Message)| matches!(message, Message::Ledger(LedgerMessage::Submit(Transaction::Notice(it))) if matches!(it.body.says, Says::Away(..)));
     assert!(Bench::idle().sent.iter().any(is_away));
 }
 
@@ -103,5 +103,50 @@ fn a_node_that_cannot_get_the_state_stays_out_of_crews_and_is_not_silent() {
         bench.run(1000);
         assert!(!bench.stage.ledger.present(Epoch(0)).contains(seat()));
     }
+    bench.assert_clean_record();
+}
+
+#[test]
+fn a_node_that_takes_three_tolerances_to_catch_up_is_not_silent_meanwhile() {
+    let mut bench = Bench::idle();
+    bench.run(5000);
+    bench.restart();
+    bench.is_paused = true;
+    for height in 0..30 {
+        let block = bench.stage.blocks[height].clone();
+        bench.give(Event::Message(VALIDATOR, Message::Ledger(LedgerMessage::Block(block))));
+        bench.run(1000);
+    }
+    bench.is_paused = false;
+    bench.run(3000);
+    bench.assert_clean_record();
+    assert!(bench.stage.ledger.present(Epoch(0)).contains(seat()));
+}
+
+#[test]
+fn a_node_starts_though_its_clock_is_behind_those_of_all_its_earlier_lives() {
+    let mut bench = Bench::idle();
+    bench.clock = |it| it + Duration::from_secs(3600);
+    for _ in 0..20 {
+        bench.restart();
+        bench.run(100);
+    }
+    bench.clock = |it| it;
+    bench.restart();
+    bench.run(15_000);
+    bench.assert_clean_record();
+    assert!(bench.stage.ledger.present(Epoch(0)).contains(seat()));
+}
+
+#[test]
+fn a_node_that_cannot_get_the_state_has_its_whole_tolerance_too() {
+    let mut stage = Stage::opened();
+    stage.slots(3);
+    let mut bench = Bench::on(stage, MemoryDisk::default());
+    bench.run_to(bench.close(8));
+    bench.is_paused = true;
+    bench.run(10_000);
+    bench.is_paused = false;
+    bench.run(3000);
     bench.assert_clean_record();
 }

@@ -77,8 +77,11 @@ impl Scene<'_> {
 
 /// From a node to the validators.
 pub fn submit(transaction: Transaction) -> Sent {
-    let validators = (0..VALIDATORS as u8).map(|id| Peer::Validator(ValidatorId(id)));
-    (validators.collect(), Message::Ledger(LedgerMessage::Submit(transaction)))
+    (validators(), Message::Ledger(LedgerMessage::Submit(transaction)))
+}
+
+pub fn validators() -> Vec<Peer> {
+    (0..VALIDATORS as u8).map(|id| Peer::Validator(ValidatorId(id))).collect()
 }
 
 /// What a message tells the ledger, if it is a node's notice.

@@ -12,7 +12,7 @@ impl Adversary for Shirker {
         let keeps_up_appearances = |message: &Message| match message {
             Message::Receipt(_) | Message::BareReceipt(_) | Message::Body(_, Body::Table(_)) => true,
             Message::Heartbeat | Message::Fetch(_) => true,
-            Message::Ledger(_) => said(message).is_none_or(|says| matches!(says, Says::Away(_))),
+            Message::Ledger(_) => said(message).is_none_or(|says| matches!(says, Says::Away(..))),
             _ => false,
         };
         sent.retain(|(_, message)| !scene.is_on() || keeps_up_appearances(message));

@@ -7,7 +7,7 @@ use std::ops::Range;
 use qm_market::Slot;
 use qm_mpc::Mode;
 use qm_primitives::{NodeId, NodeSet, SMALL_CREW};
-use qm_protocol::{Epoch, Offence, Slashing, WrongResult};
+use qm_protocol::{Bulletin, Epoch, Offence, Says, Slashing, Transaction, WrongResult};
 
 use super::promise;
 use crate::adversary::Misbehaviour;
@@ -16,12 +16,16 @@ use crate::{Broken, Fault, Harm, Record, Role};
 
 /// A gap costs a tenth of the bond, and at most another for each of these.
 const ANOTHER_TENTH_MS: u64 = 360_000;
-/// More absences than half of this many tolerances are fined.
+/// A node that quits the runs of more than half of this many tolerances, and does not rest, is fined.
 const WINDOW_TOLERANCES: u64 = 60;
 /// A header is demanded within three slots of its run's end, and the answer takes less than one more.
 const ANSWERED_SLOTS: u64 = 4;
 /// A node that is still running has a debt this soon after it has left work undone.
 const OWED_WITHIN_SLOTS: u64 = 3;
+/// After a break in the seals a node has this many tolerances in which to call the validators again.
+const REDIAL_TOLERANCES: u64 = 4;
+/// Two seals that are further apart than this have a hitch between them.
+const HITCH_MS: u64 = SLOT_MS + 1000;
 
 fn offender(record: &Record, slashing: &Slashing) -> Role {
     let is_new =
@@ -47,6 +51,37 @@ fn beats(record: &Record, slots: Range<u64>) -> Vec<u64> {
     seals.into_iter().filter(|(slot, _)| slots.contains(slot)).map(|(_, ms)| ms).collect()
 }
 
+/// The moments of the beats that do not count against a node, as it may be calling the validators again. Those follow an
+/// outage, or a hitch if its last word was in no seal, and end when it is in one.
+fn redialling(record: &Record, seat: NodeId) -> BTreeSet<u64> {
+    let all = BTreeSet::from_iter(beats(record, 0..u64::MAX));
+    let (mut spared, mut left, mut is_slow, mut was_down, mut last_ms) = (BTreeSet::new(), 0, false, false, None);
+    for (block, header) in &record.blocks {
+        let ms = record.ms(header.time);
+        let has_spoken = block.transactions.iter().any(|transaction| match transaction {
+            Transaction::LateReceipt(receipt) => receipt.body.node == seat,
+            Transaction::Notice(it) => it.body.node == seat && matches!(it.body.says, Says::Away(..)),
+            _ => false,
+        });
+        is_slow |= has_spoken && last_ms.is_some();
+        for bulletin in &header.bulletins {
+            was_down |= matches!(bulletin, Bulletin::Skipped(_));
+            let Bulletin::Sealed { receipts, .. } = bulletin else { continue };
+            let is_hitch = last_ms.replace(ms).is_some_and(|last| ms - last >= HITCH_MS);
+            if receipts.contains(seat) {
+                (left, is_slow) = (0, has_spoken);
+            } else if was_down || is_hitch && is_slow {
+                (left, is_slow) = (REDIAL_TOLERANCES * tolerance(record), has_spoken);
+            }
+            was_down = false;
+            if left > 0 && all.contains(&ms) && spared.insert(ms) {
+                left -= 1;
+            }
+        }
+    }
+    spared
+}
+
 /// The slots in which full crews finished runs without this member, which had quit and was still at it when asked why.
 fn runs_quit(record: &Record, fault: &Fault) -> BTreeSet<u64> {
     let (Harm::Misbehave(Misbehaviour::Quit), Role::Node(seat)) = (fault.harm, fault.role) else {
@@ -59,17 +94,25 @@ fn runs_quit(record: &Record, fault: &Fault) -> BTreeSet<u64> {
 }
 
 /// A node that gives its receipts is silent from the end of the first job that it has left to others: one that failed
-/// for want of it, or a run that was finished without it. One that also answers every call is only absent, and is
-/// silent once that is so of more than half of a window's slots.
+/// for want of it, or a run that was finished without it, if it is in every seal until the call is due. One that also
+/// answers every call is only absent, and pays once that is so of more than half of a window's slots, and it has not rested.
 fn is_plain_silence(record: &Record, fault: &Fault) -> bool {
     let (first, end) = (fault.ms.start / SLOT_MS, fault.ms.end / SLOT_MS);
+    let spared = if let Role::Node(seat) = fault.role { redialling(record, seat) } else { BTreeSet::new() };
     let is_overdue = |owed_from: u64| {
-        let meanwhile = beats(record, owed_from..end).into_iter().filter(|&ms| ms < fault.ms.end);
+        let meanwhile =
+            beats(record, owed_from..end).into_iter().filter(|ms| *ms < fault.ms.end && !spared.contains(ms));
         meanwhile.count() as u64 >= tolerance(record) + 2
     };
     let is_long = |from: u64| is_overdue(from + OWED_WITHIN_SLOTS);
     match (fault.harm, fault.role) {
         (Harm::Misbehave(Misbehaviour::Shirk), Role::Node(seat)) => {
+            let is_long = |from: u64| {
+                let due = beats(record, from + OWED_WITHIN_SLOTS..end).get(tolerance(record) as usize + 1).copied();
+                let heard = record.slots.range(Slot(from)..).filter(|(_, it)| it.receipts.len() >= SMALL_CREW);
+                let mut meanwhile = heard.filter(|(_, it)| Some(record.ms(it.sealed)) <= due);
+                is_long(from) && meanwhile.all(|(_, it)| it.receipts.contains(seat))
+            };
             let is_in_time = |slot| record.finished_in.get(slot).is_some_and(|finished| is_long(finished.0));
             let mut runs = record.runs.iter().filter(|(slot, _)| first <= slot.0 && is_in_time(*slot));
             let stalled = |(ended, by): &(Slot, NodeSet)| by.contains(seat) && first < ended.0 && is_long(ended.0);

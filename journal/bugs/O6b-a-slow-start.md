@@ -1,0 +1,11 @@
+# O6b, K1: an honest node was fined for 6 s down, as its self-test took the rest
+
+**How it showed.** A node was down for 6 s, and restarted on a core that eight other programs were using. Its self-test took 5.2 s before it opened a link, and it lost a tenth.
+
+**Cause.** Every start took the whole test, and the node says nothing before it.
+
+**Fix.** A server notes in its folder the hashes of the program and the genesis file that passed, and takes the test only when either differs (`Folder::tested_venue`). The note is beside `data/`, so it outlasts that.
+
+**What it cost.** Each start hashes the program. A folder that is moved to another kind of processor is not tested again. The first start of a new program still takes the test out of the tolerance.
+
+**Test.** `a_node_that_restarts_does_not_spend_its_tolerance_on_a_test_that_it_has_passed`. The test of changed labels starts every changed program in a folder in which the true one has passed.
