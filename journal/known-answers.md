@@ -29,5 +29,5 @@ two that were missed: the hash that breaks a tie between packets, and one in dea
 changed. Its node exited in 0.4 s, naming both versions and `ledger, proof, shares`.
 
 **What it does not catch.** A rule that the recorded run does not reach, such as one that takes minutes of ledger time. Every follower still stops at the
-first header that it gets otherwise, and a node that has stopped is only silent. Nor does it run the node's own glue between the ledger and the engine, such as which accounts a tape
-covers. A release that changes that needs the rolling test in the runbook.
+first header that it gets otherwise, and a node that has stopped is only silent. The node's own glue between the ledger and the engine was left out at first, and
+[now has an answer](bugs/K25-the-nodes-own-code.md) for its usual paths. A release that changes the others needs the rolling test in the runbook.

@@ -182,7 +182,7 @@ impl Command {
             Self::Consent(consent) => consent.run().await,
             Self::LastResort(last_resort) => last_resort.run().await,
             Self::Prices(prices) => prices.run().await,
-            Self::Node(home) => Server::open(Folder(home.folder), Extent::WithCircuit)?.run_node(|node| node).await,
+            Self::Node(home) => Server::open(Folder(home.folder), Extent::WithNode)?.run_node(|node| node).await,
             Self::Collude(home) => stage::collude(Folder(home.folder)).await,
             Self::Relay(home) => Server::open(Folder(home.folder), Extent::Protocol)?.run_relay(|relay| relay).await,
             Self::Validator(home) => Server::open(Folder(home.folder), Extent::WithCircuit)?.run_validator().await,

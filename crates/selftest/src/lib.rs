@@ -16,6 +16,7 @@
 //! | proof | the proofs of those, which must also verify | `engine` |
 //! | circuit | every gate of the small venue's circuit, on random wires | `circuit` |
 //! | circuit at full size | the same for the venue's own, in a process that uses it | `circuit` |
+//! | node | all that seven real nodes make as they open the small venue and run two slots, in a node | `node` |
 //!
 //! The ledger's run is recorded in the genesis file, so `script`, which only the founder runs, may change freely. The
 //! other inputs are fixed here, and to change one is to change the protocol.
@@ -23,6 +24,7 @@
 mod circuit;
 mod engine;
 mod ledger;
+mod node;
 mod script;
 
 use std::collections::BTreeMap;
@@ -38,12 +40,14 @@ const RELEASE: &str = env!("CARGO_PKG_VERSION");
 const FULL_SIZE: &str = "circuit at full size";
 
 /// How much a process checks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Extent {
-    /// All but the venue's own circuit, which takes a second at full size. For those who never build it.
+    /// Neither the node's own code nor the venue's own circuit, which takes a second at full size. For those who never build it.
     Protocol,
-    /// That too. For whoever runs slots or checks proofs.
+    /// The circuit too. For whoever runs slots or checks proofs.
     WithCircuit,
+    /// And the node's own code. For whoever has a bond.
+    WithNode,
 }
 
 /// Why a process may not use a genesis file.
@@ -92,8 +96,11 @@ impl Answers {
         let mut work = || {
             let sample = run?.replay(&mut answers)?;
             circuit::answer(&sample, &mut answers);
-            if extent == Extent::WithCircuit {
+            if extent >= Extent::WithCircuit {
                 circuit::answer_at_full_size(venue, &sample, &mut answers);
+            }
+            if extent >= Extent::WithNode {
+                node::answer(run?, &mut answers);
             }
             engine::answer(&sample, &mut answers)
         };
@@ -105,7 +112,7 @@ impl Answers {
 /// The venue of a new genesis file, with this build's answers put in it.
 pub fn record(genesis: Genesis) -> Result<Venue, GenesisError> {
     let (venue, run) = (Arc::new(Venue::new(genesis)?), script::act());
-    let answers = Answers::of(Some(&run), &venue, Extent::WithCircuit);
+    let answers = Answers::of(Some(&run), &venue, Extent::WithNode);
     assert!(answers.contains_key("proof") && answers.contains_key(FULL_SIZE), "this build fails its own self-test");
     let build = Build { version: version(&answers), answers, ledger_run: run.to_text() };
     Venue::new(Genesis { build, ..venue.genesis.clone() })
@@ -136,8 +143,8 @@ pub fn read(text: &str) -> Result<Arc<Venue>, Refused> {
 pub fn check(venue: &Arc<Venue>, extent: Extent) -> Result<(), Incompatible> {
     let known = &venue.genesis.build;
     let mut own = Answers::of(LedgerRun::from_text(&known.ledger_run).as_ref(), venue, extent);
-    if extent == Extent::Protocol {
-        own.extend(known.answers.get(FULL_SIZE).map(|answer| (FULL_SIZE.to_owned(), answer.clone())));
+    for (name, from) in [(FULL_SIZE, Extent::WithCircuit), (node::NAME, Extent::WithNode)] {
+        own.extend(known.answers.get(name).filter(|_| extent < from).map(|answer| (name.to_owned(), answer.clone())));
     }
     let differing = known.answers.iter().filter(|&(name, answer)| own.get(name) != Some(answer));
     let differences = Vec::from_iter(differing.map(|(name, _)| name.clone()));

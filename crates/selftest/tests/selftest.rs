@@ -22,10 +22,10 @@ fn differences(venue: Venue, extent: Extent) -> Vec<String> {
 #[test]
 fn a_build_passes_its_own_test_and_founds_the_same_venue_every_time() {
     let genesis = founded();
-    assert!(genesis == founded() && genesis.build.answers.len() == 9);
+    assert!(genesis == founded() && genesis.build.answers.len() == 10);
     assert!(genesis.build.ledger_run.len() < 1_200_000, "{} bytes", genesis.build.ledger_run.len());
     let venue = Venue::new(Genesis::from_json(&genesis.to_json()).unwrap()).unwrap();
-    assert_eq!(differences(venue, Extent::WithCircuit), [""; 0]);
+    assert_eq!(differences(venue, Extent::WithNode), [""; 0]);
 }
 
 #[test]
@@ -42,5 +42,14 @@ fn a_circuit_that_differs_in_one_constant_is_caught_by_those_who_use_it() {
 fn a_build_that_cannot_read_the_run_has_no_answers() {
     let mut genesis = founded();
     genesis.build.ledger_run.truncate(1000);
-    assert_eq!(differences(Venue::new(genesis).unwrap(), Extent::WithCircuit).len(), 9);
+    assert_eq!(differences(Venue::new(genesis).unwrap(), Extent::WithNode).len(), 10);
+}
+
+#[test]
+fn a_build_whose_nodes_make_something_else_is_caught_by_nodes_alone() {
+    let mut genesis = founded();
+    genesis.build.answers.get_mut("node").expect("the nodes get as far as a proof").push('0');
+    let other = || Venue::new(genesis.clone()).unwrap();
+    assert_eq!(differences(other(), Extent::WithNode), ["node"]);
+    assert_eq!(differences(other(), Extent::WithCircuit), [""; 0]);
 }

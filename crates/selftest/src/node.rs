@@ -1,0 +1,201 @@
+//! Seven real nodes open the small venue and trade in it, in lockstep. That runs what lies between the ledger and the
+//! engine: which accounts, keys, masks and inputs a node gives each job.
+//!
+//! The answer takes only what they tell the ledger that they have made. A block comes when all are idle, and has its
+//! transactions in a fixed order. So builds need not agree on the order, the pieces or the exact moments of what they send.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use qm_ledger::Ledger;
+use qm_ledger::testing::Stage;
+use qm_market::{Slot, TraderId};
+use qm_node::{Config, KEYS_PREFIX, Node, Note};
+use qm_primitives::{Digest, NodeId, Time, encode};
+use qm_protocol::*;
+
+use crate::Answers;
+use crate::ledger::LedgerRun;
+
+pub(crate) const NAME: &str = "node";
+const VALIDATOR: Peer = Peer::Validator(ValidatorId(0));
+const BLOCK_TIME: Duration = Duration::from_millis(100);
+/// The first slot that starts from another's balances. It goes on until that is proved.
+const LAST: Slot = Slot(1);
+/// Far more blocks than that takes, and far more events than one block brings.
+const MOST_BLOCKS: usize = 200;
+const MOST_EVENTS: usize = 1_000_000;
+
+/// A node's main core, or one of its workers.
+type Address = (NodeId, Option<WorkerId>);
+
+struct Rehearsal {
+    /// It is only the validators here, and acts for no node.
+    stage: Stage,
+    cores: BTreeMap<Address, Box<dyn Core<Note = Note>>>,
+    events: VecDeque<(Address, Event<Note>)>,
+    /// For the next block, by their authors and their bytes.
+    notices: BTreeMap<(NodeId, Vec<u8>), Transaction>,
+    receipts: BTreeMap<NodeId, FullReceipt>,
+    votes: BTreeMap<NodeId, SlotResult>,
+}
+
+/// Adds the answer, if the nodes get that far.
+pub(crate) fn answer(run: &LedgerRun, answers: &mut Answers) -> Option<()> {
+    let mut rehearsal = Rehearsal::new(run)?;
+    let mut made = Vec::new();
+    for _ in 0..MOST_BLOCKS {
+        rehearsal.send_packets()?;
+        rehearsal.settle()?;
+        for transaction in &rehearsal.next_block().transactions {
+            match transaction {
+                Transaction::Notice(it) if matches!(it.body.says, Says::Done(..)) => made.push(encode(&it.body)),
+                Transaction::Result(result) => made.push(encode(&result.claim)),
+                _ => {}
+            }
+        }
+        if rehearsal.stage.ledger.proved(LAST).is_some() {
+            made.sort_unstable();
+            made.dedup();
+            answers.add(NAME, &made);
+            return Some(());
+        }
+    }
+    None
+}
+
+impl Rehearsal {
+    /// The nodes take over from the recorded run as soon as it has made their keys.
+    fn new(run: &LedgerRun) -> Option<Self> {
+        let (mut stage, venue) = (Stage::new(|_| {}), Arc::new(Venue::new(run.genesis.clone()).ok()?));
+        (stage.ledger, stage.venue) = (Ledger::new(venue.clone()), venue.clone());
+        let mut recorded = run.blocks.iter();
+        while stage.ledger.jobs().next().is_none() {
+            let block = recorded.next()?;
+            stage.now = block.time;
+            stage.block(block.transactions.clone());
+        }
+
+        let (mut cores, mut events) = (BTreeMap::<_, Box<dyn Core<Note = Note>>>::new(), VecDeque::new());
+        for seat in NodeId::all() {
+            let disk = MemoryDisk::default();
+            disk.write(&format!("{KEYS_PREFIX}0"), &Stage::epoch_seed(Epoch(0), seat)).ok()?;
+            // Nothing that a node draws by itself is in what a crew makes.
+            let (secrets, entropy) = (stage.keyring.node(seat.index()), Box::new(|seed: &mut [u8; 32]| seed.fill(1)));
+            let node = Node::new(venue.clone(), secrets, Arc::new(disk), Config::default(), entropy).ok()?;
+            cores.insert((seat, None), Box::new(node));
+            let peers = NodeId::all().filter(|&peer| peer != seat);
+            let peers = peers.map(|peer| (Peer::Node(peer), venue.genesis.nodes[peer.index()].endpoint.key));
+            let links = peers.chain([(VALIDATOR, venue.genesis.validators.first()?.key)]);
+            let links = links.map(|(peer, key)| Event::Connected { peer, key });
+            let blocks = stage.blocks.iter().map(from_validator);
+            events.extend([Event::Start].into_iter().chain(links).chain(blocks).map(|event| ((seat, None), event)));
+        }
+        let (notices, receipts, votes) = Default::default();
+        Some(Self { stage, cores, events, notices, receipts, votes })
+    }
+
+    /// Every trader sends something for the open slot. Any words will do, as they are under a pad.
+    fn send_packets(&mut self) -> Option<()> {
+        let Stage { venue, keyring, ledger, now, .. } = &self.stage;
+        let Some(schedule) = ledger.schedule() else { return Some(()) };
+        let slot = schedule.open_slot(*now);
+        if schedule.close(slot) > *now + BLOCK_TIME * 2 {
+            return Some(());
+        }
+        for (seat, operator) in NodeId::all().zip(&venue.genesis.nodes) {
+            let packet = |index: usize| {
+                let (trader, words) = (TraderId(index as u32), [index as u32 + 1; _]);
+                let key = keyring.trader(index as _).exchange.mac_key(&venue.id, &operator.exchange).ok()?;
+                Some((trader, words, key.tag(&Packet::tagged(Epoch(0), slot, trader, words))))
+            };
+            let packets = (0..venue.genesis.traders.len()).map(packet).collect::<Option<_>>()?;
+            let batch = Message::Packets(PacketBatch { slot, packets, quotes: Vec::new() });
+            self.events.push_back(((seat, None), Event::Message(Peer::Relay(RelayId(0)), batch)));
+        }
+        Some(())
+    }
+
+    /// Hands out events until no core has anything to do at this moment.
+    fn settle(&mut self) -> Option<()> {
+        let (now, mut actions) = (self.stage.now, Vec::new());
+        for _ in 0..MOST_EVENTS {
+            if self.events.is_empty() {
+                let due = self.cores.iter().filter(|(_, core)| core.wake_at().is_some_and(|at| at <= now));
+                self.events.extend(due.map(|(&address, _)| (address, Event::Tick)));
+            }
+            let Some((address, event)) = self.events.pop_front() else { return Some(()) };
+            if let Some(core) = self.cores.get_mut(&address) {
+                core.handle(now, event, &mut actions);
+            }
+            actions.drain(..).for_each(|action| self.act(address, action));
+        }
+        None
+    }
+
+    fn act(&mut self, (seat, worker): Address, action: Action<Note>) {
+        match action {
+            Action::Send(peers, message) => {
+                for peer in peers {
+                    match peer {
+                        Peer::Node(to) => {
+                            self.events.push_back(((to, None), Event::Message(Peer::Node(seat), message.clone())));
+                        }
+                        VALIDATOR => self.take(seat, message.clone()),
+                        _ => {}
+                    }
+                }
+            }
+            Action::Spawn(id, _, core) => {
+                self.cores.insert((seat, Some(id)), core);
+                self.events.push_back(((seat, Some(id)), Event::Start));
+            }
+            Action::Tell(id, note) => self.events.push_back(((seat, Some(id)), Event::Note(note))),
+            Action::Stop(id) => drop(self.cores.remove(&(seat, Some(id)))),
+            Action::Report(note) if worker.is_some() => self.events.push_back(((seat, None), Event::Note(note))),
+            _ => {}
+        }
+    }
+
+    /// What a validator would do with it, if every node were honest.
+    fn take(&mut self, seat: NodeId, message: Message) {
+        let mut ask_for = |root: Digest| {
+            self.events.push_back(((seat, None), Event::Message(VALIDATOR, Message::Wanted(root))));
+        };
+        match message {
+            Message::Ledger(LedgerMessage::Submit(notice)) => {
+                drop(self.notices.insert((seat, encode(&notice)), notice))
+            }
+            Message::BareReceipt(receipt) => ask_for(receipt.body.root),
+            Message::Receipt(full) => drop(self.receipts.insert(seat, full)),
+            Message::Vote(vote) if vote.outcomes.is_empty() => ask_for(vote.claim.outcomes),
+            Message::Vote(vote) => drop(self.votes.insert(seat, vote)),
+            _ => {}
+        }
+    }
+
+    fn next_block(&mut self) -> Arc<Block> {
+        let mut transactions = Vec::from_iter(std::mem::take(&mut self.notices).into_values());
+        let votes = Vec::from_iter(std::mem::take(&mut self.votes).into_values());
+        if let Some(first) = votes.first() {
+            let signatures = votes.iter().flat_map(|vote| vote.signatures.clone()).collect();
+            transactions.push(Transaction::Result(SlotResult { signatures, ..first.clone() }));
+        }
+        let receipts = Vec::from_iter(std::mem::take(&mut self.receipts).into_values());
+        if let Some(first) = receipts.first() {
+            let seal = Seal::new(first.receipt.body.slot, self.stage.venue.table_layout(), &receipts);
+            transactions.push(Transaction::Seal(seal));
+        }
+        let time: Time = self.stage.now;
+        self.stage.block(transactions);
+        self.stage.now = time + BLOCK_TIME;
+        let block = self.stage.blocks.last().expect("one has just been made");
+        self.events.extend(NodeId::all().map(|seat| ((seat, None), from_validator(block))));
+        block.block.clone()
+    }
+}
+
+fn from_validator(block: &FinalBlock) -> Event<Note> {
+    Event::Message(VALIDATOR, Message::Ledger(LedgerMessage::Block(block.clone())))
+}

@@ -1,0 +1,17 @@
+# K25: the known answers missed the node's own code
+
+**How it showed.** By reading. The self-test ran the ledger and the engine, and nothing of what lies between: which accounts, keys, masks and inputs a node gives each job. A release that changed
+only that would pass, send wrong shares, and cost its operator the whole bond.
+
+**Cause.** To run that code takes whole nodes, and an answer that depended on their timing would lock out harmless releases.
+
+**Fix.** A tenth answer (`selftest/src/node.rs`). Seven real nodes take over the recorded run once it has its keys, make the stock, run two slots and prove them. They go in lockstep, and the answer takes only the
+products and claims that they give the ledger. Only nodes work it out.
+
+**What it cost.** See below for the time, which a node pays at the first start of each program. A release that makes a node a tenth of a second slower to start or report a job may number the jobs otherwise,
+and is then refused though it is harmless.
+
+**What is left.** A test shows only what it runs. These nodes do no join, rerun, inquiry, triple's run or change of epoch, and no maker sends. No slashing can be undone: by the evidence alone,
+a node on a bad release is one that computes wrongly.
+
+**Tests.** `the_known_answers_run_the_nodes_own_code`, and `a_build_whose_nodes_make_something_else_is_caught_by_nodes_alone`.
