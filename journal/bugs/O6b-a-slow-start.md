@@ -4,8 +4,8 @@
 
 **Cause.** Every start took the whole test, and the node says nothing before it.
 
-**Fix.** A server notes in its folder the hashes of the program and the genesis file that passed, and takes the test only when either differs (`Folder::tested_venue`). The note is beside `data/`, so it outlasts that.
+**Fix.** A server notes in its folder the length and time of change of the program that passed, and the venue's id, and takes the test only when either differs (`Folder::tested_venue`). The note is beside `data/`, so it outlasts that.
 
-**What it cost.** Each start hashes the program. A folder that is moved to another kind of processor is not tested again. The first start of a new program still takes the test out of the tolerance.
+**What it cost.** A hash of the program was tried first, but with its debugging information that is 325 MB to read. Without `/proc` every start takes the test. The first start of a new program still takes the test out of the tolerance.
 
 **Test.** `a_node_that_restarts_does_not_spend_its_tolerance_on_a_test_that_it_has_passed`. The test of changed labels starts every changed program in a folder in which the true one has passed.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File, OpenOptions};
 use std::io::Write;
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -100,15 +100,17 @@ impl Folder {
     /// All that a node does before it opens a link is spent out of its tolerance.
     pub fn tested_venue(&self, genesis: &Path, extent: Extent) -> Result<Arc<Venue>> {
         let (path, mark) = (self.0.join(genesis), self.0.join(TESTED));
-        let (text, failed) = (read_text(&path)?, || format!("cannot use {}", path.display()));
-        let passed = File::open("/proc/self/exe").ok().and_then(|program| {
-            let program = blake3::Hasher::new().update_reader(program).ok()?.finalize();
-            Some(format!("program {program}\ngenesis {}\n{extent:?}\n", blake3::hash(text.as_bytes())))
+        let failed = || format!("cannot use {}", path.display());
+        let venue = qm_selftest::read(&read_text(&path)?).with_context(failed)?;
+        // Any write to the program's file, and any copy of it, has a new time of change, which nobody can set.
+        let passed = fs::metadata("/proc/self/exe").ok().map(|program| {
+            let (bytes, seconds, nanos) = (program.len(), program.ctime(), program.ctime_nsec());
+            format!("a program of {bytes} bytes, changed at {seconds}.{nanos:09}\nvenue {}\n{extent:?}\n", venue.id)
         });
         if passed.is_some() && passed == fs::read_to_string(&mark).ok() {
-            return qm_selftest::read(&text).with_context(failed);
+            return Ok(venue);
         }
-        let venue = qm_selftest::admit(&text, extent).with_context(failed)?;
+        qm_selftest::check(&venue, extent).with_context(failed)?;
         if let Some(Err(error)) = passed.map(|passed| write_atomically(&mark, &[passed.as_bytes()])) {
             tracing::warn!(%error, "cannot note that the self-test has passed, so the next start will be as slow");
         }
