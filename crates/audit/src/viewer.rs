@@ -95,8 +95,8 @@ pub struct Viewer {
     untried: BTreeMap<Epoch, ViewingKey>,
     keys: BTreeMap<Epoch, PartyKeys>,
     false_keys: BTreeSet<Epoch>,
-    /// The sealed slots that are not over.
-    open: BTreeMap<Slot, Listed>,
+    /// The sealed slots that are not over, each with a trader's packet, or what changed in a maker's quotes.
+    open: BTreeMap<Slot, (Listed, Vec<Activity>)>,
     /// For each result that has been read, what its proof should say of which party.
     unconfirmed: BTreeMap<Slot, (SlotCommitments, usize, Fingerprint)>,
     /// The last slot in which a maker's quotes were read, and those quotes.
@@ -142,11 +142,14 @@ impl Viewer {
     ) -> Vec<(Slot, ViewError)> {
         for transaction in &block.block.transactions {
             let Transaction::Seal(seal) = transaction else { continue };
-            let took_effect = |it: &SlotRecord| {
+            let took_effect = |it: &&SlotRecord| {
                 it.sealed == ledger.time() && it.receipts == seal.nodes() && it.packets == seal.packets
             };
-            if wanted.contains(&seal.slot) && ledger.slot(seal.slot).is_some_and(took_effect) {
-                self.open.entry(seal.slot).or_insert_with(|| listed(seal, self.account));
+            let is_new = wanted.contains(&seal.slot) && !self.open.contains_key(&seal.slot);
+            if let Some(record) = ledger.slot(seal.slot).filter(took_effect).filter(|_| is_new) {
+                // Slots are sealed in order, and may be proved in any.
+                let quoted = self.changed_quotes(ledger, record).unwrap_or_default();
+                self.open.insert(seal.slot, (listed(seal, self.account), quoted));
             }
         }
         for bulletin in &block.certificate.header.bulletins {
@@ -188,9 +191,9 @@ impl Viewer {
     fn read_where(&mut self, ledger: &Ledger, is_ready: impl Fn(&SlotRecord) -> bool) -> Vec<(Slot, ViewError)> {
         let ready = Vec::from_iter(self.open.extract_if(.., |slot, _| ledger.slot(*slot).is_none_or(&is_ready)));
         let mut wrong = Vec::new();
-        for (record, packet) in ready.into_iter().filter_map(|(slot, packet)| Some((ledger.slot(slot)?, packet))) {
+        for (record, sent) in ready.into_iter().filter_map(|(slot, sent)| Some((ledger.slot(slot)?, sent))) {
             let activities = match self.keys_for(ledger, record.epoch) {
-                Some(keys) => self.decrypt(ledger, record, packet, &keys),
+                Some(keys) => self.decrypt(ledger, record, sent, &keys),
                 None if ledger.account(self.account).is_none() => Ok(Vec::new()),
                 None => continue,
             };
@@ -229,7 +232,7 @@ impl Viewer {
         &mut self,
         ledger: &Ledger,
         record: &SlotRecord,
-        packet: Listed,
+        (packet, quoted): (Listed, Vec<Activity>),
         keys: &PartyKeys,
     ) -> Result<Vec<Activity>, ViewError> {
         let (venue, account, slot) = (ledger.venue(), self.account, record.slot);
@@ -239,7 +242,6 @@ impl Viewer {
             packet.and_then(|(words, _)| matching.decode(std::array::from_fn(|i| Word::new(words[i]) - pad[i])));
         let receipts = packet.map_or(0, |(_, receipts)| receipts);
         let quotes = own_quotes(matching, record, account, &pad);
-        let quoted = quotes.as_ref().map_or(Vec::new(), |quotes| self.changed_quotes(matching, record, quotes));
         let answered = |outcome| {
             Vec::from_iter(
                 order.map(|order| Activity::Order { order, receipts, outcome }).into_iter().chain(quoted.clone()),
@@ -276,7 +278,10 @@ impl Viewer {
         }
     }
 
-    fn changed_quotes(&mut self, matching: &Matching, record: &SlotRecord, quotes: &[Quote]) -> Vec<Activity> {
+    fn changed_quotes(&mut self, ledger: &Ledger, record: &SlotRecord) -> Option<Vec<Activity>> {
+        let matching = &ledger.venue().matching;
+        let pad = self.keys_for(ledger, record.epoch)?.pad(record.slot.0, matching.packet_words(self.account));
+        let quotes = &own_quotes(matching, record, self.account, &pad)?;
         let before = self.quoted.replace((record.slot, quotes.to_vec())).filter(|(slot, _)| slot.next() == record.slot);
         let is_new =
             |(book, quote): &(Book, &Quote)| before.as_ref().is_none_or(|(_, old)| old[book.index()] != **quote);
@@ -286,7 +291,7 @@ impl Viewer {
             fills: quote.fills,
             price: price_of(matching, &record.references, book, quote),
         });
-        listed.collect()
+        Some(listed.collect())
     }
 }
 

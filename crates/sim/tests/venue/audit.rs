@@ -11,7 +11,8 @@ use qm_ledger::{Ledger, ProofError};
 use qm_market::{Account, Slot, TraderId};
 use qm_primitives::{Digest, NodeSet, Time};
 use qm_protocol::{Bulletin, FinalBlock, ViewingKeys};
-use qm_sim::{Plan, Record};
+use qm_sim::adversary::Misbehaviour;
+use qm_sim::{Harm, Plan, Pricing, Record, Role, simulate};
 
 use crate::keeps_its_promises;
 
@@ -254,4 +255,43 @@ fn a_makers_viewing_key_shows_the_quotes_that_it_gave_in_every_slot() {
         assert_eq!(standing, BTreeMap::from_iter(given), "slot {slot}");
     }
     assert!(fills > 5);
+}
+
+/// All of another run's history.
+struct Whole<'a>(&'a Record, Vec<FinalBlock>);
+
+impl Source for Whole<'_> {
+    fn next(&mut self, height: u64) -> io::Result<Next> {
+        Ok(self.1.get(height as usize - 1).cloned().map_or(Next::Wait, Next::Block))
+    }
+
+    fn proof(&mut self, digest: &Digest) -> io::Result<Fetched> {
+        Ok(self.0.proofs.get(digest).cloned().map_or(Fetched::Missing, Fetched::Found))
+    }
+}
+
+#[test]
+fn a_makers_history_lists_only_changes_of_its_quotes_though_slots_are_proved_out_of_order() {
+    let plan = Plan { pricing: Pricing::Steady, ..Plan::calm(2, 10) };
+    let record = simulate(&plan.with(2000..5000, Role::nodes([1, 4]), Harm::Misbehave(Misbehaviour::Forget(2700))));
+    let blocks = record.final_blocks();
+    let bulletins = blocks.iter().flat_map(|block| &block.certificate.header.bulletins);
+    let proved = bulletins.filter_map(|it| if let Bulletin::Proved { slot, .. } = it { Some(*slot) } else { None });
+    assert!(!proved.is_sorted());
+
+    let (venue, maker) = (record.ledger.venue(), Account::Maker(qm_market::MakerId(1)));
+    let committees = record.ledger.epochs().iter().filter_map(|record| record.committee.as_deref());
+    let keys = ViewingKeys::new(venue.id, maker, &record.keyring.maker(1), committees);
+    let viewer = Viewer::new(maker, keys.expect("they are points").keys);
+    let mut auditor = Auditor::new(venue.clone(), Scope { to: Some(Slot(9)), ..Scope::default() }, vec![viewer]);
+    let mut history = Whole(&record, blocks);
+    while auditor.step(&mut history, Time::default()).expect("it can be read") == Step::Worked {}
+
+    let mut standing = BTreeMap::new();
+    for entry in auditor.viewers()[0].entries() {
+        if let Activity::Quote { book, spread, fills, .. } = entry.activity {
+            assert_ne!(standing.insert(book, (spread, fills)), Some((spread, fills)), "slot {}", entry.slot);
+        }
+    }
+    assert!(auditor.report().passes() && !standing.is_empty());
 }
