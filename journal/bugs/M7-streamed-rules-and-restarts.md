@@ -15,5 +15,4 @@ it 200 times a second.
 **Cost.** The records have a new field. Streaming adds a write whenever an asset's lapse moves, which is once a slot if `life_slots` stays the same. After a restart the file's
 rule waits for up to `life_slots`.
 
-**What is left.** Like a pull, this does not outlast the loss of the folder, or a backup from before it: `a_pull_outlasts_a_backup_from_before_it` is expected to fail.
-A daemon could halt when the venue shows it a packet of its own from a later slot than its records know of. That has not been tried.
+A backup from before the rule is [M15](M15-a-makers-backup.md).

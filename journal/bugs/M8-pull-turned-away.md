@@ -12,3 +12,6 @@ so, may now pull. When there are too many even of those, the oldest is closed, a
 `a_pull_needs_no_other_call` in `cli/tests/doors.rs`.
 
 **Cost.** None. A daemon whose disk has failed still answers a pull with `stopped`, as it cannot record it. It quotes nothing until it is restarted.
+
+**What a review found.** The daemon remembered only the last packet that it had given its client. If the clock passed a packet's freezing and was then set back, the client held quotes for two slots, and a pull
+that was confirmed emptied neither. It now empties every packet that has not been sent (`a_pull_empties_every_packet_though_the_clock_has_been_set_back`).

@@ -5,9 +5,13 @@
 //! next packet gets only the [`Room`] that is left after the window's known fills and all such quotes. Net position is
 //! bounded over every run of slots that ends now, and not just over the whole window, as old fills drop out of that. A
 //! restarted daemon does not know what it had quoted, so it quotes nothing until those slots are reported.
+//!
+//! **Why a stop outlasts a backup from before it.** Those slots also show whether the maker sent in them. If it did, and
+//! the records know nothing of that, then they lack whatever it was told meanwhile, and it halts.
 
 use std::collections::{BTreeMap, VecDeque};
 
+use qm_client::Gaps;
 use qm_market::{Asset, BANDS, Book, Limits, Price, Quote, Side, Slot};
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +39,8 @@ pub struct Stops {
     pub(super) has_had_cap: bool,
     /// The fills up to this number count towards no cap: they are too old, or from before the last reset.
     pub(super) forgiven: u64,
+    /// The slots in which the daemon ran on these records, or that it has read since, or that a reset has answered for.
+    pub(super) accounted_for: Gaps,
 }
 
 /// The references on which one asset's recent packets were priced.

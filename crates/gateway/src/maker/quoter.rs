@@ -4,7 +4,8 @@
 //! packet by its own clock, with no quotes if it has been given none. So a daemon that stops, hangs or loses its disk
 //! quotes nothing from then on, and nothing that happens here shows on the wire.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 
 use qm_client::{Command, Recalled, Report, Settled};
 use qm_market::{Asset, Holding, MakerId, Price, Quote, ReferencePrices, Side, Slot};
@@ -20,6 +21,10 @@ use crate::store::Entry;
 use crate::{Event, Keeper, Offer, Problem, RuleSet, RuleSpec, StoreError};
 
 const FILLS_IN_A_READ: usize = 1000;
+/// A crash can leave one packet that the records do not know of, and a few crashes in a row a few.
+const STRAY_PACKETS: u32 = 2;
+const OLD_RECORDS: &str = "its records may not be its latest";
+const CHECK_STOPS: &str = "so they may lack a pull, a cap or a stop. Check the rules, and run `quillmark rule reset`";
 
 /// What one of a maker's quotes traded in one slot. It never says with whom.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
@@ -140,8 +145,12 @@ pub struct Quoter {
     announced: BTreeMap<Slot, Announced>,
     /// An earlier run may have quoted in any slot before this one.
     first_sent: Option<Slot>,
+    /// The packets from before this run that the records do not account for.
+    strays: u32,
     /// The next packet: its slot, and the quotes that the client has for it.
     packet: Option<(Slot, Vec<Quote>)>,
+    /// The slots for which the client has been given quotes, and that it has not sent.
+    quoted: BTreeSet<Slot>,
     not_live: Vec<Shortfall>,
     told: Gist,
 }
@@ -166,8 +175,8 @@ impl Quoter {
             }
             before = oldest.number;
         }
-        let (announced, not_live, told) = Default::default();
-        Ok(Self { maker, positions, counted, announced, first_sent: None, packet: None, not_live, told })
+        let (announced, first_sent, strays, packet, quoted, not_live, told) = Default::default();
+        Ok(Self { maker, positions, counted, announced, first_sent, strays, packet, quoted, not_live, told })
     }
 
     pub(crate) fn stream(&mut self, line: &mut Line, now: Time, rules: &RuleSet) -> Result<Quoting, Problem> {
@@ -196,6 +205,7 @@ impl Quoter {
             (stops.halted, stops.has_had_cap, stops.forgiven) = (None, false, line.mark.entries);
             self.positions.iter_mut().for_each(|position| position.exposure.forgive());
             self.counted.clear();
+            stops.accounted_for.insert(Slot(0)..self.first_sent.unwrap_or_default());
         }
         Ok(self.requote(line, now))
     }
@@ -238,9 +248,13 @@ impl Quoter {
             position.withheld = withheld;
             position.exposure.offer(&line.listing.limits, asset, slot, &quotes);
         }
-        let given = self.packet.take().filter(|(of, _)| *of == slot).map_or(none, |(_, given)| given);
-        if quotes != given {
-            line.prompt_commands.push(Command::Quotes { maker: self.maker, slot, quotes: quotes.clone() });
+        // A clock that was set back leaves the client with quotes for this slot, or for later ones.
+        let mut give = |slot, quotes| line.prompt_commands.push(Command::Quotes { maker: self.maker, slot, quotes });
+        self.quoted.split_off(&slot.next()).into_iter().for_each(|later| give(later, none.clone()));
+        let given = self.packet.take().filter(|(of, _)| *of == slot).map(|(_, given)| given);
+        if given.or((!self.quoted.contains(&slot)).then_some(none)).as_ref() != Some(&quotes) {
+            give(slot, quotes.clone());
+            self.quoted.insert(slot);
         }
         self.packet = Some((slot, quotes));
     }
@@ -310,8 +324,35 @@ impl Quoter {
         Ok(line.store.latest(before, most)?.into_iter().map(as_it_stands).collect())
     }
 
+    fn note_sent(&mut self, line: &mut Line, slot: Slot) {
+        self.quoted = self.quoted.split_off(&slot.next());
+        let accounted_for = &mut line.mark.stops.accounted_for;
+        accounted_for.insert(*self.first_sent.get_or_insert(slot)..slot.next());
+        if let Some(first) = accounted_for.ranges().first() {
+            accounted_for.insert(first.start..line.mark.next.unwrap_or_default());
+        }
+    }
+
+    /// Whether, by records that are not new, the daemon was down in any of these slots.
+    fn was_away(&self, line: &Line, slots: &Range<Slot>) -> bool {
+        let end = self.first_sent.map_or(slots.end, |first| first.min(slots.end));
+        let known = line.mark.stops.accounted_for.ranges();
+        let is_known = |from| known.iter().any(|known| known.start <= from && end <= known.end);
+        known.first().map(|first| first.start.max(slots.start)).is_some_and(|from| from < end && !is_known(from))
+    }
+
     fn read(&mut self, line: &mut Line, settled: &Settled) {
         let Some((own, references)) = settled.makers.first().zip(settled.verdict.references()) else { return };
+        let (slot, stops) = (settled.slot, &mut line.mark.stops);
+        let is_earlier = self.first_sent.is_none_or(|first| slot < first);
+        if own.quotes.is_some() && is_earlier && !stops.accounted_for.contains(slot) {
+            self.strays += 1;
+            if self.strays > STRAY_PACKETS {
+                stops
+                    .halted
+                    .get_or_insert(format!("{OLD_RECORDS}: they lack its packet of slot {slot}, {CHECK_STOPS}"));
+            }
+        }
         for traded in &own.report.lines {
             let fill = Fill {
                 number: line.number(),
@@ -363,7 +404,7 @@ impl Quoter {
 impl Keeper for Quoter {
     fn hear(&mut self, line: &mut Line, now: Time, report: &Report) {
         match report {
-            Report::Sent(slot) => _ = self.first_sent.get_or_insert(*slot),
+            Report::Sent(slot) => self.note_sent(line, *slot),
             Report::References(announced) => _ = self.announced.insert(announced.slot, announced.clone()),
             Report::Settled(settled) if line.enter(settled.slot) => {
                 self.read(line, settled);
@@ -378,6 +419,10 @@ impl Keeper for Quoter {
                     slots.start,
                     slots.end.0 - 1
                 );
+                line.mark.stops.halted.get_or_insert(why);
+            }
+            Report::Missing(slots) if self.was_away(line, slots) => {
+                let why = format!("{OLD_RECORDS}: nobody shows it the slots that it was away for, {CHECK_STOPS}");
                 line.mark.stops.halted.get_or_insert(why);
             }
             Report::Trouble(_) | Report::Mismatch(..) => {}
