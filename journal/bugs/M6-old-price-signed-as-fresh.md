@@ -22,3 +22,5 @@ within that time of its making. A clock that is ahead by less can still take tha
 lines that waited together, and each then took a slot later than the last. A price now goes with its own slot or the next, or is dropped and counted as a failure.
 `lines_that_waited_together_do_not_each_take_a_later_slot` shows it. It was not seen on real processes.
 The script had also come to pass for another reason: a daemon takes no order just after a stall. It now waits until its order is taken, and requires that it ends unfilled.
+
+A second review found that a line was dated by its last byte. A feed that hung in the middle of one, and died long after, had it signed as new. It is now as old as its first (`a_line_is_as_old_as_its_first_byte`).

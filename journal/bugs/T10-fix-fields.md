@@ -11,3 +11,5 @@ is rejected, and the tags are named. A PossResend is as old as the earliest of i
 **Tests.** `an_order_with_a_field_that_is_not_honoured_is_rejected_by_its_name` and `an_order_that_its_application_sends_again_is_as_old_as_it_says`.
 
 **Cost.** An engine that adds Account, Currency, ExDestination or tags of its own to every order must be told not to. The venue has no names to check them against.
+
+**What a review found.** A Logon's TestMessageIndicator (464=Y) was ignored, so the orders of a session that called itself a test traded. Such a Logon is now refused (`a_logon_that_cannot_be_used_is_told_what_to_change`).

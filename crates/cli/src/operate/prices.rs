@@ -174,21 +174,27 @@ fn read_lines(file: Option<PathBuf>) -> Result<mpsc::Receiver<(String, Moment)>>
     Ok(lines)
 }
 
-/// Sends a stream's lines until it ends.
+/// Sends a stream's lines until it ends. A line is as old as its first byte.
 fn follow(input: impl AsFd, send: impl Fn(&str, Moment) -> Option<()>) -> Option<()> {
     let patience = Timespec::try_from(LOOK_EVERY).ok()?;
     let (mut bytes, mut unsent, mut looked) = (vec![0; READ_BYTES], Vec::new(), Moment::now());
+    let mut begun = looked;
     loop {
         let look = Moment::now();
+        if unsent.is_empty() {
+            begun = looked;
+        }
         let ready = poll(&mut [PollFd::new(&input, PollFlags::IN)], Some(&patience));
         let read = ready.and_then(|ready| (ready > 0).then(|| rustix::io::read(&input, &mut bytes[..])).transpose());
         match read {
             Ok(None) => {}
-            Ok(Some(0)) => return send(&String::from_utf8_lossy(&unsent), looked),
+            Ok(Some(0)) => return send(&String::from_utf8_lossy(&unsent), begun),
             Ok(Some(count)) => {
                 unsent.extend(&bytes[..count]);
                 let whole = unsent.iter().rposition(|&byte| byte == b'\n').map_or(0, |last| last + 1);
-                String::from_utf8_lossy(&unsent[..whole]).lines().try_for_each(|line| send(line, looked))?;
+                for line in String::from_utf8_lossy(&unsent[..whole]).lines() {
+                    send(line, std::mem::replace(&mut begun, looked))?;
+                }
                 unsent.drain(..whole);
             }
             Err(Errno::INTR) => continue,
@@ -239,6 +245,22 @@ mod tests {
             Some(())
         });
         assert_eq!(dates.take()[..2], [("first".into(), true), ("second".into(), true)]);
+    }
+
+    /// The feed hangs in the middle of a line, and dies long after.
+    #[test]
+    fn a_line_is_as_old_as_its_first_byte() {
+        let (input, mut feed) = std::io::pipe().unwrap();
+        std::io::Write::write_all(&mut feed, b"first\nlast").unwrap();
+        let (feed, dates) = (std::cell::RefCell::new(Some(feed)), std::cell::RefCell::new(Vec::new()));
+        follow(input, |_, read| {
+            if let Some(feed) = feed.take() {
+                std::thread::spawn(move || (std::thread::sleep(10 * LOOK_EVERY), drop(feed)));
+            }
+            dates.borrow_mut().push(read.time);
+            Some(())
+        });
+        assert!(matches!(dates.take()[..], [first, last] if first == last));
     }
 
     #[test]

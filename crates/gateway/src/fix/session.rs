@@ -85,6 +85,9 @@ impl Logon {
             if message.required(tag::ENCRYPT_METHOD)? != "0" {
                 return Err(Why::OutOfRange.at(tag::ENCRYPT_METHOD, "must be 0"));
             }
+            if message.optional(tag::TEST_MESSAGE_INDICATOR)?.is_some_and(|flag| flag != "N") {
+                return Err(Why::OutOfRange.at(tag::TEST_MESSAGE_INDICATOR, "must be N: every order here is real"));
+            }
             if !HEARTBEAT_SECONDS.contains(&seconds) {
                 let (least, most) = HEARTBEAT_SECONDS.into_inner();
                 return Err(Why::OutOfRange.at(tag::HEART_BT_INT, format!("must be from {least} to {most}")));

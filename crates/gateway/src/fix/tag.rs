@@ -64,6 +64,7 @@ tags! {
     REF_MSG_TYPE RefMsgType 372,
     SESSION_REJECT_REASON SessionRejectReason 373,
     BUSINESS_REJECT_REASON BusinessRejectReason 380,
+    TEST_MESSAGE_INDICATOR TestMessageIndicator 464,
     QUOTE_TYPE QuoteType 537,
     PASSWORD Password 554,
     MID_PX MidPx 631,
