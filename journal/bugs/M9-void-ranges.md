@@ -9,3 +9,6 @@
 **Tests.** `a_range_of_void_results_fails_an_audit` and `a_range_of_void_results_fails_though_the_halt_is_in_a_hole`.
 
 **Cost.** An audit of a range reads on: up to 300 slots of an archive, or all that a running venue has made since. On a stalled ledger it waits 25 s.
+
+**What a review found.** The moment of asking was taken from the auditor's clock, so on a slow one it stopped before the halt, and vouched for the range. It is now no earlier than the source's last block. The script
+shows that with a clock that is an hour slow. An audit of a running venue first finds the ledger's tip, which takes 15 s more if it has stalled.

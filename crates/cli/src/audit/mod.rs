@@ -21,6 +21,7 @@ use qm_primitives::Time;
 use qm_protocol::Venue;
 use qm_record::Record;
 use qm_selftest::Extent;
+use tokio::runtime::Handle;
 
 pub use self::folder::AuditFolder;
 use self::running::{BoxedSource, run_to_end};
@@ -28,6 +29,7 @@ pub use self::running::{Watch, live_source};
 pub use self::viewing_key::MakeViewingKey;
 use crate::folder::read_venue_for;
 use crate::output::{self, tell};
+use crate::reader::Reader;
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true)]
@@ -117,12 +119,14 @@ impl Audit {
 
     fn check(self) -> Result<()> {
         ensure!(self.to.is_none_or(|to| self.from <= to), "--to must not be before --from");
-        let (venue, mut source) = self.open()?;
+        let asked = Time::now();
+        let (venue, mut source, latest) = self.open()?;
         venue.check_accounts()?;
         let viewers = history::read_viewers(&venue, &self.viewing_keys)?;
         let csv = self.csv.as_deref().map(viewing_key::create_private).transpose()?;
         let (from, to) = (Slot(self.from), self.to.map(Slot));
-        let scope = Scope { from, to, as_of: Some(Time::now()), needs_every_proof: false };
+        // A slow clock must not end the audit before a halt.
+        let scope = Scope { from, to, as_of: latest.max(Some(asked)), needs_every_proof: false };
         let mut auditor = Auditor::new(venue.clone(), scope, viewers);
         run_to_end(&mut auditor, &mut source, |_| Ok(()))?;
 
@@ -149,14 +153,14 @@ impl Audit {
         Ok(())
     }
 
-    fn open(&self) -> Result<(Arc<Venue>, BoxedSource)> {
+    /// It also gives the time of the source's last block.
+    fn open(&self) -> Result<(Arc<Venue>, BoxedSource, Option<Time>)> {
         let trusted = self.genesis.as_deref().map(read_venue).transpose()?;
         let Some(location) = &self.folder else {
             let venue = trusted.context("give --genesis")?;
-            return Ok((
-                venue.clone(),
-                live_source(&venue, Default::default(), self.archive.as_deref(), &Meter::default())?,
-            ));
+            let source = live_source(&venue, Default::default(), self.archive.as_deref(), &Meter::default())?;
+            let reader = Handle::current().block_on(Reader::connect_even_if_stalled(&venue, Default::default()));
+            return Ok((venue, source, reader.ok().map(|reader| reader.ledger.time())));
         };
         ensure!(self.archive.is_none(), "--archive backs a running venue: give it or {location}, and not both");
         let record = Record::open(location)?;
@@ -169,7 +173,8 @@ impl Audit {
                     .with_context(|| format!("cannot use the genesis file in {location}"))?
             }
         };
-        Ok((venue.clone(), Box::new(RecordSource::new(venue, record)?)))
+        let latest = record.tip().ok().flatten().and_then(|block| Some(block.verify(&venue).ok()?.time));
+        Ok((venue.clone(), Box::new(RecordSource::new(venue, record)?), latest))
     }
 }
 
