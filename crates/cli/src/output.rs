@@ -4,7 +4,7 @@
 //!
 //! | for | use | if it cannot be written |
 //! | --- | --- | --- |
-//! | what the command is run to get, such as a table or a signature | [`print`] | the command fails |
+//! | what the command is run to get, such as a table or a signature | [`print`], [`print_beside`] | the command fails |
 //! | word of what has been done, such as a deposit | [`tell!`] | it goes to stderr. A failure would invite a repeat |
 //! | progress, advice and warnings, on stderr | [`remark!`] | it is lost |
 
@@ -15,7 +15,16 @@ use serde_json::{Value, json};
 
 /// Prints a result. A reader such as `head` may leave before the end, which is no failure.
 pub fn print(text: &str) -> io::Result<()> {
-    let printed = io::stdout().write_all(text.as_bytes());
+    write(io::stdout(), text)
+}
+
+/// The same on stderr, for a second result that must stay out of the first.
+pub fn print_beside(text: &str) -> io::Result<()> {
+    write(io::stderr(), text)
+}
+
+fn write(mut out: impl Write, text: &str) -> io::Result<()> {
+    let printed = out.write_all(text.as_bytes()).and_then(|()| out.flush());
     printed.or_else(|error| if error.kind() == io::ErrorKind::BrokenPipe { Ok(()) } else { Err(error) })
 }
 

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -17,14 +18,14 @@ use qm_market::{Direction, Holding, Slot, Transfer};
 use qm_mpc::{Ciphertext, Point};
 use qm_net::{FolderDisk, write_atomically};
 use qm_node::{BalanceShare, FinalBalances};
-use qm_primitives::{Digest, NodeId, Signed, Statement, encode};
-use qm_protocol::Secrets;
+use qm_primitives::{Digest, NodeId, Signed, Statement, Time, encode};
+use qm_protocol::{Secrets, Venue};
 use zeroize::Zeroizing;
 
 use super::books::{Books, is_void};
 use super::winding_up::WindingUp;
 use crate::audit::AuditFolder;
-use crate::folder::{Folder, read_text};
+use crate::folder::{Folder, Via, read_text};
 use crate::output::remark;
 use crate::reader::Reader;
 
@@ -106,16 +107,7 @@ impl LastResort {
             "{} does not hold this venue's custodian key",
             folder.0.display()
         );
-        let Reader { ledger, is_stalled, .. } = Reader::open(&venue, folder.config()?.via, &self.ledger).await?;
-        // A result is on the disks of the quorum that signed for it. One of them that runs alone does not show it. So
-        // many may not have signed, and as many again may have signed and hand in an older copy.
-        let needed = 2 * (venue.genesis.validators.len() - venue.quorum()) + 1;
-        let copies = self.ledger.iter().map(std::fs::canonicalize).collect::<Result<BTreeSet<_>, _>>()?;
-        ensure!(
-            !is_stalled || copies.len() >= needed || self.no_other_copy,
-            "this ledger may be too old: it has stalled, and it takes the data of {needed} validators to be sure of its \
-             last result. {LATER_COPY}. If fewer are left, add --no-other-copy"
-        );
+        let ledger = read_whole_ledger(&venue, folder.config()?.via, &self.ledger, self.no_other_copy).await?;
         match ledger.hidden_state().slot {
             Some(slot) => remark!("At block {} of the ledger, the last result is slot {slot}'s.", ledger.height()),
             None => remark!("At block {} of the ledger, no slot has had a result.", ledger.height()),
@@ -140,6 +132,29 @@ impl LastResort {
             }
         }
     }
+}
+
+/// Fails unless the ledger has every result that there has been, or `no_other_copy` takes that on trust.
+async fn read_whole_ledger(venue: &Arc<Venue>, via: Via, copies: &[PathBuf], no_other_copy: bool) -> Result<Ledger> {
+    let began = Time::now();
+    let Reader { ledger, is_stalled, .. } = Reader::open(venue, via, copies).await?;
+    // One validator can make a dead ledger seem to move, by playing its blocks again at their own pace.
+    ensure!(
+        is_stalled || ledger.time() >= began,
+        "this ledger may be too old: by this machine's clock, its blocks are not new. Check the clock. {LATER_COPY}"
+    );
+    // A result is on the disks of the quorum that signed for it. One of them that runs alone does not show it. So
+    // many may not have signed, and as many again may have signed and hand in an older copy.
+    let needed = 2 * (venue.genesis.validators.len() - venue.quorum()) + 1;
+    // The last blocks may be nowhere but in `consensus/`.
+    let whole = copies.iter().filter(|data| std::fs::read_dir(data.join("consensus")).is_ok());
+    let copies = whole.map(std::fs::canonicalize).collect::<Result<BTreeSet<_>, _>>()?;
+    ensure!(
+        !is_stalled || copies.len() >= needed || no_other_copy,
+        "this ledger may be too old: it has stalled, and it takes the data of {needed} validators, all of it, to be sure \
+         of its last result. {LATER_COPY}. If fewer are left, add --no-other-copy"
+    );
+    Ok(ledger)
 }
 
 /// A result that anybody has seen as final may have been acted on, so a ledger without it is of no use.
@@ -223,7 +238,7 @@ fn balances(ledger: &Ledger, custodian: &Secrets, books: &Books, report: &Report
     }
     crate::output::print(&csv)?;
 
-    wound_up.lines.iter().for_each(|line| remark!("{line}"));
+    crate::output::print_beside(&String::from_iter(wound_up.lines.iter().map(|line| format!("{line}\n"))))?;
     if books.lacking(ledger) > 0 {
         check_totals(ledger, &read)?;
         remark!("The balances add up to the ledger's totals.");
@@ -269,10 +284,55 @@ fn check_totals(ledger: &Ledger, read: &FinalBalances) -> Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use qm_ledger::testing::Stage;
+    use std::collections::VecDeque;
+    use std::net::TcpListener;
+
+    use qm_ledger::testing::{BLOCK_TIME, Stage};
+    use qm_net::{Settings, Shell};
+    use qm_protocol::{Action, Core, Event, FinalBlock, LedgerMessage, Message, Peer};
     use tempfile::TempDir;
 
     use super::*;
+
+    /// A validator that plays old blocks to whoever asks, at the pace at which they were made.
+    struct Replayer {
+        blocks: VecDeque<FinalBlock>,
+        due: Option<(Peer, Time)>,
+    }
+
+    impl Core for Replayer {
+        type Note = ();
+
+        fn handle(&mut self, now: Time, event: Event<()>, out: &mut Vec<Action<()>>) {
+            if let Event::Message(peer, _) = event {
+                self.due.get_or_insert((peer, now));
+            }
+            if let Some((peer, due)) = self.due.take_if(|(_, due)| *due <= now)
+                && let Some(block) = self.blocks.pop_front()
+            {
+                out.push(Action::Send(vec![peer], Message::Ledger(LedgerMessage::Block(block))));
+                self.due = Some((peer, due + BLOCK_TIME));
+            }
+        }
+
+        fn wake_at(&self) -> Option<Time> {
+            self.due.map(|(_, due)| due)
+        }
+    }
+
+    #[tokio::test]
+    async fn one_validator_cannot_pass_off_the_start_of_a_dead_ledger_as_a_moving_one() {
+        let mut stage = Stage::opened();
+        stage.slots(8);
+        let address = TcpListener::bind("127.0.77.8:0").unwrap().local_addr().unwrap().to_string();
+        let settings = Settings::taking_everything(stage.keyring.validator(0).identity, stage.venue.id);
+        let replayer = Replayer { blocks: stage.blocks.clone().into(), due: None };
+        let _validator = Shell::start(replayer, settings.listen(&address)).unwrap();
+        let servers = stage.venue.genesis.validators.iter().chain(&stage.venue.genesis.relays);
+        let via = servers.map(|server| (server.address.clone(), address.clone())).collect();
+        let read = read_whole_ledger(&stage.venue, via, &[], false).await.map(|ledger| ledger.next_verdict());
+        assert!(read.is_err(), "it ends before {read:?}, and the ledger before {}", stage.ledger.next_verdict());
+    }
 
     /// The one disk that is left is of the validator that had not signed for the last result. A trader has seen that
     /// result, and the nodes died before they had noted it.
