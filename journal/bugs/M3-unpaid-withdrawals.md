@@ -17,5 +17,5 @@
 - Books from a backup that had a withdrawal as signed listed it as owed with no word of doubt, and `withdraw` and `transfers` had none even with lost books. All three now say that the books may be behind, if the
   ledger has that instruction or a later one that they do not (`books_that_lack_a_later_instruction_are_said_to_be_behind`, and the runbook's test).
 
-**Still open.** A payment is recorded only in the books, so a backup that lacks nothing else cannot be told from the latest. Mending that takes an instruction on the ledger for each payment, which a stalled
-ledger cannot take (`a_withdrawal_that_was_paid_after_the_last_backup_of_the_books_is_not_owed`, expected to fail).
+- The list of what is owed went to stderr as a remark, so on a full disk it was lost, and the command exited with 0. It now fails (the runbook's test).
+- A payment was recorded only in the books: see [M14](M14-paid-twice-after-a-restore.md).

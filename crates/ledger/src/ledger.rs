@@ -107,6 +107,7 @@ impl Ledger {
             }
             Transaction::Evidence(epoch, evidence) => accountability.check_evidence(cx, *epoch, evidence),
             Transaction::Finding(finding) => accountability.check_finding(cx, safety, finding),
+            Transaction::Payment(payment) => registry.check_payment(cx.venue, payment),
         }
     }
 
@@ -167,6 +168,7 @@ impl Ledger {
             }
             Transaction::Evidence(epoch, evidence) => accountability.record_evidence(cx, safety, *epoch, evidence, out),
             Transaction::Finding(finding) => accountability.record_finding(cx, safety, &finding.body, out),
+            Transaction::Payment(payment) => self.state.registry.record_payment(&payment.body),
         }
         self.dispatch();
         Ok(())

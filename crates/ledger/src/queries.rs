@@ -102,6 +102,11 @@ impl Ledger {
         self.state.registry.forgotten_transfers()
     }
 
+    /// Whether this instruction is a withdrawal that the custodian has not said it is paying.
+    pub fn is_unpaid(&self, sequence: u64) -> bool {
+        self.state.registry.is_unpaid(sequence)
+    }
+
     /// What an epoch's keys are bound to.
     pub fn scope(&self, epoch: Epoch) -> Scope {
         scope(&self.venue, epoch)

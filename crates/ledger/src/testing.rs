@@ -251,6 +251,12 @@ impl Stage {
         }
     }
 
+    /// The custodian's word that it pays this instruction.
+    pub fn payment(&self, sequence: u64) -> Transaction {
+        let payment = qm_protocol::Payment { sequence, reference: self.ledger.height() };
+        Transaction::Payment(self.keyring.custodian().identity.sign(&self.venue.id, payment))
+    }
+
     /// A validator's finding.
     pub fn finding(&self, validator: u8, accusation: &Arc<Accusation>, holds: bool) -> Transaction {
         let finding = Finding { validator: ValidatorId(validator), accusation: accusation.clone(), holds };

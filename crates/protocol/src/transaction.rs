@@ -37,6 +37,8 @@ pub enum Transaction {
     Evidence(Epoch, Evidence),
     /// Signed by a validator that has checked an accusation.
     Finding(Signed<Finding>),
+    /// Signed by the custodian. It has no number, so it spoils no consent, and a halted venue still takes it.
+    Payment(Signed<Payment>),
 }
 
 impl Transaction {
@@ -134,6 +136,15 @@ impl Instruction {
     }
 }
 
+/// The custodian's word that it is about to pay a withdrawal. The ledger takes one for each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Payment {
+    /// The number of the withdrawal's instruction.
+    pub sequence: u64,
+    /// Drawn at random, so that two commands can tell whose was applied.
+    pub reference: u64,
+}
+
 /// What the custodian can do.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Command {
@@ -201,6 +212,10 @@ impl Statement for References {
 
 impl Statement for Instruction {
     const DOMAIN: &'static str = "quillmark instruction";
+}
+
+impl Statement for Payment {
+    const DOMAIN: &'static str = "quillmark payment";
 }
 
 impl Statement for Notice {

@@ -80,6 +80,7 @@ fn trade(stage: &mut Stage) {
     transfer(stage, trader, Holding::Cash, 70, Direction::Withdrawal, &[]);
     transfer(stage, trader, Holding::Cash, 70, Direction::Withdrawal, &[keyring.trader(0)]);
     stage.slots(1);
+    stage.block(vec![stage.payment(2); 2]);
     stage.covered = false;
     transfer(stage, trader, Holding::Cash, 2000, Direction::Withdrawal, &[keyring.trader(0)]);
     stage.slots(1);

@@ -7,7 +7,7 @@
 //! | `signed` | a transfer is sent | no other command is taken for one that was cut short |
 //! | `taken` | the next command has its turn | that one reads the ledger at least so far, whatever its clock says |
 //! | `verdict` | an instruction lets the ledger forget it | every verdict is on the ledger or here |
-//! | `pay` | a command says to pay | the last resort knows what is still owed |
+//! | `pay` | a command says to pay | the last resort knows what is still owed, though the ledger had stalled |
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, TryLockError};
@@ -17,7 +17,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use qm_audit::{Next, RecordSource, Source};
 use qm_ledger::{Instructed, Ledger, SettledTransfer};
-use qm_market::Slot;
+use qm_market::{Direction, Slot};
 use qm_protocol::Venue;
 use qm_record::Record;
 use serde::{Deserialize, Serialize};
@@ -27,6 +27,8 @@ use crate::status_line::with_progress;
 const BOOKS: &str = "books.jsonl";
 pub const MAY_BE_BEHIND: &str = "THESE BOOKS MAY BE BEHIND, as the ledger has an instruction that was not given from \
                                  them. Make sure that this was not paid from other ones";
+pub const PAID_ELSEWHERE: &str = "The ledger has its payment, and these books do not: they are behind, or that command \
+                                  was cut short. Check with your bank whether it was paid";
 
 /// As they were when they were opened, with what this command has added.
 pub struct Books {
@@ -193,12 +195,19 @@ impl Books {
     }
 
     /// Whether a command in this folder has said to pay it.
-    pub fn is_paid(&self, number: u64) -> bool {
+    pub fn has_paid(&self, number: u64) -> bool {
         self.paid.contains(&number)
     }
 
+    /// The same, or one that had other books has told the ledger that it was about to.
+    pub fn is_paid(&self, ledger: &Ledger, number: u64) -> bool {
+        let is_withdrawal = |(it, _): (Instructed, _)| it.transfer.direction == Direction::Withdrawal;
+        let is_posted = number < ledger.next_instruction() && !ledger.is_unpaid(number);
+        self.has_paid(number) || (is_posted && self.fate(ledger, number).is_some_and(is_withdrawal))
+    }
+
     /// The last instruction on the ledger that they do not know as their own. If there is one, they are an old copy or
-    /// not the only ones, and others may say "pay" for any withdrawal up to there.
+    /// not the only ones, and others may have said "pay" for any withdrawal up to there while the ledger was stalled.
     pub fn last_given_elsewhere(&self, ledger: &Ledger) -> Option<u64> {
         let is_signed = |number| self.fate(ledger, number).is_some_and(|(it, _)| self.signed(number).contains(&it));
         (0..ledger.next_instruction()).rfind(|&number| !self.taken.contains(&number) && !is_signed(number))

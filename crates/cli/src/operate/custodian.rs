@@ -5,7 +5,8 @@
 //! in one folder take turns, and each signs a random reference, so equal deposits are never taken for one.
 //!
 //! The ledger takes a withdrawal's verdict on the nodes' word. So the custodian is told to pay only once its own
-//! auditor, which keeps its place in `audit/`, has verified every result up to that slot.
+//! auditor, which keeps its place in `audit/`, has verified every result up to that slot. The ledger is told first,
+//! and takes that once, so only one command is the first to say it, whichever copy of the books each has.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -14,9 +15,9 @@ use anyhow::{Context, Result, bail, ensure};
 use qm_ledger::{Instructed, Ledger};
 use qm_market::{Account, Direction, MakerId, Slot, TraderId, Transfer};
 use qm_primitives::{NodeId, SigningKey, VerifyingKey};
-use qm_protocol::{Command, Epoch, Floor, Instruction, Memo, Operator, Transaction, Venue};
+use qm_protocol::{Command, Epoch, Floor, Instruction, Memo, Operator, Payment, Transaction, Venue};
 
-use super::books::{Books, Fate, MAY_BE_BEHIND, Turn};
+use super::books::{Books, Fate, MAY_BE_BEHIND, PAID_ELSEWHERE, Turn};
 use super::card::Card;
 use super::consent::{Amount, Consent, Seats, describe, describe_transfer};
 use crate::audit::AuditFolder;
@@ -204,7 +205,9 @@ impl Session {
             Fate::NotCovered(slot) => {
                 bail!("NOT COVERED: in slot {slot} the balance was too small, and nothing moved. Pay nothing")
             }
-            Fate::Void if self.books.is_paid(number) => bail!("NOT APPLIED: {PAID_AND_VOID}. Pay nothing more"),
+            Fate::Void if self.books.is_paid(&self.reader.ledger, number) => {
+                bail!("NOT APPLIED: {PAID_AND_VOID}. Pay nothing more")
+            }
             Fate::Void => bail!("NOT APPLIED: the venue has halted, and its final balances lack this. Pay nothing"),
         };
         match transfer.direction {
@@ -275,33 +278,49 @@ impl Session {
         for accepted in report.accepted.iter().filter(|it| it.first <= slot) {
             tell!("This rests on a gap that was accepted: {accepted}");
         }
-        let is_news = self.book_payment(number).await.context("pay nothing yet. It is safe to repeat this command")?;
-        if !is_news {
-            tell!("You have been told this before. If you paid then, do not pay again.");
-        } else if self.books.last_given_elsewhere(&self.reader.ledger) >= Some(number) {
-            tell!("{MAY_BE_BEHIND}.");
-        }
+        let doubt = self.book_payment(number).await.context("pay nothing yet. It is safe to repeat this command")?;
+        doubt.iter().for_each(|doubt| tell!("{doubt}"));
         tell!("Covered, debited in slot {slot}, and verified by your auditor. Pay instruction {number} once.");
         Ok(())
     }
 
-    /// Says whether this command is the first to book it. Another may have done so since this one read the books.
-    async fn book_payment(&mut self, number: u64) -> Result<bool> {
+    /// Says why it may have been paid already. Another command may have booked it since this one read the books.
+    async fn book_payment(&mut self, number: u64) -> Result<Option<String>> {
         let _turn = take_turn(&self.folder, &mut self.reader).await?;
         self.books = Books::open(&self.folder.0, &self.venue)?;
-        if self.books.is_paid(number) {
-            return Ok(false);
+        let is_first = self.post_payment(number).await;
+        if self.books.has_paid(number) {
+            return Ok(Some("You have been told this before. If you paid then, do not pay again.".into()));
         }
         self.books.note_verdicts(&self.reader.ledger);
         self.books.note_paid(number);
-        self.books.write().map(|()| true)
+        self.books.write()?;
+        if !is_first {
+            return Ok(Some(format!("You may have been told this before. {PAID_ELSEWHERE}. If so, do not pay again.")));
+        }
+        Ok((self.books.last_given_elsewhere(&self.reader.ledger) >= Some(number)).then(|| format!("{MAY_BE_BEHIND}.")))
+    }
+
+    /// Says whether the ledger knows of no earlier payment. A stalled one takes none, and the owner must still be paid.
+    async fn post_payment(&mut self, sequence: u64) -> bool {
+        if !self.reader.ledger.is_unpaid(sequence) {
+            return false;
+        }
+        let payment = self.key.sign(&self.venue.id, Payment { sequence, reference: rand::random() });
+        if !self.reader.is_stalled
+            && let Ok(rejection) = self.reader.submit(Transaction::Payment(payment)).await
+        {
+            return rejection.is_none();
+        }
+        remark!("WARNING: the ledger is not moving, so only your books will have this payment. Back them up now.");
+        true
     }
 
     fn list_transfers(&self) -> Result<()> {
         let (ledger, report, mut list) = (&self.reader.ledger, self.audit.report(&self.venue)?, String::new());
         let elsewhere = self.books.last_given_elsewhere(ledger);
         for (number, (instructed, fate)) in self.books.fates(ledger) {
-            let is_paid = self.books.is_paid(number);
+            let is_paid = self.books.is_paid(ledger, number);
             let fate = match (fate, instructed.transfer.direction) {
                 (Fate::Waiting, _) => "waiting".into(),
                 (Fate::Unreleased(slot), _) => format!("waiting for the verdict from slot {slot}"),
@@ -310,7 +329,10 @@ impl Session {
                 (Fate::Void, _) => "NOT APPLIED, as the venue has halted".into(),
                 (Fate::Done(slot), Direction::Deposit) => format!("credited in slot {slot}"),
                 (Fate::Done(slot), Direction::Withdrawal) => match report.vouches_for(slot) {
-                    _ if is_paid => format!("covered in slot {slot}, and verified. You were told to pay it"),
+                    _ if self.books.has_paid(number) => {
+                        format!("covered in slot {slot}, and verified. You were told to pay it")
+                    }
+                    _ if is_paid => format!("covered in slot {slot}. {PAID_ELSEWHERE}"),
                     Ok(()) if elsewhere >= Some(number) => {
                         format!("covered in slot {slot}, and verified. {MAY_BE_BEHIND}")
                     }

@@ -18,7 +18,7 @@ use qm_ledger::Ledger;
 use qm_market::{Account, Balances, Direction, Holding, Transfer};
 use qm_node::FinalBalances;
 
-use super::books::{Books, Fate, MAY_BE_BEHIND};
+use super::books::{Books, Fate, MAY_BE_BEHIND, PAID_ELSEWHERE};
 use super::consent::describe_transfer;
 
 pub struct WindingUp {
@@ -52,7 +52,8 @@ impl WindingUp {
             if direction == Direction::Deposit {
                 sums.deposits += amount;
             }
-            let words = match (direction, fate, books.is_paid(number)) {
+            let is_paid = books.is_paid(ledger, number);
+            let mut words = match (direction, fate, is_paid) {
                 (Direction::Deposit, Fate::Done(_), _) => continue,
                 (Direction::Deposit, ..) => {
                     sums.owed += amount;
@@ -60,7 +61,8 @@ impl WindingUp {
                 }
                 (Direction::Withdrawal, Fate::Done(slot), true) => {
                     sums.paid += amount;
-                    format!("PAID. It was debited in slot {slot}, and you were told to pay it")
+                    let told = if books.has_paid(number) { ", and you were told to pay it" } else { "" };
+                    format!("PAID. It was debited in slot {slot}{told}")
                 }
                 (Direction::Withdrawal, Fate::Done(slot), false) => {
                     sums.owed += amount;
@@ -90,6 +92,9 @@ impl WindingUp {
                 }
                 (Direction::Withdrawal, _, false) => "never applied".into(),
             };
+            if is_paid && !books.has_paid(number) {
+                words += &format!(". {PAID_ELSEWHERE}");
+            }
             lines.push(format!("{}: {words}.", describe_transfer(venue, &instructed)));
         }
         for instructed in books.unsent(ledger) {
@@ -190,8 +195,18 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it would be paid twice")]
     fn a_withdrawal_that_was_paid_after_the_last_backup_of_the_books_is_not_owed() {
+        let (mut stage, folder) = (Stage::opened(), TempDir::new().unwrap());
+        let backup = backup_before_a_payment(&mut stage, &folder);
+        stage.block(vec![stage.payment(0)]);
+        let (_, said) = wind_up(&stage, &backup, 900).unwrap();
+        assert!(!said.contains("OWED") && said.contains("owed 0.00 + paid 1.00"), "it would be paid twice: {said}");
+    }
+
+    /// Only the books could be told of it.
+    #[test]
+    #[should_panic(expected = "it would be paid twice")]
+    fn nor_one_that_was_paid_while_the_ledger_was_stalled() {
         let (mut stage, folder) = (Stage::opened(), TempDir::new().unwrap());
         let backup = backup_before_a_payment(&mut stage, &folder);
         let (_, said) = wind_up(&stage, &backup, 900).unwrap();
@@ -217,5 +232,9 @@ mod tests {
         let (cash, said) = wind_up(&stage, &books, 1000).unwrap();
         assert!(cash == 0 && said.contains("trader 0 OWES YOU 3.00"), "{said}");
         assert!(said.contains("balances 70.00 + owed 9.00 + paid 13.00 - overpaid 3.00"), "{said}");
+
+        // A halted ledger still takes a payment, which books that are lost then lack.
+        stage.block(vec![stage.payment(0)]);
+        assert_eq!(wind_up(&stage, &Books::open(folder.path(), &stage.venue).unwrap(), 1000).unwrap().0, 400);
     }
 }

@@ -5,6 +5,7 @@ use std::process::Command;
 
 use crate::site::{Site, take_turn};
 
+const BALANCES: &str = "last-resort balances custodian node0.share node3.share node6.share";
 const DEPOSIT: &str = "deposit bob.json 1000.00 cash";
 const LEDGER: &str = "--ledger validator1/data --ledger validator2/data --ledger validator3/data";
 const UNPAID: &str = "custodian custodian withdraw alice.json 60000.00 cash --consent alice.consent";
@@ -36,6 +37,11 @@ fn all_that_was_credited_is_in_a_balance_or_owed_or_paid() {
         assert!(said.contains(fate), "{said}");
     }
     assert!(said.contains(&format!("deposits {deposits}000.00 = ")) && said.contains("owed 60000.00 + paid 100.00"));
+
+    let mut unheard = Command::new(site.path("quillmark"));
+    unheard.args(BALANCES.split(' ').chain(LEDGER.split(' '))).current_dir(site.path(""));
+    let status = unheard.stderr(fs::File::create("/dev/full").unwrap()).output().unwrap().status;
+    assert!(!status.success(), "the list of what is owed is lost");
 
     assert!(site.ok(&format!("custodian custodian transfers {LEDGER}")).contains("No command here has said to pay it"));
     site.refuses(&format!("custodian custodian {DEPOSIT} {LEDGER}"), "nothing was sent");
@@ -78,9 +84,9 @@ fn deposit_at_once(site: &mut Site, folders: &[&str]) -> usize {
         site.start(clerk, &format!("custodian {folder} {DEPOSIT}"));
     }
     let has_credited = |clerk: &&String| {
-        let said = || site.read(&format!("{clerk}.log"));
-        site.until("a deposit to end", || said().contains("Credited") || said().contains("error:"));
-        said().contains("Credited")
+        let (succeeded, said) = site.finish(clerk);
+        assert_eq!(succeeded, said.contains("Credited"), "{said}");
+        succeeded
     };
     clerks.iter().filter(has_credited).count()
 }
@@ -89,13 +95,18 @@ fn of_two_commands_for_one_withdrawal_only_one_is_the_first_to_say_pay(site: &mu
     site.write("consent", &site.ok("consent bob withdraw 100.00 cash"));
     let (clerks, pay) = (["payer0", "payer1"], "withdraw bob.json 100.00 cash --consent consent");
     clerks.iter().for_each(|clerk| site.start(clerk, &format!("custodian custodian {pay}")));
-    let said = clerks.map(|clerk| {
-        let said = || site.read(&format!("{clerk}.log"));
-        site.until("a withdrawal to end", || said().contains("Pay instruction") || said().contains("error:"));
-        said()
-    });
+    let said = clerks.map(|clerk| site.finish(clerk).1);
     assert!(said.iter().all(|it| it.contains("Pay instruction") && !it.contains("BEHIND")), "{said:?}");
     assert_eq!(said.concat().matches("told this before").count(), 1, "{said:?}");
+
+    // Nor is a command that has a backup of the books, which lacks nothing but the payment.
+    copy(site, "custodian/books.jsonl", "latest.jsonl");
+    let books = site.read("custodian/books.jsonl");
+    site.write("custodian/books.jsonl", &Vec::from_iter(books.lines().filter(|it| !it.contains("pay"))).join("\n"));
+    for command in ["transfers", pay] {
+        assert!(site.ok(&format!("custodian custodian {command}")).contains("The ledger has its payment"));
+    }
+    copy(site, "latest.jsonl", "custodian/books.jsonl");
 }
 
 fn a_validator_with_no_room_for_history_says_so(site: &mut Site) {
@@ -108,7 +119,9 @@ fn a_validator_with_no_room_for_history_says_so(site: &mut Site) {
 fn a_ledger_that_is_too_old_is_refused(site: &Site) {
     site.refuses("last-resort request custodian --ledger old --no-other-copy", "is too old");
     fs::remove_file(site.path("branch/books.jsonl")).unwrap();
-    for others in ["", "--ledger ./old --ledger old/", "--ledger validator1/data"] {
+    fs::create_dir(site.path("part")).unwrap();
+    copy(site, "validator2/data/ledger", "part/ledger");
+    for others in ["", "--ledger ./old --ledger old/", "--ledger validator1/data --ledger part"] {
         site.refuses(&format!("last-resort request branch --ledger old {others}"), "the data of 3 validators");
     }
     site.write("request", &site.ok("last-resort request branch --ledger old --no-other-copy"));
@@ -121,7 +134,7 @@ fn wind_up(site: &Site) -> String {
     for node in ["node0", "node3", "node6"] {
         site.ok(&format!("last-resort share {node} request --out {node}.share {LEDGER}"));
     }
-    let table = site.ok(&format!("last-resort balances custodian node0.share node3.share node6.share {LEDGER}"));
+    let table = site.ok(&format!("{BALANCES} {LEDGER}"));
     assert!(table.contains("trader0,cash,40000.00\n"), "{table}");
     site.read("errors")
 }

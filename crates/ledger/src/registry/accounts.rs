@@ -5,14 +5,16 @@
 //!
 //! A transfer's verdict is kept until the custodian has said that it is in its own books, and no halt can take it back.
 //! So every verdict is at all times on the ledger or in those books, and the ledger's state stays small.
+//!
+//! It also keeps which withdrawals have not been paid, so that no copy of those books can have one paid twice.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::{Account, Direction, Holding, MakerId, Slot, TraderId, Transfer};
 use qm_primitives::{Signature, Signed, Time, VerifyingKey};
-use qm_protocol::{AccountKeys, Command, Genesis, Instruction, Roster, Venue};
+use qm_protocol::{AccountKeys, Command, Genesis, Instruction, Payment, Roster, Venue};
 use serde::{Deserialize, Serialize};
 
 use super::Registry;
@@ -59,6 +61,8 @@ pub(super) struct Accounts {
     forgotten: u64,
     /// How many verdicts, from the first, the custodian has in its own books.
     booked: u64,
+    /// The numbers of the withdrawals, covered or not, for which there has been no [`Payment`].
+    unpaid: Arc<BTreeSet<u64>>,
 }
 
 impl Accounts {
@@ -72,6 +76,7 @@ impl Accounts {
             settled: Arc::default(),
             forgotten: 0,
             booked: 0,
+            unpaid: Arc::default(),
         }
     }
 }
@@ -126,6 +131,24 @@ impl Registry {
     /// How many verdicts were given before those. They are in the custodian's books.
     pub fn forgotten_transfers(&self) -> u64 {
         self.accounts.forgotten
+    }
+
+    /// Whether this instruction is a withdrawal for which there has been no payment.
+    pub fn is_unpaid(&self, sequence: u64) -> bool {
+        self.accounts.unpaid.contains(&sequence)
+    }
+
+    pub fn check_payment(&self, venue: &Venue, signed: &Signed<Payment>) -> Checked {
+        let sequence = signed.body.sequence;
+        let has_passed = sequence < self.next_instruction();
+        obsolete_if(has_passed && !self.is_unpaid(sequence), "that instruction has been paid, or is no withdrawal")?;
+        let by_custodian = signed.verify(&venue.id, &venue.genesis.custodian).is_ok();
+        valid_if(by_custodian, "the payment is not signed by the custodian")?;
+        early_if(!has_passed, "no instruction has that number yet")
+    }
+
+    pub fn record_payment(&mut self, payment: &Payment) {
+        Arc::make_mut(&mut self.accounts.unpaid).remove(&payment.sequence);
     }
 
     /// Forgets old verdicts that the custodian has booked. A halt can still undo the results from `undoable_from` on.
@@ -262,8 +285,9 @@ impl Registry {
             Command::Admit(Account::Trader(_), keys) => Arc::make_mut(&mut accounts.traders).push(keys.clone()),
             Command::Admit(Account::Maker(_), keys) => Arc::make_mut(&mut accounts.makers).push(keys.clone()),
             Command::Transfer(transfer) => {
-                if transfer.direction == Direction::Deposit {
-                    *accounts.totals.entry(transfer.holding).or_default() += transfer.amount;
+                match transfer.direction {
+                    Direction::Deposit => *accounts.totals.entry(transfer.holding).or_default() += transfer.amount,
+                    Direction::Withdrawal => _ = Arc::make_mut(&mut accounts.unpaid).insert(*sequence),
                 }
                 accounts.queued.push(Instructed {
                     sequence: *sequence,
