@@ -74,7 +74,8 @@ fn filling_after(mut refusals: Vec<(u16, Value)>) -> (TempDir, File) {
     let ticket = |state: &str, done: bool| {
         json!({
             "number": 1, "id": "a", "side": "buy", "size": 1, "symbol": "ACME", "limit": "5.00", "retry_slots": 0,
-            "taken_ms": 0, "slot": 1, "last_slot": 1, "tries": 1, "receipts": 0, "revision": 1, "state": state, "done": done,
+            "taken_ms": 0, "slot": 1, "try_slot": 1, "last_slot": 1, "tries": 1, "receipts": 0, "revision": 1,
+            "state": state, "done": done,
         })
     };
     stand_in(move |line| match line.split(' ').nth(1).unwrap() {
@@ -95,7 +96,8 @@ fn an_order_is_followed_to_its_fill_though_looks_are_turned_away() {
 fn an_order_that_was_taken_is_never_said_to_have_done_nothing() {
     let (folder, _pass) = filling_after(vec![(408, json!({ "error": "too_slow", "message": "nothing was done" }))]);
     let errors = String::from_utf8(run(folder.path(), "order buy 1 ACME --limit 5").stderr).unwrap();
-    assert!(errors.contains("may still fill") && !errors.contains("nothing was done"), "{errors}");
+    assert!(errors.contains("would not show it: the order may still fill"), "{errors}");
+    assert!(!errors.contains("nothing was done"), "{errors}");
 }
 
 #[test]
