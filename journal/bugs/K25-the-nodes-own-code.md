@@ -8,7 +8,8 @@ only that would pass, send wrong shares, and cost its operator the whole bond.
 **Fix.** A tenth answer (`selftest/src/node.rs`). Seven real nodes take over the recorded run once it has its keys, make the stock, run two slots and prove them. They go in lockstep, and the answer takes only the
 products and claims that they give the ledger. Only nodes work it out.
 
-**What it cost.** See below for the time, which a node pays at the first start of each program. A release that makes a node a tenth of a second slower to start or report a job may number the jobs otherwise,
+**What it cost.** A node's self-test takes 1.5 s of a core, where it took 0.5 s, and `genesis` a second more. That would have made [a slow start](O6b-a-slow-start.md) worse at each upgrade, so the test can now be taken beforehand.
+A release that makes a node a tenth of a second slower to start or report a job may number the jobs otherwise,
 and is then refused though it is harmless.
 
 **What is left.** A test shows only what it runs. These nodes do no join, rerun, inquiry, triple's run or change of epoch, and no maker sends. No slashing can be undone: by the evidence alone,

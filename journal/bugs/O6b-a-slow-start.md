@@ -6,6 +6,7 @@
 
 **Fix.** A server notes in its folder the length and time of change of the program that passed, and the venue's id, and takes the test only when either differs (`Folder::tested_venue`). The note is beside `data/`, so it outlasts that.
 
-**What it cost.** A hash of the program was tried first, but with its debugging information that is 325 MB to read. Without `/proc` every start takes the test. The first start of a new program still takes the test out of the tolerance.
+**What it cost.** A hash of the program was tried first, but with its debugging information that is 325 MB to read. Without `/proc` every start takes the test. A new program must still take the test once. `node --self-test` does that beside the old one, and the runbook says to. An operator who skips it pays for the test out of the tolerance.
+A restart now takes under 0.01 s of a core before it reads its key, where it took 0.5 s.
 
-**Test.** `a_node_that_restarts_does_not_spend_its_tolerance_on_a_test_that_it_has_passed`. The test of changed labels starts every changed program in a folder in which the true one has passed.
+**Tests.** `a_node_that_restarts_does_not_spend_its_tolerance_on_a_test_that_it_has_passed`, and `a_new_program_can_pass_its_test_before_it_is_started`. The test of changed labels starts every changed program in a folder in which the true one has passed.

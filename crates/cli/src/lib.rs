@@ -86,7 +86,13 @@ enum Command {
     /// Sign reference prices, and put them on the ledger
     Prices(operate::Prices),
     /// Run a compute node
-    Node(Home),
+    Node {
+        #[command(flatten)]
+        home: Home,
+        /// Only take the test that a new program takes at its first start, beside the node that is running
+        #[arg(long)]
+        self_test: bool,
+    },
     /// Run a relay
     Relay(Home),
     /// Run a validator
@@ -137,7 +143,7 @@ impl Command {
     /// Whether it runs until it is stopped, and keeps a log.
     fn is_service(&self) -> bool {
         use Command::{Audit, Console, Maker, Node, Perform, Prices, Relay, Trader, Validator};
-        matches!(self, Node(_) | Relay(_) | Validator(_) | Perform { .. } | Trader(_) | Maker(_))
+        matches!(self, Node { .. } | Relay(_) | Validator(_) | Perform { .. } | Trader(_) | Maker(_))
             || matches!(
                 self,
                 Self::Archive(_) | Self::Collude(_) | Console(_) | Prices(_) | Audit(audit::Audit { follow: true, .. })
@@ -182,7 +188,11 @@ impl Command {
             Self::Consent(consent) => consent.run().await,
             Self::LastResort(last_resort) => last_resort.run().await,
             Self::Prices(prices) => prices.run().await,
-            Self::Node(home) => Server::open(Folder(home.folder), Extent::WithNode)?.run_node(|node| node).await,
+            Self::Node { home, self_test: true } => {
+                let folder = Folder(home.folder);
+                folder.tested_venue(&folder.config()?.genesis, Extent::WithNode).map(drop)
+            }
+            Self::Node { home, .. } => Server::open(Folder(home.folder), Extent::WithNode)?.run_node(|node| node).await,
             Self::Collude(home) => stage::collude(Folder(home.folder)).await,
             Self::Relay(home) => Server::open(Folder(home.folder), Extent::Protocol)?.run_relay(|relay| relay).await,
             Self::Validator(home) => Server::open(Folder(home.folder), Extent::WithCircuit)?.run_validator().await,
