@@ -15,11 +15,11 @@ use qm_protocol::{
     Transaction, ValidatorId, Verdict,
 };
 
-use crate::adversary::Loot;
+use crate::adversary::{Loot, Misbehaviour};
 use crate::plan::SLOT_MS;
 use crate::timeline::news;
 use crate::world::Transmission;
-use crate::{Broken, JobHistory, Plan, Role};
+use crate::{Broken, Fault, Harm, JobHistory, Plan, Role};
 
 /// All that is needed to judge a run. Its fields are public so that tests can plant faults in it.
 pub struct Record {
@@ -78,7 +78,7 @@ pub struct Record {
     pub stalls: BTreeMap<JobId, (Slot, NodeSet)>,
     /// Who sent a message of degree 4, and for which slot's making.
     pub multiplied: BTreeSet<(Role, Slot)>,
-    /// The rounds in which each node sent shares while it ran a tampered program, by job.
+    /// The rounds in which each node sent shares while it ran a tampered program, or if it is a sneak, by job.
     pub shared: BTreeMap<(Role, JobId), BTreeSet<u32>>,
     /// Who sent a vote, and for which slot.
     pub voted: BTreeSet<(Role, Slot)>,
@@ -279,7 +279,8 @@ impl Record {
                 self.voters.entry((vote.claim.slot, vote.claim.attempt)).or_default().insert(from);
             }
             Message::Work(slot, qm_mpc::Message::Part(job, part)) => {
-                if part.header.body.kind == Kind::Shares && is_tampered {
+                let sneaks = |fault: &Fault| fault.harm == Harm::Misbehave(Misbehaviour::Sneak);
+                if part.header.body.kind == Kind::Shares && (is_tampered || self.plan.faults_of(from).any(sneaks)) {
                     self.shared.entry((from, *job)).or_default().insert(part.header.body.round);
                 }
                 self.multiplied.extend((part.header.body.kind == Kind::Products).then_some((from, *slot)));

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use qm_market::Slot;
-use qm_mpc::Mode;
+use qm_mpc::{Crew, Mode};
 use qm_primitives::{NodeId, NodeSet, SMALL_CREW};
 use qm_protocol::{Bulletin, Epoch, Offence, Says, Slashing, Transaction, WrongResult};
 
@@ -144,6 +144,15 @@ fn is_outvoted(record: &Record, fault: &Fault) -> bool {
     })
 }
 
+/// Whether it lied in a triple's run beside two members that nothing befell, and that so keep what it signed.
+fn has_sneaked(record: &Record, fault: &Fault) -> bool {
+    let is_sound = |role| role == fault.role || record.plan.faults_of(role).next().is_none();
+    let is_witnessed = |crew: Crew| crew.mode == Mode::Whole && crew.members.iter().map(Role::Node).all(is_sound);
+    let mut runs = record.attempts.values().filter(|run| is_witnessed(run.crew) && fault.slots().contains(&run.slot));
+    fault.harm == Harm::Misbehave(Misbehaviour::Sneak)
+        && runs.any(|run| record.shared.contains_key(&(fault.role, run.job)))
+}
+
 /// Whether a tampered node got far enough in some run for others to see that it was wrong. Three shares always fit, so
 /// in a triple that is at the end.
 fn has_run_tampered(record: &Record, fault: &Fault) -> bool {
@@ -219,9 +228,7 @@ pub fn offenders_are_slashed(record: &Record, broken: &mut Vec<Broken>) {
         }
         (Harm::Misbehave(Misbehaviour::VoteTwice), _) => sent(&record.voted, fault),
         (Harm::Misbehave(Misbehaviour::VoteWrongly), _) => is_outvoted(record, fault),
-        (Harm::Misbehave(Misbehaviour::Sneak), Role::Node(seat)) => record.attempts.values().any(|run| {
-            run.crew.mode == Mode::Whole && run.crew.members.contains(seat) && fault.slots().contains(&run.slot)
-        }),
+        (Harm::Misbehave(Misbehaviour::Sneak), _) => false,
         (Harm::Misbehave(Misbehaviour::LieOnTape), _) => sent(&record.multiplied, fault),
         _ => true,
     };
@@ -236,7 +243,9 @@ pub fn offenders_are_slashed(record: &Record, broken: &mut Vec<Broken>) {
         let own = record.slashings.iter().filter(|slashing| offender(record, slashing) == role);
         let lost: u64 = own.map(|slashing| slashing.amount).sum();
         let mut faults = record.plan.faults_of(role);
-        if faults.any(|fault| is_plain_offence(fault) && has_witnesses || has_run_tampered(record, fault)) {
+        if faults.any(|fault| {
+            is_plain_offence(fault) && has_witnesses || has_run_tampered(record, fault) || has_sneaked(record, fault)
+        }) {
             promise!(broken, CAUGHT, lost == record.ledger.venue().genesis.terms.bond, "{role:?} lost {lost}");
         } else if record.plan.faults_of(role).any(|fault| is_plain_silence(record, fault)) {
             promise!(broken, CAUGHT, lost > 0, "{role:?} was silent, and lost nothing");
