@@ -27,3 +27,5 @@ party's clock, which would have to be slow by all the time since the venue died.
 **Why that has no fix.** Take two venues that die with a slot under way. In one, the three validators whose disks are then lost have just certified its result, and in the other they have not. The disk that is left, the
 nodes' disks and the books are the same in both. The command can refuse both, as it does, or give the earlier balances for both, as it does with `--no-other-copy`. Having a node note a result before it releases its keys
 would not tell them apart: three nodes release enough, and three others may give the shares.
+
+With three validators' disks or all four, and three operators by turns, 51 kills that came just after a fill lost none (`scripts/durability/last_fill.py`).
