@@ -10,4 +10,7 @@ copied them. The slot's verdict was on no honest disk, so an order stayed `unkno
 
 **Test.** `a_hostile_validator_cannot_take_a_result_out_of_every_honest_history`, in `validator/src/tests/slots.rs`.
 
-**Cost.** A validator that is far behind needs two colleagues to answer, and not one. It needs as many to vote.
+**What that broke.** With three validators put back from backups, the fourth offered them its snapshot for ever, in place of the blocks, and they never took it. The ledger stayed down.
+A colleague that asks for the same block again is now sent the blocks: `a_validator_that_is_far_behind_catches_up_from_the_only_colleague_that_is_not`, in `validator/src/tests/chain.rs`.
+
+**Cost.** A validator that lacks blocks which have been pruned needs two colleagues to answer, and not one. It needs as many to vote.

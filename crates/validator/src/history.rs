@@ -55,6 +55,8 @@ pub(crate) struct History {
     write_at: Option<Time>,
     writes_waiting: usize,
     followers: BTreeMap<Peer, Follower>,
+    /// The block that each colleague last asked for.
+    asked_for: BTreeMap<Peer, u64>,
     /// The height of the last seal, and the nodes in it.
     last_seal: (u64, NodeSet),
     /// When each may next be fed. Guests share an entry.
@@ -106,6 +108,7 @@ impl History {
             write_at: None,
             writes_waiting: 0,
             followers: BTreeMap::new(),
+            asked_for: BTreeMap::new(),
             last_seal: (height + 1, NodeSet::ALL),
             paced_until: BTreeMap::new(),
         }
@@ -202,7 +205,9 @@ impl History {
             return;
         }
         (follower.next, follower.rewind) = (from.max(1), None);
-        follower.wants_state = from == 0 || matches!(peer, Peer::Node(_) | Peer::Validator(_));
+        // A colleague takes no snapshot on one word alone. If it asks again it has had no second, and needs the blocks.
+        let is_new_to_colleague = matches!(peer, Peer::Validator(_)) && self.asked_for.insert(peer, from) != Some(from);
+        follower.wants_state = from == 0 || matches!(peer, Peer::Node(_)) || is_new_to_colleague;
     }
 
     pub fn rewind(&mut self, now: Time, peer: Peer, results: u32) {
@@ -212,6 +217,7 @@ impl History {
 
     pub fn forget(&mut self, peer: Peer) {
         self.followers.remove(&peer);
+        self.asked_for.remove(&peer);
     }
 
     /// Takes the archive's answer.

@@ -216,6 +216,19 @@ fn validators_whose_disks_are_all_old_make_no_block_in_place_of_one_that_a_follo
     assert!(restored.core(0).ledger().height() > lost.chain.len() as u64);
 }
 
+#[test]
+fn a_validator_that_is_far_behind_catches_up_from_the_only_colleague_that_is_not() {
+    let mut bench = bench(None);
+    bench.run_until(|bench| bench.chain.len() > 2048 + 20);
+    (0..3).for_each(|index| bench.kill(index));
+    bench.seats[0].disk = MemoryDisk::default();
+    bench.skip_to_tip(0);
+    let height = bench.chain.len() as u64;
+    bench.start(0);
+    bench.run(10 * SECOND);
+    assert_eq!(bench.core(0).ledger().height(), height);
+}
+
 /// All are down, and then three start, with no node up.
 fn cold_start() -> Bench {
     let mut bench = Bench::new(&Stage::opened(), Config::default());
