@@ -9,3 +9,5 @@
 **What it cost.** An outage of the ledger or of five nodes lengthens an honest operator's lock by as much. A halted venue has no beats, and releases no bond.
 
 **Test.** `a_replaced_liars_bond_stays_locked_while_the_ledger_is_down`.
+
+**What is left.** `a_replaced_operators_bond_is_released_though_the_venue_halts` is expected to fail. Evidence against it is then taken for ever, as it is against those who were seated at the halt.

@@ -17,3 +17,5 @@ A quitter that rests when it must does no work and pays nothing, as one that is 
 
 **Tests.** `a_node_that_can_finish_no_run_rests_and_loses_nothing` in the simulator, whose `quitter` now presses on and is still fined. `of_two_nodes_that_have_left_half_of_all_runs_undone_the_one_that_does_not_rest_is_fined`,
 and `nobody_must_rest_while_the_seals_have_fewer_than_five_others`.
+
+**What is left.** `a_node_that_quits_every_run_pays_in_the_end_though_it_rests` is expected to fail.

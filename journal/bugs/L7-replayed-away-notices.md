@@ -12,3 +12,7 @@ A notice that was signed and never applied can still be applied late, once, unti
 
 **Tests.** `old_away_notices_cannot_be_replayed_to_fine_a_node_that_misses_no_receipt`, `nobody_can_keep_a_node_away_with_its_own_old_notices_however_often_it_has_restarted`,
 `no_away_notice_is_taken_twice_whatever_its_date_and_the_next_can_always_be_dated`, and `a_node_starts_though_its_clock_is_behind_those_of_all_its_earlier_lives`.
+
+**What is left.** The fix brought a small fault of its own. If 16 notices were dated by a clock that was ahead, then until that time comes the node is unheard at each start until it has read them, and that adds to its gap.
+Refusing dates that are ahead would do the same to a node whose clock is ahead now. A validator could say which date will do, but a corrupt one could say the last that there is. Neither was tried.
+`a_node_whose_clock_was_once_ahead_is_not_silent_while_it_catches_up` is expected to fail.

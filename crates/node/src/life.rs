@@ -5,13 +5,14 @@
 //! opened since, or the seal that it must see before it signs the receipt after next. Those are this life's to sign.
 //!
 //! The notice goes out before the node has read a block, and another follows each half tolerance for as long as it is
-//! reading. So the time that catching up takes is never silence.
+//! reading. So the time that catching up takes is never silence. That goes for a successor too, which does not yet know
+//! its seat: see [`Life::knock`].
 
 use qm_ledger::AwayMark;
-use qm_primitives::Time;
-use qm_protocol::{Epoch, Says};
+use qm_primitives::{NodeId, Time};
+use qm_protocol::{Epoch, Notice, Says, Transaction};
 
-use crate::context::Context;
+use crate::context::{Context, Own};
 
 #[derive(Default)]
 pub(crate) struct Life {
@@ -21,12 +22,27 @@ pub(crate) struct Life {
     /// Whether a validator has sent anything since the latest notice.
     pub is_reading: bool,
     is_on_ledger: bool,
+    /// The date of its latest notices without a seat.
+    knocked: Option<Time>,
 }
 
 impl Life {
     /// Whether the node has read as far as its notice.
     pub fn has_begun(&self) -> bool {
         self.is_on_ledger
+    }
+
+    /// The notices that are due to a validator from a node that has yet to read of a seat. There is one for each, and
+    /// the ledger takes that for its own. They only excuse it: its right to sign comes from a later one.
+    pub fn knock(&mut self, now: Time, own: &Own, is_new_link: bool) -> Vec<Transaction> {
+        let terms = &own.venue.genesis.terms;
+        let recent = self.knocked.filter(|&date| (date..date + terms.span(terms.tolerance_slots) / 2).contains(&now));
+        if recent.is_some() && !is_new_link {
+            return Vec::new();
+        }
+        let date = *self.knocked.insert(recent.unwrap_or(now));
+        let notices = NodeId::all().map(|node| Notice { epoch: Epoch(0), node, says: Says::Away([0; 16], date) });
+        notices.map(|notice| Transaction::Notice(own.secrets.identity.sign(&own.venue.id, notice))).collect()
     }
 
     /// Where this life's right to sign begins, once the ledger has its notice.

@@ -1,7 +1,12 @@
 //! Open bugs in what costs a bond. Each test asks for what is promised, and is expected to fail. The README lists them.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use qm_ledger::testing::{Stage, node, nodes};
-use qm_protocol::{Failure, Says};
+use qm_market::Slot;
+use qm_primitives::NodeSet;
+use qm_protocol::{Accusation, Command, Failure, Says};
 
 use crate::*;
 
@@ -41,4 +46,90 @@ fn every_run_that_honest_nodes_find_spoilt_is_played_again() {
         stage.block(vec![spoilt(0), spoilt(1)]);
         assert!(stage.ledger.failed_job(job).unwrap().inquiries_left > 0, "a lie in it would go free");
     }
+}
+
+/// Nobody trades, and absences are remembered for 120 slots.
+fn without_node_6() -> Stage {
+    let mut stage = Stage::new(|it| it.terms.tolerance_slots = 2).open();
+    (stage.senders, stage.up) = (0, nodes(0..6));
+    stage
+}
+
+#[track_caller]
+fn assert_is_fined(stage: &Stage) {
+    assert!(stage.ledger.slashings().iter().any(|it| it.node == node(6)), "it does no work, and keeps its bond");
+}
+
+/// O6a's cost. An honest node that is started again and again sends the same.
+#[test]
+#[should_panic(expected = "it does no work, and keeps its bond")]
+fn a_node_that_sends_only_away_notices_pays_in_the_end() {
+    let mut stage = without_node_6();
+    for life in 0..125 {
+        stage.block(vec![stage.away(node(6), life)]);
+        stage.slots(2);
+    }
+    assert_is_fined(&stage);
+}
+
+/// An honest node on a slow link sends the same.
+#[test]
+#[should_panic(expected = "it does no work, and keeps its bond")]
+fn a_node_that_sends_only_late_receipts_pays_in_the_end() {
+    let mut stage = without_node_6();
+    for _ in 0..125 {
+        let slot = stage.ledger.next_seal();
+        stage.slots(2);
+        stage.block(vec![Transaction::LateReceipt(stage.receipt(slot, node(6)).receipt)]);
+    }
+    assert_is_fined(&stage);
+}
+
+/// K24's cost. An honest node that is overloaded does the same.
+#[test]
+#[should_panic(expected = "it does no work, and keeps its bond")]
+fn a_node_that_quits_every_run_pays_in_the_end_though_it_rests() {
+    let mut stage = Stage::new(|it| it.terms.tolerance_slots = 2).open();
+    let must_rest = |stage: &Stage| stage.ledger.bond_of(FIRST, node(6)).unwrap().must_rest();
+    let mut rested = 0;
+    while rested < 60 && stage.ledger.slashings().is_empty() {
+        if must_rest(&stage) {
+            stage.up = nodes(0..6);
+            stage.slots(1);
+            stage.until(|ledger| ledger.next_verdict() == ledger.next_seal());
+            (stage.up, rested) = (NodeSet::ALL, rested + 1);
+        } else {
+            stage.quit_a_run(node(6));
+        }
+    }
+    assert_is_fined(&stage);
+}
+
+/// K2's cost. An honest node on a slow link may never get through, if the validators keep failing.
+#[test]
+#[should_panic(expected = "it does no work, and keeps its bond")]
+fn a_dead_node_pays_though_the_ledger_has_an_outage_every_few_tolerances() {
+    let mut stage = without_node_6();
+    for _ in 0..30 {
+        stage.now = stage.now + Duration::from_secs(7);
+        stage.block(Vec::new());
+        stage.slots(7);
+    }
+    assert_is_fined(&stage);
+}
+
+/// K10's cost. A halted venue has no beats.
+#[test]
+#[should_panic(expected = "its bond is locked for ever")]
+fn a_replaced_operators_bond_is_released_though_the_venue_halts() {
+    let mut stage = Stage::new(|it| it.terms.tolerance_slots = 2).open();
+    let false_proof = Arc::new(Accusation::FalseProof(stage.false_proofs(Slot(0)).remove(0)));
+    let newcomer = stage.keyring.node(7);
+    stage.block(vec![stage.instruct(Command::NewEpoch(vec![(node(6), newcomer.operator("new:1"))]), &[newcomer])]);
+    stage.slots(30);
+    stage.block([0, 2].map(|validator| stage.finding(validator, &false_proof, true)).into());
+    let bond = |stage: &Stage| stage.ledger.bond_of(FIRST, node(6)).unwrap().clone();
+    assert!(stage.ledger.halt().is_some() && bond(&stage).left > 0 && !bond(&stage).released);
+    stage.slots(250);
+    assert!(bond(&stage).released, "its bond is locked for ever");
 }

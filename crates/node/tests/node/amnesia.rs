@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use qm_ledger::testing::Stage;
 use qm_market::Slot;
-use qm_protocol::{Bulletin, Epoch, Event, LedgerMessage, MemoryDisk, Message, Says, Transaction};
+use qm_protocol::{Bulletin, Command, Epoch, Event, LedgerMessage, MemoryDisk, Message, Says, Transaction};
 
 use crate::bench::{Bench, VALIDATOR, seat};
 use crate::packets::{forward, tagged};
@@ -110,6 +110,13 @@ fn a_node_that_cannot_get_the_state_stays_out_of_crews_and_is_not_silent() {
 fn a_node_that_takes_three_tolerances_to_catch_up_is_not_silent_meanwhile() {
     let mut bench = Bench::idle();
     bench.run(5000);
+    restart_and_catch_up_slowly(&mut bench);
+    bench.assert_clean_record();
+    assert!(bench.stage.ledger.present(Epoch(0)).contains(seat()));
+}
+
+/// It reads its first thirty blocks in as many seconds.
+fn restart_and_catch_up_slowly(bench: &mut Bench) {
     bench.restart();
     bench.is_paused = true;
     for height in 0..30 {
@@ -119,8 +126,39 @@ fn a_node_that_takes_three_tolerances_to_catch_up_is_not_silent_meanwhile() {
     }
     bench.is_paused = false;
     bench.run(3000);
+}
+
+#[test]
+fn nor_is_a_successor_though_it_has_yet_to_read_of_its_seat() {
+    let mut stage = Stage::opened();
+    stage.senders = 0;
+    stage.slots(10);
+    assert!(stage.blocks.len() > 30);
+    let newcomer = stage.keyring.node(7);
+    stage.block(vec![stage.instruct(Command::NewEpoch(vec![(seat(), newcomer.operator("new:1"))]), &[newcomer])]);
+    stage.until(|ledger| ledger.epoch_of(ledger.next_seal()).epoch != Epoch(0));
+    let mut bench = Bench::on(stage, MemoryDisk::default());
+    bench.run(3000);
+    restart_and_catch_up_slowly(&mut bench);
     bench.assert_clean_record();
-    assert!(bench.stage.ledger.present(Epoch(0)).contains(seat()));
+    let ledger = &bench.stage.ledger;
+    assert!(ledger.bond_of(Epoch(1), seat()).unwrap().owes_from().0 + 2 >= ledger.next_seal().0);
+}
+
+/// A known issue. The ledger takes no notice that is dated before its last sixteen, and the node has yet to read those.
+#[test]
+#[should_panic(expected = "an honest node is fined")]
+fn a_node_whose_clock_was_once_ahead_is_not_silent_while_it_catches_up() {
+    let mut bench = Bench::idle();
+    bench.run(5000);
+    bench.clock = |it| it + Duration::from_secs(3600);
+    for _ in 0..20 {
+        bench.restart();
+        bench.run(100);
+    }
+    bench.clock = |it| it;
+    restart_and_catch_up_slowly(&mut bench);
+    assert_eq!(bench.stage.ledger.slashings(), [], "an honest node is fined");
 }
 
 #[test]

@@ -72,7 +72,7 @@ impl Bench {
     }
 
     fn new_node(stage: &Stage, disk: &MemoryDisk, life: u8) -> Node {
-        let secrets = stage.keyring.node(seat().index());
+        let secrets = stage.operator(stage.ledger.latest_epoch().epoch, seat()).clone();
         let mut draws = 0..;
         let entropy = Box::new(move |seed: &mut [u8; 32]| *seed = entropy(life, draws.next().unwrap()));
         Node::new(stage.venue.clone(), secrets, Arc::new(disk.clone()), Config::default(), entropy).unwrap()
