@@ -55,7 +55,7 @@ pub(crate) struct Safety {
     /// The accounts that have been in an attempt.
     established: Roster,
     stock: BTreeMap<JobId, StockItem>,
-    /// The tapes of the latest proved states that have left the stock, oldest first, with `seals` as it was then.
+    /// The tapes of the latest proved states that have left the stock, in that order, with `seals` as it was then.
     past: VecDeque<(u64, StockItem)>,
     /// How many slots have been sealed. Nobody can bring evidence in an outage, and this leaves those out.
     seals: u64,

@@ -241,7 +241,12 @@ impl Safety {
         // A venue that has few results must not keep old keys for the longer.
         let kept = cx.terms().challenge_slots;
         let aged = self.past.partition_point(|(since, _)| since + u64::from(kept) < self.seals);
-        self.past.drain(..aged.max(self.past.len().saturating_sub(kept as usize)));
+        self.past.drain(..aged);
+        // A failed job may have held on to an old one, which must not push out a newer.
+        while self.past.len() > kept as usize {
+            let oldest = (0..self.past.len()).min_by_key(|&at| self.past[at].1.used_in);
+            self.past.remove(oldest.expect("there are too many"));
+        }
     }
 
     pub(super) fn past(&self) -> impl Iterator<Item = &StockItem> {
