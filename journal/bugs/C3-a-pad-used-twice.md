@@ -1,4 +1,4 @@
-# C3: after a fast clock and an empty folder a pad was used twice, and a relay read the order (mended in part)
+# C3: after a fast clock and an empty folder a pad was used twice, and a relay read the order
 
 **How it showed.** In a test, a client whose clock was 30 s fast sent cover for slots that were still to come. It was started again with a right clock and an empty folder, and put an order in one of them. Two of cover's three words were zero, so the difference of the two packets was the order.
 
@@ -7,9 +7,19 @@
 **Fix.**
 1. Cover's words are random, under a key that is never stored. An order less another life's cover is then uniform.
 2. No packet goes for a slot that is more than the deadline ahead of certified time: see [O2](O2-a-daemon-with-a-wrong-clock.md).
+3. A life sends only random words until it finds its own in three receipts or a certified result, which no replay can fake. An order goes only in a slot that closes within three slots of certified time, carried forward on the monotonic clock,
+   and quotes only in an announced one. So the life then knows how far any earlier one can have gone, and starts after that (`client/src/clearance.rs`).
+4. A maker's packet for a slot that it cannot quote in is random. It was zeros, which showed another life's quotes.
 
-**Tests.** `an_earlier_lifes_cover_under_the_same_pad_does_not_show_an_order` for the first, and `a_life_whose_clock_is_an_hour_fast_leaves_nothing_that_holds_up_the_next` for the second.
+With only the first two, a clock that was fast by less than the deadline, and a lost journal, still put two orders under one pad. So did a clock that was set back, with relays that replayed an old ledger.
 
-**Still open.** A clock that is fast by more than a slot and less than the deadline is not noticed. If the client then loses its journal and is running again within those few seconds, both lives can send for one slot. If both packets hold orders, a relay learns their difference. A maker's packet without quotes is not random, so it shows the other's quotes. The same follows from a lost journal, a clock that is set back, and relays that all show an old ledger. `two_lives_never_put_orders_under_one_pad` is expected to fail.
+**Fixes that were dropped.** The third step first used the second's bound, the deadline. A trader's start then took eight slots, and the check from outside allows five.
+And at first only a result would do, so a daemon that started in a venue below its floor was never ready.
 
-The cure that is left: a new life sends only random cover until it finds its own packet in a certified slot, which no replay can fake, and orders from a deadline after that. A start would take about eight slots, and not three.
+**Tests.** `an_earlier_lifes_cover_under_the_same_pad_does_not_show_an_order` for the first, and `a_life_whose_clock_is_an_hour_fast_leaves_nothing_that_holds_up_the_next` for the second. For the rest,
+`two_lives_never_put_orders_under_one_pad` and those of `client/tests/client/pads.rs`, which have makers and a replay too.
+
+**What it cost.**
+- A start takes about five slots, and not three, and lasts until three nodes have signed for a trader's packet, or a result holds a maker's. No daemon trades in a venue's first slot.
+- A trader whose clock is over 2.5 s fast, or whose certificates all come that late, is not ready.
+- The simulator's clients, a rehearsal's, the capture test's and most of those in the client's own tests do not wait (`Config::has_no_secrets`), as their workloads order from their first slot. The desk's schedules and all daemons do.

@@ -16,3 +16,6 @@ It cost a field in the API and in the records, and one more event in each slot f
 
 **Still open, and older:** a daemon that lacks slots which only an archive has goes on trading, so an order in those slots is `unknown` until after later results.
 `a_fill_that_only_an_archive_has_is_told_before_later_results` is expected to fail.
+
+No fix leaves the daemon better. While nobody supplies that slot, its ending cannot be told. To keep the order, the daemon must then either hide the later results, which it knows and has promised within a bound, or take no more
+orders. That is [T2](T2-never-ready.md) again, and lasts for good if no archive has the slot. Nothing false is said as it is: the order was called `unknown` in its turn.

@@ -15,8 +15,8 @@ Each closed one order of events, and left another.
 1. An order claims its slots when it is taken, with one spare. The claim is on disk before the client hears of the order, and never grows.
 2. A report only leaves a fact about a slot. An order takes in the facts of its claim in order of slot, however they arrived, and ends only when no slot is in doubt.
 3. Only the life of the daemon that took an order sends it. A later one cannot tell a crash from a backup that lacks a stop, so if it sent the order, one that had been called `unfilled` could trade.
-4. A packet has no id, so orders with the same terms never share a slot. Otherwise a backup that has only the first would take the second's fill for it. Putting an id in the packet's salt was
-   rejected: each bit of it is a bit less against forgery.
+4. A packet has no id, so orders with the same terms never share a slot. Otherwise a backup that has only the first would take the second's fill for it. A whole id does not fit
+   in the packet's salt: each bit of it is a bit less against forgery.
 5. No order is given to the client for a slot that is 12 or more beyond the last verdict heard. That bounds, with no clock, how late it can trade and how far an earlier life can have gone.
 
 **Tests.** `a_try_that_was_put_off_after_a_backup_is_still_the_orders_own`, `an_order_that_was_stopped_is_not_sent_again_from_a_backup_that_lacks_the_stop`,
@@ -30,6 +30,4 @@ into the new desk one at a time, it found each within 80 schedules. It missed O1
 - An order gives up once no try has been served for 48 slots. A daemon takes no orders once it has heard of no slot for 12.
 - The records have a new format. An old `data/records` must be moved aside, and an archive then supplies the history.
 
-**What is left.** A backup forgets the ids of the orders that were taken after it, so one that is sent again is a new order. And if a daemon is given an old backup, takes an order with the very terms of one
-that the backup lacks and within that one's slots, and is then given a newer backup that has the first, it takes the second's fill for the first's. Both need an id in the packet.
-`an_id_that_a_backup_lacks_does_not_trade_again` and `an_order_is_told_apart_from_one_with_its_terms_that_was_taken_on_an_older_backup` show them, and are expected to fail.
+**What was left.** A backup forgot the ids of the orders that were taken after it: see [D4](D4-an-id-that-a-backup-lacks.md).

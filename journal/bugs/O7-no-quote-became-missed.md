@@ -8,3 +8,7 @@ Now an order ends as its last try that a sealed slot shows, and slots with cover
 
 **What it cost.** An order whose last try was refused or missed ends with the `slot` and `reason` of an earlier one that was served. No sealed slot shows a try that was not, so a restore can still turn one of `missed`, `expired` and `refused`
 into another, and cannot count such tries.
+
+**No fix is possible for that.** Take a backup from just after an order was taken. In one history the order is then placed, and the seal lacks it. In another the daemon crashes before it sends. The backup and the ledger are the same
+in both, so the restored daemon must say the same, and cannot say `expired` in the first and `missed` in the second. Having one word for both would undo [N7](N7-placed-then-missed.md)'s fix. What it does say is true of either:
+the order was not in the sealed slot, and never traded. `a_backup_gives_an_order_that_was_not_served_the_same_reason` is expected to fail.

@@ -32,7 +32,8 @@ pub fn new_client(
     via: BTreeMap<String, String>,
 ) -> Result<(Client, Settings)> {
     let relays = [0, 1].map(|nth| RelayId(((2 * spread + nth) % venue.genesis.relays.len()) as u16)).to_vec();
-    let config = Config { relays, resume: Some(first), send_invalid_orders: true, ..Config::default() };
+    let config =
+        Config { relays, resume: Some(first), send_invalid_orders: true, has_no_secrets: true, ..Config::default() };
     let link = SigningKey::from_seed(&rand::random());
     let client = Client::new(venue.clone(), link.public(), accounts, config, None, rand::random())?;
     Ok((client, Settings { meter: meter.clone(), via, ..Settings::new(link, venue, Recipient::Client) }))

@@ -160,7 +160,7 @@ fn a_daemon_that_is_killed_over_and_over_trades_each_order_once(trader: &Home) {
     let restarted = qm_primitives::Time::now().since(qm_primitives::Time(0)).as_millis() as u64;
     let _daemon = trader.start("trader");
     let paid = [1, 2, 4].map(|size| {
-        let mut ticket = trader.until(&order(size), Value::is_object);
+        let mut ticket = trader.json(&order(size));
         assert!(ticket["taken_ms"].as_u64().unwrap() <= restarted, "the order was lost, and taken afresh: {ticket}");
         // A restart ends an order's tries. Should one that is called unfilled have traded, the balance will show both.
         if size != 4 && ticket["state"] == "unfilled" {

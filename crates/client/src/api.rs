@@ -10,6 +10,7 @@ use std::sync::Arc;
 use qm_market::{Account, MakerId, Order, OrderError, Outcome, Price, Quote, QuoteError, Slot, TraderId};
 use qm_primitives::{Digest, Time, Word};
 use qm_protocol::{Announced, ArchiveId, Committee, Floor, Grievance, Halt, RelayId, Slashing, Transaction, Verdict};
+use serde::{Deserialize, Serialize};
 
 use crate::{JournalWork, KeyWork, RecallWork};
 
@@ -39,6 +40,8 @@ pub enum Command {
         trader: TraderId,
         /// It is sent once, and never again.
         order: Order,
+        /// It goes with the order, and only the trader can read it back.
+        label: Label,
         /// The slot that it is for, or `None` for the next that the client sends for.
         slot: Option<Slot>,
     },
@@ -66,6 +69,9 @@ pub enum Report {
     Link(RelayId, bool),
     /// The client has its keys for this committee, which also says when slots close.
     Ready(Arc<Committee>),
+    /// Packets may hold orders and quotes from this slot on, as no earlier life can have put any under their pads. It is
+    /// said once, a few slots after the start, unless the client [has no secrets](crate::Config::has_no_secrets).
+    Cleared(Slot),
     /// An order will be in the trader's packet for this slot.
     Queued(TraderId, Slot),
     /// The trader's packet for this slot will be cover.
@@ -74,6 +80,8 @@ pub enum Report {
     Declined(Account, Declined),
     /// The packets for this slot have gone. Orders that come from now on are for a later one.
     Sent(Slot),
+    /// This slot's packets could hold no orders and no quotes, for this reason. It is said before [`Report::Sent`].
+    HeldBack(Slot, Declined),
     /// No packets are going, for this reason, until the next [`Report::Sent`]. It is said again in most such slots.
     Silent(Silence),
     /// The client has fallen so far behind the ledger that an order given now might not be answered by its deadline, as
@@ -120,6 +128,23 @@ pub enum Report {
     References(Announced),
     /// Something that an operator should look into. The client carries on.
     Trouble(Trouble),
+}
+
+/// Twelve bits that tell an order from others with its terms, after the records of it have been lost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Label(pub(crate) u16);
+
+impl Label {
+    pub(crate) const BITS: u32 = 12;
+
+    /// The label for an order of this name.
+    pub fn of(name: &str) -> Self {
+        Self::cut(u32::from_le_bytes(Digest::of("quillmark order label", &name).0.as_chunks().0[0]))
+    }
+
+    pub(crate) fn cut(bits: u32) -> Self {
+        Self((bits % (1 << Self::BITS)) as u16)
+    }
 }
 
 /// A trader's packet is placed.
@@ -188,6 +213,8 @@ pub struct TraderOutcome {
     pub trader: TraderId,
     /// What its packet held, or `None` for cover.
     pub order: Option<Order>,
+    /// The order's label, if it was read out of the packet. It is not if this life made the packet.
+    pub label: Option<Label>,
     /// What became of it.
     pub outcome: Outcome,
     /// How many valid receipts for the packet the trader holds.
@@ -201,7 +228,8 @@ pub struct TraderOutcome {
 pub struct MakerOutcome {
     /// The maker.
     pub maker: MakerId,
-    /// By book, its quotes as the slot held them. `None` if its packet was not in the slot, or was out of bounds.
+    /// By book, its quotes as the slot held them. `None` if its packet was not in the slot, or was out of bounds, as it is
+    /// for a slot that could not be quoted in.
     pub quotes: Option<Vec<Quote>>,
     /// By book, the price of the rung that it quoted. Zero in a closed book, or if it had no quotes.
     pub prices: Vec<Price>,
@@ -235,6 +263,10 @@ pub enum Declined {
     TooLate(Slot),
     #[error("slot {0} carried cover, because the disk had not reserved it in time: check the disk")]
     Unreserved(Slot),
+    #[error("slot {0} carried cover, because an earlier life may have used its pad: wait until the client is cleared")]
+    Uncleared(Slot),
+    #[error("slot {0} carried cover, because this machine's clock is seconds ahead of the ledger's: check the clock")]
+    Early(Slot),
     #[error("the trader already has an order for slot {0}")]
     Taken(Slot),
     #[error("too many orders are waiting for later slots")]

@@ -11,6 +11,7 @@
 //! | half a slot before the close, or as it is set | sends, and then has a worker reserve the next slots | `sending`, `journal` |
 //! | as the relays answer | checks receipts, paths, the certificate and the nonces | `hearing`, `inbox` |
 //! | once it has them all | unmasks every account's outcome | `reading` |
+//! | once receipts or a result hold a packet of this life's | lets orders and quotes into its packets | `clearance` |
 //! | once the slot is proved | checks every account's fingerprint | `settling` |
 //! | if no relay has a slot | asks an archive for it | `recall`, `gaps` |
 //! | if a node's receipts disagree | brings them to the ledger | `witness` |
@@ -20,6 +21,7 @@
 //! `docs/client.md` has the rest.
 
 mod api;
+mod clearance;
 mod client;
 mod feed;
 mod gaps;

@@ -3,7 +3,7 @@
 //! When the ledger announces a slot's references, that slot gets a **draft** in which no maker quotes anything. A
 //! command overwrites one maker's words in it. So quotes can only be for a slot whose prices their maker could see, and
 //! a maker that says nothing, or whose program has stopped, has no quotes. Freezing adds the pads and makes the tags for
-//! all makers alike, and never looks at the words.
+//! all makers alike, and never looks at the words. A slot with no draft gets random words: another life may quote in it.
 
 use std::collections::BTreeMap;
 
@@ -16,7 +16,7 @@ use rayon::prelude::*;
 
 use crate::Declined;
 use crate::keys::EpochKeys;
-use crate::words::{self, SaltKey};
+use crate::words::{self, Filler, SaltKey};
 
 /// The ledger announces two slots ahead. Only a client whose clock is slow hears of more than that.
 const MAX_DRAFTS: usize = 8;
@@ -27,11 +27,12 @@ pub(crate) struct QuoteDrafts {
     /// Every maker's words, for each announced slot that has not been sent.
     drafts: BTreeMap<Slot, Shares>,
     salt_key: SaltKey,
+    filler: Filler,
 }
 
 impl QuoteDrafts {
-    pub fn new(matching: Matching, makers: Vec<MakerId>, salt_key: SaltKey) -> Self {
-        Self { matching, makers, drafts: BTreeMap::new(), salt_key }
+    pub fn new(matching: Matching, makers: Vec<MakerId>, salt_key: SaltKey, filler: Filler) -> Self {
+        Self { matching, makers, drafts: BTreeMap::new(), salt_key, filler }
     }
 
     /// Whether [`Self::open`] would start a draft.
@@ -55,11 +56,15 @@ impl QuoteDrafts {
 
     /// Makes a slot's packets. The caller sees to it that this happens at most once for a slot, in any life.
     pub fn seal(&mut self, slot: Slot, keys: &EpochKeys) -> Vec<QuotePacket> {
-        let mut plain = self.drafts.remove(&slot).unwrap_or_else(|| self.no_quotes());
+        let draft = self.drafts.remove(&slot);
+        let (is_drafted, mut plain) = (draft.is_some(), draft.unwrap_or_else(|| self.no_quotes()));
         let (len, first) = (self.matching.quote_packet_words(), keys.parties.len() - self.makers.len());
         let makers = (plain.par_chunks_mut(len), &keys.parties[first..], &keys.macs[first..], &self.makers);
         let packets = makers.into_par_iter().with_min_len(2).map(|(plain, party, macs, &maker)| {
             let (quotes, last_row) = plain.split_at_mut(len - QUOTE_WORDS);
+            if !is_drafted {
+                self.filler.fill_quotes(maker, slot, quotes);
+            }
             last_row.copy_from_slice(&self.salt_key.last_row(maker, slot, quotes));
             let pad = party.pad(slot.0, len);
             let words =
@@ -74,6 +79,13 @@ impl QuoteDrafts {
         plain
             .split_last_chunk()
             .is_some_and(|(quotes, last_row)| *last_row == self.salt_key.last_row(maker, slot, quotes))
+    }
+
+    /// Whether they are this life's random words.
+    pub fn is_own_filler(&self, maker: MakerId, slot: Slot, plain: &[Word]) -> bool {
+        let mut own = [Word::new(0); QUOTE_WORDS];
+        self.filler.fill_quotes(maker, slot, &mut own);
+        plain.starts_with(&own)
     }
 
     /// Drops the drafts of the slots before `slot`.

@@ -19,7 +19,9 @@ use std::sync::Arc;
 
 use qm_market::Slot;
 use qm_primitives::{ClockStep, Time};
-use qm_protocol::{Action, ArchiveId, Bulletin, Core, Epoch, Event, Message, Peer, RECALL_SLOTS, Recall, RelayId};
+use qm_protocol::{
+    Action, ArchiveId, Bulletin, CATCH_UP_SLOTS, Core, Epoch, Event, Message, Peer, RECALL_SLOTS, Recall, RelayId,
+};
 use qm_protocol::{Subject, ToArchive, ToClient, Urgency, Venue, Verdict, WorkerId};
 
 use crate::client::report;
@@ -33,6 +35,10 @@ const TURN_SLOTS: u32 = 3;
 const ANSWER_SLOTS: u32 = 60;
 /// How long it rests, once no archive has had anything for any gap.
 const REST_SLOTS: u32 = 30;
+/// An answer comes whole or not at all. So while it catches up it asks for this many slots at first, and then for as many
+/// as it can expect in the time of so many.
+const FIRST_SLOTS: u64 = 2 * CATCH_UP_SLOTS;
+const EXPECTED_WITHIN_SLOTS: u64 = 6;
 /// No true answer has more.
 const MAX_MESSAGES: usize = 12 * RECALL_SLOTS as usize;
 
@@ -49,6 +55,8 @@ pub(crate) struct Recalling {
     /// The slots of the gaps that each has supplied without their fingerprints. It is not asked for those again.
     denied: BTreeMap<ArchiveId, Gaps>,
     is_calling: bool,
+    /// When it last asked for its next slots: the first of them, and the slot that it was sending for.
+    last_asked: Option<(Slot, Slot)>,
     /// How many requests it has made, and how many since one last brought anything.
     turn: usize,
     fruitless: usize,
@@ -123,6 +131,13 @@ impl Recalling {
         self.denied.values().filter(|denied| denied.contains(slot)).count()
     }
 
+    /// The first of the slots that the client is behind by.
+    fn next_to_ask_for(&mut self, Range { start, end }: Range<Slot>) -> Range<Slot> {
+        let pace = |(from, at): (Slot, Slot)| (start.0 - from.0) * EXPECTED_WITHIN_SLOTS / (end.0 - at.0).max(1);
+        let count = self.last_asked.replace((start, end)).map_or(0, pace).max(FIRST_SLOTS);
+        start..end.min(Slot(start.0 + count))
+    }
+
     /// Turn about, the end of the latest gap, which matters most to a client that has lost its disk, and each gap from its
     /// start, which is where one that was away had its last orders.
     fn gap_to_ask_for(&self, archive: ArchiveId, round: usize) -> Option<Range<Slot>> {
@@ -152,7 +167,10 @@ impl Client {
     /// Adds to what leaves at the send point. It has links to its archives only while it lacks something.
     pub(crate) fn ask_archives(&mut self, now: Time, out: &mut Out) {
         let (recalling, terms) = (&mut self.recalling, &self.venue.genesis.terms);
-        let is_behind = self.relays.values().any(|state| state.kept_from.is_some());
+        // Relays are slower, so once it has begun to catch up from its archives it does so until it is near the present.
+        let is_far_back = self.next.0 + FIRST_SLOTS < self.outbox.slot().0 && recalling.last_asked.is_some();
+        let is_behind = is_far_back || self.relays.values().any(|state| state.kept_from.is_some());
+        recalling.last_asked.take_if(|_| !is_behind);
         let lacks = is_behind || !recalling.gaps.ranges().is_empty();
         if std::mem::replace(&mut recalling.is_calling, lacks) != lacks {
             for (id, endpoint) in (0..=u8::MAX).zip(&self.config.archives) {
@@ -173,13 +191,16 @@ impl Client {
         let is_turn_of_next = is_behind && (recalling.behind_since.is_some() || round.is_multiple_of(2));
         let gap =
             recalling.gap_to_ask_for(archive, if is_behind { round / 2 } else { round }).filter(|_| !is_turn_of_next);
-        let Some(slots) = gap.or(is_behind.then_some(self.next..self.outbox.slot())) else { return };
+        if gap.is_none() && !is_behind {
+            return;
+        }
         if recalling.fruitless > 2 * self.config.archives.len() * (recalling.gaps.ranges().len() + 1) {
             (recalling.fruitless, recalling.ask_at) = (0, now + terms.span(REST_SLOTS));
             return;
         }
         (recalling.turn, recalling.fruitless) = (recalling.turn + 1, recalling.fruitless + 1);
         recalling.ask_at = now + terms.span(TURN_SLOTS);
+        let slots = gap.unwrap_or_else(|| recalling.next_to_ask_for(self.next..self.outbox.slot()));
         recalling.links.insert(archive, Some((slots.clone(), now)));
         let request = Recall { slots, accounts: self.wallet.accounts.clone() };
         out.push(Action::Send(vec![Peer::Archive(archive)], Message::ToArchive(ToArchive::Recall(request))));

@@ -31,7 +31,7 @@ pub(crate) struct Reckoning {
 }
 
 impl Reckoning {
-    fn at(self, now: Time) -> Time {
+    pub fn at(self, now: Time) -> Time {
         self.time + now.since(self.heard)
     }
 }
@@ -83,7 +83,7 @@ impl Client {
     }
 
     pub(crate) fn clock_set(&mut self, now: Time, step: ClockStep, out: &mut Out) {
-        step.shift([&mut self.ask_at, &mut self.reckoning.heard]);
+        step.shift([&mut self.ask_at, &mut self.reckoning.heard, &mut self.clearance.born]);
         step.shift(self.clock.as_mut().map(|clock| &mut clock.listening_until));
         step.shift(self.relays.values_mut().flat_map(|state| &mut state.kept_from).map(|(_, since)| since));
         self.pending.clock_set(step);

@@ -7,7 +7,9 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
-use qm_client::{Checked, Command, Config, Gaps, Recalled, Report, Settled, Silence, Tally, Timetable, Trouble};
+use qm_client::{
+    Checked, Command, Config, Declined, Gaps, Recalled, Report, Settled, Silence, Tally, Timetable, Trouble,
+};
 use qm_market::{Account, Holding, ReferencePrices, Slot};
 use qm_primitives::Time;
 use qm_protocol::{Halt, Refusal, RelayId, Venue, Verdict};
@@ -49,11 +51,15 @@ pub struct Line {
     takes_part: bool,
     /// The first slot that this life has sent for.
     first_sent: Option<Slot>,
+    /// The first in which the client may put orders or quotes.
+    cleared_from: Option<Slot>,
     /// Why the client has stopped sending.
     silence: Option<Silence>,
     /// A write of the client's journal has failed, and this is the last slot for which that counts. A disk that stays
     /// full fails again in every slot.
     journal_fails_until: Option<u64>,
+    /// Why the last slot that was sent for could hold no order.
+    held_back: Option<(Slot, Declined)>,
     status: Status,
     links: BTreeSet<RelayId>,
     trouble_at: Time,
@@ -101,8 +107,10 @@ impl Line {
             account,
             takes_part: venue.genesis.accounts().any(|(founder, _)| founder == account),
             first_sent: None,
+            cleared_from: None,
             silence: None,
             journal_fails_until: None,
+            held_back: None,
             links: BTreeSet::new(),
             trouble_at: Time(0),
             references: None,
@@ -196,6 +204,9 @@ impl Line {
                 _ = if *up { self.links.insert(*relay) } else { self.links.remove(relay) };
             }
             Report::Ready(committee) => self.timetable = Some(Timetable::new(committee.schedule, self.send_lead)),
+            Report::Cleared(slot) => self.cleared_from = Some(*slot),
+            Report::HeldBack(_, Declined::Uncleared(_)) => {}
+            Report::HeldBack(slot, why) => self.held_back = Some((*slot, *why)),
             Report::Behind(is_behind) => self.is_behind = *is_behind,
             Report::Silent(why) => {
                 if self.silence.replace(*why) != self.silence {
@@ -206,6 +217,7 @@ impl Line {
             Report::Sent(slot) => {
                 self.silence = None;
                 self.journal_fails_until.take_if(|last| *last < slot.0);
+                self.held_back.take_if(|(last, _)| *last < *slot);
                 self.first_sent.get_or_insert(*slot);
                 self.status.sent = Some(slot.0);
                 self.mark.next.get_or_insert(*slot);
@@ -292,6 +304,13 @@ impl Line {
     /// Whether only an earlier life can have sent for a slot.
     pub(crate) fn precedes_this_life(&self, slot: Slot) -> bool {
         self.first_sent.is_none_or(|first| slot < first)
+    }
+
+    /// Why the client will put no order and no quotes in a slot, if it is too soon after its start.
+    pub(crate) fn too_soon(&self, slot: Slot) -> Option<&'static str> {
+        let why =
+            "the daemon has only just started, and sends cover until a few slots after the nodes have signed for that";
+        self.cleared_from.is_none_or(|from| slot < from).then_some(why)
     }
 
     /// Whether a slot has yet to be entered, and anything can have happened in it.
@@ -397,11 +416,20 @@ impl Line {
             Some("the daemon has heard of no recent slot: the venue has stalled, or this machine's clock is fast")
         } else if self.journal_fails_until.is_some() {
             Some("the disk failed, so only cover is sent until it works again: see whether it is full")
+        } else if let Some((_, Declined::Early(_))) = self.held_back {
+            Some("this machine's clock is seconds ahead of the ledger's, so only cover is sent: check the clock")
+        } else if self.held_back.is_some() {
+            Some("the disk is too slow, so only cover is sent until it has caught up")
         } else if !self.takes_part {
             Some("the account cannot take part yet: a new one waits until the venue's stock has turned over")
         } else {
-            None
+            self.why_starting(slot)
         }
+    }
+
+    /// As [`Self::too_soon`], and also while a slot may yet show an earlier life's order that the records lack.
+    fn why_starting(&self, slot: Slot) -> Option<&'static str> {
+        self.too_soon(slot.min(self.mark.next.unwrap_or_default()))
     }
 
     pub(crate) fn status(&self) -> Status {
@@ -432,6 +460,11 @@ impl Line {
     pub(crate) fn quotes(&self) -> Result<Quotes, Problem> {
         let none_yet = || Code::NotReady.because("no reference prices have come yet: try again in a few slots");
         let &(Slot(slot), ref references) = self.references.as_ref().ok_or_else(none_yet)?;
+        // A FIX session has no other way to ask whether a daemon that has started takes orders yet.
+        let next = Slot(self.status.sent.map_or(0, |sent| sent + 1));
+        if let (Account::Trader(_), Some(why)) = (self.account, self.why_starting(next)) {
+            return Err(Code::NotReady.because(format!("{why}: try again in a moment")));
+        }
         if self.status.sent > Some(slot + QUOTES_LIFE_SLOTS) {
             let advice = "the daemon has lost its relays, or the venue has stalled. See `quillmark status`";
             return Err(

@@ -8,7 +8,7 @@ use std::sync::{Arc, PoisonError};
 use std::time::Duration;
 
 use qm_circuit::Circuit;
-use qm_client::Command;
+use qm_client::{Command, Label};
 use qm_ledger::Ledger;
 use qm_market::Slot;
 use qm_primitives::{Time, remembering_checks};
@@ -181,7 +181,10 @@ impl Run {
             Cue::Orders(slot) => {
                 for (trader, order) in self.flow.orders(self.record.plan.demand, slot) {
                     self.record.asked.insert((slot, trader), order);
-                    self.command(Role::of(trader), Command::Order { trader, order, slot: Some(slot) });
+                    self.command(
+                        Role::of(trader),
+                        Command::Order { trader, order, label: Label::default(), slot: Some(slot) },
+                    );
                 }
             }
             Cue::Start(role) => self.start(role),

@@ -6,7 +6,7 @@ use std::process::{Child, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use qm_client::{Client, Command, Config, Note, Report, Timetable};
+use qm_client::{Client, Command, Config, Label, Note, Report, Timetable};
 use qm_market::{Account, Order, Slot, TraderId};
 use qm_net::{Cable, Settings, Shell};
 use qm_primitives::Time;
@@ -71,7 +71,8 @@ pub async fn trade(folder: Folder) -> Result<()> {
     let link = secrets.identity.public();
     let accounts = vec![(Account::Trader(trader), secrets)];
     let send_lead = folder.config()?.send_lead_ms.map(Duration::from_millis);
-    let client = Client::new(venue, link, accounts, Config { send_lead, ..Config::default() }, None, rand::random())?;
+    let config = Config { send_lead, has_no_secrets: true, ..Config::default() };
+    let client = Client::new(venue, link, accounts, config, None, rand::random())?;
     let mut shell = Shell::start(Leaky::new(client, script.leak), settings)?;
 
     let (notes, mut timetable) = (shell.notes(), None::<Timetable>);
@@ -83,7 +84,7 @@ pub async fn trade(folder: Folder) -> Result<()> {
             },
             () = tokio::time::sleep(due.map_or(Duration::MAX, |due| due.since(Time::now()))) => {
                 let (slot, order, _) = script.orders.pop_front().context("no order is due")?;
-                notes.send(Note::Command(Command::Order { trader, order, slot: Some(slot) })).await?;
+                notes.send(Note::Command(Command::Order { trader, order, label: Label::default(), slot: Some(slot) })).await?;
             }
         }
     }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use qm_audit::{Auditor, Dossier, Event, Finding, Scope};
-use qm_client::{Command, Declined, Report, TraderOutcome};
+use qm_client::{Command, Declined, Label, Report, TraderOutcome};
 use qm_ledger::Ledger;
 use qm_market::{Account, Order, Outcome, Slot, Status, TraderId};
 use qm_net::{Meter, Shell, SlotTraffic};
@@ -74,7 +74,7 @@ impl Audience {
 
     /// Has the trader send an order, and waits for what comes of it.
     pub async fn order(&mut self, order: Order, slot: Slot) -> Result<(TraderOutcome, Duration)> {
-        let order = Command::Order { trader: self.trader, order, slot: Some(slot) };
+        let order = Command::Order { trader: self.trader, order, label: Label::default(), slot: Some(slot) };
         self.client.notes().send(qm_client::Note::Command(order)).await?;
         self.until_slot("the order's outcome", slot, |seen| seen.by_trader).await
     }
@@ -136,7 +136,14 @@ impl Audience {
             Report::Mismatch(slot, _) => bail!("the proof of slot {slot} is not about this trader's order"),
             Report::Declined(_, Declined::TooLate(slot)) => {
                 let outcome = Outcome::unfilled(Status::Missed);
-                let unsent = TraderOutcome { trader: self.trader, order: None, outcome, receipts: 0, statement: None };
+                let unsent = TraderOutcome {
+                    trader: self.trader,
+                    order: None,
+                    label: None,
+                    outcome,
+                    receipts: 0,
+                    statement: None,
+                };
                 self.slots.entry(slot).or_default().by_trader = Some((unsent, Duration::ZERO));
             }
             Report::Declined(_, why) => bail!("the client declined the order: {why}"),

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use qm_client::{Command, Feed, Note, Report};
+use qm_client::{Command, Feed, Label, Note, Report};
 use qm_market::{Account, MakerId, Quote, Slot, TraderId};
 use qm_net::{Meter, Notes, Shell};
 use qm_primitives::Time;
@@ -108,7 +108,9 @@ impl Crowd {
         let cue = &self.script.cues[slot.0 as usize % self.script.cues.len()];
         for (&trader, &order) in &cue.orders {
             let client = &self.clients[(trader.0 - self.script.first_account) as usize % self.clients.len()];
-            client.send(Note::Command(Command::Order { trader, order, slot: Some(slot) })).await?;
+            client
+                .send(Note::Command(Command::Order { trader, order, label: Label::default(), slot: Some(slot) }))
+                .await?;
         }
         self.post_references(Slot(slot.0 + POSTED_AHEAD)).await
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use qm_client::{Client, Command, Config, Declined, Report, SetupError};
+use qm_client::{Client, Command, Config, Declined, Label, Report, SetupError};
 use qm_market::{Account, Asset, Lots, Order, OrderError, Price, Slot, Status, TraderId};
 use qm_primitives::{Digest, MODULUS, Signature};
 use qm_protocol::{
@@ -131,9 +131,9 @@ fn a_reference_that_is_out_of_bounds_or_badly_signed_is_rejected_with_its_reason
 fn a_command_that_cannot_be_carried_out_is_declined() {
     let mut rig = Rig::new();
     let alice = rig.alice(Config::default(), None);
-    rig.tell(alice, Command::Order { trader: TraderId(0), order: buy(1), slot: None });
+    rig.tell(alice, Command::Order { trader: TraderId(0), order: buy(1), label: Label::default(), slot: None });
     rig.run_to(1, -400);
-    rig.tell(alice, Command::Order { trader: MALLORY, order: buy(1), slot: None });
+    rig.tell(alice, Command::Order { trader: MALLORY, order: buy(1), label: Label::default(), slot: None });
     for (slot, size) in [(1, 1), (2, 0), (2, 1), (2, 2)] {
         rig.order(alice, slot, buy(size));
     }

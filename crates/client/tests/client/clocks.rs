@@ -141,6 +141,7 @@ fn relays_whose_clocks_were_an_hour_off_serve_the_slot_after_next() {
 /// and which then lost its disk.
 fn difference_of_two_lives(first_orders: bool) -> Option<[Word; 3]> {
     let mut rig = Rig::new();
+    rig.has_secrets = first_orders;
     let alice = Watched::new(&mut rig);
     alice.start(&mut rig, &MemoryDisk::default());
     rig.run_to(1, 0);
@@ -167,7 +168,6 @@ fn an_earlier_lifes_cover_under_the_same_pad_does_not_show_an_order() {
 }
 
 #[test]
-#[should_panic(expected = "two orders under one pad")]
 fn two_lives_never_put_orders_under_one_pad() {
     assert!(difference_of_two_lives(true).is_none(), "two orders under one pad");
 }

@@ -7,6 +7,7 @@ mod bad_input;
 mod clocks;
 mod hostile_relay;
 mod making;
+mod pads;
 mod privacy;
 mod recovery;
 mod rig;

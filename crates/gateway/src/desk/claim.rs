@@ -1,13 +1,13 @@
 //! Which slots are an order's, and what their verdicts say of it. Nothing here knows a clock, or what was sent.
 //!
-//! A packet holds an order's terms and not its id. So an order **claims** a run of slots when it is taken, and a packet
-//! with its terms in one of them is that order, unless an older order with the same terms claims the slot too. A claim
-//! never grows, and shrinks only by certified facts, taken in order of slot. So every copy of the records that has the
-//! order, however old, comes to the same ending.
+//! A packet holds an order's terms, and only a short label for its id. So an order **claims** a run of slots when it is
+//! taken, and a packet with its terms and label in one of them is that order, unless an older order with the same terms
+//! claims the slot too. A claim never grows, and shrinks only by certified facts, taken in order of slot. So every copy
+//! of the records that has the order, however old, comes to the same ending.
 
 use std::ops::Range;
 
-use qm_client::{Settled, TraderOutcome};
+use qm_client::{Label, Settled, TraderOutcome};
 use qm_market::{Order, Price, Slot, Status};
 use qm_primitives::SMALL_CREW;
 use serde::{Deserialize, Serialize};
@@ -24,6 +24,8 @@ pub struct Fact {
     pub slot: Slot,
     /// `None` if the outcome cannot be read.
     pub order: Option<Order>,
+    /// `None` if the client remembered the order, and so did not read it.
+    pub label: Option<Label>,
     /// `None` for a fill.
     pub reason: Option<Reason>,
     pub price: Option<Price>,
@@ -38,7 +40,7 @@ impl Fact {
     /// Nothing, if the slot held cover.
     pub fn of(settled: &Settled) -> Option<Self> {
         let (slot, digest) = (settled.slot, u32::from_le_bytes(settled.digest.0.as_chunks().0[0]));
-        let Some(&TraderOutcome { order, outcome, receipts, .. }) = settled.traders.first() else {
+        let Some(&TraderOutcome { order, label, outcome, receipts, .. }) = settled.traders.first() else {
             return Some(Self { order: None, reason: None, digest, ..Self::missed(slot, None) });
         };
         let order = order?;
@@ -50,12 +52,22 @@ impl Fact {
             Status::Busy => Some(Reason::Busy),
             Status::Refused | Status::Missed | Status::Cover => {
                 let is_refused = outcome.status == Status::Refused;
-                return Some(Self { digest, ..Self::unserved(slot, order, is_refused, receipts) });
+                return Some(Self { label, digest, ..Self::unserved(slot, order, is_refused, receipts) });
             }
         };
         let price = outcome.fill.map(|fill| fill.price);
         let reference = settled.verdict.references().and_then(|references| references.get(order.asset));
-        Some(Self { slot, order: Some(order), reason, price, reference, receipts, proof: Some(Proof::Pending), digest })
+        Some(Self {
+            slot,
+            order: Some(order),
+            label,
+            reason,
+            price,
+            reference,
+            receipts,
+            proof: Some(Proof::Pending),
+            digest,
+        })
     }
 
     /// A try that did not reach the market.
@@ -70,7 +82,7 @@ impl Fact {
 
     fn missed(slot: Slot, order: Option<Order>) -> Self {
         let reason = Some(Reason::Missed);
-        Self { slot, order, reason, price: None, reference: None, receipts: 0, proof: None, digest: 0 }
+        Self { slot, order, label: None, reason, price: None, reference: None, receipts: 0, proof: None, digest: 0 }
     }
 
     /// Whether the sealed slot itself shows the order, to whoever has the account's keys.
@@ -94,6 +106,7 @@ pub struct Claim {
     /// The order's entry in the records.
     pub number: u64,
     pub order: Order,
+    pub label: Label,
     retry_slots: u32,
     /// Earlier slots have been taken in, or never held the order.
     next: Slot,
@@ -109,15 +122,20 @@ pub struct Claim {
 
 impl Claim {
     /// For an order whose first try is meant for `slot`.
-    pub fn new(number: u64, order: Order, retry_slots: u32, slots: Range<Slot>, slot: Slot) -> Self {
+    pub fn new(number: u64, order: Order, label: Label, retry_slots: u32, slots: Range<Slot>, slot: Slot) -> Self {
         let (ending, lapse) = (Fact::missed(slot, Some(order)), Slot(slot.0 + LAPSE_SLOTS));
-        Self { number, order, retry_slots, next: slots.start, end: slots.end, lapse, tries: 0, ending }
+        Self { number, order, label, retry_slots, next: slots.start, end: slots.end, lapse, tries: 0, ending }
     }
 
     /// For an order that the records lacked.
     pub fn found(number: u64, order: Order, fact: Fact) -> Self {
-        let end = fact.slot.next();
-        Self { number, order, retry_slots: 0, next: end, end, lapse: end, tries: 1, ending: fact }
+        let (end, label) = (fact.slot.next(), fact.label.unwrap_or_default());
+        Self { number, order, label, retry_slots: 0, next: end, end, lapse: end, tries: 1, ending: fact }
+    }
+
+    /// Whether a slot's packet may be this order, by what it holds.
+    pub fn fits(&self, fact: &Fact) -> bool {
+        fact.order.is_none_or(|held| held == self.order) && fact.label.is_none_or(|held| held == self.label)
     }
 
     /// Those that it may yet turn out to be in.

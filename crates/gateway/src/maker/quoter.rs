@@ -284,6 +284,7 @@ impl Quoter {
             self.first_sent <= line.mark.next,
             "the slots from before the daemon started have not all been reported",
         )?;
+        line.too_soon(slot).map_or(Ok(()), Err)?;
         let announced = self.announced.get(&slot).ok_or("the slot's references have not come")?;
         require(announced.prices.get(asset).is_some(), "the venue has no reference for it")?;
         let is_fresh = announced.ages[asset.index()] <= rule.spec.max_reference_age_slots;
@@ -425,7 +426,7 @@ impl Keeper for Quoter {
                 let why = format!("{OLD_RECORDS}: nobody shows it the slots that it was away for, {CHECK_STOPS}");
                 line.mark.stops.halted.get_or_insert(why);
             }
-            Report::Trouble(_) | Report::Mismatch(..) => {}
+            Report::Cleared(_) | Report::Trouble(_) | Report::Mismatch(..) => {}
             _ => return,
         }
         self.requote(line, now);

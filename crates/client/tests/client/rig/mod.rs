@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use backstage::{Backstage, Mouth};
-use qm_client::{Client, Command, Config, Feed, Note, Report, Settled, TraderOutcome, Trouble};
+use qm_client::{Client, Command, Config, Feed, Label, Note, Report, Settled, TraderOutcome, Trouble};
 use qm_market::{
     Account, Asset, Balances, Book, Ladder, Limits, Lots, MakerId, Order, Price, Quote, Side, Slot, TraderId,
 };
@@ -61,6 +61,8 @@ pub struct Rig {
     /// The client of the maker, the price source and the custodian, and of the traders from 2 up.
     pub crowd: MachineId,
     pub program: Program,
+    /// Whether the clients that start from now on wait to be cleared, as a daemon's does.
+    pub has_secrets: bool,
     pub reports: BTreeMap<MachineId, Vec<Report>>,
     /// What each bare guest has been sent, and `None` where it was cut off.
     pub heard: BTreeMap<MachineId, Vec<Option<Message>>>,
@@ -101,9 +103,22 @@ impl Rig {
             world.start(machine, Mouth::new(peer, backstage.clone()));
         }
         let relays = [0, 1].map(|relay| world.add_machine(venue.genesis.relays[relay].key));
-        let (reports, heard, gauges, links) = Default::default();
+        let (has_secrets, reports, heard, gauges, links) = Default::default();
         let (crowd, program) = (MachineId(0), Program::Follows);
-        let mut rig = Self { world, venue, keyring, relays, crowd, program, reports, heard, gauges, backstage, links };
+        let mut rig = Self {
+            world,
+            venue,
+            keyring,
+            relays,
+            crowd,
+            program,
+            has_secrets,
+            reports,
+            heard,
+            gauges,
+            backstage,
+            links,
+        };
         (0..2).for_each(|relay| rig.start_relay(relay, qm_relay::Config::default()));
 
         rig.crowd = rig.machine();
@@ -159,6 +174,7 @@ impl Rig {
         config: Config,
         disk: Option<&MemoryDisk>,
     ) -> Client {
+        let config = Config { has_no_secrets: !self.has_secrets, ..config };
         let disk = disk.map(|disk| Arc::new(disk.clone()) as Arc<dyn Disk>);
         let entropy = qm_primitives::Digest::of("entropy", &(self.world.now(), machine.0)).0;
         Client::new(self.venue.clone(), self.link_key(machine), accounts, config, disk, entropy).unwrap()
@@ -195,7 +211,10 @@ impl Rig {
 
     /// Gives trader 0 an order.
     pub fn order(&mut self, machine: MachineId, slot: u64, order: Order) {
-        self.tell(machine, Command::Order { trader: TraderId(0), order, slot: Some(Slot(slot)) });
+        self.tell(
+            machine,
+            Command::Order { trader: TraderId(0), order, label: Label::default(), slot: Some(Slot(slot)) },
+        );
     }
 
     pub fn run_for(&mut self, ms: u64) {

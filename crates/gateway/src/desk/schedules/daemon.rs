@@ -18,6 +18,8 @@ use crate::{Blotter, Event, Keeper, OrderRequest, Ticket};
 pub enum Input {
     Report(Report),
     Submit(OrderRequest),
+    /// A request whose order has reached the market.
+    Repeat(OrderRequest),
     Stop(String),
 }
 
@@ -32,6 +34,8 @@ pub struct Words {
     pub stops: Vec<Ticket>,
     /// The ids of which it said that nothing was done.
     pub refused: Vec<String>,
+    /// Those that it took for new orders, though they had reached the market.
+    pub retaken: Vec<String>,
     pub given: Vec<(Slot, Order, String)>,
     /// The endings that came after one of a later slot, and not from an archive, each with that slot.
     pub out_of_order: Vec<(Ticket, u64)>,
@@ -205,6 +209,14 @@ impl Office {
             Some(Input::Submit(request)) => {
                 let id = request.id.clone();
                 words.refused.extend(blotter.submit(line, clock, request).is_err().then_some(id));
+            }
+            // A desk cannot know what is in the slots that it lacks.
+            Some(Input::Repeat(_)) if line.mark.gaps.count() > 0 => {}
+            Some(Input::Repeat(request)) => {
+                let id = request.id.clone();
+                words
+                    .retaken
+                    .extend(blotter.submit(line, clock, request).is_ok_and(|(_, is_new)| is_new).then_some(id));
             }
             Some(Input::Stop(id)) => self.stop = blotter.stop_retrying(line, &id).ok(),
             None => {}

@@ -29,12 +29,13 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use rig::{Program, Rig};
 
-use crate::{Blotter, Listing, OrderRequest};
+use crate::{Listing, OrderRequest};
 
 /// The schedules in one venue.
 const DAEMONS: u32 = 40;
 const STEP_MS: u64 = 40;
 const STEPS_IN_A_SLOT: u64 = 1000 / STEP_MS;
+const REPEAT_STEPS: u64 = 11;
 const TROUBLED_SLOTS: u64 = 70;
 /// After those, how long a daemon is watched, and how long it may take to put everything right.
 const WATCHED_SLOTS: u64 = 15;
@@ -124,6 +125,7 @@ impl Venue {
     fn new(seed: u64) -> Self {
         let (mut dice, traders) = (ChaCha8Rng::seed_from_u64(seed), rig::TRADERS + DAEMONS);
         let mut rig = Rig::with(Shape::for_peak(traders + 1, 1, 1, DAEMONS / 3).unwrap(), traders, Weather::FAIR);
+        rig.has_secrets = true;
         let lies: [Arc<AtomicU8>; 4] = Default::default();
         let retention_slots = *[4, 8, 300].choose(&mut dice).unwrap();
         for (machine, kind) in rig.relays.into_iter().zip(lies.clone()) {
@@ -207,14 +209,24 @@ impl Trader {
             limit: listing.cash(if dice.random_bool(0.8) { 1100 } else { 500 } + number),
             retry_slots: *RETRY_SLOTS.choose(dice).unwrap(),
         };
-        // A desk cannot keep an order apart from one with the same terms that its records have lost.
-        let is_known = |request: &OrderRequest| Blotter::find(&office.line, &request.id).is_ok();
-        let is_free = |last: &&OrderRequest| self.asked.iter().filter(|it| it.limit == last.limit).all(is_known);
-        if let Some(last) = self.asked.last().filter(is_free).filter(|_| dice.random_bool(0.4)) {
+        if let Some(last) = self.asked.last().filter(|_| dice.random_bool(0.4)) {
             (request.size, request.limit) = (last.size, last.limit.clone());
         }
         office.inputs.push_back(Input::Submit(request.clone()));
         self.asked.push(request);
+    }
+
+    /// Sends again the last requests that reached the market, whether or not the records still have them.
+    fn repeat(&mut self, rig: &Rig) {
+        let Daemon { trader, words, office: Some(office), .. } = &mut self.daemon else { return };
+        let backstage = rig.backstage();
+        let was_served = |(slot, order, _): &&(Slot, _, _)| {
+            backstage.nodes.served.get(&(*trader, *slot)).is_some_and(|(held, _)| held == order)
+                && backstage.verdict(*slot).is_some_and(|verdict| verdict.refusal().is_none())
+        };
+        for (.., id) in words.given.iter().rev().filter(was_served).take(2) {
+            office.inputs.extend(self.asked.iter().find(|it| it.id == *id).cloned().map(Input::Repeat));
+        }
     }
 
     fn trouble(&mut self, venue: &mut Venue) {
@@ -326,6 +338,9 @@ fn play(seed: u64) -> (Vec<String>, usize) {
             if step < peace {
                 trader.trouble(&mut venue);
                 trader.call(&listing);
+                if step % REPEAT_STEPS == 0 {
+                    trader.repeat(&venue.rig);
+                }
             } else if step == peace && !trader.daemon.has_archives {
                 let archives = venue.endpoints();
                 trader.daemon.start(&mut venue.rig, archives);

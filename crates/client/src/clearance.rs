@@ -1,0 +1,84 @@
+//! Why no two lives of a client put orders or quotes under one pad, whatever its disk, its clock and its relays do.
+//!
+//! A life that has just started can believe none of the three. So it sends only random words, until three receipts or a
+//! certified result hold some of them. No replay can fake that, and it shows that every earlier life had ended before
+//! that slot, `s`, closed. An earlier life cannot have got far beyond it:
+//!
+//! | it sent | only for a slot that | so for none |
+//! | --- | --- | --- |
+//! | quotes | had been announced, which takes the seal, or the close, of the slot before last | after `s + 1` |
+//! | an order | closed within three slots, by its [reckoning](crate::reckoning) | that closes much longer after it ended |
+//!
+//! From the slot after those, this life is **cleared**. Two lives can still send for one slot, but then one of the
+//! packets is random, and so is their difference.
+
+use std::time::Duration;
+
+use qm_market::Slot;
+use qm_primitives::{SMALL_CREW, Time};
+use qm_protocol::{ANNOUNCED_AHEAD, Schedule, Subject};
+
+use crate::client::report;
+use crate::inbox::count_receipts;
+use crate::words::unpadded;
+use crate::{Client, Declined, Out, Report};
+
+/// The least that a certificate may take to come, however short the slots are.
+const DELAY: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(crate) struct Clearance {
+    /// When this life began, by its clock.
+    pub born: Time,
+    /// How old it was when it made its first packets.
+    pub waited: Option<Duration>,
+    /// The first slot that may carry orders and quotes.
+    pub from: Option<Slot>,
+}
+
+/// How long before its close, by the reckoning, a slot may get an order. Every life must have the same.
+fn reach(schedule: Schedule) -> Duration {
+    schedule.slot_length() + DELAY.max(2 * schedule.slot_length())
+}
+
+impl Client {
+    /// Why another life may use this slot's pad, if it may.
+    pub(crate) fn shares_pad(&self, now: Time, schedule: Schedule, slot: Slot) -> Option<Declined> {
+        let is_early = schedule.close(slot) > self.reckoning.at(now) + reach(schedule);
+        if self.config.has_no_secrets {
+            None
+        } else if self.clearance.from.is_none_or(|from| slot < from) {
+            Some(Declined::Uncleared(slot))
+        } else {
+            (is_early && !self.wallet.traders.is_empty()).then_some(Declined::Early(slot))
+        }
+    }
+
+    pub(crate) fn awaits_clearance(&self) -> bool {
+        !self.config.has_no_secrets && self.clearance.from.is_none()
+    }
+
+    /// The journal may have an earlier life's words for the slot, and those do not count.
+    pub(crate) fn has_receipts_for_own_cover(&self, slot: Slot) -> bool {
+        let (Some(sent), Some(inbox)) = (self.sent.get(&slot), self.inboxes.get(&slot)) else { return false };
+        let Some(keys) = self.epochs.keys(sent.epoch) else { return false };
+        let tables = inbox.receipts(&self.places[Subject::Packets as usize]);
+        sent.words.iter().enumerate().any(|(trader, &words)| {
+            let is_own = |words| self.outbox.is_own_cover(trader, slot, unpadded(words, &keys.parties[trader], slot));
+            usize::from(count_receipts(&tables, trader, words)) >= SMALL_CREW && words.is_some_and(is_own)
+        })
+    }
+
+    /// An honest node has signed for a packet of this slot that this life made.
+    pub(crate) fn clear_after(&mut self, slot: Slot, out: &mut Out) {
+        let Some(schedule) = self.clock.map(|clock| clock.schedule) else { return };
+        let mut from = Slot(slot.0 + if self.wallet.makers.is_empty() { 1 } else { ANNOUNCED_AHEAD });
+        if !self.wallet.traders.is_empty() {
+            // A block may be dated half a slot ahead, and a reckoning with it.
+            let ended = schedule.close(slot) - self.clearance.waited.unwrap_or_default();
+            from = from.max(schedule.open_slot(ended + schedule.slot_length() / 2 + reach(schedule)));
+        }
+        self.clearance.from = Some(from);
+        out.push(report(Report::Cleared(from)));
+    }
+}

@@ -1,0 +1,132 @@
+//! No two lives put orders or quotes under one pad, whatever the disk, the clock and the relays do.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use qm_client::{Config, Report};
+use qm_market::{Account, Slot, Status, TraderId};
+use qm_protocol::{MemoryDisk, Message, PacketWords, ToRelay};
+use qm_sim::world::MachineId;
+
+use crate::rig::{MAKER, Rig, Tampering, buy};
+
+const TRADER: Account = Account::Trader(TraderId(0));
+
+/// One life's packets.
+type Packets = Arc<Mutex<BTreeMap<Slot, Message>>>;
+
+/// The slot and the first row of a packet.
+fn row(message: &Message) -> Option<(Slot, PacketWords)> {
+    match message {
+        Message::ToRelay(ToRelay::Packets(sent)) => Some((sent[0].slot, sent[0].words)),
+        Message::ToRelay(ToRelay::Quotes(sent)) => Some((sent[0].slot, sent[0].words[0])),
+        _ => None,
+    }
+}
+
+/// Starts a life with an empty disk, which has the same order or quotes for every slot. The relays drop its packets for
+/// any that are in `replayed`.
+fn live(rig: &mut Rig, machine: MachineId, account: Account, replayed: &Packets) -> Packets {
+    rig.has_secrets = true;
+    let secrets = if account == MAKER { rig.keyring.maker(0) } else { rig.keyring.trader(0) };
+    let client = rig.client(machine, vec![(account, secrets)], Config::default(), Some(&MemoryDisk::default()));
+    let (packets, replayed) = (Packets::default(), replayed.lock().unwrap().clone());
+    let seen = packets.clone();
+    let watch = move |message: Message| {
+        let Some((slot, _)) = row(&message) else { return vec![message] };
+        seen.lock().unwrap().insert(slot, message.clone());
+        vec![replayed.get(&slot).cloned().unwrap_or(message)]
+    };
+    rig.world.start(machine, Tampering(client, watch));
+    (0..40).filter(|_| account == TRADER).for_each(|slot| rig.order(machine, slot, buy(1)));
+    packets
+}
+
+fn machine_for(rig: &mut Rig, account: Account) -> MachineId {
+    if account == MAKER { rig.lone_maker() } else { rig.machine() }
+}
+
+/// Checks that the lives share some slots, and that no two of their packets differ by the little that two orders, or
+/// two quotes or none, would.
+#[track_caller]
+fn assert_random_differences(first: &Packets, second: &Packets) {
+    let (first, second) = (first.lock().unwrap(), second.lock().unwrap());
+    let pairs = Vec::from_iter(first.iter().filter_map(|(slot, one)| row(one).zip(row(second.get(slot)?))));
+    assert!(!pairs.is_empty());
+    for ((slot, one), (_, other)) in pairs {
+        assert!(one[2].abs_diff(other[2]) > 100, "slot {slot} has two secrets under one pad");
+    }
+}
+
+/// The slots in which the account's orders or quotes reached the market.
+fn served(rig: &Rig, machine: MachineId) -> Vec<u64> {
+    let is_served = |settled: &&qm_client::Settled| {
+        settled.traders.iter().any(|it| it.outcome.status == Status::Filled)
+            || settled.makers.iter().any(|it| it.quotes.is_some())
+    };
+    rig.settled(machine).into_iter().filter(is_served).map(|settled| settled.slot.0).collect()
+}
+
+#[test]
+fn a_life_that_follows_one_with_a_fast_clock_and_has_lost_its_disk_shows_nothing_and_soon_trades() {
+    for account in [TRADER, MAKER] {
+        for (fast_ms, ended_ms) in [(2400, -800), (2400, 200), (3400, -800), (4900, -600), (4900, 0), (4900, 450)] {
+            let mut rig = Rig::new();
+            let machine = machine_for(&mut rig, account);
+            let first = live(&mut rig, machine, account, &Packets::default());
+            rig.run_to(5, 0);
+            rig.world.set_skew(machine, 1000 * fast_ms);
+            rig.run_to(8, ended_ms);
+            assert!(served(&rig, machine).contains(&5));
+            rig.world.set_skew(machine, 0);
+            let second = live(&mut rig, machine, account, &Packets::default());
+            rig.run_to(17, 400);
+            assert_random_differences(&first, &second);
+            assert!(served(&rig, machine).contains(&17), "{:?}", served(&rig, machine));
+        }
+    }
+}
+
+/// The second venue is the first over again, which is all that relays can show a life whose clock has been set back.
+#[test]
+fn a_life_that_is_shown_an_earlier_ones_past_is_never_cleared() {
+    for account in [TRADER, MAKER] {
+        let mut lives = vec![Packets::default()];
+        for later_ms in [0, 1] {
+            let mut rig = Rig::new();
+            let machine = machine_for(&mut rig, account);
+            rig.run_for(later_ms);
+            lives.push(live(&mut rig, machine, account, &lives[lives.len() - 1]));
+            rig.run_to(12, 400);
+            assert!(served(&rig, machine).contains(&12));
+            let cleared = rig.picked(machine, |report| matches!(report, Report::Cleared(_)).then_some(()));
+            assert_eq!(cleared.len(), usize::from(later_ms == 0));
+        }
+        assert_random_differences(&lives[1], &lives[2]);
+    }
+}
+
+#[test]
+fn a_life_is_served_in_the_fifth_slot_after_its_start() {
+    for account in [TRADER, MAKER] {
+        for ms in [-900, -600, -300, 0] {
+            let mut rig = Rig::new();
+            let machine = machine_for(&mut rig, account);
+            rig.run_to(3, ms);
+            live(&mut rig, machine, account, &Packets::default());
+            rig.run_to(8, 400);
+            assert!(served(&rig, machine).contains(&8), "{:?}", served(&rig, machine));
+        }
+    }
+}
+
+#[test]
+fn a_trader_is_cleared_though_no_slot_has_a_result() {
+    let mut rig = Rig::new();
+    let machine = rig.machine();
+    rig.run_to(1, 400);
+    rig.backstage().nodes.conduct.stall = true;
+    live(&mut rig, machine, TRADER, &Packets::default());
+    rig.run_to(5, 400);
+    assert_eq!(rig.picked(machine, |report| matches!(report, Report::Cleared(_)).then_some(())).len(), 1);
+}
