@@ -9,6 +9,18 @@ The blocks' secret keys, which were our first fix, hid only the order of the blo
 
 **Tests.** `ties_among_an_owners_own_orders_do_not_name_one_trader_among_40000`, `ties_do_not_name_one_trader_among_100_to_one_account`, and on the circuit `what_spies_are_told_does_not_depend_on_which_honest_trader_asks`.
 The simulator cannot see the keys, so it accepts a slot if some order of its four lanes and three makers gives every outcome, report and balance.
+That is looser than it was, so `schedules_of_mixed_faults_give_the_one_right_answer_if_ties_have_no_keys` runs a tenth as many with no keys, and accepts one order.
+
+**A fresh attack,** by another hand, is in `matching/tests/market/learning.rs`. An owner rehearses for 1,000 slots with a known target, learns how its place lies among the owner's places and outcomes, and then scores every suspect for 3,000.
+It has 1, 300 or 2,000 accounts beside 100, 4,000 or 40,000 honest traders, and the slot is within its peak, one over, or flooded. Those 27 cases run on the plain matcher, and six of those with 100 on the circuit too.
+
+| | cases | the target was the best guess in | it stood out by, in standard deviations |
+| --- | ---: | ---: | --- |
+| as built | 33 | 0 | -1.6 to 1.7 |
+| without the keys | 9 | 9 | 43 to 237 |
+| without the coins, and with few seats | 9 | 7 | 8 to 71. One account did not find it among 4,000 or 40,000 |
+
+**What is left.** `a_tie_between_equal_keys_does_not_go_by_the_deal` is expected to fail. Longer keys would only make it rarer, and a third digit costs another product for each pair of lanes. That was not tried.
 
 **Cost,** together with [C2](C2-busy-names-a-trader.md). It needs a new genesis file.
 

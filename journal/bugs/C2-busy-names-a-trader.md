@@ -14,4 +14,4 @@ drawn faults too. The other schedules admit everybody and run out of lanes, as b
 
 **Cost.** See [C1](C1-ties-name-a-trader.md). No order is `busy` up to the peak, where one in 200 was. Just above it an eighth are, and some lanes stay empty.
 
-**What is left.** An owner with about as many accounts as the peak can test how many others asked. Three nodes that choose the coins can turn away any orders of a slot that is over its peak.
+**What is left.** An owner with about as many accounts as the peak can test how many others asked: `as_many_accounts_as_the_peak_cannot_tell_whether_anybody_else_asked` is expected to fail. Any venue that serves only so many tells that. Three nodes that choose the coins can turn away any orders of a slot that is over its peak.

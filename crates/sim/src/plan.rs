@@ -63,6 +63,8 @@ pub struct Plan {
     pub sliced_tapes: bool,
     /// Whether secret coins choose the orders of a slot that has too many, as in a real venue. That is slower.
     pub coins: bool,
+    /// Whether secret keys break ties, as in a real venue. Without them a slot has one right answer, which is demanded.
+    pub keys: bool,
     /// The shortest round that nodes send in stripes. The tiny market has none of the usual length.
     pub striped_from_words: usize,
     /// How many times a commitment may be opened. With few, proofs are soon guarded.
@@ -163,6 +165,7 @@ impl Plan {
             catch_all: false,
             sliced_tapes: false,
             coins: false,
+            keys: true,
             striped_from_words: STRIPED_FROM_WORDS,
             openings: Params::toy().openings,
             secure_proofs: false,
