@@ -18,5 +18,7 @@ And a peer that is listed by a name had no address until it had called, so a flo
 **What is left.** A flood from a listed peer's own address ends that peer's handshake if it makes over a thousand calls within its round trip: until a key is proved, nothing tells the calls apart. Strangers at a guest's own address, or at as many
 addresses as there are places, can keep it out. Dropping guests that have said nothing would only make them say something. These are expected to fail: `a_listed_peers_handshake_outlasts_a_flood_from_its_own_address`
 and `strangers_who_say_nothing_cannot_take_every_guests_place`.
+A flood from a thousand addresses still ends the first handshakes of a peer that calls from another address than it is listed at, or whose name has moved since it was looked up:
+`the_first_handshakes_of_a_peer_that_calls_from_an_unlisted_address_outlast_a_flood_from_many` is expected to fail too.
 
 **Tests.** `idle_connections_make_way_for_a_listed_peer`, and the first two in `callers.rs`. On real processes, `idle_connections_to_the_validators_do_not_get_a_node_fined_for_a_restart`.

@@ -85,4 +85,18 @@ mod tests {
         assert!(!grown(common.clone(), "false", 100_000).descends_from(&seen));
         assert!(!grown(signed(grown(common, "false", 3)), "false", 100_000).descends_from(&seen));
     }
+
+    /// Seats sign ever more rarely, so some marks are far older than the milestones around them.
+    #[test]
+    fn a_ledger_descends_from_all_that_it_has_been_whoever_signed_when() {
+        let (mut lineage, mut earlier) = (Lineage::default(), Vec::new());
+        for step in 0..3000u32 {
+            if step % 3 > 0 {
+                lineage = grown(lineage, "true", 1);
+            }
+            lineage.witness(NodeSet::ALL.iter().filter(|seat| step % 4u32.pow(seat.index() as u32) == 1).collect());
+            earlier.push(lineage.clone());
+            assert!(earlier.iter().all(|it| lineage.descends_from(it)), "after {step} steps");
+        }
+    }
 }

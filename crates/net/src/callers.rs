@@ -127,6 +127,13 @@ mod tests {
         assert!(lasts(true, |nth| Ipv4Addr::from_bits(nth).into()));
     }
 
+    /// A known issue: its calls may leave by another address, or its name may have moved since it was looked up.
+    #[test]
+    #[should_panic(expected = "a flood ends the peer's handshake")]
+    fn the_first_handshakes_of_a_peer_that_calls_from_an_unlisted_address_outlast_a_flood_from_many() {
+        assert!(lasts(false, |nth| Ipv4Addr::from_bits(nth).into()), "a flood ends the peer's handshake");
+    }
+
     /// A known issue: until a key is proved, nothing tells calls from one address apart.
     #[test]
     #[should_panic(expected = "a flood ends the peer's handshake")]
