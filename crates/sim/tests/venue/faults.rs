@@ -257,8 +257,7 @@ fn schedules_of_mixed_faults_keep_every_promise() {
 /// Some of them still refuse slots that they should not: see `docs/testing.md`.
 #[test]
 fn schedules_of_mixed_faults_keep_every_promise_when_slots_overlap() {
-    let once = [14, 89, 129, 134, 193, 194, 314, 424, 449, 463, 469];
-    let known = Vec::from_iter(once.map(|seed| (seed, 1)).into_iter().chain([(364, 5)]));
+    let known = [(129, 1), (134, 1), (194, 1), (364, 4), (424, 1), (449, 1), (463, 2)];
     schedules_keep_every_promise(Plan::drawn_with_costs, "--costs ", &known);
 }
 
