@@ -13,6 +13,6 @@ A release that makes a node a tenth of a second slower to start or report a job 
 and is then refused though it is harmless.
 
 **What is left.** A test shows only what it runs. These nodes do no join, rerun, inquiry, triple's run or change of epoch, and no maker sends. No slashing can be undone: by the evidence alone,
-a node on a bad release is one that computes wrongly.
+a node on a bad release is one that computes wrongly. `the_nodes_do_every_kind_of_job` is expected to fail.
 
 **Tests.** `the_known_answers_run_the_nodes_own_code`, and `a_build_whose_nodes_make_something_else_is_caught_by_nodes_alone`.

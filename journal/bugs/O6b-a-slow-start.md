@@ -10,3 +10,5 @@
 A restart now takes under 0.01 s of a core before it reads its key, where it took 0.5 s.
 
 **Tests.** `a_node_that_restarts_does_not_spend_its_tolerance_on_a_test_that_it_has_passed`, and `a_new_program_can_pass_its_test_before_it_is_started`. The test of changed labels starts every changed program in a folder in which the true one has passed.
+
+**What is left.** `nor_does_a_new_program_that_is_started_at_once` is expected to fail.

@@ -199,3 +199,32 @@ impl Rehearsal {
 fn from_validator(block: &FinalBlock) -> Event<Note> {
     Event::Message(VALIDATOR, Message::Ledger(LedgerMessage::Block(block.clone())))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// K25, a known issue.
+    #[test]
+    #[should_panic(expected = "a release that changes only those would pass")]
+    fn the_nodes_do_every_kind_of_job() {
+        let mut rehearsal = Rehearsal::new(&crate::script::act()).expect("it has keys");
+        let mut tasks = Vec::new();
+        for _ in 0..MOST_BLOCKS {
+            rehearsal.send_packets().and_then(|()| rehearsal.settle()).expect("they come to rest");
+            rehearsal.next_block();
+            tasks.extend(rehearsal.stage.ledger.jobs().map(|work| work.job.task.clone()));
+            if rehearsal.stage.ledger.proved(LAST).is_some() {
+                break;
+            }
+        }
+        let has = |is_it: fn(&Task) -> bool| tasks.iter().any(is_it);
+        assert!(has(|it| matches!(it, Task::Run(_))) && has(|it| matches!(it, Task::Prove(_))));
+        assert!(
+            has(|it| matches!(it, Task::Join(_)))
+                && has(|it| matches!(it, Task::Rerun(_)))
+                && has(|it| matches!(it, Task::Inquire(_))),
+            "a release that changes only those would pass"
+        );
+    }
+}

@@ -183,7 +183,8 @@ fn a_node_that_cannot_get_the_state_has_its_whole_tolerance_too() {
     let mut bench = Bench::on(stage, MemoryDisk::default());
     bench.run_to(bench.close(8));
     bench.is_paused = true;
-    bench.run(10_000);
+    // The bench's links take no time, so this is with its receipt's way to the ledger.
+    bench.run(10_300);
     bench.is_paused = false;
     bench.run(3000);
     bench.assert_clean_record();
