@@ -15,7 +15,8 @@ So a stalled ledger must be read from the disks of enough validators to include 
 
 A second found that one validator could get round that. It played a dead ledger's blocks at their own pace, so the ledger seemed to move, and the command took it from wherever the validator chose.
 The last resort now takes from the validators only a ledger whose last block is newer than the command (`one_validator_cannot_pass_off_the_start_of_a_dead_ledger_as_a_moving_one`). That rests on the
-party's clock, which would have to be slow by all the time since the venue died. With a clock that is over five seconds fast, it takes `--ledger`. A copy without `consensus/`, where the last blocks are, counted among the three too, and no longer does.
+party's clock, which would have to be slow by all the time since the venue died (`nor_to_a_party_whose_clock_is_slow`, expected to fail). Validators that start after an outage with no node or relay
+date their blocks in the past, so their ledger is refused too, and it takes `--ledger`. With a clock that is over five seconds fast, it takes `--ledger`. A copy without `consensus/`, where the last blocks are, counted among the three too, and no longer does.
 
 **Not chosen.** The newest state on a node's disk is no test: it is written before the vote, and may never become final.
 

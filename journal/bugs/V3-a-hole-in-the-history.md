@@ -14,3 +14,4 @@ copied them. The slot's verdict was on no honest disk, so an order stayed `unkno
 A colleague that asks for the same block again is now sent the blocks: `a_validator_that_is_far_behind_catches_up_from_the_only_colleague_that_is_not`, in `validator/src/tests/chain.rs`.
 
 **Cost.** A validator that lacks blocks which have been pruned needs two colleagues to answer, and not one. It needs as many to vote.
+So if only one is ahead, and has pruned them, the others never catch up: `so_it_does_if_that_colleague_has_pruned_the_blocks` is expected to fail.

@@ -20,6 +20,8 @@ whose disks were old, two of them from backups, went on from there while the fou
 **What is left, and why.** A quorum with old disks still goes on if the venue had not opened on them, if the three nodes lack the later blocks too, or if one of the three is corrupt and proposes.
 All that it can read or hear is then just what it would after a power cut, with the fourth validator dead and four nodes down. The venue has to trade in that case, so it cannot wait in this one.
 `a_quorum_with_old_disks_waits_though_nobody_who_knows_better_is_up` shows it, and is expected to fail. A copy of the folder from before its first start has `founding` in it.
+A node also counts from the moment that its link is up, and not from when it has spoken. If no certificate has come before the third link, a leader proposes at once:
+`it_waits_for_what_those_nodes_have_to_show` is expected to fail.
 
 **What a review tried.** A `Seen` holds a validator back only with a quorum's signatures, so an honest validator has that block and the votes that finalise it.
 A hostile validator showed a restarted one its latest certificates, also those on which it had kept back its signature, and then fell silent. The three went on.

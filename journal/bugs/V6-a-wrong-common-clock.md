@@ -31,5 +31,5 @@ That costs 20 s of slots after a true step forward at most validators. With only
 **What no validator can know.** A wrong step that lasts, at a quorum and at three nodes, looks just like the correction of clocks that were all slow, which has to be followed within 30 s.
 So does a wrong clock at a start that the linked servers agree with, and one at a venue's first block. Short steps that the nodes take too, and clocks that are slewed, are not seen either.
 The only cure would be a ledger whose schedule can be moved back. That changes every role's reckoning of slots, and was not tried. These tests are expected to fail:
-`nor_does_an_hour_that_stays_on_the_clocks_of_the_validators_and_of_three_nodes_for_half_a_minute`, `nor_one_that_is_on_the_clocks_of_the_validators_and_of_the_only_relay_when_they_start`
-and `nor_one_that_is_on_their_clocks_for_the_first_block`.
+`nor_does_an_hour_that_stays_on_the_clocks_of_the_validators_and_of_three_nodes_for_half_a_minute`, `nor_one_that_is_on_the_clocks_of_the_validators_and_of_the_only_relay_when_they_start`,
+`nor_one_that_is_on_their_clocks_for_the_first_block` and `nor_do_clocks_that_are_slewed`.

@@ -12,3 +12,4 @@ An archive's record already did. And a validator removes nothing at its start: a
 in `validator/src/tests/chain.rs`.
 
 **Cost.** One more file, `data/venue`. A folder without it, or with a damaged one, is stamped at its next start.
+If that start has the wrong genesis file, it is not refused: `so_it_is_if_its_stamp_is_damaged` is expected to fail.

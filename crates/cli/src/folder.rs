@@ -223,4 +223,20 @@ mod tests {
         assert!(refusal.contains(&format!("holds the data of venue {}", hex::encode(first.id.0))), "{refusal}");
         folder.claim_data(&first).unwrap();
     }
+
+    /// A known issue. Nothing else is asked whose data it is.
+    #[test]
+    #[should_panic(expected = "it took another venue's data")]
+    fn so_it_is_if_its_stamp_is_damaged() {
+        let [first, second] = [1000, 2000].map(|slot_ms| Stage::new(|it| it.terms.slot_ms = slot_ms).venue);
+        let place = tempfile::tempdir().unwrap();
+        let folder = Folder(place.path().into());
+        folder.claim_data(&first).unwrap();
+        fs::create_dir(folder.data().join("ledger")).unwrap();
+        let stamp = folder.data().join(STAMP);
+        let mut bytes = fs::read(&stamp).unwrap();
+        *bytes.last_mut().unwrap() ^= 1;
+        fs::write(stamp, bytes).unwrap();
+        assert!(folder.claim_data(&second).is_err(), "it took another venue's data");
+    }
 }

@@ -320,10 +320,7 @@ mod tests {
         }
     }
 
-    #[tokio::test]
-    async fn one_validator_cannot_pass_off_the_start_of_a_dead_ledger_as_a_moving_one() {
-        let mut stage = Stage::opened();
-        stage.slots(8);
+    async fn assert_replay_is_refused(stage: Stage) {
         let address = TcpListener::bind("127.0.77.8:0").unwrap().local_addr().unwrap().to_string();
         let settings = Settings::taking_everything(stage.keyring.validator(0).identity, stage.venue.id);
         let replayer = Replayer { blocks: stage.blocks.clone().into(), due: None };
@@ -332,6 +329,24 @@ mod tests {
         let via = servers.map(|server| (server.address.clone(), address.clone())).collect();
         let read = read_whole_ledger(&stage.venue, via, &[], false).await.map(|ledger| ledger.next_verdict());
         assert!(read.is_err(), "it ends before {read:?}, and the ledger before {}", stage.ledger.next_verdict());
+    }
+
+    #[tokio::test]
+    async fn one_validator_cannot_pass_off_the_start_of_a_dead_ledger_as_a_moving_one() {
+        let mut stage = Stage::opened();
+        stage.slots(8);
+        assert_replay_is_refused(stage).await;
+    }
+
+    /// A known issue. By this party's clock, every block is new.
+    #[tokio::test]
+    #[should_panic(expected = "it ends before Ok")]
+    async fn nor_to_a_party_whose_clock_is_slow() {
+        let mut stage = Stage::new(|_| {});
+        stage.now = Time::now() + std::time::Duration::from_hours(24);
+        let mut stage = stage.open();
+        stage.slots(60);
+        assert_replay_is_refused(stage).await;
     }
 
     /// The one disk that is left is of the validator that had not signed for the last result. A trader has seen that

@@ -229,6 +229,24 @@ fn a_validator_that_is_far_behind_catches_up_from_the_only_colleague_that_is_not
     assert_eq!(bench.core(0).ledger().height(), height);
 }
 
+/// A known issue. That colleague has only a snapshot to offer, and none is taken on one word alone.
+#[test]
+#[should_panic(expected = "it never caught up")]
+fn so_it_does_if_that_colleague_has_pruned_the_blocks() {
+    let mut bench = bench(Some(1));
+    bench.run_until(|bench| bench.chain.len() > 3 * 2048 + 20);
+    follow(&mut bench, GUEST, 3, 1);
+    bench.run(SECOND);
+    assert!(heights(&bench, GUEST)[0].1, "it has the first block");
+    (0..3).for_each(|index| bench.kill(index));
+    bench.seats[0].disk = MemoryDisk::default();
+    bench.skip_to_tip(0);
+    let height = bench.chain.len() as u64;
+    bench.start(0);
+    bench.run(30 * SECOND);
+    assert_eq!(bench.core(0).ledger().height(), height, "it never caught up");
+}
+
 /// All are down, and then three start, with no node up.
 fn cold_start() -> Bench {
     let mut bench = Bench::new(&Stage::opened(), Config::default());
@@ -257,6 +275,27 @@ fn a_quorum_whose_disks_may_be_old_waits_for_the_other_validator_or_for_three_no
         bench.link(Peer::Node(qm_ledger::testing::node(seat)), true);
         assert_eq!(makes_blocks(&mut bench), is_enough);
     }
+}
+
+/// A known issue. A node counts from the moment that its link is up, and its certificate comes a little later.
+#[test]
+#[should_panic(expected = "a quorum went on from old disks")]
+fn it_waits_for_what_those_nodes_have_to_show() {
+    let mut lost = Bench::new(&Stage::opened(), Config::default());
+    follow(&mut lost, GUEST, 0, 1);
+    lost.run(3 * SECOND);
+    let Some((_, LedgerMessage::Block(last))) = lost.received[&GUEST].last() else { panic!() };
+
+    let mut bench = cold_start();
+    assert!(!makes_blocks(&mut bench));
+    let (height, nodes) = (bench.chain.len(), [0, 1, 2].map(qm_ledger::testing::node).map(Peer::Node));
+    nodes.into_iter().for_each(|node| bench.link(node, true));
+    bench.run(100 * MS);
+    for node in nodes {
+        bench.send(node, 0..3, Message::Ledger(LedgerMessage::Seen(last.certificate.clone())));
+    }
+    bench.run(5 * SECOND);
+    assert_eq!(bench.chain.len(), height, "a quorum went on from old disks");
 }
 
 #[test]

@@ -265,3 +265,15 @@ fn nor_one_that_is_on_their_clocks_for_the_first_block() {
     (0..4).for_each(|index| bench.start(index));
     assert_not_carried_ahead(bench);
 }
+
+/// They run half as fast again, and no step is reported.
+#[test]
+#[should_panic(expected = "the ledger's time was carried ahead")]
+fn nor_do_clocks_that_are_slewed() {
+    let mut bench = bench(&Stage::opened());
+    for _ in 0..700 {
+        bench.seats.iter_mut().for_each(|seat| seat.skew += 50);
+        bench.run(100 * MS);
+    }
+    assert_not_carried_ahead(bench);
+}

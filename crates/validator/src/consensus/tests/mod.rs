@@ -7,6 +7,7 @@ use std::time::SystemTime;
 
 use commonware_runtime::deterministic::{self, Context};
 use commonware_runtime::{Blob, Handle, Listener, Runner as _, Sink, Stream, Supervisor, WriteOptions};
+use commonware_storage::archive::{Archive as _, Identifier};
 use commonware_utils::sync::Mutex;
 use futures::StreamExt;
 
@@ -34,12 +35,18 @@ struct Record {
     distrusted: Option<usize>,
     /// The last header that validator 0 signs, if it is hostile.
     signs_up_to: Option<u64>,
+    /// The last block that validator 3's core stores, if it gets no further.
+    stores_up_to: Option<u64>,
 }
 
 impl Record {
     /// A hostile validator does not wait for certificates.
     fn stored_at(&self, index: usize) -> u64 {
-        if index == 0 && self.signs_up_to.is_some() { self.certified.max(self.given[0]) } else { self.certified }
+        match (index, self.signs_up_to, self.stores_up_to) {
+            (0, Some(_), _) => self.certified.max(self.given[0]),
+            (3, _, Some(last)) => last,
+            _ => self.certified,
+        }
     }
 }
 
@@ -545,6 +552,33 @@ fn a_validator_that_catches_up_is_given_no_block_that_is_not_on_its_disk() {
         venue.boot(3, "unsynced");
         venue.blocks_in(3 * SECOND).await;
         assert_eq!(venue.record.lock().given[3], given);
+    });
+}
+
+/// What is left of V4. It has signed for blocks that its core has not stored, so they are only in consensus's files.
+#[test]
+#[should_panic(expected = "the blocks that it signed are not on its disk")]
+fn a_validator_that_restarts_beside_a_moving_ledger_keeps_the_blocks_that_it_signed() {
+    with_venue(|mut venue| async move {
+        let stored = venue.record.lock().certified;
+        venue.record.lock().stores_up_to = Some(stored);
+        assert!(venue.blocks_in(SECOND / 4).await > 0);
+        venue.kill(3).await;
+        let signed = venue.record.lock().given[3];
+        let has_block = async |context: &Context| {
+            let partitions = Partitions::new("first3");
+            let blocks = partitions.archive::<_, Entry<u64>>(context.child("reader"), "blocks", ()).await.unwrap();
+            blocks.get(Identifier::Index(signed)).await.unwrap().is_some()
+        };
+        assert!(signed > stored && has_block(&venue.context).await);
+        // The others prune them meanwhile. Otherwise it would fetch them again within moments.
+        while venue.record.lock().certified < KEPT_BLOCKS + 3 * storage::ITEMS_PER_SECTION.get() {
+            assert!(venue.blocks_in(2 * SECOND).await > 0);
+        }
+        venue.boot(3, "first");
+        venue.blocks_in(3 * SECOND).await;
+        venue.kill(3).await;
+        assert!(has_block(&venue.context).await, "the blocks that it signed are not on its disk");
     });
 }
 
