@@ -380,9 +380,8 @@ fn every_word_that_a_caller_is_given_is_what_the_ledger_settled() {
     assert!(fills.iter().sum::<usize>() >= DAEMONS as usize * fills.len(), "too few fills to show much: {fills:?}");
 }
 
-/// D5, a known issue: the one of 10,000 schedules that fails.
+/// Two lives of trader 41 send for one slot, and the ledger has the packet that the journal lacks.
 #[test]
-#[should_panic(expected = "that this client did not send")]
 fn no_daemon_takes_its_own_packet_for_anothers() {
     let (broken, _) = play(66);
     assert!(broken.is_empty(), "{broken:#?}");
