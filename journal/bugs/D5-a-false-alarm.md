@@ -4,8 +4,12 @@
 
 **Cause.** Two lives of a client can [send for one slot](C3-a-pad-used-twice.md), though never two orders. A client that remembered a packet took any other in that slot for a stranger's, without looking at its salt.
 
-**Fix.** Another packet is the client's own if it has the client's salt. The exception is an order in a slot for which this life is cleared, as no earlier life can have sent that.
+**Fix.** Other cover is the client's own if it has the client's salt. Another order still raises the alarm.
 
-**Cost.** A thief who has a copy of the journal as well as the keys now raises no alarm by cover, nor by an order in a slot from before the daemon's last start. In those slots a forged packet passes once in 2^18 tries.
+**A fix that failed.** At first an order with that salt passed too, until the life was cleared. But a thief who had the keys and the journal could send first in every slot, keep the life from being cleared, and trade with no alarm.
+
+**Cost.** Such a thief now raises no alarm by cover alone.
+
+**What is left,** by reading, and with no test. The alarm is still false if the earlier life's packet was an order, or if the later life has an empty folder, and so another salt key.
 
 **Test.** `no_daemon_takes_its_own_packet_for_anothers` plays that venue. It fails without the fix.

@@ -13,6 +13,9 @@ So does `--sieges --main-job 719`, **which a test held, and which passed at f295
 | the first candidate's proof keeps its priority if it starts after half the deadline | three: the second candidate's proof is now the late one | one slot | siege 719 still loses three |
 | any candidate's proof does, after two fifths of the deadline | none | three | `--sieges --costs 750139` refuses eight slots in place of five |
 
+**Siege 719 may have another cause.** Its proof dies as the saboteur stalls it, and stays open until the deadline though a member has complained. Since 5a8f6ea, `is_overdue` waits longer when only one member has.
+Whether the old wait would save the third slot has not been tried. If so, this is a new bug.
+
 A worker's priority is fixed when it starts. The next thing to try is to raise a proof's when its slot becomes the first.
 
 **Tests.** `a_triple_that_starts_late_does_not_lose_its_whole_chain` is expected to fail. So is `a_saboteur_among_three_costs_no_more_than_it_may`, which has siege 719 with the plan and the check that it had.
