@@ -13,5 +13,10 @@ copied them. The slot's verdict was on no honest disk, so an order stayed `unkno
 **What that broke.** With three validators put back from backups, the fourth offered them its snapshot for ever, in place of the blocks, and they never took it. The ledger stayed down.
 A colleague that asks for the same block again is now sent the blocks: `a_validator_that_is_far_behind_catches_up_from_the_only_colleague_that_is_not`, in `validator/src/tests/chain.rs`.
 
-**Cost.** A validator that lacks blocks which have been pruned needs two colleagues to answer, and not one. It needs as many to vote.
-So if only one is ahead, and has pruned them, the others never catch up: `so_it_does_if_that_colleague_has_pruned_the_blocks` is expected to fail.
+**If that colleague had pruned them,** the others still never caught up. To take one word after a mere wait would have opened the hole again, to a hostile validator that outwaits a partition.
+But nobody signs a block that is more than 256 beyond those that it has stored. So a certificate that far beyond a snapshot proves that honest validators have stored all that led to it, and one offer is then taken
+if nothing else has helped for 3 s. A validator offers its newest snapshot first and then its oldest, and never prunes so far that those are closer than that.
+`so_it_does_if_that_colleague_has_pruned_the_blocks` was expected to fail. `one_colleagues_latest_snapshot_is_never_taken_however_often_it_is_offered` keeps the hole shut.
+
+**Cost.** Those 3 s. At least 256 blocks are kept before the newest snapshot, whatever `keep_gb` says.
+If the only colleague that is ahead has itself just come back from an empty disk, and has fewer blocks than that, its `ledger/` must be copied to the others by hand.

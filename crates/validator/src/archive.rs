@@ -15,6 +15,7 @@ use qm_ledger::CHECKPOINT_SLOTS;
 use qm_primitives::{Time, encode};
 use qm_protocol::{Action, Bulletin, Core, Disk, Event, FinalBlock, Peer, Snapshot, Verdict, disk_trouble};
 
+use crate::ordering::UNSTORED_BLOCKS;
 use crate::{Config, Note};
 
 const BLOCKS: &str = "blocks-";
@@ -112,13 +113,18 @@ impl Archive {
         self.disk.write(&name(kind, height, file), bytes).map(|()| file)
     }
 
-    /// Drops all that comes before the oldest snapshot that is still wanted.
+    /// Drops all that comes before the oldest snapshot that is still wanted. That one is so far from the newest that a
+    /// colleague can take it on this validator's word alone.
     fn prune(&mut self) -> io::Result<()> {
         let most = usize::try_from(self.config.keep_slots.div_ceil(CHECKPOINT_SLOTS)).unwrap_or(usize::MAX);
         let (mut bytes, mut end, mut oldest) = (0, u64::MAX, None);
+        let newest = self.snapshots.last_key_value().map_or(0, |(&height, _)| height);
         for (nth, (&height, snapshot)) in self.snapshots.iter().rev().enumerate() {
             bytes += snapshot.bytes + self.blocks.range(height + 1..=end).map(|(_, file)| file.bytes).sum::<u64>();
-            if nth >= LEAST_SNAPSHOTS && (nth > most || bytes > self.config.keep_bytes) {
+            if nth >= LEAST_SNAPSHOTS
+                && newest - end >= UNSTORED_BLOCKS
+                && (nth > most || bytes > self.config.keep_bytes)
+            {
                 oldest = Some(end);
                 break;
             }

@@ -1,13 +1,17 @@
 //! All that passes between a validator's core and whatever orders its blocks.
 //!
 //! In a real process that is [`crate::consensus`]. The simulator puts a seeded service in its place, which has to keep
-//! three promises:
+//! four promises:
 //! - Every validator is given the same block at each height, and a quorum found that block sound.
 //! - A [`Request::Final`] block is durable. After a restart it is given again, unless [`Reply::Stored`] covered it.
 //! - It may skip blocks that a quorum has certified. The core then fetches them from its peers.
+//! - No block is given that is more than `UNSTORED_BLOCKS` beyond the last that the core has stored.
 
 use std::sync::Arc;
 use std::time::Duration;
+
+/// How many blocks that it has not stored the core may be given, and so may have signed.
+pub(crate) const UNSTORED_BLOCKS: u64 = 256;
 
 /// What the ordering service asks of the core. A request may be abandoned without notice.
 #[derive(Clone, Debug)]

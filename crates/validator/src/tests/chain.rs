@@ -229,9 +229,8 @@ fn a_validator_that_is_far_behind_catches_up_from_the_only_colleague_that_is_not
     assert_eq!(bench.core(0).ledger().height(), height);
 }
 
-/// A known issue. That colleague has only a snapshot to offer, and none is taken on one word alone.
+/// That colleague has only snapshots to offer.
 #[test]
-#[should_panic(expected = "it never caught up")]
 fn so_it_does_if_that_colleague_has_pruned_the_blocks() {
     let mut bench = bench(Some(1));
     bench.run_until(|bench| bench.chain.len() > 3 * 2048 + 20);
@@ -245,6 +244,24 @@ fn so_it_does_if_that_colleague_has_pruned_the_blocks() {
     bench.start(0);
     bench.run(30 * SECOND);
     assert_eq!(bench.core(0).ledger().height(), height, "it never caught up");
+}
+
+/// It may be alone in having the certificates of the last blocks before it.
+#[test]
+fn one_colleagues_latest_snapshot_is_never_taken_however_often_it_is_offered() {
+    let mut ahead = bench(None);
+    ahead.run_until(|bench| !bench.seats[0].disk.list("snapshot").unwrap().is_empty());
+    follow(&mut ahead, GUEST, 0, 0);
+    ahead.run(SECOND);
+    let (_, snapshot) = ahead.received.remove(&GUEST).unwrap().remove(0);
+
+    let mut bench = bench(None);
+    (1..4).for_each(|index| bench.kill(index));
+    for _ in 0..30 {
+        bench.send(Peer::Validator(ValidatorId(3)), [0], Message::Ledger(snapshot.clone()));
+        bench.run(SECOND);
+    }
+    assert_eq!(bench.core(0).ledger().height(), 0);
 }
 
 /// All are down, and then three start, with no node up.
