@@ -19,8 +19,8 @@ only certified blocks. It is the commands that must refuse such a ledger (M4), a
 **What a review found.** A validator that was catching up was given blocks out of turn (V1) from the library's write buffer, and signed them while their sync was still under way.
 They now wait for it (`consensus/synced.rs`): `a_validator_that_catches_up_is_given_no_block_that_is_not_on_its_disk`, which fails without the wait. That costs one sync for each batch of such blocks.
 
-A validator that restarts beside a moving ledger throws `consensus/` away, and has the blocks that it had signed last only once it has fetched them again. A quorum has by then finalised later ones without it.
-`a_validator_that_restarts_beside_a_moving_ledger_keeps_the_blocks_that_it_signed` shows it, and is expected to fail.
+A validator that restarted beside a moving ledger threw all of `consensus/` away, and had the blocks that it had signed last only once it had fetched them again.
+Only its votes had to go. It now keeps the rest, unless that is damaged, and prunes a block only once `ledger/` is beyond it. `a_validator_that_restarts_beside_a_moving_ledger_keeps_the_blocks_that_it_signed` was expected to fail.
 
 **Test.** `a_block_that_anybody_has_been_shown_is_on_the_disk_of_each_of_its_signers`, in `validator/tests/loopback.rs`. It fails if only `ledger/` is read.
 

@@ -47,6 +47,8 @@ struct State<B> {
     unstored: VecDeque<(u64, Exact)>,
     /// The highest block known to be final.
     tip: Option<u64>,
+    /// The view of its finalization.
+    tip_view: u64,
     /// The heights after `delivered` that are known to have finalizations of their own.
     finalized: BTreeSet<u64>,
     delivered: u64,
@@ -88,6 +90,7 @@ impl<B: Payload> Desk<B> {
             open: BTreeMap::new(),
             unstored: VecDeque::new(),
             tip: None,
+            tip_view: 0,
             finalized: BTreeSet::new(),
             delivered: 0,
             stored: 0,
@@ -135,7 +138,7 @@ impl<B: Payload> Desk<B> {
         let mut state = self.0.lock();
         state.unstored.clear();
         state.finalized.clear();
-        (state.tip, state.delivered, state.voted_at) = (None, 0, None);
+        (state.tip, state.tip_view, state.delivered, state.voted_at) = (None, 0, 0, None);
     }
 
     /// Of the blocks with finalizations of their own that have not been delivered, the last up to `height`, and the next.
@@ -155,9 +158,10 @@ impl<B: Payload> Desk<B> {
         (state.delivered, state.stored)
     }
 
-    pub(super) fn is_caught_up(&self) -> bool {
+    /// Whether the core has the last block that is known to be final, and that is from this view or a later one.
+    pub(super) fn is_caught_up(&self, view: u64) -> bool {
         let state = self.0.lock();
-        state.tip.is_some_and(|tip| tip <= state.known())
+        state.tip_view >= view && state.tip.is_some_and(|tip| tip <= state.known())
     }
 
     async fn ask(&self, request: impl FnOnce(u64) -> Request<B>) -> Option<Reply<B>> {
@@ -220,7 +224,8 @@ impl<B: Payload> Reporter for Desk<B> {
     fn report(&mut self, update: Self::Activity) -> Feedback {
         let mut state = self.0.lock();
         match update {
-            Update::Tip(_, height, _) => {
+            Update::Tip(round, height, _) => {
+                state.tip_view = state.tip_view.max(round.view().get());
                 state.tip = state.tip.max(Some(height.get()));
                 state.finalized.insert(height.get());
             }

@@ -6,7 +6,7 @@
 //! signed that had one for `v - 2` on disk. One of those signers has answered, so it has never voted above `c + 2`.
 //!
 //! **Afresh.** If the others go on to finalise view `c + 2` or a later one, every vote that it ever cast is in the
-//! past. It throws its consensus files away, and starts from that finalization. This takes a few blocks.
+//! past. It throws its journal away, and starts from that finalization. This takes a few blocks.
 //!
 //! **From the journal.** If they make no progress they need it: all have lost power, say, or another is dead. It then
 //! goes on from its journal, which stops it from contradicting any vote that is in it, but only if no peer can show a
@@ -47,7 +47,7 @@ const LONG_PATIENCE: Duration = Duration::from_millis(2500);
 pub(super) struct Entrance {
     /// It votes only in later views.
     pub floor: Option<Finalization<Scheme, Hash>>,
-    /// Whether its files are to be thrown away.
+    /// Whether its journal is to be thrown away.
     pub afresh: bool,
 }
 

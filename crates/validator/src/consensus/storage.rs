@@ -95,6 +95,11 @@ impl Partitions {
         ARCHIVES.iter().flat_map(|name| ARCHIVE_PARTS.map(|part| format!("{}-{name}-{part}", self.prefix)))
     }
 
+    /// Removes the journal alone. The final blocks may be the only copy of the last that this validator has signed.
+    pub async fn forget_votes<E: Runtime>(&self, context: &E) -> Result<(), Stopped> {
+        remove(context, &self.journal()).await
+    }
+
     /// Removes everything. The runtime cannot list partitions, so this names marshal's own; a test keeps that honest.
     pub async fn wipe<E: Runtime>(&self, context: &E) -> Result<(), Stopped> {
         let marshal = self.marshal();
@@ -102,11 +107,15 @@ impl Partitions {
         let parts = caches.iter().flat_map(|name| ARCHIVE_PARTS.map(|part| format!("{name}-{part}")));
         let rest = [self.journal(), format!("{marshal}-cache-metadata"), format!("{marshal}-application-metadata")];
         for partition in rest.into_iter().chain(self.final_blocks()).chain(parts).collect::<Vec<_>>() {
-            match context.remove(&partition, None).await {
-                Ok(()) | Err(commonware_runtime::Error::PartitionMissing(_)) => {}
-                Err(error) => return Err(failed(error)),
-            }
+            remove(context, &partition).await?;
         }
         Ok(())
+    }
+}
+
+async fn remove<E: Runtime>(context: &E, partition: &str) -> Result<(), Stopped> {
+    match context.remove(partition, None).await {
+        Ok(()) | Err(commonware_runtime::Error::PartitionMissing(_)) => Ok(()),
+        Err(error) => Err(failed(error)),
     }
 }

@@ -555,9 +555,8 @@ fn a_validator_that_catches_up_is_given_no_block_that_is_not_on_its_disk() {
     });
 }
 
-/// What is left of V4. It has signed for blocks that its core has not stored, so they are only in consensus's files.
+/// It has signed for blocks that its core has not stored, so they are only in consensus's files.
 #[test]
-#[should_panic(expected = "the blocks that it signed are not on its disk")]
 fn a_validator_that_restarts_beside_a_moving_ledger_keeps_the_blocks_that_it_signed() {
     with_venue(|mut venue| async move {
         let stored = venue.record.lock().certified;
