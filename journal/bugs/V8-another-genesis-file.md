@@ -11,5 +11,7 @@ An archive's record already did. And a validator removes nothing at its start: a
 **Tests.** `data_that_is_another_venues_is_refused_and_left_as_it_is`, in `cli/src/folder.rs`, and `a_file_that_cannot_be_read_for_once_costs_none_of_those_after_it`,
 in `validator/src/tests/chain.rs`.
 
-**Cost.** One more file, `data/venue`. A folder without it, or with a damaged one, is stamped at its next start.
-If that start has the wrong genesis file, it is not refused: `so_it_is_if_its_stamp_is_damaged` is expected to fail.
+**A damaged stamp** read as none, so a start with the wrong genesis file was not refused. To refuse every damaged stamp would have made one bad sector need an operator. So the id is now in the file's name, and
+what the file holds is never read: `so_it_is_if_its_stamp_is_damaged`, which was expected to fail, and now tries three kinds of damage.
+
+**Cost.** One more file, `data/venue-ID`. To delete it is to say that the data is whichever venue's the next start names.

@@ -14,8 +14,8 @@ use qm_selftest::Extent;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-/// The file in `data/` that names the venue whose data it is.
-const STAMP: &str = "venue";
+/// How the file in `data/` starts whose name says whose data it is. No damage to what it holds can change that.
+const STAMP: &str = "venue-";
 /// The file beside `data/` without which a validator never helps to make a first block.
 const FOUNDING: &str = "founding";
 /// The file beside `data/` that names the program and the genesis file that last passed the self-test here.
@@ -156,19 +156,19 @@ impl Folder {
             format!("cannot make {}: check its folder's owner, and the room on the disk", data.display())
         })?;
         let disk = FolderDisk::inspect(&data)?;
-        match disk.read(STAMP)? {
-            Some(stamp) if stamp == venue.id.0 => return Ok(()),
-            Some(stamp) => ensure!(
-                disk.list("")? == [STAMP],
+        let (own, stamps) = (format!("{STAMP}{}", hex::encode(venue.id.0)), disk.list(STAMP)?);
+        for other in stamps.iter().filter(|&stamp| *stamp != own) {
+            ensure!(
+                disk.list("")? == stamps,
                 "{} holds the data of venue {}, and the genesis file is that of venue {}. Put the right genesis file \
                  back, or give the new venue a folder of its own",
                 data.display(),
-                hex::encode(stamp),
+                &other[STAMP.len()..],
                 hex::encode(venue.id.0)
-            ),
-            None => {}
+            );
+            disk.remove(other)?;
         }
-        Ok(disk.write(STAMP, &venue.id.0)?)
+        if stamps.contains(&own) { Ok(()) } else { Ok(disk.write(&own, &[])?) }
     }
 
     /// Marks a new validator's folder.
@@ -224,19 +224,20 @@ mod tests {
         folder.claim_data(&first).unwrap();
     }
 
-    /// A known issue. Nothing else is asked whose data it is.
     #[test]
-    #[should_panic(expected = "it took another venue's data")]
     fn so_it_is_if_its_stamp_is_damaged() {
         let [first, second] = [1000, 2000].map(|slot_ms| Stage::new(|it| it.terms.slot_ms = slot_ms).venue);
         let place = tempfile::tempdir().unwrap();
         let folder = Folder(place.path().into());
         folder.claim_data(&first).unwrap();
+        let stamp = fs::read_dir(folder.data()).unwrap().next().unwrap().unwrap().path();
         fs::create_dir(folder.data().join("ledger")).unwrap();
-        let stamp = folder.data().join(STAMP);
         let mut bytes = fs::read(&stamp).unwrap();
         *bytes.last_mut().unwrap() ^= 1;
-        fs::write(stamp, bytes).unwrap();
-        assert!(folder.claim_data(&second).is_err(), "it took another venue's data");
+        for damaged in [bytes, vec![0; 64], Vec::new()] {
+            fs::write(&stamp, damaged).unwrap();
+            assert!(folder.claim_data(&second).is_err(), "it took another venue's data");
+            folder.claim_data(&first).unwrap();
+        }
     }
 }
