@@ -181,6 +181,8 @@ impl Ledger {
         // The operators of a halted venue owe nothing, and may switch their nodes off.
         if safety.halt().is_none() {
             accountability.take_attendance(cx, safety, seal, out);
+        } else {
+            accountability.beat_alone(cx);
         }
         self.with_scheduler(|scheduler, ledger| scheduler.on_seal(ledger, seal));
     }

@@ -1,12 +1,10 @@
 //! Open bugs in what costs a bond. Each test asks for what is promised, and is expected to fail. The README lists them.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use qm_ledger::testing::{Stage, node, nodes};
-use qm_market::Slot;
 use qm_primitives::NodeSet;
-use qm_protocol::{Accusation, Command, Failure, Says};
+use qm_protocol::{Failure, Says};
 
 use crate::*;
 
@@ -116,20 +114,4 @@ fn a_dead_node_pays_though_the_ledger_has_an_outage_every_few_tolerances() {
         stage.slots(7);
     }
     assert_is_fined(&stage);
-}
-
-/// K10's cost. A halted venue has no beats.
-#[test]
-#[should_panic(expected = "its bond is locked for ever")]
-fn a_replaced_operators_bond_is_released_though_the_venue_halts() {
-    let mut stage = Stage::new(|it| it.terms.tolerance_slots = 2).open();
-    let false_proof = Arc::new(Accusation::FalseProof(stage.false_proofs(Slot(0)).remove(0)));
-    let newcomer = stage.keyring.node(7);
-    stage.block(vec![stage.instruct(Command::NewEpoch(vec![(node(6), newcomer.operator("new:1"))]), &[newcomer])]);
-    stage.slots(30);
-    stage.block([0, 2].map(|validator| stage.finding(validator, &false_proof, true)).into());
-    let bond = |stage: &Stage| stage.ledger.bond_of(FIRST, node(6)).unwrap().clone();
-    assert!(stage.ledger.halt().is_some() && bond(&stage).left > 0 && !bond(&stage).released);
-    stage.slots(250);
-    assert!(bond(&stage).released, "its bond is locked for ever");
 }
