@@ -17,9 +17,14 @@ whose disks were old, two of them from backups, went on from there while the fou
 - In a venue that has opened, a validator that starts proposes nothing until three nodes are linked, or all its colleagues have no more than it has, or one that is past this wait proposes:
   `a_quorum_whose_disks_may_be_old_waits_for_the_other_validator_or_for_three_nodes`.
 
-**What is left, and why.** A quorum with old disks still goes on if the venue had not opened on them, if the three nodes lack the later blocks too, or if one of the three is corrupt and proposes.
-All that it can read or hear is then just what it would after a power cut, with the fourth validator dead and four nodes down. The venue has to trade in that case, so it cannot wait in this one.
-`a_quorum_with_old_disks_waits_though_nobody_who_knows_better_is_up` shows it, and is expected to fail. A copy of the folder from before its first start has `founding` in it.
+**What that still left.** A quorum with old disks went on if the venue had not opened on them, if the three nodes lacked the later blocks too, or if one of the three was corrupt and proposed.
+All that it can read or hear is then just what it would after a power cut, with the fourth validator dead. So it now waits in both cases, and a person tells them apart. A validator goes on from its journal only if every
+colleague has answered, or more have kept running than can be corrupt, or its operator has made the file `vouched` (`consensus/rejoin.rs`). That file is good for one start.
+`a_quorum_with_old_disks_waits_though_nobody_who_knows_better_is_up` was expected to fail, and `one_colleagues_word_does_not_end_that_wait_and_the_last_validators_or_the_operators_does` is new.
+Five tests that restart three validators with the fourth dead asked for the opposite, and now give that word.
+
+If every honest validator that had a block has lost it, none can know. Only the followers' certificates help then. A copy of the folder from before its first start has `founding` in it.
+
 A node also counts from the moment that its link is up, and not from when it has spoken. If no certificate has come before the third link, a leader proposes at once:
 `it_waits_for_what_those_nodes_have_to_show` is expected to fail.
 
@@ -29,6 +34,7 @@ A hostile validator showed a restarted one its latest certificates, also those o
 **Tests.** `validators_with_empty_disks_never_found_the_chain_again`, in `validator/src/consensus/tests`, and
 `validators_whose_disks_are_all_old_make_no_block_in_place_of_one_that_a_follower_has`, in `validator/src/tests/chain.rs`.
 
-**Cost.** A new message, `Seen`. A cold start with one validator down takes 1.75 s longer. A validator must be able to write in its own folder, once.
+**Cost.** If two or more validators restart while another is down, or is corrupt and keeps silent, the ledger stays down until that one answers or their operators vouch.
+A new message, `Seen`. A cold start with one validator down takes 1.75 s longer. A validator must be able to write in its own folder, once.
 After a cold start with one validator down, there is no block, and so no refusal, until three nodes are up. A node's mark has a new format, and is up to 4 KB longer.
 Whoever has a certificate from a second history that is longer than the true one can hold up the validators that it is shown to, until they restart. A node that followed that history does so until its mark is deleted.

@@ -18,6 +18,8 @@ use zeroize::Zeroizing;
 const STAMP: &str = "venue-";
 /// The file beside `data/` without which a validator never helps to make a first block.
 const FOUNDING: &str = "founding";
+/// The file beside `data/` that is a validator's operator's word that `data/` is its own and the latest.
+const VOUCHED: &str = "vouched";
 /// The file beside `data/` that names the program and the genesis file that last passed the self-test here.
 const TESTED: &str = "tested";
 
@@ -184,8 +186,23 @@ impl Folder {
 
     /// From now on, an empty `data/` is a lost one.
     pub fn end_founding(&self) -> Result<()> {
-        let path = self.0.join(FOUNDING);
-        let removed = fs::remove_file(&path).and_then(|()| File::open(&self.0)?.sync_all());
+        self.remove_word(FOUNDING)
+    }
+
+    /// Whether the validator may go on from its `data/` while a colleague that might have more is down.
+    pub fn is_vouched_for(&self) -> bool {
+        self.0.join(VOUCHED).exists()
+    }
+
+    /// That word was for one start.
+    pub fn end_vouching(&self) -> Result<()> {
+        self.remove_word(VOUCHED)
+    }
+
+    fn remove_word(&self, name: &str) -> Result<()> {
+        let path = self.0.join(name);
+        let removed = fs::remove_file(&path).or_else(|error| if path.exists() { Err(error) } else { Ok(()) });
+        let removed = removed.and_then(|()| File::open(&self.0)?.sync_all());
         removed.with_context(|| format!("cannot remove {}: a validator must be able to, once", path.display()))
     }
 }

@@ -153,14 +153,18 @@ impl Server {
             keep_bytes,
             recover: self.config.recover,
             founding: self.folder.is_founding(),
+            vouched: self.folder.is_vouched_for(),
         };
-        let mut is_founding = config.founding;
+        let (mut is_founding, mut is_vouched_for) = (config.founding, config.vouched);
         let mut process =
             qm_validator::Process::start(venue, &self.secrets, &self.folder.data(), config, self.settings)?;
         loop {
             let (height, standing) = process.stored().await?;
             if height > 0 && std::mem::take(&mut is_founding) {
                 self.folder.end_founding()?;
+            }
+            if standing.is_voting && std::mem::take(&mut is_vouched_for) {
+                self.folder.end_vouching()?;
             }
             let readings = [
                 ("voting", "Whether this validator takes part in consensus", standing.is_voting.into()),

@@ -91,6 +91,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             partition: "bench".into(),
             damaged: false,
             founding: true,
+            vouched: false,
             recover: false,
             cut_off: Arc::new(|| false),
             meter: qm_net::Meter::default(),

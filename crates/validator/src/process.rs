@@ -62,7 +62,7 @@ impl Process {
         settings: Settings,
     ) -> Result<Self, ProcessError> {
         let disk = Arc::new(FolderDisk::open(folder.join(LEDGER))?);
-        let Config { recover, founding, .. } = config;
+        let Config { recover, founding, vouched, .. } = config;
         let core = Validator::new(venue.clone(), secrets.identity.clone(), disk, config)?;
         let validators = &venue.genesis.validators;
         let address = settings.listen.clone().unwrap_or_else(|| validators[usize::from(core.me.0)].address.clone());
@@ -82,6 +82,7 @@ impl Process {
             partition: PARTITION.into(),
             damaged: false,
             founding,
+            vouched,
             recover,
             cut_off: Arc::new(move || !cable.is_plugged()),
             meter: settings.meter.clone(),

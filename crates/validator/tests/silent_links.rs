@@ -70,6 +70,7 @@ async fn links_that_have_gone_silent_are_ended_and_dialled_again() {
             partition: "simplex".into(),
             damaged: false,
             founding: true,
+            vouched: false,
             recover: false,
             cut_off: Arc::new(|| false),
             meter: qm_net::Meter::default(),

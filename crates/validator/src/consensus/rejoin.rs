@@ -14,6 +14,10 @@
 //! old, so it first waits longer. An empty one needs peers that have been running all along, and so would know.
 //! Otherwise it waits, and the ledger with it, until a quorum can go on without it.
 //!
+//! **The disks of a quorum may all be old,** and to those validators that looks just like a power cut. So the second way
+//! also needs an answer from every peer, or from more that have been running all along than can be corrupt. Without
+//! that it takes its operator's word that its disk is its own and the latest.
+//!
 //! **At the founding** no journal holds anything, which is also how it looks when a quorum has lost its disks. So a
 //! validator takes part in the first views only if it is told, from outside its data, that it has never had a block.
 
@@ -43,6 +47,13 @@ const PATIENCE: Duration = Duration::from_millis(750);
 /// follower that is up has shown the core how far the ledger had got.
 const LONG_PATIENCE: Duration = Duration::from_millis(2500);
 
+/// What a validator is told from outside its data. [`super::Config`] says what each means.
+#[derive(Default)]
+pub(super) struct Word {
+    pub founding: bool,
+    pub vouched: bool,
+}
+
 /// Where a validator enters consensus.
 pub(super) struct Entrance {
     /// It votes only in later views.
@@ -68,10 +79,11 @@ impl<E: Runtime> Rejoin<E> {
         &mut self,
         mut context: E,
         journal: Option<Vec<Artifact<Scheme, Hash>>>,
-        founding: bool,
+        Word { founding, vouched }: Word,
     ) -> Entrance {
         let validators = self.scheme.participants().len();
-        let peers_needed = validators - (validators - 1) / 3 - 1;
+        let faulty = (validators - 1) / 3;
+        let peers_needed = validators - faulty - 1;
         let mut latest = self.witness.testify(None);
         let journal_view = latest.view();
         let mut answers: BTreeMap<Participant, Testimony> = BTreeMap::new();
@@ -108,23 +120,29 @@ impl<E: Runtime> Rejoin<E> {
             let afresh = latest.finalized_view() >= last_possible_vote;
             let witnesses = answers.values().filter(|answer| answer.watched).count();
             // The disks of all who have answered may be old together.
-            let is_unconfirmed = journal_view > 0 && witnesses == 0 && answers.len() + 1 < validators;
+            let is_unconfirmed = journal_view > 0 && witnesses <= faulty && answers.len() + 1 < validators;
             let patience = if journal_view + 1 < latest.view() || is_unconfirmed { LONG_PATIENCE } else { PATIENCE };
             let needed = context.current() >= still_since + patience;
             let trusted = journal.as_deref().is_some_and(|journal| {
                 let open = answers.values().flat_map(|answer| &answer.vote);
                 let mut open = open.filter(|vote| vote.view().get() > latest.finalized_view());
                 let is_new = founding && latest.finalized_view() == 0;
-                let vouched = !journal.is_empty() || is_new || witnesses >= peers_needed;
-                vouched && open.all(|vote| holds(journal, vote))
+                let is_accounted_for = !journal.is_empty() || is_new || witnesses >= peers_needed;
+                is_accounted_for && open.all(|vote| holds(journal, vote))
             });
-            if afresh || (needed && trusted) {
+            if afresh || (needed && trusted && (vouched || !is_unconfirmed)) {
                 tracing::info!(view = latest.finalized_view(), afresh, "entering consensus");
                 return Entrance { floor: latest.finalization, afresh };
             }
             if needed && context.current() >= next_alarm {
                 next_alarm = context.current() + ALARM_EVERY;
-                if latest.finalized_view() == 0 && !founding {
+                if trusted {
+                    tracing::error!(
+                        "the ledger is stalled, and a validator that does not answer may have more of it. Start every \
+                         one. If that cannot be done, and this one's data is its own and no backup, make a file \
+                         `vouched` in its folder and restart it"
+                    );
+                } else if latest.finalized_view() == 0 && !founding {
                     tracing::error!(
                         "neither this validator nor those that answer have the ledger, and it will not start another. \
                          Check that each has its data folder, and start any that are down"

@@ -60,6 +60,8 @@ struct Venue {
     boots: u8,
     /// Those that are booted from now on are told to recover.
     recover: bool,
+    /// Their operators vouch for their disks.
+    vouched: bool,
     /// If it is set, those that are booted are called through a proxy, which holds all back for so many milliseconds.
     delay_ms: Option<Arc<AtomicU64>>,
     /// The host at which one validator looks for another, if that is not the usual one.
@@ -77,6 +79,7 @@ impl Venue {
             fuse: Arc::default(),
             boots: 0,
             recover: false,
+            vouched: false,
             delay_ms: None,
             routes: BTreeMap::new(),
             desks: Default::default(),
@@ -117,6 +120,7 @@ impl Venue {
             partition: format!("{disk}{index}"),
             damaged: false,
             founding: disk == "first",
+            vouched: self.vouched,
             recover: self.recover,
             cut_off: Arc::new(move || cut.fetch_or(index == 2 && burns_out(), Ordering::Relaxed)),
             meter: qm_net::Meter::default(),
@@ -497,6 +501,7 @@ async fn restart_beside_a_hostile_validator(mut venue: Venue, run: u64) {
     venue.blocks_in(20 * SECOND).await;
     let blocks = venue.blocks_in(20 * SECOND).await;
     // Nor does it help to restart the three.
+    venue.vouched = true;
     for index in 1..4 {
         venue.kill(index).await;
         venue.boot(index, "first");
@@ -644,6 +649,7 @@ fn validators_with_empty_disks_never_found_the_chain_again() {
             venue.kill(index).await;
         }
         let asked = venue.record.lock().asked;
+        venue.vouched = true;
         (0..3).for_each(|index| venue.boot(index, "empty"));
         venue.blocks_in(10 * SECOND).await;
         assert_eq!(venue.record.lock().asked, asked);
@@ -657,10 +663,9 @@ fn validators_with_empty_disks_never_found_the_chain_again() {
     });
 }
 
-/// What is left of V5. To these three it looks just like a power cut after which the fourth stays down. These cores
-/// propose at once, as real ones do before the venue opens, or once three nodes are linked that know no better.
+/// To these three it looks just like a power cut after which the fourth stays down. These cores propose at once, as real
+/// ones do before the venue opens, or once three nodes are linked that know no better.
 #[test]
-#[should_panic(expected = "a quorum went on from old disks")]
 fn a_quorum_with_old_disks_waits_though_nobody_who_knows_better_is_up() {
     with_venue(|mut venue| async move {
         for index in 0..3 {
@@ -676,6 +681,32 @@ fn a_quorum_with_old_disks_waits_though_nobody_who_knows_better_is_up() {
         venue.blocks_in(10 * SECOND).await;
         assert_eq!(venue.record.lock().asked, asked, "a quorum went on from old disks");
     });
+}
+
+/// A corrupt one would say the same as this one, which has kept running.
+#[test]
+fn one_colleagues_word_does_not_end_that_wait_and_the_last_validators_or_the_operators_does() {
+    for by_operators in [false, true] {
+        with_venue(|mut venue| async move {
+            for index in 1..4 {
+                venue.kill(index).await;
+            }
+            (1..3).for_each(|index| venue.boot(index, "first"));
+            venue.blocks_in(SECOND).await;
+            assert_eq!(venue.blocks_in(10 * SECOND).await, 0);
+            if by_operators {
+                venue.vouched = true;
+                for index in 1..3 {
+                    venue.kill(index).await;
+                    venue.boot(index, "first");
+                }
+            } else {
+                venue.boot(3, "first");
+            }
+            venue.blocks_in(5 * SECOND).await;
+            venue.assert_takes_part(1).await;
+        });
+    }
 }
 
 #[test]
