@@ -25,8 +25,8 @@ Five tests that restart three validators with the fourth dead asked for the oppo
 
 If every honest validator that had a block has lost it, none can know. Only the followers' certificates help then. A copy of the folder from before its first start has `founding` in it.
 
-A node also counts from the moment that its link is up, and not from when it has spoken. If no certificate has come before the third link, a leader proposes at once:
-`it_waits_for_what_those_nodes_have_to_show` is expected to fail.
+A node also counted from the moment that its link was up, a little before its certificate came. It now counts once it has shown one, or after 3 s, as a node with an empty disk has none:
+`it_waits_for_what_those_nodes_have_to_show`, which was expected to fail.
 
 **What a review tried.** A `Seen` holds a validator back only with a quorum's signatures, so an honest validator has that block and the votes that finalise it.
 A hostile validator showed a restarted one its latest certificates, also those on which it had kept back its signature, and then fell silent. The three went on.

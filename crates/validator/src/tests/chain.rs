@@ -294,9 +294,8 @@ fn a_quorum_whose_disks_may_be_old_waits_for_the_other_validator_or_for_three_no
     }
 }
 
-/// A known issue. A node counts from the moment that its link is up, and its certificate comes a little later.
+/// A node's certificate comes a little after its link is up.
 #[test]
-#[should_panic(expected = "a quorum went on from old disks")]
 fn it_waits_for_what_those_nodes_have_to_show() {
     let mut lost = Bench::new(&Stage::opened(), Config::default());
     follow(&mut lost, GUEST, 0, 1);
