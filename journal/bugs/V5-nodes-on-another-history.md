@@ -21,5 +21,12 @@ operator deletes the mark.
 keeps the point at which each seat's receipt was last taken. A node that signed in the lost blocks never signs on the other history, so its seat stays behind there. Counting only the receipts in seals failed, as a node that lacks
 the state gives late ones. `nor_however_long_the_other_nodes_have_traded_on_that` failed before.
 
-**What is left.** The mark can be one write behind what the node has signed. A node with an empty disk has none. A long second history still hides itself if every seat that signed in the lost blocks has signed on that too, which takes
-the loss or replacement of each, or somebody who posts their old receipts there late. `nor_if_all_who_signed_in_the_lost_blocks_have_traded_on_that` is expected to fail.
+**If every seat has signed on that too,** which takes the loss or replacement of each, it still hid itself. But a history from backups begins after the first has ended, so it has no result for the lost slots.
+The lineage now keeps the last 256 runs of four or more slots without a result, and a node refuses a ledger with one where it has seen a result. `nor_if_every_seat_has_traded_on_one_that_began_after_an_outage` fails without that.
+It costs the state's format again, and up to 4 KB of it and of the mark.
+
+**What is left.** The mark can be one write behind what the node has signed. A node with an empty disk has none. A long second history that every seat has signed on still hides itself after 256 more such runs, or if it has results for the
+very slots that were lost, which takes two validators and three nodes that sign for both at once. `nor_if_all_who_signed_in_the_lost_blocks_have_traded_on_that` is the second kind, and is expected to fail.
+
+**Why that has no fix.** To that node it looks just like the true ledger, met with an old disk of its own, on which it must go on. To tell them apart, a checkpoint would have to bear out whichever block of the past any
+node may have stopped at, with no help from blocks that are pruned. A state of bounded size cannot hold that much.

@@ -134,6 +134,7 @@ impl Ledger {
         scheduler(self);
         if work_done(self) != work_before {
             self.state.lineage.extend(Digest::of("quillmark milestone", &(self.head, digest)));
+            self.hidden_state().slot.into_iter().for_each(|slot| self.state.lineage.note_result(slot));
         }
 
         let snapshot = self.checkpoint_is_due().then(|| self.take_checkpoint());

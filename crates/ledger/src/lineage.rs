@@ -7,12 +7,21 @@
 //! Only the nodes' work makes milestones, so a history that they refuse never outgrows the record of where it parted.
 //! One that three nodes work on does, so the state also keeps the milestone at which each seat last signed for a slot.
 //! A node that signed in the blocks that were lost refuses the second history, and its seat there stays behind for good.
+//!
+//! If even those seats go on there, what gives it away is its **lull**. It starts from a backup, some time after the first
+//! history has ended, so it has no result for the slots that were lost. The state keeps such runs of slots far longer.
+
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use qm_market::Slot;
 use qm_primitives::{Digest, NODES, NodeSet};
 
 /// How many are kept at each spacing.
 const KEPT: u64 = 32;
+/// So many slots in a row without a result are a lull, and so many lulls are kept.
+const LULL_SLOTS: u64 = 4;
+const KEPT_LULLS: usize = 256;
 
 /// Some of a ledger's milestones, always with the first and the last.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -20,6 +29,10 @@ pub struct Lineage {
     milestones: Vec<(u64, Digest)>,
     /// By seat, how many there had been when the ledger last took its receipt.
     witnessed: [u64; NODES],
+    /// The slot after the last that has had a result.
+    traded_to: u64,
+    /// The latest lulls that have ended.
+    lulls: Vec<Range<u64>>,
 }
 
 impl Lineage {
@@ -42,10 +55,22 @@ impl Lineage {
         seats.iter().for_each(|seat| self.witnessed[seat.index()] = count);
     }
 
+    /// Notes the slot of the latest result. A halt takes that back, which changes nothing here.
+    pub(crate) fn note_result(&mut self, Slot(slot): Slot) {
+        if slot >= self.traded_to + LULL_SLOTS {
+            self.lulls.push(self.traded_to..slot);
+            self.lulls.drain(..self.lulls.len().saturating_sub(KEPT_LULLS));
+        }
+        self.traded_to = self.traded_to.max(slot + 1);
+    }
+
     /// Whether this ledger can have grown from that one.
     pub fn descends_from(&self, earlier: &Self) -> bool {
         let mut common = self.milestones.iter().take_while(|(number, _)| *number < earlier.count());
+        let mut old_lulls = self.lulls.iter().take_while(|lull| lull.start < earlier.traded_to);
         self.count() >= earlier.count()
+            && self.traded_to >= earlier.traded_to
+            && old_lulls.all(|lull| earlier.lulls.contains(lull))
             && self.witnessed.iter().zip(&earlier.witnessed).all(|(now, then)| now >= then)
             && common.all(|milestone| earlier.milestones.binary_search(milestone).is_ok())
     }
@@ -84,6 +109,18 @@ mod tests {
         assert!(grown(seen.clone(), "true", 100_000).descends_from(&seen));
         assert!(!grown(common.clone(), "false", 100_000).descends_from(&seen));
         assert!(!grown(signed(grown(common, "false", 3)), "false", 100_000).descends_from(&seen));
+    }
+
+    #[test]
+    fn lulls_are_bounded_and_never_part_a_ledger_from_its_own_past() {
+        let (mut lineage, mut earlier, mut slot) = (Lineage::default(), Vec::new(), 0);
+        for step in 0..800 {
+            slot += step % 9;
+            lineage.note_result(Slot(slot));
+            earlier.push(lineage.clone());
+            assert!(earlier.iter().all(|it| lineage.descends_from(it)), "after {step} steps");
+        }
+        assert_eq!(lineage.lulls.len(), KEPT_LULLS);
     }
 
     /// Seats sign ever more rarely, so some marks are far older than the milestones around them.

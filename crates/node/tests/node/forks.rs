@@ -90,7 +90,17 @@ fn nor_however_long_the_other_nodes_have_traded_on_that() {
     takes_no_part(stopped(), fork(NodeSet::ALL - seat().into(), 700), true);
 }
 
-/// A known issue: only nodes that signed in the lost blocks give a long fork away, and none does that has lost its mark.
+/// The validators' backups are put back after the last of the lost blocks, so those slots are skipped.
+#[test]
+fn nor_if_every_seat_has_traded_on_one_that_began_after_an_outage() {
+    let (bench, mut other) = (stopped(), backed_up());
+    other.now = bench.stage.now + std::time::Duration::from_secs(2);
+    other.block(Vec::new());
+    other.slots(700);
+    takes_no_part(bench, other, true);
+}
+
+/// A known issue. This one has no lull: it was made at the same time as the true one, with every seat signing for both.
 #[test]
 #[should_panic(expected = "it has taken part")]
 fn nor_if_all_who_signed_in_the_lost_blocks_have_traded_on_that() {
