@@ -14,19 +14,22 @@ So a stalled ledger must be read from the disks of enough validators to include 
 **What a review found.** Two of four were asked for, which is enough only if both are honest, and one folder that was named twice counted as two. It now takes three different folders.
 
 A second found that one validator could get round that. It played a dead ledger's blocks at their own pace, so the ledger seemed to move, and the command took it from wherever the validator chose.
-The last resort now takes from the validators only a ledger whose last block is newer than the command (`one_validator_cannot_pass_off_the_start_of_a_dead_ledger_as_a_moving_one`). That rests on the
-party's clock, which would have to be slow by all the time since the venue died (`nor_to_a_party_whose_clock_is_slow`, expected to fail). Validators that start after an outage with no node or relay
-date their blocks in the past, so their ledger is refused too, and it takes `--ledger`. With a clock that is over five seconds fast, it takes `--ledger`. A copy without `consensus/`, where the last blocks are, counted among the three too, and no longer does.
+A check that the last block was newer than the command failed too. It rested on the party's clock, and it told a party to check its clock when validators had merely started after an outage.
+So only disks count now, and to ask the validators takes `--no-other-copy` (`one_validator_cannot_pass_off_the_start_of_a_dead_ledger_as_a_moving_one`, and `nor_to_a_party_whose_clock_is_slow`, which was expected to fail).
+To ask only for a halted ledger would not do: a later halt can void more.
+
+A copy without `consensus/`, where the last blocks are, counted among the three too, and then one in which that was empty or damaged. It now counts only if a quorum's votes for a block can be read there.
 
 **Not chosen.** The newest state on a node's disk is no test: it is written before the vote, and may never become final.
 
 **Test.** The runbook's `all_that_was_credited_is_in_a_balance_or_owed_or_paid`.
 
-**Cost.** A share's format. If every copy that is left is too old, the last resort gives nothing. Asking one running validator is no longer enough. With fewer than three disks left it takes `--no-other-copy`. With one, or a dishonest one of two, a result of the last moment can then be missed
+**Cost.** A share's format. If every copy that is left is too old, the last resort gives nothing. Asking the running validators is no longer enough, even for a halted venue: it takes copies of their data. With fewer than three disks left it takes `--no-other-copy`. With one, or a dishonest one of two, a result of the last moment can then be missed
 (`the_only_copy_that_is_left_is_refused_if_it_lacks_the_last_result`, expected to fail).
 
 **Why that has no fix.** Take two venues that die with a slot under way. In one, the three validators whose disks are then lost have just certified its result, and in the other they have not. The disk that is left, the
 nodes' disks and the books are the same in both. The command can refuse both, as it does, or give the earlier balances for both, as it does with `--no-other-copy`. Having a node note a result before it releases its keys
 would not tell them apart: three nodes release enough, and three others may give the shares.
+Nor would the states that nodes write before they vote, which are there in both. And in the first venue the result's block is gone, so nothing could give the right balances.
 
 With three validators' disks or all four, and three operators by turns, 51 kills that came just after a fill lost none (`scripts/durability/last_fill.py`).

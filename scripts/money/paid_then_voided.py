@@ -16,5 +16,5 @@ with Venue("backlog_slots = 8") as venue:
     venue.until("the halt", lambda: json.loads(venue.run("status --json", quiet=True).stdout)["void_from"] is not None)
     venue.run("custodian custodian transfers")
     venue.run("custodian custodian withdraw alice.json 60000.00 cash --consent consent")
-    done = venue.last_resort()
+    done = venue.last_resort(" ".join(f"--ledger validator{i}/data" for i in range(4)))
     assert not ("Pay instruction" in paid.stdout and "trader0,cash,100000.00" in done.stdout), "alice is paid 160000.00 of 100000.00"

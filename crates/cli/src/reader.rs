@@ -1,5 +1,6 @@
 //! The ledger as it stands now, for a command that acts on it. Every block is checked from the genesis file.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,6 +30,8 @@ pub struct Reader {
     pub ledger: Ledger,
     /// The validators had no new block, or it was read from a copy.
     pub is_stalled: bool,
+    /// How many different copies were read that have every block that their validators had signed.
+    pub whole_copies: usize,
     /// `None` for a copy.
     observer: Option<Shell<Note>>,
 }
@@ -62,21 +65,22 @@ impl Reader {
     /// Has read nothing yet.
     pub fn start(venue: &Arc<Venue>, via: Via, meter: &Meter) -> Result<Self> {
         let observer = start_observer_at_checkpoint(venue, via, meter)?;
-        Ok(Self { ledger: Ledger::new(venue.clone()), is_stalled: false, observer: Some(observer) })
+        Ok(Self { ledger: Ledger::new(venue.clone()), is_stalled: false, whole_copies: 0, observer: Some(observer) })
     }
 
     /// Reads the copy of a validator's data folder that is furthest on. With none, it asks the validators, who may have
     /// stalled.
     pub async fn open(venue: &Arc<Venue>, via: Via, copies: &[PathBuf]) -> Result<Self> {
-        let read = |data: &PathBuf| {
-            let ledger = qm_validator::read_ledger(venue, data);
-            let ledger = ledger.with_context(|| format!("cannot read {}", data.display()))?;
+        let (mut on_disk, mut whole) = (Vec::new(), BTreeSet::new());
+        for data in copies {
+            let read = qm_validator::read_copy(venue, data);
+            let (ledger, is_whole) = read.with_context(|| format!("cannot read {}", data.display()))?;
             ensure!(ledger.height() > 0, "{} holds no block of this venue's ledger", data.display());
-            Ok(ledger)
-        };
-        let on_disk = copies.iter().map(read).collect::<Result<Vec<_>>>()?;
+            on_disk.push(ledger);
+            whole.extend(is_whole.then(|| std::fs::canonicalize(data)).transpose()?);
+        }
         match on_disk.into_iter().max_by_key(Ledger::height) {
-            Some(ledger) => Ok(Self { ledger, is_stalled: true, observer: None }),
+            Some(ledger) => Ok(Self { ledger, is_stalled: true, whole_copies: whole.len(), observer: None }),
             None => Self::connect_even_if_stalled(venue, via).await.context("without validators, give --ledger"),
         }
     }

@@ -127,12 +127,18 @@ impl Process {
 /// The ledger after the last final block in a validator's folder, which is left as it is. That block may have no
 /// certificate there, but the folder has every block whose header this validator has signed.
 pub fn read_ledger(venue: &Arc<Venue>, folder: &Path) -> io::Result<Ledger> {
+    read_copy(venue, folder).map(|(ledger, _)| ledger)
+}
+
+/// The same, and whether `consensus/` can be read and has a final block. Otherwise the last blocks may be missing.
+pub fn read_copy(venue: &Arc<Venue>, folder: &Path) -> io::Result<(Ledger, bool)> {
     let certified = Archive::open(Arc::new(FolderDisk::inspect(&folder.join(LEDGER))?), Config::default())?;
     let (mut ledger, _) = reload(venue, &certified)?;
-    for block in consensus::final_blocks_after::<Block>(venue, &folder.join(CONSENSUS), PARTITION, ledger.height())? {
-        ledger.apply(&block);
+    let last = consensus::final_blocks_after::<Block>(venue, &folder.join(CONSENSUS), PARTITION, ledger.height())?;
+    for block in last.iter().flatten() {
+        ledger.apply(block);
     }
-    Ok(ledger)
+    Ok((ledger, last.is_some()))
 }
 
 /// Runs a validator on this thread, for as long as it can.

@@ -219,12 +219,14 @@ async fn a_block_that_anybody_has_been_shown_is_on_the_disk_of_each_of_its_signe
         let certified = read().height();
 
         fs::rename(own.join("consensus"), folder.join("consensus")).unwrap();
-        let ledger = read();
+        let (ledger, is_whole) = (read(), || qm_validator::read_copy(&cluster.venue, folder).unwrap().1);
+        assert!(is_whole());
         assert!(ledger.height() >= shown.header.height, "validator{} has {} blocks", signer.0, ledger.height());
         assert!(ledger.height() > shown.header.height || ledger.head() == shown.header.digest());
 
         damage(&folder.join("consensus"));
         assert_eq!(read().height(), certified);
+        assert!(!is_whole());
     }
 }
 

@@ -4,7 +4,7 @@
 //! [share](qm_node::BalanceShare) of that state, encrypted to that key and signed. Nothing has to be running: each
 //! party can read the ledger from a copy of a validator's data, which it checks against the genesis file.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -18,7 +18,7 @@ use qm_market::{Direction, Holding, Slot, Transfer};
 use qm_mpc::{Ciphertext, Point};
 use qm_net::{FolderDisk, write_atomically};
 use qm_node::{BalanceShare, FinalBalances};
-use qm_primitives::{Digest, NodeId, Signed, Statement, Time, encode};
+use qm_primitives::{Digest, NodeId, Signed, Statement, encode};
 use qm_protocol::{Secrets, Venue};
 use zeroize::Zeroizing;
 
@@ -35,12 +35,13 @@ const LATER_COPY: &str = "Start again, with --ledger for every validator's data 
 pub struct LastResort {
     #[command(subcommand)]
     step: Step,
-    /// Read the ledger from a copy of a validator's data folder. Give several, and the one that is furthest on is used
-    /// [default: ask the validators, if their ledger is moving]
+    /// Read the ledger from a copy of a validator's data folder. Give every one that is left: it takes three of four,
+    /// and the one that is furthest on is used
     #[arg(long, global = true, value_name = "DATA")]
     ledger: Vec<PathBuf>,
-    /// Go on with too few copies to be sure of the last result, as every other validator's data is lost
-    #[arg(long, global = true, requires = "ledger")]
+    /// Go on with too few copies to be sure of the last result, as every other validator's data is lost. With no copy
+    /// at all, ask the validators
+    #[arg(long, global = true)]
     no_other_copy: bool,
 }
 
@@ -136,23 +137,15 @@ impl LastResort {
 
 /// Fails unless the ledger has every result that there has been, or `no_other_copy` takes that on trust.
 async fn read_whole_ledger(venue: &Arc<Venue>, via: Via, copies: &[PathBuf], no_other_copy: bool) -> Result<Ledger> {
-    let began = Time::now();
-    let Reader { ledger, is_stalled, .. } = Reader::open(venue, via, copies).await?;
-    // One validator can make a dead ledger seem to move, by playing its blocks again at their own pace.
-    ensure!(
-        is_stalled || ledger.time() >= began,
-        "this ledger may be too old: by this machine's clock, its blocks are not new. Check the clock. {LATER_COPY}"
-    );
-    // A result is on the disks of the quorum that signed for it. One of them that runs alone does not show it. So
-    // many may not have signed, and as many again may have signed and hand in an older copy.
+    let Reader { ledger, whole_copies, .. } = Reader::open(venue, via, copies).await?;
+    // A result is on the disks of the quorum that signed for it. So many may not have signed, and as many again may have
+    // signed and hand in an older copy. What running validators send counts for nothing: one of them can make a dead
+    // ledger seem to move, by playing its blocks again at their own pace.
     let needed = 2 * (venue.genesis.validators.len() - venue.quorum()) + 1;
-    // The last blocks may be nowhere but in `consensus/`.
-    let whole = copies.iter().filter(|data| std::fs::read_dir(data.join("consensus")).is_ok());
-    let copies = whole.map(std::fs::canonicalize).collect::<Result<BTreeSet<_>, _>>()?;
     ensure!(
-        !is_stalled || copies.len() >= needed || no_other_copy,
-        "this ledger may be too old: it has stalled, and it takes the data of {needed} validators, all of it, to be sure \
-         of its last result. {LATER_COPY}. If fewer are left, add --no-other-copy"
+        whole_copies >= needed || no_other_copy,
+        "this ledger may be too old: it takes the data of {needed} validators, all of it, to be sure of its last result, \
+         and this is from {whole_copies}. {LATER_COPY}. If fewer are left, add --no-other-copy"
     );
     Ok(ledger)
 }
@@ -289,6 +282,7 @@ mod tests {
 
     use qm_ledger::testing::{BLOCK_TIME, Stage};
     use qm_net::{Settings, Shell};
+    use qm_primitives::Time;
     use qm_protocol::{Action, Core, Event, FinalBlock, LedgerMessage, Message, Peer};
     use tempfile::TempDir;
 
@@ -338,9 +332,8 @@ mod tests {
         assert_replay_is_refused(stage).await;
     }
 
-    /// A known issue. By this party's clock, every block is new.
+    /// By this party's clock, every block is new.
     #[tokio::test]
-    #[should_panic(expected = "it ends before Ok")]
     async fn nor_to_a_party_whose_clock_is_slow() {
         let mut stage = Stage::new(|_| {});
         stage.now = Time::now() + std::time::Duration::from_hours(24);

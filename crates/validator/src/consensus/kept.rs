@@ -20,13 +20,14 @@ use qm_protocol::Venue;
 use super::storage::{Partitions, failed};
 use super::{Entry, Hash, Payload, Runtime, Scheme, Stopped, VOTE_LABEL, namespace, participants};
 
-/// The blocks after `height` that a quorum's votes show to be final, oldest first. Damaged files give none.
+/// The blocks after `height` that a quorum's votes show to be final, oldest first. `None` if the files are damaged, or
+/// have no such votes for any block.
 pub(crate) fn final_blocks_after<B: Payload>(
     venue: &Venue,
     folder: &Path,
     partition: &str,
     height: u64,
-) -> io::Result<Vec<Arc<B>>> {
+) -> io::Result<Option<Vec<Arc<B>>>> {
     let keys = participants(venue.genesis.validators.iter().map(|it| &it.key)).map_err(io::Error::other)?;
     let (scheme, partitions) = (Scheme::verifier(&namespace(VOTE_LABEL, &venue.id), keys), Partitions::new(partition));
     // commonware repairs what it opens, and the folder must be left as it is.
@@ -41,7 +42,7 @@ pub(crate) fn final_blocks_after<B: Payload>(
     });
     Ok(reading.join().unwrap_or_else(|_| Err(failed("it could not be opened"))).unwrap_or_else(|error| {
         tracing::warn!(%error, "the last blocks in {} cannot be read", folder.display());
-        Vec::new()
+        None
     }))
 }
 
@@ -61,12 +62,17 @@ async fn read<E: Runtime, B: Payload>(
     scheme: &Scheme,
     partitions: &Partitions,
     after: u64,
-) -> Result<Vec<Arc<B>>, Stopped> {
+) -> Result<Option<Vec<Arc<B>>>, Stopped> {
     let validators = scheme.participants().len();
     let finalizations = context.child("finalizations");
     let finalizations =
         partitions.archive::<_, Finalization<Scheme, Hash>>(finalizations, "finalizations", validators).await?;
     let entries = partitions.archive::<_, Entry<B>>(context.child("blocks"), "blocks", ()).await?;
+    let (Some(tip), Some(_)) = (finalizations.last_index(), entries.last_index()) else { return Ok(None) };
+    let tip = finalizations.get(Identifier::Index(tip)).await.map_err(failed)?;
+    if !tip.is_some_and(|it| it.verify(&mut context, scheme, &Sequential)) {
+        return Ok(None);
+    }
     let last = entries.next_gap(after + 1).0.unwrap_or(after);
 
     // A block is final if a finalization names it, or it is the parent of one that is final.
@@ -85,5 +91,5 @@ async fn read<E: Runtime, B: Payload>(
             None => newest_first.clear(),
         }
     }
-    Ok(newest_first.into_iter().rev().collect())
+    Ok(Some(newest_first.into_iter().rev().collect()))
 }
