@@ -13,6 +13,9 @@ last resort count it as paid. A payment is no numbered instruction, as it would 
 **Tests.** `a_withdrawal_that_was_paid_after_the_last_backup_of_the_books_is_not_owed`, which was expected to fail, `only_the_custodian_says_that_a_withdrawal_is_paid_and_only_once`, and the runbook's
 `all_that_was_credited_is_in_a_balance_or_owed_or_paid`.
 
+**What that broke.** If the books could not be written once the payment was posted, the command said "pay nothing yet", and the withdrawal was listed as paid. It now warns and says "Pay", as the ledger has the record:
+`a_payment_that_the_ledger_has_taken_is_made_though_the_books_cannot_be_written`.
+
 **Cost.** A new kind of transaction, and a checkpoint's format. A withdrawal waits for one more block. The ledger keeps 8 bytes for each withdrawal that is never paid. A command that is killed between
 the payment and its last line leaves the withdrawal listed as paid, with the advice to check. A repeat still says to pay it once.
 

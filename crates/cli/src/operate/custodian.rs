@@ -294,7 +294,12 @@ impl Session {
         }
         self.books.note_verdicts(&self.reader.ledger);
         self.books.note_paid(number);
-        self.books.write()?;
+        if self.reader.ledger.is_unpaid(number) {
+            self.books.write()?;
+        } else {
+            // To fail now would leave it unpaid, and listed as paid.
+            self.write_books_if_possible();
+        }
         if !is_first {
             return Ok(Some(format!("You may have been told this before. {PAID_ELSEWHERE}. If so, do not pay again.")));
         }

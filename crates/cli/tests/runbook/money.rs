@@ -54,6 +54,24 @@ fn all_that_was_credited_is_in_a_balance_or_owed_or_paid() {
     }
 }
 
+#[test]
+fn a_payment_that_the_ledger_has_taken_is_made_though_the_books_cannot_be_written() {
+    let _turn = take_turn();
+    let mut site = Site::founded();
+    site.open();
+    site.write("alice.consent", &site.ok("consent alice withdraw 60000.00 cash"));
+    site.ok(&format!("{UNPAID} --no-wait"));
+
+    // Zeros are passed over. They make the books longer than this command may write any file.
+    fs::File::options().write(true).open(site.path("custodian/books.jsonl")).unwrap().set_len(64 << 20).unwrap();
+    let line = format!("trap '' XFSZ; ulimit -f 32768; exec ./quillmark {UNPAID}");
+    let done = Command::new("sh").args(["-c", &line]).current_dir(site.path("")).output().unwrap();
+    let said = String::from_utf8([done.stdout, done.stderr].concat()).unwrap();
+    assert!(said.contains("cannot write") && !said.contains("told this before"), "{said}");
+    assert!(done.status.success() && said.contains("Pay instruction 0 once"), "{said}");
+    assert!(site.ok(UNPAID).contains("told this before"));
+}
+
 /// Gives how many were credited.
 fn equal_deposits_are_never_one(site: &mut Site) -> usize {
     assert_eq!(deposit_at_once(site, &["custodian"; 3]), 3, "commands in one folder take turns");
