@@ -7,12 +7,19 @@
 **Fix.** A notice has a date. The ledger keeps the 16 with the latest dates, and refuses any that is no later than all of them, so what it forgets can never come back. It does not hold dates against its own time,
 so no wrong clock can keep a node from starting: one whose date is refused reads from the ledger what the earliest may be.
 
-**What it cost.** `Says::Away` is 8 bytes longer. A node whose clock is behind those of its last 16 notices is heard only once it has caught up.
+**What it cost.** `Says::Away` is 8 bytes longer.
 A notice that was signed and never applied can still be applied late, once, until 16 later ones have been. That takes the node out of crews for a slot or two, and costs no bond.
 
 **Tests.** `old_away_notices_cannot_be_replayed_to_fine_a_node_that_misses_no_receipt`, `nobody_can_keep_a_node_away_with_its_own_old_notices_however_often_it_has_restarted`,
 `no_away_notice_is_taken_twice_whatever_its_date_and_the_next_can_always_be_dated`, and `a_node_starts_though_its_clock_is_behind_those_of_all_its_earlier_lives`.
 
-**What is left.** The fix brought a small fault of its own. If 16 notices were dated by a clock that was ahead, then until that time comes the node is unheard at each start until it has read them, and that adds to its gap.
-Refusing dates that are ahead would do the same to a node whose clock is ahead now. A validator could say which date will do, but a corrupt one could say the last that there is. Neither was tried.
-`a_node_whose_clock_was_once_ahead_is_not_silent_while_it_catches_up` is expected to fail.
+**The fix brought a fault of its own.** If 16 notices were dated by a clock that was ahead, or if the clock was behind now, the node was unheard at each start until it had read them. With a catch-up of 30 s it was fined.
+
+A validator now tells a node that calls what date will do (`LedgerMessage::NoticeDate`). It is the middle one of those that are kept, so a few notices of earlier lives may land first. A corrupt validator could name the last date
+that there is, so with four validators the node goes by the second latest that it has been told. A ledger that is moving has that many honest ones. The ledger's rule is unchanged, and so is all that it does against replays.
+It costs one short message for each link, which arrives with the answer to the call. A node that can reach only one validator still has to read its dates from the ledger.
+
+Not chosen: a date kept on the node's disk is lost with it, and cannot be written while it is full, which is when a node restarts most. Refusing dates that are ahead would leave signed notices for anybody to apply later.
+
+The tests are `a_node_whose_clock_was_once_ahead_is_not_silent_while_it_catches_up`, in which the stand-ins for validators now say what real ones do, `nor_is_a_successor_whose_clock_is_behind_now_whatever_one_validator_says`,
+`one_validator_cannot_have_a_node_use_up_its_dates` and `a_node_that_calls_is_told_a_date_for_its_away_notice_that_outlasts_a_few_others`.

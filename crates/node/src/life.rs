@@ -7,10 +7,15 @@
 //! The notice goes out before the node has read a block, and another follows each half tolerance for as long as it is
 //! reading. So the time that catching up takes is never silence. That goes for a successor too, which does not yet know
 //! its seat: see [`Life::knock`].
+//!
+//! The ledger refuses a notice that is dated before the node's last few, as it might be a replay. The clock may be behind
+//! those, so each validator says what date will do as soon as it is called.
+
+use std::collections::BTreeMap;
 
 use qm_ledger::AwayMark;
 use qm_primitives::{NodeId, Time};
-use qm_protocol::{Epoch, Notice, Says, Transaction};
+use qm_protocol::{Epoch, Notice, Says, Transaction, ValidatorId, Venue};
 
 use crate::context::{Context, Own};
 
@@ -22,8 +27,12 @@ pub(crate) struct Life {
     /// Whether a validator has sent anything since the latest notice.
     pub is_reading: bool,
     is_on_ledger: bool,
-    /// The date of its latest notices without a seat.
-    knocked: Option<Time>,
+    /// When it last signed notices without a seat, and their date.
+    knocked: Option<(Time, Time)>,
+    /// The date that each validator has said will do.
+    advice: BTreeMap<ValidatorId, Time>,
+    /// The latest that an honest one must have said, or gone beyond.
+    least_date: Time,
 }
 
 impl Life {
@@ -32,15 +41,26 @@ impl Life {
         self.is_on_ledger
     }
 
+    /// One validator's word is not taken: it could name the last date that there is, and leave none for later lives.
+    pub fn advise(&mut self, venue: &Venue, from: ValidatorId, date: Time) {
+        self.advice.insert(from, date);
+        let mut dates = Vec::from_iter(self.advice.values().copied());
+        dates.sort();
+        let corrupt = venue.genesis.validators.len() - venue.quorum();
+        self.least_date = dates.into_iter().nth_back(corrupt).unwrap_or_default().max(self.least_date);
+    }
+
     /// The notices that are due to a validator from a node that has yet to read of a seat. There is one for each, and
     /// the ledger takes that for its own. They only excuse it: its right to sign comes from a later one.
     pub fn knock(&mut self, now: Time, own: &Own, is_new_link: bool) -> Vec<Transaction> {
         let terms = &own.venue.genesis.terms;
-        let recent = self.knocked.filter(|&date| (date..date + terms.span(terms.tolerance_slots) / 2).contains(&now));
+        let is_recent = |at: Time| (at..at + terms.span(terms.tolerance_slots) / 2).contains(&now);
+        let recent = self.knocked.filter(|&(at, date)| is_recent(at) && date >= self.least_date);
         if recent.is_some() && !is_new_link {
             return Vec::new();
         }
-        let date = *self.knocked.insert(recent.unwrap_or(now));
+        let next = self.knocked.map_or(now, |(_, date)| after(date, now)).max(self.least_date);
+        let (_, date) = *self.knocked.insert(recent.unwrap_or((now, next)));
         let notices = NodeId::all().map(|node| Notice { epoch: Epoch(0), node, says: Says::Away([0; 16], date) });
         notices.map(|notice| Transaction::Notice(own.secrets.identity.sign(&own.venue.id, notice))).collect()
     }
@@ -60,13 +80,18 @@ impl Life {
             } else {
                 let every = cx.slots(cx.own.venue.genesis.terms.tolerance_slots) / 2;
                 if cx.repeat(&mut self.renew_at, every) && std::mem::take(&mut self.is_reading) {
-                    *date = cx.now.max(Time(date.0.saturating_add(1)));
+                    *date = after(*date, cx.now);
                 }
                 // The clock may be behind those of earlier lives.
-                *date = bond.earliest_away().max(*date);
+                *date = bond.earliest_away().max(self.least_date).max(*date);
                 cx.say(Epoch(0), Says::Away(*nonce, *date));
             }
         }
         bond.away.filter(|_| self.is_on_ledger)
     }
+}
+
+/// The date of the notice after one of this date.
+fn after(date: Time, now: Time) -> Time {
+    now.max(Time(date.0.saturating_add(1)))
 }

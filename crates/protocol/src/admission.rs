@@ -74,6 +74,7 @@ pub enum Kind {
     Accuse,
     Clock,
     Seen,
+    NoticeDate,
     Recall,
     ShortToArchive,
     Recalled,
@@ -110,6 +111,7 @@ impl Kind {
             [10, 8, ..] => Self::Accuse,
             [10, 9, ..] => Self::Clock,
             [10, 10, ..] => Self::Seen,
+            [10, 11, ..] => Self::NoticeDate,
             [11, ..] => Self::Fetch,
             [12, ..] => Self::Fetched,
             [13, ..] => Self::Body,
@@ -172,6 +174,7 @@ impl Message {
             Self::Ledger(LedgerMessage::Accuse(_)) => Kind::Accuse,
             Self::Ledger(LedgerMessage::Clock(_)) => Kind::Clock,
             Self::Ledger(LedgerMessage::Seen(_)) => Kind::Seen,
+            Self::Ledger(LedgerMessage::NoticeDate(_)) => Kind::NoticeDate,
             Self::Fetch(_) => Kind::Fetch,
             Self::Fetched(..) => Kind::Fetched,
             Self::Body(..) => Kind::Body,
@@ -196,7 +199,9 @@ impl Recipient {
         let is_for_archives = matches!(kind, Recall | ShortToArchive | Fetch | Follow);
         match (self, from) {
             (Self::Node, Peer::Node(_)) => matches!(kind, Work | ShortToNode | Proof | Fetch | Fetched),
-            (Self::Node, Peer::Validator(_)) => is_for_followers || matches!(kind, Abridged | Missed | Wanted),
+            (Self::Node, Peer::Validator(_)) => {
+                is_for_followers || matches!(kind, Abridged | Missed | Wanted | NoticeDate)
+            }
             (Self::Node, Peer::Relay(_)) => matches!(kind, Batch | Wanted | Fetch),
             (Self::Node, Peer::Guest(_)) => kind == Fetch,
 
@@ -288,7 +293,7 @@ impl Admission {
         }
         let growing_part = match kind {
             Position | ShortToClient | BareReceipt | Release | Wanted | ShortToNode | Fetch => 0,
-            Follow | Rewind | Attest | Clock | ShortToArchive | Progress => 0,
+            Follow | Rewind | Attest | Clock | NoticeDate | ShortToArchive | Progress => 0,
             Rejected => REASON_BYTES,
             Seen => LedgerMessage::SEEN_BYTES,
             Carry | TradersPackets => ACCOUNTS_PER_MESSAGE * size_of::<Packet>(),

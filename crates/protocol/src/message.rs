@@ -102,6 +102,8 @@ pub enum LedgerMessage {
     /// From a follower to a validator that it has just called: how far the ledger had got. It is a recent certificate
     /// of at most [`LedgerMessage::SEEN_BYTES`].
     Seen(crate::Certificate),
+    /// From a validator to a node that has just called: the ledger will take an away notice of its with this date.
+    NoticeDate(Time),
 }
 
 impl LedgerMessage {

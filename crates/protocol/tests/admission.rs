@@ -84,6 +84,7 @@ fn longest_messages(venue: &Venue) -> Vec<(Recipient, Peer, Message)> {
         (Reader, RELAY, Message::Fetched(root, Some(false_proof.proof.clone()))),
         (Validator, GUEST, Message::Ledger(LedgerMessage::Accuse(false_proof.into()))),
         (Node, VALIDATOR, block.clone()),
+        (Node, VALIDATOR, Message::Ledger(LedgerMessage::NoticeDate(Time(0)))),
         (Archive, ARCHIVE, block),
         (Node, VALIDATOR, Message::Missed(busy.clone())),
         (Client, RELAY, Message::ToClient(ToClient::Certificate(busy.into()))),

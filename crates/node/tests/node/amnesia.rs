@@ -2,6 +2,7 @@ use std::time::Duration;
 
 use qm_ledger::testing::Stage;
 use qm_market::Slot;
+use qm_primitives::Time;
 use qm_protocol::{Bulletin, Command, Epoch, Event, LedgerMessage, MemoryDisk, Message, Says, Transaction};
 
 use crate::bench::{Bench, VALIDATOR, seat};
@@ -118,6 +119,7 @@ fn a_node_that_takes_three_tolerances_to_catch_up_is_not_silent_meanwhile() {
 /// It reads its first thirty blocks in as many seconds.
 fn restart_and_catch_up_slowly(bench: &mut Bench) {
     bench.restart();
+    bench.advise();
     bench.is_paused = true;
     for height in 0..30 {
         let block = bench.stage.blocks[height].clone();
@@ -128,8 +130,7 @@ fn restart_and_catch_up_slowly(bench: &mut Bench) {
     bench.run(3000);
 }
 
-#[test]
-fn nor_is_a_successor_though_it_has_yet_to_read_of_its_seat() {
+fn successor() -> Bench {
     let mut stage = Stage::opened();
     stage.senders = 0;
     stage.slots(10);
@@ -137,7 +138,12 @@ fn nor_is_a_successor_though_it_has_yet_to_read_of_its_seat() {
     let newcomer = stage.keyring.node(7);
     stage.block(vec![stage.instruct(Command::NewEpoch(vec![(seat(), newcomer.operator("new:1"))]), &[newcomer])]);
     stage.until(|ledger| ledger.epoch_of(ledger.next_seal()).epoch != Epoch(0));
-    let mut bench = Bench::on(stage, MemoryDisk::default());
+    Bench::on(stage, MemoryDisk::default())
+}
+
+#[test]
+fn nor_is_a_successor_though_it_has_yet_to_read_of_its_seat() {
+    let mut bench = successor();
     bench.run(3000);
     restart_and_catch_up_slowly(&mut bench);
     bench.assert_clean_record();
@@ -145,9 +151,8 @@ fn nor_is_a_successor_though_it_has_yet_to_read_of_its_seat() {
     assert!(ledger.bond_of(Epoch(1), seat()).unwrap().owes_from().0 + 2 >= ledger.next_seal().0);
 }
 
-/// A known issue. The ledger takes no notice that is dated before its last sixteen, and the node has yet to read those.
+/// The ledger takes no notice that is dated before its last sixteen, and the node has yet to read those.
 #[test]
-#[should_panic(expected = "an honest node is fined")]
 fn a_node_whose_clock_was_once_ahead_is_not_silent_while_it_catches_up() {
     let mut bench = Bench::idle();
     bench.run(5000);
@@ -159,6 +164,37 @@ fn a_node_whose_clock_was_once_ahead_is_not_silent_while_it_catches_up() {
     bench.clock = |it| it;
     restart_and_catch_up_slowly(&mut bench);
     assert_eq!(bench.stage.ledger.slashings(), [], "an honest node is fined");
+}
+
+#[test]
+fn nor_is_a_successor_whose_clock_is_behind_now_whatever_one_validator_says() {
+    let mut bench = successor();
+    for _ in 0..20 {
+        bench.run(100);
+        bench.restart();
+    }
+    bench.clock = |it| it - Duration::from_secs(600);
+    for _ in 0..3 {
+        bench.advise_as(3, Time(u64::MAX));
+        bench.run(100);
+        restart_and_catch_up_slowly(&mut bench);
+    }
+    bench.assert_clean_record();
+}
+
+#[test]
+fn one_validator_cannot_have_a_node_use_up_its_dates() {
+    for mut bench in [Bench::idle(), successor()] {
+        for _ in 0..20 {
+            bench.restart();
+            (0..2).for_each(|_| bench.advise_as(3, Time(u64::MAX)));
+            bench.advise();
+            bench.run(100);
+        }
+        let ledger = &bench.stage.ledger;
+        let bond = ledger.bond_of(ledger.latest_epoch().epoch, seat()).unwrap();
+        assert!(bond.safe_away().unwrap() <= bench.stage.now);
+    }
 }
 
 #[test]

@@ -90,6 +90,19 @@ impl Bench {
         self.connect();
     }
 
+    /// What two honest validators say to a node that calls them.
+    pub fn advise(&mut self) {
+        let bond = self.stage.ledger.bond_of(self.stage.ledger.latest_epoch().epoch, seat());
+        if let Some(date) = bond.unwrap().safe_away() {
+            (0..2).for_each(|validator| self.advise_as(validator, date));
+        }
+    }
+
+    pub fn advise_as(&mut self, validator: u8, date: Time) {
+        let advice = Message::Ledger(LedgerMessage::NoticeDate(date));
+        self.give(Event::Message(Peer::Validator(ValidatorId(validator)), advice));
+    }
+
     pub fn give(&mut self, event: Event<Note>) {
         let (now, mut events) = ((self.clock)(self.stage.now), VecDeque::from([event]));
         while let Some(event) = events.pop_front().filter(|_| self.halted.is_none()) {

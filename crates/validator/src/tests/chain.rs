@@ -90,6 +90,19 @@ fn an_invalid_transaction_is_rejected_with_its_reason() {
 }
 
 #[test]
+fn a_node_that_calls_is_told_a_date_for_its_away_notice_that_outlasts_a_few_others() {
+    let (mut stage, node) = (Stage::new(|_| {}), NodeId::new(6).unwrap());
+    stage.block(Vec::from_iter((0..20).map(|life| stage.away(node, u64::MAX / 2 + 10 * life))));
+    let mut bench = Bench::new(&stage, Config::default());
+    bench.run(SECOND);
+    bench.kill(0);
+    bench.start(0);
+    let &[(_, LedgerMessage::NoticeDate(date))] = &bench.received[&Peer::Node(node)][..] else { panic!() };
+    stage.block(Vec::from_iter((20..24).map(|life| stage.away(node, u64::MAX / 2 + 10 * life))));
+    assert_eq!(stage.ledger.check(&stage.away(node, date.0)), Ok(()));
+}
+
+#[test]
 fn a_flood_of_guests_neither_fills_the_pool_nor_crowds_out_a_node() {
     let bench = bench(None);
     let (key, mut pool) = (bench.keyring.price_source().identity, Pool::default());
