@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use qm_protocol::Peer;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 
@@ -76,11 +76,18 @@ impl Cable {
     }
 
     /// Makes a call. Its first segment is as late as the rest.
-    pub(crate) async fn connect(&self, address: impl tokio::net::ToSocketAddrs) -> io::Result<TcpStream> {
+    pub(crate) async fn connect(&self, addresses: &[SocketAddr]) -> io::Result<TcpStream> {
         if self.has_delay_line {
             sleep_until(self.arrival()).await;
         }
-        self.attach(TcpStream::connect(address).await?).await
+        let mut failure = io::ErrorKind::AddrNotAvailable.into();
+        for &address in addresses {
+            match open(address).await {
+                Ok(socket) => return self.attach(socket).await,
+                Err(error) => failure = error,
+            }
+        }
+        Err(failure)
     }
 
     /// What to use in place of a connection's own socket: the near end of a delay line, if the cable has one.
@@ -131,4 +138,12 @@ impl Cable {
         };
         tokio::try_join!(take, give).map(drop)
     }
+}
+
+async fn open(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    // TCP's last word of greeting then goes with our first bytes, so the listener never holds the call without them.
+    #[cfg(target_os = "linux")]
+    let _ = socket2::SockRef::from(&socket).set_tcp_quickack(false);
+    socket.connect(address).await
 }

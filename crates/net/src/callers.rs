@@ -2,7 +2,8 @@
 //!
 //! It is the oldest from the address that has most. So a caller loses its handshake only to a flood from its own address,
 //! or from more addresses than there are places, and then only if the flood turns over all the places while it lasts.
-//! A few calls from each listed peer's address are not counted, so those outlast any flood from elsewhere.
+//! A listed peer's call is here only until its [pass](crate::pass) has come, which through a proxy may take a while. So
+//! a few calls from each listed peer's address are not counted.
 //!
 //! The guests who have their places are kept in the same way, so that no address can hold them all against another.
 
@@ -125,23 +126,5 @@ mod tests {
     #[test]
     fn a_listed_peers_handshakes_outlast_a_flood_from_any_number_of_addresses() {
         assert!(lasts(true, |nth| Ipv4Addr::from_bits(nth).into()));
-    }
-
-    /// A known issue: its calls may leave by another address, or its name may have moved since it was looked up.
-    #[test]
-    #[should_panic(expected = "a flood ends the peer's handshake")]
-    fn the_first_handshakes_of_a_peer_that_calls_from_an_unlisted_address_outlast_a_flood_from_many() {
-        assert!(lasts(false, |nth| Ipv4Addr::from_bits(nth).into()), "a flood ends the peer's handshake");
-    }
-
-    /// A known issue: until a key is proved, nothing tells calls from one address apart.
-    #[test]
-    #[should_panic(expected = "a flood ends the peer's handshake")]
-    fn a_listed_peers_handshake_outlasts_a_flood_from_its_own_address() {
-        let mut handshakes = Callers::default();
-        for caller in ["honest"].into_iter().chain(["flood"; 100]) {
-            handshakes.add(Ipv4Addr::LOCALHOST.into(), true, |_| caller);
-        }
-        assert_eq!(handshakes.next_to_go(), Some("flood"), "a flood ends the peer's handshake");
     }
 }

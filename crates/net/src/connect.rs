@@ -1,7 +1,7 @@
 //! Dialling and answering.
 //!
-//! After the TLS handshake the caller sends a [`Hello`], and the listener answers with its number for the link. A
-//! server then makes a second connection, whose hello names that number.
+//! A server's call starts with its [pass](crate::pass). After the TLS handshake the caller sends a [`Hello`], and the
+//! listener answers with its number for the link. A server then makes a second connection, whose hello names that number.
 //!
 //! A silent peer may be paused or cut off, and from here the two look the same. So the caller keeps a doubtful link
 //! and dials beside it. A paused peer wakes and speaks on the old link, which has lost nothing. After a partition a new
@@ -16,17 +16,15 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qm_primitives::{Digest, encode};
+use qm_primitives::{Digest, Time, encode};
 use qm_protocol::{Endpoint, Peer};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Runtime;
-use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
-use tracing::{debug, warn};
+use tracing::warn;
 
 use crate::Cable;
-use crate::callers::Callers;
 use crate::frame::LinkError;
 use crate::link::Lane;
 use crate::links::{Admitted, Links};
@@ -73,45 +71,7 @@ pub(crate) fn bind(runtime: &Runtime, address: &str) -> io::Result<TcpListener> 
     })
 }
 
-/// Takes every call. If there are then too many handshakes, one of them makes way.
-pub(crate) async fn keep_answering(links: Arc<Links>, listener: TcpListener) {
-    let (mut handshakes, (finish, mut finished)) = (Callers::default(), mpsc::unbounded_channel());
-    loop {
-        let (socket, from) = match listener.accept().await {
-            Ok((socket, from)) => (socket, from.ip().to_canonical()),
-            Err(error) => {
-                warn!(%error, "cannot take a call");
-                sleep(REDIAL).await;
-                continue;
-            }
-        };
-        while let Ok(call) = finished.try_recv() {
-            handshakes.remove(call);
-        }
-        handshakes.add(from, links.is_home(from), |call| {
-            let (links, finish) = (links.clone(), finish.clone());
-            tokio::spawn(async move {
-                if let Err(error) = within(PATIENCE, answer(&links, socket, from)).await {
-                    links.meter.callers_refused.inc();
-                    debug!(%from, %error, "a call came to nothing");
-                }
-                _ = finish.send(call);
-            })
-        });
-        let free_places = links.bounds.guests.saturating_sub(links.meter.guests.get() as usize);
-        while handshakes.len() > links.bounds.handshakes + free_places
-            && let Some(task) = handshakes.next_to_go()
-        {
-            task.abort();
-            // Its socket is closed before another is opened.
-            if task.await.is_err() {
-                links.meter.callers_refused.inc();
-            }
-        }
-    }
-}
-
-async fn answer(links: &Arc<Links>, socket: TcpStream, from: IpAddr) -> io::Result<()> {
+pub(crate) async fn answer(links: &Arc<Links>, socket: TcpStream, from: IpAddr) -> io::Result<()> {
     if !links.cable.is_plugged() {
         return Err(io::ErrorKind::NetworkUnreachable.into());
     }
@@ -206,7 +166,14 @@ async fn dial(links: &Arc<Links>, peer: Peer, endpoint: &Endpoint) -> io::Result
 async fn call(links: &Links, endpoint: &Endpoint) -> io::Result<Stream> {
     let address = links.via.get(&endpoint.address).unwrap_or(&endpoint.address);
     let addresses: Vec<_> = within(PATIENCE, tokio::net::lookup_host(address)).await?.collect();
-    let handshake = || async { links.tls.connect(reach(&links.cable, &addresses).await?).await };
+    let pass_key = links.pass_key(&endpoint.key, &links.key);
+    let handshake = || async {
+        let mut socket = reach(&links.cable, &addresses).await?;
+        if let Some(key) = &pass_key {
+            socket.write_all(&key.issue(Time::now())).await?;
+        }
+        links.tls.connect(socket).await
+    };
     match within(PATIENCE, hedged(HANDSHAKE_HEDGE, handshake)).await? {
         (stream, key) if key == endpoint.key => Ok(stream),
         (_, key) => Err(io::Error::other(format!("it proved the key {key:?}, and not {:?}", endpoint.key))),
@@ -220,7 +187,7 @@ async fn reach(cable: &Cable, addresses: &[SocketAddr]) -> io::Result<TcpStream>
         let mut addresses = addresses.to_vec();
         let first = attempts.fetch_add(1, Relaxed).checked_rem(addresses.len()).unwrap_or(0);
         addresses.rotate_left(first);
-        cable.connect(&*addresses).await
+        cable.connect(&addresses).await
     };
     hedged(SYN_HEDGE, attempt).await
 }
@@ -249,7 +216,7 @@ async fn send(stream: &mut Stream, value: &impl BorshSerialize) -> io::Result<()
     stream.flush().await
 }
 
-async fn within<T>(limit: Duration, step: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+pub(crate) async fn within<T>(limit: Duration, step: impl Future<Output = io::Result<T>>) -> io::Result<T> {
     timeout(limit, step).await?
 }
 

@@ -4,7 +4,7 @@
 //!
 //! - `shell` is the handle that a program holds, and `driver` gives each core its thread, or `task` a share of one.
 //! - `links` knows who is who, `connect` dials and answers, and `link` moves the frames of one link.
-//! - `handshakes`, `budget` and `inbox` bound what others can take of a process's sockets, memory and time.
+//! - `door`, `pass`, `callers`, `budget` and `inbox` bound what others can take of a process's sockets, memory and time.
 //! - `threads` and `hush` keep background work out of the way of what a trader waits for.
 //! - `tls` proves identity keys, and `frame` is the format on the wire.
 //!
@@ -16,6 +16,7 @@ mod callers;
 mod clock;
 mod connect;
 mod disk;
+mod door;
 mod driver;
 mod frame;
 mod hush;
@@ -24,6 +25,7 @@ mod link;
 mod links;
 mod meter;
 mod monitor;
+mod pass;
 mod shell;
 mod task;
 #[cfg(test)]

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use prometheus_client::metrics::gauge::Gauge;
 use qm_market::Slot;
-use qm_primitives::{Digest, VerifyingKey};
+use qm_primitives::{Digest, SigningKey, Time, VerifyingKey};
 use qm_protocol::{Admission, Endpoint, Message, Peer};
 use tokio::runtime::Runtime;
 use tokio::sync::{Semaphore, oneshot};
@@ -24,6 +24,7 @@ use crate::connect::{self, PATIENCE};
 use crate::frame::{self, Frame, LinkError};
 use crate::hush::Hush;
 use crate::link::{Drain, Lane, Link, Pulse, Ticket, queue};
+use crate::pass::{Pass, PassKey};
 use crate::threads::{CallersThreads, Threads};
 use crate::tls::{Stream, Tls};
 use crate::{Bounds, Cable, Meter, Settings};
@@ -58,6 +59,7 @@ pub(crate) struct Links {
     pub admission: Admission,
     pub budget: Arc<Budget>,
     pub bounds: Bounds,
+    identity: SigningKey,
     /// For the guests that are connected, and for as many that the core has yet to hear have gone.
     guest_places: Arc<Semaphore>,
     to_core: Box<dyn Fn(Arrival) + Send + Sync>,
@@ -89,6 +91,8 @@ struct Acquaintance {
     /// The addresses that it is listed at.
     homes: Vec<IpAddr>,
     last_called_from: Option<IpAddr>,
+    /// For its calls to this process.
+    pass_key: Option<PassKey>,
     forgotten: CancellationToken,
 }
 
@@ -106,7 +110,8 @@ impl Links {
             venue: settings.venue,
             is_server: settings.listen.is_some(),
             via: settings.via,
-            tls: Tls::new(settings.identity).map_err(io::Error::other)?,
+            tls: Tls::new(settings.identity.clone()).map_err(io::Error::other)?,
+            identity: settings.identity,
             cable: settings.cable,
             hush: Hush::default(),
             meter: settings.meter,
@@ -192,6 +197,16 @@ impl Links {
         self.table.read().known.values().any(is_home)
     }
 
+    /// For calls between this process and the holder of `other`. Only servers are listed, so only they have passes.
+    pub fn pass_key(&self, other: &VerifyingKey, caller: &VerifyingKey) -> Option<PassKey> {
+        self.is_server.then(|| PassKey::new(&self.venue, &self.identity, other, caller))?
+    }
+
+    /// The listed peer that made this pass, and its stamp.
+    pub fn holder_of(&self, pass: &Pass) -> Option<(Peer, Time)> {
+        self.table.read().known.iter().find_map(|(&peer, known)| Some((peer, known.pass_key?.check(pass)?)))
+    }
+
     pub fn deliver(&self, link: &Link, message: Message, ticket: Ticket) {
         let table = self.table.read();
         if table.up.get(&link.peer).is_some_and(|current| current.id == link.id) {
@@ -231,8 +246,8 @@ impl Links {
                 }
             }));
         }
-        let homes = Vec::from_iter(listed);
-        table.known.insert(peer, Acquaintance { endpoint, dial, homes, last_called_from: None, forgotten });
+        let (homes, pass_key) = (Vec::from_iter(listed), self.pass_key(&endpoint.key, &endpoint.key));
+        table.known.insert(peer, Acquaintance { endpoint, dial, homes, last_called_from: None, pass_key, forgotten });
     }
 
     /// Names the holder of `key`, and makes a link to it. It has called `from` that address, or else was called.

@@ -10,7 +10,8 @@ use rustix::process::{Resource, getrlimit};
 use tokio::sync::{Semaphore, mpsc};
 use tokio_util::sync::CancellationToken;
 
-use crate::connect::{bind, keep_answering};
+use crate::connect::bind;
+use crate::door::keep_answering;
 use crate::driver::{Driver, Mailbox, letter};
 use crate::links::Links;
 use crate::{Cable, Meter};
@@ -27,7 +28,7 @@ pub struct Bounds {
     pub queue_bytes: usize,
     /// How many guests may be connected.
     pub guests: usize,
-    /// How many calls may be in their handshakes, besides one for each guest's place that is free.
+    /// How many calls without a pass may be in their handshakes, besides one for each guest's place that is free.
     pub handshakes: usize,
     /// The largest frame from a guest.
     pub guest_frame_bytes: u32,
@@ -133,12 +134,12 @@ impl<Note: Send + 'static> Shell<Note> {
         let ((main, inbox), address) = (channel(), settings.listen.clone());
         let shell = Self::new(settings, Arc::new(move |letter| drop(main.send(letter))))?;
         let links = shell.driver.links.clone();
-        let runtime = links.callers_threads.map(|threads| &threads.handshakes);
-        let listener = runtime.zip(address).map(|(runtime, address)| bind(runtime, &address)).transpose()?;
+        let threads = links.callers_threads;
+        let listener = threads.zip(address).map(|(threads, address)| bind(&threads.door, &address)).transpose()?;
         shell.driver.start_main(Box::new(core), inbox, move || {
-            if let Some((runtime, listener)) = runtime.zip(listener) {
-                let answering = keep_answering(links.clone(), listener);
-                runtime.spawn(links.stopped.clone().run_until_cancelled_owned(answering));
+            if let Some((threads, listener)) = threads.zip(listener) {
+                let answering = keep_answering(links.clone(), threads, listener);
+                threads.door.spawn(links.stopped.clone().run_until_cancelled_owned(answering));
             }
         })?;
         Ok(shell)

@@ -36,6 +36,9 @@ impl Threads {
 
 /// What a server runs for callers who may be anybody. Between threads the kernel is fair, however many tasks each has.
 pub(crate) struct CallersThreads {
+    pub door: Runtime,
+    /// For the handshakes of listed peers.
+    pub listed: Runtime,
     pub handshakes: Runtime,
     pub guests: Runtime,
 }
@@ -43,7 +46,16 @@ pub(crate) struct CallersThreads {
 impl CallersThreads {
     pub fn shared() -> io::Result<&'static Self> {
         static THREADS: OnceLock<io::Result<CallersThreads>> = OnceLock::new();
-        once(&THREADS, || Ok(Self { handshakes: runtime("handshake-io", 4)?, guests: runtime("guest-io", 4)? }))
+        once(&THREADS, Self::start)
+    }
+
+    pub fn start() -> io::Result<Self> {
+        Ok(Self {
+            door: runtime("door-io", 1)?,
+            listed: runtime("listed-io", 1)?,
+            handshakes: runtime("handshake-io", 4)?,
+            guests: runtime("guest-io", 4)?,
+        })
     }
 }
 

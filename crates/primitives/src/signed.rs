@@ -67,6 +67,12 @@ impl SigningKey {
         (handshake.len() > size_of::<Digest>()).then(|| Signature(self.0.sign(handshake).to_bytes()))
     }
 
+    /// What only this key's holder and that of `other` can work out: X25519 on the same keys. It must be hashed before use.
+    pub fn secret_shared_with(&self, other: &VerifyingKey) -> Option<[u8; 32]> {
+        let other = ed25519_dalek::VerifyingKey::from_bytes(&other.0).ok()?;
+        Some(other.to_montgomery().mul_clamped(self.0.to_scalar_bytes()).0)
+    }
+
     /// Signs `body`.
     pub fn sign<T: Statement>(&self, venue: &Digest, body: T) -> Signed<T> {
         Signed { signature: self.signature(venue, &body), body }

@@ -9,6 +9,8 @@ use qm_protocol::{Admission, ArchiveId, Blueprint, Keyring, Kind, Recipient, Val
 use super::*;
 use crate::link::Lane;
 use crate::links::{Admitted, Links};
+use crate::pass::PassKey;
+use crate::threads::CallersThreads;
 
 const MB: usize = 1 << 20;
 
@@ -289,6 +291,102 @@ async fn idle_connections_make_way_for_a_listed_peer() {
         assert!(matches!(oldest.read(&mut [0]).await, Ok(0) | Err(_)));
     }
     assert!(began.elapsed() < crate::connect::PATIENCE, "the idle ones had to time out first");
+}
+
+/// Makes 200 calls that each say something, and returns once the host has closed the middle hundred.
+async fn flood_of_calls(host: &Party, from: impl Fn(u8) -> [u8; 4], says: impl Fn(u8) -> Vec<u8>) -> Vec<TcpStream> {
+    let mut calls = Vec::new();
+    for nth in 0..200 {
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind((from(nth), 0).into()).unwrap();
+        calls.push(socket.connect(host.endpoint.address.parse().unwrap()).await.unwrap());
+        _ = calls[usize::from(nth)].write_all(&says(nth)).await;
+    }
+    let closed = async {
+        for call in &mut calls[50..150] {
+            assert!(matches!(call.read(&mut [0]).await, Ok(0) | Err(_)));
+        }
+    };
+    tokio::time::timeout(crate::connect::PATIENCE / 2, closed).await.expect("the host does not keep up");
+    calls
+}
+
+/// Only the peer's first call is put through, and the host's answer to it is on its way all through the flood.
+async fn assert_a_handshake_outlasts(listed_at: &str, from: fn(u8) -> [u8; 4], says: impl Fn(u8, &[u8]) -> Vec<u8>) {
+    let (mut peer, mut host) = (Party::new(1), Party::new(2));
+    host.settings.bounds = Bounds { guests: 0, handshakes: 8, ..Bounds::default() };
+    let path = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    peer.settings.via.insert(host.endpoint.address.clone(), path.local_addr().unwrap().to_string());
+    peer.endpoint.address = listed_at.into();
+    let mut shell = host.start(&[(&peer, false)]);
+    settle(&mut shell).await;
+    let _caller = peer.start(&[(&host, true)]);
+    let (mut near, mut far) =
+        (path.accept().await.unwrap().0, TcpStream::connect(&host.endpoint.address).await.unwrap());
+    let mut overheard = [0; crate::pass::PASS_BYTES];
+    near.read_exact(&mut overheard).await.unwrap();
+    far.write_all(&overheard).await.unwrap();
+    let ((mut from_far, mut to_far), (mut from_near, mut to_near)) = (far.split(), near.split());
+    let answer = async {
+        from_far.peek(&mut [0]).await.unwrap();
+        let _flood = flood_of_calls(&host, from, |nth| says(nth, &overheard)).await;
+        tokio::io::copy(&mut from_far, &mut to_near).await
+    };
+    tokio::select! {
+        linked = connected(&mut shell) => assert_eq!(linked, peer.peer),
+        _ = answer => panic!("a flood ends the peer's handshake"),
+        _ = tokio::io::copy(&mut from_near, &mut to_far) => panic!("a flood ends the peer's handshake"),
+    }
+}
+
+/// Nothing, the start of a handshake, the start of a pass, or a false one.
+fn anything(nth: u8) -> Vec<u8> {
+    [&[][..], &[0x16, 3, 1], b"Q", &[b'Q'; crate::pass::PASS_BYTES]][usize::from(nth % 4)].to_vec()
+}
+
+#[tokio::test]
+async fn a_listed_peers_handshake_outlasts_a_flood_from_its_own_address() {
+    assert_a_handshake_outlasts("127.0.0.1:1", |_| [127, 0, 0, 1], |nth, _| anything(nth)).await;
+}
+
+#[tokio::test]
+#[cfg(target_os = "linux")]
+async fn the_first_handshakes_of_a_peer_that_calls_from_an_unlisted_address_outlast_a_flood_from_many() {
+    assert_a_handshake_outlasts("10.0.0.1:1", |nth| [127, 1, nth, 1], |nth, _| anything(nth)).await;
+}
+
+#[tokio::test]
+async fn nor_can_whoever_has_overheard_its_passes_end_its_handshake_with_them() {
+    let (peer, host) = (Party::new(1), Party::new(2));
+    let key = PassKey::new(&VENUE, &peer.settings.identity, &host.endpoint.key, &peer.endpoint.key).unwrap();
+    let says = |nth: u8, latest: &[u8]| match nth % 2 {
+        0 => key.issue(Time(nth.into())).to_vec(),
+        _ => latest.to_vec(),
+    };
+    assert_a_handshake_outlasts("127.0.0.1:1", |_| [127, 0, 0, 1], says).await;
+}
+
+/// The threads that do strangers' handshakes are held up for good, as if by a flood of those.
+#[tokio::test]
+async fn a_listed_peer_waits_for_no_strangers_handshake_and_no_other_peers() {
+    let (peer, mut host, corrupt) = (Party::new(1), Party::new(2), Party::new(3));
+    host.settings.bounds = Bounds { guests: 0, handshakes: 8, ..Bounds::default() };
+    let threads: &CallersThreads = Box::leak(Box::new(CallersThreads::start().unwrap()));
+    let mut _releases = Vec::new();
+    for _ in 0..threads.handshakes.metrics().num_workers() {
+        let ((release, wait), (has_begun, begun)) = (channel::<()>(), channel());
+        threads.handshakes.spawn(async move { has_begun.send(()).map(|()| wait.recv()) });
+        _releases.push(begun.recv().map(|()| release));
+    }
+    let links = Links::new(host.settings.clone(), drop).unwrap();
+    [&peer, &corrupt].into_iter().for_each(|it| links.know(it.peer, it.endpoint.clone(), false));
+    let listener = crate::connect::bind(&threads.door, &host.endpoint.address).unwrap();
+    threads.door.spawn(crate::door::keep_answering(links.clone(), threads, listener));
+    let key = PassKey::new(&VENUE, &corrupt.settings.identity, &host.endpoint.key, &corrupt.endpoint.key).unwrap();
+    let _strangers = flood_of_calls(&host, |_| [127, 0, 0, 1], |_| vec![0x16]).await;
+    let _passes = flood_of_calls(&host, |_| [127, 0, 0, 1], |nth| key.issue(Time(nth.into())).to_vec()).await;
+    let _caller = peer.start(&[(&host, true)]);
+    until(|| links.link_to(peer.peer).is_some()).await;
 }
 
 #[tokio::test(start_paused = true)]
