@@ -226,12 +226,12 @@ impl<'a> Scan<'a> {
                     self.read_verdict(slot, verdict, &certificate)?;
                 }
                 Bulletin::Halted(_) => self.results = u64::MAX,
-                Bulletin::Proved { slot, proof, commitments, .. } => {
+                Bulletin::Proved { slot, proof, ref commitments, .. } => {
                     let Some(gathered) = self.slots.get_mut(&slot) else { continue };
                     let proof = self.record.proof(&proof)?;
                     self.bytes_read += proof.as_ref().map_or(0, |proof| proof.len());
                     gathered.is_proved = proof.is_some() || proofs_are_in;
-                    if let Some(pages) = proof.and_then(|proof| qm_proof::fingerprints(&proof, &commitments).ok()) {
+                    if let Some(pages) = proof.and_then(|proof| qm_proof::fingerprints(&proof, commitments).ok()) {
                         gathered.past.common.push(ToClient::Certificate(certificate.clone()));
                         gathered.past.trees.push((Subject::Fingerprints, Arc::new(pages)));
                     }

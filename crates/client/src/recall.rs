@@ -293,8 +293,8 @@ impl Checker {
                     Bulletin::Verdict(slot, ref verdict) if asked.contains(&slot) => {
                         inboxes.entry(slot).or_default().verdict = Some(verdict.clone());
                     }
-                    Bulletin::Proved { slot, commitments, .. } if asked.contains(&slot) => {
-                        inboxes.entry(slot).or_default().commitments = Some(commitments);
+                    Bulletin::Proved { slot, ref commitments, .. } if asked.contains(&slot) => {
+                        inboxes.entry(slot).or_default().commitments = Some(**commitments);
                     }
                     _ => {}
                 }

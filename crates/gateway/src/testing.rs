@@ -97,14 +97,14 @@ impl<K: Keeper> Rig<K> {
         let (digest, roster) = (Digest([7; 32]), Roster { traders: 6, makers: 2 });
         let verdict = Verdict::Result {
             below_floor: false,
-            claim: digest,
+            claim: digest.into(),
             epoch: Epoch(0),
             tape: JobId(0),
             roster,
             packets: digest,
             outcomes: digest,
             references: [Some(qm_market::Price(10_000)); 2].into_iter().collect(),
-            transferred: Vec::new(),
+            transferred: Box::default(),
         };
         let mut settled =
             Settled { slot: Slot(slot), verdict, digest, heard: self.now, traders: vec![], makers: vec![] };

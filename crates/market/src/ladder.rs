@@ -40,7 +40,7 @@ opaque_debug!(Quote);
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReferencePrices(
     /// By asset. Zero stands for none, so that the encoding has one length.
-    Vec<Price>,
+    Box<[Price]>,
 );
 
 impl ReferencePrices {

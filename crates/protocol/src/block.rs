@@ -75,7 +75,7 @@ impl Statement for Header {
     const DOMAIN: &'static str = "quillmark header";
 }
 
-/// A fact that the ledger has fixed for good.
+/// A fact that the ledger has fixed for good. The shortest takes as much memory as the longest, so long parts are boxed.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Bulletin {
     /// A committee takes over. It is announced some slots ahead, so that every client has its new pads in time.
@@ -101,7 +101,7 @@ pub enum Bulletin {
         /// The hash of the proof.
         proof: Digest,
         /// What each party checks its fingerprint against.
-        commitments: SlotCommitments,
+        commitments: Box<SlotCommitments>,
         /// The hash of all that it and the proofs under it are about, and of who signed each.
         statement: Digest,
     },

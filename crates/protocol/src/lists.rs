@@ -1,6 +1,6 @@
 //! Decoders for the lists whose entries can be far larger in memory than on the wire.
 //!
-//! A bulletin of nine bytes takes 208. So one message may have only so many bulletins of under 32 bytes, in
+//! A bulletin of nine bytes takes 136. So one message may have only so many bulletins of under 32 bytes, in
 //! all its headers together. The rule is the types' own, and so is the same for consensus, links and disks: no block can
 //! become final that a follower cannot read.
 
@@ -10,9 +10,9 @@ use borsh::BorshDeserialize;
 
 use crate::{Bulletin, RECALL_MESSAGES, ToClient, Transaction};
 
-/// A bulletin of this length takes six and a half times as much in memory.
+/// A bulletin of this length takes just over four times as much in memory.
 const BULLETIN_BYTES: usize = 32;
-/// Far more than a block's transactions can lead to, or than a ledger has slots to refuse. They take 14 MB.
+/// Far more than a block's transactions can lead to, or than a ledger has slots to refuse. They take 9 MB.
 const SHORT_BULLETINS: usize = 1 << 16;
 /// An archive gives 32, and the rest of the last one's block.
 const EVIDENCE_FILES: usize = 4096;

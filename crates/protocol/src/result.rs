@@ -67,7 +67,7 @@ pub enum Verdict {
     /// The slot is settled.
     Result {
         /// The hash of the [`Claim`].
-        claim: Digest,
+        claim: Box<Digest>,
         /// The committee that ran it.
         epoch: Epoch,
         /// The tape, whose nonces unmask the outcomes.
@@ -83,7 +83,7 @@ pub enum Verdict {
         /// The references that it was matched on, as they were announced.
         references: ReferencePrices,
         /// The balances that had a deposit or a withdrawal in it, covered or not. Their owners must learn them afresh.
-        transferred: Vec<(Account, Holding)>,
+        transferred: Box<[(Account, Holding)]>,
     },
     /// Nothing happened in the slot.
     Refused(Refusal),

@@ -126,7 +126,7 @@ impl World {
                 self.told_too_soon |= self.verdicts.iter().all(|&(decided, _)| decided != slot);
             }
             let Some((slots, verdict)) = bulletin.verdicts() else { continue };
-            let is_claimed = |it: &&Arc<Attempt>| matches!(*verdict, Verdict::Result { claim, .. } if claim == result_of(it).claim.digest());
+            let is_claimed = |it: &&Arc<Attempt>| matches!(*verdict, Verdict::Result { ref claim, .. } if **claim == result_of(it).claim.digest());
             for slot in (slots.start.0..slots.end.0).map(Slot) {
                 let proved = self.ledger.slot(slot).is_some_and(|record| record.proof.is_some());
                 self.verdicts

@@ -143,7 +143,7 @@ impl Safety {
     pub fn announce_proof(&self, cx: Context, slot: Slot, out: &mut Vec<Effect>) {
         if let Some(&ProofRecord { digest, commitments, .. }) = self.slot(slot).and_then(|it| it.proof.as_ref()) {
             let statement = self.proved(cx, slot).expect("all that a kept slot stands on is kept").digest();
-            out.push(Bulletin::Proved { slot, proof: digest, commitments, statement }.into());
+            out.push(Bulletin::Proved { slot, proof: digest, commitments: commitments.into(), statement }.into());
         }
     }
 }

@@ -117,7 +117,7 @@ impl Safety {
         out.push(Effect::Settled(Arc::clone(attempt)));
         self.hand_on(cx, attempt.job);
         let (packets, outcomes) = (attempt.packets.root(), claim.outcomes);
-        let (claim, references) = (claim.digest(), attempt.references.clone());
+        let (claim, references) = (claim.digest().into(), attempt.references.clone());
         let transferred = attempt.transfers.iter().map(|it| (it.transfer.account, it.transfer.holding)).collect();
         self.give_verdict(
             cx,

@@ -156,9 +156,8 @@ async fn strangers_who_say_nothing_cannot_take_every_guests_place() {
     assert!(newcomer.is_ok(), "idle strangers keep a newcomer out");
 }
 
-/// A known issue. `cli/tests/hostile` allows a stranger's frame 16 times its length.
+/// `cli/tests/hostile` allows a stranger's frame 16 times its length.
 #[test]
-#[should_panic(expected = "times its length")]
 fn a_certificate_that_is_taken_needs_little_more_memory_than_its_length() {
     use qm_protocol::{Bulletin, Certificate, Halt, Header};
     let (parent, block) = Default::default();
