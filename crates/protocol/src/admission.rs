@@ -3,9 +3,11 @@
 //! A message's first two bytes say what [`Kind`] it is, so a shell can decide before it has read the rest, and decodes
 //! nothing that the sender's role has no business sending. A core must still check all that it is given.
 
-use qm_primitives::NODES;
+use qm_primitives::{NODES, Word};
 
-use crate::{ACCOUNTS_PER_MESSAGE, FalseProof, FromArchive, LedgerMessage, MAKERS_PER_MESSAGE, Message, Packet};
+use crate::{
+    ACCOUNTS_PER_MESSAGE, AccountKeys, FalseProof, FromArchive, LedgerMessage, MAKERS_PER_MESSAGE, Message, Packet,
+};
 use crate::{
     PacketWords, Peer, RECALL_BYTES, SlotResult, Subject, Tag, ToArchive, ToClient, ToRelay, Transaction, Venue,
 };
@@ -18,7 +20,12 @@ const REASON_BYTES: usize = 64 << 10;
 const CERTIFICATE_BYTES: usize = 8 << 20;
 /// One that is a quarter of this could not even be brought as a false proof.
 const PROOF_BYTES: usize = 4 * FalseProof::MAX_BYTES;
-/// Snapshots, tapes and a job's records grow with more than the genesis file says, so they have only this bound.
+/// For what a ledger's state holds whatever the genesis file says: nodes' open accusations, past operators, and
+/// transfers that the custodian has yet to book or pay. It is room for over half a million of those.
+const STATE_BYTES: usize = 64 << 20;
+/// A tape or a sheet on the ledger, with every making and join that it can have.
+const STOCK_ITEM_BYTES: usize = 8 << 10;
+/// No frame is longer, however large the venue.
 pub const LONGEST_MESSAGE_BYTES: usize = 256 << 20;
 
 /// What a process is, as far as that decides what it is sent.
@@ -257,6 +264,27 @@ struct Sizes {
     accounts: usize,
     /// The openings of every account, in all three subjects.
     openings: usize,
+    /// The ledger's state.
+    state: usize,
+    /// A state, a tape and a run's words together, twice over. It is 0 but at a node, as others do not build the circuit.
+    job: usize,
+}
+
+/// The most that the ledger's state can take, with room to spare.
+fn state_bytes(venue: &Venue, parties: usize, slot_bytes: usize) -> usize {
+    let (terms, validators) = (&venue.genesis.terms, venue.genesis.validators.len());
+    let [backlog, deadline, tolerance, stock, challenge] =
+        [terms.backlog_slots, terms.deadline_slots, terms.tolerance_slots, terms.stock_slots, terms.challenge_slots]
+            .map(|slots| slots as usize);
+    // A slot's table and outcomes are held by its record, its attempts, and their jobs. One that fails is kept a while.
+    let slots = 8 * (backlog + deadline + 8 * tolerance + 8);
+    let fixed = STATE_BYTES + validators * FalseProof::MAX_BYTES + parties * size_of::<AccountKeys>();
+    slots.saturating_mul(slot_bytes).min(LONGEST_MESSAGE_BYTES) + 4 * (stock + challenge) * STOCK_ITEM_BYTES + fixed
+}
+
+fn job_bytes(venue: &Venue) -> usize {
+    let (circuit, cost) = (venue.circuit(), venue.circuit().cost());
+    2 * size_of::<Word>() * (circuit.state_len() + cost.tape_words + cost.run_words)
 }
 
 impl Admission {
@@ -273,13 +301,16 @@ impl Admission {
             // A page that a trader shares with a maker may be opened for each.
             ACCOUNT_BYTES * parties + paging.opening_bytes(&(0..paging.total_bytes + 2 * paging.page_bytes))
         });
+        let outcomes = Subject::Outcomes.paging(venue).total_bytes;
         let sizes = Sizes {
             table,
-            outcomes: Subject::Outcomes.paging(venue).total_bytes,
+            outcomes,
             batch: table + parties * (8 + size_of::<Tag>()),
             makers_packet: 16 + usize::from(layout.maker_rows) * size_of::<PacketWords>() + NODES * size_of::<Tag>(),
             accounts: ACCOUNT_BYTES * parties,
             openings: openings.iter().sum(),
+            state: state_bytes(venue, parties, table + outcomes),
+            job: if recipient == Recipient::Node { job_bytes(venue) } else { 0 },
         };
         Self(Some((recipient, sizes)))
     }
@@ -311,8 +342,10 @@ impl Admission {
             // The slot that takes an answer over its bound is still given whole.
             Recalled => RECALL_BYTES + sizes.openings + CERTIFICATE_BYTES,
             Proof => PROOF_BYTES,
-            Fetched if recipient != Recipient::Node => PROOF_BYTES,
-            Fetched | Work | Snapshot | Evidence => LONGEST_MESSAGE_BYTES,
+            // A job's record is sent in pieces that are shorter than a proof may be.
+            Fetched | Work => PROOF_BYTES + sizes.job,
+            Snapshot => CERTIFICATE_BYTES + sizes.state,
+            Evidence => LONGEST_MESSAGE_BYTES,
         };
         (SHORT_BYTES + growing_part).min(LONGEST_MESSAGE_BYTES)
     }

@@ -66,7 +66,18 @@ fn longest_messages(venue: &Venue) -> Vec<(Recipient, Peer, Message)> {
     let block = Message::Ledger(LedgerMessage::Block(FinalBlock { certificate: busy.clone(), block: block.into() }));
     let carry = ToRelay::Carry(vec![(accounts[0], Signature([0; 64])); ACCOUNTS_PER_MESSAGE]);
     let (epochs, unproved) = (vec![Epoch(0); MAX_NAMED], vec![slot; MAX_NAMED]);
+    let (circuit, cost) = (venue.circuit(), venue.circuit().cost());
+    // At the largest size a tape is longer than any frame.
+    let words = circuit.state_len().max(cost.tape_words).max(cost.run_words).min(LONGEST_MESSAGE_BYTES / 5);
+    let (goods, shares) = (Arc::new(vec![0; 4 * words + 4 * cost.rounds]), vec![Word::new(0); words / 2]);
+    // Each validator has a false proof open, and a whole backlog waits for its proofs.
+    let slot_bytes = encode(&table).len() + 2 * encode(&outcomes).len();
+    let state = vec![0; 4 * FalseProof::MAX_BYTES + 16 * slot_bytes + accounts.len() * size_of::<AccountKeys>()];
+    let snapshot = Snapshot { certificate: busy.clone(), state };
     let mut messages = vec![
+        (Node, Peer::Node(node), Message::Fetched(root, Some(goods))),
+        (Node, Peer::Node(node), Message::Work(slot, qm_mpc::Message::Ahead(JobId(1), 0, shares.into()))),
+        (Node, VALIDATOR, Message::Ledger(LedgerMessage::Snapshot(snapshot.into()))),
         (Relay, GUEST, Message::ToRelay(carry)),
         (Relay, GUEST, Message::ToRelay(ToRelay::Packets(vec![packet; ACCOUNTS_PER_MESSAGE]))),
         (Relay, GUEST, Message::ToRelay(ToRelay::Quotes(vec![quote_packet; MAKERS_PER_MESSAGE]))),

@@ -171,9 +171,7 @@ fn a_certificate_that_is_taken_needs_little_more_memory_than_its_length() {
     }
 }
 
-/// A known issue: their bound does not follow from the genesis file.
 #[test]
-#[should_panic(expected = "[Snapshot, Work, Fetched] may be as long as any frame")]
 fn a_node_of_a_tiny_venue_takes_no_message_of_the_greatest_length() {
     let (node, validator) = (Peer::Node(qm_primitives::NodeId::new(0).unwrap()), Peer::Validator(ValidatorId(0)));
     let admission = Admission::new(&tiny_venue(), Recipient::Node);

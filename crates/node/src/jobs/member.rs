@@ -110,7 +110,8 @@ impl Core for Member {
             _ => None,
         };
         for (peers, message) in by_message(self.session.poll(now)) {
-            out.push(Action::Send(peers, qm_protocol::Message::Work(self.slot, message)));
+            let send = |piece| Action::Send(peers.clone(), qm_protocol::Message::Work(self.slot, piece));
+            out.extend(super::in_pieces(message).into_iter().map(send));
         }
         // A poll that did any work has something to send, and so wants another at once.
         if !self.session.is_finished() && self.session.wake_at().is_none_or(|at| at > now) {

@@ -203,7 +203,9 @@ impl Jobs {
         // Each goes by itself, as a session stops reading one at its first forgery.
         for (record, from) in other_records.into_iter().zip(others.iter()) {
             let record = Message::Record(work.job.id, record);
-            cx.send_to_nodes(others, qm_protocol::Message::Work(work.job.slot, record.clone()));
+            for piece in in_pieces(record.clone()) {
+                cx.send_to_nodes(others, qm_protocol::Message::Work(work.job.slot, piece));
+            }
             cx.tell(worker, Order::Receive(from, record));
         }
         tracing::debug!(job = work.job.id.0, task = ?work.job.task, crew = ?work.job.crew, ms = cx.since_close_ms(work.job.slot), "started");
@@ -264,4 +266,50 @@ fn member(
         passed,
         cx.ledger.patience(work),
     ))
+}
+
+/// Liars can pad a record in every round, and peers take no message that is much longer than a true one.
+fn in_pieces(message: Message) -> Vec<Message> {
+    let Message::Record(job, parts) = message else { return vec![message] };
+    let (mut pieces, mut piece, mut bytes) = (Vec::new(), Vec::new(), 0);
+    for part in parts {
+        let length = borsh::object_length(&part).unwrap_or_default();
+        if bytes + length > LONGEST_RECORD {
+            pieces.push(Message::Record(job, std::mem::take(&mut piece)));
+            bytes = 0;
+        }
+        bytes += length;
+        piece.push(part);
+    }
+    pieces.push(Message::Record(job, piece));
+    pieces
+}
+
+#[cfg(test)]
+mod tests {
+    use qm_ledger::testing::{Stage, node};
+    use qm_market::Slot;
+    use qm_mpc::{Header, Kind, Part, Payload};
+    use qm_primitives::{Signature, Signed};
+    use qm_protocol::{Admission, Recipient};
+
+    use super::*;
+
+    #[test]
+    fn a_record_that_liars_have_padded_still_reaches_a_peer_whole() {
+        let (job, padding) = (JobId(1), Payload::Bytes(Arc::new(vec![0; 1 << 19])));
+        let part = |round| {
+            let (transcript, hashes) = Default::default();
+            let body = Header { job, round, author: node(0), transcript, kind: Kind::Announce, hashes };
+            Part { header: Signed { body, signature: Signature([0; 64]) }, payload: padding.clone() }
+        };
+        let (record, mut heard) = (Vec::from_iter((0..600).map(part)), Vec::new());
+        let admission = Admission::new(&Stage::new(|_| {}).venue, Recipient::Node);
+        for piece in in_pieces(Message::Record(job, record.clone())) {
+            assert!(admission.admits(Peer::Node(node(1)), &qm_protocol::Message::Work(Slot(0), piece.clone())));
+            let Message::Record(_, parts) = piece else { panic!() };
+            heard.extend(parts);
+        }
+        assert!(heard == record);
+    }
 }
