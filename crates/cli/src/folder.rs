@@ -99,8 +99,13 @@ impl Folder {
     }
 
     /// The same for a server, which takes the self-test only if this very program has yet to pass it for this very file.
-    /// All that a node does before it opens a link is spent out of its tolerance.
-    pub fn tested_venue(&self, genesis: &Path, extent: Extent) -> Result<Arc<Venue>> {
+    /// What `meanwhile` gives is kept for as long as the test takes.
+    pub fn tested_venue<T>(
+        &self,
+        genesis: &Path,
+        extent: Extent,
+        meanwhile: impl FnOnce(&Arc<Venue>) -> T,
+    ) -> Result<Arc<Venue>> {
         let (path, mark) = (self.0.join(genesis), self.0.join(TESTED));
         let failed = || format!("cannot use {}", path.display());
         let venue = qm_selftest::read(&read_text(&path)?).with_context(failed)?;
@@ -112,6 +117,7 @@ impl Folder {
         if passed.is_some() && passed == fs::read_to_string(&mark).ok() {
             return Ok(venue);
         }
+        let _kept = meanwhile(&venue);
         qm_selftest::check(&venue, extent).with_context(failed)?;
         if let Some(Err(error)) = passed.map(|passed| write_atomically(&mark, &[passed.as_bytes()])) {
             tracing::warn!(%error, "cannot note that the self-test has passed, so the next start will be as slow");

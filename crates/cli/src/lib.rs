@@ -190,7 +190,7 @@ impl Command {
             Self::Prices(prices) => prices.run().await,
             Self::Node { home, self_test: true } => {
                 let folder = Folder(home.folder);
-                folder.tested_venue(&folder.config()?.genesis, Extent::WithNode).map(drop)
+                folder.tested_venue(&folder.config()?.genesis, Extent::WithNode, |_| ()).map(drop)
             }
             Self::Node { home, .. } => Server::open(Folder(home.folder), Extent::WithNode)?.run_node(|node| node).await,
             Self::Collude(home) => stage::collude(Folder(home.folder)).await,

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use qm_net::{FolderDisk, Settings, Shell};
-use qm_node::Node;
-use qm_primitives::{SMALL_CREW, Time};
+use qm_node::{Herald, Node};
+use qm_primitives::{SMALL_CREW, SigningKey, Time};
 use qm_protocol::{Admission, Core, Endpoint, Progress, Recipient, Secrets, Venue};
 use qm_relay::Relay;
 use qm_selftest::Extent;
@@ -43,11 +43,21 @@ pub fn set_threads(threads: usize) {
     let _ = rayon::ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "urgent".into()).build_global();
 }
 
+/// Posts away notices for the node, unless it is running already. Whatever stops this will be reported after the test.
+fn announce(folder: &Folder, config: &Config, venue: &Arc<Venue>) -> Option<Shell<()>> {
+    let identity = folder.secrets().ok()?.identity;
+    let listed = venue.genesis.nodes.iter().map(|node| &node.endpoint).find(|it| it.key == identity.public());
+    TcpListener::bind(config.listen.as_ref().or(listed.map(|it| &it.address))?).ok()?;
+    let settings = Settings::new(SigningKey::from_seed(&rand::random()), venue, Recipient::Reader);
+    Shell::start(Herald::new(venue.clone(), identity), Settings { via: config.via.clone(), ..settings }).ok()
+}
+
 impl Server {
     pub fn open(folder: Folder, extent: Extent) -> Result<Self> {
         let config = folder.config()?;
         config.threads.into_iter().for_each(set_threads);
-        let (venue, secrets) = (folder.tested_venue(&config.genesis, extent)?, folder.secrets()?);
+        let meanwhile = |venue: &_| matches!(extent, Extent::WithNode).then(|| announce(&folder, &config, venue));
+        let (venue, secrets) = (folder.tested_venue(&config.genesis, extent, meanwhile)?, folder.secrets()?);
         allow_many_sockets();
         // It takes next to nothing until it takes its place.
         let mut settings = Settings::new(secrets.identity.clone(), &venue, Recipient::Watch);

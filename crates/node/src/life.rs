@@ -14,10 +14,10 @@
 use std::collections::BTreeMap;
 
 use qm_ledger::AwayMark;
-use qm_primitives::{NodeId, Time};
-use qm_protocol::{Epoch, Notice, Says, Transaction, ValidatorId, Venue};
+use qm_primitives::{NodeId, SigningKey, Time};
+use qm_protocol::{Action, Epoch, LedgerMessage, Message, Notice, Peer, Says, Transaction, ValidatorId, Venue};
 
-use crate::context::{Context, Own};
+use crate::context::Context;
 
 #[derive(Default)]
 pub(crate) struct Life {
@@ -50,19 +50,30 @@ impl Life {
         self.least_date = dates.into_iter().nth_back(corrupt).unwrap_or_default().max(self.least_date);
     }
 
-    /// The notices that are due to a validator from a node that has yet to read of a seat. There is one for each, and
+    /// Sends the notices that are due from a node that has yet to read of a seat. There is one for each, and
     /// the ledger takes that for its own. They only excuse it: its right to sign comes from a later one.
-    pub fn knock(&mut self, now: Time, own: &Own, is_new_link: bool) -> Vec<Transaction> {
-        let terms = &own.venue.genesis.terms;
+    pub fn knock<N>(
+        &mut self,
+        now: Time,
+        venue: &Venue,
+        key: &SigningKey,
+        is_new_link: bool,
+        out: &mut Vec<Action<N>>,
+    ) {
+        let terms = &venue.genesis.terms;
         let is_recent = |at: Time| (at..at + terms.span(terms.tolerance_slots) / 2).contains(&now);
         let recent = self.knocked.filter(|&(at, date)| is_recent(at) && date >= self.least_date);
         if recent.is_some() && !is_new_link {
-            return Vec::new();
+            return;
         }
         let next = self.knocked.map_or(now, |(_, date)| after(date, now)).max(self.least_date);
         let (_, date) = *self.knocked.insert(recent.unwrap_or((now, next)));
-        let notices = NodeId::all().map(|node| Notice { epoch: Epoch(0), node, says: Says::Away([0; 16], date) });
-        notices.map(|notice| Transaction::Notice(own.secrets.identity.sign(&own.venue.id, notice))).collect()
+        let validators = (0..venue.genesis.validators.len()).map(|id| Peer::Validator(ValidatorId(id as u8)));
+        for node in NodeId::all() {
+            let notice = key.sign(&venue.id, Notice { epoch: Epoch(0), node, says: Says::Away([0; 16], date) });
+            let message = Message::Ledger(LedgerMessage::Submit(Transaction::Notice(notice)));
+            out.push(Action::Send(validators.clone().collect(), message));
+        }
     }
 
     /// Where this life's right to sign begins, once the ledger has its notice.
