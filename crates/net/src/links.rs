@@ -62,6 +62,7 @@ pub(crate) struct Links {
     identity: SigningKey,
     /// For the guests that are connected, and for as many that the core has yet to hear have gone.
     guest_places: Arc<Semaphore>,
+    guests_second_lanes: Arc<Semaphore>,
     to_core: Box<dyn Fn(Arrival) + Send + Sync>,
     table: RwLock<Table>,
 }
@@ -122,6 +123,7 @@ impl Links {
             budget: Budget::new(bounds.all_guests_bytes),
             bounds,
             guest_places: Arc::new(Semaphore::new(2 * bounds.guests)),
+            guests_second_lanes: Arc::new(Semaphore::new(bounds.guests_with_two_lanes)),
             to_core: Box::new(to_core),
             table: RwLock::default(),
         }))
@@ -262,9 +264,12 @@ impl Links {
         }
         let peer = name.unwrap_or(Peer::Guest(id));
         let (allowances, places) = self.quota(&mut table, peer);
-        let place: Ticket = Arc::new(
-            places.try_acquire_owned().map_err(|_| io::Error::other("the core is behind with earlier links"))?,
-        );
+        let place =
+            places.try_acquire_owned().map_err(|_| io::Error::other("the core is behind with earlier links"))?;
+        let second_lane = (name.is_none() && two_lanes).then(|| self.guests_second_lanes.clone().try_acquire_owned());
+        let second_lane =
+            second_lane.transpose().map_err(|_| io::Error::other("there is no file for a second lane"))?;
+        let place: Ticket = Arc::new((place, second_lane));
         if let Some(old) = table.up.get(&peer).cloned() {
             // When two peers call each other at once, both keep the call that the lower key made.
             let old_is_lower_keys = old.dialled_here == (self.key < key);

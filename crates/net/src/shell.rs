@@ -28,6 +28,8 @@ pub struct Bounds {
     pub queue_bytes: usize,
     /// How many guests may be connected.
     pub guests: usize,
+    /// How many of them may have a second connection, as an archive has.
+    pub guests_with_two_lanes: usize,
     /// How many calls without a pass may be in their handshakes, besides one for each guest's place that is free.
     pub handshakes: usize,
     /// The largest frame from a guest.
@@ -44,6 +46,7 @@ impl Default for Bounds {
             frame_bytes: LONGEST_MESSAGE_BYTES as u32,
             queue_bytes: 256 << 20,
             guests: 256,
+            guests_with_two_lanes: usize::MAX,
             handshakes: 1024,
             guest_frame_bytes: FalseProof::MAX_BYTES as u32,
             guest_queue_bytes: 64 << 20,
@@ -55,10 +58,20 @@ impl Default for Bounds {
 impl Bounds {
     /// Leaves this process files for its disk and its listed peers, however many strangers call.
     pub(crate) fn within_file_limit(self) -> Self {
+        self.within(getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize))
+    }
+
+    pub(crate) fn within(self, files: usize) -> Self {
         const OWN_FILES: usize = 1024;
-        let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
-        let handshakes = self.handshakes.min(files / 4);
-        Self { handshakes, guests: self.guests.min(files - handshakes - OWN_FILES.min(files / 4)), ..self }
+        let (handshakes, own) = (self.handshakes.min(files / 4), OWN_FILES.min(files / 4));
+        let guests = self.guests.min(files - handshakes - own);
+        let spare = files - handshakes - guests - own + own / 4;
+        Self {
+            handshakes,
+            guests,
+            guests_with_two_lanes: self.guests_with_two_lanes.min(spare).min(2 * guests),
+            ..self
+        }
     }
 }
 

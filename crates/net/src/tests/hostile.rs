@@ -127,6 +127,16 @@ fn strangers_at_a_few_addresses_cannot_hold_the_guests_places_against_another() 
     assert_eq!((flood(), links.meter.guests.get()), (1, 8));
 }
 
+#[test]
+fn guests_second_connections_leave_files_for_listed_peers() {
+    let mut settings = Party::new(1).settings;
+    settings.bounds = settings.bounds.within(256);
+    let (handshakes, links) = (settings.bounds.handshakes, Links::new(settings, drop).unwrap());
+    let call = |two_lanes| links.admit(SigningKey::from_seed(&[9; 32]).public(), Some([10, 0, 0, 1].into()), two_lanes);
+    let [double, single] = [true, false].map(|two_lanes| (0..256).filter(|_| call(two_lanes).is_ok()).count());
+    assert!(double > 0 && handshakes + 2 * double + single < 256 - 32, "guests take every file");
+}
+
 /// `callers.rs` shows that calls from such an address outlast any flood from elsewhere.
 #[tokio::test]
 async fn a_peer_that_is_listed_by_name_has_its_address_known_before_it_calls() {
