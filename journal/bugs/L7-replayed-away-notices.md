@@ -19,6 +19,8 @@ A validator now tells a node that calls what date will do (`LedgerMessage::Notic
 that there is, so with four validators the node goes by the second latest that it has been told. A ledger that is moving has that many honest ones. The ledger's rule is unchanged, and so is all that it does against replays.
 It costs one short message for each link, which arrives with the answer to the call. A node that can reach only one validator still has to read its dates from the ledger.
 
+A successor sends notices until it has caught up, and by a clock that was behind it seemed to have done so at once. It now goes on while the ledger's time is ahead of its own.
+
 Not chosen: a date kept on the node's disk is lost with it, and cannot be written while it is full, which is when a node restarts most. Refusing dates that are ahead would leave signed notices for anybody to apply later.
 
 The tests are `a_node_whose_clock_was_once_ahead_is_not_silent_while_it_catches_up`, in which the stand-ins for validators now say what real ones do, `nor_is_a_successor_whose_clock_is_behind_now_whatever_one_validator_says`,

@@ -15,10 +15,20 @@ handshakes together are kept under the limit on open files.
 And a peer that is listed by a name had no address until it had called, so a flood from a thousand addresses ended its first handshakes. A server now looks the name up
 (`a_peer_that_is_listed_by_name_has_its_address_known_before_it_calls`).
 
-**What is left.** A flood from a listed peer's own address ends that peer's handshake if it makes over a thousand calls within its round trip: until a key is proved, nothing tells the calls apart. Strangers at a guest's own address, or at as many
-addresses as there are places, can keep it out. Dropping guests that have said nothing would only make them say something. These are expected to fail: `a_listed_peers_handshake_outlasts_a_flood_from_its_own_address`
-and `strangers_who_say_nothing_cannot_take_every_guests_place`.
-A flood from a thousand addresses still ends the first handshakes of a peer that calls from another address than it is listed at, or whose name has moved since it was looked up:
-`the_first_handshakes_of_a_peer_that_calls_from_an_unlisted_address_outlast_a_flood_from_many` is expected to fail too.
+**Passes.** A flood from a listed peer's own address still ended its handshake, and so did one from a thousand addresses if it called from an unlisted one: until a key was proved, nothing told the calls apart. And calls were taken on the threads
+that did strangers' handshakes, so a flood of those kept the peer waiting in the kernel's queue.
 
-**Tests.** `idle_connections_make_way_for_a_listed_peer`, and the first two in `callers.rs`. On real processes, `idle_connections_to_the_validators_do_not_get_a_node_fined_for_a_restart`.
+A server now starts each call with a pass (`net/src/pass.rs`), which takes one short hash to check for each listed peer. A signature would have cost a flood's victim 50 µs a call. A call with a good pass has one of that peer's 16 places, and a
+thread apart from strangers. Of its calls the one with the earliest stamp makes way, and a copy of a pass that is in use counts for nothing, so overheard passes push out no fresh one. Calls are taken, read and closed on a third thread,
+which waits for nobody (`net/src/door.rs`). A guest's second connection was not counted among the open files, so where their limit was low, guests could use them all up. Now it must find a file to spare.
+
+It cost 25 bytes a call, two threads in each server, and a second use of the identity keys, for X25519. A build without passes cannot take a call that has one.
+
+**What is left.** Strangers at a guest's own address, or at as many addresses as there are places, can keep it out. A guest proves only a key that it has just made up, so a stranger can do all that it does. Dropping guests that have said nothing
+would only make them say something, and giving every newcomer a place would let a flood end the links that are up. A relay could favour the links that carry accounts. That was not tried. `strangers_who_say_nothing_cannot_take_every_guests_place` is expected to fail.
+The port that consensus uses is commonware's, and has no passes.
+
+**Tests.** `idle_connections_make_way_for_a_listed_peer`, and those in `callers.rs`. On real sockets, `a_listed_peers_handshake_outlasts_a_flood_from_its_own_address` and
+`the_first_handshakes_of_a_peer_that_calls_from_an_unlisted_address_outlast_a_flood_from_many`, which take the place of two of those names that tried only the table of addresses. Also
+`nor_can_whoever_has_overheard_its_passes_end_its_handshake_with_them`, `a_listed_peer_waits_for_no_strangers_handshake_and_no_other_peers` and `guests_second_connections_leave_files_for_listed_peers`.
+On real processes, `idle_connections_to_the_validators_do_not_get_a_node_fined_for_a_restart`.
