@@ -108,6 +108,26 @@ fn a_commitment_whose_padding_is_used_up_is_never_opened_again() {
     assert_eq!(stage.ledger.stock_item(tape).unwrap().openings, 2);
 }
 
+/// The making, four that are wasted, one for each corrupt node, and the tape's two proofs.
+#[test]
+fn the_worst_that_two_nodes_can_do_takes_just_nine_openings() {
+    let most_with = |second| {
+        let mut stage = Stage::opened();
+        (stage.spoilers, stage.miscommitters) = (NodeSet::ALL, nodes([0, second]));
+        let mut most = 0;
+        while stage.ledger.next_verdict() < Slot(2) || stage.ledger.backlog() > 0 {
+            if stage.ledger.next_seal() >= Slot(2) {
+                stage.senders = 0;
+            }
+            stage.step();
+            assert!(stage.ledger.next_seal() < Slot(100));
+            most = stage.ledger.stock().map(|item| item.openings).fold(most, u8::max);
+        }
+        most
+    };
+    assert_eq!((1..7).map(most_with).max(), Some(9));
+}
+
 #[test]
 fn a_salvage_that_never_succeeds_holds_up_no_other_inquiry() {
     let mut stage = Stage::opened();
