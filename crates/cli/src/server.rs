@@ -92,7 +92,7 @@ impl Server {
             if let qm_node::Note::Status(status) = shell.report().await? {
                 let readings = [
                     ("next_seal", "The next slot to be sealed", status.next_seal.0),
-                    ("tapes", "Unused tapes in stock", status.tapes as u64),
+                    ("tapes", "Tapes, each with a sheet, that any three answering nodes can use", status.stock as u64),
                     ("tapes_wanted", "The stock that the genesis file asks for", u64::from(terms.stock_slots)),
                     ("epoch", "The epoch that is serving", status.epoch.0.into()),
                     ("keys_age_slots", "The age of the oldest keys that are still in use", status.epoch_age_slots),
@@ -120,7 +120,8 @@ impl Server {
                 let is_unheard = status.receipts_owed > u64::from(terms.tolerance_slots / 3);
                 let unheard =
                     is_unheard.then_some("this node's receipts are not reaching the ledger, and its bond is at risk");
-                gauges.set(status.height, unseated.or(unready).or(unheard), &readings);
+                let unjoined = status.has_yet_to_join.then_some("this node has joined under half of the stock so far");
+                gauges.set(status.height, unseated.or(unready).or(unheard).or(unjoined), &readings);
             }
         }
     }

@@ -41,5 +41,5 @@ pub use registry::{Ceremony, EpochRecord, Instructed, PairKey, SettledTransfer};
 pub use rejection::Rejection;
 pub use safety::{
     Attempt, FailedJob, HiddenState, Making, OpenJob, ProofError, ProofInputs, ProofRecord, ProofRoots, Proposal,
-    ProvedResult, RunInputs, Signers, SlotRecord, StockItem,
+    ProvedResult, RunInputs, Signers, SlotRecord, StockItem, StockLevel,
 };

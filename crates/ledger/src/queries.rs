@@ -6,13 +6,13 @@ use std::collections::BTreeMap;
 
 use qm_market::{Account, Holding, Slot};
 use qm_mpc::{JobId, Revealed, Scope};
-use qm_primitives::{NodeId, Signed, VerifyingKey};
+use qm_primitives::{NodeId, NodeSet, Signed, VerifyingKey};
 use qm_protocol::{AccountKeys, Epoch, Receipt, Roster, Schedule, Slashing, SlotResult};
 
 use crate::registry::scope;
 use crate::{
     Attempt, Bond, Demandable, EpochRecord, FailedJob, HiddenState, Instructed, Ledger, OpenAccusation, OpenJob,
-    Rejection, SettledTransfer, SlotRecord, StockItem,
+    Rejection, SettledTransfer, SlotRecord, StockItem, StockLevel,
 };
 
 /// From `registry`.
@@ -204,6 +204,11 @@ impl Ledger {
     /// The sheet for a slot.
     pub fn sheet_of(&self, slot: Slot) -> Option<&StockItem> {
         self.state.safety.sheet_of(self.cx(), slot)
+    }
+
+    /// The unused stock that all of `nodes` have committed to. For no nodes that is all of it.
+    pub fn stock_joined_by(&self, nodes: NodeSet) -> StockLevel {
+        self.state.safety.stock_joined_by(self.cx(), nodes)
     }
 
     /// The open jobs, oldest first.

@@ -38,8 +38,10 @@ pub struct Status {
     pub receipts_owed: u64,
     /// Whether the last verdict was a refusal.
     pub is_refusing: bool,
-    /// The unused tapes of every epoch.
-    pub tapes: usize,
+    /// The slots for which the worst three of the nodes that answer have stock.
+    pub stock: usize,
+    /// Whether it could serve under half as many slots from the stock as a node that had missed no making.
+    pub has_yet_to_join: bool,
     /// The traders that had a packet in the last slot.
     pub traders: usize,
     /// The fewest among whom orders are served.

@@ -121,7 +121,7 @@ pub enum Refusal {
     /// Fewer traders than the floor were in it.
     #[error("too few traders were in the slot to hide among")]
     BelowFloor,
-    /// No tape or sheet was left that the answering nodes could use.
+    /// No tape was left, or the slot had no sheet.
     #[error("the stock is used up")]
     NoStock,
     /// Proofs had fallen too far behind.
@@ -136,4 +136,8 @@ pub enum Refusal {
     /// It was never sealed: see [`Bulletin::Skipped`](crate::Bulletin::Skipped).
     #[error("the ledger was down")]
     Outage,
+    /// Under five nodes answered, and no three of them had joined the stock that the slot needs, or it had too few
+    /// openings left.
+    #[error("there is stock, but no three of the nodes that answered can prove with it")]
+    Unprovable,
 }

@@ -11,7 +11,7 @@ use qm_market::{Account, Balances, MakerId, Order, Quote, Slot, TraderId};
 use qm_mpc::{JobId, Kind, Payload};
 use qm_primitives::{Digest, NodeId, NodeSet, SMALL_CREW, Time};
 use qm_protocol::{
-    Block, Bulletin, Certificate, Failure, FinalBlock, Header, Keyring, LedgerMessage, Message, Slashing, Task,
+    Block, Bulletin, Certificate, Epoch, Failure, FinalBlock, Header, Keyring, LedgerMessage, Message, Slashing, Task,
     Transaction, ValidatorId, Verdict,
 };
 
@@ -92,6 +92,10 @@ pub struct Record {
     pub(crate) voters: BTreeMap<(Slot, JobId), BTreeSet<Role>>,
     /// At each seal: the unused tapes of every epoch, and the results that lack their proofs.
     pub levels: Vec<(usize, usize)>,
+    /// At each seal: the slots for which the worst three of the answering nodes had stock.
+    pub usable: Vec<usize>,
+    /// The slots that waited, or were refused, while there was no tape or no sheet for the next attempt.
+    pub unstocked: BTreeSet<Slot>,
     /// Each slot from which the ledger counted a node absent.
     pub absences: BTreeSet<(NodeId, Slot)>,
     /// How many demands the ledger took.
@@ -135,6 +139,8 @@ impl Record {
             slots: BTreeMap::new(),
             attempts: BTreeMap::new(),
             levels: Vec::new(),
+            usable: Vec::new(),
+            unstocked: BTreeSet::new(),
             absences: BTreeSet::new(),
             demands: 0,
             replays: 0,
@@ -158,7 +164,10 @@ impl Record {
     }
 
     pub(crate) fn apply(&mut self, block: &Block) {
+        // A refused slot's sheet is pruned at once, so it must be looked for first.
+        let sheets = BTreeSet::from_iter(self.ledger.stock().filter_map(|item| Some((item.epoch, item.sheet_of?))));
         let Applied { header, rejected, .. } = self.ledger.apply(block);
+        self.note_unstocked(&header, &sheets);
         self.blocks.push((Arc::new(block.clone()), header.clone()));
         self.invalid += rejected.iter().filter(|(_, why)| matches!(why, Rejection::Invalid(_))).count();
         let taken = block.transactions.iter().enumerate().filter(|(at, _)| rejected.iter().all(|it| it.0 != *at));
@@ -187,6 +196,7 @@ impl Record {
                 Bulletin::Sealed { .. } => {
                     let tapes = self.ledger.epochs_in_use().map(|it| self.ledger.tapes(it.epoch).count()).sum();
                     self.levels.push((tapes, self.ledger.backlog()));
+                    self.usable.push(self.ledger.usable_stock().slots());
                 }
                 Bulletin::Proved { slot, .. } => self.proved.push(slot),
                 Bulletin::Demanded(..) => self.demands += 1,
@@ -235,6 +245,21 @@ impl Record {
 
     fn last_closed(&self) -> Slot {
         Slot(self.ledger.schedule().map_or(0, |schedule| schedule.open_slot(self.ledger.time()).0.saturating_sub(1)))
+    }
+
+    fn note_unstocked(&mut self, header: &Header, sheets_before: &BTreeSet<(Epoch, Slot)>) {
+        let ledger = &self.ledger;
+        let lacks_stock = |slot: &Slot| {
+            let epoch = ledger.epoch_of(*slot).epoch;
+            let has_sheet = sheets_before.contains(&(epoch, *slot)) || ledger.sheet_of(*slot).is_some();
+            !has_sheet || ledger.tapes(epoch).next().is_none()
+        };
+        let refused = header.verdicts().filter(|(_, verdict)| matches!(verdict, Verdict::Refused(_)));
+        self.unstocked.extend(refused.map(|(slot, _)| slot).filter(lacks_stock));
+        let waiting = Vec::from_iter(ledger.waiting().map(|record| record.slot));
+        if waiting.first().is_some_and(lacks_stock) {
+            self.unstocked.extend(waiting);
+        }
     }
 
     fn note_jobs(&mut self) {

@@ -58,6 +58,7 @@ struct Status {
     proved_by: Vec<usize>,
     stock_made_by: Vec<usize>,
     open_jobs: usize,
+    /// Only those that the worst three of the answering nodes can use.
     tapes: usize,
     sheets: usize,
     stock_wanted: u32,
@@ -131,6 +132,7 @@ impl Status {
             offence: it.offence.name(),
             amount: it.amount,
         };
+        let stock = ledger.usable_stock();
         let mut status = Self {
             name: venue.genesis.name.clone(),
             venue: hex::encode(venue.id.0),
@@ -151,8 +153,8 @@ impl Status {
             proved_by: numbers(proving.map(|it| it.job.crew.members).or(proved)),
             stock_made_by: numbers(last_tape.and_then(|item| Some(item.makings.first()?.crew))),
             open_jobs: ledger.jobs().count(),
-            tapes: ledger.epochs_in_use().map(|record| ledger.tapes(record.epoch).count()).sum(),
-            sheets: ledger.stock().filter(|item| item.sheet_of >= Some(ledger.next_seal())).count(),
+            tapes: stock.tapes,
+            sheets: stock.sheets,
             stock_wanted: venue.genesis.terms.stock_slots,
             backlog: ledger.backlog(),
             backlog_limit: venue.genesis.terms.backlog_slots,
@@ -195,8 +197,9 @@ impl Status {
         }
         let answering = self.nodes.iter().filter(|node| node.state == "answering").count();
         raise("SmallCrew", answering < FULL_CREW, format!("{answering} nodes answer, so no stock is being made"));
-        let left = self.tapes.min(self.sheets);
-        raise("StockLow", 2 * left < self.stock_wanted as usize, format!("the stock will last {left} slots"));
+        let (left, made) = (self.tapes.min(self.sheets), ledger.stock_joined_by(NodeSet::EMPTY).slots());
+        let detail = format!("the stock will last five nodes {made} slots, and the worst three {left}");
+        raise("StockLow", 2 * left < self.stock_wanted as usize, detail);
         let is_behind = 2 * self.backlog > self.backlog_limit as usize;
         raise("ProofsBehind", is_behind, format!("{} results have no proof", self.backlog));
         let listing = Listing::of(&ledger.venue().genesis);
@@ -249,7 +252,7 @@ impl fmt::Display for Status {
         )?;
         let [run, proof, stock] = [&self.run_by, &self.proved_by, &self.stock_made_by].map(|seats| crew(seats));
         writeln!(f, "crews     last run by {run}; proof by {proof}; tape by {stock}. {} jobs open", self.open_jobs)?;
-        writeln!(f, "stock     {tapes} tapes and {sheets} sheets, of {}", self.stock_wanted)?;
+        writeln!(f, "stock     {tapes} tapes and {sheets} sheets for any three, of {}", self.stock_wanted)?;
         writeln!(f, "proofs    {} results await theirs. Slots are refused above {}", self.backlog, self.backlog_limit)?;
         writeln!(f, "\n{:<10}{:<11}{:>12}{:>10}  address", "seat", "state", "bond", "absences")?;
         for Seat { seat, address, state, bond, absences } in &self.nodes {
@@ -295,6 +298,21 @@ mod tests {
         stage.slots(4);
         stage.block(vec![stage.instruct(Command::SetFloor(2), &[])]);
         assert!(!raises(&stage, "FloorLow") && raises(&stage, "FloorFalling"));
+    }
+
+    #[test]
+    fn stock_that_a_node_has_yet_to_join_is_not_counted() {
+        let mut stage = Stage::opened();
+        stage.up = qm_ledger::testing::nodes(0..5);
+        stage.slots(10);
+        assert!(!raises(&stage, "StockLow"));
+        stage.up = NodeSet::ALL;
+        stage.hold = |job| matches!(job.task, Task::Join(_));
+        stage.slots(3);
+        assert!(raises(&stage, "StockLow") && Status::of(&stage.ledger, false).sheets == 0);
+        stage.hold = |_| false;
+        stage.slots(4);
+        assert!(!raises(&stage, "StockLow"));
     }
 
     #[test]

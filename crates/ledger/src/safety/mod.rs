@@ -40,7 +40,7 @@ use qm_protocol::{Epoch, Halt, Refusal, Roster, Venue};
 pub use slots::SlotRecord;
 pub use statements::{ProofError, ProvedResult, Signers};
 pub(crate) use stock::RESERVED_OPENINGS;
-pub use stock::{Making, StockItem};
+pub use stock::{Making, StockItem, StockLevel};
 
 use crate::EpochRecord;
 use crate::context::{Context, Effect};

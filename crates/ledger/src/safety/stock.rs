@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;
 use qm_mpc::{Crew, JobId};
-use qm_primitives::{Digest, FULL_CREW, NodeSet};
+use qm_primitives::{Digest, FULL_CREW, NodeSet, SMALL_CREW};
 use qm_proof::Roots;
 use qm_protocol::{Epoch, Job, Roster, Task};
 
@@ -64,6 +64,22 @@ pub struct Making {
     pub signers: Signers,
 }
 
+/// How much of the stock some nodes have at hand.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StockLevel {
+    /// The unused tapes of every epoch.
+    pub tapes: usize,
+    /// The sheets from the next slot's on, as far as the first that is lacking.
+    pub sheets: usize,
+}
+
+impl StockLevel {
+    /// How many slots it will last.
+    pub fn slots(self) -> usize {
+        self.tapes.min(self.sheets)
+    }
+}
+
 impl StockItem {
     /// The nodes that can prove with it.
     pub fn makers(&self) -> NodeSet {
@@ -112,6 +128,28 @@ impl Safety {
 
     pub fn makers_of(&self, item: JobId) -> NodeSet {
         self.stock_item(item).map_or(NodeSet::EMPTY, StockItem::makers)
+    }
+
+    /// The least that any of `crews` has at hand, if each item is only for its `users`.
+    fn least_stock(&self, cx: Context, crews: &[NodeSet], users: impl Fn(&StockItem) -> NodeSet) -> StockLevel {
+        let tapes = Vec::from_iter(self.epochs_in_use(cx).flat_map(|it| self.tapes(it.epoch)).map(&users));
+        let tapes = crews.iter().map(|&crew| tapes.iter().filter(|users| users.covers(crew)).count()).min();
+        let sheets = (self.next_seal.0..).map_while(|slot| self.sheet_of(cx, Slot(slot))).map(&users);
+        let sheets = sheets.take_while(|users| crews.iter().all(|&crew| users.covers(crew))).count();
+        StockLevel { tapes: tapes.unwrap_or(0), sheets }
+    }
+
+    /// What all of `nodes` have committed to. For no nodes that is all the stock.
+    pub fn stock_joined_by(&self, cx: Context, nodes: NodeSet) -> StockLevel {
+        self.least_stock(cx, &[nodes], StockItem::makers)
+    }
+
+    /// What the worst three of `nodes` could use, if all the others failed now. That is nothing unless they can also prove
+    /// with the tape of the balances.
+    pub fn stock_for_any_three(&self, cx: Context, nodes: NodeSet) -> StockLevel {
+        let can_start = self.hidden.tape.map_or(NodeSet::ALL, |(_, tape)| self.candidate_provers(cx, tape));
+        let triples = Vec::from_iter(nodes.subsets(nodes.len().min(SMALL_CREW)));
+        self.least_stock(cx, &triples, |item| self.candidate_provers(cx, item.id) & can_start)
     }
 
     /// Whether the venue can open with this epoch.

@@ -58,6 +58,50 @@ fn a_node_that_missed_makings_joins_them_so_that_any_triple_can_go_on() {
     assert_eq!((stage.refusals(), stage.ledger.backlog()), (vec![], 0));
 }
 
+/// Nodes 5 and 6 have just come back to a stock of 40 that was all made without them, and their joins are held.
+fn just_back() -> Stage {
+    let mut stage = Stage::new(|it| (it.terms.opening_stock_slots, it.terms.stock_slots) = (40, 40));
+    stage.up = nodes(0..5);
+    stage = stage.open();
+    stage.slots(1);
+    stage.up = NodeSet::ALL;
+    stage.hold = |job| matches!(job.task, Task::Join(_));
+    stage.slots(2);
+    stage
+}
+
+/// Runs take the newest tapes meanwhile, so the oldest items are all tapes, for which there would be no sheets.
+#[test]
+fn a_node_that_was_away_first_joins_what_will_be_used_first() {
+    let mut stage = just_back();
+    stage.slots(20);
+    stage.hold = |_| false;
+    stage.until(|ledger| ledger.stock().filter(|item| item.makings.len() > 1).count() >= 16);
+    stage.up = nodes([0, 5, 6]);
+    stage.slots(6);
+    assert_eq!(stage.refusals(), []);
+}
+
+#[test]
+fn more_is_joined_at_once_while_three_would_soon_run_out_but_not_after_a_join_has_failed() {
+    let joins = |stage: &Stage| stage.ledger.jobs().filter(|work| matches!(work.job.task, Task::Join(_))).count();
+    let mut stage = just_back();
+    assert_eq!(joins(&stage), 8);
+    stage.slots(20);
+    assert!(joins(&stage) <= 2);
+}
+
+#[test]
+fn stock_that_three_have_not_joined_is_not_counted_and_their_refusal_says_why() {
+    let mut stage = just_back();
+    let joined_by = |nodes| stage.ledger.stock_joined_by(nodes).slots();
+    assert_eq!((stage.ledger.usable_stock().slots(), joined_by(nodes([6]))), (0, 0));
+    assert!(joined_by(nodes(0..5)) >= 39);
+    stage.up = nodes([0, 5, 6]);
+    stage.slots(6);
+    assert_eq!(stage.refusals().last().map(|it| it.1), Some(qm_protocol::Refusal::Unprovable));
+}
+
 #[test]
 fn a_tape_that_every_answering_node_has_committed_to_is_used_first() {
     let mut stage = Stage::new(|_| {});

@@ -132,7 +132,7 @@ fn is_understocked(record: &Record, strikes: &Strikes, slot: Slot, why: Refusal)
     let was_tried = record.attempts.values().any(|attempt| attempt.slot == slot);
     let without_makings = (0..=slot.0).filter(|slot| strikes.at(slot * SLOT_MS) == Hardship::ThreeLeft).count();
     let is_small = record.plan.stock_slots < record.plan.least_stock() + without_makings as u32;
-    is_small && (why == Refusal::NoStock || !was_tried)
+    is_small && (matches!(why, Refusal::NoStock | Refusal::Unprovable) || !was_tried)
 }
 
 pub fn no_slot_is_refused_needlessly(record: &Record, broken: &mut Vec<Broken>) {
