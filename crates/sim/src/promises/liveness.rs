@@ -127,12 +127,22 @@ fn overpriced(record: &Record, strikes: &Strikes, deadline_ms: u64) -> BTreeSet<
     slots
 }
 
-/// Whether the slot went without a tape or sheet, in a plan whose stock was too small to promise one.
+/// Whether the slot went without a tape or sheet, in a plan whose stock was too small to promise one. Such a stock is
+/// also soon all made without a node that is away, and three that are left may then be unable to use it.
 fn is_understocked(record: &Record, strikes: &Strikes, slot: Slot, why: Refusal) -> bool {
-    let was_tried = record.attempts.values().any(|attempt| attempt.slot == slot);
     let without_makings = (0..=slot.0).filter(|slot| strikes.at(slot * SLOT_MS) == Hardship::ThreeLeft).count();
     let is_small = record.plan.stock_slots < record.plan.least_stock() + without_makings as u32;
-    is_small && (matches!(why, Refusal::NoStock | Refusal::Unprovable) || !was_tried)
+    let was_tried = record.attempts.values().any(|attempt| attempt.slot == slot);
+    let close = slot.0 * SLOT_MS;
+    is_small
+        && match why {
+            Refusal::NoStock => record.unstocked.contains(&slot),
+            Refusal::Deadline => record.unstocked.contains(&slot) && !was_tried,
+            Refusal::Unprovable => {
+                strikes.worst(&(close.saturating_sub(SLOT_MS)..close + 5 * SLOT_MS)) > Hardship::Tolerated
+            }
+            _ => false,
+        }
 }
 
 pub fn no_slot_is_refused_needlessly(record: &Record, broken: &mut Vec<Broken>) {

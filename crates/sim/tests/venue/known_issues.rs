@@ -4,7 +4,6 @@
 use std::time::Duration;
 
 use qm_market::Slot;
-use qm_protocol::{Refusal, Verdict};
 use qm_sim::adversary::Misbehaviour;
 use qm_sim::{Costs, Harm, Plan, Record, Role, simulate};
 
@@ -42,15 +41,28 @@ fn five_nodes_on_the_slowest_machines_lose_no_more_slots_than_they_must() {
     (750_008..=750_009).for_each(|seed| _ = keeps_its_promises(&Plan::siege_with_costs(seed)));
 }
 
-/// K28, for the widest of the excuses: with a small stock, a slot that was never tried may be refused for any reason.
+/// K28. The run would end about 4.8 s after the close. It is cut short at 4.6, for the sake of the next slot.
 #[test]
-#[should_panic(expected = "the check excuses it")]
-fn a_needless_refusal_is_noticed_however_small_the_stock() {
-    let mut record = keeps_its_promises(&Plan::calm(1, 6).with(1500..1600, Role::nodes([0]), Harm::Pause));
-    record.attempts.retain(|_, attempt| attempt.slot != Slot(4));
-    record.verdicts[4].1 = Verdict::Refused(Refusal::Backlog);
-    let is_noticed = record.broken_promises().iter().any(|it| it.promise == "no slot is refused needlessly");
-    assert!(is_noticed, "the check excuses it");
+#[should_panic(expected = "no slot is refused needlessly")]
+fn a_run_that_would_end_just_before_its_deadline_keeps_its_slot() {
+    let costs = Some(Costs { slow_run: Some((Slot(4), 3600)), ..Costs::FULL_SIZE });
+    keeps_its_promises(&Plan { stock_slots: 24, costs, ..Plan::calm(34, 16) });
+}
+
+/// K28. Five nodes stop just as slot 1's result becomes final, and two must not be able to release it.
+#[test]
+#[should_panic(expected = "neither a result nor a refusal")]
+fn a_result_or_a_refusal_comes_within_the_bound_though_five_nodes_stop_at_the_verdict() {
+    let (_, final_ms) = simulate(&Plan::calm(1, 4)).results_ms().nth(1).expect("a calm venue trades");
+    let record = keeps_its_promises(&Plan::calm(1, 4).with(final_ms + 1..10_000, Role::nodes(0..5), Harm::Pause));
+    assert_is_answered_in_time(&record, Slot(1));
+}
+
+#[track_caller]
+fn assert_is_answered_in_time(record: &Record, slot: Slot) {
+    let (at, _) = record.settled(Role::Traders(0)).find(|(_, settled)| settled.slot == slot).expect("an answer");
+    let waited = at.since(record.ledger.schedule().expect("it has opened").close(slot));
+    assert!(waited <= Duration::from_secs(7), "neither a result nor a refusal for {waited:?}");
 }
 
 /// O9. The slot may have been decided, so a refusal could be a wrong answer.
@@ -58,9 +70,7 @@ fn a_needless_refusal_is_noticed_however_small_the_stock() {
 #[should_panic(expected = "neither a result nor a refusal")]
 fn a_result_or_a_refusal_comes_within_the_bound_while_the_ledger_is_down() {
     let record = keeps_its_promises(&Plan::calm(1, 4).with(1500..20_000, (0..2).map(Role::Validator), KILL));
-    let (at, _) = record.settled(Role::Traders(0)).find(|(_, settled)| settled.slot == Slot(2)).expect("an answer");
-    let waited = at.since(record.ledger.schedule().expect("it has opened").close(Slot(2)));
-    assert!(waited <= Duration::from_secs(7), "neither a result nor a refusal for {waited:?}");
+    assert_is_answered_in_time(&record, Slot(2));
 }
 
 /// A product of shares takes five nodes, so three make no stock.

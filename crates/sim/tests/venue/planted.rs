@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use qm_client::{Report, Settled};
-use qm_market::{Outcome, Status};
+use qm_market::{Outcome, Slot, Status};
+use qm_protocol::{Refusal, Verdict};
 use qm_sim::adversary::{Misbehaviour, Tampering};
 use qm_sim::{Costs, Demand, Harm, Leftovers, Plan, Record, Role, simulate};
 
@@ -122,19 +123,30 @@ fn refusals_that_the_faults_do_not_excuse_and_trading_that_resumes_late() {
     });
 }
 
+/// A small stock excuses only a slot that did lack a tape or a sheet.
+#[test]
+fn a_needless_refusal_is_noticed_however_small_the_stock() {
+    let mut record = crate::keeps_its_promises(&Plan::calm(1, 6).with(1500..1600, Role::nodes([0]), Harm::Pause));
+    record.attempts.retain(|_, attempt| attempt.slot != Slot(4));
+    for why in [Refusal::Backlog, Refusal::Deadline, Refusal::TooFewNodes, Refusal::NoStock, Refusal::Unprovable] {
+        record.verdicts[4].1 = Verdict::Refused(why);
+        let is_noticed = record.broken_promises().iter().any(|it| it.promise == "no slot is refused needlessly");
+        assert!(is_noticed, "the check excuses it: {why}");
+    }
+}
+
 #[test]
 fn a_gap_that_costs_more_than_a_tenth() {
     let gap = Plan { stock_slots: 12, ..plan() }.with(500..16_500, Role::nodes([2]), crate::KILL);
     is_caught_by("silence costs only so much", &gap, |record| record.slashings[0].amount += 1);
 }
 
-/// The node misses twelve beats, or eleven. The ledger's stall takes three from a gap of fifteen slots. A short
-/// gap ends 5 ms before the twelfth beat's close, or the node's receipt would race with that seal.
+/// The node misses twelve beats, or eleven. The ledger's stall takes three from a gap of fifteen slots.
 #[test]
 fn a_gap_of_just_twelve_beats_that_is_not_fined() {
     let gap = |end_ms| Plan { stock_slots: 12, ..plan() }.with(500..end_ms, Role::nodes([2]), Harm::Pause);
     let stalled = |end_ms| gap(end_ms).with(4500..8100, [0, 1].map(Role::Validator), Harm::Pause);
-    for (long, short) in [(gap(13_000), gap(11_995)), (stalled(16_000), stalled(14_995))] {
+    for (long, short) in [(gap(13_000), gap(12_000)), (stalled(16_000), stalled(15_000))] {
         is_caught_by("an offender loses its bond", &long, |record| record.slashings.clear());
         assert_eq!(crate::keeps_its_promises(&short).slashings, []);
     }
