@@ -11,5 +11,7 @@ then a whole rotation, and which `three_seats_in_two_consecutive_epochs_read_the
 
 **Cost.** Two ceremonies and two sets of spare tapes a day, in place of one. The ledger remembers 32 epochs, which is now 16 days in which evidence can be brought, and was 32.
 
-**What is left.** A seat that is corrupt during the change counts on both sides, as in any proactive scheme. The custodian's `new-epoch` with no newcomer is still one handover, and starts the schedule again:
-`a_rotation_that_the_custodian_starts_is_a_double_one_too` is expected to fail. The runbook says to do it twice. Owing a second handover there too was not tried.
+**The custodian's rotations** were at first left single, and each started the schedule again. So was the filling of a seat whose operator had been ejected earlier, as nobody left then. Every `new-epoch` now owes two handovers:
+`a_rotation_that_the_custodian_starts_is_a_double_one_too` and `so_is_one_that_fills_a_seat_which_has_long_been_empty`. It costs one more ceremony. The command still returns after the first handover, and says that another follows.
+
+**What no scheme gives.** A seat that is corrupt during the change counts on both sides.

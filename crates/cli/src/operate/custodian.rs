@@ -380,6 +380,9 @@ impl Session {
             let holding = self.reader.until(taken_over).await?;
             let nodes = self.reader.ledger.epoch(holding).map_or(0, |record| record.members().len());
             tell!("Epoch {} has taken over, with {nodes} nodes. The balances are under its keys.", holding.0);
+            if holding == epoch {
+                remark!("The ledger now rotates the keys once more, and only then do the old ones stop counting.");
+            }
         }
         Ok(())
     }

@@ -295,7 +295,7 @@ impl Registry {
                     reference: memo.reference,
                 });
             }
-            Command::NewEpoch(newcomers) => self.record_new_epoch(newcomers, out),
+            Command::NewEpoch(newcomers) => self.record_rotation(newcomers, out),
             Command::SetFloor(traders) => self.record_floor(venue, now, *traders, out),
         }
     }

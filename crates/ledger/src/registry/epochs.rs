@@ -9,8 +9,8 @@
 //!
 //! The handover opens sums of old and new shares. Whoever knows a seat's new keys, and what any member was sent in that
 //! run, can work out that seat's old share of the balances. So privacy needs at most two corrupt seats in two
-//! consecutive epochs *together*. It takes two handovers for old keys to stop counting, so a rotation that the ledger
-//! starts, on schedule or because an operator has left, is a double one.
+//! consecutive epochs *together*. It takes two handovers for old keys to stop counting, so every rotation is a double
+//! one, whether it is on schedule, or an operator has left, or the custodian has asked for it.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -90,7 +90,7 @@ impl EpochRecord {
     }
 }
 
-/// The rotations that are owed because an epoch has served its time, or an operator has left with keys.
+/// The rotations that are owed because an epoch has served its time, an operator has left, or the custodian said so.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Departure {
     /// The last epoch whose keys must stop counting.
@@ -195,8 +195,14 @@ impl Registry {
         valid_if(staying.len() >= SMALL_CREW, "three operators must stay, to carry the balances over")
     }
 
+    /// The custodian's new epoch starts the schedule again, so it must not be a long one either.
+    pub fn record_rotation(&mut self, newcomers: &[(NodeId, Operator)], out: &mut Vec<Effect>) {
+        self.departure = Departure::after(self.latest_epoch().epoch);
+        self.record_new_epoch(newcomers, out);
+    }
+
     /// An epoch that has not been announced is given up.
-    pub fn record_new_epoch(&mut self, newcomers: &[(NodeId, Operator)], out: &mut Vec<Effect>) {
+    fn record_new_epoch(&mut self, newcomers: &[(NodeId, Operator)], out: &mut Vec<Effect>) {
         let latest = self.latest_epoch();
         let (epoch, mut nodes, mut vacant) = (Epoch(latest.epoch.0 + 1), latest.nodes.clone(), latest.out);
         for (seat, operator) in newcomers {
