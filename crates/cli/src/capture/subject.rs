@@ -71,7 +71,7 @@ pub async fn trade(folder: Folder) -> Result<()> {
     let link = secrets.identity.public();
     let accounts = vec![(Account::Trader(trader), secrets)];
     let send_lead = folder.config()?.send_lead_ms.map(Duration::from_millis);
-    let config = Config { send_lead, has_no_secrets: true, ..Config::default() };
+    let config = Config { send_lead, ..Config::default() };
     let client = Client::new(venue, link, accounts, config, None, rand::random())?;
     let mut shell = Shell::start(Leaky::new(client, script.leak), settings)?;
 
