@@ -5,7 +5,7 @@
 **Cause.** Orders that tied went by a fixed shuffle of their lanes, and a block's orders took consecutive lanes in the order of the public deal. So prices told the spies their lanes, and a gap between two of them showed that somebody who sat between them had asked.
 The blocks' secret keys, which were our first fix, hid only the order of the blocks.
 
-**Fix.** Each lane has a secret key of two 7-bit digits from the tape, and ties go by the keys. The blocks' keys, the fixed shuffle and the ranking in chunks are gone. Equal keys, one pair in 16,384, still go by the deal.
+**Fix.** Each lane has a secret key of two 7-bit digits from the tape, and ties go by the keys. The blocks' keys, the fixed shuffle and the ranking in chunks are gone.
 
 **Tests.** `ties_among_an_owners_own_orders_do_not_name_one_trader_among_40000`, `ties_do_not_name_one_trader_among_100_to_one_account`, and on the circuit `what_spies_are_told_does_not_depend_on_which_honest_trader_asks`.
 The simulator cannot see the keys, so it accepts a slot if some order of its four lanes and three makers gives every outcome, report and balance.
@@ -20,7 +20,13 @@ It has 1, 300 or 2,000 accounts beside 100, 4,000 or 40,000 honest traders, and 
 | without the keys | 9 | 9 | 43 to 237 |
 | without the coins, and with few seats | 9 | 7 | 8 to 71. One account did not find it among 4,000 or 40,000 |
 
-**What is left.** `a_tie_between_equal_keys_does_not_go_by_the_deal` is expected to fail. Longer keys would only make it rarer, and a third digit costs another product for each pair of lanes. That was not tried.
+**Equal keys** at first went by the deal, one pair in 16,384. By reckoning that named one of 40,000 in a million slots, to an owner of 119 traders and all 120 makers. A longer key would only have made it rarer.
+Now a key's last bit is not compared, and puts its lane before or after all the earlier ones that are equal in the rest. That is still one order of all lanes, and costs no word, as it only changes one factor of a product that was there. The makers' keys do the same.
+`unless_three_keys_are_equal_every_order_among_ties_is_exactly_as_likely` counts over all short keys, and `makers_whose_keys_are_equal_do_not_go_by_the_lottery` runs the circuit.
+`a_tie_between_equal_keys_does_not_go_by_the_deal` asked that keys of all zeros give one answer wherever the rival sat, which no rule can do. It now asks for two wins among the four settings of the last bits.
+
+**What is left is of no use.** Fair bits cannot make six orders exactly as likely, so three lanes must have some bias. Here it is that of three equal keys the latest is not in the middle. Among 120 tied orders, three neighbours are equal 35 times in a million,
+where two were 3,700 times. The slots needed go with the square of that, so the same owner needs about ten billion, by the same reckoning.
 
 **Cost,** together with [C2](C2-busy-names-a-trader.md). It needs a new genesis file.
 

@@ -12,7 +12,7 @@ use crate::{Shape, ShapeError};
 const OVERFLOW: f64 = 1.0 / (1u64 << 31) as f64;
 /// A round takes about as long as opening this many words: 4 ms, against 130 ns.
 const ROUND_WORDS: f64 = 30_000.0;
-/// Keys that are equal go by the deal. With two digits of seven bits, one pair in 16,384 does.
+/// Three keys that are equal tell of the deal. With two digits of seven bits, any three are so once in 2^26 times.
 const KEY_BITS: u8 = 7;
 const STRETCH: u8 = 4;
 /// Every pair of lanes is compared. In a slot of a second, so many make a run as long as any that we have seen keep up.
