@@ -14,4 +14,10 @@ drawn faults too. The other schedules admit everybody and run out of lanes, as b
 
 **Cost.** See [C1](C1-ties-name-a-trader.md). No order is `busy` up to the peak, where one in 200 was. Just above it an eighth are, and some lanes stay empty.
 
-**What is left.** An owner with about as many accounts as the peak can test how many others asked: `as_many_accounts_as_the_peak_cannot_tell_whether_anybody_else_asked` is expected to fail. Any venue that serves only so many tells that. Three nodes that choose the coins can turn away any orders of a slot that is over its peak.
+**What is left.** An owner with about as many accounts as the peak can test how many others asked: `as_many_accounts_as_the_peak_cannot_tell_whether_anybody_else_asked` is expected to fail. Three nodes that choose the coins can turn away any orders of a slot that is over its peak.
+
+**Why the count cannot be hidden.** Suppose that an order's chance of being served did not depend on who else asks. If all 40,000 ask, at most 500 are served, so the chance is one in 80. It is then one in 80 for an order that is alone, too.
+So a venue must have a lane for every trader, or turn away nearly every order while it is idle, or let the chance depend on the others. The first can be had in a small venue: with `peak` as high as `traders` nobody is ever `busy`. At full size
+it is forty times the lanes that `genesis` allows. A peak that varied in secret would only make the owner ask for more slots, and would turn away orders that are now promised a lane.
+
+What it tells is a number, which is the same whoever asked and for whatever. It names a trader only to somebody who already knows what all the others did. An owner of fewer accounts learns nothing from `busy` until the others make up the difference, which is why the runbook caps accounts well below the peak.

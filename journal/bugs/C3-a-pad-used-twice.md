@@ -22,4 +22,8 @@ And at first only a result would do, so a daemon that started in a venue below i
 **What it cost.**
 - A start takes about five slots, and not three, and lasts until three nodes have signed for a trader's packet, or a result holds a maker's. No daemon trades in a venue's first slot.
 - A trader whose clock is over 2.5 s fast, or whose certificates all come that late, is not ready.
-- The simulator's clients, a rehearsal's, the capture test's and most of those in the client's own tests do not wait (`Config::has_no_secrets`), as their workloads order from their first slot. The desk's schedules and all daemons do.
+
+**Who does not wait.** The simulator's clients, a rehearsal's crowd and most of those in the client's own tests set `Config::has_no_secrets`. No daemon can: no file or flag reaches it. The desk's schedules wait, and so does every trader and maker that the capture test measures.
+
+It is a second mode, and it stays because it cannot go without changing the fault tests' workloads. They order and quote in slots 0 to 3, the trace tests' only order is in slot 1, and their faults are timed from the opening. A life that waits holds all that back, and two slots more after each restart.
+Nor can a first life be spared the wait. To a client, a venue that has not opened looks just like an old ledger under a clock that was set back, which is the attack. Only an answer to something fresh of its own tells them apart, and its first packet is the first such thing that anybody signs for.
