@@ -39,7 +39,7 @@ where two were 3,700 times. The slots needed go with the square of that, so the 
 | | 800 | 33 to 40 | 4,851,446 to 9,595,822 | 8,771,154 to 14,208,640 |
 | | 2,000 | 33 to 40 | 7,451,005 to 33,286,178 | 16,625,963 to 44,843,003 |
 
-At 40,000 traders and 250 orders on one 32-core machine, in one run each, the slowest 1% went from 303 to 441 ms and a node from 3.0 to 4.4 cores, with no slot refused. `the_full_size_run_has_not_grown` has the new figures as its bounds.
+With a peak of 500, the multiplications in a run doubled, from 197 to 391 million. At 40,000 traders and 250 orders on one 32-core machine, in one run each, the slowest 1% went from 303 to 441 ms and a node from 3.0 to 4.4 cores, with no slot refused. `the_full_size_run_has_not_grown` has the new figures as its bounds.
 
 Every two lanes are compared, so a peak of 2,000, which used to keep up with one-second slots, is out of reach. `genesis` allows 1,000 lanes for slots of a second, which is a peak of 822, and more by the square root of the slot's length, up to 2,000 lanes:
 `a_peak_that_nodes_cannot_keep_up_with_is_turned_down_and_one_that_would_work_is_named`. That bound is reckoned from the words in a run. No venue has been run at it.

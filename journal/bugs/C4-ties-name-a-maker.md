@@ -13,6 +13,9 @@
 | --- | --- | --- |
 | keys and a permutation matrix for each book | 256 times the makers' order: 9 million more words in a run, and 19 million on the tape | not built. That is far more than one-second slots have been seen to hold |
 | after the one secret order, 14 layers of secret swaps in each book. The makers' names go through them too, and a lane reads its maker's at the end | 51 rounds, 7.4 million words in a run, and 10.9 million on the tape. A venue of nine traders goes from 32 rounds to 51 | built in the circuit alone. Against one rival in two books, a maker won none, one and both in 141, 306 and 153 of 600 slots, and much the same with room for seven makers |
+| nine such layers, three in a round, with each round's matrices on the tape. Packets are checked before they are put in any order, which wins back the rounds | 41 rounds, 6.8 million words in a run, and 10.5 million on the tape. With 250 orders, 10% more in a run and 18% on the tape. With 4,000 traders, 33% and 52% | built, with the plain matcher. The two agree at full size and on 90 random shapes. It stops this attack, and one by the owner of 119 makers |
+| a few secret tie bits for each maker and book | a wider search for each bit | not built. Equal bits go by the one order, so it only slows the attack |
+| a secret offset and reversal for each book | about 130,000 words | not built. The makers keep their order round a circle, which an owner of two sees |
 
-So the second does stop this attack. It is not in because it was never held to the plain matcher, the colluders' tests or the simulator, all of which know one order, and because it adds rounds to the smallest venues too.
-Its order is also only nearly independent from book to book, and we have no bound against an owner of many makers. Two layers could share a round, with their products on the tape.
+So the third is a cure. Two books' orders are then only nearly independent: for two makers' turns the squared distance from that is 1.5e-5, and we have no figure for more.
+It is not in because of its cost. Since [C1](C1-ties-name-a-trader.md), seven nodes on one 32-core machine no longer keep up at full size, and this would add to that, for a leak that shows no trader or order. It was not run in the simulator or on real processes.
