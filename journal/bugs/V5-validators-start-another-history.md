@@ -21,7 +21,7 @@ whose disks were old, two of them from backups, went on from there while the fou
 All that it can read or hear is then just what it would after a power cut, with the fourth validator dead. So it now waits in both cases, and a person tells them apart. A validator goes on from its journal only if every
 colleague has answered, or more have kept running than can be corrupt, or its operator has made the file `vouched` (`consensus/rejoin.rs`). That file is good for one start.
 `a_quorum_with_old_disks_waits_though_nobody_who_knows_better_is_up` was expected to fail, and `one_colleagues_word_does_not_end_that_wait_and_the_last_validators_or_the_operators_does` is new.
-Five tests that restart three validators with the fourth dead asked for the opposite, and now give that word.
+Five tests that restart three validators with the fourth dead asked for the opposite, and now give that word. So does `old_disks.py`, in the step before the backups are put back.
 
 If every honest validator that had a block has lost it, none can know. Only the followers' certificates help then. A copy of the folder from before its first start has `founding` in it.
 

@@ -11,6 +11,8 @@ with Venue(*sys.argv[1:3]) as venue:
     venue.kill(*VALIDATORS)
     for name in VALIDATORS[:2]:
         shutil.copytree(venue.data(name), venue.folder / name / "backup")
+    for name in ("validator0", "validator1", "validator3"):
+        (venue.folder / name / "vouched").touch()
     venue.start("validator0", "validator1", "validator3")
     assert venue.until(lambda: venue.gauge("relay0", "height") > 300)
     venue.kill("validator0", "validator1", "validator3")
