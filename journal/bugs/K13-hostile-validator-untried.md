@@ -13,9 +13,13 @@ The simulator's consensus is a model. These now run against commonware's engine,
 The first five are in `validator/src/consensus/tests/hostility.rs`, on virtual time. They ask for three blocks in every round of four views, and that the timeouts do not grow.
 None found a new fault. [V1](V1-a-run-without-finalizations.md) is the one that was found this way before.
 
-**What is left.** A leader that withholds its block still costs 500 ms in each of its turns, and is not skipped. A validator that loses its disk while the hostile one
-withholds its votes stays out, and the ledger with it: that is two faults.
-`one_that_withholds_its_blocks_is_soon_skipped` shows the first, and is expected to fail: 19 blocks in 4 s, and not 75. `a_disk_that_is_lost_while_one_withholds_its_votes_stalls_the_ledger_only_for_that_long` holds the second.
-Skipping it was not tried, as it would leave the bound where it is. The leader would send each block just before the timeout instead, as an honest one on a slow link does,
-and voters that gave up on such leaders sooner would bring back [V2](V2-fixed-timeouts.md).
+**A leader that withheld its block** cost 500 ms in each of its turns: 19 blocks in 4 s, where 75 were asked for. It still voted, so Simplex never took it for dead.
+Each validator now notes whether a leader's block has come within four of a view's timeouts. If the latest did not, it refuses that leader's next proposals unseen, and goes on listening for their blocks.
+The first that comes clears it (`validator/src/consensus/patience.rs`). The wait grows with the timeouts, so slow links do not bring back [V2](V2-fixed-timeouts.md).
+Tests: `one_that_withholds_its_blocks_is_soon_skipped` and `one_that_sends_its_blocks_again_has_its_turns_back`. The second failed at first, as the waits for earlier blocks ran out after a later one had come.
+
+**Cost.** An honest leader whose block was lost, as when it crashed just after its vote, loses one more turn.
+
+**What is left.** The bound is where it was. A leader can send each block just before the timeout, or let one through every two seconds, as an honest one on a bad link does: `so_is_one_that_sends_a_block_now_and_then` is expected to fail.
+A validator that loses its disk while the hostile one withholds its votes stays out, and the ledger with it. That is two faults: `a_disk_that_is_lost_while_one_withholds_its_votes_stalls_the_ledger_only_for_that_long`.
 Virtual time does not count what a flood costs the processor, and junk was not measured at full size.

@@ -57,7 +57,6 @@ fn one_that_withholds_its_blocks_is_outlasted() {
 
 /// It votes, so it is never taken for dead.
 #[test]
-#[should_panic(expected = "it is waited for in each of its turns")]
 fn one_that_withholds_its_blocks_is_soon_skipped() {
     with_venue(|mut venue| async move {
         let healthy = venue.blocks_in(4 * SECOND).await;
@@ -69,6 +68,40 @@ fn one_that_withholds_its_blocks_is_soon_skipped() {
         let blocks = venue.blocks_in(4 * SECOND).await;
         assert!(blocks > 0);
         assert!(blocks >= healthy * 3 / 4, "it is waited for in each of its turns: {blocks} blocks, not {healthy}");
+    });
+}
+
+/// It looks just like an honest one on a bad link.
+#[test]
+#[should_panic(expected = "it is still waited for")]
+fn so_is_one_that_sends_a_block_now_and_then() {
+    with_venue(|mut venue| async move {
+        let healthy = venue.blocks_in(4 * SECOND).await;
+        venue.kill(0).await;
+        venue.boot(0, "fitful");
+        venue.blocks_in(2 * SECOND).await;
+        let mut blocks = Vec::new();
+        for second in 0..14 {
+            hostile::withhold("fitful0", if second % 2 == 0 { Withheld::Blocks } else { Withheld::Nothing });
+            blocks.push(venue.blocks_in(SECOND).await);
+        }
+        let blocks: u64 = blocks[10..].iter().sum();
+        assert!(blocks >= healthy * 3 / 4, "it is still waited for: {blocks} blocks, not {healthy}");
+    });
+}
+
+/// It may have been honest, and have had a bad link.
+#[test]
+fn one_that_sends_its_blocks_again_has_its_turns_back() {
+    with_venue(|mut venue| async move {
+        venue.kill(0).await;
+        venue.boot(0, "forgiven");
+        venue.blocks_in(2 * SECOND).await;
+        hostile::withhold("forgiven0", Withheld::Blocks);
+        venue.blocks_in(10 * SECOND).await;
+        hostile::withhold("forgiven0", Withheld::Nothing);
+        venue.blocks_in(SECOND / 2).await;
+        venue.assert_takes_part(0).await;
     });
 }
 
