@@ -121,6 +121,7 @@ impl Signer {
             // One validator may be corrupt, and no more.
             Transaction::Finding(finding) => self.sign(Some(&self.keyring.validator(0).identity), finding),
             Transaction::Payment(payment) => self.sign(Some(&self.keyring.custodian().identity), payment),
+            Transaction::SetBack => {}
         }
     }
 

@@ -30,6 +30,28 @@ That costs 20 s of slots after a true step forward at most validators. With only
 
 **What no validator can know.** A wrong step that lasts, at a quorum and at three nodes, looks just like the correction of clocks that were all slow, which has to be followed within 30 s.
 So does a wrong clock at a start that the linked servers agree with, and one at a venue's first block. Short steps that the nodes take too, and clocks that are slewed, are not seen either.
-The only cure would be a ledger whose schedule can be moved back. That changes every role's reckoning of slots, and was not tried. These tests are expected to fail:
-`nor_does_an_hour_that_stays_on_the_clocks_of_the_validators_and_of_three_nodes_for_half_a_minute`, `nor_one_that_is_on_the_clocks_of_the_validators_and_of_the_only_relay_when_they_start`,
-`nor_one_that_is_on_their_clocks_for_the_first_block` and `nor_do_clocks_that_are_slewed`.
+So the ledger's time still leaps in those cases, and nothing traded until the true time had caught up.
+
+**The cure: a time that can be set back.** The rules go by a steady time that never goes back, and the ledger records how far that is from the time of day. A block of one transaction, `SetBack`, changes the
+difference: [setting it back](../../docs/ledger.md#setting-it-back). So no deadline, lock or fine in the state had to be moved, and the numbers of slots only rise.
+
+| the danger | what meets it | test |
+| --- | --- | --- |
+| a corrupt leader moves the schedule | each honest voter must have found the ledger ahead for 10 s, with three nodes, and checks the block's time | `the_time_is_not_set_back_unless_the_validators_and_three_nodes_have_found_it_ahead_for_a_while`, `a_corrupt_leader_cannot_choose_the_time_that_it_is_set_back_to` |
+| a client went on sending while the ledger stood still, and those slots come again ([C3](C3-a-pad-used-twice.md)) | an hour of slots is skipped, and a reckoning stops after half an hour | `no_pad_is_used_twice_though_the_ledger_stood_still_for_longer_than_it_skips` |
+| a relay replays a certificate from before | the difference only grows, so a client takes the greatest | |
+| old prices look new, or a node is fined | to the rules it is an outage | `slots_go_on_by_the_true_time_with_higher_numbers_and_no_old_price_and_nobody_is_fined` |
+| the skipped hour uses up the notice of a floor | that is put off | `the_notice_of_a_new_floor_is_not_used_up` |
+| an audit ends at the first block that is dated after it was asked | it goes by steady time | `an_audit_does_not_end_at_blocks_that_were_dated_ahead` |
+| a price source keeps the old time, and no longer notices a fast clock | it forgets that | `a_clock_that_stays_ahead_after_a_set_back_is_noticed` |
+| a block of one-byte transactions fills the memory | it does not decode | `a_block_cannot_be_filled_with_the_shortest_transaction` |
+
+The four cases are `nor_does_an_hour_that_stays_on_the_clocks_of_the_validators_and_of_three_nodes_for_half_a_minute`, `nor_one_that_is_on_the_clocks_of_the_validators_and_of_the_only_relay_when_they_start`,
+`nor_one_that_is_on_their_clocks_for_the_first_block` and `nor_do_clocks_that_are_slewed`. They used to ask that the ledger be under 30 s ahead a second after the clocks were put right, with no word from anybody.
+They now ask that within 15 s it is not ahead at all, and seals the present slot. With every role: `an_hour_that_stays_on_the_clocks_of_all_the_servers_is_over_twenty_seconds_after_they_are_put_right` in the simulator, and `scripts/durability/clock_stays_ahead.py`.
+
+**What was dropped.** A set-back at once, on the validators' clocks alone, would let a second of a slow common clock cost an hour of slots and a leap. The doubt of leaps stays for the same reason.
+At first only orders were kept within the skipped hour. But a client that had waited longer had passed the next slots, and sat them out.
+
+**What it cost.** New formats of headers, schedules and the state. A daemon sends nothing from half an hour into an outage of the ledger until a slot after it. Each set-back refuses an hour of slots that take no time,
+and ends the orders that were waiting. Clocks that are slow together for 10 s cause one, and then 20 s without trading when they are put right. Results from while the clocks were wrong keep their wrong dates.

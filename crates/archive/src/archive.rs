@@ -31,7 +31,7 @@ pub enum Errand {
     Serve(Peer, Box<Message>),
     /// This worker has answered one.
     Served(WorkerId),
-    /// No proof is awaited for the blocks up to this height. The ledger's clock shows this time.
+    /// No proof is awaited for the blocks up to this height. This is the ledger's steady time.
     Expire(u64, Time),
 }
 
@@ -123,7 +123,7 @@ impl Archive {
         self.proofs.advance(now, out)?;
         if self.status_at <= now {
             self.status_at = now + STATUS_EVERY;
-            let (height, time) = self.copier.stored;
+            let (height, time) = (self.copier.stored.0, self.copier.ledger().steady_time());
             out.push(Action::Tell(EXPIRY, Note::Internal(Errand::Expire(self.proofs.through(height), time))));
             let (proofs_wanted, proofs_missing) = self.proofs.counts();
             let status = Status { height, progress: self.progress(), proofs_wanted, proofs_missing };

@@ -20,7 +20,7 @@ pub(crate) struct Expiry {
     keep: Duration,
     /// As it is in the record, once it has been read.
     manifest: Option<Manifest>,
-    /// Nothing expires before the ledger's clock shows this.
+    /// Nothing expires before the ledger's steady time is this.
     due: Time,
 }
 
@@ -45,7 +45,7 @@ impl Expiry {
                 segment => segment?,
             };
             let headers = segment.blocks.iter().map(|block| &block.certificate.header);
-            self.due = headers.clone().next_back().map_or(self.due, |last| last.time + self.keep);
+            self.due = headers.clone().next_back().map_or(self.due, |last| last.steady_time() + self.keep);
             if self.due > ledger_time || entry.last > through {
                 break;
             }

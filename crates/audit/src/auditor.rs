@@ -46,7 +46,7 @@ pub struct Scope {
     pub from: Slot,
     /// The last slot. By default, the last that has a verdict at `as_of`, or where the source ends.
     pub to: Option<Slot>,
-    /// When it was asked. Without this, it follows the venue for good.
+    /// When it was asked, in the ledger's steady time. Without this, it follows the venue for good.
     pub as_of: Option<Time>,
     /// Whether a proof is missing even after the time for which proofs are kept, as it is for one who pays on them.
     pub needs_every_proof: bool,
@@ -293,7 +293,7 @@ impl Auditor {
     fn wants_blocks(&self) -> bool {
         let has_verdicts = self.end.is_some_and(|end| end <= self.ledger.next_verdict());
         // An overdue result may have been proved later, so whatever the source has by now is read.
-        let is_up_to_date = self.scope.as_of.is_some_and(|as_of| as_of <= self.ledger.time());
+        let is_up_to_date = self.scope.as_of.is_some_and(|as_of| as_of <= self.ledger.steady_time());
         let is_awaited = |pending: &Pending| !(is_up_to_date && self.is_overdue(pending));
         matches!(self.reading, Reading::NotBegun | Reading::On)
             && (!has_verdicts || self.pending.values().any(is_awaited))
@@ -352,7 +352,7 @@ impl Auditor {
             Next::Cut => self.reading = Reading::Cut,
         }
         let next = self.ledger.next_verdict();
-        if self.scope.as_of.is_some_and(|as_of| as_of <= self.ledger.time()) {
+        if self.scope.as_of.is_some_and(|as_of| as_of <= self.ledger.steady_time()) {
             self.end.get_or_insert(next);
         }
         let end = next.min(self.range().end);
@@ -396,7 +396,7 @@ impl Auditor {
         }
         self.clock += header.time.since(before).min(self.ledger.venue().genesis.terms.span(1));
         self.report.blocks.insert(header.height..=header.height);
-        self.report.time_micros = self.report.time_micros.max(header.time.0);
+        self.report.time_micros = header.time.0;
 
         for bulletin in &header.bulletins {
             match *bulletin {
@@ -424,7 +424,7 @@ impl Auditor {
 
     fn wants_later_headers(&self) -> bool {
         let time = match self.ahead {
-            Ahead::NotBegun => self.ledger.time(),
+            Ahead::NotBegun => self.ledger.steady_time(),
             Ahead::At { time, .. } => time,
             Ahead::Ended => return false,
         };
@@ -436,7 +436,7 @@ impl Auditor {
         let (venue, height) = (self.ledger.venue().clone(), self.height());
         let mut latest = None;
         if self.ahead == Ahead::NotBegun {
-            self.ahead = Ahead::At { height, time: self.ledger.time() };
+            self.ahead = Ahead::At { height, time: self.ledger.steady_time() };
             latest = source.checkpoint_before(Slot(u64::MAX))?.filter(|it| it.certificate.header.height > height);
         }
         let (reached, time, halt) =
@@ -450,14 +450,14 @@ impl Auditor {
                         )));
                     }
                     let halted = |it: &Bulletin| if let Bulletin::Halted(halt) = *it { Some(halt) } else { None };
-                    (header.height, header.time, header.bulletins.iter().rev().find_map(halted))
+                    (header.height, header.steady_time(), header.bulletins.iter().rev().find_map(halted))
                 }
                 Next::Checkpoint(checkpoint) => {
                     let ledger = Ledger::restore(venue, &checkpoint).map_err(io::Error::other)?;
                     if ledger.height() <= height {
                         return Err(io::Error::other("the checkpoint in place of the next block is an earlier one"));
                     }
-                    (ledger.height(), ledger.time(), ledger.halt())
+                    (ledger.height(), ledger.steady_time(), ledger.halt())
                 }
                 Next::Wait => return Ok(Step::Waiting),
                 Next::End | Next::Cut => {
@@ -587,7 +587,8 @@ impl Auditor {
         let slot = check.proofs.slot();
         let body = |digest: &Digest| check.bodies.get(digest).cloned().flatten();
         let outcome = check.proofs.verify(self.ledger.venue(), body);
-        let closed = self.ledger.schedule().expect("a slot has a result").close(slot);
+        let schedule = self.ledger.schedule().expect("a slot has a result");
+        let closed = schedule.set_back.steady(schedule.close(slot));
         let may_lack = outcome.is_err() && !self.scope.needs_every_proof && source.has_expired(slot, closed)?;
         match outcome {
             Ok(()) => {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use qm_market::Slot;
 use qm_primitives::{Digest, Time};
-use qm_protocol::{FinalBlock, Snapshot, Venue};
+use qm_protocol::{FinalBlock, SetBack, Snapshot, Venue};
 use qm_record::{Manifest, Record};
 
 use crate::source::is_damage;
@@ -26,7 +26,8 @@ pub struct RecordSource {
     manifest: Manifest,
     /// The certified time of its last block.
     tip: Time,
-    /// When it read those two.
+    set_back: SetBack,
+    /// When it read those.
     refreshed: Time,
     /// The blocks from some height on.
     blocks: Option<(u64, Blocks)>,
@@ -41,15 +42,17 @@ impl RecordSource {
         if manifest.venue != venue.id.to_string() {
             return Err(io::Error::other(format!("{record} holds the history of another venue")));
         }
-        let (tip, refreshed, ran_out) = Default::default();
-        Ok(Self { venue, record, manifest, tip, refreshed, blocks: None, ran_out })
+        let (tip, set_back, refreshed, ran_out) = Default::default();
+        Ok(Self { venue, record, manifest, tip, set_back, refreshed, blocks: None, ran_out })
     }
 
     fn refresh(&mut self) -> io::Result<()> {
         if !is_recent(self.refreshed) {
             self.manifest = self.record.manifest()?;
             let tip = self.record.tip()?;
-            self.tip = tip.and_then(|block| Some(block.verify(&self.venue).ok()?.time)).unwrap_or(self.tip);
+            if let Some(header) = tip.as_ref().and_then(|block| block.verify(&self.venue).ok()) {
+                (self.tip, self.set_back) = (header.time, header.set_back);
+            }
             self.refreshed = Time::now();
         }
         Ok(())
@@ -118,7 +121,9 @@ impl Source for RecordSource {
     fn has_expired(&mut self, slot: Slot, closed: Time) -> io::Result<bool> {
         let terms = &self.venue.genesis.terms;
         let kept_until = closed + terms.span(terms.keep_proofs_slots);
-        let has_expired = |source: &Self| slot.0 < source.manifest.proofs_from_slot && kept_until < source.tip;
+        let has_expired = |source: &Self| {
+            slot.0 < source.manifest.proofs_from_slot && kept_until < source.set_back.steady(source.tip)
+        };
         if !has_expired(self) {
             self.refresh()?;
         }

@@ -23,7 +23,7 @@ pub trait Source {
         Ok(None)
     }
 
-    /// Whether the time for which proofs are kept has passed, for the result of a slot that closed then.
+    /// Whether the time for which proofs are kept has passed, for the result of a slot that closed at that steady time.
     fn has_expired(&mut self, _slot: Slot, _closed: Time) -> io::Result<bool> {
         Ok(false)
     }

@@ -143,7 +143,7 @@ impl Viewer {
         for transaction in &block.block.transactions {
             let Transaction::Seal(seal) = transaction else { continue };
             let took_effect = |it: &&SlotRecord| {
-                it.sealed == ledger.time() && it.receipts == seal.nodes() && it.packets == seal.packets
+                it.sealed == ledger.steady_time() && it.receipts == seal.nodes() && it.packets == seal.packets
             };
             let is_new = wanted.contains(&seal.slot) && !self.open.contains_key(&seal.slot);
             if let Some(record) = ledger.slot(seal.slot).filter(took_effect).filter(|_| is_new) {

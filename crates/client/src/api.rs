@@ -67,8 +67,11 @@ pub enum Command {
 pub enum Report {
     /// A link to a relay went up or down.
     Link(RelayId, bool),
-    /// The client has its keys for this committee, which also says when slots close.
+    /// The client has its keys for this committee, which also says when slots close, unless they are
+    /// [rescheduled](Self::Rescheduled).
     Ready(Arc<Committee>),
+    /// The ledger's time has been set back, and slots now close by this schedule.
+    Rescheduled(qm_protocol::Schedule),
     /// Packets may hold orders and quotes from this slot on, as no earlier life can have put any under their pads. It is
     /// said once, a few slots after the start, unless the client [has no secrets](crate::Config::has_no_secrets).
     Cleared(Slot),

@@ -11,6 +11,9 @@
 //!
 //! From the slot after those, this life is **cleared**. Two lives can still send for one slot, but then one of the
 //! packets is random, and so is their difference.
+//!
+//! A reckoning runs on while the ledger's time is ahead and stands still. But it stops well within the slots that the
+//! ledger would skip if it were set back, and then starts afresh.
 
 use std::time::Duration;
 
@@ -44,7 +47,7 @@ fn reach(schedule: Schedule) -> Duration {
 impl Client {
     /// Why another life may use this slot's pad, if it may.
     pub(crate) fn shares_pad(&self, now: Time, schedule: Schedule, slot: Slot) -> Option<Declined> {
-        let is_early = schedule.close(slot) > self.reckoning.at(now) + reach(schedule);
+        let is_early = schedule.close(slot) > self.reckoned(now) + reach(schedule);
         if self.config.has_no_secrets {
             None
         } else if self.clearance.from.is_none_or(|from| slot < from) {

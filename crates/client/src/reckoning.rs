@@ -6,13 +6,15 @@
 //! it sends no packet, reserves no slot and skips none that is still to come, but goes on reporting what it hears.
 //! Then it listens for a slot, as if it had just started, and goes on.
 //!
-//! The reckoning runs on through an outage of the ledger. Only a client that starts in one is adrift until it ends.
+//! The reckoning runs on through an outage of the ledger, for half an hour. A client that starts in one, or has waited
+//! that long, is adrift until it ends. So it never gets to the slots that would follow a set-back of the ledger's time.
 
 use std::time::Duration;
 
 use qm_primitives::{ClockStep, Time};
+use qm_protocol::Header;
 
-use crate::client::Clock;
+use crate::client::{Clock, report};
 use crate::{Client, Out, Report, Silence};
 
 /// The clock may be ahead of the reckoning by the venue's deadline, as a certificate may take that long to come, but
@@ -30,18 +32,25 @@ pub(crate) struct Reckoning {
     pub heard: Time,
 }
 
-impl Reckoning {
-    pub fn at(self, now: Time) -> Time {
-        self.time + now.since(self.heard)
-    }
-}
-
 impl Client {
+    /// The reckoning.
+    pub(crate) fn reckoned(&self, now: Time) -> Time {
+        let Reckoning { time, heard } = self.reckoning;
+        (time + now.since(heard)).min(self.ledger_time + self.venue.genesis.terms.set_back_skip() / 2)
+    }
+
     /// Takes note of the time in a certificate.
-    pub(crate) fn reckon(&mut self, now: Time, time: Time) {
-        if time > self.ledger_time {
+    pub(crate) fn reckon(&mut self, now: Time, &Header { time, set_back, .. }: &Header, out: &mut Out) {
+        if set_back > self.set_back {
+            (self.set_back, self.ledger_time) = (set_back, Time(0));
+            if let Some(Clock { schedule, timetable, .. }) = &mut self.clock {
+                (schedule.set_back, timetable.schedule.set_back) = (set_back, set_back);
+                out.push(report(Report::Rescheduled(*schedule)));
+            }
+        }
+        if set_back == self.set_back && time > self.ledger_time {
             let give = time.since(self.ledger_time) / GIVE_PART;
-            let carried = if self.ledger_time == Time(0) { time } else { self.reckoning.at(now) - give };
+            let carried = if self.ledger_time == Time(0) { time } else { self.reckoned(now) - give };
             (self.ledger_time, self.reckoning) = (time, Reckoning { time: time.max(carried), heard: now });
         }
     }
@@ -50,7 +59,7 @@ impl Client {
     pub(crate) fn drift(&self, now: Time) -> Option<Silence> {
         let terms = &self.venue.genesis.terms;
         let leeway = terms.span(terms.deadline_slots).clamp(LEEWAY[0], LEEWAY[1]).max(terms.span(1));
-        if now > self.reckoning.at(now) + leeway {
+        if now > self.reckoned(now) + leeway {
             Some(Silence::ClockAhead)
         } else {
             (self.ledger_time > now + terms.span(2)).then_some(Silence::ClockBehind)
@@ -64,7 +73,7 @@ impl Client {
 
     /// The time on the venue's schedule, as well as the client knows it.
     pub(crate) fn present(&self, now: Time) -> Time {
-        if self.drift(now).is_some() { self.reckoning.at(now) } else { now }
+        if self.drift(now).is_some() { self.reckoned(now) } else { now }
     }
 
     /// Stops sending if the clock has gone wrong, and starts to listen if it has come right.

@@ -203,7 +203,10 @@ impl Line {
                 info!(relay = relay.0, up, "link");
                 _ = if *up { self.links.insert(*relay) } else { self.links.remove(relay) };
             }
-            Report::Ready(committee) => self.timetable = Some(Timetable::new(committee.schedule, self.send_lead)),
+            Report::Ready(committee) => {
+                _ = self.timetable.get_or_insert(Timetable::new(committee.schedule, self.send_lead))
+            }
+            Report::Rescheduled(schedule) => self.timetable = Some(Timetable::new(*schedule, self.send_lead)),
             Report::Cleared(slot) => self.cleared_from = Some(*slot),
             Report::HeldBack(_, Declined::Uncleared(_)) => {}
             Report::HeldBack(slot, why) => self.held_back = Some((*slot, *why)),

@@ -272,7 +272,7 @@ mod tests {
 
     #[test]
     fn the_office_keeps_still_only_around_the_moment_of_sending() {
-        let schedule = qm_protocol::Schedule { first_close: Time(10_000_000), slot_ms: 1000 };
+        let schedule = qm_protocol::Schedule::new(Time(10_000_000), 1000);
         let at = |ms: u64| hush(Timetable::new(schedule, None), Time(1000 * ms)).as_millis();
         assert_eq!([10_000, 10_459, 10_460, 10_500, 10_539, 10_540, 10_999].map(at), [0, 0, 80, 40, 1, 0, 0]);
     }

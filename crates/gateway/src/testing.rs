@@ -14,7 +14,7 @@ use crate::line::Line;
 use crate::office::ROUNDS;
 use crate::{Event, Keeper};
 
-const SCHEDULE: Schedule = Schedule { first_close: Time(1_000_000_000), slot_ms: 1000 };
+const SCHEDULE: Schedule = Schedule::new(Time(1_000_000_000), 1000);
 
 pub struct Rig<K> {
     pub keeper: K,

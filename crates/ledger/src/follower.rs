@@ -68,7 +68,7 @@ pub struct Follower {
     teller: TimeTeller,
 }
 
-/// Tells validators the time, while the ledger's is old.
+/// Tells validators the time, while the ledger's is old or still to come.
 #[derive(Debug, Default)]
 pub struct TimeTeller {
     /// When it last did.
@@ -84,7 +84,7 @@ impl TimeTeller {
     /// Tells the validators among `peers`, if that is due.
     pub fn tell<N>(&mut self, now: Time, ledger: &Ledger, peers: impl Iterator<Item = Peer>, out: &mut Vec<Action<N>>) {
         let is_due = self.told.is_none_or(|told| !(told..told + TELL_EVERY).contains(&now));
-        if is_due && ledger.height() > 0 && now.since(ledger.time()) > OLD {
+        if is_due && ledger.height() > 0 && now.since(ledger.time()).max(ledger.time().since(now)) > OLD {
             self.told = Some(now);
             send(peers.filter(|peer| matches!(peer, Peer::Validator(_))).collect(), LedgerMessage::Clock(now), out);
         }

@@ -6,7 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;
 use qm_primitives::{Digest, Signed, Time, encode};
 use qm_protocol::{
-    ANNOUNCED_AHEAD, Block, Bulletin, CertificateError, Header, Receipt, Schedule, Seal, Snapshot, Transaction, Venue,
+    ANNOUNCED_AHEAD, Block, Bulletin, CertificateError, Header, Receipt, Schedule, Seal, SetBack, Snapshot,
+    Transaction, Venue,
 };
 
 use crate::accountability::Accountability;
@@ -38,7 +39,9 @@ pub struct Ledger {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct State {
     pub height: u64,
+    /// Steady, as is every time in the state.
     pub time: Time,
+    pub set_back: SetBack,
     /// The height of the last checkpoint, and the next slot to be sealed at the time.
     checkpoint: (u64, Slot),
     lineage: Lineage,
@@ -76,6 +79,7 @@ impl Ledger {
         let state = State {
             height: 0,
             time: Time::default(),
+            set_back: SetBack::default(),
             checkpoint: (0, Slot(0)),
             lineage: Lineage::default(),
             registry: Registry::new(genesis),
@@ -108,6 +112,7 @@ impl Ledger {
             Transaction::Evidence(epoch, evidence) => accountability.check_evidence(cx, *epoch, evidence),
             Transaction::Finding(finding) => accountability.check_finding(cx, safety, finding),
             Transaction::Payment(payment) => registry.check_payment(cx.venue, payment),
+            Transaction::SetBack => valid_if(false, "only a leader sets the time back, in a block of its own"),
         }
     }
 
@@ -127,8 +132,12 @@ impl Ledger {
     pub(crate) fn apply_with(&mut self, block: &Block, scheduler: impl FnOnce(&mut Self)) -> Applied {
         let work_done = |ledger: &Self| (ledger.state.safety.jobs_opened(), ledger.hidden_state().slot);
         let (work_before, digest) = (work_done(self), block.digest());
-        self.begin(block.time);
-        let results = block.transactions.iter().map(|transaction| self.execute(transaction));
+        let sets_back = block.sets_back() && block.time < self.time();
+        if sets_back {
+            self.set_back_to(block.time);
+        }
+        self.begin(self.state.set_back.steady(block.time));
+        let results = block.transactions.iter().filter(|_| !sets_back).map(|transaction| self.execute(transaction));
         let rejected = results.enumerate().filter_map(|(at, result)| Some((at, result.err()?))).collect();
         self.react();
         scheduler(self);
@@ -140,7 +149,8 @@ impl Ledger {
         let snapshot = self.checkpoint_is_due().then(|| self.take_checkpoint());
         let header = Header {
             height: self.state.height,
-            time: self.state.time,
+            time: self.time(),
+            set_back: self.state.set_back,
             parent: self.head,
             block: digest,
             bulletins: std::mem::take(&mut self.bulletins),
@@ -148,6 +158,13 @@ impl Ledger {
         };
         self.head = header.digest();
         Applied { header, rejected, snapshot }
+    }
+
+    /// To the rules it is an outage. It must not use up the notice of a new floor, as it takes no real time.
+    fn set_back_to(&mut self, time: Time) {
+        let (before, after) = (self.state.time, self.state.time + self.venue.genesis.terms.set_back_skip());
+        self.state.set_back = SetBack(after.0 - time.0);
+        self.state.registry.postpone_floor(before..after, &mut self.effects);
     }
 
     fn execute(&mut self, transaction: &Transaction) -> Checked {
@@ -170,6 +187,7 @@ impl Ledger {
             Transaction::Evidence(epoch, evidence) => accountability.record_evidence(cx, safety, *epoch, evidence, out),
             Transaction::Finding(finding) => accountability.record_finding(cx, safety, &finding.body, out),
             Transaction::Payment(payment) => self.state.registry.record_payment(&payment.body),
+            Transaction::SetBack => {}
         }
         self.dispatch();
         Ok(())
@@ -211,7 +229,7 @@ impl Ledger {
     }
 
     fn announce_references(&mut self) {
-        if let Some(schedule) = self.schedule() {
+        if let Some(schedule) = self.state.registry.schedule() {
             let State { registry, safety, time, .. } = &mut self.state;
             // A late seal must not cost the makers their quotes in a later slot, so it is waited for only so long.
             let waited_for = schedule.open_slot(*time - schedule.slot_length() / 2).max(safety.next_seal());
@@ -309,7 +327,8 @@ impl Ledger {
         let due =
             ((self.state.height - height) / CHECKPOINT_BLOCKS).max((self.next_seal().0 - slot.0) / CHECKPOINT_SLOTS);
         let closing = |it: Schedule| it.close(self.next_seal()) < self.state.time + self.cx().span(1) / 4;
-        let trader_waits = self.next_verdict() < self.next_seal() || self.schedule().is_some_and(closing);
+        let trader_waits =
+            self.next_verdict() < self.next_seal() || self.state.registry.schedule().is_some_and(closing);
         due > u64::from(trader_waits || !self.bulletins.is_empty())
     }
 
@@ -331,9 +350,19 @@ impl Ledger {
         self.state.height
     }
 
-    /// The time of the last block.
+    /// The time of day of the last block. It can be set back.
     pub fn time(&self) -> Time {
+        self.state.set_back.of_day(self.state.time)
+    }
+
+    /// The time that the rules go by, and that the state's records are in. It never goes back.
+    pub fn steady_time(&self) -> Time {
         self.state.time
+    }
+
+    /// How far apart the two are.
+    pub fn set_back(&self) -> SetBack {
+        self.state.set_back
     }
 
     /// What tells its history from any other.

@@ -19,7 +19,7 @@ use crate::{
 impl Ledger {
     /// When slots close, once the venue has opened.
     pub fn schedule(&self) -> Option<Schedule> {
-        self.state.registry.schedule()
+        self.state.registry.schedule().map(|schedule| Schedule { set_back: self.state.set_back, ..schedule })
     }
 
     /// The fewest traders among whom orders are served in `slot`, which must not yet have its verdict.

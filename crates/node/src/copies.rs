@@ -57,7 +57,11 @@ impl Copies {
     pub fn on_header(&mut self, header: &Header) {
         for bulletin in &header.bulletins {
             if let Bulletin::Proved { slot, proof, .. } = *bulletin {
-                self.missing.push_back((slot, Label { kind: Kind::Proof, number: slot.0, digest: proof }, header.time));
+                self.missing.push_back((
+                    slot,
+                    Label { kind: Kind::Proof, number: slot.0, digest: proof },
+                    header.steady_time(),
+                ));
             }
         }
         self.missing.drain(..self.missing.len().saturating_sub(MOST_MISSING));
@@ -66,7 +70,7 @@ impl Copies {
     pub fn pass(&mut self, cx: &mut Context, store: &mut Store) {
         let (ledger, mut is_fetching) = (cx.ledger, false);
         self.missing.retain(|(_, label, since)| {
-            !store.has(&label.digest) && ledger.time().since(*since) < cx.slots(GIVE_UP_SLOTS)
+            !store.has(&label.digest) && ledger.steady_time().since(*since) < cx.slots(GIVE_UP_SLOTS)
         });
         for &(slot, label, since) in &self.missing {
             for (from, offers) in NodeId::all().zip(&mut self.offers) {
@@ -76,7 +80,7 @@ impl Copies {
                 }
             }
             if store.is_seeking(&label.digest)
-                || !is_fetching && ledger.time().since(since) >= cx.slots(FETCH_AFTER_SLOTS)
+                || !is_fetching && ledger.steady_time().since(since) >= cx.slots(FETCH_AFTER_SLOTS)
             {
                 is_fetching |= store.need(cx, label).is_none() && !store.is_lost(&label.digest);
             }

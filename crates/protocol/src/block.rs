@@ -12,12 +12,15 @@ use qm_mpc::{JobId, Owed, PairKeys};
 use qm_primitives::{Digest, NODES, NodeId, NodeSet, Signature, Statement, Time};
 use qm_proof::SlotCommitments;
 
-use crate::{Announced, Epoch, Offence, Operator, Refusal, Schedule, Transaction, ValidatorId, Venue, Verdict};
+use crate::{
+    Announced, Epoch, Offence, Operator, Refusal, Schedule, SetBack, Transaction, ValidatorId, Venue, Verdict,
+};
 
 /// What consensus orders.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Block {
-    /// The proposer's clock, which the voters found close to their own. The ledger's time never goes back.
+    /// The proposer's clock, which the voters found close to their own. The ledger's time goes back only with a
+    /// [`Transaction::SetBack`].
     pub time: Time,
     /// Applied in order.
     #[borsh(deserialize_with = "crate::lists::transactions")]
@@ -32,6 +35,11 @@ impl Block {
     pub fn digest(&self) -> Digest {
         Digest::of("quillmark block", self)
     }
+
+    /// Whether it asks for the ledger's time to be set back to its own.
+    pub fn sets_back(&self) -> bool {
+        matches!(self.transactions[..], [Transaction::SetBack])
+    }
 }
 
 /// What came of executing a final block.
@@ -39,8 +47,10 @@ impl Block {
 pub struct Header {
     /// The first block has height 1.
     pub height: u64,
-    /// The ledger's time.
+    /// The ledger's time of day.
     pub time: Time,
+    /// How far that has been set back.
+    pub set_back: SetBack,
     /// The hash of the previous header, or of the genesis file.
     pub parent: Digest,
     /// The hash of the block.
@@ -56,6 +66,11 @@ impl Header {
     /// The hash that the next header names.
     pub fn digest(&self) -> Digest {
         Digest::of("quillmark parent header", self)
+    }
+
+    /// The time that never goes back.
+    pub fn steady_time(&self) -> Time {
+        self.set_back.steady(self.time)
     }
 
     /// Every slot that it ends, in order. After a long outage there may be millions.
@@ -155,7 +170,7 @@ pub struct Committee {
     pub epoch: Epoch,
     /// The first slot that it serves.
     pub first_slot: Slot,
-    /// When slots close.
+    /// When slots close, but for the [`Header::set_back`] of the latest header.
     pub schedule: Schedule,
     /// Who holds each seat.
     pub nodes: [Operator; NODES],

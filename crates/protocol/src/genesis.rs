@@ -134,6 +134,12 @@ impl Terms {
     pub fn span(&self, slots: u32) -> Duration {
         Duration::from_millis(u64::from(slots) * u64::from(self.slot_ms))
     }
+
+    /// How much steady time is skipped when the ledger's time is set back. Nobody can tell for how long it has stood
+    /// still, and a client sends for no slot that is much over half of this beyond a certified time.
+    pub fn set_back_skip(&self) -> Duration {
+        Duration::from_hours(1).max(2 * self.span(self.deadline_slots.saturating_add(8)))
+    }
 }
 
 /// Where a process listens, and the key that it proves on every link.
@@ -180,16 +186,23 @@ impl AccountKeys {
     }
 }
 
-/// When slots close. The ledger fixes it once, when the venue opens.
+/// When slots close. The ledger fixes it when the venue opens, and moves it only with a [`SetBack`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Schedule {
-    /// The moment at which nodes stop taking packets for slot 0.
+    /// The moment at which nodes stop taking packets for slot 0, in steady time.
     pub first_close: Time,
     /// The length of a slot.
     pub slot_ms: u32,
+    /// How much earlier than that every slot closes by a clock.
+    pub set_back: SetBack,
 }
 
 impl Schedule {
+    /// One that has never been set back.
+    pub const fn new(first_close: Time, slot_ms: u32) -> Self {
+        Self { first_close, slot_ms, set_back: SetBack(0) }
+    }
+
     /// The length of a slot.
     pub fn slot_length(&self) -> Duration {
         Duration::from_millis(self.slot_ms.into())
@@ -197,15 +210,34 @@ impl Schedule {
 
     /// The moment at which nodes stop taking packets for `slot`.
     pub fn close(&self, slot: Slot) -> Time {
-        self.first_close + Duration::from_millis(slot.0.saturating_mul(self.slot_ms.into()))
+        self.set_back.of_day(self.first_close + Duration::from_millis(slot.0.saturating_mul(self.slot_ms.into())))
     }
 
     /// The first slot that has not closed at `now`.
     pub fn open_slot(&self, now: Time) -> Slot {
+        let now = self.set_back.steady(now);
         if now < self.first_close {
             return Slot(0);
         }
         Slot(now.since(self.first_close).as_millis() as u64 / u64::from(self.slot_ms) + 1)
+    }
+}
+
+/// How far the ledger's time has been [set back](crate::Transaction::SetBack) in all, in microseconds. It only grows.
+///
+/// The ledger's rules go by its **steady time**, which never goes back. That is the time of day, and this much more.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct SetBack(pub u64);
+
+impl SetBack {
+    /// The steady time at a time of day.
+    pub fn steady(self, of_day: Time) -> Time {
+        Time(of_day.0.saturating_add(self.0))
+    }
+
+    /// The time of day at a steady time.
+    pub fn of_day(self, steady: Time) -> Time {
+        Time(steady.0.saturating_sub(self.0))
     }
 }
 

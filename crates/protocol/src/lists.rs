@@ -49,8 +49,10 @@ pub(crate) fn bulletins(reader: &mut impl Read) -> io::Result<Vec<Bulletin>> {
 }
 
 pub(crate) fn transactions(reader: &mut impl Read) -> io::Result<Vec<Transaction>> {
-    list(reader, usize::MAX, |transaction: &Transaction| {
-        transaction.false_proof().map_or(0, |it| count_short(&it.certificate.header.bulletins))
+    list(reader, usize::MAX, |transaction: &Transaction| match transaction {
+        // It is one byte long, and no block needs two.
+        Transaction::SetBack => SHORT_BULLETINS,
+        _ => transaction.false_proof().map_or(0, |it| count_short(&it.certificate.header.bulletins)),
     })
 }
 

@@ -39,6 +39,9 @@ pub enum Transaction {
     Finding(Signed<Finding>),
     /// Signed by the custodian. It has no number, so it spoils no consent, and a halted venue still takes it.
     Payment(Signed<Payment>),
+    /// Put alone in a block by a validator, when wrong clocks have carried the ledger's time ahead. That goes back to the
+    /// block's, and the schedule with it. The numbers of slots only rise, and [some](crate::Terms::set_back_skip) are skipped.
+    SetBack,
 }
 
 impl Transaction {

@@ -18,7 +18,8 @@ const GUEST: Peer = Peer::Guest(1);
 
 fn certificate(bulletins: Vec<Bulletin>) -> Certificate {
     let (parent, block) = Default::default();
-    let header = Header { height: 1, time: Time(0), parent, block, bulletins, checkpoint: None };
+    let header =
+        Header { height: 1, time: Time(0), set_back: Default::default(), parent, block, bulletins, checkpoint: None };
     Certificate { header, signatures: (0..=254).map(|id| (ValidatorId(id), Signature([0; 64]))).collect() }
 }
 
@@ -140,4 +141,13 @@ fn lists_of_short_entries_are_bounded_in_a_whole_message() {
     // Consensus reads a block in the same way, so this one never becomes final.
     let block = Block { time: Time(0), transactions: vec![finding(short(50_000), 0).1; 2] };
     assert!(borsh::from_slice::<Block>(&encode(&block)).is_err());
+}
+
+#[test]
+fn a_block_cannot_be_filled_with_the_shortest_transaction() {
+    let decodes = |count| {
+        let block = Block { time: Time(0), transactions: vec![Transaction::SetBack; count] };
+        borsh::from_slice::<Block>(&encode(&block)).is_ok()
+    };
+    assert!(decodes(1) && !decodes(2));
 }

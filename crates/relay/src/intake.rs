@@ -12,7 +12,7 @@ use crate::Out;
 
 /// The packets of the slot that is being forwarded, and of the one after, for senders whose clocks are fast.
 pub(crate) struct Intake {
-    schedule: Schedule,
+    pub schedule: Schedule,
     layout: TableLayout,
     slot: Slot,
     /// How many of the slot's forwarding points have passed.

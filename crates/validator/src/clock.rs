@@ -1,7 +1,7 @@
 //! The time that a validator goes by.
 //!
-//! The ledger's time never goes back, and every slot that it passes is refused. So if a quorum ever dated a block a year
-//! ahead, as they would if their one source of time were wrong for a second, the venue would be over. A validator
+//! Every slot that the ledger's time passes is refused. So if a quorum dated a block a year ahead, as they would if their
+//! one source of time were wrong for a second, it would be like a year's outage. A validator
 //! therefore **doubts** any leap of its clock: a step forward, and the gap between its ledger and its clock when it
 //! starts. It goes on as if the leap had not happened, and so makes and vets blocks as ever.
 //!
@@ -17,12 +17,16 @@
 //! agree with the step meanwhile, nobody knows the time, and nothing may trade.
 //!
 //! Nobody's word takes it beyond its own clock. So a lie matters only while a quorum's clocks are wrong too.
+//!
+//! Clocks that are wrong together, and for long, cannot be told from right ones. When they are put right, the ledger's
+//! time is left ahead. Once that has lasted, and the same nodes or relays say so too, it is **set back**.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use qm_ledger::Ledger;
 use qm_primitives::{ClockStep, SMALL_CREW, Time};
-use qm_protocol::Peer;
+use qm_protocol::{Peer, SetBack};
 
 use crate::leading::AHEAD;
 
@@ -32,7 +36,9 @@ const TRUSTED: Duration = Duration::from_secs(5);
 const PATIENCE: Duration = Duration::from_secs(3);
 /// How long a step is on trial. One that was right costs the slots of that time.
 const TRIAL: Duration = Duration::from_secs(20);
-/// Whoever finds the ledger old says so more often than this.
+/// For how long the ledger's time must be ahead before it is set back. Clocks that are slow for less cost no more.
+const AHEAD_FOR: Duration = Duration::from_secs(10);
+/// Whoever finds the ledger old, or ahead, says so more often than this.
 const STALE: Duration = Duration::from_secs(2);
 
 /// Its moments are by the machine's clock.
@@ -49,6 +55,12 @@ pub(crate) struct Clock {
     is_disputed: bool,
     /// How far the machine's clock was ahead of each peer's time when that last told it, and when that was.
     leads: BTreeMap<Peer, (Duration, Time)>,
+    /// Since when the ledger's time has been too far ahead to wait for.
+    ahead_since: Option<Time>,
+    /// Since then: the time that each peer last told, and when.
+    told: BTreeMap<Peer, (Time, Time)>,
+    wants_set_back: bool,
+    ledger_set_back: SetBack,
 }
 
 impl Clock {
@@ -67,9 +79,15 @@ impl Clock {
         self.is_disputed
     }
 
+    /// Whether the ledger's time should be set back to its own.
+    pub fn wants_set_back(&self) -> bool {
+        self.wants_set_back
+    }
+
     pub fn set(&mut self, machine: Time, step: ClockStep) {
-        step.shift(self.trial_until.iter_mut().chain([&mut self.started]));
+        step.shift(self.trial_until.iter_mut().chain(&mut self.ahead_since).chain([&mut self.started]));
         self.leads.clear();
+        self.told.clear();
         let mut rest = Duration::from_micros(step.0.unsigned_abs());
         let mut undo = |earlier: &mut Duration| {
             (*earlier, rest) = (earlier.saturating_sub(rest), rest.saturating_sub(*earlier));
@@ -91,10 +109,14 @@ impl Clock {
         if !self.doubt.is_zero() {
             self.leads.insert(peer, (machine.since(time), machine));
         }
+        if self.ahead_since.is_some() && is_server(&peer) {
+            self.told.insert(peer, (time, machine));
+        }
     }
 
     pub fn forget(&mut self, peer: Peer) {
         self.leads.remove(&peer);
+        self.told.remove(&peer);
     }
 
     /// Three nodes have signed for a slot that closed so long ago, by the validator's time.
@@ -113,13 +135,29 @@ impl Clock {
         }
     }
 
+    /// Sees whether the ledger's time is to be set back.
+    pub fn compare(&mut self, machine: Time, ledger: &Ledger, linked: impl Iterator<Item = Peer>) {
+        if std::mem::replace(&mut self.ledger_set_back, ledger.set_back()) != ledger.set_back() {
+            // Going forward again would be a new leap.
+            self.set_back = Duration::ZERO;
+        }
+        if ledger.time().since(machine - self.doubt) <= TRUSTED {
+            (self.ahead_since, self.wants_set_back) = (None, false);
+            return self.told.clear();
+        }
+        let agrees = |&(time, at): &(Time, Time)| machine.since(at) < STALE && time + STALE < ledger.time();
+        let agreeing = Vec::from_iter(self.told.iter().filter(|(_, told)| agrees(told)).map(|(peer, _)| peer));
+        let nodes = agreeing.iter().filter(|peer| matches!(peer, Peer::Node(_))).count();
+        let is_borne_out = nodes >= SMALL_CREW || agreeing.len() > linked.filter(is_server).count() / 2;
+        self.wants_set_back = machine.since(*self.ahead_since.get_or_insert(machine)) >= AHEAD_FOR && is_borne_out;
+    }
+
     fn shrink_doubt(&mut self, machine: Time, behind: Duration, faulty: usize, linked: impl Iterator<Item = Peer>) {
         if self.trial_until.take_if(|until| *until <= machine).is_some() {
             // The others' clocks may have been put right meanwhile.
             self.leads.retain(|_, (_, told)| machine.since(*told) < STALE);
             self.is_disputed = false;
         }
-        let is_server = |peer: &Peer| matches!(peer, Peer::Node(_) | Peer::Relay(_));
         let of_the_linked = self.lead_over(linked.filter(is_server).count() / 2 + 1, is_server);
         let of_nodes = self.lead_over(SMALL_CREW, |peer| matches!(peer, Peer::Node(_)));
         let of_colleagues = self.lead_over(faulty + 1, |peer| matches!(peer, Peer::Validator(_)));
@@ -142,4 +180,8 @@ impl Clock {
         leads.sort();
         leads.get(count - 1).copied()
     }
+}
+
+fn is_server(peer: &Peer) -> bool {
+    matches!(peer, Peer::Node(_) | Peer::Relay(_))
 }

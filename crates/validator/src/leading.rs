@@ -93,6 +93,9 @@ impl Validator {
         if self.seal_at(&turn).is_some_and(|at| at <= now) {
             transactions.push(Transaction::Seal(self.sealing.seal(self.venue.table_layout())));
         }
+        if self.clock.wants_set_back() && !turn.transactions.contains(&Transaction::SetBack.id()) {
+            transactions = vec![Transaction::SetBack];
+        }
         let block = Arc::new(Block { time: now, transactions });
         out.push(Action::Report(Note::Reply(Reply::Proposed { ticket: turn.ticket, block })));
     }
@@ -148,6 +151,9 @@ impl Validator {
         }
         if self.clock.is_disputed() && trades(block) {
             return Judgement::Unsound("it trades while this validator does not know the time");
+        }
+        if block.sets_back() && !self.clock.wants_set_back() {
+            return Judgement::Unsound("it sets the ledger's time back, and this validator sees no need");
         }
         if self.is_stuffed(block) {
             return Judgement::Unsound("it holds more than a block may");

@@ -93,7 +93,7 @@ impl AuditFolder {
     /// The report, once it has the last word on every slot up to `slot`. If no auditor is running here, this is one, and
     /// it reads as far as `ledger` has got.
     pub async fn verify_through(&self, ledger: &Ledger, slot: Slot, archive: Option<&str>) -> Result<Report> {
-        let (venue, as_of) = (ledger.venue(), ledger.time());
+        let (venue, as_of) = (ledger.venue(), ledger.steady_time());
         let (mut status, mut moved, mut time) = (StatusLine::default(), Instant::now(), 0);
         loop {
             let (tenancy, report) = (self.take()?, self.report(venue)?);

@@ -18,7 +18,7 @@ use qm_audit::{Acceptance, Auditor, Dossier, Finding, Kind, RecordSource, Scope}
 use qm_market::Slot;
 use qm_net::Meter;
 use qm_primitives::Time;
-use qm_protocol::Venue;
+use qm_protocol::{SetBack, Venue};
 use qm_record::Record;
 use qm_selftest::Extent;
 use tokio::runtime::Handle;
@@ -126,7 +126,8 @@ impl Audit {
         let csv = self.csv.as_deref().map(viewing_key::create_private).transpose()?;
         let (from, to) = (Slot(self.from), self.to.map(Slot));
         // A slow clock must not end the audit before a halt.
-        let scope = Scope { from, to, as_of: latest.max(Some(asked)), needs_every_proof: false };
+        let as_of = latest.map_or(asked, |(time, set_back)| set_back.steady(time.max(asked)));
+        let scope = Scope { from, to, as_of: Some(as_of), needs_every_proof: false };
         let mut auditor = Auditor::new(venue.clone(), scope, viewers);
         run_to_end(&mut auditor, &mut source, |_| Ok(()))?;
 
@@ -153,14 +154,14 @@ impl Audit {
         Ok(())
     }
 
-    /// It also gives the time of the source's last block.
-    fn open(&self) -> Result<(Arc<Venue>, BoxedSource, Option<Time>)> {
+    /// It also gives the date of the source's last block.
+    fn open(&self) -> Result<(Arc<Venue>, BoxedSource, Option<Dated>)> {
         let trusted = self.genesis.as_deref().map(read_venue).transpose()?;
         let Some(location) = &self.folder else {
             let venue = trusted.context("give --genesis")?;
             let source = live_source(&venue, Default::default(), self.archive.as_deref(), &Meter::default())?;
             let reader = Handle::current().block_on(Reader::connect_even_if_stalled(&venue, Default::default()));
-            return Ok((venue, source, reader.ok().map(|reader| reader.ledger.time())));
+            return Ok((venue, source, reader.ok().map(|it| (it.ledger.time(), it.ledger.set_back()))));
         };
         ensure!(self.archive.is_none(), "--archive backs a running venue: give it or {location}, and not both");
         let record = Record::open(location)?;
@@ -173,10 +174,14 @@ impl Audit {
                     .with_context(|| format!("cannot use the genesis file in {location}"))?
             }
         };
-        let latest = record.tip().ok().flatten().and_then(|block| Some(block.verify(&venue).ok()?.time));
+        let latest =
+            record.tip().ok().flatten().and_then(|block| block.verify(&venue).ok().map(|it| (it.time, it.set_back)));
         Ok((venue.clone(), Box::new(RecordSource::new(venue, record)?), latest))
     }
 }
+
+/// A block's time, and how far that has been set back.
+type Dated = (Time, SetBack);
 
 /// An auditor checks proofs, so its circuit must be the founder's too.
 fn read_venue(path: &Path) -> Result<Arc<Venue>> {

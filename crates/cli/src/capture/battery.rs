@@ -135,7 +135,7 @@ mod tests {
     /// The measure and lag of the strongest test that fires, if `leak` changes the read that follows each order.
     fn found(lag: u64, leak: fn(&mut Read)) -> Option<(&'static str, i64)> {
         let mut rng = ChaCha8Rng::seed_from_u64(0);
-        let schedule = Schedule { first_close: Time(1_000_000), slot_ms: 100 };
+        let schedule = Schedule::new(Time(1_000_000), 100);
         let coins = Vec::from_iter((1..=2000).map(|slot| (Slot(slot), rng.random())));
         let mut reads = Vec::new();
         for slot in 0..2010 {

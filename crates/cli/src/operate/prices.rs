@@ -108,6 +108,7 @@ impl Source {
 
     async fn sign(&mut self) -> Result<()> {
         let (now, ledger) = (Moment::now(), &self.reader.ledger);
+        self.unsigned.see_set_back(ledger.set_back());
         self.unsigned.see_ledger(ledger.time(), now);
         let Some(schedule) = ledger.schedule() else { return Ok(()) };
         let dropped = self.unsigned.drop_too_old(schedule, now);

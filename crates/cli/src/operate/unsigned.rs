@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use qm_market::{Asset, Price, Slot};
 use qm_primitives::Time;
-use qm_protocol::{References, Schedule};
+use qm_protocol::{References, Schedule, SetBack};
 
 /// Blocks take a while to come, so the clock may seem this far ahead of the ledger's, or a slot if that is longer.
 const LEAST_TOLERANCE: Duration = Duration::from_secs(1);
@@ -44,6 +44,7 @@ pub struct Unsigned {
     last_slot: Option<Slot>,
     /// The time of the block that came soonest after it was made, and when it came.
     ledger_clock: Option<Moment>,
+    set_back: SetBack,
 }
 
 impl Unsigned {
@@ -53,6 +54,13 @@ impl Unsigned {
 
     pub fn put(&mut self, asset: Asset, price: Price, read: Moment) {
         self.prices.insert(asset, (price, read));
+    }
+
+    /// Forgets the ledger's time, if that has been set back.
+    pub fn see_set_back(&mut self, set_back: SetBack) {
+        if std::mem::replace(&mut self.set_back, set_back) != set_back {
+            self.ledger_clock = None;
+        }
     }
 
     /// Takes note of the time of the last block that has come.
@@ -101,7 +109,7 @@ mod tests {
     use super::*;
 
     /// Slot `n` closes at second `100 + n`.
-    const SCHEDULE: Schedule = Schedule { first_close: Time(100_000_000), slot_ms: 1000 };
+    const SCHEDULE: Schedule = Schedule::new(Time(100_000_000), 1000);
 
     /// At this many true ms, on a clock that is `error_ms` ahead.
     fn off(ms: u64, error_ms: u64) -> Moment {
@@ -111,6 +119,15 @@ mod tests {
 
     fn at(ms: u64) -> Moment {
         off(ms, 0)
+    }
+
+    #[test]
+    fn a_clock_that_stays_ahead_after_a_set_back_is_noticed() {
+        let mut unsigned = Unsigned::default();
+        unsigned.see_ledger(off(0, 60_000).time, off(0, 60_000));
+        unsigned.see_set_back(SetBack(1));
+        unsigned.see_ledger(at(1000).time, off(1000, 60_000));
+        assert!(unsigned.is_ahead_of_ledger(SCHEDULE, off(1000, 60_000)));
     }
 
     fn in_touch() -> Unsigned {

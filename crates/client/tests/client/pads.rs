@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use qm_client::{Config, Report};
 use qm_market::{Account, Slot, Status, TraderId};
-use qm_protocol::{MemoryDisk, Message, PacketWords, ToRelay};
+use qm_protocol::{MemoryDisk, Message, PacketWords, ToRelay, Transaction};
 use qm_sim::world::MachineId;
 
 use crate::rig::{MAKER, Rig, Tampering, buy};
@@ -129,4 +130,70 @@ fn a_trader_is_cleared_though_no_slot_has_a_result() {
     live(&mut rig, machine, TRADER, &Packets::default());
     rig.run_to(5, 400);
     assert_eq!(rig.picked(machine, |report| matches!(report, Report::Cleared(_)).then_some(())).len(), 1);
+}
+
+/// Dates one block three hours ahead.
+fn leap(rig: &mut Rig) {
+    rig.backstage().warp = Duration::from_hours(3);
+    rig.run_for(100);
+    rig.backstage().warp = Duration::ZERO;
+}
+
+/// Gives the slot that is open afterwards.
+fn set_back(rig: &mut Rig) -> u64 {
+    rig.backstage().frozen = false;
+    rig.run_for(100);
+    rig.backstage().pool.push(Transaction::SetBack);
+    rig.run_for(100);
+    let mut stage = rig.backstage();
+    let open = stage.ledger.next_seal();
+    let source = qm_client::Feed::new(&rig.venue, rig.keyring.price_source().identity);
+    let prices = vec![(qm_market::Asset(0), qm_market::Price(1000))];
+    let qm_client::Command::Submit(references) = source.references(open, prices) else { unreachable!() };
+    stage.pool.push(*references);
+    open.0
+}
+
+#[test]
+fn a_client_trades_again_soon_after_the_time_is_set_back_whether_or_not_its_clock_was_ahead_too() {
+    for skew_us in [0, 3 * 3_600_000_000] {
+        let mut rig = Rig::new();
+        let machine = rig.machine();
+        live(&mut rig, machine, TRADER, &Packets::default());
+        rig.run_to(8, 400);
+        rig.world.set_skew(machine, skew_us);
+        leap(&mut rig);
+        rig.run_for(10_000);
+        let open = set_back(&mut rig);
+        rig.world.set_skew(machine, 0);
+        rig.order(machine, open + 6, buy(1));
+        rig.run_to(open + 6, 400);
+        assert!(served(&rig, machine).contains(&(open + 6)), "{:?}", served(&rig, machine));
+        assert!(rig.troubles(machine).iter().all(|trouble| trouble.alarm().is_none()));
+    }
+}
+
+/// The first life's clock agrees with the ledger's, so it would go on to the slots that follow the set-back.
+#[test]
+fn no_pad_is_used_twice_though_the_ledger_stood_still_for_longer_than_it_skips() {
+    let mut rig = Rig::new();
+    let machine = rig.machine();
+    let first = live(&mut rig, machine, TRADER, &Packets::default());
+    rig.run_to(8, 400);
+    rig.world.set_skew(machine, 3 * 3_600_000_000);
+    leap(&mut rig);
+    rig.run_for(1000);
+    rig.backstage().frozen = true;
+    let again = rig.backstage().ledger.next_seal().0 + 3600;
+    rig.run_for(3_590_000);
+    (again..again + 15).for_each(|slot| rig.order(machine, slot, buy(1)));
+    rig.run_for(30_000);
+    rig.world.set_skew(machine, 0);
+    let second = live(&mut rig, machine, TRADER, &Packets::default());
+    let open = set_back(&mut rig);
+    rig.run_to(open + 4, 0);
+    (open + 6..open + 12).for_each(|slot| rig.order(machine, slot, buy(1)));
+    rig.run_to(open + 11, 400);
+    assert!(first.lock().unwrap().keys().all(|slot| !second.lock().unwrap().contains_key(slot)), "they share a pad");
+    assert!(served(&rig, machine).contains(&(open + 11)), "{:?}", served(&rig, machine));
 }

@@ -329,7 +329,7 @@ impl Registry {
                 let noticed = schedule.open_slot(ready + terms.span(terms.tolerance_slots) / 2);
                 (schedule, noticed.max(unstocked).max(earlier.next()))
             }
-            _ => (Schedule { first_close: whole_millisecond(ready), slot_ms: terms.slot_ms }, Slot(0)),
+            _ => (Schedule::new(whole_millisecond(ready), terms.slot_ms), Slot(0)),
         };
         let Some(record) = self.epochs.last_mut() else { return };
         let Some(keys) = record.keys.clone() else { return };

@@ -1,6 +1,8 @@
 //! The floor of traders, among whom each one hides. The custodian may change it, and must give notice, so that a trader
 //! who will not hide among fewer has time to stop.
 
+use std::ops::Range;
+
 use qm_market::Slot;
 use qm_primitives::Time;
 use qm_protocol::{Bulletin, Floor, Venue};
@@ -23,6 +25,16 @@ impl Registry {
     pub(super) fn check_floor(&self, venue: &Venue, traders: u32) -> Checked {
         let most = venue.genesis.shape.traders;
         valid_if((2..=most).contains(&traders), &format!("the floor must be from 2 to {most}"))
+    }
+
+    /// Puts off a change that is still to come by as many slots as are `skipped`.
+    pub fn postpone_floor(&mut self, skipped: Range<Time>, out: &mut Vec<Effect>) {
+        let Some(schedule) = self.schedule else { return };
+        let (first, end) = (schedule.open_slot(skipped.start), schedule.open_slot(skipped.end));
+        if let Some(floor) = self.floors.last_mut().filter(|floor| floor.from > first) {
+            floor.from.0 += end.0 - first.0;
+            out.push(Bulletin::Floor(*floor).into());
+        }
     }
 
     /// It takes the place of a change that is still to come.

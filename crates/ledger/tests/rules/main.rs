@@ -18,6 +18,7 @@ mod proofs;
 mod proposals;
 mod references;
 mod scheduling;
+mod set_back;
 mod silence;
 mod statements;
 mod stock;

@@ -1,6 +1,7 @@
 //! No step of a clock outlasts itself by more than a few slots.
 
 use qm_client::Report;
+use qm_protocol::Verdict;
 use qm_sim::{Harm, Plan, Role, simulate};
 
 use crate::{KILL, costs_no_slot, keeps_its_promises};
@@ -72,5 +73,21 @@ fn trading_goes_on_after_all_the_validators_or_all_the_nodes_had_wrong_clocks() 
             "{:?}",
             record.refused()
         );
+    }
+}
+
+/// Nobody can tell that from the correction of clocks that were all slow, so the ledger's time leaps.
+#[test]
+fn an_hour_that_stays_on_the_clocks_of_all_the_servers_is_over_twenty_seconds_after_they_are_put_right() {
+    let servers = (0..4).map(Role::Validator).chain(Role::nodes(0..7)).chain((0..2).map(Role::Relay));
+    let plan = Plan::calm(68, 2).with(2200..28_200, servers.chain([Role::Traders(0)]), Harm::Skew(HOUR_MS));
+    // The run ends soon after its last fault.
+    let record = simulate(&plan.with(48_000..48_001, [Role::Feed], Harm::Skew(1)));
+    let schedule = record.ledger.schedule().unwrap();
+    assert!(schedule.set_back.0 > 0 && record.slashings.is_empty() && record.halts.is_empty());
+    let soon = schedule.open_slot(schedule.first_close + std::time::Duration::from_millis(46_200));
+    let is_served = |report: &Report| matches!(report, Report::Settled(it) if it.slot == soon && matches!(it.verdict, Verdict::Result { .. }));
+    for traders in [Role::Traders(0), Role::Traders(1)] {
+        assert!(record.reports[&traders].iter().any(|(_, report)| is_served(report)), "{traders:?}");
     }
 }

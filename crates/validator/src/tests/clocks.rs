@@ -1,11 +1,11 @@
-//! The ledger's time leaps over an outage, and never because the validators' clocks are wrong.
+//! The ledger's time leaps over an outage, and is not left ahead by clocks that were wrong.
 
 use std::time::Duration;
 
 use qm_ledger::testing::{Stage, node};
 use qm_market::Slot;
 use qm_primitives::{NodeSet, Time};
-use qm_protocol::{LedgerMessage, Message, Peer, RelayId};
+use qm_protocol::{LedgerMessage, Message, Peer, RelayId, Transaction};
 
 use super::bench::{Bench, MS};
 use crate::Config;
@@ -238,42 +238,104 @@ fn validators_that_start_with_empty_disks_do_not_vouch_for_wrong_clocks() {
     assert_not_carried_ahead(bench);
 }
 
+/// Puts all the clocks right. Within 15 s the ledger must show the true time, and its slots must close by that.
+fn assert_set_back(mut bench: Bench, witnesses: &[Peer]) -> Bench {
+    bench.run(SECOND);
+    assert!(lead(&bench) > 30 * SECOND);
+    let passed = bench.core(0).ledger().next_seal();
+    bench.set_clocks(0..4, 0);
+    insist(&mut bench, witnesses, Duration::ZERO, 12);
+    bench.run(3 * SECOND);
+    let ledger = bench.core(0).ledger();
+    assert!(lead(&bench).is_zero(), "the ledger's time was carried ahead");
+    assert!(bench.now.since(ledger.time()) < SECOND);
+    if let Some(schedule) = ledger.schedule() {
+        let (open, last) = (schedule.open_slot(bench.now), ledger.slots().next_back().unwrap().slot);
+        assert!(last > passed && (last.0 + 1..=last.0 + 2).contains(&open.0), "{last} is sealed, and {open} open");
+    }
+    bench
+}
+
 /// Until the clocks are put right, it is just as if they had all been an hour slow.
 #[test]
-#[should_panic(expected = "the ledger's time was carried ahead")]
 fn nor_does_an_hour_that_stays_on_the_clocks_of_the_validators_and_of_three_nodes_for_half_a_minute() {
-    assert_not_carried_ahead(an_hour_ahead_for(30));
+    assert_set_back(an_hour_ahead_for(30), &Vec::from_iter(nodes(0..3)));
 }
 
 /// It is just as if the outage had been longer.
 #[test]
-#[should_panic(expected = "the ledger's time was carried ahead")]
 fn nor_one_that_is_on_the_clocks_of_the_validators_and_of_the_only_relay_when_they_start() {
     let mut bench = after_an_outage(&Stage::opened(), HOUR_MS);
     nodes(0..7).for_each(|node| bench.link(node, false));
     bench.link(Peer::Relay(RelayId(0)), true);
     insist(&mut bench, &[Peer::Relay(RelayId(0))], HOUR, 4);
-    assert_not_carried_ahead(bench);
+    assert_set_back(bench, &[Peer::Relay(RelayId(0))]);
 }
 
 #[test]
-#[should_panic(expected = "the ledger's time was carried ahead")]
 fn nor_one_that_is_on_their_clocks_for_the_first_block() {
     let mut bench = Bench::new(&Stage::new(|_| {}), Config::default());
     (0..4).for_each(|index| bench.kill(index));
     bench.set_clocks(0..4, HOUR_MS);
     (0..4).for_each(|index| bench.start(index));
-    assert_not_carried_ahead(bench);
+    assert_set_back(bench, &Vec::from_iter(nodes(0..3)));
 }
 
 /// They run half as fast again, and no step is reported.
 #[test]
-#[should_panic(expected = "the ledger's time was carried ahead")]
 fn nor_do_clocks_that_are_slewed() {
     let mut bench = bench(&Stage::opened());
     for _ in 0..700 {
         bench.seats.iter_mut().for_each(|seat| seat.skew += 50);
         bench.run(100 * MS);
     }
+    assert_set_back(bench, &Vec::from_iter(nodes(0..3)));
+}
+
+#[test]
+fn the_time_is_set_back_by_validators_that_were_stopped_to_have_their_clocks_put_right() {
+    let mut bench = an_hour_ahead_for(30);
+    (0..4).for_each(|index| bench.kill(index));
+    bench.now = bench.now + 600 * SECOND;
+    bench.set_clocks(0..4, 0);
+    (0..4).for_each(|index| bench.start(index));
+    assert_set_back(bench, &Vec::from_iter(nodes(0..3)));
+}
+
+#[test]
+fn a_step_forward_after_a_set_back_is_doubted_like_any_other() {
+    let mut bench = assert_set_back(an_hour_ahead_for(30), &Vec::from_iter(nodes(0..3)));
+    bench.set_clocks(0..4, HOUR_MS);
     assert_not_carried_ahead(bench);
+}
+
+/// The leader is corrupt, and so are two nodes. The others' clocks are right, or slow for a few seconds.
+#[test]
+fn the_time_is_not_set_back_unless_the_validators_and_three_nodes_have_found_it_ahead_for_a_while() {
+    for (skew_ms, witnesses, seconds) in [(0, 7, 20), (-HOUR_MS, 2, 20), (-HOUR_MS, 7, 8)] {
+        let mut bench = bench(&Stage::opened());
+        bench.set_clocks(0..4, skew_ms);
+        for _ in 0..seconds {
+            let (now, slow) = (bench.now, bench.now - 600 * SECOND);
+            tell(&mut bench, nodes(0..witnesses).chain([GUEST]), slow);
+            tell(&mut bench, nodes(witnesses..7), now);
+            bench.send(GUEST, 0..4, Message::Ledger(LedgerMessage::Submit(Transaction::SetBack)));
+            assert!(!bench.forge(Duration::ZERO, vec![Transaction::SetBack], |_| {}));
+            bench.run_to(now + SECOND);
+        }
+        assert!(!bench.chain.iter().any(|block| block.sets_back()));
+    }
+}
+
+#[test]
+fn a_corrupt_leader_cannot_choose_the_time_that_it_is_set_back_to() {
+    let mut bench = an_hour_ahead_for(30);
+    bench.set_clocks(0..4, 0);
+    bench.run(11 * SECOND);
+    for (time, passes) in [(bench.now - 10 * SECOND, false), (bench.now + 10 * SECOND, false), (bench.now, true)] {
+        let now = bench.now;
+        tell(&mut bench, nodes(0..3), now);
+        let block = qm_protocol::Block { time, transactions: vec![Transaction::SetBack] };
+        assert_eq!(bench.forge_block(block, |_| {}), passes);
+    }
 }

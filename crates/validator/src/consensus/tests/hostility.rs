@@ -101,7 +101,10 @@ fn one_that_sends_its_blocks_again_has_its_turns_back() {
         venue.blocks_in(10 * SECOND).await;
         hostile::withhold("forgiven0", Withheld::Nothing);
         venue.blocks_in(SECOND / 2).await;
-        venue.assert_takes_part(0).await;
+        let blocks = venue.blocks_in(2 * SECOND).await;
+        let record = venue.record.lock();
+        let own = record.chain.values().rev().take(blocks as usize).filter(|(block, ..)| block % 4 == 0).count();
+        assert!(blocks > 20 && own as u64 >= blocks / 4, "{own} of {blocks} blocks");
     });
 }
 
