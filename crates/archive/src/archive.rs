@@ -31,8 +31,8 @@ pub enum Errand {
     Serve(Peer, Box<Message>),
     /// This worker has answered one.
     Served(WorkerId),
-    /// No proof is awaited for the blocks up to this height. This is the ledger's steady time.
-    Expire(u64, Time),
+    /// No proof is awaited for the blocks up to this height. Then the ledger's steady time, and its number of seals.
+    Expire(u64, Time, u64),
 }
 
 /// The core of `quillmark archive`.
@@ -70,7 +70,7 @@ impl Archive {
         for (id, endpoint) in (0..).zip(&self.venue.genesis.relays).take(2) {
             out.push(Action::Know { peer: Peer::Relay(RelayId(id)), endpoint: endpoint.clone(), dial: true });
         }
-        let expiry = Expiry::new(self.record.clone(), self.config.keep_proofs);
+        let expiry = Expiry::new(self.record.clone(), self.config.keep_proofs, self.venue.genesis.terms.span(1));
         out.push(Action::Spawn(EXPIRY, Urgency::Now, Box::new(expiry)));
         out.extend(WRITERS.map(|id| Action::Spawn(id, Urgency::Now, Box::new(ProofWriter(self.record.clone())))));
         let cache = Cache::default();
@@ -123,8 +123,9 @@ impl Archive {
         self.proofs.advance(now, out)?;
         if self.status_at <= now {
             self.status_at = now + STATUS_EVERY;
-            let (height, time) = (self.copier.stored.0, self.copier.ledger().steady_time());
-            out.push(Action::Tell(EXPIRY, Note::Internal(Errand::Expire(self.proofs.through(height), time))));
+            let (height, ledger) = (self.copier.stored.0, self.copier.ledger());
+            let expire = Errand::Expire(self.proofs.through(height), ledger.steady_time(), ledger.seals());
+            out.push(Action::Tell(EXPIRY, Note::Internal(expire)));
             let (proofs_wanted, proofs_missing) = self.proofs.counts();
             let status = Status { height, progress: self.progress(), proofs_wanted, proofs_missing };
             out.push(Action::Report(Note::Status(status)));

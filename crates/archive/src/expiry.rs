@@ -1,7 +1,8 @@
 //! Deleting old proofs, and keeping the manifest up to date. This worker is its only writer.
 //!
 //! Each segment lists the proofs that no later result stands on. They go once its last block is older, by the ledger's
-//! clock, than the time for which proofs are kept. The manifest stops promising them first.
+//! clock, than the time for which proofs are kept, and the slots of that time have been sealed since. So a clock that
+//! leaps deletes nothing. The manifest stops promising them first.
 
 use std::io;
 use std::time::Duration;
@@ -18,23 +19,34 @@ const SEGMENTS_AT_ONCE: usize = 64;
 pub(crate) struct Expiry {
     record: Record,
     keep: Duration,
+    keep_seals: u64,
     /// As it is in the record, once it has been read.
     manifest: Option<Manifest>,
     /// Nothing expires before the ledger's steady time is this.
     due: Time,
+    /// Nor before it has this many seals.
+    due_seals: u64,
 }
 
 impl Expiry {
-    pub fn new(record: Record, keep: Duration) -> Self {
-        Self { record, keep, manifest: None, due: Time(0) }
+    pub fn new(record: Record, keep: Duration, slot: Duration) -> Self {
+        Self {
+            record,
+            keep,
+            keep_seals: keep.div_duration_f64(slot) as u64,
+            manifest: None,
+            due: Time(0),
+            due_seals: 0,
+        }
     }
 
-    fn expire(&mut self, through: u64, ledger_time: Time) -> io::Result<()> {
+    fn expire(&mut self, through: u64, ledger_time: Time, seals: u64) -> io::Result<()> {
+        let is_due = |it: &Self| it.due <= ledger_time && it.due_seals <= seals;
         let stored = self.manifest.take().map_or_else(|| self.record.manifest(), Ok)?;
         let keep_proofs_seconds = Some(self.keep.as_secs());
         let mut manifest = Manifest { keep_proofs_seconds, proofs_through_height: through, ..stored.clone() };
         let (mut expired, mut expired_through) = (Vec::new(), manifest.expired_through_height);
-        let segments = (self.due <= ledger_time).then(|| self.record.segments_from(expired_through + 1)).transpose()?;
+        let segments = is_due(self).then(|| self.record.segments_from(expired_through + 1)).transpose()?;
         for entry in segments.into_iter().flatten().take(SEGMENTS_AT_ONCE) {
             let entry = entry?;
             let segment = match self.record.segment(entry) {
@@ -45,8 +57,10 @@ impl Expiry {
                 segment => segment?,
             };
             let headers = segment.blocks.iter().map(|block| &block.certificate.header);
-            self.due = headers.clone().next_back().map_or(self.due, |last| last.steady_time() + self.keep);
-            if self.due > ledger_time || entry.last > through {
+            if let Some(last) = headers.clone().next_back() {
+                (self.due, self.due_seals) = (last.steady_time() + self.keep, last.seals + self.keep_seals);
+            }
+            if !is_due(self) || entry.last > through {
                 break;
             }
             for bulletin in headers.flat_map(|header| &header.bulletins) {
@@ -71,8 +85,8 @@ impl Core for Expiry {
     type Note = Note;
 
     fn handle(&mut self, _: Time, event: Event<Note>, out: &mut Out) {
-        if let Event::Note(Note::Internal(Errand::Expire(through, ledger_time))) = event
-            && let Err(error) = self.expire(through, ledger_time)
+        if let Event::Note(Note::Internal(Errand::Expire(through, ledger_time, seals))) = event
+            && let Err(error) = self.expire(through, ledger_time, seals)
         {
             out.push(halt(&error));
         }

@@ -273,3 +273,19 @@ fn the_evidence_of_a_silence_that_began_in_a_hole_is_filed_once_the_hole_is_fill
     scene.run_for(60_000);
     assert_eq!((before, files()), (vec![], vec![true]));
 }
+
+/// A set-back makes the ledger's steady time leap by an hour.
+#[test]
+fn a_leap_of_the_ledgers_time_deletes_no_proof() {
+    let mut stage = Stage::opened();
+    stage.slots(20);
+    stage.now = stage.now - Duration::from_secs(6);
+    stage.block(vec![Transaction::SetBack]);
+    stage.slots(20);
+    let mut scene = Scene::of(stage);
+    let ((machine, _), record) = (scene.machine(), scene.record());
+    scene.start(machine, &record, &Config { keep_proofs: Duration::from_secs(600), ..scene.config() });
+    scene.run_past_the_end();
+    assert_eq!(record.manifest().unwrap().proofs_from_slot, 0, "proofs have been deleted");
+    assert!(scene.results.values().flat_map(|(_, proofs)| proofs).all(|proof| record.has_proof(proof).unwrap()));
+}

@@ -151,6 +151,7 @@ impl Ledger {
             height: self.state.height,
             time: self.time(),
             set_back: self.state.set_back,
+            seals: self.seals(),
             parent: self.head,
             block: digest,
             bulletins: std::mem::take(&mut self.bulletins),
@@ -363,6 +364,11 @@ impl Ledger {
     /// How far apart the two are.
     pub fn set_back(&self) -> SetBack {
         self.state.set_back
+    }
+
+    /// How many slots have been sealed, which leaves out those that were skipped.
+    pub fn seals(&self) -> u64 {
+        self.state.safety.seals
     }
 
     /// What tells its history from any other.

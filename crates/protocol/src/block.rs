@@ -51,6 +51,8 @@ pub struct Header {
     pub time: Time,
     /// How far that has been set back.
     pub set_back: SetBack,
+    /// How many slots have been sealed. Neither an outage nor a wrong clock adds to that.
+    pub seals: u64,
     /// The hash of the previous header, or of the genesis file.
     pub parent: Digest,
     /// The hash of the block.

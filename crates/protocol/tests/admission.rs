@@ -18,8 +18,16 @@ const GUEST: Peer = Peer::Guest(1);
 
 fn certificate(bulletins: Vec<Bulletin>) -> Certificate {
     let (parent, block) = Default::default();
-    let header =
-        Header { height: 1, time: Time(0), set_back: Default::default(), parent, block, bulletins, checkpoint: None };
+    let header = Header {
+        height: 1,
+        time: Time(0),
+        set_back: Default::default(),
+        seals: 0,
+        parent,
+        block,
+        bulletins,
+        checkpoint: None,
+    };
     Certificate { header, signatures: (0..=254).map(|id| (ValidatorId(id), Signature([0; 64]))).collect() }
 }
 

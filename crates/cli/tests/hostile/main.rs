@@ -121,8 +121,16 @@ fn list_of_single_bytes(length: usize) -> Vec<u8> {
 fn false_certificate(seals: usize) -> Certificate {
     let sealed = Bulletin::Sealed { slot: Slot(1 << 40), receipts: NodeSet::EMPTY, packets: Digest::default() };
     let (parent, block, bulletins) = (Digest::default(), Digest::default(), vec![sealed; seals]);
-    let header =
-        Header { height: 1, time: Time(0), set_back: Default::default(), parent, block, bulletins, checkpoint: None };
+    let header = Header {
+        height: 1,
+        time: Time(0),
+        set_back: Default::default(),
+        seals: 0,
+        parent,
+        block,
+        bulletins,
+        checkpoint: None,
+    };
     Certificate { header, signatures: (0..3).map(|id| (ValidatorId(id), Signature([0; 64]))).collect() }
 }
 

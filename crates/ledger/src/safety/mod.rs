@@ -58,7 +58,7 @@ pub(crate) struct Safety {
     /// The tapes of the latest proved states that have left the stock, in that order, with `seals` as it was then.
     past: VecDeque<(u64, StockItem)>,
     /// How many slots have been sealed. Nobody can bring evidence in an outage, and this leaves those out.
-    seals: u64,
+    pub seals: u64,
     halt: Option<Halt>,
     jobs_opened: u64,
     jobs: BTreeMap<JobId, OpenJob>,

@@ -172,8 +172,16 @@ fn a_certificate_that_is_taken_needs_little_more_memory_than_its_length() {
     use qm_protocol::{Bulletin, Certificate, Halt, Header};
     let (parent, block) = Default::default();
     let bulletins = vec![Bulletin::Halted(Halt { void_from: Slot(0) }); 50_000];
-    let header =
-        Header { height: 1, time: Time(0), set_back: Default::default(), parent, block, bulletins, checkpoint: None };
+    let header = Header {
+        height: 1,
+        time: Time(0),
+        set_back: Default::default(),
+        seals: 0,
+        parent,
+        block,
+        bulletins,
+        checkpoint: None,
+    };
     let bytes = encode(&Message::Missed(Certificate { header, signatures: Vec::new() }));
     let longest = Admission::new(&tiny_venue(), Recipient::Node).longest(Peer::Validator(ValidatorId(0)), Kind::Missed);
     if let (true, Ok(Message::Missed(taken))) = (bytes.len() <= longest, crate::frame::decode(Kind::Missed, &bytes)) {
