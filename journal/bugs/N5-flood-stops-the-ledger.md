@@ -17,3 +17,6 @@ it, `a_stranger_who_floods_two_validators_with_forged_notices_does_not_stop_the_
 
 **What a review found.** It still holds beside the messages that were added since. Under forged notices, forged certificates (`Seen`) and false times (`Clock`), a validator took 715, 617 and 717 blocks in 40 s, and every
 order was served. The last two are new tests in `cli/tests/hostile`, which are run by hand.
+
+**In CI.** The floods of real processes are timed, and run only by hand. `orders_are_served_and_a_node_restarts_unfined_while_strangers_flood_two_validators` makes them all at once and times nothing: while they last, a node must come back
+and five orders in a row be served, and nobody may be fined.

@@ -2,7 +2,7 @@
 //!
 //! Each test first shows that its venue serves orders, so a busy machine is not taken for the attack.
 //!
-//! Together they take a quarter of an hour, and some need an idle machine, so all but one run only with `--ignored`.
+//! Together they take a quarter of an hour, and some need an idle machine, so all but two run only with `--ignored`.
 //! `net/src/tests/hostile.rs` and `node/tests/node/hostile.rs` hold the same bounds without a venue.
 
 #![cfg(test)]
@@ -377,6 +377,37 @@ fn a_stranger_who_floods_two_validators_with_forged_certificates_does_not_stop_t
 #[ignore = "floods a whole venue"]
 fn a_stranger_who_floods_two_validators_with_a_false_time_does_not_stop_the_ledger() {
     assert_a_flood_at_two_validators_stops_nothing(LedgerMessage::Clock(Time(u64::MAX)));
+}
+
+/// All those floods at once. It waits for what must happen and times nothing, so it can run anywhere.
+#[test]
+fn orders_are_served_and_a_node_restarts_unfined_while_strangers_flood_two_validators() {
+    let _turn = take_turn();
+    let mut site = open();
+    let notice = Notice { epoch: Epoch(0), node: NodeId::new(0).unwrap(), says: Says::Ready };
+    let notice = LedgerMessage::Submit(Transaction::Notice(stranger().sign(&Digest::default(), notice)));
+    let mut certificate = false_certificate(250);
+    certificate.header.height = u64::MAX;
+    let messages = [notice, LedgerMessage::Seen(certificate), LedgerMessage::Clock(Time(u64::MAX))];
+    let frames = Vec::from_iter(messages.into_iter().flat_map(|message| frame(&Message::Ledger(message))));
+    let (caller, key) = (Caller::new(&site), stranger());
+    let victims = ["validator0", "validator1"];
+    caller.flood(victims.iter().flat_map(|name| [(&key, site.port(name)); 240]), &frames);
+    // The venue's own traffic would take far longer to come to this than anybody waits.
+    let await_flood = |site: &Site| {
+        let read = || victims.map(|name| site.gauge(name, "received_bytes_total"));
+        let before = read();
+        site.until("the flood", || read().into_iter().zip(before).all(|(now, before)| now > before + 64 * MB as u64));
+    };
+    await_flood(&site);
+    let fined_by = site.gauge("node1", "next_seal") + 14;
+    site.start_unit("node", "node0");
+    site.until_healthy("node0");
+    site.until("five orders in a row to be served", || (0..5).all(|_| outcome(&site) == "no_quote"));
+    site.until("a tolerance to pass", || site.gauge("node1", "next_seal") >= fined_by);
+    await_flood(&site);
+    drop(caller);
+    assert_eq!(site.status()["slashings"], serde_json::json!([]));
 }
 
 /// No key is needed, so a firewall that lets in the venue's own machines lets a corrupt relay or node do this.
