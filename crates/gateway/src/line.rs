@@ -53,6 +53,8 @@ pub struct Line {
     first_sent: Option<Slot>,
     /// The first in which the client may put orders or quotes.
     cleared_from: Option<Slot>,
+    /// A person has said, in this life, that it may go on without the slots that it lacks.
+    has_waiver: bool,
     /// Why the client has stopped sending.
     silence: Option<Silence>,
     /// A write of the client's journal has failed, and this is the last slot for which that counts. A disk that stays
@@ -108,6 +110,7 @@ impl Line {
             takes_part: venue.genesis.accounts().any(|(founder, _)| founder == account),
             first_sent: None,
             cleared_from: None,
+            has_waiver: false,
             silence: None,
             journal_fails_until: None,
             held_back: None,
@@ -153,7 +156,12 @@ impl Line {
                 self.events.extend(self.quotes().ok().map(Event::Quotes));
             }
             Report::Missing(slots) if self.mark.next < Some(slots.end) => {
-                self.mark.gaps.insert(slots.start.max(self.mark.next.unwrap_or_default())..slots.end);
+                let start = slots.start.max(self.mark.next.unwrap_or_default());
+                self.mark.gaps.insert(start..slots.end);
+                if !self.has_waiver {
+                    let alone_from = self.cleared_from.zip(self.first_sent).map(|(cleared, sent)| cleared.max(sent));
+                    self.mark.doubts.insert(start..alone_from.map_or(slots.end, |from| from.min(slots.end)));
+                }
                 self.mark.next = Some(slots.end);
                 self.tally = Tally::new(&self.listing.limits, None);
             }
@@ -165,6 +173,7 @@ impl Line {
                 for slots in &recovered.void {
                     keeper.hear(self, now, &Report::Refused(slots.clone()));
                     self.mark.gaps.remove(slots);
+                    self.mark.doubts.remove(slots);
                     self.mark.unchecked.remove(slots);
                 }
             }
@@ -300,8 +309,20 @@ impl Line {
     /// Whether a settled slot is new to the records, which from now on count it as theirs.
     pub(crate) fn enter(&mut self, slot: Slot) -> bool {
         let is_new = self.mark.next <= Some(slot) || !self.mark.gaps.remove(&(slot..slot.next())).is_empty();
+        self.mark.doubts.remove(&(slot..slot.next()));
         self.mark.next = self.mark.next.max(Some(slot.next()));
         is_new
+    }
+
+    /// The first slot that may hold orders or quotes of a life that the records know nothing of. They may be an old copy,
+    /// or have been lost, and only those slots can tell.
+    pub(crate) fn first_in_doubt(&self) -> Option<Slot> {
+        self.mark.doubts.ranges().first().map(|slots| slots.start)
+    }
+
+    /// Takes a person's word that nothing in those slots matters.
+    pub(crate) fn waive_doubts(&mut self) {
+        (self.mark.doubts, self.has_waiver) = (Gaps::default(), true);
     }
 
     /// Whether only an earlier life can have sent for a slot.
@@ -432,7 +453,9 @@ impl Line {
 
     /// As [`Self::too_soon`], and also while a slot may yet show an earlier life's order that the records lack.
     fn why_starting(&self, slot: Slot) -> Option<&'static str> {
-        self.too_soon(slot.min(self.mark.next.unwrap_or_default()))
+        let lacks = "the daemon lacks slots from before its start, so it cannot tell a new id from one that has traded. It \
+                     waits for one of those in `archives`, or for `quillmark resume`";
+        self.first_in_doubt().map(|_| lacks).or(self.too_soon(slot.min(self.mark.next.unwrap_or_default())))
     }
 
     pub(crate) fn status(&self) -> Status {

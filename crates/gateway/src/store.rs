@@ -66,6 +66,8 @@ pub struct Mark {
     pub next: Option<Slot>,
     /// The slots before `next` that are not in them either.
     pub gaps: qm_client::Gaps,
+    /// Those of the gaps in which a life may have run that these records know nothing of, unless a person has waived that.
+    pub doubts: qm_client::Gaps,
     /// The slots that are in them, and whose fingerprints must come from an archive.
     pub unchecked: qm_client::Gaps,
     /// The results whose fingerprints are awaited from a relay. Both are the same with orders and without.

@@ -6,7 +6,7 @@ mod rule;
 pub mod show;
 
 use anyhow::Result;
-use qm_gateway::{Code, Fill, OrderRequest, Quotes, Ticket};
+use qm_gateway::{Code, Fill, OrderRequest, Quotes, Status, Ticket};
 
 use self::remote::Target;
 
@@ -23,6 +23,10 @@ pub enum Trading {
         #[command(flatten)]
         target: Target,
     },
+    /// Have a trader's daemon take orders though no archive has supplied the slots from before its start
+    ///
+    /// It cannot know the ids that traded in them. Until they have come, send no id that you have used before.
+    Resume(Target),
     /// Show what a trader or maker holds
     Balances(Target),
     /// Show a trader's orders, or a maker's fills
@@ -62,6 +66,15 @@ impl Trading {
                 OrderRequest::check_id(&id)?;
                 let ticket: Ticket = target.trader()?.post(&format!("/v1/orders/{id}/stop"), &())?;
                 target.print_done(&ticket, |it| show::orders(std::slice::from_ref(it)))
+            }
+            Self::Resume(target) => {
+                let status: Status = target.trader()?.post("/v1/resume", &())?;
+                target.print_done(&status, |it| {
+                    format!(
+                        "It lacks {} slots. Until it has them, send no id that you have used before.\n",
+                        it.missing_slots
+                    )
+                })
             }
             Self::Rule(rule) => rule.run(),
             Self::Balances(target) => target.print(&target.connect()?.get("/v1/balances")?, show::holdings),

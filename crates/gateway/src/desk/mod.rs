@@ -15,7 +15,7 @@ pub use blotter::Blotter;
 pub(crate) use blotter::Pending;
 pub use ticket::{OrderRequest, OrderState, Proof, Reason, Ticket};
 
-use crate::{Office, Problem, Setup, SetupError};
+use crate::{Office, Problem, Setup, SetupError, Status};
 
 /// A running trader: it sends cover in every slot, and verifies all that it is told.
 ///
@@ -42,6 +42,16 @@ impl Desk {
     /// Makes an order's present try its last. That try is called back, unless its slot is frozen, and then may still fill.
     pub async fn stop_retrying(&self, id: String) -> Result<Ticket, Problem> {
         self.call(move |blotter, line| blotter.stop_retrying(line, &id)).await
+    }
+
+    /// Takes orders though slots from before the start are missing. The caller gives its word that no id which it has used
+    /// before will be sent again until they have come.
+    pub async fn resume(&self) -> Result<Status, Problem> {
+        self.call(|_, line| {
+            line.waive_doubts();
+            Ok(line.status())
+        })
+        .await
     }
 
     /// The last `most` orders whose numbers are below `before`, newest first.

@@ -120,7 +120,7 @@ fn a_bad_order_is_told_what_to_change() {
 fn every_described_path_exists_and_needs_the_token() {
     let daemon = Daemon::start();
     let description = daemon.description();
-    assert_eq!(description["paths"].as_object().unwrap().len(), 9);
+    assert_eq!(description["paths"].as_object().unwrap().len(), 10);
     for (path, methods) in description["paths"].as_object().unwrap() {
         for method in methods.as_object().unwrap().keys() {
             let request = daemon.request(&format!("{} {}", method.to_uppercase(), path.replace("{id}", "a")), "");

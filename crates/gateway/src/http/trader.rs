@@ -10,14 +10,14 @@ use serde::Deserialize;
 use utoipa::{IntoParams, OpenApi};
 
 use super::extract::{Body, Options, Page};
-use crate::{Desk, Event, OrderRequest, Problem, Ticket};
+use crate::{Desk, Event, OrderRequest, Problem, Status, Ticket};
 
 const LONGEST_WAIT: Duration = Duration::from_secs(20);
 
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Quillmark trader", description = "One trader's own daemon. Nothing leaves it unmasked."),
-    paths(submit, history, order, stop)
+    paths(submit, history, order, stop, resume)
 )]
 pub struct Api;
 
@@ -26,6 +26,7 @@ pub fn routes() -> Router<Desk> {
         .route("/v1/orders", get(history).post(submit))
         .route("/v1/orders/{id}", get(order))
         .route("/v1/orders/{id}/stop", post(stop))
+        .route("/v1/resume", post(resume))
 }
 
 /// Takes an order. If no answer comes, send the very same request again: an id is never traded twice.
@@ -87,4 +88,14 @@ async fn order(
 ))]
 async fn stop(State(desk): State<Desk>, Path(id): Path<String>) -> Result<Json<Ticket>, Problem> {
     desk.stop_retrying(id).await.map(Json)
+}
+
+/// Has a daemon take orders though it lacks slots from before its start. It cannot know the ids that traded in them, so
+/// send no id that you have used before while `missing_slots` is above zero.
+#[utoipa::path(post, path = "/v1/resume", responses(
+    (status = 200, body = Status, description = "OK"),
+    (status = "default", body = Problem, description = "What to change"),
+))]
+async fn resume(State(desk): State<Desk>) -> Result<Json<Status>, Problem> {
+    desk.resume().await.map(Json)
 }

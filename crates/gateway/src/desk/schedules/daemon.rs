@@ -49,6 +49,8 @@ pub struct Daemon {
     /// How long a write of the records takes, or `None` if it fails.
     pub write_time: Option<Duration>,
     pub has_archives: bool,
+    /// Its owner has it go on without the slots that it lacks, and so sends no old id until it has them.
+    resumes: bool,
     pub words: Words,
     /// When the office was last down, stopped or waiting for the disk.
     pub held_up: Vec<Time>,
@@ -84,6 +86,7 @@ impl Daemon {
             journal,
             skew_us: 0,
             has_archives: false,
+            resumes: trader.0 % 5 < 2,
             write_time,
             words,
             held_up,
@@ -98,6 +101,9 @@ impl Daemon {
         let mut line = Line::open(&rig.venue, Account::Trader(self.trader), &records).unwrap();
         let blotter = Blotter::load(self.trader, &mut line).unwrap();
         self.has_archives = !archives.is_empty();
+        if self.resumes {
+            line.waive_doubts();
+        }
         let config = Config { archives, ..line.client_config() };
         rig.start(self.machine, rig.traders(self.trader.0..self.trader.0 + 1), config, Some(&self.journal));
         let (started, inputs) = (rig.world.now(), VecDeque::new());
@@ -173,7 +179,7 @@ impl Daemon {
                 None if office.inputs.is_empty() && now < office.idle_until => return,
                 None => {
                     office.idle_until = now + office.line.span(1);
-                    office.take_input(clock, &mut self.words);
+                    office.take_input(clock, self.resumes, &mut self.words);
                     ROUNDS
                 }
             };
@@ -201,7 +207,7 @@ impl Office {
         words.out_of_order.extend(later.filter(|_| is_new && !self.is_recovering).map(|later| (ticket.clone(), later)));
     }
 
-    fn take_input(&mut self, clock: Time, words: &mut Words) {
+    fn take_input(&mut self, clock: Time, resumes: bool, words: &mut Words) {
         self.is_recovering = matches!(self.inputs.front(), Some(Input::Report(Report::Recovered(_))));
         let (blotter, line) = (&mut self.blotter, &mut self.line);
         match self.inputs.pop_front() {
@@ -210,8 +216,7 @@ impl Office {
                 let id = request.id.clone();
                 words.refused.extend(blotter.submit(line, clock, request).is_err().then_some(id));
             }
-            // A desk cannot know what is in the slots that it lacks.
-            Some(Input::Repeat(_)) if line.mark.gaps.count() > 0 => {}
+            Some(Input::Repeat(_)) if resumes && line.mark.gaps.count() > 0 => {}
             Some(Input::Repeat(request)) => {
                 let id = request.id.clone();
                 words
