@@ -100,6 +100,10 @@ impl Recalling {
         _ = if up { self.links.insert(archive, None) } else { self.links.remove(&archive) };
     }
 
+    pub fn has_link(&self) -> bool {
+        !self.links.is_empty()
+    }
+
     /// Passes an answer to the worker, if one was due.
     pub fn hear(&mut self, archive: ArchiveId, answer: Vec<ToClient>, out: &mut Out) {
         if let Some((slots, _)) = self.links.get_mut(&archive).and_then(Option::take) {
