@@ -5,7 +5,6 @@
 //! quotes nothing from then on, and nothing that happens here shows on the wire.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Range;
 
 use qm_client::{Command, Recalled, Report, Settled};
 use qm_market::{Asset, Holding, MakerId, Price, Quote, ReferencePrices, Side, Slot};
@@ -206,6 +205,7 @@ impl Quoter {
             self.positions.iter_mut().for_each(|position| position.exposure.forgive());
             self.counted.clear();
             stops.accounted_for.insert(Slot(0)..self.first_sent.unwrap_or_default());
+            line.waive_doubts();
         }
         Ok(self.requote(line, now))
     }
@@ -284,6 +284,11 @@ impl Quoter {
             self.first_sent <= line.mark.next,
             "the slots from before the daemon started have not all been reported",
         )?;
+        require(
+            line.first_in_doubt().is_none(),
+            "the daemon lacks slots from before its start, which may show a pull, a cap or a stop that it has lost. It waits \
+             for one of those in `archives`, or for `quillmark rule reset`",
+        )?;
         line.too_soon(slot).map_or(Ok(()), Err)?;
         let announced = self.announced.get(&slot).ok_or("the slot's references have not come")?;
         require(announced.prices.get(asset).is_some(), "the venue has no reference for it")?;
@@ -327,19 +332,12 @@ impl Quoter {
 
     fn note_sent(&mut self, line: &mut Line, slot: Slot) {
         self.quoted = self.quoted.split_off(&slot.next());
+        let read_until = line.first_in_doubt().or(line.mark.next).unwrap_or_default();
         let accounted_for = &mut line.mark.stops.accounted_for;
         accounted_for.insert(*self.first_sent.get_or_insert(slot)..slot.next());
         if let Some(first) = accounted_for.ranges().first() {
-            accounted_for.insert(first.start..line.mark.next.unwrap_or_default());
+            accounted_for.insert(first.start..read_until);
         }
-    }
-
-    /// Whether, by records that are not new, the daemon was down in any of these slots.
-    fn was_away(&self, line: &Line, slots: &Range<Slot>) -> bool {
-        let end = self.first_sent.map_or(slots.end, |first| first.min(slots.end));
-        let known = line.mark.stops.accounted_for.ranges();
-        let is_known = |from| known.iter().any(|known| known.start <= from && end <= known.end);
-        known.first().map(|first| first.start.max(slots.start)).is_some_and(|from| from < end && !is_known(from))
     }
 
     fn read(&mut self, line: &mut Line, settled: &Settled) {
@@ -420,10 +418,6 @@ impl Keeper for Quoter {
                     slots.start,
                     slots.end.0 - 1
                 );
-                line.mark.stops.halted.get_or_insert(why);
-            }
-            Report::Missing(slots) if self.was_away(line, slots) => {
-                let why = format!("{OLD_RECORDS}: nobody shows it the slots that it was away for, {CHECK_STOPS}");
                 line.mark.stops.halted.get_or_insert(why);
             }
             Report::Cleared(_) | Report::Trouble(_) | Report::Mismatch(..) => {}
