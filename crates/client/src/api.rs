@@ -75,6 +75,8 @@ pub enum Report {
     /// Packets may hold orders and quotes from this slot on, as no earlier life can have put any under their pads. It is
     /// said once, a few slots after the start, unless the client [has no secrets](crate::Config::has_no_secrets).
     Cleared(Slot),
+    /// A result holds cover that says when its life was cleared. It is said before that slot's [`Report::Settled`].
+    Life(Life),
     /// An order will be in the trader's packet for this slot.
     Queued(TraderId, Slot),
     /// The trader's packet for this slot will be cover.
@@ -150,6 +152,22 @@ impl Label {
     }
 }
 
+/// What a trader's cover says of the life that made it, from its clearance until it has seen a result hold that.
+///
+/// An embedder that gives no order before it has heard [of its own](Self::is_own) thus has the ledger show, ahead of all its
+/// orders, that they are no earlier life's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Life {
+    /// Whose it is.
+    pub trader: TraderId,
+    /// Every earlier life had ended when this slot closed.
+    pub began: Slot,
+    /// None of them sent an order for this slot or a later one, and this life sends none for an earlier one.
+    pub cleared_from: Slot,
+    /// Whether it is the present life.
+    pub is_own: bool,
+}
+
 /// A trader's packet is placed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Placed {
@@ -190,6 +208,8 @@ pub struct Recovered {
 pub struct Recalled {
     /// How it ended.
     pub settled: Settled,
+    /// As [`Report::Life`].
+    pub lives: Vec<Life>,
     /// Each is an [alarm](Trouble::alarm).
     pub alarms: Vec<Trouble>,
     /// What its fingerprints showed, unless it was refused.

@@ -15,16 +15,17 @@
 //! A reckoning runs on while the ledger's time is ahead and stands still. But it stops well within the slots that the
 //! ledger would skip if it were set back, and then starts afresh.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use qm_market::Slot;
+use qm_market::{Slot, TraderId};
 use qm_primitives::{SMALL_CREW, Time};
 use qm_protocol::{ANNOUNCED_AHEAD, Schedule, Subject};
 
 use crate::client::report;
 use crate::inbox::count_receipts;
 use crate::words::unpadded;
-use crate::{Client, Declined, Out, Report};
+use crate::{Client, Declined, Life, Out, Report};
 
 /// The least that a certificate may take to come, however short the slots are.
 const DELAY: Duration = Duration::from_secs(2);
@@ -37,6 +38,8 @@ pub(crate) struct Clearance {
     pub waited: Option<Duration>,
     /// The first slot that may carry orders and quotes.
     pub from: Option<Slot>,
+    /// The traders for which a result has shown this [`Life`].
+    shown: BTreeSet<TraderId>,
 }
 
 /// How long before its close, by the reckoning, a slot may get an order. Every life must have the same.
@@ -72,6 +75,15 @@ impl Client {
         })
     }
 
+    /// Cover goes on telling of this life until results have shown that, for every trader.
+    pub(crate) fn note_lives(&mut self, lives: &[Life]) {
+        let own = lives.iter().filter(|life| life.is_own).map(|life| life.trader);
+        self.clearance.shown.extend(own);
+        if self.outbox.is_stamping() && self.clearance.shown.len() == self.wallet.traders.len() {
+            self.outbox.set_stamp(None);
+        }
+    }
+
     /// An honest node has signed for a packet of this slot that this life made.
     pub(crate) fn clear_after(&mut self, slot: Slot, out: &mut Out) {
         let Some(schedule) = self.clock.map(|clock| clock.schedule) else { return };
@@ -82,6 +94,7 @@ impl Client {
             from = from.max(schedule.open_slot(ended + schedule.slot_length() / 2 + reach(schedule)));
         }
         self.clearance.from = Some(from);
+        self.outbox.set_stamp((!self.wallet.traders.is_empty()).then_some(slot..from));
         out.push(report(Report::Cleared(from)));
     }
 }

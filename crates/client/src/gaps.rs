@@ -25,6 +25,11 @@ impl Gaps {
         self.0.iter().any(|gap| gap.contains(&slot))
     }
 
+    /// Whether any of these is.
+    pub fn meets(&self, slots: &Range<Slot>) -> bool {
+        self.0.iter().any(|gap| gap.start.max(slots.start) < gap.end.min(slots.end))
+    }
+
     /// Adds some slots.
     pub fn insert(&mut self, mut slots: Range<Slot>) {
         if slots.is_empty() {

@@ -231,7 +231,8 @@ impl Client {
                 }
                 Past::Slot(slot, mut inbox, keys) if slot == self.next || self.recalling.gaps.contains(slot) => {
                     let Some(reading) = self.reading_of(slot, &inbox, keys.as_ref()) else { continue };
-                    let (settled, alarms) = reading.read(now);
+                    let ((settled, alarms), lives) = (reading.read(now), reading.lives());
+                    self.note_lives(&lives);
                     inbox.wronged.extend(alarms.iter().filter_map(Trouble::alarm).map(|(_, account)| account));
                     let proof = keys.map(|keys| match self.mismatches(slot, &inbox, &keys) {
                         None if self.recalling.deny(archive, slot) < self.config.archives.len() => Checked::Pending,
@@ -247,7 +248,7 @@ impl Client {
                         self.recalling.gaps.remove(&alone);
                         self.recalling.denied.values_mut().for_each(|denied| _ = denied.remove(&alone));
                     }
-                    batch.slots.push(Recalled { settled, alarms, proof });
+                    batch.slots.push(Recalled { settled, lives, alarms, proof });
                     if slot == self.next {
                         self.overtake(slot, out);
                         self.move_on(slot.next(), out);

@@ -53,6 +53,10 @@ pub struct Line {
     first_sent: Option<Slot>,
     /// The first in which the client may put orders or quotes.
     cleared_from: Option<Slot>,
+    /// A result has shown when this [life](qm_client::Life) began. Until then it must send no order.
+    pub(crate) is_shown: bool,
+    /// The latest verdict that it has heard is a refusal.
+    is_refused: bool,
     /// A person has said, in this life, that it may go on without the slots that it lacks.
     has_waiver: bool,
     /// Why the client has stopped sending.
@@ -110,6 +114,8 @@ impl Line {
             takes_part: venue.genesis.accounts().any(|(founder, _)| founder == account),
             first_sent: None,
             cleared_from: None,
+            is_shown: false,
+            is_refused: false,
             has_waiver: false,
             silence: None,
             journal_fails_until: None,
@@ -181,8 +187,9 @@ impl Line {
         }
     }
 
-    fn recall(&mut self, Recalled { settled, alarms, proof, .. }: &Recalled) {
+    fn recall(&mut self, Recalled { settled, lives, alarms, proof }: &Recalled) {
         let slot = settled.slot;
+        self.is_shown |= lives.iter().any(|life| life.is_own);
         self.note_verdict(settled);
         self.mark.unproved.remove(&slot);
         self.mark.unchecked.remove(&(slot..slot.next()));
@@ -197,7 +204,9 @@ impl Line {
     }
 
     fn note_verdict(&mut self, settled: &Settled) {
-        self.heard = self.heard.max(settled.slot.next());
+        if settled.slot >= self.heard {
+            (self.heard, self.is_refused) = (settled.slot.next(), settled.verdict.refusal().is_some());
+        }
         self.takes_part |= matches!(settled.verdict, Verdict::Result { roster, .. } if roster.covers(self.account));
     }
 
@@ -217,6 +226,7 @@ impl Line {
             }
             Report::Rescheduled(schedule) => self.timetable = Some(Timetable::new(*schedule, self.send_lead)),
             Report::Cleared(slot) => self.cleared_from = Some(*slot),
+            Report::Life(life) => self.is_shown |= life.is_own,
             Report::HeldBack(_, Declined::Uncleared(_)) => {}
             Report::HeldBack(slot, why) => self.held_back = Some((*slot, *why)),
             Report::Behind(is_behind) => self.is_behind = *is_behind,
@@ -434,7 +444,8 @@ impl Line {
 
     /// Why a trader that sends for this slot must not put an order in it.
     fn bars_orders(&self, slot: Slot) -> Option<&'static str> {
-        if self.is_behind {
+        let has_just_skipped = self.mark.gaps.ranges().last().is_some_and(|gap| Some(gap.end) == self.mark.next);
+        if self.is_behind || has_just_skipped {
             Some("the daemon has earlier slots to hear of first")
         } else if slot >= self.reach() {
             Some("the daemon has heard of no recent slot: the venue has stalled, or this machine's clock is fast")
@@ -455,7 +466,11 @@ impl Line {
     fn why_starting(&self, slot: Slot) -> Option<&'static str> {
         let lacks = "the daemon lacks slots from before its start, so it cannot tell a new id from one that has traded. It \
                      waits for one of those in `archives`, or for `quillmark resume`";
-        self.first_in_doubt().map(|_| lacks).or(self.too_soon(slot.min(self.mark.next.unwrap_or_default())))
+        let unshown = "the daemon has only just started, and no result has held one of its packets yet";
+        // While slots are refused an order is taken all the same, and told so.
+        let unshown = (!self.is_shown && !self.is_refused).then_some(unshown);
+        let too_soon = self.too_soon(slot.min(self.mark.next.unwrap_or_default()));
+        self.first_in_doubt().map(|_| lacks).or(too_soon).or(unshown)
     }
 
     pub(crate) fn status(&self) -> Status {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use qm_client::{Checked, Command, Recalled, Recovered, Report, Settled, Timetable};
+use qm_client::{Checked, Command, Life, Recalled, Recovered, Report, Settled, Timetable};
 use qm_ledger::testing::Stage;
 use qm_market::{Account, Slot};
 use qm_mpc::JobId;
@@ -59,6 +59,9 @@ impl<K: Keeper> Rig<K> {
         let mut rig = Self { keeper, line, now: Time(0), commands, events, folder, venue, account, make };
         rig.hear(Report::Link(RelayId(0), true));
         rig.hear(Report::Cleared(Slot(0)));
+        if let Account::Trader(trader) = account {
+            rig.hear(Report::Life(Life { trader, began: Slot(0), cleared_from: Slot(0), is_own: true }));
+        }
         rig.sent(sent);
         rig
     }
@@ -89,7 +92,7 @@ impl<K: Keeper> Rig<K> {
     /// The same, from an archive, and proved.
     pub fn recover(&mut self, slot: u64, fill_in: impl FnOnce(&mut Settled)) {
         let settled = self.result(slot, fill_in);
-        let slots = vec![Recalled { settled, alarms: Vec::new(), proof: Some(Checked::Proved) }];
+        let slots = vec![Recalled { settled, lives: Vec::new(), alarms: Vec::new(), proof: Some(Checked::Proved) }];
         self.hear(Report::Recovered(Arc::new(Recovered { slots, void: Vec::new() })));
     }
 

@@ -197,3 +197,21 @@ fn no_pad_is_used_twice_though_the_ledger_stood_still_for_longer_than_it_skips()
     assert!(first.lock().unwrap().keys().all(|slot| !second.lock().unwrap().contains_key(slot)), "they share a pad");
     assert!(served(&rig, machine).contains(&(open + 11)), "{:?}", served(&rig, machine));
 }
+
+#[test]
+fn a_lifes_cover_tells_later_lives_when_it_was_cleared_until_a_result_has_shown_that() {
+    let mut rig = Rig::new();
+    rig.has_secrets = true;
+    let machine = rig.alice(Config::default(), None);
+    rig.run_to(9, 400);
+    let lives = |rig: &Rig| rig.picked(machine, |it| if let Report::Life(life) = it { Some(*life) } else { None });
+    let own = lives(&rig);
+    let cleared = rig.picked(machine, |it| if let Report::Cleared(from) = it { Some(*from) } else { None });
+    assert!(own.len() == 1 && own[0].is_own && [own[0].cleared_from] == cleared[..], "{own:?}");
+
+    rig.reports.clear();
+    rig.start(machine, rig.traders(0..1), Config { resume: Some(Slot(0)), ..Config::default() }, None);
+    rig.run_to(18, 400);
+    let [earlier, later] = lives(&rig)[..] else { panic!("{:?}", lives(&rig)) };
+    assert!(earlier == qm_client::Life { is_own: false, ..own[0] } && later.is_own && later.began > Slot(9));
+}

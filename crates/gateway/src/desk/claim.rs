@@ -4,10 +4,13 @@
 //! taken, and a packet with its terms and label in one of them is that order, unless an older order with the same terms
 //! claims the slot too. A claim never grows, and shrinks only by certified facts, taken in order of slot. So every copy
 //! of the records that has the order, however old, comes to the same ending.
+//!
+//! A life that starts on other records knows nothing of the claim, and may have an order with the same terms and label. But
+//! it sends none until a result has shown its [`Life`], and that ends the claim ahead of them.
 
 use std::ops::Range;
 
-use qm_client::{Label, Settled, TraderOutcome};
+use qm_client::{Label, Life, Settled, TraderOutcome};
 use qm_market::{Order, Price, Slot, Status};
 use qm_primitives::SMALL_CREW;
 use serde::{Deserialize, Serialize};
@@ -108,6 +111,8 @@ pub struct Claim {
     pub order: Order,
     pub label: Label,
     retry_slots: u32,
+    /// The slot before this had closed when it was taken, and its life had been cleared.
+    taken: Slot,
     /// Earlier slots have been taken in, or never held the order.
     next: Slot,
     /// The first slot that it can never be in.
@@ -121,16 +126,24 @@ pub struct Claim {
 }
 
 impl Claim {
-    /// For an order whose first try is meant for `slot`.
-    pub fn new(number: u64, order: Order, label: Label, retry_slots: u32, slots: Range<Slot>, slot: Slot) -> Self {
+    /// For an order whose first try is meant for `slot`. `taken` is the first slot that had not been heard of.
+    pub fn new(
+        number: u64,
+        order: Order,
+        label: Label,
+        retry_slots: u32,
+        taken: Slot,
+        slots: Range<Slot>,
+        slot: Slot,
+    ) -> Self {
         let (ending, lapse) = (Fact::missed(slot, Some(order)), Slot(slot.0 + LAPSE_SLOTS));
-        Self { number, order, label, retry_slots, next: slots.start, end: slots.end, lapse, tries: 0, ending }
+        Self { number, order, label, retry_slots, taken, next: slots.start, end: slots.end, lapse, tries: 0, ending }
     }
 
     /// For an order that the records lacked.
     pub fn found(number: u64, order: Order, fact: Fact) -> Self {
         let (end, label) = (fact.slot.next(), fact.label.unwrap_or_default());
-        Self { number, order, label, retry_slots: 0, next: end, end, lapse: end, tries: 1, ending: fact }
+        Self { number, order, label, retry_slots: 0, taken: end, next: end, end, lapse: end, tries: 1, ending: fact }
     }
 
     /// Whether a slot's packet may be this order, by what it holds.
@@ -146,6 +159,18 @@ impl Claim {
     /// Whether its next try can be in this slot.
     pub fn allows(&self, slot: Slot) -> bool {
         self.slots().contains(&slot) && slot < self.lapse
+    }
+
+    /// Those that may show a life which came after the order's own, and before `slot`.
+    pub fn before(&self, slot: Slot) -> Range<Slot> {
+        self.taken.next()..slot
+    }
+
+    /// Leaves their slots to the orders of a life that began after it was taken.
+    pub fn give_way(&mut self, life: &Life) {
+        if life.began >= self.taken {
+            self.end = self.end.min(life.cleared_from);
+        }
     }
 
     /// It has had its last try, and that has been taken in.

@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use daemon::{Backup, Daemon, Input};
 use qm_archive::Archive;
+use qm_client::Label;
 use qm_market::{Side, Slot, TraderId};
 use qm_matching::Shape;
 use qm_primitives::Time;
@@ -201,8 +202,10 @@ impl Trader {
             return;
         }
         let number = self.asked.len() as u64;
+        // A third of the traders give all their ids one label.
+        let is_apt = |id: &String| !self.daemon.trader.0.is_multiple_of(3) || Label::of(id) == Label::default();
         let mut request = OrderRequest {
-            id: format!("order-{number}"),
+            id: (0..).map(|nth| format!("order-{number}-{nth}")).find(is_apt).unwrap(),
             side: Side::Buy,
             size: *[5, 15, 30, 70].choose(dice).unwrap(),
             symbol: listing.symbols[0].clone(),
