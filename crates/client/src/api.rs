@@ -57,6 +57,9 @@ pub enum Command {
         /// One for each book, in the order of [`Book::index`](qm_market::Book::index).
         quotes: Vec<Quote>,
     },
+    /// Puts a number below 2^30 in a maker's packets from the next on, in place of zero. Only the maker can
+    /// [read it back](MakerOutcome::edition), in any life. It is answered only if it is [declined](Report::Declined).
+    Edition(MakerId, u32),
     /// Submits any transaction, such as reference prices or an instruction of the custodian's. It goes at once, so a
     /// trader or a maker must not use it.
     Submit(Box<Transaction>),
@@ -254,6 +257,8 @@ pub struct MakerOutcome {
     /// By book, its quotes as the slot held them. `None` if its packet was not in the slot, or was out of bounds, as it is
     /// for a slot that could not be quoted in.
     pub quotes: Option<Vec<Quote>>,
+    /// The [number](Command::Edition) in its packet, if that was in the slot.
+    pub edition: Option<u32>,
     /// By book, the price of the rung that it quoted. Zero in a closed book, or if it had no quotes.
     pub prices: Vec<Price>,
     /// What its quotes traded.

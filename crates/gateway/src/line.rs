@@ -362,6 +362,11 @@ impl Line {
         number <= self.stored.entries
     }
 
+    /// The mark as it is on disk.
+    pub(crate) fn stored(&self) -> &Mark {
+        &self.stored
+    }
+
     /// The first slot that is too far beyond the last verdict to be given an order. Only a wrong clock, or a venue that
     /// is silent past its deadline, makes the present slot one of those.
     pub(crate) fn reach(&self) -> Slot {

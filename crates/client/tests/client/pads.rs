@@ -215,3 +215,23 @@ fn a_lifes_cover_tells_later_lives_when_it_was_cleared_until_a_result_has_shown_
     let [earlier, later] = lives(&rig)[..] else { panic!("{:?}", lives(&rig)) };
     assert!(earlier == qm_client::Life { is_own: false, ..own[0] } && later.is_own && later.began > Slot(9));
 }
+
+#[test]
+fn a_makers_edition_is_in_all_its_packets_and_is_read_back_with_any_disk() {
+    let mut rig = Rig::new();
+    let machine = machine_for(&mut rig, MAKER);
+    rig.run_to(2, 0);
+    live(&mut rig, machine, MAKER, &Packets::default());
+    rig.tell(machine, qm_client::Command::Edition(qm_market::MakerId(0), (1 << 30) - 1));
+    rig.run_to(8, 400);
+    assert!(rig.troubles(machine).is_empty());
+    rig.reports.clear();
+    let config = Config { resume: Some(Slot(2)), ..Config::default() };
+    rig.start(machine, vec![(MAKER, rig.keyring.maker(0))], config, None);
+    rig.run_to(9, 400);
+    let read = rig.settled(machine).into_iter().map(|it| (it.makers[0].edition, it.makers[0].quotes.is_some()));
+    let mut read = Vec::from_iter(read);
+    read.dedup();
+    let given = Some((1 << 30) - 1);
+    assert_eq!(read, [(Some(0), true), (None, false), (given, false), (given, true), (None, false)]);
+}

@@ -7,9 +7,12 @@
 //! restarted daemon does not know what it had quoted, so it quotes nothing until those slots are reported.
 //!
 //! **Why a stop outlasts a backup from before it.** Those slots also show whether the maker sent in them. If it did, and
-//! the records know nothing of that, then they lack whatever it was told meanwhile, and it halts.
+//! the records know nothing of that, then they lack whatever it was told meanwhile, and it halts. A crash can leave a
+//! packet or two that they lack, so each packet also names the **edition** of the stops that was on disk when it was made.
+//! One packet of an edition that the records never had is proof.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 use qm_client::Gaps;
 use qm_market::{Asset, BANDS, Book, Limits, Price, Quote, Side, Slot};
@@ -19,6 +22,9 @@ use super::rule::{Cap, WINDOW_SLOTS};
 
 /// A reference is compared with all those of this many slots, so that it cannot creep past the guard in small steps.
 const JUMP_WINDOW_SLOTS: u64 = 60;
+/// Editions are counted in runs of up to this many, each from a random start, and so many runs are kept.
+const RUN_EDITIONS: usize = 1024;
+const KEPT_RUNS: usize = 8;
 
 /// Lots, by the trader's [`Side::index`]: what the maker sells, and what it buys.
 pub(super) type Volume = [u64; 2];
@@ -41,6 +47,37 @@ pub struct Stops {
     pub(super) forgiven: u64,
     /// The slots in which the daemon ran on these records, or that it has read since, or that a reset has answered for.
     pub(super) accounted_for: Gaps,
+    /// The latest editions, oldest first. New records have edition zero.
+    editions: VecDeque<Range<u32>>,
+}
+
+impl Stops {
+    pub(super) fn edition(&self) -> u32 {
+        self.editions.back().map_or(0, |run| run.end - 1)
+    }
+
+    pub(super) fn has_had(&self, edition: u32) -> bool {
+        edition == 0 || self.editions.iter().any(|run| run.contains(&edition))
+    }
+
+    /// Makes a new edition if these stop other things than `stored` do, and says whether it did. A life starts a run of its
+    /// own, as another may have gone on from the same copy.
+    pub(super) fn revise(&mut self, stored: &Self, has_own_run: bool) -> bool {
+        let is_same = (&self.halted, &self.jumps, &self.streamed_until, self.has_had_cap)
+            == (&stored.halted, &stored.jumps, &stored.streamed_until, stored.has_had_cap);
+        if is_same || self.editions != stored.editions {
+            return false;
+        }
+        match self.editions.back_mut().filter(|run| has_own_run && run.len() < RUN_EDITIONS) {
+            Some(run) => run.end += 1,
+            None => {
+                let start = rand::random_range(1..(1 << 30) - RUN_EDITIONS as u32);
+                self.editions.push_back(start..start + 1);
+                self.editions.drain(..self.editions.len().saturating_sub(KEPT_RUNS));
+            }
+        }
+        true
+    }
 }
 
 /// The references on which one asset's recent packets were priced.

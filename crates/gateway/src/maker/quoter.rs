@@ -146,6 +146,8 @@ pub struct Quoter {
     first_sent: Option<Slot>,
     /// The packets from before this run that the records do not account for.
     strays: u32,
+    /// The edition of the stops that the client has been given, and whether this life has made one.
+    edition: (u32, bool),
     /// The next packet: its slot, and the quotes that the client has for it.
     packet: Option<(Slot, Vec<Quote>)>,
     /// The slots for which the client has been given quotes, and that it has not sent.
@@ -174,8 +176,8 @@ impl Quoter {
             }
             before = oldest.number;
         }
-        let (announced, first_sent, strays, packet, quoted, not_live, told) = Default::default();
-        Ok(Self { maker, positions, counted, announced, first_sent, strays, packet, quoted, not_live, told })
+        let (announced, first_sent, strays, edition, packet, quoted, not_live, told) = Default::default();
+        Ok(Self { maker, positions, counted, announced, first_sent, strays, edition, packet, quoted, not_live, told })
     }
 
     pub(crate) fn stream(&mut self, line: &mut Line, now: Time, rules: &RuleSet) -> Result<Quoting, Problem> {
@@ -342,15 +344,16 @@ impl Quoter {
 
     fn read(&mut self, line: &mut Line, settled: &Settled) {
         let Some((own, references)) = settled.makers.first().zip(settled.verdict.references()) else { return };
-        let (slot, stops) = (settled.slot, &mut line.mark.stops);
+        let (slot, is_uncleared, stops) = (settled.slot, line.too_soon(settled.slot).is_some(), &mut line.mark.stops);
         let is_earlier = self.first_sent.is_none_or(|first| slot < first);
-        if own.quotes.is_some() && is_earlier && !stops.accounted_for.contains(slot) {
-            self.strays += 1;
-            if self.strays > STRAY_PACKETS {
-                stops
-                    .halted
-                    .get_or_insert(format!("{OLD_RECORDS}: they lack its packet of slot {slot}, {CHECK_STOPS}"));
-            }
+        let is_unaccounted = is_earlier && !stops.accounted_for.contains(slot);
+        let is_stray = is_unaccounted && own.quotes.is_some();
+        self.strays += u32::from(is_stray);
+        // An earlier life's packet may have taken the place of one of this life's first.
+        let may_be_anothers = is_unaccounted || (!is_earlier && is_uncleared);
+        let is_strange = may_be_anothers && own.edition.is_some_and(|edition| !stops.has_had(edition));
+        if is_strange || (is_stray && self.strays > STRAY_PACKETS) {
+            stops.halted.get_or_insert(format!("{OLD_RECORDS}: they lack its packet of slot {slot}, {CHECK_STOPS}"));
         }
         for traded in &own.report.lines {
             let fill = Fill {
@@ -430,6 +433,15 @@ impl Keeper for Quoter {
         if line.enter(settled.slot) {
             self.read(line, settled);
         }
+    }
+
+    fn tick(&mut self, line: &mut Line, _: Time) -> Result<(), StoreError> {
+        let (stored, (given, has_own_run)) = (line.stored().stops.clone(), &mut self.edition);
+        *has_own_run |= line.mark.stops.revise(&stored, *has_own_run);
+        if std::mem::replace(given, stored.edition()) != *given {
+            line.prompt_commands.push(Command::Edition(self.maker, *given));
+        }
+        Ok(())
     }
 }
 
