@@ -36,6 +36,9 @@ pub(crate) struct Clearance {
     pub born: Time,
     /// How old it was when it made its first packets.
     pub waited: Option<Duration>,
+    /// The first slot for which no earlier life can have sent anything, by this one's clock. A thief who keeps this life from
+    /// being cleared cannot move that.
+    pub alone_from: Option<Slot>,
     /// The first slot that may carry orders and quotes.
     pub from: Option<Slot>,
     /// The traders for which a result has shown this [`Life`].
@@ -58,6 +61,22 @@ impl Client {
         } else {
             (is_early && !self.wallet.traders.is_empty()).then_some(Declined::Early(slot))
         }
+    }
+
+    /// Takes note of the first slot that this life sends for.
+    pub(crate) fn begin_sending(&mut self, now: Time, schedule: Schedule, slot: Slot) {
+        if self.clearance.waited.is_none() {
+            let beyond_skew = schedule.open_slot(now + self.widest_skew()).max(slot);
+            let alone_from = if self.config.has_no_secrets { slot } else { beyond_skew };
+            (self.clearance.waited, self.clearance.alone_from) =
+                (Some(now.since(self.clearance.born)), Some(alone_from));
+            self.salted_from.get_or_insert(alone_from);
+        }
+    }
+
+    /// Whether an earlier life can have sent an order for a slot that this one has sent for.
+    pub(crate) fn may_hold_earlier_order(&self, slot: Slot) -> bool {
+        [self.clearance.from, self.clearance.alone_from].into_iter().flatten().all(|from| slot < from)
     }
 
     pub(crate) fn awaits_clearance(&self) -> bool {

@@ -6,7 +6,7 @@
 //! | it holds | so that a later run |
 //! | --- | --- |
 //! | a reservation of the next slots | uses none of their pads again |
-//! | the [`SaltKey`], and the first slot in which that was used | tells its own packets from forged ones |
+//! | the [`SaltKey`], and the first slot that has no other | tells its own packets from forged ones |
 //! | the masked words of recent slots, which the relays have seen anyway | finds an order that never reached its slot |
 //! | the first slot that has not been reported | goes on from there |
 
@@ -38,7 +38,7 @@ type Packets = BTreeMap<Slot, (Epoch, Vec<(TraderId, PacketWords)>)>;
 pub(crate) struct Marks {
     /// The first slot that is not reserved.
     pub unreserved: Slot,
-    /// The first slot that was sent under the salt key.
+    /// The first slot for which no life with another salt key can have sent.
     pub salted_from: Option<Slot>,
     /// The first slot that may not have been reported.
     pub cursor: Option<Slot>,

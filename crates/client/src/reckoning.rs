@@ -20,6 +20,8 @@ use crate::{Client, Out, Report, Silence};
 /// The clock may be ahead of the reckoning by the venue's deadline, as a certificate may take that long to come, but
 /// within these bounds. A clock that was ahead by less costs about as long again, once it is right.
 const LEEWAY: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(10)];
+/// It may be behind the ledger by this many slots.
+const SLOW_SLOTS: u32 = 2;
 /// A late certificate sets the reckoning back by at most this part of the time since the one before. So a delay changes
 /// little, and yet a clock that runs fast cannot carry the reckoning away.
 const GIVE_PART: u32 = 8;
@@ -55,14 +57,22 @@ impl Client {
         }
     }
 
+    fn leeway(&self) -> Duration {
+        let terms = &self.venue.genesis.terms;
+        terms.span(terms.deadline_slots).clamp(LEEWAY[0], LEEWAY[1]).max(terms.span(1))
+    }
+
+    /// How far apart two lives' clocks can be, if both send. A block may be dated half a slot ahead.
+    pub(crate) fn widest_skew(&self) -> Duration {
+        self.leeway() + self.venue.genesis.terms.span(SLOW_SLOTS + 1)
+    }
+
     /// What is wrong with the clock, if anything.
     pub(crate) fn drift(&self, now: Time) -> Option<Silence> {
-        let terms = &self.venue.genesis.terms;
-        let leeway = terms.span(terms.deadline_slots).clamp(LEEWAY[0], LEEWAY[1]).max(terms.span(1));
-        if now > self.reckoned(now) + leeway {
+        if now > self.reckoned(now) + self.leeway() {
             Some(Silence::ClockAhead)
         } else {
-            (self.ledger_time > now + terms.span(2)).then_some(Silence::ClockBehind)
+            (self.ledger_time > now + self.venue.genesis.terms.span(SLOW_SLOTS)).then_some(Silence::ClockBehind)
         }
     }
 
