@@ -69,6 +69,8 @@ pub struct Line {
     status: Status,
     links: BTreeSet<RelayId>,
     trouble_at: Time,
+    /// The trouble is only that slots are missing.
+    is_trouble_a_gap: bool,
     /// Those of the last result.
     references: Option<(Slot, ReferencePrices)>,
     stored: Mark,
@@ -122,6 +124,7 @@ impl Line {
             held_back: None,
             links: BTreeSet::new(),
             trouble_at: Time(0),
+            is_trouble_a_gap: false,
             references: None,
             stored: mark.clone(),
             is_in_outage: false,
@@ -181,6 +184,9 @@ impl Line {
                     self.mark.gaps.remove(slots);
                     self.mark.doubts.remove(slots);
                     self.mark.unchecked.remove(slots);
+                }
+                if self.is_trouble_a_gap && self.lacked().count() == 0 {
+                    self.status.trouble = None;
                 }
             }
             _ => {}
@@ -268,6 +274,7 @@ impl Line {
                 self.mark.unproved.remove(slot);
                 self.mark.unchecked.insert(*slot..slot.next());
                 self.trouble(now, format!("no relay supplied the fingerprints of slot {slot}: it takes an archive"));
+                self.is_trouble_a_gap = true;
             }
             Report::Mismatch(slot, _) => {
                 self.mark.unproved.remove(slot);
@@ -281,6 +288,7 @@ impl Line {
                 let (first, last) = (slots.start, slots.end.0 - 1);
                 let advice = "Their outcomes will follow once one of those in `archives` does";
                 self.trouble(now, format!("no relay or archive has supplied slots {first} to {last}. {advice}"));
+                self.is_trouble_a_gap = true;
             }
             Report::Floor(floor) => {
                 let notice =
@@ -301,7 +309,7 @@ impl Line {
 
     pub(crate) fn trouble(&mut self, now: Time, trouble: String) {
         warn!(trouble);
-        (self.status.trouble, self.trouble_at) = (Some(trouble), now);
+        (self.status.trouble, self.trouble_at, self.is_trouble_a_gap) = (Some(trouble), now, false);
     }
 
     /// Unlike a trouble, the first alarm stays, across restarts too, until a person clears it.
