@@ -77,21 +77,24 @@ impl Jobs {
 
     /// Passes a peer's message on, or keeps it for a job that has not started here.
     pub fn on_message(&mut self, cx: &mut Context, store: &mut Store, from: NodeId, message: Message) {
-        if let Message::Record(job, record) = &message
-            && is_guarded_elsewhere(cx, *job, from)
-        {
-            let is_short = borsh::object_length(record).is_ok_and(|bytes| bytes <= LONGEST_RECORD);
-            // Equal goods have one file, so another job's record would take the place of the honest prover's copy.
-            let is_of_job = record.iter().all(|part| part.header.body.job == *job);
-            if is_short && is_of_job && self.records_taken.insert((*job, from)) {
-                store.put(cx, Label::of_record(*job, record), Goods::Record(record.clone().into()), Urgency::Now);
-            }
-            return;
+        if provers_elsewhere(cx, message.job()).contains(from) {
+            return self.keep_record(cx, store, from, message);
         }
         match self.posts.get(&message.job()).map(|post| post.worker) {
             Some(Some(worker)) => cx.tell(worker, Order::Receive(from, message)),
             Some(None) => {}
             None => self.mail.hold(from, message),
+        }
+    }
+
+    /// Puts a prover's record on disk, if that is what it has sent of a proof that this node has no part in.
+    fn keep_record(&mut self, cx: &mut Context, store: &mut Store, from: NodeId, message: Message) {
+        let Message::Record(job, record) = message else { return };
+        let is_short = borsh::object_length(&record).is_ok_and(|bytes| bytes <= LONGEST_RECORD);
+        // Equal goods have one file, so another job's record would take the place of the honest prover's copy.
+        let is_of_job = record.iter().all(|part| part.header.body.job == job);
+        if is_short && is_of_job && self.records_taken.insert((job, from)) {
+            store.put(cx, Label::of_record(job, &record), Goods::Record(record.into()), Urgency::Now);
         }
     }
 
@@ -133,7 +136,13 @@ impl Jobs {
             }
             None => post.wind_up(cx),
         });
-        self.records_taken.retain(|&(job, from)| is_guarded_elsewhere(cx, job, from));
+        self.records_taken.retain(|&(job, from)| provers_elsewhere(cx, job).contains(from));
+        // A record may have come before the block that opened its job.
+        for (from, message) in self.mail.take(|job| !provers_elsewhere(cx, job).is_empty()) {
+            if provers_elsewhere(cx, message.job()).contains(from) {
+                self.keep_record(cx, store, from, message);
+            }
+        }
         store.expect(self.posts.values().filter_map(|post| post.is_about_to_make(cx)).collect());
 
         let is_hushed = self.hush.pass(cx);
@@ -213,11 +222,11 @@ impl Jobs {
     }
 }
 
-/// Whether `prover` is in the crew of a guarded proof that may need salvaging, and this node is not.
-fn is_guarded_elsewhere(cx: &Context, job: JobId, prover: NodeId) -> bool {
+/// The crew of a guarded proof that may need salvaging, if this node is not in it.
+fn provers_elsewhere(cx: &Context, job: JobId) -> NodeSet {
     let work = cx.ledger.job(job).or_else(|| Some(&cx.ledger.failed_job(job)?.work));
     let crew = work.filter(|work| work.guarded && matches!(work.job.task, Task::Prove(_))).map(|work| work.job.crew);
-    crew.is_some_and(|crew| crew.members.contains(prover) && !crew.members.contains(cx.seat))
+    crew.map(|crew| crew.members).filter(|members| !members.contains(cx.seat)).unwrap_or(NodeSet::EMPTY)
 }
 
 /// When a session asks again. Every wait is longer than any in a healthy job, or
