@@ -46,7 +46,7 @@ pub enum Activity {
         /// The answer.
         outcome: Outcome,
     },
-    /// A maker's quote in one book. It is listed unless the slot before has been read, and held the same.
+    /// A maker's quote in one book. It is listed unless that of the slot before is known, and was the same.
     Quote {
         /// Its book.
         book: Book,
@@ -164,6 +164,11 @@ impl Viewer {
     /// There are no more blocks, so it reads the results that are released and not proved, and marks what is void.
     pub(crate) fn finish(&mut self, ledger: &Ledger, halt: Option<Halt>) -> Vec<(Slot, ViewError)> {
         let wrong = self.read_where(ledger, |record| record.is_settled() && record.missing_nonces().is_empty());
+        // A later slot lists only what has changed since these, and a slot's quotes can be read before its outcomes can.
+        let last_listed = self.read.last().map_or(0, |slots| *slots.end());
+        for (slot, (_, quoted)) in Vec::from_iter(self.open.extract_if(..Slot(last_listed), |_, _| true)) {
+            ledger.slot(slot).into_iter().for_each(|record| self.list(ledger, record, quoted.iter().copied()));
+        }
         halt.into_iter().for_each(|halt| self.mark_void(halt));
         wrong
     }
@@ -205,16 +210,26 @@ impl Viewer {
         wrong
     }
 
-    fn keep(&mut self, ledger: &Ledger, &SlotRecord { slot, epoch, .. }: &SlotRecord, trades: Vec<Activity>) {
-        let is_own = |it: &&SettledTransfer| (it.slot, it.instructed.transfer.account) == (slot, self.account);
+    fn keep(&mut self, ledger: &Ledger, record: &SlotRecord, trades: Vec<Activity>) {
+        let (slot, account) = (record.slot, self.account);
+        let is_own = |it: &&SettledTransfer| (it.slot, it.instructed.transfer.account) == (slot, account);
         let transfers = ledger.settled_transfers().filter(is_own).copied().map(Activity::Transfer);
+        self.list(ledger, record, transfers.chain(trades));
+        self.read.insert(slot.0..=slot.0);
+    }
+
+    fn list(
+        &mut self,
+        ledger: &Ledger,
+        &SlotRecord { slot, epoch, .. }: &SlotRecord,
+        all: impl Iterator<Item = Activity>,
+    ) {
         let time = ledger.schedule().expect("a slot has been sealed").close(slot);
         let entry = |activity| Entry { slot, time, epoch, activity, is_proved: false, is_void: false };
-        let entries = Vec::from_iter(transfers.chain(trades).map(entry));
+        let entries = Vec::from_iter(all.map(entry));
         if !entries.is_empty() {
             self.entries.insert(slot, entries);
         }
-        self.read.insert(slot.0..=slot.0);
     }
 
     fn keys_for(&mut self, ledger: &Ledger, epoch: Epoch) -> Option<PartyKeys> {
