@@ -17,7 +17,33 @@ nothing changes at the nodes.
 **What it cost.** A forged order, in a slot of which the journal has no record, passes once in 2^18 tries, and not 2^30. That takes three corrupt nodes or the account's keys, and every other try raises the alarm. For each
 found order, one new id in 4,096 is refused with its terms. The records' format changes.
 
-**What is left.**
-- The second fault remains for two ids with one label. A whole id would need more words in every packet and in the nodes' tables. `an_order_is_told_apart_from_such_a_one_that_has_its_label_too` is expected to fail.
-- A daemon that lacks slots, as its archives are down, cannot know the ids in them. It could only refuse every order, which was the bug [T2](T2-never-ready.md), and for good if it has no archive.
-  `an_id_that_a_backup_lacks_does_not_trade_again_while_no_archive_supplies_its_slot` is expected to fail.
+## Slots that no archive supplies
+**Cause.** A daemon that lacked slots could not know the ids in them, and took orders all the same.
+
+**Fix.** The missing slots from before its clearance are now its *doubts*, which are on disk with its gaps. While it has any it is not ready, says why, and takes no new id. An archive ends them, or a person's word:
+`quillmark resume` says that no old id will be sent again while slots are missing. Slots that it lacks of its own life, as after a long cut, hold no id that it does not know, and stop nothing.
+
+Two ways to spare a daemon that was merely away were dropped. Its balances show that nothing traded only if no two trades cancel out. And a file's inode or dates do not show a snapshot that was put back.
+
+**Tests.** `an_id_that_a_backup_lacks_does_not_trade_again_while_no_archive_supplies_its_slot`, which was expected to fail, and the three after it. The drawn schedules used to send no id again while slots were missing.
+Now three traders in five do. The others resume at every start, and keep that word.
+
+**What it cost.** Availability: see [X2](X2-waiting-for-a-dead-archive.md). A daemon with an empty folder reads its whole history before it trades, at up to about 128 slots a slot. One with no archive needs
+`resume` at its first start, unless that is in the venue's first 16 slots, and after each absence that its relays do not cover.
+
+## Two ids with one label
+**Cause.** An order's claim went on into the slots of a later life, which had started on an older backup and knew nothing of it. No label can mend that: the flag has 30 bits, and ids have more.
+
+**Fix.** Cover has two words that nobody reads. From its clearance, a life's cover says in one of them when that was, under a mask from the account's keys. The desk sends no order until a result has held such cover.
+So whoever reads the slots in order learns of a life before any of its orders, and ends every older claim where they can begin (`Claim::give_way`). Within one life, orders with the same terms never share a slot.
+
+Putting the slot in which an order was taken in its flag would have done too, but needs twelve of the bits that tell ids apart, or that catch a forgery.
+
+**Tests.** `an_order_is_told_apart_from_such_a_one_that_has_its_label_too`, which was expected to fail, and now also hears the later life's cover; the three after it; and
+`a_lifes_cover_tells_later_lives_when_it_was_cleared_until_a_result_has_shown_that`. In the drawn schedules a third of the traders give all their ids one label.
+
+**What it cost.** A daemon that had to wait for its first slot, as at a venue's opening, is ready one slot later. One that starts while every slot is refused takes orders, and its tries are cover until the first result,
+so one or two may be `missed`. One more hash for each packet. The formats of cover and of the records change.
+
+## Upgrades
+A later release must read these labels as they were made, and no known answer held the hashes to that. `what_a_later_release_must_read_is_made_as_it_always_was` now does.

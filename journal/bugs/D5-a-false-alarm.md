@@ -10,6 +10,20 @@
 
 **Cost.** Such a thief now raises no alarm by cover alone.
 
-**What is left,** by reading, and with no test. The alarm is still false if the earlier life's packet was an order, or if the later life has an empty folder, and so another salt key.
+**Test.** `no_daemon_takes_its_own_packet_for_anothers` plays that venue. It failed without the fix, though later changes have redrawn its schedules.
 
-**Test.** `no_daemon_takes_its_own_packet_for_anothers` plays that venue. It fails without the fix.
+## An earlier order, or another salt
+**How it showed.** By reading, and then in the test below. The alarm was still false if the earlier life's packet was an order, or if the later life had an empty folder, and so another salt key. That went for makers too.
+
+**Fix.** Two clocks that both send are at most the leeway and three slots apart. So a life works out, by its own clock and as it first sends, the last slot that an earlier one can have sent for, and no thief can move that.
+An order with its salt passes only up to there, and not from the slot that it is cleared for. A new salt key is held against packets only after there, but for orders in slots that it is cleared for.
+
+**Cost.** For up to eight slots after a start, a thief who has the journal as well and keeps the life from being cleared raises no alarm, just as while the daemon was down. Its orders are listed as `found:`.
+With an empty folder that goes for a thief of the keys alone.
+
+**Tests.** `no_life_raises_the_alarm_for_what_an_earlier_one_sent_for_the_same_slot`, `a_thief_who_has_the_journal_too_and_sends_first_in_every_slot_raises_the_alarm_within_eight` and
+`a_thiefs_order_raises_the_alarm_from_the_first_slot_that_the_owner_is_cleared_for`.
+
+**What cannot be mended.** A backup from before a journal was lost takes the packets in between for a thief's: they were made with the account's keys and without its journal, which is just what a thief's are.
+`a_backup_from_before_a_lost_journal_raises_no_alarm` is expected to fail. By reading, so does a life whose clock is slow by more than two slots while both relays show it a ledger that is as old.
+It has then seen nothing that tells an earlier life's packets from those of a thief who sends first.

@@ -15,3 +15,6 @@ Giving such a salvage up was the other way. But two corrupt nodes could then was
 
 **What a review found.** All three provers have the same record, and a node keeps one file for equal goods. A corrupt prover that sent it first, in the name of another guarded proof, had it filed there, and the honest prover's copy was then
 not kept. Now a record is taken only for the job that its headers name. `a_prover_cannot_have_the_record_of_one_guarded_proof_filed_under_another` failed before.
+
+**A record that came early.** A node that had not yet read the block which opened the job held the record with its other early mail, and dropped it when the job closed. It is now put on disk as soon as the job is known.
+`the_record_of_a_guarded_proof_is_kept_though_it_comes_before_the_block_that_opened_its_job` fails without that.

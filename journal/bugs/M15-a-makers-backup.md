@@ -5,15 +5,33 @@
 **Cause.** Nothing but the records knows of a stop, and a daemon took whatever records it found for its latest.
 
 **Fix.** A maker sends a packet in every slot, pulled or not, and reads every slot that it missed before it quotes. Its records now keep the slots in which it ran on them. If the venue shows it three packets of its own
-from other slots, it halts until `rule reset`. It does so too if nobody can show it the slots that it was away for (`gateway/src/maker/quoter.rs`). One packet is no proof: a crash can come between sending it and the write.
+from other slots, it halts until `rule reset`. (`gateway/src/maker/quoter.rs`). One packet is no proof: a crash can come between sending it and the write.
 
 **Tests.** `a_pull_outlasts_a_backup_from_before_it`, which was expected to fail, `so_it_does_if_the_daemon_crashes_before_it_has_caught_up_or_is_never_shown_those_slots`,
 `a_daemon_that_has_lost_its_folder_halts_when_it_is_shown_its_earlier_packets`, and `a_daemon_on_its_latest_records_or_on_its_first_is_not_halted`.
 
-**Cost.** The records have a new field, and one more write a slot. A maker needs a reset after any restore, after three slots on a failed or stuck disk and a restart, and after an absence that neither a relay nor an
-archive covers in time. The check from outside now gives that reset, as an operator would.
+**Cost.** The records have a new field, and one more write a slot. A maker needs a reset after any restore, and after three slots on a failed or stuck disk and a restart.
+The check from outside now gives that reset, as an operator would.
 
-**What is left.** Both tests are expected to fail.
-- A backup from the daemon's last three slots (`a_pull_outlasts_a_backup_from_the_daemons_last_moment`). If it dies before its next packet, nothing outside its folder differs from a crash just before the pull. Only
-  a reset after every start would cover that, and then no maker would come back from a crash by itself.
-- With no folder at all, it quotes until it is shown its earlier packets, as a first start looks the same (`a_daemon_that_has_lost_its_folder_quotes_nothing_before_that_either`).
+## A recent backup
+**Cause.** It took three packets to tell a backup from a crash, and those that a life sends before it is cleared did not count. So a pull was lost with a backup of the last three slots in which the maker could quote.
+
+**Fix.** Each pull, halt, jump or streamed rule makes a new *edition* of the stops. Once that is on disk every packet names it, with quotes or without, in the row that the circuit does not read and under a mask from the
+account's keys. A crash never loses an edition that a packet names, so one packet with an edition that the records never had halts the maker. Each life counts from a random number, so two that go on from one copy differ.
+
+**Tests.** `a_stop_of_any_kind_outlasts_a_backup_once_one_packet_has_followed_it_and_no_crash_is_taken_for_that`, the two after it, and `a_makers_edition_is_in_all_its_packets_and_is_read_back_with_any_disk`.
+
+**Cost.** The formats of the records and of that row. Its hash has 62 bits, and not 93.
+
+## A lost folder
+**Fix.** A maker quotes nothing while it has [doubts](D4-an-id-that-a-backup-lacks.md#slots-that-no-archive-supplies), which an empty folder has of all its history. That also replaces the halt after a long absence,
+so a maker with no cap now quotes again by itself once an archive has shown that it was merely away.
+
+**Tests.** `a_daemon_that_has_lost_its_folder_quotes_nothing_before_that_either`, which was expected to fail, and the two after it.
+
+**Cost.** A new maker waits for an archive to supply its history, and needs one `rule reset` if it has none.
+
+## What cannot be mended
+A stop is lost with a backup from before it if no result has held a packet that was made after it, and the backup lacks fewer than three packets with quotes. In a healthy venue the daemon must die within a slot of the stop.
+Then its disk, the ledger and all that anybody else has seen are just as if it had crashed a moment before the stop. Only a reset after every start would cover that, and no maker would come back from a crash by itself.
+`a_pull_outlasts_a_backup_from_the_daemons_last_moment` is expected to fail.
