@@ -20,15 +20,16 @@ found order, one new id in 4,096 is refused with its terms. The records' format 
 ## Slots that no archive supplies
 **Cause.** A daemon that lacked slots could not know the ids in them, and took orders all the same.
 
-**Fix.** The missing slots from before its clearance are now its *doubts*, which are on disk with its gaps. While it has any it is not ready, says why, and takes no new id. An archive ends them, or a person's word:
+**Fix.** The missing slots from before its clearance are now its *doubts*, which are on disk with its gaps. While it has any it takes no id that can be in them, and says why. An id that begins `after:N:` is
+never sent in slot N or before, by any life, so one that is dated after the doubts is taken. The command line and the page make such ids. An archive ends the doubts, or a person's word:
 `quillmark resume` says that no old id will be sent again while slots are missing. Slots that it lacks of its own life, as after a long cut, hold no id that it does not know, and stop nothing.
 
 Two ways to spare a daemon that was merely away were dropped. Its balances show that nothing traded only if no two trades cancel out. And a file's inode or dates do not show a snapshot that was put back.
 
-**Tests.** `an_id_that_a_backup_lacks_does_not_trade_again_while_no_archive_supplies_its_slot`, which was expected to fail, and the three after it. The drawn schedules used to send no id again while slots were missing.
+**Tests.** `an_id_that_a_backup_lacks_does_not_trade_again_while_no_archive_supplies_its_slot`, which was expected to fail, and the four after it. The drawn schedules used to send no id again while slots were missing.
 Now three traders in five do. The others resume at every start, and keep that word.
 
-**What it cost.** Availability: see [X2](X2-waiting-for-a-dead-archive.md). A daemon with an empty folder reads its whole history before it trades, at up to about 128 slots a slot. One with no archive needs
+**What it cost.** Availability: see [X2](X2-waiting-for-a-dead-archive.md). A daemon with an empty folder reads its whole history before it takes an undated id, at up to about 128 slots a slot, and is not `ready` meanwhile, for up to 20 slots. With no archive, such ids need
 `resume` at its first start, unless that is in the venue's first 16 slots, and after each absence that its relays do not cover.
 
 ## Two ids with one label

@@ -24,6 +24,10 @@ const QUOTES_LIFE_SLOTS: u64 = 10;
 /// A clock that is more slots than this past the last packet is not believed.
 const MOST_UNSENT_SLOTS: u64 = 12;
 const TROUBLE_SHOWN: Duration = Duration::from_secs(60);
+/// For this long after its start a trader does not call itself ready if it takes only some ids.
+const EXPECTANT_SLOTS: u64 = 20;
+pub(crate) const IN_DOUBT: &str = "the daemon lacks slots from before its start, in which an id may have traded. Until one of those \
+    in `archives` supplies them, or you run `quillmark resume`, it takes only ids that begin `after:N:`, with a later `settled` for N";
 
 /// See the module.
 pub struct Line {
@@ -477,13 +481,23 @@ impl Line {
 
     /// As [`Self::too_soon`], and also while a slot may yet show an earlier life's order that the records lack.
     fn why_starting(&self, slot: Slot) -> Option<&'static str> {
-        let lacks = "the daemon lacks slots from before its start, so it cannot tell a new id from one that has traded. It \
-                     waits for one of those in `archives`, or for `quillmark resume`";
         let unshown = "the daemon has only just started, and no result has held one of its packets yet";
         // While slots are refused an order is taken all the same, and told so.
         let unshown = (!self.is_shown && !self.is_refused).then_some(unshown);
         let too_soon = self.too_soon(slot.min(self.mark.next.unwrap_or_default()));
-        self.first_in_doubt().map(|_| lacks).or(too_soon).or(unshown)
+        too_soon.or(unshown)
+    }
+
+    /// Whether a trader has doubts, and an archive may be about to end them. A caller who waits until it is ready is then
+    /// seldom refused for its id.
+    fn expects_an_archive(&self) -> bool {
+        let is_young =
+            self.first_sent.zip(self.status.sent).is_none_or(|(first, sent)| sent < first.0 + EXPECTANT_SLOTS);
+        self.doubts_ids() && is_young
+    }
+
+    fn doubts_ids(&self) -> bool {
+        matches!(self.account, Account::Trader(_)) && self.first_in_doubt().is_some()
     }
 
     pub(crate) fn status(&self) -> Status {
@@ -491,9 +505,11 @@ impl Line {
         let next = self.status.sent.filter(|_| matches!(self.account, Account::Trader(_))).map(|sent| Slot(sent + 1));
         let bar = next.and_then(|slot| self.bars_orders(slot)).map(str::to_owned);
         let why_not = self.silence.map(|why| why.to_string()).or(bar);
+        let doubt = self.doubts_ids().then(|| IN_DOUBT.to_owned());
+        let ready = ready && !self.expects_an_archive();
         Status {
             ready: ready && !self.is_behind && self.journal_fails_until.is_none() && why_not.is_none(),
-            trouble: why_not.or_else(|| self.status.trouble.clone()),
+            trouble: why_not.or(doubt).or_else(|| self.status.trouble.clone()),
             // A restarted client goes back for its proofs, and the records do not.
             settled: self.status.settled.and(self.mark.next).and_then(|next| next.0.checked_sub(1)),
             relays: self.links.len(),
@@ -516,7 +532,8 @@ impl Line {
         let &(Slot(slot), ref references) = self.references.as_ref().ok_or_else(none_yet)?;
         // A FIX session has no other way to ask whether a daemon that has started takes orders yet.
         let next = Slot(self.status.sent.map_or(0, |sent| sent + 1));
-        if let (Account::Trader(_), Some(why)) = (self.account, self.why_starting(next)) {
+        let why = self.why_starting(next).or(self.expects_an_archive().then_some(IN_DOUBT));
+        if let (Account::Trader(_), Some(why)) = (self.account, why) {
             return Err(Code::NotReady.because(format!("{why}: try again in a moment")));
         }
         if self.status.sent > Some(slot + QUOTES_LIFE_SLOTS) {

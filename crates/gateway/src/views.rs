@@ -16,7 +16,8 @@ pub struct Status {
     pub venue: String,
     /// Whose daemon this is, such as `trader 7`.
     pub account: String,
-    /// Whether it is in touch with the venue and up to date, and so takes orders or rules.
+    /// Whether it is in touch with the venue and up to date, and so takes orders or rules. `trouble` says if it takes only
+    /// dated ids.
     pub ready: bool,
     /// How many of its relays it has links to.
     pub relays: usize,

@@ -23,10 +23,12 @@ addEventListener("hashchange", () => location.reload());
 const orders = new Map();
 const form = $("ticket");
 // It changes only once the daemon has answered, so sending again after a silence cannot trade twice.
-let nextId = newId();
+let nextId = null;
+let settled = null;
 
 function newId() {
-  return `web-${Array.from(crypto.getRandomValues(new Uint32Array(2)), (part) => part.toString(36)).join("")}`;
+  const date = settled === null ? "" : `after:${settled}:`;
+  return `${date}web-${Array.from(crypto.getRandomValues(new Uint32Array(2)), (part) => part.toString(36)).join("")}`;
 }
 
 async function call(path, body) {
@@ -42,6 +44,7 @@ function say(id, text) {
 }
 
 function showStatus(status) {
+  settled = status.settled;
   $("subtitle").textContent = `${status.account} · ${status.venue}`;
   if (status.ready) showLink("good", `slot ${grouped(status.sent)} · ${status.relays} relays`);
   else showLink("warn", "not in touch with the venue");
@@ -95,14 +98,15 @@ function showOrders(...changed) {
 form.addEventListener("submit", async (event) => {
   event.preventDefault();
   const { side, size, symbol, limit, retry_slots } = Object.fromEntries(new FormData(form));
+  nextId ??= newId();
   try {
     showOrders(await call("orders", { id: nextId, side, size: Number(size), symbol, limit: limit.trim(), retry_slots: Number(retry_slots) }));
-    nextId = newId();
+    nextId = null;
     form.size.value = "";
     say("refusal");
   } catch (problem) {
     if (problem.error === "id_in_use") {
-      nextId = newId();
+      nextId = null;
       say("refusal", "Your last order did get through: see the blotter. This one was not sent.");
     } else {
       say("refusal", problem.error ? problem.message : "The daemon did not answer. It is safe to send the same order again.");

@@ -23,7 +23,7 @@ pub enum Trading {
         #[command(flatten)]
         target: Target,
     },
-    /// Have a trader's daemon take orders though no archive has supplied the slots from before its start
+    /// Have a trader's daemon take any id though no archive has supplied the slots from before its start
     ///
     /// It cannot know the ids that traded in them. Until they have come, send no id that you have used before.
     Resume(Target),

@@ -44,7 +44,7 @@ impl Desk {
         self.call(move |blotter, line| blotter.stop_retrying(line, &id)).await
     }
 
-    /// Takes orders though slots from before the start are missing. The caller gives its word that no id which it has used
+    /// Takes any id though slots from before the start are missing. The caller gives its word that no id which it has used
     /// before will be sent again until they have come.
     pub async fn resume(&self) -> Result<Status, Problem> {
         self.call(|_, line| {

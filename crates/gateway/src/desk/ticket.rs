@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use qm_market::{Lots, Order, Side};
+use qm_market::{Lots, Order, Side, Slot};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -16,6 +16,9 @@ const MAX_RETRY_SLOTS: u32 = 3600;
 #[serde(deny_unknown_fields)]
 pub struct OrderRequest {
     /// The caller's own name for it: up to 64 letters, digits and `-_.:`. It names this order for good.
+    ///
+    /// One that begins `after:N:`, with the status's `settled` for N, is never sent in that slot or an earlier one. So it is
+    /// taken even by a daemon that lacks those slots.
     #[schema(example = "2027-0001")]
     pub id: String,
     /// `buy` or `sell`.
@@ -43,6 +46,17 @@ impl OrderRequest {
             return Err(Code::Malformed.because(format!("an id must be 1 to {LONGEST_ID} letters, digits and -_.:")));
         }
         Ok(())
+    }
+
+    /// An id that is made after this slot's verdict, and says so.
+    pub fn dated_id(settled: u64, rest: &str) -> String {
+        format!("after:{settled}:{rest}")
+    }
+
+    /// The first slot that an order with this id can be in, in any life of the daemon.
+    pub(crate) fn earliest_slot(&self) -> Slot {
+        let after = self.id.strip_prefix("after:").and_then(|rest| rest.split_once(':')?.0.parse::<u64>().ok());
+        Slot(after.map_or(0, |slot| slot.saturating_add(1)))
     }
 
     /// The order in the venue's own units, or what to change.

@@ -90,7 +90,7 @@ async fn stop(State(desk): State<Desk>, Path(id): Path<String>) -> Result<Json<T
     desk.stop_retrying(id).await.map(Json)
 }
 
-/// Has a daemon take orders though it lacks slots from before its start. It cannot know the ids that traded in them, so
+/// Has a daemon take any id though it lacks slots from before its start. It cannot know the ids that traded in them, so
 /// send no id that you have used before while `missing_slots` is above zero.
 #[utoipa::path(post, path = "/v1/resume", responses(
     (status = 200, body = Status, description = "OK"),

@@ -204,8 +204,11 @@ impl Trader {
         let number = self.asked.len() as u64;
         // A third of the traders give all their ids one label.
         let is_apt = |id: &String| !self.daemon.trader.0.is_multiple_of(3) || Label::of(id) == Label::default();
+        // And half date them.
+        let date = office.line.status().settled.filter(|_| self.daemon.trader.0 % 4 >= 2);
+        let dated = |id: String| date.map_or(id.clone(), |settled| OrderRequest::dated_id(settled, &id));
         let mut request = OrderRequest {
-            id: (0..).map(|nth| format!("order-{number}-{nth}")).find(is_apt).unwrap(),
+            id: (0..).map(|nth| dated(format!("order-{number}-{nth}"))).find(is_apt).unwrap(),
             side: Side::Buy,
             size: *[5, 15, 30, 70].choose(dice).unwrap(),
             symbol: listing.symbols[0].clone(),
