@@ -8,6 +8,7 @@ which after a while are all tapes whose sheets are gone. `status` counted every 
 
 **Fix.**
 - Joins go in the order of use, so tapes and sheets keep step. While the first three quarters of a full stock are lacking, and the machines have time to spare, eight go at once.
+  A stock of under 24 gets a third of its size: in the rolling upgrade, on four cores, a stock of five fell to one while the joins ran.
 - `status`, `StockLow` and the gauge `tapes` count what the worst three of the answering nodes can use: sheets as far as the first that they lack, and nothing if they cannot prove with the tape of the balances.
 - A node's `/health` fails while it has joined under half of the stock.
 - A slot that is refused though there is stock says so: "there is stock, but no three of the nodes that answered can prove with it". If no three reach each other, it says that too few answered.

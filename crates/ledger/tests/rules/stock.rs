@@ -92,6 +92,17 @@ fn more_is_joined_at_once_while_three_would_soon_run_out_but_not_after_a_join_ha
 }
 
 #[test]
+fn a_small_stock_is_not_joined_in_haste() {
+    let mut stage = Stage::opened();
+    stage.up = nodes(0..5);
+    stage.slots(9);
+    stage.up = NodeSet::ALL;
+    stage.hold = |job| matches!(job.task, Task::Join(_));
+    stage.slots(2);
+    assert_eq!(stage.ledger.jobs().filter(|work| matches!(work.job.task, Task::Join(_))).count(), 2);
+}
+
+#[test]
 fn stock_that_three_have_not_joined_is_not_counted_and_their_refusal_says_why() {
     let mut stage = just_back();
     let joined_by = |nodes| stage.ledger.stock_joined_by(nodes).slots();
