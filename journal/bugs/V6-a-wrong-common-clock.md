@@ -44,6 +44,7 @@ difference: [setting it back](../../docs/ledger.md#setting-it-back). So no deadl
 | the skipped hour uses up the notice of a floor | that is put off | `the_notice_of_a_new_floor_is_not_used_up` |
 | an audit ends at the first block that is dated after it was asked | it goes by steady time | `an_audit_does_not_end_at_blocks_that_were_dated_ahead` |
 | the leap, or the skipped hour, has archives delete proofs that are new | they count seals too, which each header now has. So proofs are kept for longer after an outage | `a_leap_of_the_ledgers_time_deletes_no_proof` |
+| a command that reads from an earlier checkpoint stops at the blocks that were dated ahead, and signs a price by the old schedule. `clock_stays_ahead.py` failed twice, with `no_quote` | it reads on while their time stands still | `a_reader_does_not_stop_before_a_set_back` |
 | a price source keeps the old time, and no longer notices a fast clock | it forgets that | `a_clock_that_stays_ahead_after_a_set_back_is_noticed` |
 | a block of one-byte transactions fills the memory | it does not decode | `a_block_cannot_be_filled_with_the_shortest_transaction` |
 
