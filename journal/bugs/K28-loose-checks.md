@@ -22,7 +22,7 @@
 | 16 | the size of a full-size run | no fault test | It is a record of a cost, and has risen again with the fixes for leaks |
 | 17 | a maker's return | wrong before | `making.md` promised a slot more for each sixteen missed, and so does P43. That allows about four slots before them, and the check five seconds |
 | 18 | daemons that were struck; orders turned away | **strict** | Mended with the first fixes: `orders_are_taken`, and `answers_come_in_time` |
-| 19 | `check.py --same-traffic` | **strict** | Every slot of every node and relay must be the same to the byte, each in its own place. A machine so busy that proofs are shared out fails it, as their crews then depend on timing |
+| 19 | `check.py --same-traffic` | **strict** | Every slot of every node and relay must be the same to the byte, each in its own place. A machine so busy that proofs are shared out fails it, as their crews then depend on timing. **Its one run so far failed:** with 40 traders and 8 slots, 71 of 72 rows were the same, and one relay sent 447 messages in the last slot, not 470. Probably traders had their last proof from the other relay and left. That is not shown, and not mended |
 
 **A dead node's fine after an outage.** `check.py` and `silence_is_slashed` ask for it after a gap of some 15 slots, and since K2 it can take 52 beats. They are right, and stay: P70 says that a gap over the tolerance costs a tenth, and P71 leaves out only
 the outage itself. A node that is dead for under 52 beats after an outage, and then comes back, pays nothing. That is left of K2.
