@@ -50,7 +50,9 @@ impl Heartbeats {
         let Some(((_, attempt), last)) = cx.ledger.chain().next().zip(cx.ledger.slots().next_back()) else { return };
         let Crew { members, mode } = attempt.crew;
         let heard = self.heard_within(cx, if mode == Mode::Vouched { MISSED_BEATS_IN_A_RUN } else { MISSED_BEATS });
-        if members.contains(cx.seat) && (heard & members).len() + 1 < members.len().min(FULL_CREW) {
+        // An operator that has lost its seat may still be heard, and does no more work.
+        let working = members & cx.ledger.present(attempt.epoch);
+        if members.contains(cx.seat) && (heard & working).len() + 1 < members.len().min(FULL_CREW) {
             cx.say(last.epoch, Says::Hears(last.slot, heard));
         }
     }
