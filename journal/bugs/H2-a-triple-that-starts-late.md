@@ -1,21 +1,32 @@
-# H2: a triple that starts late loses three slots or more (open)
+# H2: a triple that starts late lost its whole chain
 
-**How it shows.** `simulate --main-job 730039` and `--costs 740046` refuse three slots in a row at a takeover, where two are allowed. No answer is wrong.
-So does `--sieges --main-job 719`, **which a test held, and which passed at f2952bd.** It failed at 1e32d61, passed at aada3da, and fails now. In the run that passes, two operators have left before slot 2 is run, and in the one that fails, just after.
+**How it showed.** `simulate --main-job 730039` and `--costs 740046` refused three slots in a row at a takeover, where two are allowed. No answer was wrong.
+Siege 719 looked the same, and had [another cause](H2b-replaced-operators-still-heard.md). The search found [a third](H2c-a-saboteur-passes-the-blame.md).
 
-**Cause.** The first candidate's proof gives way to the runs behind it, misses its deadline, and takes them down with it. In 730039 the triple also holds a node that squanders openings.
+**Cause.** A triple took over a slot with 2.7 s left, which is enough for a run and its proof. But it at once ran the slots behind, and began their proofs, and the ledger went on opening makings and inquiries.
+The first proof missed its deadline, and took the whole chain down with it.
+
+**Fix.** While the first candidate is one that a triple took over with less than one and a half times its usual time left, the ledger opens no background job, and no run whose slot has more time than that
+(`is_rescuing` in `ledger/src/scheduling/slots.rs`). Neither seed now refuses a slot. It holds only for a slot's second or later attempt. Otherwise a triple that is always late would never catch up, nor see the tape made that ends a stall.
+
+**Cost.** For those few seconds no stock is made and no old result is proved, and the slots behind get their results later. It changes the ledger's rules, which redraws every schedule.
 
 **Fixes that failed.** None is in the tree.
 
 | tried | 730039 | 740046 | elsewhere |
 | --- | --- | --- | --- |
-| do not run ahead while the first candidate has less time left than a triple takes | one slot | one slot | 750139 is worse. Siege 719 failed. Tried again on the present rules, it still loses slots 2 to 4 and then two more, though the check no longer objects |
-| the first candidate's proof keeps its priority if it starts after half the deadline | three: the second candidate's proof is now the late one | one slot | siege 719 still loses three |
+| do not run ahead while the first candidate has less time left than a triple takes | one slot | one slot | 750139 is worse |
+| the first candidate's proof keeps its priority if it starts after half the deadline | three: the second candidate's proof is now the late one | one slot | |
 | any candidate's proof does, after two fifths of the deadline | none | three | `--sieges --costs 750139` refuses eight slots in place of five |
+| hold back the runs, as in the fix, and not the background | none | three | |
+| hold them back less, and start an attempt with no margin | three | three | |
 
-**Siege 719 may have another cause.** Its proof dies as the saboteur stalls it, and stays open until the deadline though a member has complained. Since 5a8f6ea, `is_overdue` waits longer when only one member has.
-Whether the old wait would save the third slot has not been tried. If so, this is a new bug.
+To raise a proof's priority when its slot becomes the first was not built. A background worker is a pool of nicer threads, and an unprivileged process cannot make a thread less nice again.
 
-A worker's priority is fixed when it starts. The next thing to try is to raise a proof's when its slot becomes the first.
+**A fixed sample,** before and after this fix, H2b, H2c, K11 and K5's: 24 sieges and 12 mixed schedules at the main job's prices, and 24 takeovers by four nodes with a saboteur, half of them at full size.
+Four broke the promise before, and one does now. Three refuse fewer slots, and none refuses more.
 
-**Tests.** `a_triple_that_starts_late_does_not_lose_its_whole_chain` is expected to fail. So is `a_saboteur_among_three_costs_no_more_than_it_may`, which has siege 719 with the plan and the check that it had.
+**Left.** On machines where a triple needs half the deadline, a saboteur that shows itself only after the permit can still cost three slots. It is found 3.2 s after its triple started, and the next triple needs 2.4 s more.
+Nor does anything bound the loss at two if several triples in a row hold a saboteur, as each uses up two of a slot's five seconds.
+
+**Tests.** `a_triple_that_starts_late_does_not_lose_its_whole_chain` has both seeds. `a_saboteur_among_three_costs_two_slots_at_most_on_the_slowest_machines_too` is expected to fail.

@@ -34,6 +34,18 @@ fn three_nodes_trade_again_after_some_of_their_proofs_have_failed() {
     assert!(record.runs.range(Slot(28)..Slot(36)).next().is_some(), "three nodes do not finish: {}", record.strip());
 }
 
+/// H2, what is left. A triple needs over half a deadline here, and its saboteur shows itself only at the end of that.
+#[test]
+#[should_panic(expected = "though three nodes could finish")]
+fn a_saboteur_among_three_costs_two_slots_at_most_on_the_slowest_machines_too() {
+    for at_ms in [2781, 2700, 2850] {
+        let plan = Plan { costs: Some(Costs::FULL_SIZE), stock_slots: 20, ..Plan::calm(13, 10) }
+            .with(at_ms..9500, Role::nodes(4..7), Harm::Pause)
+            .with(1000..9000, Role::nodes([1]), Harm::Misbehave(Misbehaviour::Squander));
+        keeps_its_promises(&plan);
+    }
+}
+
 /// K5, with five nodes on machines that need over a slot for each run.
 #[test]
 #[should_panic(expected = "no slot is refused needlessly")]
