@@ -25,13 +25,13 @@ fn three_nodes_can_use_the_whole_stock_soon_after_two_of_them_were_away() {
     assert_three_finish(&record);
 }
 
-/// K11. Node 0 wastes openings for a while, and is then as sound as the other two.
+/// K11, what is left. Node 0 wastes openings until only the reserve is left, and is then as sound as the other two.
 #[test]
 #[should_panic(expected = "three nodes do not finish")]
-fn three_nodes_trade_again_after_some_of_their_proofs_have_failed() {
-    let plan = Plan { stock_slots: 48, ..Plan::calm(22, 36) }.with(1500..36_000, Role::nodes(3..7), Harm::Pause);
-    let record = simulate(&plan.with(1000..20_000, Role::nodes([0]), Harm::Misbehave(Misbehaviour::Squander)));
-    assert!(record.runs.range(Slot(28)..Slot(36)).next().is_some(), "three nodes do not finish: {}", record.strip());
+fn three_nodes_trade_again_however_many_of_their_proofs_have_failed() {
+    let plan = Plan { stock_slots: 72, ..Plan::calm(22, 66) }.with(1500..66_000, Role::nodes(3..7), Harm::Pause);
+    let record = simulate(&plan.with(1000..35_000, Role::nodes([0]), Harm::Misbehave(Misbehaviour::Squander)));
+    assert!(record.runs.range(Slot(35)..Slot(66)).next().is_some(), "three nodes do not finish: {}", record.strip());
 }
 
 /// H2, what is left. A triple needs over half a deadline here, and its saboteur shows itself only at the end of that.
