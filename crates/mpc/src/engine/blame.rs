@@ -3,7 +3,7 @@
 use qm_primitives::{FULL_CREW, NodeId, NodeSet, Signed};
 
 use super::exchange::Exchange;
-use super::{Fault, Header, Kind, Mode, Part, Payload};
+use super::{Crew, Fault, Header, Kind, Mode, Part, Payload};
 use crate::{Demand, Evidence, WrongShare};
 
 /// Longer announcements are left out of a record, or a liar could make it too long to send.
@@ -83,6 +83,13 @@ impl Exchange {
         let Some(chase) = self.chase.as_ref().filter(|chase| !chase.tried.is_empty()) else { return Fault::Stopped };
         let signers = self.authenticate(chase.round, self.rounds[&chase.round].in_step());
         if signers.len() >= FULL_CREW { Fault::Spoilt(signers - self.setup.me.into()) } else { Fault::Stopped }
+    }
+
+    /// Whether the current round has every member's shares, and no polynomial that enough of them fit.
+    pub fn is_deadlocked(&self) -> bool {
+        let Some(chase) = self.chase.as_ref().filter(|chase| !chase.tried.is_empty()) else { return false };
+        let (Crew { members, mode }, round) = (self.setup.crew, &self.rounds[&chase.round]);
+        mode == Mode::Vouched && (round.in_step() & round.supplied()).covers(members)
     }
 
     /// The checked headers of the rounds that were entered, from `first` on, with the announcements that came before

@@ -224,6 +224,12 @@ impl<T> Session<T> {
         self.shared.lock().waiting_for()
     }
 
+    /// Whether every member of a vouched crew has sent its shares for the current round, and too few fit. One has lied.
+    /// Unless it told three others the truth, and they go on, no wait will help.
+    pub fn is_deadlocked(&self) -> bool {
+        self.shared.lock().is_deadlocked()
+    }
+
     /// By seat, how each member of a vouched crew has kept up so far.
     pub fn lags(&self) -> [Lag; NODES] {
         self.shared.lock().lags

@@ -115,7 +115,7 @@ impl Core for Member {
         }
         // A poll that did any work has something to send, and so wants another at once.
         if !self.session.is_finished() && self.session.wake_at().is_none_or(|at| at > now) {
-            self.waits.begin(now, self.session.waiting_for());
+            self.waits.begin(now, self.session.waiting_for(), self.session.is_deadlocked());
         }
         let midway = self.midway.try_recv().ok().map(Progress::Midway);
         let ended = self.session.take_result().map(Progress::Ended);

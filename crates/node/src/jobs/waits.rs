@@ -12,16 +12,19 @@ pub(super) struct Waits {
     allowance: Duration,
     /// Since when the session has been idle, and for want of whom.
     idle: Option<(Time, NodeSet)>,
+    /// Since when it has had all that it could be sent, and still could not go on.
+    deadlocked: Option<Time>,
     total: Duration,
     by_peer: [Duration; NODES],
 }
 
 impl Waits {
     pub fn new(allowance: Duration) -> Self {
-        Self { allowance, idle: None, total: Duration::ZERO, by_peer: Default::default() }
+        Self { allowance, idle: None, deadlocked: None, total: Duration::ZERO, by_peer: Default::default() }
     }
 
-    pub fn begin(&mut self, now: Time, awaited: NodeSet) {
+    pub fn begin(&mut self, now: Time, awaited: NodeSet, is_deadlocked: bool) {
+        self.deadlocked = is_deadlocked.then(|| self.deadlocked.unwrap_or(now));
         self.idle = (self.total < self.allowance).then_some((now, awaited));
     }
 
@@ -31,6 +34,10 @@ impl Waits {
         let waited = now.since(since).min(self.allowance / STEPS);
         self.total += waited;
         awaited.iter().for_each(|peer| self.by_peer[peer.index()] += waited);
+        // Others that were told the truth would have gone on by now.
+        if self.deadlocked.is_some_and(|since| now.since(since) >= self.allowance / STEPS) {
+            self.total = self.allowance;
+        }
         (self.total >= self.allowance).then(|| self.awaited())
     }
 

@@ -1,0 +1,12 @@
+# K5d: a lie among just five held its run for two slots
+
+**How it showed.** With two nodes down and a liar among the rest, machines at full-size prices refused three slots. It was first seen in `simulate --costs 89` at f2952bd, which draws another run now, and breaks no promise with or without the fix.
+
+**Cause.** Five shares of which one is wrong decide nothing. The honest members had everybody's shares, and still sat out their whole allowance before they said so. The triple that followed had too little time.
+
+**Fix.** A member of a full crew that has had every member's shares for a quarter of a slot, and cannot go on, reports a stall (`is_deadlocked` in `mpc/src/engine/blame.rs`, and `node/src/jobs/waits.rs`).
+It waits that long because a liar may have told three others the truth, and it could then follow them. It works on after the report, and the lie is looked into as before.
+
+**Cost.** None in a healthy slot. A liar that deceives one member while the rest are slow can end a run of five, as it always could by giving up. One that signs a wrong header and keeps its shares back still holds the run for the whole allowance, like any node that is silent.
+
+**Test.** `a_lie_among_just_five_is_reported_at_once_and_costs_no_slot`, which refuses three slots without the fix.
