@@ -39,4 +39,4 @@ The simulator does not see the keys, so it accepts a slot if *some* order of its
 ## What is left
 One order serves all 256 books of a slot. So a prober that ties in two books wins both or neither if one rival holds both, and agrees only two times in three otherwise. That links quotes, and names nobody
 unless the rival is known in one of the books. An order for each book would be 3.7 million words. A secret reversal for each book is about 130,000, and stops a prober with one maker but not one with two.
-A network of swaps for each book has [since been tried](bugs/C4-ties-name-a-maker.md).
+A network of swaps for each book has [since been built](bugs/C4-ties-name-a-maker.md).

@@ -30,8 +30,9 @@ fn trade(
     draw: &[u16],
     orders: &[(TraderId, Order)],
 ) -> Matched {
-    let (references, draw) = (&references(Some(REFERENCE)), &Vec::from_iter(draw.iter().copied().map(MakerId)));
-    accounts.trade(&Offers { limits: &Limits::default(), ladder: &ladder(), references, quotes, draw }, orders)
+    let (limits, references) = (&Limits::default(), &references(Some(REFERENCE)));
+    let draws = &vec![Vec::from_iter(draw.iter().copied().map(MakerId)); limits.book_count()];
+    accounts.trade(&Offers { limits, ladder: &ladder(), references, quotes, draws }, orders)
 }
 
 fn holding(cash: u64, lots: u64) -> Balances {

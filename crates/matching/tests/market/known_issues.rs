@@ -13,11 +13,16 @@ use crate::for_peak;
 use crate::scene::{Scene, opening_state};
 
 const REFERENCE: Price = Price(1_000_000);
-const BUY: Order = Order { asset: Asset(0), side: Side::Buy, size: Lots(1), limit: Price(1_100_000) };
-const OTHER: Order = Order { asset: Asset(1), ..BUY };
+pub const BUY: Order = Order { asset: Asset(0), side: Side::Buy, size: Lots(1), limit: Price(1_100_000) };
 
 /// In how many assets maker 0 trades in one slot. Every maker offers one fill in every book, all on one rung.
-fn books_won(matching: &Matching, circuit: &Circuit, orders: &[Option<Order>], present: Vec<bool>, seed: u64) -> usize {
+pub fn books_won(
+    matching: &Matching,
+    circuit: &Circuit,
+    orders: &[Option<Order>],
+    present: Vec<bool>,
+    seed: u64,
+) -> usize {
     let (makers, mut rich) = (usize::from(matching.shape().makers), Balances { cash: 1 << 36, ..Balances::default() });
     rich.lots[..2].fill(Lots(1_000_000));
     let accounts = Accounts { traders: vec![rich.clone(); orders.len()], makers: vec![rich; makers] };
@@ -35,18 +40,6 @@ fn books_won(matching: &Matching, circuit: &Circuit, orders: &[Option<Order>], p
     let public = matching.public_inputs(&scene.sealed(&Seating::opening(matching.shape()))).unwrap();
     let outcomes = evaluate(circuit, public, &scene.input(), &opening_state(matching, &accounts), &mut dice).outcomes;
     matching.read_report(&outcomes[matching.outcome_range(orders.len())]).unwrap().0.lines.len()
-}
-
-/// What is left of C4. Against a different rival in each of two books, a maker would win just one in a third of all slots.
-#[test]
-#[should_panic(expected = "it wins both or neither")]
-fn ties_in_two_books_do_not_show_that_one_rival_is_in_both() {
-    let matching = for_peak(2, 2, 2, 2);
-    let circuit = matching.circuit();
-    let won = (0..60).map(|seed| books_won(&matching, &circuit, &[Some(BUY), Some(OTHER)], vec![true; 2], seed));
-    let won = Vec::from_iter(won);
-    assert!(won.contains(&0) && won.contains(&2), "{won:?}");
-    assert!(won.contains(&1), "it wins both or neither");
 }
 
 /// C7. Relays drop a chosen half of the traders in each slot, which is above the floor, and a maker says whether it traded.

@@ -1,0 +1,78 @@
+//! An order of makers for each book.
+//!
+//! If one order served all books, a maker that tied in two could tell whether one rival was in both. Keys for each book
+//! would cost more than all the rest of a run. So each book passes the makers' one [order](super::ties) through a network
+//! of secret swaps of its own, whose bits are the tape's. That is a permutation whoever chose them.
+//!
+//! A **pass** takes a round. It cuts the turns into hands of eight, puts each hand through three layers of swaps, and
+//! reads the hands off by columns. The tape holds each hand's permutation matrix.
+
+use qm_circuit::{Builder, Secret};
+
+use crate::{Matching, Shape};
+
+/// The most layers in a pass.
+const LAYERS: usize = 3;
+/// So many passes at least, and enough for this many layers more than it takes to reach every turn.
+const PASSES: usize = 3;
+const SPARE_LAYERS: usize = 2;
+
+impl Shape {
+    /// The makers' turns. The spare ones have nobody.
+    pub fn turns(&self) -> usize {
+        usize::from(self.makers).next_power_of_two().max(2)
+    }
+
+    /// The passes that give each book its order, and the layers in each.
+    pub fn passes(&self) -> (usize, usize) {
+        let bits = self.turns().ilog2() as usize;
+        (if self.key_bits == 0 { 0 } else { (bits + SPARE_LAYERS).div_ceil(LAYERS).max(PASSES) }, bits.min(LAYERS))
+    }
+}
+
+/// By pass, `[book, hand, to, from]`.
+pub struct Shuffle<'b>(Vec<Secret<'b>>);
+
+impl<'b> Shuffle<'b> {
+    /// Each pass's bits are `[layer, swap, book, hand]`.
+    pub fn draw(matching: &Matching, builder: &'b Builder) -> Self {
+        let ((passes, layers), books) = (matching.shape.passes(), matching.limits.book_count());
+        let (hand, hands) = (1 << layers, matching.shape.turns() >> layers);
+        let pass = |_| matrices(&builder.bits(&[layers, hand / 2, books * hands])).reshape(&[books, hands, hand, hand]);
+        Self((0..passes).map(pass).collect())
+    }
+
+    /// For early `[book, turn, word]`.
+    pub fn apply(&self, rows: &Secret<'b>) -> Secret<'b> {
+        let pass = |rows: Secret<'b>, matrices: &Secret<'b>| {
+            let by_hand = rows.reshape(&[&matrices.shape()[..3], &rows.shape()[2..]].concat());
+            matrices.matmul(&by_hand).wire().permute(&[0, 2, 1, 3]).reshape(rows.shape())
+        };
+        self.0.iter().fold(rows.clone(), pass)
+    }
+}
+
+/// From bits `[layer, swap, hand]` to `[hand, to, from]`. Layer k may swap the places that differ just in bit k.
+fn matrices<'b>(swaps: &Secret<'b>) -> Secret<'b> {
+    let &[layers, half, hands] = swaps.shape() else { panic!("expected [layer, swap, hand]") };
+    let (hand, in_halves) = (2 * half, |layer: usize| [half >> layer, 1 << layer]);
+    let by_place = |layer| {
+        let swaps = swaps.at(0, layer).reshape(&[&in_halves(layer)[..], &[hands]].concat());
+        swaps.repeat(1, 2).reshape(&[hand, hands])
+    };
+    // `[place, d - 1, hand]`: whether it holds what was in `place ^ d`. Having no constant, it can be a factor on the tape.
+    let mut moved = by_place(0).repeat(1, 1);
+    for layer in 1..layers {
+        let ([pairs, places], swapped) = (in_halves(layer), by_place(layer));
+        let again = moved.monomials(&swapped.repeat(1, places - 1));
+        let leaving = Secret::concat(1, &[(swapped - again.sum(1)).repeat(1, 1), again.clone()]);
+        let leaving = leaving.reshape(&[pairs, 2, places, places, hands]);
+        let coming = Secret::stack(1, &[leaving.at(1, 1), leaving.at(1, 0)]).reshape(&[hand, places, hands]);
+        moved = Secret::concat(1, &[moved - again, coming]).shared();
+    }
+    let entry = |to: usize, from: usize| match to ^ from {
+        0 => -moved.at(0, to).sum(0) + 1,
+        d => moved.at(0, to).at(0, d - 1),
+    };
+    Secret::stack(1, &Vec::from_iter((0..hand * hand).map(|at| entry(at / hand, at % hand)))).shared()
+}
