@@ -31,7 +31,21 @@ so a maker with no cap now quotes again by itself once an archive has shown that
 
 **Cost.** A new maker waits for an archive to supply its history, and needs one `rule reset` if it has none.
 
+## Slots that show nothing
+**How it showed.** In the outside scenario `guards`, seed 100107, before there were editions. A maker was pulled, ran for six more slots, and was given a backup from before the pull. Four of those slots had been refused,
+so it was shown too few packets, and it traded again. An edition stops that. But it did not if every slot after the pull was refused, or missed the maker's packet, however many there were.
+
+**Fix.** The folder now shows it. An empty file, `edition-N`, is renamed after each edition, and the records keep its inode and its time of birth (`gateway/src/maker/anchor.rs`). A backup that is copied over the folder
+finds an edition that it never had, and one that replaces the folder finds another file. Either halts the maker as it starts.
+
+Halting for refused slots was dropped. It does nothing for missed packets, and a power failure of the whole venue would leave every maker waiting for a person.
+
+**Tests.** `a_pull_outlasts_a_backup_though_every_later_slot_was_refused_or_missed_its_packet_and_a_crash_halts_nothing`, the two after it, and `a_pull_outlasts_a_backup_from_the_daemons_last_moment`, which was expected to fail.
+The tests of what the venue shows now roll that file back too, as a snapshot does, so that they still rest on the packets alone.
+
+**Cost.** A maker whose `data/` has been copied to another disk needs one reset. One more sync for each change of its stops, a streamed rule among them. A new field in the records.
+
 ## What cannot be mended
-A stop is lost with a backup from before it if no result has held a packet that was made after it, and the backup lacks fewer than three packets with quotes. In a healthy venue the daemon must die within a slot of the stop.
-Then its disk, the ledger and all that anybody else has seen are just as if it had crashed a moment before the stop. Only a reset after every start would cover that, and no maker would come back from a crash by itself.
-`a_pull_outlasts_a_backup_from_the_daemons_last_moment` is expected to fail.
+A stop is lost with a snapshot of the whole file system from before it, if no result has held a packet that was made after it, and the snapshot lacks fewer than three packets with quotes. In a healthy venue the daemon must die
+within a slot of the stop, but refused slots and missed packets lengthen that. Then its disk and the ledger are just as if it had crashed a moment before the stop. Only a reset after every start would cover that, and no maker
+would come back from a crash by itself. `a_pull_that_no_result_shows_outlasts_a_snapshot_of_the_file_system` is expected to fail.

@@ -4,7 +4,7 @@
 //! before it lets the events go, so nothing is ever told that a crash could make the daemon forget.
 
 use std::collections::BTreeSet;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use qm_client::{
@@ -16,7 +16,8 @@ use qm_protocol::{Halt, Refusal, RelayId, Venue, Verdict};
 use tracing::{error, info, warn};
 
 use crate::indication::Spreads;
-use crate::store::{Entry, Mark, Store};
+use crate::maker::Anchor;
+use crate::store::{Entry, Mark, Store, disk};
 use crate::{Code, Event, Holdings, Keeper, Listing, Problem, Quotes, Status, StoreError};
 
 /// References that are more slots old than this are not shown.
@@ -33,6 +34,10 @@ pub(crate) const IN_DOUBT: &str = "the daemon lacks slots from before its start,
 pub struct Line {
     pub(crate) listing: Listing,
     pub(crate) store: Store,
+    /// Where the records are.
+    pub(crate) folder: PathBuf,
+    /// Only a maker has one.
+    pub(crate) anchor: Option<Anchor>,
     pub(crate) mark: Mark,
     pub(crate) tally: Tally,
     pub(crate) send_lead: Option<Duration>,
@@ -106,6 +111,8 @@ impl Line {
         };
         Ok(Self {
             tally: Tally::new(&listing.limits, mark.balances.as_ref()),
+            folder: file.with_file_name("."),
+            anchor: None,
             send_lead: None,
             timetable: None,
             entries: Vec::new(),
@@ -409,6 +416,7 @@ impl Line {
         if (self.mark != self.stored && !can_wait) || !self.entries.is_empty() {
             self.store.commit(&self.mark, &std::mem::take(&mut self.entries))?;
             self.stored = self.mark.clone();
+            self.anchor.iter_mut().try_for_each(|anchor| anchor.follow(&self.stored.stops)).map_err(disk)?;
             let holdings = self.holdings();
             if self.told.replace(holdings.clone()).as_ref() != Some(&holdings) {
                 self.events.push(Event::Balances(holdings));

@@ -4,8 +4,10 @@
 //! | --- | --- |
 //! | `rule` | reads a rule, checks its bounds, and prices it on the ladder |
 //! | `protection` | the guard on reference prices, and the caps over a window |
+//! | `anchor` | tells records that have been put back from those that a crash has left |
 //! | `quoter` | gives the client the next packet's quotes, and keeps the fills |
 
+mod anchor;
 mod protection;
 mod quoter;
 mod rule;
@@ -15,6 +17,7 @@ mod tests;
 use qm_market::{Account, MakerId};
 use qm_primitives::Time;
 
+pub(crate) use anchor::Anchor;
 pub(crate) use protection::Stops;
 pub use quoter::{Fill, Quoter, Quoting, Shortfall, Standing};
 pub use rule::{BandOffer, Cap, Inventory, Offer, RuleCheck, RuleSet, RuleSpec, Sides};

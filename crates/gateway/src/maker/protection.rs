@@ -9,7 +9,8 @@
 //! **Why a stop outlasts a backup from before it.** Those slots also show whether the maker sent in them. If it did, and
 //! the records know nothing of that, then they lack whatever it was told meanwhile, and it halts. A crash can leave a
 //! packet or two that they lack, so each packet also names the **edition** of the stops that was on disk when it was made.
-//! One packet of an edition that the records never had is proof.
+//! One packet of an edition that the records never had is proof. So is the folder's own [anchor](super::anchor), which
+//! needs no packet.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -18,6 +19,7 @@ use qm_client::Gaps;
 use qm_market::{Asset, BANDS, Book, Limits, Price, Quote, Side, Slot};
 use serde::{Deserialize, Serialize};
 
+use super::anchor::Identity;
 use super::rule::{Cap, WINDOW_SLOTS};
 
 /// A reference is compared with all those of this many slots, so that it cannot creep past the guard in small steps.
@@ -49,6 +51,8 @@ pub struct Stops {
     pub(super) accounted_for: Gaps,
     /// The latest editions, oldest first. New records have edition zero.
     editions: VecDeque<Range<u32>>,
+    /// The file that these records were written beside.
+    pub(super) anchor: Option<Identity>,
 }
 
 impl Stops {

@@ -13,10 +13,11 @@ use qm_protocol::Announced;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::Anchor;
 use super::protection::{Exposure, ReferenceWindow, Room, Stops};
 use super::rule::{Cap, Rule, WINDOW_SLOTS};
 use crate::line::Line;
-use crate::store::Entry;
+use crate::store::{Entry, disk};
 use crate::{Event, Keeper, Offer, Problem, RuleSet, RuleSpec, StoreError};
 
 const FILLS_IN_A_READ: usize = 1000;
@@ -177,7 +178,16 @@ impl Quoter {
             before = oldest.number;
         }
         let (announced, first_sent, strays, edition, packet, quoted, not_live, told) = Default::default();
-        Ok(Self { maker, positions, counted, announced, first_sent, strays, edition, packet, quoted, not_live, told })
+        let mut quoter =
+            Self { maker, positions, counted, announced, first_sent, strays, edition, packet, quoted, not_live, told };
+        if Anchor::belie(&Anchor::find(&line.folder).map_err(disk)?, &line.mark.stops) {
+            line.mark.stops.halted.get_or_insert(format!("{OLD_RECORDS}: they are a copy, {CHECK_STOPS}"));
+            // The halt is on disk before its grounds are taken away.
+            quoter.tick(line, Time(0))?;
+            line.commit()?;
+        }
+        line.anchor = Some(Anchor::settle(&line.folder, &mut line.mark.stops).map_err(disk)?);
+        Ok(quoter)
     }
 
     pub(crate) fn stream(&mut self, line: &mut Line, now: Time, rules: &RuleSet) -> Result<Quoting, Problem> {
