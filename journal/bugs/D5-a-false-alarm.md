@@ -24,6 +24,9 @@ With an empty folder that goes for a thief of the keys alone.
 **Tests.** `no_life_raises_the_alarm_for_what_an_earlier_one_sent_for_the_same_slot`, `a_thief_who_has_the_journal_too_and_sends_first_in_every_slot_raises_the_alarm_within_eight` and
 `a_thiefs_order_raises_the_alarm_from_the_first_slot_that_the_owner_is_cleared_for`.
 
+**What a review found.** A maker with a new journal let another's quotes pass for all those slots, even the ones that it was cleared for, in which no earlier life can have quoted. Those now raise the alarm, as orders do:
+`so_do_forged_quotes_though_the_makers_journal_is_new`.
+
 **What cannot be mended.** A backup from before a journal was lost takes the packets in between for a thief's: they were made with the account's keys and without its journal, which is just what a thief's are.
 `a_backup_from_before_a_lost_journal_raises_no_alarm` is expected to fail. By reading, so does a life whose clock is slow by more than two slots while both relays show it a ledger that is as old.
 It has then seen nothing that tells an earlier life's packets from those of a thief who sends first.

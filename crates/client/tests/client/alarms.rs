@@ -152,6 +152,22 @@ fn a_thiefs_order_raises_the_alarm_from_the_first_slot_that_the_owner_is_cleared
     assert!(rig.troubles(alice).contains(&&Trouble::ForeignPacket(Slot(4), ALICE)));
 }
 
+#[test]
+fn so_do_forged_quotes_though_the_makers_journal_is_new() {
+    let mut rig = Rig::new();
+    let maker = rig.lone_maker();
+    rig.has_secrets = true;
+    rig.start(maker, keys(&rig, MAKER), Config::default(), Some(&MemoryDisk::default()));
+    rig.run_to(1, 400);
+    let cleared = rig.picked(maker, |it| if let Report::Cleared(from) = it { Some(from.0) } else { None })[0];
+    let forged = Vec::from_iter((cleared..10).map(Slot));
+    rig.backstage().nodes.conduct.forged_quotes = forged.clone();
+    rig.run_to(11, 400);
+    let alarms = Vec::from_iter(rig.troubles(maker).into_iter().filter_map(Trouble::alarm).map(|(slot, _)| slot));
+    assert!(cleared <= 4);
+    assert_eq!(alarms, forged);
+}
+
 /// D5, a known issue. The life in between had the account's keys and not this journal, which is all that a thief has.
 #[test]
 #[should_panic(expected = "it takes its own packets for a thief's")]
