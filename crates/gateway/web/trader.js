@@ -24,6 +24,7 @@ const orders = new Map();
 const form = $("ticket");
 // It changes only once the daemon has answered, so sending again after a silence cannot trade twice.
 let nextId = null;
+let sends = 0;
 let settled = null;
 
 function newId() {
@@ -98,9 +99,11 @@ function showOrders(...changed) {
 form.addEventListener("submit", async (event) => {
   event.preventDefault();
   const { side, size, symbol, limit, retry_slots } = Object.fromEntries(new FormData(form));
-  nextId ??= newId();
+  const isFresh = nextId === null;
+  const sent = ++sends;
+  const id = (nextId ??= newId());
   try {
-    showOrders(await call("orders", { id: nextId, side, size: Number(size), symbol, limit: limit.trim(), retry_slots: Number(retry_slots) }));
+    showOrders(await call("orders", { id, side, size: Number(size), symbol, limit: limit.trim(), retry_slots: Number(retry_slots) }));
     nextId = null;
     form.size.value = "";
     say("refusal");
@@ -109,6 +112,8 @@ form.addEventListener("submit", async (event) => {
       nextId = null;
       say("refusal", "Your last order did get through: see the blotter. This one was not sent.");
     } else {
+      // An id that has only been turned away has not traded, and its date may be too old for good.
+      if (isFresh && problem.error === "not_ready" && sends === sent) nextId = null;
       say("refusal", problem.error ? problem.message : "The daemon did not answer. It is safe to send the same order again.");
     }
   }
