@@ -15,7 +15,7 @@ prove that it knows the token would not have done: whoever has the port serves t
 **What is left.** A FIX engine, or a program of the trader's own that shows `token`, still gives it to whoever answers. Nor can a page tell who has answered.
 `whoever_has_a_stopped_daemons_port_gets_no_secret_of_use_from_a_program_either` is expected to fail.
 The daemon alone cannot mend that. Such a caller sends the same bytes to whoever answers, and they must open the next daemon too, which cannot tell who repeats them. A token that ends with the daemon is the pass,
-and needs the folder. Anything else needs the caller to check whom it has reached, by TLS or a port that no other user may take, and FIX 4.4's Password has no way to.
+and needs the folder. Anything else needs the caller to check whom it has reached, by TLS or a port that no other user may take, and FIX 4.4's Password has no way to. So a fix is possible, with TLS or a Unix socket at both ends, and has not been tried.
 
 ## Modes
 **Cause.** Folders were made private only when they were made, and the files in them not at all. That went for a node's `keys-N` too, which is one of M13's five.
