@@ -14,4 +14,7 @@ in `validator/src/tests/chain.rs`.
 **A damaged stamp** read as none, so a start with the wrong genesis file was not refused. To refuse every damaged stamp would have made one bad sector need an operator. So the id is now in the file's name, and
 what the file holds is never read: `so_it_is_if_its_stamp_is_damaged`, which was expected to fail, and now tries three kinds of damage.
 
-**Cost.** One more file, `data/venue-ID`. To delete it is to say that the data is whichever venue's the next start names.
+**A stamp that was gone** did the same. Its name is now also kept outside the data, in `stamped`, which is asked only then: `and_if_its_stamp_is_gone`. To refuse all data without a stamp would have refused
+a new disk for its `lost+found`, and a `ledger/` that was copied in by hand.
+
+**Cost.** Two more files, `data/venue-ID` and `stamped`. To delete both is to say that the data is whichever venue's the next start names.

@@ -16,6 +16,8 @@ use zeroize::Zeroizing;
 
 /// How the file in `data/` starts whose name says whose data it is. No damage to what it holds can change that.
 const STAMP: &str = "venue-";
+/// The file beside `data/` that holds that file's name, in case it is lost.
+const STAMPED: &str = "stamped";
 /// The file beside `data/` without which a validator never helps to make a first block.
 const FOUNDING: &str = "founding";
 /// The file beside `data/` that is a validator's operator's word that `data/` is its own and the latest.
@@ -165,7 +167,9 @@ impl Folder {
         })?;
         let disk = FolderDisk::inspect(&data)?;
         let (own, stamps) = (format!("{STAMP}{}", hex::encode(venue.id.0)), disk.list(STAMP)?);
-        for other in stamps.iter().filter(|&stamp| *stamp != own) {
+        let noted = fs::read_to_string(self.0.join(STAMPED)).ok().filter(|noted| noted.starts_with(STAMP));
+        let lost = noted.iter().filter(|_| stamps.is_empty());
+        for other in stamps.iter().chain(lost).filter(|&stamp| *stamp != own) {
             ensure!(
                 disk.list("")? == stamps,
                 "{} holds the data of venue {}, and the genesis file is that of venue {}. Put the right genesis file \
@@ -174,9 +178,17 @@ impl Folder {
                 &other[STAMP.len()..],
                 hex::encode(venue.id.0)
             );
-            disk.remove(other)?;
         }
-        if stamps.contains(&own) { Ok(()) } else { Ok(disk.write(&own, &[])?) }
+        stamps.iter().filter(|&stamp| *stamp != own).try_for_each(|other| disk.remove(other))?;
+        if !stamps.contains(&own) {
+            disk.write(&own, &[])?;
+        }
+        if noted.as_ref() != Some(&own)
+            && let Err(error) = write_atomically(&self.0.join(STAMPED), &[own.as_bytes()])
+        {
+            tracing::warn!(%error, "cannot note beside the data whose it is");
+        }
+        Ok(())
     }
 
     /// Marks a new validator's folder.
@@ -262,5 +274,21 @@ mod tests {
             assert!(folder.claim_data(&second).is_err(), "it took another venue's data");
             folder.claim_data(&first).unwrap();
         }
+    }
+
+    #[test]
+    fn and_if_its_stamp_is_gone() {
+        let [first, second] = [1000, 2000].map(|slot_ms| Stage::new(|it| it.terms.slot_ms = slot_ms).venue);
+        let place = tempfile::tempdir().unwrap();
+        let folder = Folder(place.path().into());
+        for _ in 0..2 {
+            folder.claim_data(&first).unwrap();
+            fs::remove_dir_all(folder.data()).unwrap();
+            fs::create_dir_all(folder.data().join("ledger")).unwrap();
+            assert!(folder.claim_data(&second).is_err(), "it took another venue's data");
+        }
+        // With the data moved away, the keys may serve a new venue.
+        fs::remove_dir_all(folder.data()).unwrap();
+        folder.claim_data(&second).unwrap();
     }
 }
