@@ -23,6 +23,9 @@ colleague has answered, or more have kept running than can be corrupt, or its op
 `a_quorum_with_old_disks_waits_though_nobody_who_knows_better_is_up` was expected to fail, and `one_colleagues_word_does_not_end_that_wait_and_the_last_validators_or_the_operators_does` is new.
 Five tests that restart three validators with the fourth dead asked for the opposite, and now give that word. So does `old_disks.py`, in the step before the backups are put back.
 
+The file was removed only if it had been there at the start. If the missing validator came back before the restart, it stayed, and vouched for whatever disk the next start had.
+A validator that votes now removes it whenever it was made: `a_word_that_was_not_needed_does_not_outlast_the_outage`.
+
 If every honest validator that had a block has lost it, none can know. Only the followers' certificates help then. A copy of the folder from before its first start has `founding` in it.
 
 A node also counted from the moment that its link was up, a little before its certificate came. It now counts once it has shown one, or after 3 s, as a node with an empty disk has none:

@@ -166,7 +166,7 @@ impl Server {
             founding: self.folder.is_founding(),
             vouched: self.folder.is_vouched_for(),
         };
-        let (mut is_founding, mut is_vouched_for) = (config.founding, config.vouched);
+        let mut is_founding = config.founding;
         let mut process =
             qm_validator::Process::start(venue, &self.secrets, &self.folder.data(), config, self.settings)?;
         loop {
@@ -174,7 +174,8 @@ impl Server {
             if height > 0 && std::mem::take(&mut is_founding) {
                 self.folder.end_founding()?;
             }
-            if standing.is_voting && std::mem::take(&mut is_vouched_for) {
+            // Also a word that was given since the start and never needed. The next start may be from a backup.
+            if standing.is_voting && self.folder.is_vouched_for() {
                 self.folder.end_vouching()?;
             }
             let readings = [
@@ -234,4 +235,45 @@ pub fn allow_many_sockets() {
     use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
     let limit = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+}
+
+#[cfg(test)]
+mod tests {
+    use qm_ledger::testing::Stage;
+
+    use super::*;
+
+    /// The missing validator came back before this one had been restarted.
+    #[tokio::test]
+    async fn a_word_that_was_not_needed_does_not_outlast_the_outage() {
+        let port = 10_000 + std::process::id() % 400 * 2;
+        let stage = Stage::new(|it| it.validators = (0..4).map(|nth| format!("127.0.78.{}:{port}", 1 + nth)).collect());
+        let place = tempfile::tempdir().unwrap();
+        let folder = |index: usize| Folder(place.path().join(index.to_string()));
+        let run = |index| {
+            let (folder, secrets, venue) = (folder(index), stage.keyring.validator(index), stage.venue.clone());
+            std::fs::create_dir(&folder.0).unwrap();
+            folder.configure(&Config::default()).and_then(|()| folder.allow_founding()).unwrap();
+            let settings = Settings::new(secrets.identity.clone(), &venue, Recipient::Validator);
+            Server { settings, folder, config: Config::default(), venue, secrets }.run_validator()
+        };
+        let [a, b, c, d] = [0, 1, 2, 3].map(run);
+        let validators = async { tokio::try_join!(a, b, c, d) };
+        let pause = || tokio::time::sleep(Duration::from_millis(50));
+        let operator = async {
+            while folder(0).is_founding() {
+                pause().await;
+            }
+            std::fs::write(folder(0).0.join("vouched"), "").unwrap();
+            while folder(0).is_vouched_for() {
+                pause().await;
+            }
+        };
+        tokio::select! {
+            ended = validators => panic!("{ended:?}"),
+            done = tokio::time::timeout(Duration::from_secs(120), operator) => {
+                assert!(done.is_ok(), "the word is left for the next start");
+            }
+        }
+    }
 }
