@@ -19,6 +19,8 @@ So only disks count now, and to ask the validators takes `--no-other-copy` (`one
 To ask only for a halted ledger would not do: a later halt can void more.
 
 A copy without `consensus/`, where the last blocks are, counted among the three too, and then one in which that was empty or damaged. It now counts only if a quorum's votes for a block can be read there.
+So did one with a gap before those votes, from one bad block or a damaged `ledger/`, which was read only up to the gap. It now counts only if some copy reaches them: `a_copy_with_a_gap_does_not_pass_for_one_that_ends_there`.
+One that lacks only its very last block looks as it does after a power cut, and is borne as the one older copy.
 
 **Not chosen.** The newest state on a node's disk is no test: it is written before the vote, and may never become final.
 

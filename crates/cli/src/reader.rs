@@ -1,6 +1,6 @@
 //! The ledger as it stands now, for a command that acts on it. Every block is checked from the genesis file.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,7 +30,7 @@ pub struct Reader {
     pub ledger: Ledger,
     /// The validators had no new block, or it was read from a copy.
     pub is_stalled: bool,
-    /// How many different copies were read that have every block that their validators had signed.
+    /// How many different copies were read whose validators had signed no block beyond this ledger.
     pub whole_copies: usize,
     /// `None` for a copy.
     observer: Option<Shell<Note>>,
@@ -78,16 +78,19 @@ impl Reader {
     /// Reads the copy of a validator's data folder that is furthest on. With none, it asks the validators, who may have
     /// stalled.
     pub async fn open(venue: &Arc<Venue>, via: Via, copies: &[PathBuf]) -> Result<Self> {
-        let (mut on_disk, mut whole) = (Vec::new(), BTreeSet::new());
+        let (mut on_disk, mut tips) = (Vec::new(), BTreeMap::new());
         for data in copies {
             let read = qm_validator::read_copy(venue, data);
-            let (ledger, is_whole) = read.with_context(|| format!("cannot read {}", data.display()))?;
+            let (ledger, tip) = read.with_context(|| format!("cannot read {}", data.display()))?;
             ensure!(ledger.height() > 0, "{} holds no block of this venue's ledger", data.display());
             on_disk.push(ledger);
-            whole.extend(is_whole.then(|| std::fs::canonicalize(data)).transpose()?);
+            tips.insert(std::fs::canonicalize(data)?, tip);
         }
         match on_disk.into_iter().max_by_key(Ledger::height) {
-            Some(ledger) => Ok(Self { ledger, is_stalled: true, whole_copies: whole.len(), observer: None }),
+            Some(ledger) => {
+                let whole_copies = tips.into_values().flatten().filter(|&tip| tip <= ledger.height()).count();
+                Ok(Self { ledger, is_stalled: true, whole_copies, observer: None })
+            }
             None => Self::connect_even_if_stalled(venue, via).await.context("without validators, give --ledger"),
         }
     }

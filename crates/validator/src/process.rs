@@ -130,15 +130,16 @@ pub fn read_ledger(venue: &Arc<Venue>, folder: &Path) -> io::Result<Ledger> {
     read_copy(venue, folder).map(|(ledger, _)| ledger)
 }
 
-/// The same, and whether `consensus/` can be read and has a final block. Otherwise the last blocks may be missing.
-pub fn read_copy(venue: &Arc<Venue>, folder: &Path) -> io::Result<(Ledger, bool)> {
+/// The same, and the height up to which this validator may have signed, if `consensus/` can be read and says so. In a
+/// damaged folder the ledger can end before that.
+pub fn read_copy(venue: &Arc<Venue>, folder: &Path) -> io::Result<(Ledger, Option<u64>)> {
     let certified = Archive::open(Arc::new(FolderDisk::inspect(&folder.join(LEDGER))?), Config::default())?;
     let (mut ledger, _) = reload(venue, &certified)?;
     let last = consensus::final_blocks_after::<Block>(venue, &folder.join(CONSENSUS), PARTITION, ledger.height())?;
-    for block in last.iter().flatten() {
+    for block in last.iter().flat_map(|kept| &kept.blocks) {
         ledger.apply(block);
     }
-    Ok((ledger, last.is_some()))
+    Ok((ledger, last.map(|kept| kept.tip)))
 }
 
 /// Runs a validator on this thread, for as long as it can.

@@ -58,7 +58,7 @@ impl Cluster {
     /// Tests that run at once take different `lane`s, so that they look for free ports in different places.
     fn new(lane: u16) -> Self {
         let is_free = |port: u16| TcpListener::bind(("127.0.0.1", port)).is_ok();
-        let bases = (0..200).map(|step| 11_000 + (std::process::id() as u16 % 150 + step) % 150 * 32 + lane * 8);
+        let bases = (0..200).map(|step| 11_000 + (std::process::id() as u16 % 120 + step) % 120 * 40 + lane * 8);
         let base = bases.into_iter().find(|&base| (base..base + 8).all(is_free)).unwrap();
         let addresses = (0..4).map(|index| format!("127.0.0.1:{}", base + 2 * index)).collect();
         let Stage { venue, keyring, .. } = Stage::new(|blueprint| {
@@ -76,6 +76,11 @@ impl Cluster {
             prices: 0,
             recover: false,
         }
+    }
+
+    fn references(&self, asset: u8) -> Transaction {
+        let references = References { from: Slot(0), prices: vec![(Asset(asset), Price(100))] };
+        Transaction::References(self.keyring.price_source().identity.sign(&self.venue.id, references))
     }
 
     fn folder(&self, index: usize) -> PathBuf {
@@ -106,9 +111,7 @@ impl Cluster {
     /// Gives a transaction to this validator alone, so it has to lead, and reads its whole chain until that is there.
     async fn transact_through(&mut self, index: usize) -> Certificate {
         self.prices += 1;
-        let references = References { from: Slot(0), prices: vec![(Asset(self.prices), Price(100))] };
-        let transaction =
-            Transaction::References(self.keyring.price_source().identity.sign(&self.venue.id, references));
+        let transaction = self.references(self.prices);
         let reader = Reader(self.venue.genesis.validators[index].clone(), Some(transaction.clone()));
         let mut reader =
             Shell::start(reader, Settings::new(SigningKey::from_seed(&[9; 32]), &self.venue, Recipient::Reader))
@@ -219,7 +222,7 @@ async fn a_block_that_anybody_has_been_shown_is_on_the_disk_of_each_of_its_signe
         let certified = read().height();
 
         fs::rename(own.join("consensus"), folder.join("consensus")).unwrap();
-        let (ledger, is_whole) = (read(), || qm_validator::read_copy(&cluster.venue, folder).unwrap().1);
+        let (ledger, is_whole) = (read(), || qm_validator::read_copy(&cluster.venue, folder).unwrap().1.is_some());
         assert!(is_whole());
         assert!(ledger.height() >= shown.header.height, "validator{} has {} blocks", signer.0, ledger.height());
         assert!(ledger.height() > shown.header.height || ledger.head() == shown.header.digest());
@@ -228,6 +231,35 @@ async fn a_block_that_anybody_has_been_shown_is_on_the_disk_of_each_of_its_signe
         assert_eq!(read().height(), certified);
         assert!(!is_whole());
     }
+}
+
+/// Its `ledger/` is lost, and so is one early block in `consensus/`, which is otherwise whole.
+#[tokio::test]
+async fn a_copy_with_a_gap_does_not_pass_for_one_that_ends_there() {
+    let mut cluster = Cluster::new(4);
+    (0..4).for_each(|index| cluster.start(index));
+    for _ in 0..2 {
+        cluster.transact_through(0).await;
+    }
+    let shown = cluster.transact_through(0).await;
+    for index in 0..4 {
+        cluster.kill(index).await;
+    }
+    let (own, copy) = (cluster.folder(shown.signatures[0].0.0.into()), tempfile::tempdir().unwrap());
+    fs::create_dir(copy.path().join("ledger")).unwrap();
+    fs::rename(own.join("consensus"), copy.path().join("consensus")).unwrap();
+    let first = qm_primitives::encode(&cluster.references(1));
+    let list = |folder: PathBuf| fs::read_dir(folder).into_iter().flatten().map(|entry| entry.unwrap().path());
+    for file in list(copy.path().join("consensus")).flat_map(list) {
+        let mut bytes = fs::read(&file).unwrap();
+        if let Some(at) = bytes.windows(first.len()).position(|it| it == first) {
+            bytes[at] ^= 1;
+            fs::write(file, bytes).unwrap();
+        }
+    }
+    let (ledger, tip) = qm_validator::read_copy(&cluster.venue, copy.path()).unwrap();
+    assert!(ledger.height() < shown.header.height);
+    assert!(tip.is_none_or(|tip| tip >= shown.header.height), "it passes for whole");
 }
 
 #[tokio::test]

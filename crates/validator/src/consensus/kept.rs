@@ -20,14 +20,21 @@ use qm_protocol::Venue;
 use super::storage::{Partitions, failed};
 use super::{Entry, Hash, Payload, Runtime, Scheme, Stopped, VOTE_LABEL, namespace, participants};
 
-/// The blocks after `height` that a quorum's votes show to be final, oldest first. `None` if the files are damaged, or
-/// have no such votes for any block.
+/// What a validator's files have after some height.
+pub(crate) struct Kept<B> {
+    /// Those that follow on from there and that a quorum's votes show to be final, oldest first.
+    pub blocks: Vec<Arc<B>>,
+    /// The last block that it may have signed. That is beyond those if one in between is missing or damaged.
+    pub tip: u64,
+}
+
+/// `None` if the files cannot be opened, or have no quorum's votes for any block.
 pub(crate) fn final_blocks_after<B: Payload>(
     venue: &Venue,
     folder: &Path,
     partition: &str,
     height: u64,
-) -> io::Result<Option<Vec<Arc<B>>>> {
+) -> io::Result<Option<Kept<B>>> {
     let keys = participants(venue.genesis.validators.iter().map(|it| &it.key)).map_err(io::Error::other)?;
     let (scheme, partitions) = (Scheme::verifier(&namespace(VOTE_LABEL, &venue.id), keys), Partitions::new(partition));
     // commonware repairs what it opens, and the folder must be left as it is.
@@ -62,17 +69,19 @@ async fn read<E: Runtime, B: Payload>(
     scheme: &Scheme,
     partitions: &Partitions,
     after: u64,
-) -> Result<Option<Vec<Arc<B>>>, Stopped> {
+) -> Result<Option<Kept<B>>, Stopped> {
     let validators = scheme.participants().len();
     let finalizations = context.child("finalizations");
     let finalizations =
         partitions.archive::<_, Finalization<Scheme, Hash>>(finalizations, "finalizations", validators).await?;
     let entries = partitions.archive::<_, Entry<B>>(context.child("blocks"), "blocks", ()).await?;
-    let (Some(tip), Some(_)) = (finalizations.last_index(), entries.last_index()) else { return Ok(None) };
-    let tip = finalizations.get(Identifier::Index(tip)).await.map_err(failed)?;
-    if !tip.is_some_and(|it| it.verify(&mut context, scheme, &Sequential)) {
+    let (Some(tip), Some(last_entry)) = (finalizations.last_index(), entries.last_index()) else { return Ok(None) };
+    let votes = finalizations.get(Identifier::Index(tip)).await.map_err(failed)?;
+    if !votes.is_some_and(|it| it.verify(&mut context, scheme, &Sequential)) {
         return Ok(None);
     }
+    // A power cut can come between the writes of the votes and of their block, which it has then not signed.
+    let tip = tip - u64::from(last_entry + 1 == tip);
     let last = entries.next_gap(after + 1).0.unwrap_or(after);
 
     // A block is final if a finalization names it, or it is the parent of one that is final.
@@ -91,5 +100,5 @@ async fn read<E: Runtime, B: Payload>(
             None => newest_first.clear(),
         }
     }
-    Ok(Some(newest_first.into_iter().rev().collect()))
+    Ok(Some(Kept { blocks: newest_first.into_iter().rev().collect(), tip }))
 }
