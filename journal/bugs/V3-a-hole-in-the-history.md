@@ -20,3 +20,4 @@ if nothing else has helped for 3 s. A validator offers its newest snapshot first
 
 **Cost.** Those 3 s. At least 256 blocks are kept before the newest snapshot, whatever `keep_gb` says.
 If the only colleague that is ahead has itself just come back from an empty disk, and has fewer blocks than that, its `ledger/` must be copied to the others by hand.
+`so_it_does_if_that_colleague_has_only_just_jumped_itself` is expected to fail.

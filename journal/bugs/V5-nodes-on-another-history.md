@@ -28,5 +28,6 @@ It costs the state's format again, and up to 4 KB of it and of the mark.
 **What is left.** The mark can be one write behind what the node has signed. A node with an empty disk has none. A long second history that every seat has signed on still hides itself after 256 more such runs, or if it has results for the
 very slots that were lost, which takes two validators and three nodes that sign for both at once. `nor_if_all_who_signed_in_the_lost_blocks_have_traded_on_that` is the second kind, and is expected to fail.
 
-**Why that has no fix.** To that node it looks just like the true ledger, met with an old disk of its own, on which it must go on. To tell them apart, a checkpoint would have to bear out whichever block of the past any
+**Why no checkpoint can mend that.** To that node it looks just like the true ledger, met with an old disk of its own, on which it must go on. To tell them apart, a checkpoint would have to bear out whichever block of the past any
 node may have stopped at, with no help from blocks that are pruned. A state of bounded size cannot hold that much.
+A proof from outside it could: the state would commit to all milestones in a hash tree, and validators would keep them all and show a node the path from its mark. That was not tried.

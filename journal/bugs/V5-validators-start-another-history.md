@@ -27,6 +27,8 @@ The file was removed only if it had been there at the start. If the missing vali
 A validator that votes now removes it whenever it was made: `a_word_that_was_not_needed_does_not_outlast_the_outage`.
 
 If every honest validator that had a block has lost it, none can know. Only the followers' certificates help then. A copy of the folder from before its first start has `founding` in it.
+That, a wrong word, and certificates that come too late to set it right, are expected to fail: `so_it_does_if_its_backups_are_from_before_the_first_block`, `so_it_does_if_its_operators_vouch_for_backups` and
+`so_it_does_if_their_certificates_are_over_three_seconds_late`.
 
 A node also counted from the moment that its link was up, a little before its certificate came. It now counts once it has shown one, or after 3 s, as a node with an empty disk has none:
 `it_waits_for_what_those_nodes_have_to_show`, which was expected to fail.

@@ -259,6 +259,27 @@ fn so_it_does_if_that_colleague_has_pruned_the_blocks() {
     assert_eq!(bench.core(0).ledger().height(), height, "it never caught up");
 }
 
+/// A known issue. It looks just like the hostile one below.
+#[test]
+#[should_panic(expected = "it never caught up")]
+fn so_it_does_if_that_colleague_has_only_just_jumped_itself() {
+    let mut bench = bench(None);
+    let empty = |bench: &mut Bench, index: usize| {
+        bench.seats[index].disk = MemoryDisk::default();
+        bench.skip_to_tip(index);
+        bench.start(index);
+    };
+    bench.run_until(|bench| bench.chain.len() > 2048 + 20);
+    bench.kill(3);
+    empty(&mut bench, 3);
+    bench.run(2 * SECOND);
+    assert!(bench.core(3).ledger().height() > 2048);
+    (0..3).for_each(|index| bench.kill(index));
+    empty(&mut bench, 0);
+    bench.run(30 * SECOND);
+    assert!(bench.core(0).ledger().height() > 2048, "it never caught up");
+}
+
 /// It may be alone in having the certificates of the last blocks before it.
 #[test]
 fn one_colleagues_latest_snapshot_is_never_taken_however_often_it_is_offered() {
@@ -310,6 +331,17 @@ fn a_quorum_whose_disks_may_be_old_waits_for_the_other_validator_or_for_three_no
 /// A node's certificate comes a little after its link is up.
 #[test]
 fn it_waits_for_what_those_nodes_have_to_show() {
+    assert_waits_for_certificates(100 * MS);
+}
+
+/// A known issue. A node with an empty disk shows nothing, and is not waited for.
+#[test]
+#[should_panic(expected = "a quorum went on from old disks")]
+fn so_it_does_if_their_certificates_are_over_three_seconds_late() {
+    assert_waits_for_certificates(4 * SECOND);
+}
+
+fn assert_waits_for_certificates(late_by: Duration) {
     let mut lost = Bench::new(&Stage::opened(), Config::default());
     follow(&mut lost, GUEST, 0, 1);
     lost.run(3 * SECOND);
@@ -319,7 +351,7 @@ fn it_waits_for_what_those_nodes_have_to_show() {
     assert!(!makes_blocks(&mut bench));
     let (height, nodes) = (bench.chain.len(), [0, 1, 2].map(qm_ledger::testing::node).map(Peer::Node));
     nodes.into_iter().for_each(|node| bench.link(node, true));
-    bench.run(100 * MS);
+    bench.run(late_by);
     for node in nodes {
         bench.send(node, 0..3, Message::Ledger(LedgerMessage::Seen(last.certificate.clone())));
     }

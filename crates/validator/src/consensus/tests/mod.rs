@@ -667,6 +667,35 @@ fn validators_with_empty_disks_never_found_the_chain_again() {
 /// ones do before the venue opens, or once three nodes are linked that know no better.
 #[test]
 fn a_quorum_with_old_disks_waits_though_nobody_who_knows_better_is_up() {
+    assert_old_disks_wait(false);
+}
+
+/// A known issue. Nothing that they can read or hear contradicts that word.
+#[test]
+#[should_panic(expected = "a quorum went on from old disks")]
+fn so_it_does_if_its_operators_vouch_for_backups() {
+    assert_old_disks_wait(true);
+}
+
+/// A known issue. To these three it looks just like the first start.
+#[test]
+#[should_panic(expected = "they founded the chain again")]
+fn so_it_does_if_its_backups_are_from_before_the_first_block() {
+    with_venue(|mut venue| async move {
+        for index in 0..4 {
+            venue.kill(index).await;
+        }
+        // The chain is forgotten, so that the cores take the second.
+        *venue.record.lock() = Record::default();
+        for index in 0..3 {
+            let config = Config { founding: true, ..venue.place(index, &format!("host{index}"), "empty") };
+            venue.running[index] = Some(venue.launch(index, config));
+        }
+        assert_eq!(venue.blocks_in(5 * SECOND).await, 0, "they founded the chain again");
+    });
+}
+
+fn assert_old_disks_wait(vouched: bool) {
     with_venue(|mut venue| async move {
         for index in 0..3 {
             venue.kill(index).await;
@@ -677,6 +706,7 @@ fn a_quorum_with_old_disks_waits_though_nobody_who_knows_better_is_up() {
             venue.kill(index).await;
         }
         let asked = venue.record.lock().asked;
+        venue.vouched = vouched;
         (0..3).for_each(|index| venue.boot(index, "first"));
         venue.blocks_in(10 * SECOND).await;
         assert_eq!(venue.record.lock().asked, asked, "a quorum went on from old disks");
