@@ -11,7 +11,7 @@
 | 5 | `has_run_tampered` | not reached | Asked of a triple's unfinished run too, it now passes `--tampered 158`, for which it was narrowed. No more schedules were tried, so it stays |
 | 6 | an offender must have had the chance | wrong before, and now too wide | A plan to lie is no lie if no job ran. Without the three slots and the two nodes, 109 of 111 plain schedules pass. In 18 and 64 every slot of the fault was refused. The right check would record each false message, and was not reached |
 | 7 | a node that quits every job | wrong before, and open | An honest node with short gaps misses 15 runs too, and must lose nothing. What is left has `a_node_that_quits_every_run_pays_in_the_end_though_it_rests` |
-| 8 | a gap of just twelve beats | **strict** | The 5 ms are back |
+| 8 | a gap of just twelve beats | **strict** | Ending the gap at the very close was tried, and failed once the schedules were redrawn: the receipt races with the seal, and the gap is 11.5 s against a tolerance of 10. The test now has both ends, and at the close allows a fine only in a seal that lacks the receipt |
 | 9 | a run of 4.8 s | open | It is given up at 4.6 s, to save the next slot. `a_run_that_would_end_just_before_its_deadline_keeps_its_slot` is expected to fail |
 | 10 | an overloaded venue | wrong before, and **strict** | 24 runs of 1.3 s do not fit in 28 s, so it cannot refuse nothing. It must now serve as many as `least_run_ms` leaves time for: 15, and not 12 |
 | 11 | a squanderer among three | wrong before | Asked for slot 31 again, it fails: the first result is in 34. The stock of 24 has run out when five are back in slot 29, and a corrupt member may hold up a making for five slots. So 31 is the luck of the first crew. The promise is 30 s, which `trading_resumes` asks of this run |

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use qm_client::{Report, Settled};
 use qm_market::{Outcome, Slot, Status};
+use qm_primitives::NodeId;
 use qm_protocol::{Refusal, Verdict};
 use qm_sim::adversary::{Misbehaviour, Tampering};
 use qm_sim::{Costs, Demand, Harm, Leftovers, Plan, Record, Role, simulate};
@@ -141,14 +142,20 @@ fn a_gap_that_costs_more_than_a_tenth() {
     is_caught_by("silence costs only so much", &gap, |record| record.slashings[0].amount += 1);
 }
 
-/// The node misses twelve beats, or eleven. The ledger's stall takes three from a gap of fifteen slots.
+/// The node misses twelve beats, or eleven. The ledger's stall takes three from a gap of fifteen slots. A node that wakes
+/// at the very close of the twelfth races with that seal, and pays only if it loses.
 #[test]
 fn a_gap_of_just_twelve_beats_that_is_not_fined() {
     let gap = |end_ms| Plan { stock_slots: 12, ..plan() }.with(500..end_ms, Role::nodes([2]), Harm::Pause);
     let stalled = |end_ms| gap(end_ms).with(4500..8100, [0, 1].map(Role::Validator), Harm::Pause);
-    for (long, short) in [(gap(13_000), gap(12_000)), (stalled(16_000), stalled(15_000))] {
-        is_caught_by("an offender loses its bond", &long, |record| record.slashings.clear());
-        assert_eq!(crate::keeps_its_promises(&short).slashings, []);
+    for (until, twelfth) in [(&gap as &dyn Fn(u64) -> Plan, Slot(12)), (&stalled, Slot(15))] {
+        let close_ms = twelfth.0 * 1000;
+        is_caught_by("an offender loses its bond", &until(close_ms + 1000), |record| record.slashings.clear());
+        assert_eq!(crate::keeps_its_promises(&until(close_ms - 5)).slashings, []);
+
+        let raced = crate::keeps_its_promises(&until(close_ms));
+        let has_lost = !raced.slots[&twelfth].receipts.contains(NodeId::new(2).expect("there are seven seats"));
+        assert!(raced.slashings.iter().all(|it| has_lost && it.slot == twelfth), "{:?}", raced.slashings);
     }
 }
 
