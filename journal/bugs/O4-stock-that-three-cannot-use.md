@@ -25,3 +25,6 @@ Both are true reports of what was hidden before. The run was cut off in its last
 **What is left.** Three nodes cannot join anything, so four can always fail too soon. `three_nodes_can_use_the_whole_stock_soon_after_two_of_them_were_away` leaves five seconds, in which twelve tapes would have to be joined.
 With eight at once they served three slots, and makings already took over three seconds, so no wider window was tried. It is expected to fail.
 And while the stock is short, a node that lately went away is kept out of makings, and next to nothing is joined. So after three nodes have been alone, the stock is first made up by five, and only then joined.
+
+One node that spoils every making, and is not convicted, keeps an honest one out too: after two failed crews only crews of five are tried, and they join nobody. That node's `/health` then fails, and `StockLow` stands, for as long as it lasts.
+Both are true, but the upgrade's `status --check` waits on them. `one_node_that_spoils_makings_keeps_no_other_from_the_stock` is expected to fail. To let the other two join in turn was not tried: the spoiler would waste an opening of each item.

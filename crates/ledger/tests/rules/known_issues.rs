@@ -1,4 +1,4 @@
-//! Open bugs in what costs a bond. Each test asks for what is promised, and is expected to fail. The README lists them.
+//! Open bugs in the rules. Each test asks for what is promised, and is expected to fail. The README lists them.
 
 use std::time::Duration;
 
@@ -114,4 +114,28 @@ fn a_dead_node_pays_though_the_ledger_has_an_outage_every_few_tolerances() {
         stage.slots(7);
     }
     assert_is_fined(&stage);
+}
+
+/// H2c, what is left. A member that gives up ends its triple's job at once, before the others have waited long enough to speak.
+#[test]
+#[should_panic(expected = "the next triple holds the saboteur")]
+fn a_saboteur_among_four_cannot_pass_its_blame_by_giving_up() {
+    let (mut stage, run, [saboteur, victim, _]) = scheduling::held_triple();
+    stage.block(vec![stage.says(FIRST, node(saboteur), Says::Failed(run, Failure::Spoilt(nodes([victim]))))]);
+    stage.until(|ledger| ledger.job(run).is_none());
+    let next = next_job(&mut stage, is_run).job.crew.members;
+    assert!(!next.contains(node(saboteur)), "the next triple holds the saboteur");
+}
+
+/// O4, what is left. Once two crews have failed only crews of five are tried, and those leave out an honest node too.
+#[test]
+#[should_panic(expected = "has joined under half of the stock")]
+fn one_node_that_spoils_makings_keeps_no_other_from_the_stock() {
+    let mut stage = Stage::new(|it| (it.terms.opening_stock_slots, it.terms.stock_slots) = (30, 30)).open();
+    stage.spoilers = nodes([6]);
+    stage.slots(100);
+    let joined_by = |nodes| stage.ledger.stock_joined_by(nodes).slots();
+    for seat in 0..6 {
+        assert!(2 * joined_by(nodes([seat])) >= joined_by(NodeSet::EMPTY), "{seat} has joined under half of the stock");
+    }
 }
