@@ -9,4 +9,7 @@ It waits that long because a liar may have told three others the truth, and it c
 
 **Cost.** None in a healthy slot. A liar that deceives one member while the rest are slow can end a run of five, as it always could by giving up. One that signs a wrong header and keeps its shares back still holds the run for the whole allowance, like any node that is silent.
 
-**Test.** `a_lie_among_just_five_is_reported_at_once_and_costs_no_slot`, which refuses three slots without the fix.
+**Test.** `a_lie_among_just_five_is_reported_at_once_and_a_triple_serves_its_slot`. Its plan refused three slots without the fix, and none with it.
+
+**Since C4 made runs longer** that plan refuses slot 8, so `a_lie_among_just_five_is_reported_at_once_and_costs_no_slot` is now expected to fail, as a case of [K5](K5-machines-with-no-slack.md). The triple still takes over in 342 ms.
+But it starts a run only every 1.3 s, and its first two attempts take 4.0 and 3.8 s as they share their machines. By that measure slot 8 has too little time, though slot 9 then takes 2.4 s. No better measure has been tried.
