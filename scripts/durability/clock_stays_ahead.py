@@ -2,6 +2,7 @@
 believed: from before the first block, while the venue runs, and over a restart. Each time an order must fill within 30 s of their
 being put right."""
 import json
+import re
 import subprocess
 import sys
 import time
@@ -47,6 +48,8 @@ with Venue(*sys.argv[1:3], terms="stock_slots = 10\nslot_ms = 1000") as venue:
 
     slashings = json.loads(venue.must("status", "--json"))["slashings"]
     say("slashings:", slashings, "health:", {name: venue.health(name) for name in ALL})
+    sealed = venue.gauge("node0", "next_seal")
     audit = venue.command("audit", "--genesis", "genesis.json", timeout=300)
     say(f"`audit` exits with {audit.returncode}:\n{audit.stdout}{audit.stderr}")
     assert not slashings and not audit.returncode
+    assert int(re.search(r"^covered +slots 0 to (\d+)$", audit.stdout, re.M)[1]) >= sealed - 3

@@ -68,6 +68,28 @@ impl Pace {
     }
 }
 
+/// Whether a reader has been at the ledger's tip. Until then, even the schedule that it has may be an old one.
+pub struct Tip {
+    pace: Pace,
+    began: Time,
+    started: Instant,
+    height: u64,
+    pub is_reached: bool,
+}
+
+impl Tip {
+    pub fn new() -> Self {
+        Self { pace: Pace::default(), began: Time::now(), started: Instant::now(), height: 0, is_reached: false }
+    }
+
+    /// Takes the ledger after each block.
+    pub fn see(&mut self, ledger: &Ledger) {
+        if std::mem::replace(&mut self.height, ledger.height()) < ledger.height() {
+            self.is_reached |= self.pace.has_caught_up(ledger.time(), self.started.elapsed(), self.began);
+        }
+    }
+}
+
 impl Reader {
     /// Has read nothing yet.
     pub fn start(venue: &Arc<Venue>, via: Via, meter: &Meter) -> Result<Self> {
@@ -103,12 +125,10 @@ impl Reader {
 
     /// The same, or as far as the validators have got.
     pub async fn connect_even_if_stalled(venue: &Arc<Venue>, via: Via) -> Result<Self> {
-        let (mut reader, began) = (Self::start(venue, via, &Meter::default())?, Time::now());
-        let (started, mut pace, mut height) = (Instant::now(), Pace::default(), 0);
+        let (mut reader, mut tip) = (Self::start(venue, via, &Meter::default())?, Tip::new());
         let at_tip = |it: &Ledger, _| {
-            let is_new = std::mem::replace(&mut height, it.height()) < it.height();
-            let has_caught_up = is_new && pace.has_caught_up(it.time(), started.elapsed(), began);
-            has_caught_up.then_some(()).ok_or(format!("reading the ledger: block {}", it.height()))
+            tip.see(it);
+            tip.is_reached.then_some(()).ok_or(format!("reading the ledger: block {}", it.height()))
         };
         reader.watch(at_tip).await?;
         let addresses = Vec::from_iter(venue.genesis.validators.iter().map(|it| it.address.as_str())).join(", ");

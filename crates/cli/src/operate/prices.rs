@@ -23,7 +23,7 @@ use tracing::{info, warn};
 use super::unsigned::{Moment, Unsigned};
 use crate::folder::{Folder, read_text};
 use crate::gauges::Gauges;
-use crate::reader::Reader;
+use crate::reader::{Reader, Tip};
 
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// While the ledger is down, newer prices replace older ones here, and do not pile up behind it.
@@ -45,6 +45,7 @@ struct Source {
     key: SigningKey,
     listing: Listing,
     reader: Reader,
+    tip: Tip,
     unsigned: Unsigned,
     pending: BTreeMap<Digest, (Slot, Vec<Asset>)>,
     /// For each asset, the last slot whose price the ledger took.
@@ -67,6 +68,7 @@ impl Prices {
             key,
             listing: Listing::of(&venue.genesis),
             reader: Reader::start(&venue, folder.config()?.via, &meter)?,
+            tip: Tip::new(),
             unsigned: Unsigned::default(),
             pending: BTreeMap::new(),
             taken: BTreeMap::new(),
@@ -80,8 +82,9 @@ impl Prices {
                     Some((line, read)) => source.read(&line, read),
                     None => has_ended = true,
                 },
-                ended = source.reader.step() => if let Some((id, rejection)) = ended? {
-                    source.note_answer(id, rejection);
+                ended = source.reader.step() => match ended? {
+                    Some((id, rejection)) => source.note_answer(id, rejection),
+                    None => source.tip.see(&source.reader.ledger),
                 },
                 _ = looks.tick() => {
                     source.sign().await?;
@@ -116,7 +119,7 @@ impl Source {
             self.failures += 1;
             warn!(assets = dropped, "prices are too old for any slot that can still be signed for");
         }
-        if self.pending.len() >= MAX_PENDING {
+        if self.pending.len() >= MAX_PENDING || !self.tip.is_reached {
             return Ok(());
         }
         let Some(references) = self.unsigned.take_due(schedule, now) else { return Ok(()) };
