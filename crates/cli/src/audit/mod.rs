@@ -161,7 +161,9 @@ impl Audit {
             let venue = trusted.context("give --genesis")?;
             let source = live_source(&venue, Default::default(), self.archive.as_deref(), &Meter::default())?;
             let reader = Handle::current().block_on(Reader::connect_even_if_stalled(&venue, Default::default()));
-            return Ok((venue, source, reader.ok().map(|it| (it.ledger.time(), it.ledger.set_back()))));
+            let archived = || last_date(&venue, &Record::open(self.archive.as_deref()?).ok()?);
+            let latest = reader.ok().map(|it| (it.ledger.time(), it.ledger.set_back())).or_else(archived);
+            return Ok((venue, source, latest));
         };
         ensure!(self.archive.is_none(), "--archive backs a running venue: give it or {location}, and not both");
         let record = Record::open(location)?;
@@ -174,14 +176,18 @@ impl Audit {
                     .with_context(|| format!("cannot use the genesis file in {location}"))?
             }
         };
-        let latest =
-            record.tip().ok().flatten().and_then(|block| block.verify(&venue).ok().map(|it| (it.time, it.set_back)));
-        Ok((venue.clone(), Box::new(RecordSource::new(venue, record)?), latest))
+        // Without its last block, nobody knows what the steady time is. So it is read to its end.
+        let latest = last_date(&venue, &record).unwrap_or((Time(u64::MAX), SetBack(0)));
+        Ok((venue.clone(), Box::new(RecordSource::new(venue, record)?), Some(latest)))
     }
 }
 
 /// A block's time, and how far that has been set back.
 type Dated = (Time, SetBack);
+
+fn last_date(venue: &Venue, record: &Record) -> Option<Dated> {
+    record.tip().ok()??.verify(venue).ok().map(|header| (header.time, header.set_back))
+}
 
 /// An auditor checks proofs, so its circuit must be the founder's too.
 fn read_venue(path: &Path) -> Result<Arc<Venue>> {
