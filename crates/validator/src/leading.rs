@@ -40,6 +40,7 @@ pub(crate) struct Turn {
     transactions: BTreeSet<Digest>,
     seals: Vec<Slot>,
     results: Vec<JobId>,
+    sets_back: bool,
 }
 
 /// Another leader's block, on which this validator has not made up its mind.
@@ -70,6 +71,7 @@ impl Turn {
             transactions: ancestors.iter().flat_map(|block| pooled_ids(block)).collect(),
             seals: ancestors.iter().flat_map(|block| seals(block)).map(|seal| seal.slot).collect(),
             results: ancestors.iter().flat_map(|block| results(block)).map(|result| result.claim.attempt).collect(),
+            sets_back: ancestors.iter().any(|block| block.sets_back()),
         }
     }
 }
@@ -93,7 +95,7 @@ impl Validator {
         if self.seal_at(&turn).is_some_and(|at| at <= now) {
             transactions.push(Transaction::Seal(self.sealing.seal(self.venue.table_layout())));
         }
-        if self.clock.wants_set_back() && !turn.transactions.contains(&Transaction::SetBack.id()) {
+        if self.clock.wants_set_back() && !turn.sets_back {
             transactions = vec![Transaction::SetBack];
         }
         let block = Arc::new(Block { time: now, transactions });

@@ -339,3 +339,12 @@ fn a_corrupt_leader_cannot_choose_the_time_that_it_is_set_back_to() {
         assert_eq!(bench.forge_block(block, |_| {}), passes);
     }
 }
+
+/// While blocks are executed a few turns late, one of its own is among every other leader's ancestors.
+#[test]
+fn a_corrupt_leader_cannot_put_a_set_back_off_with_one_that_does_not_count() {
+    let (stage, mut bench) = (Stage::opened(), an_hour_ahead_for(30));
+    let transactions = vec![Transaction::SetBack, stage.seal(Slot(0), NodeSet::ALL)];
+    bench.ancestors = vec![qm_protocol::Block { time: bench.now, transactions }.into()];
+    assert_set_back(bench, &Vec::from_iter(nodes(0..3)));
+}
