@@ -198,6 +198,41 @@ fn no_pad_is_used_twice_though_the_ledger_stood_still_for_longer_than_it_skips()
     assert!(served(&rig, machine).contains(&(open + 11)), "{:?}", served(&rig, machine));
 }
 
+/// Those of the servers, the crowd, and any later machines up to `last`.
+fn set_clocks(rig: &mut Rig, last: MachineId, skew_us: i64) {
+    (0..=last.0).for_each(|id| rig.world.set_skew(MachineId(id), skew_us));
+}
+
+/// The validators are down for as long as their clocks were ahead, so nothing is set back.
+fn trade_after_a_minutes_wait(restarts: bool) {
+    let mut rig = Rig::new();
+    let machine = rig.machine();
+    live(&mut rig, machine, TRADER, &Packets::default());
+    rig.run_to(8, 400);
+    set_clocks(&mut rig, machine, 60_000_000);
+    rig.run_for(7000);
+    set_clocks(&mut rig, machine, 0);
+    if restarts {
+        live(&mut rig, machine, TRADER, &Packets::default());
+    }
+    rig.run_to(78, 0);
+    rig.order(machine, 81, buy(1));
+    rig.run_to(81, 400);
+    assert!(served(&rig, machine).contains(&81), "it waits as long again");
+}
+
+#[test]
+fn a_client_trades_as_soon_as_a_leap_has_been_waited_out() {
+    trade_after_a_minutes_wait(false);
+}
+
+/// V6, a known issue. It leaves out the slots that an earlier life's reckoning can have reached since this one began.
+#[test]
+#[should_panic(expected = "it waits as long again")]
+fn so_does_one_that_started_during_the_wait() {
+    trade_after_a_minutes_wait(true);
+}
+
 #[test]
 fn a_lifes_cover_tells_later_lives_when_it_was_cleared_until_a_result_has_shown_that() {
     let mut rig = Rig::new();
