@@ -23,6 +23,13 @@ And at first only a result would do, so a daemon that started in a venue below i
 - A start takes about five slots, and not three, and lasts until three nodes have signed for a trader's packet, or a result holds a maker's. No daemon trades in a venue's first slot.
 - A trader whose clock is over 2.5 s fast, or whose certificates all come that late, is not ready.
 
+**A leap that is waited out.** The third step takes a certified time to have passed. If the servers' clocks were 12 s ahead, the ledger stands still for 12 s when they are put right, and is not set back. A client whose clock stayed ahead
+carried that time forward, and sent orders for slots that its next life was cleared for. Now a life that sees the ledger's time leap does not carry the leap forward for orders, and one that finds the ledger ahead at its start is cleared
+only three slots beyond that: `no_pad_is_used_twice_after_a_leap_that_is_waited_out`, which failed without it. It costs a life that has seen a leap, as after a suspension, its orders in any stall of over 2.5 s.
+
+A life that began in the wrong time, or whose ledger was slewed, sees no leap. `nor_by_a_life_that_began_while_all_the_clocks_were_ahead` is expected to fail. To it the wait is an outage, and its next life sees a venue on time.
+So the only cure is for every life to hold back its orders in every stall of over 2.5 s, or to wait at each start for as long as orders go on in a stall. Neither was tried.
+
 **Who does not wait.** The simulator's clients, a rehearsal's crowd and most of those in the client's own tests set `Config::has_no_secrets`. No daemon can: no file or flag reaches it. The desk's schedules wait, and so does every trader and maker that the capture test measures.
 
 It is a second mode, and it stays because it cannot go without changing the fault tests' workloads. They order and quote in slots 0 to 3, the trace tests' only order is in slot 1, and their faults are timed from the opening. A life that waits holds all that back, and two slots more after each restart.

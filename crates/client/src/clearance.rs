@@ -13,7 +13,8 @@
 //! packets is random, and so is their difference.
 //!
 //! A reckoning runs on while the ledger's time is ahead and stands still. But it stops well within the slots that the
-//! ledger would skip if it were set back, and then starts afresh.
+//! ledger would skip if it were set back, and then starts afresh. If the ledger's lead is waited out, a life that saw it
+//! leap has sent orders only within three slots of where it stood, and the next is cleared after those.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -39,6 +40,8 @@ pub(crate) struct Clearance {
     /// The first slot for which no earlier life can have sent anything, by this one's clock. A thief who keeps this life from
     /// being cleared cannot move that.
     pub alone_from: Option<Slot>,
+    /// The latest steady time that it found the ledger ahead at, before its first packets.
+    lead: Time,
     /// The first slot that may carry orders and quotes.
     pub from: Option<Slot>,
     /// The traders for which a result has shown this [`Life`].
@@ -53,13 +56,20 @@ fn reach(schedule: Schedule) -> Duration {
 impl Client {
     /// Why another life may use this slot's pad, if it may.
     pub(crate) fn shares_pad(&self, now: Time, schedule: Schedule, slot: Slot) -> Option<Declined> {
-        let is_early = schedule.close(slot) > self.reckoned(now) + reach(schedule);
+        let is_early = schedule.close(slot) > self.reckoned_for_orders(now) + reach(schedule);
         if self.config.has_no_secrets {
             None
         } else if self.clearance.from.is_none_or(|from| slot < from) {
             Some(Declined::Uncleared(slot))
         } else {
             (is_early && !self.wallet.traders.is_empty()).then_some(Declined::Early(slot))
+        }
+    }
+
+    /// An earlier life may have heard the ledger's time too, before it had come.
+    pub(crate) fn note_lead(&mut self, now: Time) {
+        if self.clearance.waited.is_none() && self.ledger_time > now + self.venue.genesis.terms.span(1) / 2 {
+            self.clearance.lead = self.set_back.steady(self.ledger_time);
         }
     }
 
@@ -110,7 +120,8 @@ impl Client {
         if !self.wallet.traders.is_empty() {
             // A block may be dated half a slot ahead, and a reckoning with it.
             let ended = schedule.close(slot) - self.clearance.waited.unwrap_or_default();
-            from = from.max(schedule.open_slot(ended + schedule.slot_length() / 2 + reach(schedule)));
+            let reckoned = (ended + schedule.slot_length() / 2).max(schedule.set_back.of_day(self.clearance.lead));
+            from = from.max(schedule.open_slot(reckoned + reach(schedule)));
         }
         self.clearance.from = Some(from);
         self.outbox.set_stamp((!self.wallet.traders.is_empty()).then_some(slot..from));

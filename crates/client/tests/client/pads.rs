@@ -233,6 +233,39 @@ fn so_does_one_that_started_during_the_wait() {
     trade_after_a_minutes_wait(true);
 }
 
+/// The servers' clocks are 12 s ahead for a while, and the ledger stands still until that has passed, so it is not set
+/// back. The first life's clock stays ahead, and it ends so long into that wait.
+fn wait_out_a_leap(began_before: bool, ended_ms: u64) {
+    let (mut rig, none) = (Rig::new(), Packets::default());
+    let machine = rig.machine();
+    let first = began_before.then(|| live(&mut rig, machine, TRADER, &none));
+    rig.run_to(8, 400);
+    set_clocks(&mut rig, machine, 12_000_000);
+    let first = first.unwrap_or_else(|| live(&mut rig, machine, TRADER, &none));
+    rig.run_for(7000);
+    assert!(served(&rig, machine).contains(&27), "{:?}", served(&rig, machine));
+    let crowd = rig.crowd;
+    set_clocks(&mut rig, crowd, 0);
+    rig.run_for(ended_ms);
+    rig.world.set_skew(machine, 0);
+    let second = live(&mut rig, machine, TRADER, &none);
+    rig.run_to(36, 400);
+    assert_random_differences(&first, &second);
+    assert!(served(&rig, machine).contains(&36), "{:?}", served(&rig, machine));
+}
+
+#[test]
+fn no_pad_is_used_twice_after_a_leap_that_is_waited_out() {
+    [6000, 9500, 10_500, 11_800].into_iter().for_each(|ended_ms| wait_out_a_leap(true, ended_ms));
+}
+
+/// C3, a known issue. All that this life sees is a venue on time, and then an outage.
+#[test]
+#[should_panic(expected = "two secrets under one pad")]
+fn nor_by_a_life_that_began_while_all_the_clocks_were_ahead() {
+    wait_out_a_leap(false, 10_500);
+}
+
 #[test]
 fn a_lifes_cover_tells_later_lives_when_it_was_cleared_until_a_result_has_shown_that() {
     let mut rig = Rig::new();
