@@ -44,13 +44,24 @@ difference: [setting it back](../../docs/ledger.md#setting-it-back). So no deadl
 | the skipped hour uses up the notice of a floor | that is put off | `the_notice_of_a_new_floor_is_not_used_up` |
 | an audit ends at the first block that is dated after it was asked | it goes by steady time | `an_audit_does_not_end_at_blocks_that_were_dated_ahead` |
 | the leap, or the skipped hour, has archives delete proofs that are new | they count seals too, which each header now has. So proofs are kept for longer after an outage | `a_leap_of_the_ledgers_time_deletes_no_proof` |
-| a command that reads from an earlier checkpoint stops at the blocks that were dated ahead, and signs a price by the old schedule. `clock_stays_ahead.py` failed twice, with `no_quote` | it reads on while their time stands still | `a_reader_does_not_stop_before_a_set_back` |
+| a command that reads from an earlier checkpoint stops at the blocks that were dated ahead | it reads on while their time stands still | `a_reader_does_not_stop_before_a_set_back` |
 | a price source keeps the old time, and no longer notices a fast clock | it forgets that | `a_clock_that_stays_ahead_after_a_set_back_is_noticed` |
 | a block of one-byte transactions fills the memory | it does not decode | `a_block_cannot_be_filled_with_the_shortest_transaction` |
 
 The four cases are `nor_does_an_hour_that_stays_on_the_clocks_of_the_validators_and_of_three_nodes_for_half_a_minute`, `nor_one_that_is_on_the_clocks_of_the_validators_and_of_the_only_relay_when_they_start`,
 `nor_one_that_is_on_their_clocks_for_the_first_block` and `nor_do_clocks_that_are_slewed`. They used to ask that the ledger be under 30 s ahead a second after the clocks were put right, with no word from anybody.
 They now ask that within 15 s it is not ahead at all, and seals the present slot. With every role: `an_hour_that_stays_on_the_clocks_of_all_the_servers_is_over_twenty_seconds_after_they_are_put_right` in the simulator, and `scripts/durability/clock_stays_ahead.py`.
+
+**What a review of the set-back found.**
+- `clock_stays_ahead.py` failed three times in its second case, the last time with the cure for readers. `prices` did not use that: it signed as soon as any block was not too old for its clock, and so by the schedule
+  from before the set-back. The ledger took the price, for a slot that was an hour old. It now signs nothing until it has been at the tip, which takes a tenth of a second more at its start, or 5 s if its clock is fast.
+- An audit that could not read its source's last block did not know the steady time, so it ended at least an hour early, and passed. It now reads such a record to its end
+  (`an_audit_does_not_end_early_and_pass_if_the_last_block_is_damaged`), and takes the date from `--archive` if no validator answers.
+- A leader proposed no set-back if a block that it built on held that transaction, even among others, where it does not count. So while blocks were executed late, one corrupt leader could put it off:
+  `a_corrupt_leader_cannot_put_a_set_back_off_with_one_that_does_not_count`.
+- If the validators were down until the true time had reached the ledger's, nothing was set back, and every client sat out as long again: it had skipped slots by its reckoning, which ran on. One that is cleared now skips
+  only by the ledger's time (`a_client_trades_as_soon_as_a_leap_has_been_waited_out`). One that starts during the wait still does, as an earlier life may have gone on: `so_does_one_that_started_during_the_wait` is expected to fail.
+- A leap that is waited out could have a pad used twice: see [C3](C3-a-pad-used-twice.md).
 
 **What was dropped.** A set-back at once, on the validators' clocks alone, would let a second of a slow common clock cost an hour of slots and a leap. The doubt of leaps stays for the same reason.
 At first only orders were kept within the skipped hour. But a client that had waited longer had passed the next slots, and sat them out.
