@@ -25,3 +25,9 @@ Not chosen: a date kept on the node's disk is lost with it, and cannot be writte
 
 The tests are `a_node_whose_clock_was_once_ahead_is_not_silent_while_it_catches_up`, in which the stand-ins for validators now say what real ones do, `nor_is_a_successor_whose_clock_is_behind_now_whatever_one_validator_says`,
 `one_validator_cannot_have_a_node_use_up_its_dates` and `a_node_that_calls_is_told_a_date_for_its_away_notice_that_outlasts_a_few_others`.
+
+**A successor's notices could be its last life's.** Until it has read of its seat they all had one nonce. If its clock was put back while it caught up, their dates were consecutive, and its next life was told one of them.
+That life then signed the same notices again, the ledger refused eight as replays, and it was fined. Their nonce now says how far the date is from the clock: `nor_is_one_whose_clock_was_put_back_while_it_last_caught_up`.
+
+**What is left.** A node whose clock is behind its last 16 notices is unheard until it has caught up if it reaches only one validator, and also while a new program [takes its test](O6b-a-slow-start.md). No cure was tried. These are expected to fail:
+`a_node_whose_clock_was_once_ahead_is_not_silent_though_it_reaches_only_one_validator` and `a_node_whose_clock_was_once_ahead_is_not_silent_while_it_takes_its_test`.

@@ -67,10 +67,12 @@ impl Life {
             return;
         }
         let next = self.knocked.map_or(now, |(_, date)| after(date, now)).max(self.least_date);
-        let (_, date) = *self.knocked.insert(recent.unwrap_or((now, next)));
+        let (at, date) = *self.knocked.insert(recent.unwrap_or((now, next)));
+        // An earlier life may have used a date that is not the clock's, and the ledger takes no notice twice.
+        let nonce = u128::from(date.0.abs_diff(at.0)).to_le_bytes();
         let validators = (0..venue.genesis.validators.len()).map(|id| Peer::Validator(ValidatorId(id as u8)));
         for node in NodeId::all() {
-            let notice = key.sign(&venue.id, Notice { epoch: Epoch(0), node, says: Says::Away([0; 16], date) });
+            let notice = key.sign(&venue.id, Notice { epoch: Epoch(0), node, says: Says::Away(nonce, date) });
             let message = Message::Ledger(LedgerMessage::Submit(Transaction::Notice(notice)));
             out.push(Action::Send(validators.clone().collect(), message));
         }

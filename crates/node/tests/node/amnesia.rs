@@ -2,8 +2,10 @@ use std::time::Duration;
 
 use qm_ledger::testing::Stage;
 use qm_market::Slot;
+use qm_node::Herald;
 use qm_primitives::Time;
-use qm_protocol::{Bulletin, Command, Epoch, Event, LedgerMessage, MemoryDisk, Message, Says, Transaction};
+use qm_protocol::{Action, Bulletin, Command, Core, Epoch, Event, LedgerMessage, MemoryDisk, Message, Peer, Says};
+use qm_protocol::{Transaction, ValidatorId};
 
 use crate::bench::{Bench, VALIDATOR, seat};
 use crate::packets::{forward, tagged};
@@ -116,10 +118,14 @@ fn a_node_that_takes_three_tolerances_to_catch_up_is_not_silent_meanwhile() {
     assert!(bench.stage.ledger.present(Epoch(0)).contains(seat()));
 }
 
-/// It reads its first thirty blocks in as many seconds.
 fn restart_and_catch_up_slowly(bench: &mut Bench) {
     bench.restart();
     bench.advise();
+    catch_up_slowly(bench);
+}
+
+/// It reads its first thirty blocks in as many seconds.
+fn catch_up_slowly(bench: &mut Bench) {
     bench.is_paused = true;
     for height in 0..30 {
         let block = bench.stage.blocks[height].clone();
@@ -154,14 +160,7 @@ fn nor_is_a_successor_though_it_has_yet_to_read_of_its_seat() {
 /// The ledger takes no notice that is dated before its last sixteen, and the node has yet to read those.
 #[test]
 fn a_node_whose_clock_was_once_ahead_is_not_silent_while_it_catches_up() {
-    let mut bench = Bench::idle();
-    bench.run(5000);
-    bench.clock = |it| it + Duration::from_secs(3600);
-    for _ in 0..20 {
-        bench.restart();
-        bench.run(100);
-    }
-    bench.clock = |it| it;
+    let mut bench = once_ahead();
     restart_and_catch_up_slowly(&mut bench);
     assert_eq!(bench.stage.ledger.slashings(), [], "an honest node is fined");
 }
@@ -180,6 +179,66 @@ fn nor_is_a_successor_whose_clock_is_behind_now_whatever_one_validator_says() {
         restart_and_catch_up_slowly(&mut bench);
     }
     bench.assert_clean_record();
+}
+
+/// Its notices then have consecutive dates, and the date that its next life is told is one of them.
+#[test]
+fn nor_is_one_whose_clock_was_put_back_while_it_last_caught_up() {
+    let mut bench = successor();
+    bench.run(3000);
+    bench.clock = |it| it + Duration::from_secs(600);
+    bench.restart();
+    (bench.clock, bench.is_paused) = (|it| it, true);
+    for second in 0..60 {
+        let block = bench.stage.blocks[second / 2].clone();
+        bench.give(Event::Message(VALIDATOR, Message::Ledger(LedgerMessage::Block(block))));
+        bench.run(1000);
+    }
+    bench.assert_clean_record();
+    restart_and_catch_up_slowly(&mut bench);
+    assert_eq!(bench.stage.ledger.slashings(), [], "an honest node is fined");
+}
+
+/// A node all of whose last notices are dated an hour ahead, and whose clock is now right.
+fn once_ahead() -> Bench {
+    let mut bench = Bench::idle();
+    bench.run(5000);
+    bench.clock = |it| it + Duration::from_secs(3600);
+    for _ in 0..20 {
+        bench.restart();
+        bench.run(100);
+    }
+    bench.clock = |it| it;
+    bench
+}
+
+/// A known issue. One validator's word is not taken.
+#[test]
+#[should_panic(expected = "an honest node is fined")]
+fn a_node_whose_clock_was_once_ahead_is_not_silent_though_it_reaches_only_one_validator() {
+    let mut bench = once_ahead();
+    bench.restart();
+    bench.advise_as(0, bench.stage.ledger.bond_of(Epoch(0), seat()).unwrap().safe_away().unwrap());
+    catch_up_slowly(&mut bench);
+    assert_eq!(bench.stage.ledger.slashings(), [], "an honest node is fined");
+}
+
+/// A known issue. It calls as a guest, so it is told no date, and would not listen.
+#[test]
+#[should_panic(expected = "the ledger takes none of its notices")]
+fn a_node_whose_clock_was_once_ahead_is_not_silent_while_it_takes_its_test() {
+    let (stage, mut out) = (once_ahead().stage, Vec::new());
+    let mut herald = Herald::new(stage.venue.clone(), stage.operator(Epoch(0), seat()).identity.clone());
+    let date = stage.ledger.bond_of(Epoch(0), seat()).unwrap().safe_away().unwrap();
+    herald.handle(stage.now, Event::Start, &mut out);
+    for validator in (0..4).map(|id| Peer::Validator(ValidatorId(id))) {
+        herald.handle(stage.now, Event::Message(validator, Message::Ledger(LedgerMessage::NoticeDate(date))), &mut out);
+    }
+    let is_taken = |action: &_| match action {
+        Action::Send(_, Message::Ledger(LedgerMessage::Submit(notice))) => stage.ledger.check(notice).is_ok(),
+        _ => false,
+    };
+    assert!(out.iter().any(is_taken), "the ledger takes none of its notices");
 }
 
 #[test]
