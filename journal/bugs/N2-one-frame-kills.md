@@ -33,7 +33,9 @@ CI tried only a node that is called, and not a server that calls its archive: `a
 Snapshots and messages between nodes were bounded only by 256 MB. Their bounds now follow from the genesis file (`a_node_of_a_tiny_venue_takes_no_message_of_the_greatest_length`). They are generous, as dropping a true one would be worse:
 at a tiny venue 64 MB for a job's message and 144 for a snapshot, since each validator may have a false proof of 16 MB open. At 40,000 traders they are 198 and still 256. Two liars can pad an honest node's record in every round, so a record now goes in pieces
 (`a_record_that_liars_have_padded_still_reaches_a_peer_whole`). A node builds its circuit before it opens a link, which took 66 ms at full size. A snapshot has room for half a million transfers that the custodian has not booked, where it had four times that.
-At 160,000 traders with a peak of 2,000, the largest file that a node may have to fetch is longer than any frame, as it was before.
+
+**A venue whose files fit no frame.** `genesis` bounded the peak, but a tape grows with the traders and the makers too. So it made venues, such as 700,000 traders in 32 assets, in which a node that lacked a tape could never fetch it.
+It now turns down one whose balances, tape or run would be over 255 MB, by the circuit's own counts: `a_venue_whose_tapes_no_node_could_fetch_is_turned_down`. That was found by counting, and no such venue was run.
 
 **A replay afterwards.** 3,000 traders, each with its own links, played 20 slots of 4 s on four cores of a very busy machine. No promise was broken and no slot refused. In one run, beside a compiler, 11 of 600 orders
 missed their slots. In a second none did, nor in one of the build before this change.

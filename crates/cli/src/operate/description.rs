@@ -9,9 +9,9 @@ use anyhow::{Context, Result, bail, ensure};
 use qm_gateway::Listing;
 use qm_market::{BANDS, Balances, Ladder, Limits, Lots};
 use qm_matching::{Matching, Shape};
-use qm_primitives::NODES;
+use qm_primitives::{NODES, Word};
 use qm_proof::Params;
-use qm_protocol::{AccountKeys, Genesis, Terms, Venue};
+use qm_protocol::{AccountKeys, Genesis, LONGEST_MESSAGE_BYTES, Terms, Venue};
 use serde::Deserialize;
 
 use super::card::{Card, read_as};
@@ -169,7 +169,8 @@ impl Description {
         let terms = terms(self.terms, self.traders.len() as u32).context("in [terms]")?;
         let shape = self.capacity.shape(limits.assets, terms.slot_ms)?;
         let ladder = self.ladder.ladder(&self.symbols)?;
-        let matching = Matching::new(shape, limits, ladder.clone())?;
+        let circuit = Matching::new(shape, limits, ladder.clone())?.circuit();
+        check_longest_file(circuit.state_len().max(circuit.cost().tape_words).max(circuit.cost().run_words))?;
         let listing = Listing { symbols: self.symbols.clone(), decimals: self.cash_decimals, limits, ladder };
 
         let nodes = each(&self.nodes, |it| card!(folder.join(it), Node))?;
@@ -183,7 +184,7 @@ impl Description {
             traders: each(&self.traders, |it| it.account(card!(folder.join(&it.keys), Trader)?, &listing))?,
             makers: each(&self.makers, |it| it.account(card!(folder.join(&it.keys), Maker)?, &listing))?,
             terms,
-            proof: Params::secure(&matching.circuit()),
+            proof: Params::secure(&circuit),
             name: self.name,
             symbols: self.symbols,
             cash_decimals: self.cash_decimals,
@@ -237,6 +238,17 @@ fn terms(chosen: toml::Table, traders: u32) -> Result<Terms> {
     Ok(terms.try_into()?)
 }
 
+/// A node that lacks the balances, a tape or a run's words fetches them in one message.
+fn check_longest_file(words: usize) -> Result<()> {
+    let (needed, most) = ((words * size_of::<Word>()).div_ceil(1 << 20), (LONGEST_MESSAGE_BYTES >> 20) - 1);
+    ensure!(
+        needed <= most,
+        "capacity: nodes would have to send each other files of {needed} MB, and cannot send more than {most}. Make \
+         room for fewer traders or makers, or lower the peak"
+    );
+    Ok(())
+}
+
 fn check_ports(genesis: &Genesis) -> Result<()> {
     let servers = genesis.nodes.iter().map(|node| &node.endpoint).chain(&genesis.validators).chain(&genesis.relays);
     let mut addresses = Vec::from_iter(servers.map(|it| it.address.clone()));
@@ -265,5 +277,22 @@ mod tests {
         assert_eq!(shape(40_000, 822, 1000).unwrap().admits, 822);
         assert!(shape(40_000, 1_556, 4000).is_ok() && shape(40_000, 600, 250).is_err());
         assert_eq!(shape(8, 2_000, 100).unwrap().admits, 8, "nobody sends two orders");
+    }
+
+    /// No card is there, so a capacity that will do is turned down for that.
+    #[test]
+    fn a_venue_whose_tapes_no_node_could_fetch_is_turned_down() {
+        let is_too_large = |traders, makers, peak| {
+            let mut description: Description = toml::from_str(include_str!("../../../../deploy/venue.toml")).unwrap();
+            description.symbols = Vec::from_iter((0..32).map(|asset| format!("A{asset}")));
+            (description.capacity, description.ladder) = (Capacity { traders, makers, peak }, LadderTable::default());
+            description.terms.insert("slot_ms".into(), 4000.into());
+            let complaint = description.genesis(Path::new("/nowhere")).err().unwrap();
+            let is_too_large = complaint.to_string().contains("cannot send more than 255");
+            assert!(is_too_large || format!("{complaint:#}").contains("/nowhere"), "{complaint:#}");
+            is_too_large
+        };
+        assert!(is_too_large(160_000, 1_000, 1_556) && is_too_large(700_000, 120, 500));
+        assert!(!is_too_large(40_000, 120, 1_556) && !is_too_large(160_000, 480, 500));
     }
 }
