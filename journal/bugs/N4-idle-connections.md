@@ -32,3 +32,5 @@ The port that consensus uses is commonware's, and has no passes.
 `the_first_handshakes_of_a_peer_that_calls_from_an_unlisted_address_outlast_a_flood_from_many`, which take the place of two of those names that tried only the table of addresses. Also
 `nor_can_whoever_has_overheard_its_passes_end_its_handshake_with_them`, `a_listed_peer_waits_for_no_strangers_handshake_and_no_other_peers` and `guests_second_connections_leave_files_for_listed_peers`.
 On real processes, `idle_connections_to_the_validators_do_not_get_a_node_fined_for_a_restart`.
+
+Those on sockets failed now and then, in 18 of 150 runs: a party's port was one that the kernel had handed out and taken back, and a flood's call was given it before the party listened. Parties now have ports from outside that range.

@@ -78,7 +78,7 @@ mod tests {
 
     #[tokio::test]
     async fn idle_callers_are_hung_up_on_and_keep_nobody_from_an_answer() {
-        let address = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+        let address = crate::tests::free_address();
         serve_monitor(&address, Registry::default(), || Ok(())).unwrap();
         let mut callers = Vec::new();
         for _ in 0..=MAX_CONNECTIONS {

@@ -4,6 +4,7 @@ mod hostile;
 
 use std::net::TcpListener;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use qm_market::Slot;
@@ -47,6 +48,14 @@ impl Core for Puppet {
     }
 }
 
+/// Its port is below those that the kernel hands out, so no other test's call takes it before it is listened on.
+pub(crate) fn free_address() -> String {
+    static GIVEN: AtomicU32 = AtomicU32::new(0);
+    let port = || 20_000 + (std::process::id() % 48 * 250 + GIVEN.fetch_add(1, Relaxed)) % 12_000;
+    let addresses = std::iter::repeat_with(|| format!("127.0.0.1:{}", port()));
+    addresses.take(12_000).find(|address| TcpListener::bind(address).is_ok()).unwrap()
+}
+
 struct Party {
     peer: Peer,
     endpoint: Endpoint,
@@ -56,7 +65,7 @@ struct Party {
 impl Party {
     fn new(number: u8) -> Self {
         let key = SigningKey::from_seed(&[number; 32]);
-        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+        let address = free_address();
         let endpoint = Endpoint { key: key.public(), address: address.clone() };
         Self {
             peer: Peer::Relay(RelayId(number.into())),
