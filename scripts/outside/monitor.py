@@ -1,5 +1,6 @@
 """What an operator's Prometheus would see, and how busy the test's own cores are."""
 import os
+import subprocess
 import time
 import urllib.error
 import urllib.request
@@ -32,6 +33,15 @@ def ticks():
 class Monitor:
     def __init__(self, history, spare):
         self.history, self.servers, self.said = history, SERVERS + spare, {}
+
+    def weigh(self, folder):
+        """The nodes' disks, every five seconds."""
+        def used(name):
+            return int(subprocess.run(["du", "-sk", folder / name], capture_output=True, check=False).stdout.split()[0])
+
+        while "closed" not in self.history:
+            self.history["disks"].append([now(), {name: used(name) for name in NODES}])
+            time.sleep(5)
 
     def health(self, name):
         said = page(name, "health").strip()
