@@ -20,7 +20,8 @@ from .market import PLACES, role
 from .network import HIDDEN_PORT, PORT, address, detour
 from .tls import Stream
 
-HELLO_BYTES, WELCOME_BYTES, KEPT_OF_A_KIND, LONGEST_KEPT = 41, 8, 2000, 1 << 16
+PASS_MARK, PASS_BYTES, HELLO_BYTES, WELCOME_BYTES = b"Q", 25, 41, 8
+KEPT_OF_A_KIND, LONGEST_KEPT = 2000, 1 << 16
 CARRY, TRADERS_PACKETS, MAKERS_PACKETS, TAGS_BYTES = b"\0\0", b"\0\1", b"\0\2", 7 * 16
 KEPT_FROM, CARRY_AGAIN, REJECTED, FOLLOW, REWIND, CLOCK = b"\1\4", b"\1\5", b"\x0a\1", b"\x0a\2", b"\x0a\7", b"\x0a\x09"
 
@@ -68,6 +69,12 @@ def pass_on(target):
     return answer
 
 
+def hand_on_the_pass(caller, listener):
+    """A server's call starts with one, before TLS."""
+    if caller.recv(1, socket.MSG_PEEK) == PASS_MARK:
+        listener.sendall(caller.recv(PASS_BYTES, socket.MSG_WAITALL))
+
+
 class Turncoat:
     def __init__(self, folder, name):
         self.folder, self.name, self.mischief, self.dice = folder, name, {}, random.Random(name)
@@ -95,6 +102,7 @@ class Turncoat:
 
     def answer(self, far):
         near = socket.create_connection((address(self.name), HIDDEN_PORT))
+        hand_on_the_pass(far, near)
         outer = Stream(far, self.identities[self.name], is_caller=False)
         peer = next((it for it in PLACES if address(it) == far.getpeername()[0]), "guest")
         inner = Stream(near, self.stand_in(outer.peer), is_caller=True)
@@ -102,6 +110,7 @@ class Turncoat:
 
     def call(self, near, peer):
         far = socket.create_connection((address(peer), PORT))
+        hand_on_the_pass(near, far)
         inner = Stream(near, self.identities[peer], is_caller=False)
         outer = Stream(far, self.stand_in(inner.peer), is_caller=True)
         self.join(inner, outer, peer, caller=inner)
