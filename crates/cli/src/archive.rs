@@ -149,6 +149,7 @@ impl Watch {
         let mut asker = Shell::start(Asker { archives: self.archives.clone(), ask_at: Time(0) }, guest)?;
         let remembered = std::fs::read(&self.file).ok().and_then(|bytes| borsh::from_slice(&bytes).ok());
         let (mut archived, mut remember_at) = (remembered.unwrap_or_else(Time::now), Time(0));
+        gauges.raise((Time::now().since(archived) > self.keep / 4).then_some(UNARCHIVED));
         tokio::spawn(async move {
             let mut was_raised = false;
             loop {
@@ -229,7 +230,22 @@ impl Core for Asker {
 
 #[cfg(test)]
 mod tests {
+    use qm_ledger::testing::Stage;
+
     use super::*;
+
+    #[tokio::test]
+    async fn a_restart_does_not_clear_the_alarm_for_a_moment() {
+        let (folder, venue) = (tempfile::TempDir::new().unwrap(), Stage::new(|_| ()).venue);
+        let settings = Settings::new(SigningKey::from_seed(&[9; 32]), &venue, Recipient::Watch);
+        let gauges = Gauges::serve(&venue, &Default::default(), None).unwrap();
+        let (file, keep) = (folder.path().join("archived"), Duration::from_secs(3600));
+        std::fs::write(&file, qm_primitives::encode(&Time(1))).unwrap();
+        let watch = Watch { kept: |_| Time(0), keep, budget: None, archives: Vec::new(), file };
+        watch.start(&venue, &settings, gauges.clone()).unwrap();
+        gauges.set(1, None, &[]);
+        assert_eq!(gauges.health(), Err(UNARCHIVED.into()));
+    }
 
     #[test]
     fn history_that_fills_its_budget_is_kept_for_less_time() {

@@ -79,7 +79,7 @@ impl Gauges {
         self.latest().alarm = alarm;
     }
 
-    fn health(&self) -> Health {
+    pub(crate) fn health(&self) -> Health {
         if let Some(free) = self.free_bytes().filter(|&free| free < LEAST_FREE_BYTES) {
             return Err(format!("the disk has only {} MB left: make room", free >> 20));
         }

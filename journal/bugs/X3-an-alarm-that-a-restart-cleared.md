@@ -1,0 +1,11 @@
+# X3: a restart cleared the alarm for unarchived history, for five seconds
+
+**How it showed.** From outside, a validator whose history was in no archive said that it was healthy for some four seconds after each of ten restarts. `docs/archive.md` says that a restart does not clear that alarm.
+
+**Cause.** The watch remembered how far the archives had got, but first waited for their answer, and only then raised the alarm.
+
+**Fix.** It raises the alarm from what it remembers before it asks. An alarm that only the folder's budget gives still waits for the first round.
+
+**Cost.** A server that was down for long is unhealthy until an archive has answered.
+
+**Test.** `a_restart_does_not_clear_the_alarm_for_a_moment`.
