@@ -46,6 +46,20 @@ fn a_saboteur_among_three_costs_two_slots_at_most_on_the_slowest_machines_too() 
     }
 }
 
+/// H2e. A split heals while its triple is two slots behind. Makings begin on one of its members, and its proof is late.
+#[test]
+#[should_panic(expected = "no slot is refused needlessly")]
+fn a_triple_that_is_behind_keeps_its_chain_when_the_others_come_back() {
+    keeps_its_promises(&Plan::siege_with_costs(27));
+}
+
+/// K29. Three nodes pause a second after two others have first started, and those two sign nothing until they are back.
+#[test]
+#[should_panic(expected = "no slot is refused needlessly")]
+fn nodes_that_have_just_started_late_can_stand_in_for_three_that_pause() {
+    keeps_its_promises(&Plan::drawn(245));
+}
+
 /// K5. The triple that takes over is slower than the slots, and drops one that it would have had time for.
 #[test]
 #[should_panic(expected = "the triple drops a slot")]
