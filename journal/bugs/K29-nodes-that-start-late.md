@@ -1,10 +1,10 @@
 # K29: two nodes that have just started late cannot stand in for three (open)
 
-**How it shows.** In `simulate 245` two nodes first start as slot 0 closes, and three others pause 1.07 s later. Slots 2 to 6 are refused, though four nodes are up. No answer is wrong.
+**How it shows.** In `simulate 245` two nodes start at 1 s without their keys, and three others pause 65 ms later. Slots 2 to 6 are refused, though four nodes are up. No answer is wrong.
 The check used to excuse any slot of a small stock that was never tried, and [no longer does](K28-loose-checks.md).
 
-**Cause.** The two sign no receipt until the three are back, and then do at once. Presumably they still lack keys, and the two nodes that are left cannot give them those. That has not been confirmed.
-If so, the check is wrong to count a node as sound one slot after its first start, or the keys must come sooner.
+**Cause.** It takes three holders to hand keys back, and only two are up. So the latecomers sign no receipt until the others return. The check counts them as sound from their start, and a second reader holds that to be its mistake.
+It has not been changed.
 
 **No fix has been tried.**
 

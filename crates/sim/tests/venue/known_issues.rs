@@ -53,7 +53,14 @@ fn a_triple_that_is_behind_keeps_its_chain_when_the_others_come_back() {
     keeps_its_promises(&Plan::siege_with_costs(27));
 }
 
-/// K29. Three nodes pause a second after two others have first started, and those two sign nothing until they are back.
+/// H2f. The triple that takes over holds the liar, and its chain falls when that is convicted.
+#[test]
+#[should_panic(expected = "no slot is refused needlessly")]
+fn a_triples_slots_outlast_the_ejection_of_a_member_for_an_earlier_lie() {
+    keeps_its_promises(&Plan::drawn_with_costs(164));
+}
+
+/// K29. Three nodes pause just after two others have started without keys, which the last two cannot give them.
 #[test]
 #[should_panic(expected = "no slot is refused needlessly")]
 fn nodes_that_have_just_started_late_can_stand_in_for_three_that_pause() {
