@@ -1,6 +1,6 @@
 # K5: machines that need about a slot for each run refuse slots (open)
 
-**How it shows.** Slots miss their deadlines though five nodes are sound, or three lose more than two. No answer is wrong. [A lie among five](K5d-a-lie-among-five.md) was a third group, and is mended.
+**How it shows.** Slots miss their deadlines though five nodes are sound, or three lose more than two. No answer is wrong. [A lie among five](K5d-a-lie-among-five.md) was a third group, and is mended in part.
 
 - **A.** Runs priced at 700 or 800 ms, on the network that loses and reorders single messages: `--costs` 129, 364, 449, 463 and others. Runs then take 1.1 to 1.4 s.
 - **B.** Full-size prices and 8 ms of jitter, with five nodes or three: `--sieges --costs` 750008, 750009, 750139 and others.
