@@ -8,3 +8,5 @@
 | three of `doors.rs` | the stand-in's ticket lacked a new field, so two always failed, and the third passed before it got to its look | it has the field, and the third asks for the very words |
 
 The second and the third were found by reading. A machine that other work starves can still have a slot refused, or a proof late, where a test expects neither.
+
+**The runbook's ports.** Its tests had ten blocks of ports, and there are now eleven tests. On 32 cores all start at once, and the last found none. There are now 35 blocks.
