@@ -10,6 +10,7 @@ use crate::withdraw;
 /// Bob has 500.00 of his own. This is covered only by what is minted, and is less than the venue holds.
 const LOOT: &str = "1000000.00 cash";
 
+/// It keeps its earlier balances for the usual two minutes. They are promised only if a false proof is brought in that time.
 fn colluding_venue() -> Site {
     let mut site = Site::founded_with("backlog_slots = 8");
     for (role, name) in servers() {
