@@ -1,13 +1,13 @@
 """What an operator's Prometheus would see, and how busy the test's own cores are."""
+import contextlib
 import os
-import subprocess
 import time
 import urllib.error
 import urllib.request
 from pathlib import Path
 
 from .history import now
-from .market import NODES, SERVERS
+from .market import NODES, RELAYS, SERVERS, VALIDATORS
 from .network import MONITOR_PORT, address
 
 DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -30,17 +30,30 @@ def ticks():
     return sum(row[3] + row[4] for row in rows), sum(map(sum, rows))
 
 
+def weight(folder, process):
+    """In kilobytes. A proof's file is named for a slot."""
+    disk, proofs, slots, memory = 0, 0, set(), 0
+    for path in (Path(place, name) for place, _, names in os.walk(folder) for name in names):
+        with contextlib.suppress(OSError):
+            size = path.stat().st_blocks // 2
+            disk += size
+            if path.name.startswith("proof-"):
+                proofs += size
+                slots.add(path.name.split("-")[1])
+    with contextlib.suppress(OSError):
+        memory = process and int(Path(f"/proc/{process.pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE") // 1024
+    return {"disk": disk, "disk without proofs": disk - proofs, "slots with proofs": len(slots), "memory": memory or 0}
+
+
 class Monitor:
     def __init__(self, history, spare):
         self.history, self.servers, self.said = history, SERVERS + spare, {}
 
-    def weigh(self, folder):
-        """The nodes' disks, every five seconds."""
-        def used(name):
-            return int(subprocess.run(["du", "-sk", folder / name], capture_output=True, check=False).stdout.split()[0])
-
+    def weigh(self, venue):
+        """The servers' disks and memory, every five seconds."""
         while "closed" not in self.history:
-            self.history["disks"].append([now(), {name: used(name) for name in NODES}])
+            weights = {name: weight(venue.folder / name, venue.running.get(name)) for name in NODES + VALIDATORS + RELAYS}
+            self.history["weights"].append([now(), weights])
             time.sleep(5)
 
     def health(self, name):
