@@ -179,8 +179,7 @@ impl Line {
                 let start = slots.start.max(self.mark.next.unwrap_or_default());
                 self.mark.gaps.insert(start..slots.end);
                 if !self.has_waiver {
-                    let alone_from = self.cleared_from.zip(self.first_sent).map(|(cleared, sent)| cleared.max(sent));
-                    self.mark.doubts.insert(start..alone_from.map_or(slots.end, |from| from.min(slots.end)));
+                    self.mark.doubts.insert(start..self.alone_from().map_or(slots.end, |from| from.min(slots.end)));
                 }
                 self.mark.next = Some(slots.end);
                 self.tally = Tally::new(&self.listing.limits, None);
@@ -347,6 +346,17 @@ impl Line {
     /// or have been lost, and only those slots can tell.
     pub(crate) fn first_in_doubt(&self) -> Option<Slot> {
         self.mark.doubts.ranges().first().map(|slots| slots.start)
+    }
+
+    /// The first slot that can hold nothing of an earlier life's, once that is known.
+    fn alone_from(&self) -> Option<Slot> {
+        self.cleared_from.zip(self.first_sent).map(|(cleared, sent)| cleared.max(sent))
+    }
+
+    /// Whether a slot from `first` on may hold an earlier life's order, and is among these `gaps` or has yet to come.
+    pub(crate) fn may_lack_an_order(&self, first: Slot, gaps: &Gaps) -> bool {
+        let end = self.alone_from().into_iter().chain(self.mark.void_from).min();
+        end.is_none_or(|end| first < end && (self.mark.next < Some(end) || gaps.meets(&(first..end))))
     }
 
     /// Takes a person's word that nothing in those slots matters.

@@ -28,7 +28,7 @@ pub enum Code {
     BadSize,
     /// A rule is out of the venue's bounds.
     BadRule,
-    /// The client order id names a different order.
+    /// The client order id names a different order, or may be that of one which the records had lost.
     IdInUse,
     /// There is no such order or path.
     NotFound,
@@ -40,7 +40,7 @@ pub enum Code {
     TooSlow,
     /// The caller is asking for too much at once.
     TooMany,
-    /// The daemon is not in touch with the venue.
+    /// The daemon is not in touch with the venue, or has yet to read slots that an order may be in.
     NotReady,
     /// The daemon cannot keep its records. Ask again, with the same id, once it has been restarted.
     Stopped,

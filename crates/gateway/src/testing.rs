@@ -12,7 +12,7 @@ use tempfile::TempDir;
 
 use crate::line::Line;
 use crate::office::ROUNDS;
-use crate::{Event, Keeper};
+use crate::{Event, Keeper, Setup};
 
 const SCHEDULE: Schedule = Schedule::new(Time(1_000_000_000), 1000);
 
@@ -97,21 +97,38 @@ impl<K: Keeper> Rig<K> {
     }
 
     fn result(&self, slot: u64, fill_in: impl FnOnce(&mut Settled)) -> Settled {
-        let (digest, roster) = (Digest([7; 32]), Roster { traders: 6, makers: 2 });
-        let verdict = Verdict::Result {
-            below_floor: false,
-            claim: digest.into(),
-            epoch: Epoch(0),
-            tape: JobId(0),
-            roster,
-            packets: digest,
-            outcomes: digest,
-            references: [Some(qm_market::Price(10_000)); 2].into_iter().collect(),
-            transferred: Box::default(),
-        };
-        let mut settled =
-            Settled { slot: Slot(slot), verdict, digest, heard: self.now, traders: vec![], makers: vec![] };
+        let mut settled = result(slot, self.now);
         fill_in(&mut settled);
         settled
+    }
+}
+
+/// One with no outcomes.
+pub fn result(slot: u64, heard: Time) -> Settled {
+    let (digest, roster) = (Digest([7; 32]), Roster { traders: 6, makers: 2 });
+    let verdict = Verdict::Result {
+        below_floor: false,
+        claim: digest.into(),
+        epoch: Epoch(0),
+        tape: JobId(0),
+        roster,
+        packets: digest,
+        outcomes: digest,
+        references: [Some(qm_market::Price(10_000)); 2].into_iter().collect(),
+        transferred: Box::default(),
+    };
+    Settled { slot: Slot(slot), verdict, digest, heard, traders: vec![], makers: vec![] }
+}
+
+pub fn first_trader(stage: Stage, folder: &std::path::Path) -> Setup {
+    Setup {
+        venue: stage.venue,
+        secrets: stage.keyring.trader(0),
+        folder: folder.join("data"),
+        relays: vec![RelayId(0)],
+        archives: Vec::new(),
+        via: Default::default(),
+        send_lead: None,
+        meter: Default::default(),
     }
 }

@@ -8,7 +8,7 @@ mod schedules;
 mod tests;
 mod ticket;
 
-use qm_market::{Account, TraderId};
+use qm_market::{Account, Order, TraderId};
 use qm_primitives::Time;
 
 pub use blotter::Blotter;
@@ -34,9 +34,14 @@ impl Desk {
         self.call(|blotter, line| blotter.submit(line, Time::now(), request)).await
     }
 
-    /// The order with this id.
+    /// The order with this id. It is `NotFound` only if none can have traded, whatever records have been put back.
     pub async fn order(&self, id: String) -> Result<Ticket, Problem> {
         self.call(move |_, line| Blotter::find(line, &id)).await
+    }
+
+    /// The same, but an order that the records have lost counts only if it had these terms.
+    pub(crate) async fn look_for(&self, id: String, terms: Option<Order>) -> Result<Ticket, Problem> {
+        self.call(move |_, line| Blotter::look_for(line, &id, terms)).await
     }
 
     /// Makes an order's present try its last. That try is called back, unless its slot is frozen, and then may still fill.

@@ -54,8 +54,8 @@ impl OrderRequest {
     }
 
     /// The first slot that an order with this id can be in, in any life of the daemon.
-    pub(crate) fn earliest_slot(&self) -> Slot {
-        let after = self.id.strip_prefix("after:").and_then(|rest| rest.split_once(':')?.0.parse::<u64>().ok());
+    pub(crate) fn earliest_slot(id: &str) -> Slot {
+        let after = id.strip_prefix("after:").and_then(|rest| rest.split_once(':')?.0.parse::<u64>().ok());
         Slot(after.map_or(0, |slot| slot.saturating_add(1)))
     }
 

@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use qm_market::Order;
 use qm_primitives::Time;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -25,6 +26,8 @@ pub const READ_BYTES: usize = 4096;
 const MESSAGES_A_SECOND: u32 = 200;
 const TICK: Duration = Duration::from_millis(200);
 const RESENT_AT_ONCE: usize = 256;
+/// For any more the client must ask again.
+const MAX_PUT_OFF: usize = 64;
 /// An engine sends again what it could not send while the daemon was down. By this age the trader has moved on.
 const OLDEST_ORDER: Duration = Duration::from_secs(120);
 
@@ -107,7 +110,7 @@ impl Conversation<'_> {
                 },
                 event = events.recv() => match event {
                     Ok(Event::Order(ticket)) if !self.is_behind => self.tell(&ticket),
-                    Ok(Event::Status(status)) => self.is_behind |= status.halted != self.halted,
+                    Ok(Event::Status(status)) => self.is_behind |= status.halted != self.halted || !self.mark.put_off.is_empty(),
                     Ok(_) => {}
                     Err(RecvError::Lagged(_)) => self.is_behind = true,
                     Err(RecvError::Closed) => return Err(End::Closed),
@@ -144,9 +147,9 @@ impl Conversation<'_> {
                 return self.order(message, request, now.since(first_sent)).await;
             }
             Ok(Request::Status(id)) => {
-                let unknown = || reports::rejection(message, Refusal::UnknownOrder, "no order has that ClOrdID", now);
-                let report = self.find(&id).await?.map_or_else(unknown, |ticket| reports::status(&ticket, now));
-                reports::echo(report, message, &[tag::ORD_STATUS_REQ_ID])
+                let echo = |report| reports::echo(report, message, &[tag::ORD_STATUS_REQ_ID]);
+                let unknown = reports::rejection(message, Refusal::UnknownOrder, "no order has that ClOrdID", now);
+                self.deny(id, None, echo(unknown), |ticket| echo(reports::status(ticket, now))).await?
             }
             Ok(Request::Quote { symbol, side, size }) => {
                 let quote = desk.quotes().await.and_then(|all| reports::quote(message, &all, (&symbol, side, size)));
@@ -159,10 +162,15 @@ impl Conversation<'_> {
 
     async fn order(&mut self, message: &Message, request: OrderRequest, age: Duration) -> Result<(), End> {
         let (id, now) = (request.id.clone(), Time::now());
-        let is_new = self.find(&id).await?.is_none();
+        let (is_new, terms) = (self.find(&id).await?.is_none(), request.order(self.acceptor.desk.listing()).ok());
+        let duplicate = |other: &Ticket| reports::duplicate(message, other, now);
+        // This message gets an answer in its place.
+        self.mark.put_off.remove(&id);
         if is_new && age > OLDEST_ORDER {
             let advice = format!("it was first sent {} s ago: send it afresh if it is still wanted", age.as_secs());
-            self.send(reports::rejection(message, Refusal::Stale, &advice, now));
+            let answer =
+                self.deny(id, terms, reports::rejection(message, Refusal::Stale, &advice, now), duplicate).await?;
+            self.send(answer);
             return Ok(());
         }
         if is_new {
@@ -188,7 +196,9 @@ impl Conversation<'_> {
                 if is_new {
                     self.mark.watched.remove(&id);
                 }
-                self.send(self.refusal(message, &id, code.into(), &advice).await?);
+                let answer =
+                    self.deny(id, terms, reports::rejection(message, code.into(), &advice, now), duplicate).await?;
+                self.send(answer);
             }
         }
         Ok(())
@@ -202,9 +212,32 @@ impl Conversation<'_> {
         })
     }
 
+    /// Gives the `rejection` only if no such order can have traded. If the desk cannot tell yet, it is put off.
+    async fn deny(
+        &mut self,
+        id: String,
+        terms: Option<Order>,
+        rejection: Message,
+        if_known: impl FnOnce(&Ticket) -> Message,
+    ) -> Result<Message, Problem> {
+        match self.acceptor.desk.look_for(id.clone(), terms).await {
+            Ok(ticket) => Ok(if_known(&ticket)),
+            Err(problem) if problem.code == Code::NotFound => Ok(rejection),
+            Err(problem) if problem.code == Code::Stopped => Err(problem),
+            Err(problem) => {
+                let doubt = reports::doubt(&rejection, terms.map(|order| order.size.0), &problem);
+                if problem.code == Code::NotReady && self.mark.put_off.len() < MAX_PUT_OFF {
+                    self.mark.put_off.entry(id).or_insert((terms, rejection));
+                }
+                Ok(doubt)
+            }
+        }
+    }
+
+    /// The order, if the records have it.
     async fn find(&self, id: &str) -> Result<Option<Ticket>, Problem> {
         match self.acceptor.desk.order(id.into()).await {
-            Err(problem) if problem.code == Code::NotFound => Ok(None),
+            Err(problem) if problem.code != Code::Stopped => Ok(None),
             found => found.map(Some),
         }
     }
@@ -239,6 +272,12 @@ impl Conversation<'_> {
             match self.find(&id).await? {
                 Some(ticket) => self.tell(&ticket),
                 None => _ = self.mark.watched.remove(&id),
+            }
+        }
+        for (id, (terms, rejection)) in std::mem::take(&mut self.mark.put_off) {
+            let answer = self.deny(id.clone(), terms, rejection, |ticket| reports::status(ticket, Time::now())).await?;
+            if !self.mark.put_off.contains_key(&id) {
+                self.send(answer);
             }
         }
         self.is_behind = false;

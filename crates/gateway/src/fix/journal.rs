@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::path::Path;
 
+use qm_market::Order;
 use redb::{Database, ReadableDatabase, ReadableTable, ReadableTableMetadata, TableDefinition};
 use serde::{Deserialize, Serialize};
 
 use super::reports::{self, Told};
 use super::session::{Numbers, Sent};
+use super::wire::Message;
 use crate::StoreError;
 use crate::store::{decode, disk, open_database};
 
@@ -28,6 +30,8 @@ pub struct Mark {
     pub numbers: Numbers,
     /// The orders that may yet need a report, by ClOrdID.
     pub watched: BTreeMap<String, Told>,
+    /// By ClOrdID, the rejections that wait until the desk knows that no such order has traded, each with the terms asked for.
+    pub put_off: BTreeMap<String, (Option<Order>, Message)>,
     /// The last connection was dropped because the client did not read, so it could not be told why.
     pub was_slow: bool,
 }

@@ -189,6 +189,21 @@ pub fn rejection(message: &Message, why: Refusal, advice: &str, now: Time) -> Me
         .with(tag::TEXT, advice)
 }
 
+/// What is said in place of a rejection, of an order that records which were put back may have lost. It is pending while the
+/// desk has slots to read, and suspended if one of them held what may be this order.
+pub fn doubt(rejection: &Message, size: Option<u32>, problem: &Problem) -> Message {
+    let report = Message::new(kind::EXECUTION_REPORT)
+        .with(tag::ORDER_ID, "NONE")
+        .with(tag::EXEC_ID, "0")
+        .with(tag::EXEC_TYPE, ORDER_STATUS)
+        .with(tag::ORD_STATUS, if problem.code == Code::IdInUse { SUSPENDED } else { PENDING_NEW });
+    echo(report, rejection, &[tag::CL_ORD_ID, tag::SYMBOL, tag::SIDE, tag::ORD_STATUS_REQ_ID, tag::TRANSACT_TIME])
+        .with(tag::LEAVES_QTY, size.unwrap_or(0))
+        .with(tag::CUM_QTY, 0)
+        .with(tag::AVG_PX, 0)
+        .with(tag::TEXT, &problem.message)
+}
+
 /// An indication for a size, or for the smallest sizes if none is given. FIX requires a bid or an offer, so a side on
 /// which the trader has no recent fill shows the reference itself, and the text says so.
 pub fn quote(

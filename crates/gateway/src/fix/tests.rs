@@ -346,3 +346,60 @@ fn a_session_that_was_told_of_a_fill_is_told_once_that_a_halt_has_undone_it() {
     assert!(journal.fills("FUND").unwrap().is_empty() && tell(Told::Void, OrderState::Void).is_empty());
     assert_eq!(tell(Told::Placed, OrderState::Void), ["8|17=7-end|150=4|39=4|14=0"]);
 }
+
+/// A real acceptor, whose desk has no relays and hears only what the test tells it.
+#[tokio::test]
+async fn no_order_is_called_rejected_or_unknown_until_the_desk_knows_that_it_has_not_traded() {
+    use qm_client::{Label, Report, Settled, TraderOutcome};
+    use qm_market::{Outcome, Slot, Status, TraderId};
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    let (stage, folder) =
+        (qm_ledger::testing::Stage::new(|it| it.relays = vec!["127.0.0.1:1".into(); 2]), tempfile::tempdir().unwrap());
+    let desk = crate::Desk::start(crate::testing::first_trader(stage, folder.path()), TraderId(0)).unwrap();
+    let token = crate::http::Token::random();
+    let logon = format!("A|34=1|98=0|108=600|554={}", token.expose());
+    let settings = FixSettings { name: "QUILLMARK".into(), token, journal: folder.path().join("fix") };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut socket = tokio::net::TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    tokio::spawn(Acceptor::open(desk.clone(), settings).unwrap().serve(listener));
+
+    let mut decoder = Decoder::default();
+    let mut exchange = async |sent: &[String], awaited: usize| {
+        let bytes = sent.iter().flat_map(|text| from_client(text, Time::now()).encode());
+        socket.write_all(&Vec::from_iter(bytes)).await.unwrap();
+        let (mut reports, mut bytes) = (Vec::new(), [0; 4096]);
+        while reports.len() < awaited {
+            let count = tokio::time::timeout(Duration::from_secs(100), socket.read(&mut bytes)).await.unwrap().unwrap();
+            assert!(count > 0, "{reports:?}");
+            decoder.feed(&bytes[..count]);
+            let all = decoder.by_ref().map(Result::unwrap).filter(|it| it.kind == "8");
+            reports.extend(all.map(|it| show(&it, &[11, 150, 39, 103])));
+        }
+        reports
+    };
+    let resent = |number: u32, id: &str, age: u64| {
+        let first = timestamp(Time::now() - Duration::from_secs(age));
+        format!("D|34={number}|43=Y|122={first}|11={id}|55=ACME|54=1|38=250|40=2|44=101.25|59=4")
+    };
+    let status = |number: u32, id: &str| format!("H|34={number}|11={id}|55=ACME|54=1");
+    let sent =
+        [logon, "0|34=2|112=2".into(), resent(3, "a", 1), resent(4, "b", 1), resent(5, "c", 600), status(6, "d")];
+    assert_eq!(exchange(&sent, 4).await, ["a", "b", "c", "d"].map(|id| format!("8|11={id}|150=I|39=A")));
+
+    let request = Request::read(&from_client(&resent(0, "a", 0), Time::now()), desk.listing());
+    let Ok(Request::Order { request, .. }) = request else { unreachable!() };
+    let (order, label) = (request.order(desk.listing()).ok(), Some(Label::of("a")));
+    let outcome = Outcome { status: Status::Filled, fill: Some(qm_market::Fill { price: qm_market::Price(10_010) }) };
+    let traders = vec![TraderOutcome { trader: TraderId(0), order, label, outcome, receipts: 7, statement: None }];
+    let settled = Report::Settled(Settled { traders, ..crate::testing::result(8, Time::now()) }.into());
+    let hear = desk.call(move |blotter, line| {
+        let reports = [settled, Report::Cleared(Slot(9)), Report::Sent(Slot(9))];
+        reports.iter().for_each(|report| line.take_in(blotter, Time::now(), report));
+        Ok(())
+    });
+    hear.await.unwrap();
+    let known = ["8|11=a|150=I|39=9", "8|11=b|150=8|39=8|103=2", "8|11=c|150=8|39=8|103=8", "8|11=d|150=I|39=8|103=5"];
+    assert_eq!(exchange(&[], 4).await, known);
+    assert_eq!(exchange(&[status(7, "a"), resent(8, "a", 1), resent(9, "a", 600)], 3).await, [known[0]; 3]);
+}

@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use qm_ledger::testing::Stage;
 use qm_market::TraderId;
-use qm_protocol::RelayId;
 use serde_json::Value;
 use tungstenite::{ClientRequestBuilder, Message};
 
 use super::*;
 use crate::Setup;
+use crate::testing::first_trader;
 
 const ORDER: &str = r#"{"id": "a", "side": "buy", "size": 250, "symbol": "ACME", "limit": "101.25"}"#;
 /// A test can use these up within the usual limit on open files.
@@ -22,19 +22,6 @@ struct Daemon {
     token: String,
     runtime: tokio::runtime::Runtime,
     _folder: tempfile::TempDir,
-}
-
-fn first_trader(stage: Stage, folder: &std::path::Path) -> Setup {
-    Setup {
-        venue: stage.venue,
-        secrets: stage.keyring.trader(0),
-        folder: folder.join("data"),
-        relays: vec![RelayId(0)],
-        archives: Vec::new(),
-        via: Default::default(),
-        send_lead: None,
-        meter: Default::default(),
-    }
 }
 
 impl Daemon {

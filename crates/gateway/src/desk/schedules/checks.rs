@@ -37,6 +37,7 @@ pub fn check(rig: &Rig, schedule: Schedule, daemon: &Daemon) -> Result<(), Strin
     let tries_of = |id: &str| served.get(id).map_or(&[][..], Vec::as_slice);
 
     require!(words.retaken.is_empty(), "{:?} reached the market, and were taken again", words.retaken);
+    require!(words.denied.is_empty(), "{:?} reached the market, and were not found", words.denied);
     for (id, tries) in &served {
         require!(tries.iter().rev().skip(1).all(|(_, it)| it.fill.is_none()), "{id} went again after it had filled");
         require!(!words.refused.iter().any(|it| it == id), "{id} was refused, and sent");

@@ -13,7 +13,7 @@ use tempfile::TempDir;
 use super::rig::Rig;
 use crate::line::Line;
 use crate::office::ROUNDS;
-use crate::{Blotter, Event, Keeper, OrderRequest, Ticket};
+use crate::{Blotter, Code, Event, Keeper, OrderRequest, Ticket};
 
 pub enum Input {
     Report(Report),
@@ -36,6 +36,8 @@ pub struct Words {
     pub refused: Vec<String>,
     /// Those that it took for new orders, though they had reached the market.
     pub retaken: Vec<String>,
+    /// Those of which it said that there was no such order, though they had.
+    pub denied: Vec<String>,
     pub given: Vec<(Slot, Order, String)>,
     /// The endings that came after one of a later slot, and not from an archive, each with that slot.
     pub out_of_order: Vec<(Ticket, u64)>,
@@ -210,6 +212,9 @@ impl Office {
     fn take_input(&mut self, clock: Time, resumes: bool, words: &mut Words) {
         self.is_recovering = matches!(self.inputs.front(), Some(Input::Report(Report::Recovered(_))));
         let (blotter, line) = (&mut self.blotter, &mut self.line);
+        if let Some(Input::Repeat(OrderRequest { id, .. })) = self.inputs.front() {
+            words.denied.extend(Blotter::find(line, id).is_err_and(|it| it.code == Code::NotFound).then(|| id.clone()));
+        }
         match self.inputs.pop_front() {
             Some(Input::Report(report)) => line.take_in(blotter, clock, &report),
             Some(Input::Submit(request)) => {
