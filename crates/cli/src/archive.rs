@@ -32,7 +32,7 @@ const REMEMBER_EVERY: Duration = Duration::from_secs(60);
 
 /// Runs an archive until it cannot keep its record.
 pub async fn run_archive(folder: Folder) -> Result<()> {
-    let (config, venue, secrets) = (folder.config()?, folder.venue()?, folder.secrets()?);
+    let (config, venue, secrets) = (folder.config()?, folder.usual_venue()?, folder.secrets()?);
     let address = config.listen.clone().context("config.toml needs `listen`: `quillmark keygen archive` writes it")?;
     let mut choices = qm_archive::Config { peers: folder.archives()?, ..qm_archive::Config::new(&venue) };
     if let Some(hours) = config.keep_proofs_hours {

@@ -143,7 +143,7 @@ impl Premises {
 
     async fn open(&self, usual_address: &str) -> Result<Opened> {
         let folder = Folder(self.folder.clone());
-        let (config, venue, secrets) = (folder.config()?, folder.venue()?, folder.secrets()?);
+        let (config, venue, secrets) = (folder.config()?, folder.usual_venue()?, folder.secrets()?);
         folder.claim_data(&venue)?;
         let address = self.listen.as_deref().or(config.listen.as_deref()).unwrap_or(usual_address);
         let listener = self.listen("--listen", address).await?;

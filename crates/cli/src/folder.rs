@@ -24,6 +24,8 @@ const FOUNDING: &str = "founding";
 const VOUCHED: &str = "vouched";
 /// The file beside `data/` that names the program and the genesis file that last passed the self-test here.
 const TESTED: &str = "tested";
+/// The same for daemons and commands. Their test is shorter, and one that runs in a node's folder must leave the node's note.
+const TESTED_BRIEFLY: &str = "tested-briefly";
 
 /// For some of the addresses in the genesis file, what to dial instead, such as a proxy.
 pub type Via = BTreeMap<String, String>;
@@ -100,15 +102,29 @@ impl Folder {
         read_venue(&self.0.join(self.config()?.genesis))
     }
 
-    /// The same for a server, which takes the self-test only if this very program has yet to pass it for this very file.
-    /// What `meanwhile` gives is kept for as long as the test takes.
+    /// The same, but it takes the self-test only if this very program has yet to pass it for this very file.
+    pub fn usual_venue(&self) -> Result<Arc<Venue>> {
+        self.venue_tested_once(TESTED_BRIEFLY, &self.config()?.genesis, Extent::Protocol, |_| ())
+    }
+
+    /// The same for a server. What `meanwhile` gives is kept for as long as the test takes.
     pub fn tested_venue<T>(
         &self,
         genesis: &Path,
         extent: Extent,
         meanwhile: impl FnOnce(&Arc<Venue>) -> T,
     ) -> Result<Arc<Venue>> {
-        let (path, mark) = (self.0.join(genesis), self.0.join(TESTED));
+        self.venue_tested_once(TESTED, genesis, extent, meanwhile)
+    }
+
+    fn venue_tested_once<T>(
+        &self,
+        note: &str,
+        genesis: &Path,
+        extent: Extent,
+        meanwhile: impl FnOnce(&Arc<Venue>) -> T,
+    ) -> Result<Arc<Venue>> {
+        let (path, mark) = (self.0.join(genesis), self.0.join(note));
         let failed = || format!("cannot use {}", path.display());
         let venue = qm_selftest::read(&read_text(&path)?).with_context(failed)?;
         // Any write to the program's file, and any copy of it, has a new time of change, which nobody can set.

@@ -66,7 +66,7 @@ pub struct Consent {
 impl GiveConsent {
     pub async fn run(self) -> Result<()> {
         let folder = Folder(self.folder);
-        let (venue, identity) = (folder.venue()?, folder.secrets()?.identity);
+        let (venue, identity) = (folder.usual_venue()?, folder.secrets()?.identity);
         let (key, reader) = (identity.public(), Reader::connect(&venue, folder.config()?.via).await?);
         let command = match self.to {
             Subject::Withdraw(amount) => {

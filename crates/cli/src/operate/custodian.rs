@@ -105,7 +105,7 @@ struct Session {
 impl Custodian {
     pub async fn run(self) -> Result<()> {
         let folder = Folder(self.folder);
-        let (venue, key) = (folder.venue()?, folder.secrets()?.identity);
+        let (venue, key) = (folder.usual_venue()?, folder.secrets()?.identity);
         ensure!(
             key.public() == venue.genesis.custodian,
             "{} does not hold this venue's custodian key",

@@ -58,7 +58,7 @@ impl Prices {
     /// Returns once standard input has ended, and the ledger has answered for all that it held.
     pub async fn run(self) -> Result<()> {
         let folder = Folder(self.folder);
-        let (venue, key) = (folder.venue()?, folder.secrets()?.identity);
+        let (venue, key) = (folder.usual_venue()?, folder.secrets()?.identity);
         let is_source = key.public() == venue.genesis.price_source;
         ensure!(is_source, "{} does not hold this venue's price source key", folder.0.display());
         self.file.as_deref().map(read_text).transpose()?;
