@@ -23,6 +23,7 @@ The price is that a loss on both relays' links costs up to a slot and a half, an
 The disk may be old or empty, so it cannot be the only guard. The clock may have been set back, and relays may show an old ledger.
 A starting client obeys all three, after listening for one slot. We considered sending only within a few slots of the latest
 certified verdict, which needs no clock. Then a stall of the ledger would silence every trader, and the slots after it would be refused.
+[In the end](bugs/C3-a-pad-used-twice.md#no-clock-at-all) that rule was taken for orders alone. Cover goes on.
 
 ## What we got wrong
 - A position could name one proof 64 times and be sent it 64 times. The flood test found it: 169 answers to one link.

@@ -27,9 +27,26 @@ And at first only a result would do, so a daemon that started in a venue below i
 carried that time forward, and sent orders for slots that its next life was cleared for. Now a life that sees the ledger's time leap does not carry the leap forward for orders, and one that finds the ledger ahead at its start is cleared
 only three slots beyond that: `no_pad_is_used_twice_after_a_leap_that_is_waited_out`, which failed without it. It costs a life that has seen a leap, as after a suspension, its orders in any stall of over 2.5 s.
 
-A life that began in the wrong time, or whose ledger was slewed, sees no leap. `nor_by_a_life_that_began_while_all_the_clocks_were_ahead` is expected to fail. To it the wait is an outage, and its next life sees a venue on time.
-So the only cure is for every life to hold back its orders in every stall of over 2.5 s, or to wait at each start for as long as orders go on in a stall. Neither was tried.
+A life that began in the wrong time, or whose ledger was slewed, saw no leap. To it the wait was an outage, and its next life saw a venue on time.
 
+## No clock at all
+**Cause.** The third step still rested on times: one that was carried forward, and the next life's guess at when it had begun. Both fail if the ledger is ahead, and relays can hide that it is.
+
+**Fix.** Orders now obey the rule of quotes, and go only in a slot that the ledger is known to have announced. A trader gets no certificate between verdicts, but a node signs a receipt only once the slot before is sealed,
+so three receipts show as much, and a late result holds nothing back. A life's first result then bounds what any earlier one can have seen announced, by its slot and by its date. The care for leaps is gone.
+
+By reading, makers had a hole of the same kind. A block that is dated ahead announces slots that no seal has, and their clearance went by the slot alone.
+
+**What was dropped.** A nonce in each packet would give every life pads of its own. But nodes commit to a slot's pads, and prove that, as they make its stock, long before any packet comes.
+Three slots of room, and not two, would make every start a slot longer.
+
+**Tests.** `nor_by_a_life_that_began_while_all_the_clocks_were_ahead`, which was expected to fail, the three after it, and `an_order_that_a_stall_holds_back_takes_its_spare_slot_and_then_has_that_slots_verdict`.
+`no_life_raises_the_alarm_for_what_an_earlier_one_sent_for_the_same_slot` has one more case, as its fast clocks now have their orders held back.
+
+**What it cost.** When the ledger stalls for a slot and a half, an order takes its spare slot, and is then `missed` or `refused`. Makers have no quotes in most such slots either. A daemon that starts while slots are refused
+is not ready for two slots after the first result. One whose first result is dated over half a slot after its close waits one slot more.
+
+## The second mode
 **Who does not wait.** The simulator's clients, a rehearsal's crowd and most of those in the client's own tests set `Config::has_no_secrets`. No daemon can: no file or flag reaches it. The desk's schedules wait, and so does every trader and maker that the capture test measures.
 
 It is a second mode, and it stays because it cannot go without changing the fault tests' workloads. They order and quote in slots 0 to 3, the trace tests' only order is in slot 1, and their faults are timed from the opening. A life that waits holds all that back, and two slots more after each restart.

@@ -60,7 +60,7 @@ They now ask that within 15 s it is not ahead at all, and seals the present slot
 - A leader proposed no set-back if a block that it built on held that transaction, even among others, where it does not count. So while blocks were executed late, one corrupt leader could put it off:
   `a_corrupt_leader_cannot_put_a_set_back_off_with_one_that_does_not_count`.
 - If the validators were down until the true time had reached the ledger's, nothing was set back, and every client sat out as long again: it had skipped slots by its reckoning, which ran on. One that is cleared now skips
-  only by the ledger's time (`a_client_trades_as_soon_as_a_leap_has_been_waited_out`). One that starts during the wait still does, as an earlier life may have gone on: `so_does_one_that_started_during_the_wait` is expected to fail.
+  only by the ledger's time (`a_client_trades_as_soon_as_a_leap_has_been_waited_out`). So does one that starts during the wait, now that [no clock bears on its pads](C3-a-pad-used-twice.md#no-clock-at-all): `so_does_one_that_started_during_the_wait`, which was expected to fail.
 - A leap that is waited out could have a pad used twice: see [C3](C3-a-pad-used-twice.md).
 
 **What was dropped.** A set-back at once, on the validators' clocks alone, would let a second of a slow common clock cost an hour of slots and a leap. The doubt of leaps stays for the same reason.

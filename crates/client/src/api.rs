@@ -76,7 +76,8 @@ pub enum Report {
     /// The ledger's time has been set back, and slots now close by this schedule.
     Rescheduled(qm_protocol::Schedule),
     /// Packets may hold orders and quotes from this slot on, as no earlier life can have put any under their pads. It is
-    /// said once, a few slots after the start, unless the client [has no secrets](crate::Config::has_no_secrets).
+    /// said a few slots after the start, unless the client [has no secrets](crate::Config::has_no_secrets). If no result has
+    /// held one of its packets by then, the first that does may have it said again, with a later slot.
     Cleared(Slot),
     /// A result holds cover that says when its life was cleared. It is said before that slot's [`Report::Settled`].
     Life(Life),
@@ -295,6 +296,8 @@ pub enum Declined {
     Uncleared(Slot),
     #[error("slot {0} carried cover, because this machine's clock is seconds ahead of the ledger's: check the clock")]
     Early(Slot),
+    #[error("slot {0} carried cover, because the ledger was not known to have got near it: try a later slot")]
+    Stalled(Slot),
     #[error("the trader already has an order for slot {0}")]
     Taken(Slot),
     #[error("too many orders are waiting for later slots")]

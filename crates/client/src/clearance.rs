@@ -1,20 +1,18 @@
-//! Why no two lives of a client put orders or quotes under one pad, whatever its disk, its clock and its relays do.
+//! Why no two lives of a client put orders or quotes under one pad, whatever its disk, its relays and anybody's clock do.
 //!
-//! A life that has just started can believe none of the three. So it sends only random words, until three receipts or a
-//! certified result hold some of them. No replay can fake that, and it shows that every earlier life had ended before
-//! that slot, `s`, closed. An earlier life cannot have got far beyond it:
+//! It rests on the order of the ledger's blocks alone.
 //!
-//! | it sent | only for a slot that | so for none |
-//! | --- | --- | --- |
-//! | quotes | had been announced, which takes the seal, or the close, of the slot before last | after `s + 1` |
-//! | an order | closed within three slots, by its [reckoning](crate::reckoning) | that closes much longer after it ended |
+//! 1. An order or quotes go only in a slot that the ledger is known to have **announced**. That takes the seal of the slot
+//!    before last, or a block that is dated half a slot after its close. Verdicts show that, and so do three receipts, as a
+//!    node signs for a slot only once the one before is sealed.
+//! 2. A life sends only random words, until a certified result holds some of them. No replay can fake that, so every
+//!    earlier life had ended before that slot was sealed, and before the result was dated.
 //!
-//! From the slot after those, this life is **cleared**. Two lives can still send for one slot, but then one of the
-//! packets is random, and so is their difference.
+//! So it knows the last slot that can have been announced to any of them, and from the next it is **cleared**. Two lives
+//! can still send for one slot, but then one of the packets is random, and so is their difference.
 //!
-//! A reckoning runs on while the ledger's time is ahead and stands still. But it stops well within the slots that the
-//! ledger would skip if it were set back, and then starts afresh. If the ledger's lead is waited out, a life that saw it
-//! leap has sent orders only within three slots of where it stood, and the next is cleared after those.
+//! While slots are refused there is no result. So three receipts for its random words clear a trader too, and it can take
+//! orders. But it sends none before its first result, which may put its clearance off.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -33,53 +31,52 @@ const DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct Clearance {
-    /// When this life began, by its clock.
-    pub born: Time,
-    /// How old it was when it made its first packets.
-    pub waited: Option<Duration>,
     /// The first slot for which no earlier life can have sent anything, by this one's clock. A thief who keeps this life from
     /// being cleared cannot move that.
     pub alone_from: Option<Slot>,
-    /// The latest steady time that it found the ledger ahead at, before its first packets.
-    lead: Time,
     /// The first slot that may carry orders and quotes.
     pub from: Option<Slot>,
+    /// A result has held this life's random words.
+    pub is_certified: bool,
+    /// Every earlier slot is known to be sealed, or refused.
+    sealed_before: Slot,
     /// The traders for which a result has shown this [`Life`].
     shown: BTreeSet<TraderId>,
 }
 
-/// How long before its close, by the reckoning, a slot may get an order. Every life must have the same.
-fn reach(schedule: Schedule) -> Duration {
-    schedule.slot_length() + DELAY.max(2 * schedule.slot_length())
+/// The first slot that a ledger has not announced, at this time and with the slots before that one sealed.
+pub(crate) fn first_unannounced(schedule: Schedule, time: Time, sealed_before: Slot) -> Slot {
+    Slot(schedule.open_slot(time - schedule.slot_length() / 2).max(sealed_before).0 + ANNOUNCED_AHEAD)
 }
 
 impl Client {
     /// Why another life may use this slot's pad, if it may.
     pub(crate) fn shares_pad(&self, now: Time, schedule: Schedule, slot: Slot) -> Option<Declined> {
-        let is_early = schedule.close(slot) > self.reckoned_for_orders(now) + reach(schedule);
+        let (Clearance { from, is_certified, sealed_before, .. }, length) = (&self.clearance, schedule.slot_length());
         if self.config.has_no_secrets {
             None
-        } else if self.clearance.from.is_none_or(|from| slot < from) {
+        } else if !is_certified || from.is_none_or(|from| slot < from) {
             Some(Declined::Uncleared(slot))
+        } else if self.wallet.traders.is_empty() || slot < first_unannounced(schedule, self.ledger_time, *sealed_before)
+        {
+            None
+        } else if schedule.close(slot) > self.reckoned(now) + length + DELAY.max(2 * length) {
+            Some(Declined::Early(slot))
         } else {
-            (is_early && !self.wallet.traders.is_empty()).then_some(Declined::Early(slot))
+            Some(Declined::Stalled(slot))
         }
     }
 
-    /// An earlier life may have heard the ledger's time too, before it had come.
-    pub(crate) fn note_lead(&mut self, now: Time) {
-        if self.clearance.waited.is_none() && self.ledger_time > now + self.venue.genesis.terms.span(1) / 2 {
-            self.clearance.lead = self.set_back.steady(self.ledger_time);
-        }
+    pub(crate) fn note_sealed_before(&mut self, slot: Slot) {
+        self.clearance.sealed_before = self.clearance.sealed_before.max(slot);
     }
 
     /// Takes note of the first slot that this life sends for.
     pub(crate) fn begin_sending(&mut self, now: Time, schedule: Schedule, slot: Slot) {
-        if self.clearance.waited.is_none() {
+        if self.clearance.alone_from.is_none() {
             let beyond_skew = schedule.open_slot(now + self.widest_skew()).max(slot);
             let alone_from = if self.config.has_no_secrets { slot } else { beyond_skew };
-            (self.clearance.waited, self.clearance.alone_from) =
-                (Some(now.since(self.clearance.born)), Some(alone_from));
+            self.clearance.alone_from = Some(alone_from);
             self.salted_from.get_or_insert(alone_from);
         }
     }
@@ -91,6 +88,10 @@ impl Client {
 
     pub(crate) fn awaits_clearance(&self) -> bool {
         !self.config.has_no_secrets && self.clearance.from.is_none()
+    }
+
+    pub(crate) fn awaits_own_result(&self) -> bool {
+        !self.config.has_no_secrets && !self.clearance.is_certified
     }
 
     /// The journal may have an earlier life's words for the slot, and those do not count.
@@ -113,18 +114,14 @@ impl Client {
         }
     }
 
-    /// An honest node has signed for a packet of this slot that this life made.
-    pub(crate) fn clear_after(&mut self, slot: Slot, out: &mut Out) {
-        let Some(schedule) = self.clock.map(|clock| clock.schedule) else { return };
-        let mut from = Slot(slot.0 + if self.wallet.makers.is_empty() { 1 } else { ANNOUNCED_AHEAD });
-        if !self.wallet.traders.is_empty() {
-            // A block may be dated half a slot ahead, and a reckoning with it.
-            let ended = schedule.close(slot) - self.clearance.waited.unwrap_or_default();
-            let reckoned = (ended + schedule.slot_length() / 2).max(schedule.set_back.of_day(self.clearance.lead));
-            from = from.max(schedule.open_slot(reckoned + reach(schedule)));
+    /// An honest node has signed for a packet of this slot that this life made, and nothing from `from` on had been announced.
+    pub(crate) fn clear(&mut self, slot: Slot, from: Slot, out: &mut Out) {
+        if self.awaits_clearance() {
+            self.outbox.set_stamp((!self.wallet.traders.is_empty()).then_some(slot..from));
         }
-        self.clearance.from = Some(from);
-        self.outbox.set_stamp((!self.wallet.traders.is_empty()).then_some(slot..from));
-        out.push(report(Report::Cleared(from)));
+        if self.clearance.from < Some(from) {
+            self.clearance.from = Some(from);
+            out.push(report(Report::Cleared(from)));
+        }
     }
 }

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use qm_market::{Account, Slot};
 use qm_mpc::{Purpose, Revealed, Reveals};
-use qm_primitives::{Digest, NODES, NodeId, NodeSet, Paging, Signed};
+use qm_primitives::{Digest, NODES, NodeId, NodeSet, Paging, SMALL_CREW, Signed};
 use qm_proof::SlotCommitments;
 use qm_protocol::{Openings, PacketTable, PacketWords, Receipt, RelayId, Subject, Venue, Verdict};
 
@@ -83,6 +83,8 @@ pub(crate) fn count_receipts(tables: &[(View, u8)], trader: usize, words: Option
 #[derive(Default)]
 pub(crate) struct Inbox {
     pub verdict: Option<Verdict>,
+    /// The first slot that cannot have been announced before this one was sealed, by the date of its verdict.
+    pub first_unannounced: Slot,
     pub nonces: Option<Revealed>,
     pub commitments: Option<SlotCommitments>,
     /// Whether each trader has been reported as placed.
@@ -103,6 +105,11 @@ pub(crate) struct Inbox {
 impl Inbox {
     pub fn view<'a>(&'a self, places: &'a Places, root: Digest) -> View<'a> {
         View { places, shown: self.shown.get(&(places.subject, root)) }
+    }
+
+    /// Whether an honest node's receipt is in hand.
+    pub fn has_honest_receipt(&self) -> bool {
+        self.receipts.len() >= SMALL_CREW
     }
 
     /// The table behind each receipt in hand, and how many nodes signed it.

@@ -8,9 +8,6 @@
 //!
 //! The reckoning runs on through an outage of the ledger, for half an hour. A client that starts in one, or has waited
 //! that long, is adrift until it ends. So it never gets to the slots that would follow a set-back of the ledger's time.
-//!
-//! If the ledger's time leaps, it may be wrong, and may then stand still until it is right. So for orders a leap is not
-//! carried forward.
 
 use std::time::Duration;
 
@@ -28,15 +25,11 @@ const SLOW_SLOTS: u32 = 2;
 /// A late certificate sets the reckoning back by at most this part of the time since the one before. So a delay changes
 /// little, and yet a clock that runs fast cannot carry the reckoning away.
 const GIVE_PART: u32 = 8;
-/// A certificate that is further ahead of what the earlier ones lead one to expect shows a leap.
-const LEAP: Duration = Duration::from_secs(1);
 
 /// The reckoning, when the latest certificate was heard.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Reckoning {
     time: Time,
-    /// The latest that any certificate leads one to expect, but for those that leapt after the client was cleared.
-    expected: Time,
     /// By the client's clock.
     pub heard: Time,
 }
@@ -44,17 +37,8 @@ pub(crate) struct Reckoning {
 impl Client {
     /// The reckoning.
     pub(crate) fn reckoned(&self, now: Time) -> Time {
-        let Reckoning { time, heard, .. } = self.reckoning;
+        let Reckoning { time, heard } = self.reckoning;
         (time + now.since(heard)).min(self.ledger_time + self.venue.genesis.terms.set_back_skip() / 2)
-    }
-
-    /// The same, with no leap carried forward.
-    pub(crate) fn reckoned_for_orders(&self, now: Time) -> Time {
-        self.reckoned(now).min(self.expected(now)).max(self.ledger_time)
-    }
-
-    fn expected(&self, now: Time) -> Time {
-        self.reckoning.expected + now.since(self.reckoning.heard)
     }
 
     /// Takes note of the time in a certificate.
@@ -68,13 +52,8 @@ impl Client {
         }
         if set_back == self.set_back && time > self.ledger_time {
             let give = time.since(self.ledger_time) / GIVE_PART;
-            let is_first = self.ledger_time == Time(0);
-            let (carried, expected) =
-                if is_first { (time, time) } else { (self.reckoned(now) - give, self.expected(now)) };
-            let has_leapt = self.clearance.from.is_some() && time > expected + LEAP;
-            let expected = if has_leapt { expected } else { expected.max(time) };
-            (self.ledger_time, self.reckoning) = (time, Reckoning { time: time.max(carried), expected, heard: now });
-            self.note_lead(now);
+            let carried = if self.ledger_time == Time(0) { time } else { self.reckoned(now) - give };
+            (self.ledger_time, self.reckoning) = (time, Reckoning { time: time.max(carried), heard: now });
         }
     }
 
@@ -123,7 +102,7 @@ impl Client {
     }
 
     pub(crate) fn clock_set(&mut self, now: Time, step: ClockStep, out: &mut Out) {
-        step.shift([&mut self.ask_at, &mut self.reckoning.heard, &mut self.clearance.born]);
+        step.shift([&mut self.ask_at, &mut self.reckoning.heard]);
         step.shift(self.clock.as_mut().map(|clock| &mut clock.listening_until));
         step.shift(self.relays.values_mut().flat_map(|state| &mut state.kept_from).map(|(_, since)| since));
         self.pending.clock_set(step);

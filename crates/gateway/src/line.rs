@@ -243,7 +243,7 @@ impl Line {
             Report::Rescheduled(schedule) => self.timetable = Some(Timetable::new(*schedule, self.send_lead)),
             Report::Cleared(slot) => self.cleared_from = Some(*slot),
             Report::Life(life) => self.is_shown |= life.is_own,
-            Report::HeldBack(_, Declined::Uncleared(_)) => {}
+            Report::HeldBack(_, Declined::Uncleared(_) | Declined::Stalled(_)) => {}
             Report::HeldBack(slot, why) => self.held_back = Some((*slot, *why)),
             Report::Behind(is_behind) => self.is_behind = *is_behind,
             Report::Silent(why) => {

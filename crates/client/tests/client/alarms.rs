@@ -89,7 +89,9 @@ fn keys(rig: &Rig, account: Account) -> Vec<(Account, Secrets)> {
 fn no_life_raises_the_alarm_for_what_an_earlier_one_sent_for_the_same_slot() {
     let mut orders_in_its_place = 0;
     for (account, has_backup) in [(ALICE, true), (ALICE, false), (MAKER, true), (MAKER, false)] {
-        for (fast_ms, later_ms, ended_ms) in [(1400, -400, 400), (1900, 0, -300), (4900, -1900, -300)] {
+        for (fast_ms, later_ms, ended_ms) in
+            [(900, -400, -300), (1400, -400, 400), (1900, 0, -300), (4900, -1900, -300)]
+        {
             let (mut rig, disk) = (Rig::new(), MemoryDisk::default());
             let machine = if account == MAKER { rig.lone_maker() } else { rig.machine() };
             rig.has_secrets = true;

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use qm_client::{Config, Report};
+use qm_client::{Config, Declined, Report};
 use qm_market::{Account, Slot, Status, TraderId};
-use qm_protocol::{MemoryDisk, Message, PacketWords, ToRelay, Transaction};
+use qm_primitives::Time;
+use qm_protocol::{MemoryDisk, Message, PacketWords, ToClient, ToRelay, Transaction};
 use qm_sim::world::MachineId;
 
 use crate::rig::{MAKER, Rig, Tampering, buy};
@@ -226,9 +227,7 @@ fn a_client_trades_as_soon_as_a_leap_has_been_waited_out() {
     trade_after_a_minutes_wait(false);
 }
 
-/// V6, a known issue. It leaves out the slots that an earlier life's reckoning can have reached since this one began.
 #[test]
-#[should_panic(expected = "it waits as long again")]
 fn so_does_one_that_started_during_the_wait() {
     trade_after_a_minutes_wait(true);
 }
@@ -259,11 +258,80 @@ fn no_pad_is_used_twice_after_a_leap_that_is_waited_out() {
     [6000, 9500, 10_500, 11_800].into_iter().for_each(|ended_ms| wait_out_a_leap(true, ended_ms));
 }
 
-/// C3, a known issue. All that this life sees is a venue on time, and then an outage.
+/// All that this life sees is a venue on time, and then an outage.
 #[test]
-#[should_panic(expected = "two secrets under one pad")]
 fn nor_by_a_life_that_began_while_all_the_clocks_were_ahead() {
     wait_out_a_leap(false, 10_500);
+}
+
+/// A block is dated four seconds ahead, and so is the first life's clock. The relays keep that date from the second life
+/// until it has sent.
+#[test]
+fn nor_if_the_relays_hide_that_the_ledger_is_ahead() {
+    let (mut rig, none) = (Rig::new(), Packets::default());
+    let machine = rig.machine();
+    // Certificates from after this time are replaced with the last from before it, while the flag is set.
+    let hidden = Arc::new(Mutex::new((Time(u64::MAX), false)));
+    for relay in 0..2 {
+        let (hidden, mut last) = (hidden.clone(), None);
+        rig.corrupt_relay(relay, move |message| {
+            let Message::ToClient(ToClient::Certificate(certificate)) = &message else { return vec![message] };
+            let (time, (from, is_hiding)) = (certificate.header.time, *hidden.lock().unwrap());
+            if time <= from && last.as_ref().is_none_or(|(latest, _)| *latest < time) {
+                last = Some((time, message.clone()));
+            }
+            vec![if is_hiding && time > from { last.clone().unwrap().1 } else { message }]
+        });
+    }
+    let first = live(&mut rig, machine, TRADER, &none);
+    rig.run_to(8, 300);
+    hidden.lock().unwrap().0 = rig.world.now();
+    rig.backstage().warp = Duration::from_millis(4300);
+    rig.world.set_skew(machine, 3_900_000);
+    rig.run_for(100);
+    rig.backstage().warp = Duration::ZERO;
+    rig.run_to(9, 700);
+    hidden.lock().unwrap().1 = true;
+    rig.world.set_skew(machine, 0);
+    let second = live(&mut rig, machine, TRADER, &none);
+    rig.run_to(11, 600);
+    hidden.lock().unwrap().1 = false;
+    rig.run_to(18, 400);
+    assert_random_differences(&first, &second);
+    assert!(served(&rig, machine).contains(&18), "{:?}", served(&rig, machine));
+}
+
+#[test]
+fn orders_go_while_slots_are_sealed_though_no_result_comes_and_not_while_the_ledger_stands_still() {
+    for is_frozen in [false, true] {
+        let mut rig = Rig::new();
+        let machine = rig.machine();
+        live(&mut rig, machine, TRADER, &Packets::default());
+        rig.run_to(8, 400);
+        rig.reports.clear();
+        rig.backstage().frozen = is_frozen;
+        rig.backstage().nodes.conduct.stall = true;
+        rig.run_to(12, 0);
+        let held = rig.picked(machine, |it| if let Report::HeldBack(_, why) = it { Some(*why) } else { None });
+        assert_eq!(held, if is_frozen { [11, 12].map(|slot| Declined::Stalled(Slot(slot))).to_vec() } else { vec![] });
+    }
+}
+
+/// Three nodes that had lost the ledger, and whose clocks were slow, could have signed for a slot that was long sealed.
+#[test]
+fn a_trader_that_only_receipts_have_cleared_sends_no_order_until_two_slots_after_its_first_result() {
+    let mut rig = Rig::new();
+    let machine = rig.machine();
+    rig.run_to(1, 400);
+    rig.backstage().nodes.conduct.stall = true;
+    live(&mut rig, machine, TRADER, &Packets::default());
+    rig.run_to(12, 400);
+    rig.backstage().nodes.conduct.stall = false;
+    rig.run_to(20, 400);
+    let cleared = rig.picked(machine, |it| if let Report::Cleared(from) = it { Some(from.0) } else { None });
+    let first_result = rig.settled(machine).iter().rfind(|it| it.verdict.refusal().is_some()).unwrap().slot.0 + 1;
+    assert!(cleared.len() == 2 && cleared[1] >= first_result + 2, "{cleared:?}, {first_result}");
+    assert_eq!(served(&rig, machine), Vec::from_iter(cleared[1]..21));
 }
 
 #[test]
