@@ -22,9 +22,9 @@ addEventListener("hashchange", () => location.reload());
 
 const orders = new Map();
 const form = $("ticket");
-// It changes only once the daemon has answered, so sending again after a silence cannot trade twice.
-let nextId = null;
-let sends = 0;
+// An id, and how many of its sends have not been turned away. It is kept while any may have got through, so sending again after
+// a silence cannot trade twice. Otherwise it is dropped, as its date may be too old for good.
+let next = null;
 let settled = null;
 
 function newId() {
@@ -99,21 +99,20 @@ function showOrders(...changed) {
 form.addEventListener("submit", async (event) => {
   event.preventDefault();
   const { side, size, symbol, limit, retry_slots } = Object.fromEntries(new FormData(form));
-  const isFresh = nextId === null;
-  const sent = ++sends;
-  const id = (nextId ??= newId());
+  const own = (next ??= { id: newId(), sends: 0 });
+  const drop = () => next === own && (next = null);
+  own.sends++;
   try {
-    showOrders(await call("orders", { id, side, size: Number(size), symbol, limit: limit.trim(), retry_slots: Number(retry_slots) }));
-    nextId = null;
+    showOrders(await call("orders", { id: own.id, side, size: Number(size), symbol, limit: limit.trim(), retry_slots: Number(retry_slots) }));
+    drop();
     form.size.value = "";
     say("refusal");
   } catch (problem) {
-    if (problem.error === "id_in_use") {
-      nextId = null;
+    if (problem.error && problem.error !== "stopped" && --own.sends === 0) drop();
+    if (problem.error === "id_in_use" && own.sends > 0) {
+      drop();
       say("refusal", "Your last order did get through: see the blotter. This one was not sent.");
     } else {
-      // An id that has only been turned away has not traded, and its date may be too old for good.
-      if (isFresh && problem.error === "not_ready" && sends === sent) nextId = null;
       say("refusal", problem.error ? problem.message : "The daemon did not answer. It is safe to send the same order again.");
     }
   }

@@ -267,3 +267,16 @@ fn the_records_are_private_even_in_a_folder_that_was_there_before() {
     let _desk = Desk::start(setup, TraderId(0)).unwrap();
     assert_eq!(paths.map(|path| path.metadata().unwrap().permissions().mode() & 0o077), [0; 2]);
 }
+
+/// It needs Node.js, and says so if that is missing.
+#[test]
+fn the_page_keeps_an_id_just_while_an_order_with_it_may_have_got_through() {
+    use std::process::{Command, Stdio};
+
+    let Ok(mut node) = Command::new("node").args(["-e", include_str!("page_test.js")]).stdin(Stdio::piped()).spawn()
+    else {
+        return eprintln!("the page was not tested: install Node.js");
+    };
+    node.stdin.take().unwrap().write_all(include_bytes!("../../web/trader.js")).unwrap();
+    assert!(node.wait().unwrap().success());
+}
