@@ -28,5 +28,9 @@ With an empty folder that goes for a thief of the keys alone.
 `so_do_forged_quotes_though_the_makers_journal_is_new`.
 
 **What cannot be mended.** A backup from before a journal was lost takes the packets in between for a thief's: they were made with the account's keys and without its journal, which is just what a thief's are.
-`a_backup_from_before_a_lost_journal_raises_no_alarm` is expected to fail. By reading, so does a life whose clock is slow by more than two slots while both relays show it a ledger that is as old.
-It has then seen nothing that tells an earlier life's packets from those of a thief who sends first.
+`a_backup_from_before_a_lost_journal_raises_no_alarm` is expected to fail.
+
+So does a life on an old or empty disk whose clock is slow, while both relays show it a ledger that is as old: `a_life_that_is_shown_an_earlier_ones_past_raises_no_alarm`. That test's one run is both stories.
+Read as a replay, its alarm is false. Read as it is played, a live venue in which another with the keys gets into every slot first, it is the alarm that the owner is promised, and the client hears the same bytes.
+The two differ only in whether the ledger is fresh. The client's one fresh thing is its own packet, which is just what the thief keeps out. It could ask the validators for the time, but whoever can replay
+its relays' links can cut those as well, and silence must then mean either a false alarm or a thief who is never noticed. The false alarm is the safe one, and such a daemon cannot trade meanwhile in any case.

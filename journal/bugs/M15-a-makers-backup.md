@@ -47,5 +47,5 @@ The tests of what the venue shows now roll that file back too, as a snapshot doe
 
 ## What cannot be mended
 A stop is lost with a snapshot of the whole file system from before it, if no result has held a packet that was made after it, and the snapshot lacks fewer than three packets with quotes. In a healthy venue the daemon must die
-within a slot of the stop, but refused slots and missed packets lengthen that. Then its disk and the ledger are just as if it had crashed a moment before the stop. Only a reset after every start would cover that, and no maker
+within a slot of the stop, but refused slots and missed packets lengthen that. A folder that was moved aside, and is moved back in place of its copy, is such a snapshot too. Then its disk and the ledger are just as if it had crashed a moment before the stop. Only a reset after every start would cover that, and no maker
 would come back from a crash by itself. `a_pull_that_no_result_shows_outlasts_a_snapshot_of_the_file_system` is expected to fail.

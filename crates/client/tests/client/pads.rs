@@ -108,6 +108,23 @@ fn a_life_that_is_shown_an_earlier_ones_past_is_never_cleared() {
     }
 }
 
+/// D5, a known issue. The same run is that of a thief who has the keys and sends first, which must raise the alarm.
+#[test]
+#[should_panic(expected = "it takes an earlier life's packets for a thief's")]
+fn a_life_that_is_shown_an_earlier_ones_past_raises_no_alarm() {
+    let mut replayed = Packets::default();
+    for later_ms in [0, 1] {
+        let mut rig = Rig::new();
+        let machine = rig.machine();
+        rig.run_for(later_ms);
+        replayed = live(&mut rig, machine, TRADER, &replayed);
+        rig.run_to(12, 400);
+        let is_calm = rig.troubles(machine).iter().all(|trouble| trouble.alarm().is_none());
+        assert!(is_calm || later_ms == 1);
+        assert!(is_calm, "it takes an earlier life's packets for a thief's");
+    }
+}
+
 #[test]
 fn a_life_is_served_in_the_fifth_slot_after_its_start() {
     for account in [TRADER, MAKER] {
