@@ -15,19 +15,19 @@ A notice that was signed and never applied can still be applied late, once, unti
 
 **The fix brought a fault of its own.** If 16 notices were dated by a clock that was ahead, or if the clock was behind now, the node was unheard at each start until it had read them. With a catch-up of 30 s it was fined.
 
-A validator now tells a node that calls what date will do (`LedgerMessage::NoticeDate`). It is the middle one of those that are kept, so a few notices of earlier lives may land first. A corrupt validator could name the last date
-that there is, so with four validators the node goes by the second latest that it has been told. A ledger that is moving has that many honest ones. The ledger's rule is unchanged, and so is all that it does against replays.
-It costs one short message for each link, which arrives with the answer to the call. A node that can reach only one validator still has to read its dates from the ledger.
+A validator now shows a node that calls one of its own notices (`LedgerMessage::PastNotice`), and the node dates the next one later. It is the middle one of those that are kept, so a few notices of earlier lives may land first.
+The node checks its own signature, so one validator is enough, and none can make it leap to the last date that there is. A node that is [taking its test](O6b-a-slow-start.md) calls as a guest, and is shown the notice when one of its own is refused as too old.
+The ledger's rule is unchanged, and so is all that it does against replays. It costs one short message for each link, a round trip more for a guest, and about 1.5 kB of the ledger's state for each operator, as the notices are kept whole.
+
+At first validators only named a date, and the node went by the second latest. That left a node unheard that reached only one of them, and one that was taking its test.
 
 A successor sends notices until it has caught up, and by a clock that was behind it seemed to have done so at once. It now goes on while the ledger's time is ahead of its own.
 
 Not chosen: a date kept on the node's disk is lost with it, and cannot be written while it is full, which is when a node restarts most. Refusing dates that are ahead would leave signed notices for anybody to apply later.
 
 The tests are `a_node_whose_clock_was_once_ahead_is_not_silent_while_it_catches_up`, in which the stand-ins for validators now say what real ones do, `nor_is_a_successor_whose_clock_is_behind_now_whatever_one_validator_says`,
-`one_validator_cannot_have_a_node_use_up_its_dates` and `a_node_that_calls_is_told_a_date_for_its_away_notice_that_outlasts_a_few_others`.
+`a_node_whose_clock_was_once_ahead_is_not_silent_though_it_reaches_only_one_validator`, `a_node_whose_clock_was_once_ahead_is_not_silent_while_it_takes_its_test`, `one_validator_cannot_have_a_node_use_up_its_dates`,
+`a_node_that_calls_is_told_a_date_for_its_away_notice_that_outlasts_a_few_others` and `so_is_one_that_calls_as_a_guest_if_its_notice_is_too_old`.
 
 **A successor's notices could be its last life's.** Until it has read of its seat they all had one nonce. If its clock was put back while it caught up, their dates were consecutive, and its next life was told one of them.
 That life then signed the same notices again, the ledger refused eight as replays, and it was fined. Their nonce now says how far the date is from the clock: `nor_is_one_whose_clock_was_put_back_while_it_last_caught_up`.
-
-**What is left.** A node whose clock is behind its last 16 notices is unheard until it has caught up if it reaches only one validator, and also while a new program [takes its test](O6b-a-slow-start.md). No cure was tried. These are expected to fail:
-`a_node_whose_clock_was_once_ahead_is_not_silent_though_it_reaches_only_one_validator` and `a_node_whose_clock_was_once_ahead_is_not_silent_while_it_takes_its_test`.

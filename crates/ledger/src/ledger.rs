@@ -175,7 +175,7 @@ impl Ledger {
             Transaction::Seal(seal) => self.record_seal(seal),
             Transaction::Result(result) => safety.record_result(cx, result, out),
             Transaction::LateReceipt(receipt) => self.record_late_receipt(&receipt.body),
-            Transaction::Notice(notice) => self.record_notice(&notice.body),
+            Transaction::Notice(notice) => self.record_notice(notice),
             Transaction::References(references) => self.state.registry.references.queue(&references.body),
             Transaction::Instruction { instruction, .. } => {
                 self.state.registry.record_instruction(

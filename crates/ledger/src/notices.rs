@@ -40,8 +40,8 @@ impl Ledger {
         }
     }
 
-    pub(crate) fn record_notice(&mut self, notice: &Notice) {
-        let Notice { epoch, node, ref says } = *notice;
+    pub(crate) fn record_notice(&mut self, signed: &Signed<Notice>) {
+        let Notice { epoch, node, ref says } = signed.body;
         let (cx, safety, accountability, out) = self.parts();
         match says {
             Says::EpochKey(_) | Says::Deal(..) | Says::Accept(..) | Says::Complain(..) | Says::Ready => {
@@ -54,7 +54,7 @@ impl Ledger {
                 safety.record_release(cx, *slot, reveal, out);
                 accountability.note_release(cx, safety, *slot);
             }
-            Says::Away(nonce, date) => accountability.record_away(cx, safety, node, (*date, *nonce), out),
+            Says::Away(nonce, date) => accountability.record_away(cx, safety, signed, (*date, *nonce), out),
             Says::Demand(demand) => accountability.record_demand(cx, safety, epoch, demand, out),
             Says::Answer(call, header) => {
                 accountability.record_answer(cx, safety, (epoch, node), *call, header.is_some(), out);
@@ -62,6 +62,6 @@ impl Ledger {
             Says::Accuse(evidence) => accountability.record_accusation(epoch, node, evidence),
             Says::Hears(..) => {}
         }
-        self.with_scheduler(|scheduler, ledger| scheduler.on_notice(ledger, notice));
+        self.with_scheduler(|scheduler, ledger| scheduler.on_notice(ledger, &signed.body));
     }
 }

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use qm_primitives::{SigningKey, Time};
-use qm_protocol::{Action, Core, Event, Peer, ValidatorId, Venue};
+use qm_protocol::{Action, Core, Event, LedgerMessage, Message, Peer, ValidatorId, Venue};
 
 use crate::life::Life;
 
-/// It reads nothing, touches no disk, and signs nothing else. So it can do no harm if the program turns out to be wrong.
+/// It reads no block, touches no disk, and signs nothing else. So it can do no harm if the program turns out to be wrong.
 pub struct Herald {
     venue: Arc<Venue>,
     identity: SigningKey,
@@ -34,6 +34,9 @@ impl Core for Herald {
                     dial: true,
                 });
             }
+        }
+        if let Event::Message(_, Message::Ledger(LedgerMessage::PastNotice(past))) = &event {
+            self.life.recall(&self.venue, &self.identity, past);
         }
         self.life.knock(now, &self.venue, &self.identity, matches!(event, Event::Connected { .. }), out);
         self.wake_at = Some(now + self.venue.genesis.terms.span(1) / 4);

@@ -9,12 +9,10 @@
 //! its seat: see [`Life::knock`].
 //!
 //! The ledger refuses a notice that is dated before the node's last few, as it might be a replay. The clock may be behind
-//! those, so each validator says what date will do as soon as it is called.
-
-use std::collections::BTreeMap;
+//! those, so each validator shows it one of them as soon as it is called.
 
 use qm_ledger::AwayMark;
-use qm_primitives::{NodeId, SigningKey, Time};
+use qm_primitives::{NodeId, Signed, SigningKey, Time};
 use qm_protocol::{Action, Epoch, LedgerMessage, Message, Notice, Peer, Says, Transaction, ValidatorId, Venue};
 
 use crate::context::Context;
@@ -29,9 +27,7 @@ pub(crate) struct Life {
     is_on_ledger: bool,
     /// When it last signed notices without a seat, and their date.
     knocked: Option<(Time, Time)>,
-    /// The date that each validator has said will do.
-    advice: BTreeMap<ValidatorId, Time>,
-    /// The latest that an honest one must have said, or gone beyond.
+    /// Just after the latest of its past notices that it has been shown.
     least_date: Time,
 }
 
@@ -41,13 +37,14 @@ impl Life {
         self.is_on_ledger
     }
 
-    /// One validator's word is not taken: it could name the last date that there is, and leave none for later lives.
-    pub fn advise(&mut self, venue: &Venue, from: ValidatorId, date: Time) {
-        self.advice.insert(from, date);
-        let mut dates = Vec::from_iter(self.advice.values().copied());
-        dates.sort();
-        let corrupt = venue.genesis.validators.len() - venue.quorum();
-        self.least_date = dates.into_iter().nth_back(corrupt).unwrap_or_default().max(self.least_date);
+    /// Only its own signature will do: a validator could name the last date that there is, and leave none for later lives.
+    pub fn recall(&mut self, venue: &Venue, key: &SigningKey, past: &Signed<Notice>) {
+        if let Says::Away(_, date) = past.body.says
+            && date >= self.least_date
+            && past.verify(&venue.id, &key.public()).is_ok()
+        {
+            self.least_date = Time(date.0.saturating_add(1));
+        }
     }
 
     /// Sends the notices that are due from a node that has yet to read of a seat. There is one for each, and

@@ -81,7 +81,7 @@ pub enum Kind {
     Accuse,
     Clock,
     Seen,
-    NoticeDate,
+    PastNotice,
     Recall,
     ShortToArchive,
     Recalled,
@@ -118,7 +118,7 @@ impl Kind {
             [10, 8, ..] => Self::Accuse,
             [10, 9, ..] => Self::Clock,
             [10, 10, ..] => Self::Seen,
-            [10, 11, ..] => Self::NoticeDate,
+            [10, 11, ..] => Self::PastNotice,
             [11, ..] => Self::Fetch,
             [12, ..] => Self::Fetched,
             [13, ..] => Self::Body,
@@ -181,7 +181,7 @@ impl Message {
             Self::Ledger(LedgerMessage::Accuse(_)) => Kind::Accuse,
             Self::Ledger(LedgerMessage::Clock(_)) => Kind::Clock,
             Self::Ledger(LedgerMessage::Seen(_)) => Kind::Seen,
-            Self::Ledger(LedgerMessage::NoticeDate(_)) => Kind::NoticeDate,
+            Self::Ledger(LedgerMessage::PastNotice(_)) => Kind::PastNotice,
             Self::Fetch(_) => Kind::Fetch,
             Self::Fetched(..) => Kind::Fetched,
             Self::Body(..) => Kind::Body,
@@ -207,7 +207,7 @@ impl Recipient {
         match (self, from) {
             (Self::Node, Peer::Node(_)) => matches!(kind, Work | ShortToNode | Proof | Fetch | Fetched),
             (Self::Node, Peer::Validator(_)) => {
-                is_for_followers || matches!(kind, Abridged | Missed | Wanted | NoticeDate)
+                is_for_followers || matches!(kind, Abridged | Missed | Wanted | PastNotice)
             }
             (Self::Node, Peer::Relay(_)) => matches!(kind, Batch | Wanted | Fetch),
             (Self::Node, Peer::Guest(_)) => kind == Fetch,
@@ -231,7 +231,9 @@ impl Recipient {
             }
 
             (Self::Archive | Self::Reader, Peer::Node(_)) => kind == Fetched,
-            (Self::Archive | Self::Reader, Peer::Validator(_)) => is_for_followers,
+            (Self::Archive, Peer::Validator(_)) => is_for_followers,
+            // A node calls as one of these while it takes its test.
+            (Self::Reader, Peer::Validator(_)) => is_for_followers || kind == PastNotice,
             (Self::Archive | Self::Reader, Peer::Relay(_)) => {
                 is_for_followers || matches!(kind, Fetched | ShortToClient)
             }
@@ -324,7 +326,7 @@ impl Admission {
         }
         let growing_part = match kind {
             Position | ShortToClient | BareReceipt | Release | Wanted | ShortToNode | Fetch => 0,
-            Follow | Rewind | Attest | Clock | NoticeDate | ShortToArchive | Progress => 0,
+            Follow | Rewind | Attest | Clock | PastNotice | ShortToArchive | Progress => 0,
             Rejected => REASON_BYTES,
             Seen => LedgerMessage::SEEN_BYTES,
             Carry | TradersPackets => ACCOUNTS_PER_MESSAGE * size_of::<Packet>(),

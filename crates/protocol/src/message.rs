@@ -102,8 +102,9 @@ pub enum LedgerMessage {
     /// From a follower to a validator that it has just called: how far the ledger had got. It is a recent certificate
     /// of at most [`LedgerMessage::SEEN_BYTES`].
     Seen(crate::Certificate),
-    /// From a validator to a node that has just called: the ledger will take an away notice of its with this date.
-    NoticeDate(Time),
+    /// From a validator to a node that has just called, or whose away notice was too old: one that the node has signed
+    /// before. The ledger will take any with a later date.
+    PastNotice(Box<Signed<crate::Notice>>),
 }
 
 impl LedgerMessage {

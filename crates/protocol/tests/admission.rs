@@ -83,6 +83,9 @@ fn longest_messages(venue: &Venue) -> Vec<(Recipient, Peer, Message)> {
     let slot_bytes = encode(&table).len() + 2 * encode(&outcomes).len();
     let state = vec![0; 4 * FalseProof::MAX_BYTES + 16 * slot_bytes + accounts.len() * size_of::<AccountKeys>()];
     let snapshot = Snapshot { certificate: busy.clone(), state };
+    let away = Notice { epoch: Epoch(0), node, says: Says::Away([0; 16], Time(0)) };
+    let past_notice =
+        Message::Ledger(LedgerMessage::PastNotice(SigningKey::from_seed(&[1; 32]).sign(&venue.id, away).into()));
     let mut messages = vec![
         (Node, Peer::Node(node), Message::Fetched(root, Some(goods))),
         (Node, Peer::Node(node), Message::Work(slot, qm_mpc::Message::Ahead(JobId(1), 0, shares.into()))),
@@ -104,7 +107,8 @@ fn longest_messages(venue: &Venue) -> Vec<(Recipient, Peer, Message)> {
         (Reader, RELAY, Message::Fetched(root, Some(false_proof.proof.clone()))),
         (Validator, GUEST, Message::Ledger(LedgerMessage::Accuse(false_proof.into()))),
         (Node, VALIDATOR, block.clone()),
-        (Node, VALIDATOR, Message::Ledger(LedgerMessage::NoticeDate(Time(0)))),
+        (Node, VALIDATOR, past_notice.clone()),
+        (Reader, VALIDATOR, past_notice),
         (Archive, ARCHIVE, block),
         (Node, VALIDATOR, Message::Missed(busy.clone())),
         (Client, RELAY, Message::ToClient(ToClient::Certificate(busy.into()))),

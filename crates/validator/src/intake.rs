@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use qm_ledger::{Applied, Rejection};
+use qm_ledger::{Applied, Bond, Rejection};
 use qm_primitives::{NodeId, SMALL_CREW, Signed, Time, VerifyingKey};
 use qm_protocol::{
-    Action, Block, Bulletin, Epoch, Evidence, FullReceipt, LedgerMessage, Message, Peer, Receipt, SlotResult,
+    Action, Block, Bulletin, Epoch, Evidence, FullReceipt, LedgerMessage, Message, Peer, Receipt, Says, SlotResult,
     Transaction,
 };
 
@@ -105,13 +105,21 @@ impl Validator {
             Ok(()) => self.pool.add(peer, id, transaction),
             Err(Rejection::Early(_)) => return Some(transaction),
             // As a rule it has just been applied, on its way through another validator.
-            Err(Rejection::Obsolete(_)) => {}
+            Err(Rejection::Obsolete(_)) => show_past_notice(peer, self.outdated_by(&transaction), out),
             Err(Rejection::Invalid(reason)) => {
                 tracing::debug!(%peer, reason, "rejected a transaction");
                 out.push(Action::Send(vec![peer], Message::Ledger(LedgerMessage::Rejected(id, reason))));
             }
         }
         None
+    }
+
+    /// The bond whose away notices are all later than this one.
+    fn outdated_by(&self, transaction: &Transaction) -> Option<&Bond> {
+        let Transaction::Notice(notice) = transaction else { return None };
+        let Says::Away(_, date) = notice.body.says else { return None };
+        let bond = self.ledger.bond_of(self.ledger.latest_epoch().epoch, notice.body.node);
+        bond.filter(|bond| date < bond.earliest_away())
     }
 
     fn take_receipt(&mut self, now: Time, peer: Peer, mut full: FullReceipt) -> Option<FullReceipt> {
@@ -218,6 +226,13 @@ impl Validator {
 
     fn holds_seat(&self, peer: Peer, epoch: Epoch, node: NodeId) -> bool {
         self.seat_key(epoch, node).is_some_and(|key| self.peers.get(&peer) == Some(&key))
+    }
+}
+
+/// A node's clock may be behind its away notices, and it has yet to read them.
+pub(crate) fn show_past_notice(to: Peer, bond: Option<&Bond>, out: &mut Out) {
+    if let Some(notice) = bond.and_then(Bond::past_notice) {
+        out.push(Action::Send(vec![to], Message::Ledger(LedgerMessage::PastNotice(notice.clone().into()))));
     }
 }
 

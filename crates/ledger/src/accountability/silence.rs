@@ -5,8 +5,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;
-use qm_primitives::{FULL_CREW, NodeId, SMALL_CREW, Time, VerifyingKey};
-use qm_protocol::{Absence, Bulletin, Epoch, Ground, Offence, Receipt, Seal, Slashing};
+use qm_primitives::{FULL_CREW, NodeId, SMALL_CREW, Signed, Time, VerifyingKey};
+use qm_protocol::{Absence, Bulletin, Epoch, Ground, Notice, Offence, Receipt, Seal, Slashing};
 
 use super::{Accountability, Bond};
 use crate::context::{Context, Effect};
@@ -39,7 +39,7 @@ impl Accountability {
     }
 
     pub fn check_away(&self, key: &VerifyingKey, nonce: [u8; 16], date: Time) -> Checked {
-        let is_old = |bond: &Bond| date < bond.earliest_away() || bond.notices.contains(&(date, nonce));
+        let is_old = |bond: &Bond| date < bond.earliest_away() || bond.notices.contains_key(&(date, nonce));
         obsolete_if(self.bond(key).is_some_and(is_old), "that away notice has been applied, or many later ones")
     }
 
@@ -47,15 +47,16 @@ impl Accountability {
         &mut self,
         cx: Context,
         safety: &Safety,
-        node: NodeId,
-        notice: (Time, [u8; 16]),
+        notice: &Signed<Notice>,
+        date_and_nonce: (Time, [u8; 16]),
         out: &mut Vec<Effect>,
     ) {
+        let node = notice.body.node;
         let (epoch, has_opened) = (cx.registry.latest_epoch().epoch, cx.registry.schedule().is_some());
         let first_slot = if has_opened { safety.next_seal().next() } else { Slot(0) };
         self.spare(node.into());
         let bond = self.seated(cx, epoch, node);
-        bond.notices.insert(notice);
+        bond.notices.insert(date_and_nonce, notice.clone());
         if bond.notices.len() > KEPT_NOTICES {
             bond.notices.pop_first();
         }

@@ -3,9 +3,8 @@ use std::time::Duration;
 use qm_ledger::testing::Stage;
 use qm_market::Slot;
 use qm_node::Herald;
-use qm_primitives::Time;
-use qm_protocol::{Action, Bulletin, Command, Core, Epoch, Event, LedgerMessage, MemoryDisk, Message, Peer, Says};
-use qm_protocol::{Transaction, ValidatorId};
+use qm_protocol::Transaction;
+use qm_protocol::{Action, Bulletin, Command, Core, Epoch, Event, LedgerMessage, MemoryDisk, Message, Says};
 
 use crate::bench::{Bench, VALIDATOR, seat};
 use crate::packets::{forward, tagged};
@@ -174,7 +173,7 @@ fn nor_is_a_successor_whose_clock_is_behind_now_whatever_one_validator_says() {
     }
     bench.clock = |it| it - Duration::from_secs(600);
     for _ in 0..3 {
-        bench.advise_as(3, Time(u64::MAX));
+        bench.mislead();
         bench.run(100);
         restart_and_catch_up_slowly(&mut bench);
     }
@@ -212,28 +211,27 @@ fn once_ahead() -> Bench {
     bench
 }
 
-/// A known issue. One validator's word is not taken.
 #[test]
-#[should_panic(expected = "an honest node is fined")]
 fn a_node_whose_clock_was_once_ahead_is_not_silent_though_it_reaches_only_one_validator() {
     let mut bench = once_ahead();
     bench.restart();
-    bench.advise_as(0, bench.stage.ledger.bond_of(Epoch(0), seat()).unwrap().safe_away().unwrap());
+    bench.advise_as(0, bench.past_notice().unwrap());
     catch_up_slowly(&mut bench);
     assert_eq!(bench.stage.ledger.slashings(), [], "an honest node is fined");
 }
 
-/// A known issue. It calls as a guest, so it is told no date, and would not listen.
+/// It calls as a guest, and is shown the notice once its own has been refused.
 #[test]
-#[should_panic(expected = "the ledger takes none of its notices")]
 fn a_node_whose_clock_was_once_ahead_is_not_silent_while_it_takes_its_test() {
     let (stage, mut out) = (once_ahead().stage, Vec::new());
     let mut herald = Herald::new(stage.venue.clone(), stage.operator(Epoch(0), seat()).identity.clone());
-    let date = stage.ledger.bond_of(Epoch(0), seat()).unwrap().safe_away().unwrap();
+    let past = stage.ledger.bond_of(Epoch(0), seat()).unwrap().past_notice().unwrap().clone();
     herald.handle(stage.now, Event::Start, &mut out);
-    for validator in (0..4).map(|id| Peer::Validator(ValidatorId(id))) {
-        herald.handle(stage.now, Event::Message(validator, Message::Ledger(LedgerMessage::NoticeDate(date))), &mut out);
-    }
+    herald.handle(
+        stage.now,
+        Event::Message(VALIDATOR, Message::Ledger(LedgerMessage::PastNotice(past.into()))),
+        &mut out,
+    );
     let is_taken = |action: &_| match action {
         Action::Send(_, Message::Ledger(LedgerMessage::Submit(notice))) => stage.ledger.check(notice).is_ok(),
         _ => false,
@@ -246,13 +244,11 @@ fn one_validator_cannot_have_a_node_use_up_its_dates() {
     for mut bench in [Bench::idle(), successor()] {
         for _ in 0..20 {
             bench.restart();
-            (0..2).for_each(|_| bench.advise_as(3, Time(u64::MAX)));
+            (0..2).for_each(|_| bench.mislead());
             bench.advise();
             bench.run(100);
         }
-        let ledger = &bench.stage.ledger;
-        let bond = ledger.bond_of(ledger.latest_epoch().epoch, seat()).unwrap();
-        assert!(bond.safe_away().unwrap() <= bench.stage.now);
+        assert!(matches!(bench.past_notice().unwrap().body.says, Says::Away(_, date) if date < bench.stage.now));
     }
 }
 

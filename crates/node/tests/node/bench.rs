@@ -7,11 +7,11 @@ use std::time::Duration;
 use qm_ledger::testing::{Stage, node};
 use qm_market::Slot;
 use qm_node::{Config, KEYS_PREFIX, Node, Note};
-use qm_primitives::{Digest, NodeId, NodeSet, Time};
+use qm_primitives::{Digest, NodeId, NodeSet, Signed, Time};
 use qm_protocol::{
     Action, Body, Core, Disk, Event, FullReceipt, LedgerMessage, MemoryDisk, Message, Peer, Receipt, Seal, Task,
 };
-use qm_protocol::{Transaction, ValidatorId};
+use qm_protocol::{Epoch, Notice, Says, Transaction, ValidatorId};
 
 pub const VALIDATOR: Peer = Peer::Validator(ValidatorId(0));
 
@@ -90,16 +90,26 @@ impl Bench {
         self.connect();
     }
 
-    /// What two honest validators say to a node that calls them.
+    /// What an honest validator shows a node that calls it.
+    pub fn past_notice(&self) -> Option<Signed<Notice>> {
+        self.stage.ledger.bond_of(self.stage.ledger.latest_epoch().epoch, seat()).unwrap().past_notice().cloned()
+    }
+
+    /// Two of them show it that.
     pub fn advise(&mut self) {
-        let bond = self.stage.ledger.bond_of(self.stage.ledger.latest_epoch().epoch, seat());
-        if let Some(date) = bond.unwrap().safe_away() {
-            (0..2).for_each(|validator| self.advise_as(validator, date));
+        if let Some(past) = self.past_notice() {
+            (0..2).for_each(|validator| self.advise_as(validator, past.clone()));
         }
     }
 
-    pub fn advise_as(&mut self, validator: u8, date: Time) {
-        let advice = Message::Ledger(LedgerMessage::NoticeDate(date));
+    /// A corrupt one shows it a notice with the last date that there is, which another node has signed.
+    pub fn mislead(&mut self) {
+        let notice = Notice { epoch: Epoch(0), node: seat(), says: Says::Away([0; 16], Time(u64::MAX)) };
+        self.advise_as(3, self.stage.keyring.node(0).identity.sign(&self.stage.venue.id, notice));
+    }
+
+    pub fn advise_as(&mut self, validator: u8, past: Signed<Notice>) {
+        let advice = Message::Ledger(LedgerMessage::PastNotice(past.into()));
         self.give(Event::Message(Peer::Validator(ValidatorId(validator)), advice));
     }
 

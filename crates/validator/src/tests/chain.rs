@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use qm_ledger::testing::Stage;
 use qm_market::{Asset, Price, Slot};
-use qm_primitives::{NodeId, SigningKey};
+use qm_primitives::{NodeId, Signed, SigningKey};
 use qm_protocol::*;
 
 use super::bench::{Bench, MS};
@@ -97,9 +97,23 @@ fn a_node_that_calls_is_told_a_date_for_its_away_notice_that_outlasts_a_few_othe
     bench.run(SECOND);
     bench.kill(0);
     bench.start(0);
-    let &[(_, LedgerMessage::NoticeDate(date))] = &bench.received[&Peer::Node(node)][..] else { panic!() };
+    let [(_, LedgerMessage::PastNotice(past))] = &bench.received[&Peer::Node(node)][..] else { panic!() };
+    let Says::Away(_, date) = past.body.says else { panic!() };
     stage.block(Vec::from_iter((20..24).map(|life| stage.away(node, u64::MAX / 2 + 10 * life))));
-    assert_eq!(stage.ledger.check(&stage.away(node, date.0)), Ok(()));
+    assert_eq!(stage.ledger.check(&stage.away(node, date.0 + 1)), Ok(()));
+}
+
+#[test]
+fn so_is_one_that_calls_as_a_guest_if_its_notice_is_too_old() {
+    let (mut stage, node) = (Stage::new(|_| {}), NodeId::new(6).unwrap());
+    stage.block(Vec::from_iter((100..120).map(|life| stage.away(node, life))));
+    let mut bench = Bench::new(&stage, Config::default());
+    bench.run(SECOND);
+    for life in [119, 7] {
+        bench.send(GUEST, [0], submit(&stage.away(node, life)));
+    }
+    let [(_, LedgerMessage::PastNotice(past))] = &bench.received[&GUEST][..] else { panic!() };
+    assert_eq!(Transaction::Notice(Signed::clone(past)), stage.away(node, 111));
 }
 
 #[test]
