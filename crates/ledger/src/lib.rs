@@ -32,7 +32,7 @@ mod scheduling;
 pub mod testing;
 
 pub use accountability::{
-    AwayMark, Bond, Charge, Demandable, FINED_AGAIN_MS, OpenAccusation, OpenCall, WINDOW_TOLERANCES,
+    AwayMark, Bond, Charge, Demandable, FINED_AGAIN_MS, OpenAccusation, OpenCall, REDIAL_TOLERANCES, WINDOW_TOLERANCES,
 };
 pub use follower::{Followed, Follower, TimeTeller};
 pub use ledger::{Applied, CHECKPOINT_SLOTS, Ledger, RestoreError};

@@ -94,10 +94,12 @@ pub struct Receipt {
     pub node: NodeId,
     /// The Merkle root of its [`PacketTable`].
     pub root: Digest,
-    /// The peers that it has lately heard from. It steers the choice of crews, and nothing else.
+    /// The peers that it has lately heard from. It steers the choice of crews, and can only spare a peer a fine.
     pub heard: NodeSet,
     /// The peers that have lately held up its runs. In this slot's it takes its shares from the others.
     pub slow: NodeSet,
+    /// Whether it has just had to call several validators again. A peer on a slow link may still be doing so.
+    pub has_redialled: bool,
 }
 
 impl Statement for Receipt {
@@ -126,7 +128,15 @@ impl FullReceipt {
         Self {
             receipt: key.sign(
                 venue,
-                Receipt { epoch, slot, node, root: table.root(), heard: NodeSet::ALL, slow: NodeSet::EMPTY },
+                Receipt {
+                    epoch,
+                    slot,
+                    node,
+                    root: table.root(),
+                    heard: NodeSet::ALL,
+                    slow: NodeSet::EMPTY,
+                    has_redialled: false,
+                },
             ),
             table,
         }

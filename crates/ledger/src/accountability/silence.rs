@@ -8,6 +8,7 @@ use qm_market::Slot;
 use qm_primitives::{FULL_CREW, NodeId, SMALL_CREW, Signed, Time, VerifyingKey};
 use qm_protocol::{Absence, Bulletin, Epoch, Ground, Notice, Offence, Receipt, Seal, Slashing};
 
+use super::attendance::Break;
 use super::{Accountability, Bond};
 use crate::context::{Context, Effect};
 use crate::rejection::{Checked, obsolete_if};
@@ -94,9 +95,18 @@ impl Accountability {
         let epoch = cx.registry.epoch_of(slot).epoch;
         let (terms, pause) = (cx.terms(), self.metronome.note_seal(slot, cx.time, cx.terms()));
         self.note_links(seal);
+        let break_for = |node| if is_vouched_for(seal, node) { Some(Break::Redial) } else { pause };
+        // One whose epoch has yet to begin owes nothing, but its links break with the others'.
+        let latest = cx.registry.latest_epoch().epoch;
+        let is_new = |&node: &NodeId| cx.key_of(latest, node) != cx.key_of(epoch, node);
+        let successors = Vec::from_iter(cx.members(latest).iter().filter(is_new));
+        for &node in &successors {
+            let attendance = &mut self.seated(cx, latest, node).attendance;
+            break_for(node).into_iter().for_each(|pause| attendance.allow_for(pause, terms));
+        }
         for node in cx.members(epoch).iter() {
             let (attendance, is_in_seal) = (&mut self.seated(cx, epoch, node).attendance, receipts.contains(node));
-            pause.into_iter().for_each(|pause| attendance.allow_for(pause, terms));
+            break_for(node).into_iter().for_each(|pause| attendance.allow_for(pause, terms));
             if is_in_seal {
                 attendance.hear(slot, true);
             }
@@ -110,6 +120,7 @@ impl Accountability {
             return;
         }
         let beat = self.metronome.beats;
+        successors.into_iter().for_each(|node| _ = self.seated(cx, latest, node).attendance.spend_grace());
         for node in cx.members(epoch).iter() {
             let lapsed = self.seated(cx, epoch, node).attendance.lapse(beat, receipts.contains(node), terms);
             self.count_absences(cx, safety, (epoch, node), lapsed, out);
@@ -174,4 +185,11 @@ impl Accountability {
             self.record_slashing(cx, slashing, out);
         }
     }
+}
+
+/// Whether three nodes, of which one is honest, say both that they have had to call the validators again and that they hear
+/// this one. No one validator can bring that about, and nobody hears a dead node.
+fn is_vouched_for(seal: &Seal, node: NodeId) -> bool {
+    let receipts = seal.receipts.iter().map(|sealed| &sealed.receipt.body);
+    receipts.filter(|receipt| receipt.has_redialled && receipt.heard.contains(node)).count() >= SMALL_CREW
 }

@@ -1,10 +1,11 @@
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use qm_ledger::testing::Stage;
 use qm_market::Slot;
 use qm_node::Herald;
-use qm_protocol::Transaction;
 use qm_protocol::{Action, Bulletin, Command, Core, Epoch, Event, LedgerMessage, MemoryDisk, Message, Says};
+use qm_protocol::{Peer, Transaction, ValidatorId};
 
 use crate::bench::{Bench, VALIDATOR, seat};
 use crate::packets::{forward, tagged};
@@ -78,6 +79,27 @@ fn a_longer_pause_is_silence() {
     bench.is_paused = true;
     bench.run(15_000);
     assert!(!bench.stage.ledger.slashings().is_empty());
+}
+
+/// A peer on a slow link is spared on this word, so no one validator may be able to draw it.
+#[test]
+fn a_nodes_receipts_say_for_a_moment_that_it_has_called_two_validators_again() {
+    let mut bench = Bench::idle();
+    bench.run(2500);
+    let mut receipts_that_say_so_after = |validators: &[u8], millis| {
+        bench.sent.clear();
+        for &id in validators {
+            let key = bench.stage.venue.genesis.validators[usize::from(id)].key;
+            bench.give(Event::Connected { peer: Peer::Validator(ValidatorId(id)), key });
+        }
+        bench.run(millis);
+        let said = bench.all_receipts().into_iter().filter(|receipt| receipt.has_redialled);
+        BTreeSet::from_iter(said.map(|receipt| receipt.slot)).len()
+    };
+    assert_eq!(receipts_that_say_so_after(&[1, 2, 3], 5000), 0, "those are its first calls");
+    assert_eq!(receipts_that_say_so_after(&[3, 3], 20_000), 0);
+    assert_eq!(receipts_that_say_so_after(&[1], 45_000), 3);
+    assert_eq!(receipts_that_say_so_after(&[2], 5000), 0);
 }
 
 #[test]

@@ -52,7 +52,8 @@ fn beats(record: &Record, slots: Range<u64>) -> Vec<u64> {
 }
 
 /// The moments of the beats that do not count against a node, as it may be calling the validators again. Those follow an
-/// outage, or a hitch if its last word was in no seal, and end when it is in one.
+/// outage, a hitch if its last word was in no seal, or the word of three who hear it that they have called again. They end
+/// when it is in a seal.
 fn redialling(record: &Record, seat: NodeId) -> BTreeSet<u64> {
     let all = BTreeSet::from_iter(beats(record, 0..u64::MAX));
     let (mut spared, mut left, mut is_slow, mut was_down, mut last_ms) = (BTreeSet::new(), 0, false, false, None);
@@ -64,13 +65,20 @@ fn redialling(record: &Record, seat: NodeId) -> BTreeSet<u64> {
             _ => false,
         });
         is_slow |= has_spoken && last_ms.is_some();
+        let is_vouched_for = |slot| {
+            let seals =
+                block.transactions.iter().filter_map(|it| if let Transaction::Seal(it) = it { Some(it) } else { None });
+            let receipts = seals.filter(|seal| seal.slot == slot).flat_map(|seal| &seal.receipts);
+            receipts.map(|it| &it.receipt.body).filter(|it| it.has_redialled && it.heard.contains(seat)).count()
+                >= SMALL_CREW
+        };
         for bulletin in &header.bulletins {
             was_down |= matches!(bulletin, Bulletin::Skipped(_));
-            let Bulletin::Sealed { receipts, .. } = bulletin else { continue };
+            let Bulletin::Sealed { slot, receipts, .. } = bulletin else { continue };
             let is_hitch = last_ms.replace(ms).is_some_and(|last| ms - last >= HITCH_MS);
             if receipts.contains(seat) {
                 (left, is_slow) = (0, has_spoken);
-            } else if was_down || is_hitch && is_slow {
+            } else if was_down || is_hitch && is_slow || is_vouched_for(*slot) {
                 (left, is_slow) = (REDIAL_TOLERANCES * tolerance(record), has_spoken);
             }
             was_down = false;
