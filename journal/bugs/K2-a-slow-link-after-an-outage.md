@@ -12,4 +12,27 @@ but only to a node whose last word was in no seal, and only once. Otherwise one 
 **Tests.** `a_node_on_a_slow_link_is_not_fined_while_it_calls_the_validators_again`, `after_an_outage_a_node_has_four_more_tolerances_to_be_heard_unless_it_has_been_in_a_seal_since`,
 and `after_a_hitch_only_a_node_whose_last_receipt_was_late_has_them_and_only_once`. The simulator's check leaves out the same beats. Its links have no handshake, and no real slow link was tried.
 
-**What is left.** Each outage gives the 40 beats afresh, as a slow link may have to start again. So `a_dead_node_pays_though_the_ledger_has_an_outage_every_few_tolerances` is expected to fail.
+**That missed two cases,** found by reading and shown on the staged ledger.
+- Validators that restart one after another break every link, and no seal need be late. Nor did a second short outage give any time, or a first one to a link that had been quick until then. Now a receipt says whether its node has just
+  had to call several validators again (`Receipt::has_redialled`). A seal in which three say so gives the four tolerances to each node that those three hear. One validator cannot bring that about, and nobody hears a dead node.
+  It costs a byte in each receipt, and a node that is alive and withholds its receipts is fined after 52 beats if two validators restart meanwhile. We thought of sparing any late node that its peers hear. That needs no new field, but would have made its tolerance 52 beats at all times.
+- A successor got no time for an outage that ended just before its epoch began. It now has what is left of the 40 beats.
+
+The tests are `a_node_that_its_peers_hear_is_not_fined_while_it_calls_again_however_the_validators_restart`, `that_takes_the_word_of_three_spares_no_dead_node_and_lasts_four_tolerances`,
+`a_successor_whose_epoch_begins_soon_after_an_outage_has_what_is_left_of_the_four_tolerances` and `a_nodes_receipts_say_for_a_moment_that_it_has_called_two_validators_again`.
+
+**What cannot be mended.** A node that is dead for under 52 beats after an outage pays nothing, and each outage gives the 40 beats afresh. Take an honest node whose every trip is under the tolerance, and an outage of the network that breaks all its links.
+Until four trips are over nothing of it reaches a validator or a peer, and if the next outage comes first, nothing ever does. So every other process sees just what it would if the node were dead, and no rule can fine the one and spare the other.
+- Its peers' word does not help, as they hear neither. Nor does the speed of its link before the outage, which may have changed the route.
+- Nor can the fine wait until it is back. One that was frozen comes back with a late receipt too, and can sign then whatever it might have signed meanwhile.
+
+So each of these, which is expected to fail, makes the same blocks as a test in which an honest node must lose nothing:
+
+| expected to fail | the same blocks |
+| --- | --- |
+| `a_node_that_is_dead_for_longer_than_the_tolerance_pays_though_an_outage_came_first` | `a_node_on_a_slow_link_is_not_fined_while_it_calls_the_validators_again` |
+| `a_dead_node_pays_though_the_ledger_has_an_outage_every_few_tolerances` | `nor_though_each_call_is_cut_short_by_the_next_outage` |
+
+The beats that it missed outside those 40 add up, however many outages come between them.
+
+A gap is measured at the ledger. So a node that itself restarts on a slow link spends the four trips out of its tolerance: to the ledger it is one that was dead for that long.

@@ -1,7 +1,5 @@
 //! Open bugs in the rules. Each test asks for what is promised, and is expected to fail. The README lists them.
 
-use std::time::Duration;
-
 use qm_ledger::testing::{Stage, node, nodes};
 use qm_primitives::NodeSet;
 use qm_protocol::{Failure, Says};
@@ -107,13 +105,14 @@ fn a_node_that_quits_every_run_pays_in_the_end_though_it_rests() {
 #[test]
 #[should_panic(expected = "it does no work, and keeps its bond")]
 fn a_dead_node_pays_though_the_ledger_has_an_outage_every_few_tolerances() {
-    let mut stage = without_node_6();
-    for _ in 0..30 {
-        stage.now = stage.now + Duration::from_secs(7);
-        stage.block(Vec::new());
-        stage.slots(7);
-    }
-    assert_is_fined(&stage);
+    assert_is_fined(&silence::unheard_between_outages());
+}
+
+/// K2's cost. These are the very blocks for which an honest node on a slow link must not be fined.
+#[test]
+#[should_panic(expected = "it does no work, and keeps its bond")]
+fn a_node_that_is_dead_for_longer_than_the_tolerance_pays_though_an_outage_came_first() {
+    assert_is_fined(&silence::unheard_after_an_outage());
 }
 
 /// H2c, what is left. A member that gives up ends its triple's job at once, before the others have waited long enough to speak.
