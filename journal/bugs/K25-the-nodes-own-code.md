@@ -12,7 +12,10 @@ products and claims that they give the ledger. Only nodes work it out.
 A release that makes a node a tenth of a second slower to start or report a job may number the jobs otherwise,
 and is then refused though it is harmless.
 
-**What is left.** A test shows only what it runs. These nodes do no join, rerun, inquiry, triple's run or change of epoch, and no maker sends. No slashing can be undone: by the evidence alone,
-a node on a bad release is one that computes wrongly. `the_nodes_do_every_kind_of_job` is expected to fail.
+**At first they did no join, rerun, inquiry or triple's run,** and no maker sent. Now the makers send, and three mishaps are staged. A node misses the first seal, and joins what is made without it. The first proof is said to be spoilt and its
+words lost, so it is looked into, and its run is done again. Only three nodes are in the second seal. That last saves the making of a tape and a sheet, so the whole takes about a twentieth longer than before.
 
-**Tests.** `the_known_answers_run_the_nodes_own_code`, and `a_build_whose_nodes_make_something_else_is_caught_by_nodes_alone`.
+**What is left.** A test shows only what it runs. These nodes go through no change of epoch, salvage no proof and replay no making. A second epoch needs a second stock, which is half of their work, and was not tried.
+No slashing can be undone: by the evidence alone, a node on a bad release is one that computes wrongly. `the_nodes_go_through_a_change_of_epoch` is expected to fail.
+
+**Tests.** `the_known_answers_run_the_nodes_own_code`, `a_build_whose_nodes_make_something_else_is_caught_by_nodes_alone` and `the_nodes_do_every_kind_of_job`.

@@ -1,6 +1,10 @@
 //! Seven real nodes open the small venue and trade in it, in lockstep. That runs what lies between the ledger and the
 //! engine: which accounts, keys, masks and inputs a node gives each job.
 //!
+//! Three mishaps make them do every kind of job. A node misses the first seal, and must join what is made without it. The
+//! first proof is said to be spoilt and its words lost, so it is looked into and its run is done again. And only three nodes
+//! are in the last seal.
+//!
 //! The answer takes only what they tell the ledger that they have made. A block comes when all are idle, and has its
 //! transactions in a fixed order. So builds need not agree on the order, the pieces or the exact moments of what they send.
 
@@ -10,9 +14,9 @@ use std::time::Duration;
 
 use qm_ledger::Ledger;
 use qm_ledger::testing::Stage;
-use qm_market::{Slot, TraderId};
+use qm_market::{MakerId, Slot, TraderId};
 use qm_node::{Config, KEYS_PREFIX, Node, Note};
-use qm_primitives::{Digest, NodeId, Time, encode};
+use qm_primitives::{Digest, NODES, NodeId, NodeSet, SMALL_CREW, Time, encode};
 use qm_protocol::*;
 
 use crate::Answers;
@@ -21,8 +25,9 @@ use crate::ledger::LedgerRun;
 pub(crate) const NAME: &str = "node";
 const VALIDATOR: Peer = Peer::Validator(ValidatorId(0));
 const BLOCK_TIME: Duration = Duration::from_millis(100);
-/// The first slot that starts from another's balances. It goes on until that is proved.
-const LAST: Slot = Slot(1);
+/// How many nodes are in the seal of each slot. It goes on until the last is proved.
+const SEALED: [usize; 2] = [NODES - 1, SMALL_CREW];
+const LAST: Slot = Slot(SEALED.len() as u64 - 1);
 /// Far more blocks than that takes, and far more events than one block brings.
 const MOST_BLOCKS: usize = 200;
 const MOST_EVENTS: usize = 1_000_000;
@@ -39,6 +44,7 @@ struct Rehearsal {
     notices: BTreeMap<(NodeId, Vec<u8>), Transaction>,
     receipts: BTreeMap<NodeId, FullReceipt>,
     votes: BTreeMap<NodeId, SlotResult>,
+    has_spoilt_a_proof: bool,
 }
 
 /// Adds the answer, if the nodes get that far.
@@ -50,7 +56,9 @@ pub(crate) fn answer(run: &LedgerRun, answers: &mut Answers) -> Option<()> {
         rehearsal.settle()?;
         for transaction in &rehearsal.next_block().transactions {
             match transaction {
-                Transaction::Notice(it) if matches!(it.body.says, Says::Done(..)) => made.push(encode(&it.body)),
+                Transaction::Notice(it) if matches!(it.body.says, Says::Done(..) | Says::Failed(..)) => {
+                    made.push(encode(&it.body))
+                }
                 Transaction::Result(result) => made.push(encode(&result.claim)),
                 _ => {}
             }
@@ -58,7 +66,7 @@ pub(crate) fn answer(run: &LedgerRun, answers: &mut Answers) -> Option<()> {
         if rehearsal.stage.ledger.proved(LAST).is_some() {
             made.sort_unstable();
             made.dedup();
-            answers.add(NAME, &made);
+            answers.add(NAME, &(made, rehearsal.stage.ledger.slashings()));
             return Some(());
         }
     }
@@ -93,10 +101,10 @@ impl Rehearsal {
             events.extend([Event::Start].into_iter().chain(links).chain(blocks).map(|event| ((seat, None), event)));
         }
         let (notices, receipts, votes) = Default::default();
-        Some(Self { stage, cores, events, notices, receipts, votes })
+        Some(Self { stage, cores, events, notices, receipts, votes, has_spoilt_a_proof: false })
     }
 
-    /// Every trader sends something for the open slot. Any words will do, as they are under a pad.
+    /// Every trader and maker sends something for the open slot. Any words will do, as they are under a pad.
     fn send_packets(&mut self) -> Option<()> {
         let Stage { venue, keyring, ledger, now, .. } = &self.stage;
         let Some(schedule) = ledger.schedule() else { return Some(()) };
@@ -111,7 +119,15 @@ impl Rehearsal {
                 Some((trader, words, key.tag(&Packet::tagged(Epoch(0), slot, trader, words))))
             };
             let packets = (0..venue.genesis.traders.len()).map(packet).collect::<Option<_>>()?;
-            let batch = Message::Packets(PacketBatch { slot, packets, quotes: Vec::new() });
+            let quote = |index: usize| {
+                let (maker, rows) = (MakerId(index as u16), venue.table_layout().maker_rows);
+                let words = QuoteWords::from(vec![[index as u32 + 1; _]; rows.into()]);
+                let key = keyring.maker(index as _).exchange.mac_key(&venue.id, &operator.exchange).ok()?;
+                let tag = key.tag(&QuotePacket::tagged(Epoch(0), slot, maker, &words));
+                Some((maker, words, tag))
+            };
+            let quotes = (0..venue.genesis.makers.len()).map(quote).collect::<Option<_>>()?;
+            let batch = Message::Packets(PacketBatch { slot, packets, quotes });
             self.events.push_back(((seat, None), Event::Message(Peer::Relay(RelayId(0)), batch)));
         }
         Some(())
@@ -164,6 +180,8 @@ impl Rehearsal {
             self.events.push_back(((seat, None), Event::Message(VALIDATOR, Message::Wanted(root))));
         };
         match message {
+            // With those nodes back there would be more stock to make, which takes time and shows nothing new.
+            Message::Ledger(LedgerMessage::Submit(Transaction::LateReceipt(it))) if it.body.slot == LAST => {}
             Message::Ledger(LedgerMessage::Submit(notice)) => {
                 drop(self.notices.insert((seat, encode(&notice)), notice))
             }
@@ -175,7 +193,22 @@ impl Rehearsal {
         }
     }
 
+    /// Puts two complaints in place of what the first proof's makers say of it.
+    fn spoil_a_proof(&mut self) {
+        let proof = self.stage.ledger.jobs().map(|work| &work.job).find(|job| matches!(job.task, Task::Prove(_)));
+        let Some(job) = proof.filter(|_| !self.has_spoilt_a_proof) else { return };
+        let is_its_end = |it: &Transaction| matches!(it, Transaction::Notice(it) if matches!(it.body.says, Says::Done(id, _) if id == job.id));
+        if self.notices.extract_if(.., |_, notice| is_its_end(notice)).count() > 0 {
+            self.has_spoilt_a_proof = true;
+            for (seat, failure) in job.crew.members.iter().zip([Failure::Spoilt(NodeSet::EMPTY), Failure::WordsLost]) {
+                let notice = self.stage.says(job.epoch, seat, Says::Failed(job.id, failure));
+                self.notices.insert((seat, encode(&notice)), notice);
+            }
+        }
+    }
+
     fn next_block(&mut self) -> Arc<Block> {
+        self.spoil_a_proof();
         let mut transactions = Vec::from_iter(std::mem::take(&mut self.notices).into_values());
         let votes = Vec::from_iter(std::mem::take(&mut self.votes).into_values());
         if let Some(first) = votes.first() {
@@ -184,7 +217,9 @@ impl Rehearsal {
         }
         let receipts = Vec::from_iter(std::mem::take(&mut self.receipts).into_values());
         if let Some(first) = receipts.first() {
-            let seal = Seal::new(first.receipt.body.slot, self.stage.venue.table_layout(), &receipts);
+            let slot = first.receipt.body.slot;
+            let sealed = SEALED.get(slot.0 as usize).copied().unwrap_or(NODES);
+            let seal = Seal::new(slot, self.stage.venue.table_layout(), receipts.iter().take(sealed));
             transactions.push(Transaction::Seal(seal));
         }
         let time: Time = self.stage.now;
@@ -202,23 +237,42 @@ fn from_validator(block: &FinalBlock) -> Event<Note> {
 
 #[cfg(test)]
 mod tests {
+    use qm_mpc::Mode;
+
     use super::*;
 
-    /// K25, a known issue.
-    #[test]
-    #[should_panic(expected = "a release that changes only those would pass")]
-    fn the_nodes_do_every_kind_of_job() {
+    /// The jobs of which some node has said what it made.
+    fn finished() -> Vec<Job> {
         let mut rehearsal = Rehearsal::new(&crate::script::act()).expect("it has keys");
-        let mut tasks = Vec::new();
+        let (mut opened, mut finished) = (BTreeMap::new(), Vec::new());
         for _ in 0..MOST_BLOCKS {
             rehearsal.send_packets().and_then(|()| rehearsal.settle()).expect("they come to rest");
-            rehearsal.next_block();
-            tasks.extend(rehearsal.stage.ledger.jobs().map(|work| work.job.task.clone()));
+            for transaction in &rehearsal.next_block().transactions {
+                finished.extend(match transaction {
+                    Transaction::Notice(it) => {
+                        if let Says::Done(id, _) = it.body.says {
+                            opened.remove(&id)
+                        } else {
+                            None
+                        }
+                    }
+                    Transaction::Result(result) => opened.remove(&result.claim.attempt),
+                    _ => None,
+                });
+            }
+            opened.extend(rehearsal.stage.ledger.jobs().map(|work| (work.job.id, work.job.clone())));
             if rehearsal.stage.ledger.proved(LAST).is_some() {
-                break;
+                assert_eq!(rehearsal.stage.ledger.slashings(), []);
+                return finished;
             }
         }
-        let has = |is_it: fn(&Task) -> bool| tasks.iter().any(is_it);
+        panic!("the last slot is never proved");
+    }
+
+    #[test]
+    fn the_nodes_do_every_kind_of_job() {
+        let jobs = finished();
+        let has = |is_it: fn(&Task) -> bool| jobs.iter().any(|job| is_it(&job.task));
         assert!(has(|it| matches!(it, Task::Run(_))) && has(|it| matches!(it, Task::Prove(_))));
         assert!(
             has(|it| matches!(it, Task::Join(_)))
@@ -226,5 +280,15 @@ mod tests {
                 && has(|it| matches!(it, Task::Inquire(_))),
             "a release that changes only those would pass"
         );
+        for mode in [Mode::Vouched, Mode::Whole] {
+            assert!(jobs.iter().any(|job| matches!(job.task, Task::Run(_)) && job.crew.mode == mode), "{mode:?}");
+        }
+    }
+
+    /// K25, what is left.
+    #[test]
+    #[should_panic(expected = "a release that is wrong only there would pass")]
+    fn the_nodes_go_through_a_change_of_epoch() {
+        assert!(finished().iter().any(|job| job.epoch > Epoch(0)), "a release that is wrong only there would pass");
     }
 }
