@@ -56,7 +56,7 @@ They now ask that within 15 s it is not ahead at all, and seals the present slot
 - `clock_stays_ahead.py` failed three times in its second case, the last time with the cure for readers. `prices` did not use that: it signed as soon as any block was not too old for its clock, and so by the schedule
   from before the set-back. The ledger took the price, for a slot that was an hour old. It now signs nothing until it has been at the tip, which takes a tenth of a second more at its start, or 5 s if its clock is fast.
 - An audit that could not read its source's last block did not know the steady time, so it ended at least an hour early, and passed. It now reads such a record to its end
-  (`an_audit_does_not_end_early_and_pass_if_the_last_block_is_damaged`), and takes the date from `--archive` if no validator answers.
+  (`an_audit_does_not_end_early_and_pass_if_the_last_block_is_damaged`). For a running venue, see [V6b](V6b-an-audit-that-ended-early.md).
 - A leader proposed no set-back if a block that it built on held that transaction, even among others, where it does not count. So while blocks were executed late, one corrupt leader could put it off:
   `a_corrupt_leader_cannot_put_a_set_back_off_with_one_that_does_not_count`.
 - If the validators were down until the true time had reached the ledger's, nothing was set back, and every client sat out as long again: it had skipped slots by its reckoning, which ran on. One that is cleared now skips

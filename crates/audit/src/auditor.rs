@@ -254,6 +254,11 @@ impl Auditor {
         self.report.accepted = accepted;
     }
 
+    /// Says when it was asked, if that was not known at its start.
+    pub fn set_as_of(&mut self, as_of: Time) {
+        self.scope.as_of = Some(as_of);
+    }
+
     /// Reads a block and checks a result, if the source has them at hand. An error is the source's, which cannot be read
     /// or has given what is not this venue's. It is no finding, since anybody could have forged it.
     pub fn step(&mut self, source: &mut dyn Source, now: Time) -> io::Result<Step> {

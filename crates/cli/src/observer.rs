@@ -12,6 +12,9 @@ use qm_protocol::{
 
 use crate::folder::Via;
 
+/// How many relays it calls.
+const RELAYS: u16 = 2;
+
 /// What an observer is asked, and what it reports.
 pub enum Note {
     /// Asks one of the relays for the proof with this hash. There may be no answer.
@@ -46,6 +49,12 @@ pub fn start_observer_at_checkpoint(venue: &Arc<Venue>, via: Via, meter: &Meter)
     start(Follower::of_validators(venue.clone(), rand::random::<u8>().into()).skipping_history(), via, meter)
 }
 
+/// The same from the relays, for those who cannot reach a validator.
+pub fn start_observer_of_relays(venue: &Arc<Venue>) -> Result<Shell<Note>> {
+    let relays = (0..RELAYS).map(|id| Peer::Relay(RelayId(id)));
+    start(Follower::new(Ledger::new(venue.clone()), relays), Via::new(), &Meter::default())
+}
+
 fn start(follower: Follower, via: Via, meter: &Meter) -> Result<Shell<Note>> {
     let venue = follower.ledger().venue();
     let settings = Settings {
@@ -74,7 +83,7 @@ impl Core for Observer {
             Event::Start => {
                 let genesis = &follower.ledger().venue().genesis;
                 let validators = (0..=u8::MAX).map(|id| Peer::Validator(ValidatorId(id))).zip(&genesis.validators);
-                let relays = (0..2).map(|id| Peer::Relay(RelayId(id))).zip(&genesis.relays);
+                let relays = (0..RELAYS).map(|id| Peer::Relay(RelayId(id))).zip(&genesis.relays);
                 let peers = validators.chain(relays);
                 out.extend(peers.map(|(peer, endpoint)| Action::Know { peer, endpoint: endpoint.clone(), dial: true }));
             }

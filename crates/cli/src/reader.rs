@@ -14,7 +14,7 @@ use qm_protocol::{Transaction, Venue};
 use tokio::time::Instant;
 
 use crate::folder::Via;
-use crate::observer::{Note, start_observer_at_checkpoint};
+use crate::observer::{Note, start_observer_at_checkpoint, start_observer_of_relays};
 use crate::status_line::StatusLine;
 
 /// Blocks come several times a second. A command that gets none for this long says so.
@@ -93,8 +93,11 @@ impl Tip {
 impl Reader {
     /// Has read nothing yet.
     pub fn start(venue: &Arc<Venue>, via: Via, meter: &Meter) -> Result<Self> {
-        let observer = start_observer_at_checkpoint(venue, via, meter)?;
-        Ok(Self { ledger: Ledger::new(venue.clone()), is_stalled: false, whole_copies: 0, observer: Some(observer) })
+        Ok(Self::of(venue, start_observer_at_checkpoint(venue, via, meter)?))
+    }
+
+    fn of(venue: &Arc<Venue>, observer: Shell<Note>) -> Self {
+        Self { ledger: Ledger::new(venue.clone()), is_stalled: false, whole_copies: 0, observer: Some(observer) }
     }
 
     /// Reads the copy of a validator's data folder that is furthest on. With none, it asks the validators, who may have
@@ -125,12 +128,7 @@ impl Reader {
 
     /// The same, or as far as the validators have got.
     pub async fn connect_even_if_stalled(venue: &Arc<Venue>, via: Via) -> Result<Self> {
-        let (mut reader, mut tip) = (Self::start(venue, via, &Meter::default())?, Tip::new());
-        let at_tip = |it: &Ledger, _| {
-            tip.see(it);
-            tip.is_reached.then_some(()).ok_or(format!("reading the ledger: block {}", it.height()))
-        };
-        reader.watch(at_tip).await?;
+        let reader = Self::start(venue, via, &Meter::default())?.read_to_tip().await?;
         let addresses = Vec::from_iter(venue.genesis.validators.iter().map(|it| it.address.as_str())).join(", ");
         ensure!(
             reader.ledger.height() > 0,
@@ -138,6 +136,21 @@ impl Reader {
             venue.quorum()
         );
         Ok(reader)
+    }
+
+    /// The same from the relays. It may have read no block.
+    pub async fn connect_to_relays(venue: &Arc<Venue>) -> Result<Self> {
+        Self::of(venue, start_observer_of_relays(venue)?).read_to_tip().await
+    }
+
+    async fn read_to_tip(mut self) -> Result<Self> {
+        let mut tip = Tip::new();
+        let at_tip = |it: &Ledger, _| {
+            tip.see(it);
+            tip.is_reached.then_some(()).ok_or(format!("reading the ledger: block {}", it.height()))
+        };
+        self.watch(at_tip).await?;
+        Ok(self)
     }
 
     /// The account that has this identity key.

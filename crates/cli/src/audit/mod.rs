@@ -5,6 +5,7 @@ mod follow;
 mod history;
 mod running;
 mod summary;
+mod tip;
 mod viewing_key;
 
 use std::fs;
@@ -18,18 +19,17 @@ use qm_audit::{Acceptance, Auditor, Dossier, Finding, Kind, RecordSource, Scope}
 use qm_market::Slot;
 use qm_net::Meter;
 use qm_primitives::Time;
-use qm_protocol::{SetBack, Venue};
+use qm_protocol::Venue;
 use qm_record::Record;
 use qm_selftest::Extent;
-use tokio::runtime::Handle;
 
 pub use self::folder::AuditFolder;
 use self::running::{BoxedSource, run_to_end};
 pub use self::running::{Watch, live_source};
+use self::tip::Tip;
 pub use self::viewing_key::MakeViewingKey;
 use crate::folder::read_venue_for;
 use crate::output::{self, tell};
-use crate::reader::Reader;
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true)]
@@ -120,16 +120,14 @@ impl Audit {
     fn check(self) -> Result<()> {
         ensure!(self.to.is_none_or(|to| self.from <= to), "--to must not be before --from");
         let asked = Time::now();
-        let (venue, mut source, latest) = self.open()?;
+        let (venue, mut source, mut tip) = self.open()?;
         venue.check_accounts()?;
         let viewers = history::read_viewers(&venue, &self.viewing_keys)?;
         let csv = self.csv.as_deref().map(viewing_key::create_private).transpose()?;
         let (from, to) = (Slot(self.from), self.to.map(Slot));
-        // A slow clock must not end the audit before a halt.
-        let as_of = latest.map_or(asked, |(time, set_back)| set_back.steady(time.max(asked)));
-        let scope = Scope { from, to, as_of: Some(as_of), needs_every_proof: false };
+        let scope = Scope { from, to, as_of: Some(tip.as_of(asked)), needs_every_proof: false };
         let mut auditor = Auditor::new(venue.clone(), scope, viewers);
-        run_to_end(&mut auditor, &mut source, |_| Ok(()))?;
+        run_to_end(&mut auditor, &mut source, |auditor| tip.renew(auditor, asked, self.archive.as_deref()))?;
 
         let (report, viewers) = (auditor.report(), auditor.viewers());
         let lists_entries = csv.is_none();
@@ -154,16 +152,13 @@ impl Audit {
         Ok(())
     }
 
-    /// It also gives the date of the source's last block.
-    fn open(&self) -> Result<(Arc<Venue>, BoxedSource, Option<Dated>)> {
+    fn open(&self) -> Result<(Arc<Venue>, BoxedSource, Tip)> {
         let trusted = self.genesis.as_deref().map(read_venue).transpose()?;
         let Some(location) = &self.folder else {
             let venue = trusted.context("give --genesis")?;
             let source = live_source(&venue, Default::default(), self.archive.as_deref(), &Meter::default())?;
-            let reader = Handle::current().block_on(Reader::connect_even_if_stalled(&venue, Default::default()));
-            let archived = || last_date(&venue, &Record::open(self.archive.as_deref()?).ok()?);
-            let latest = reader.ok().map(|it| (it.ledger.time(), it.ledger.set_back())).or_else(archived);
-            return Ok((venue, source, latest));
+            let tip = Tip::of_venue(&venue, self.archive.as_deref());
+            return Ok((venue, source, tip));
         };
         ensure!(self.archive.is_none(), "--archive backs a running venue: give it or {location}, and not both");
         let record = Record::open(location)?;
@@ -176,17 +171,9 @@ impl Audit {
                     .with_context(|| format!("cannot use the genesis file in {location}"))?
             }
         };
-        // Without its last block, nobody knows what the steady time is. So it is read to its end.
-        let latest = last_date(&venue, &record).unwrap_or((Time(u64::MAX), SetBack(0)));
-        Ok((venue.clone(), Box::new(RecordSource::new(venue, record)?), Some(latest)))
+        let tip = Tip::of_record(&venue, &record);
+        Ok((venue.clone(), Box::new(RecordSource::new(venue, record)?), tip))
     }
-}
-
-/// A block's time, and how far that has been set back.
-type Dated = (Time, SetBack);
-
-fn last_date(venue: &Venue, record: &Record) -> Option<Dated> {
-    record.tip().ok()??.verify(venue).ok().map(|header| (header.time, header.set_back))
 }
 
 /// An auditor checks proofs, so its circuit must be the founder's too.

@@ -1,0 +1,14 @@
+# V6b: an audit that could not find the ledger's tip ended early, and passed
+
+**How it showed.** By reading, and then by the tests below. After a set-back, an audit of a running venue whose validators did not answer for its first 15 s read one block, and exited with 0.
+So did one that could reach only the relays.
+
+**Cause.** An audit ends at the moment of asking, in steady time, and only the tip says how far that is from the time of day. With no answer it took the two to be the same. It also took the date from
+a ledger that had stalled, or from an archive, though either may end before a set-back.
+
+**Fix.** Only a ledger that moves gives the date (`cli/src/audit/tip.rs`). The relays are asked if the validators have none. Until there is a date the audit has no end, and when it reads a block beyond the last that
+anybody had, it asks again. If that fails too, so does the audit.
+
+**Tests.** `an_audit_does_not_end_early_if_no_validator_answers_at_its_start` and `nor_if_it_reaches_only_a_relay`, in `cli/tests/set_back.rs`.
+
+**Cost.** An audit of a venue that is down waits 15 s longer. One without `--to` fails if the ledger has stalled, even just after it was asked.
