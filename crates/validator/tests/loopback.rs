@@ -58,7 +58,7 @@ impl Cluster {
     /// Tests that run at once take different `lane`s, so that they look for free ports in different places.
     fn new(lane: u16) -> Self {
         let is_free = |port: u16| TcpListener::bind(("127.0.0.1", port)).is_ok();
-        let bases = (0..200).map(|step| 11_000 + (std::process::id() as u16 % 120 + step) % 120 * 40 + lane * 8);
+        let bases = (0..200).map(|step| 11_000 + (std::process::id() as u16 % 120 + step) % 100 * 48 + lane * 8);
         let base = bases.into_iter().find(|&base| (base..base + 8).all(is_free)).unwrap();
         let addresses = (0..4).map(|index| format!("127.0.0.1:{}", base + 2 * index)).collect();
         let Stage { venue, keyring, .. } = Stage::new(|blueprint| {
@@ -260,6 +260,43 @@ async fn a_copy_with_a_gap_does_not_pass_for_one_that_ends_there() {
     let (ledger, tip) = qm_validator::read_copy(&cluster.venue, copy.path()).unwrap();
     assert!(ledger.height() < shown.header.height);
     assert!(tip.is_none_or(|tip| tip >= shown.header.height), "it passes for whole");
+}
+
+/// Its `ledger/` is lost, and so is the end of its final blocks, or of the votes for them.
+#[tokio::test]
+async fn nor_does_one_that_lacks_only_its_last_block_or_the_votes_for_that() {
+    let mut cluster = Cluster::new(5);
+    (0..4).for_each(|index| cluster.start(index));
+    for index in 0..4 {
+        cluster.transact_through(index).await;
+    }
+    for index in 0..4 {
+        cluster.kill(index).await;
+    }
+    let list = |folder: PathBuf| fs::read_dir(folder).into_iter().flatten().map(|entry| entry.unwrap().path());
+    let read = |index: usize, has_caches: bool, cut_short: Option<&str>| {
+        let (own, copy) = (cluster.folder(index), tempfile::tempdir().unwrap());
+        fs::create_dir(copy.path().join("ledger")).unwrap();
+        let is_kept = |path: &PathBuf| has_caches || !path.file_name().unwrap().to_string_lossy().contains("cache");
+        for file in list(own.join("consensus")).filter(is_kept).flat_map(list) {
+            let to = copy.path().join(file.strip_prefix(&own).unwrap());
+            fs::create_dir_all(to.parent().unwrap()).and_then(|()| fs::copy(file, to)).unwrap();
+        }
+        if let Some(last_file) = cut_short.and_then(|part| list(copy.path().join("consensus").join(part)).max()) {
+            let bytes = fs::read(&last_file).unwrap();
+            fs::write(last_file, &bytes[..bytes.len().saturating_sub(1)]).unwrap();
+        }
+        let (ledger, tip) = qm_validator::read_copy(&cluster.venue, copy.path()).unwrap();
+        (ledger.height(), tip)
+    };
+    let heights = [0, 1, 2, 3].map(|index| read(index, false, None).0);
+    for part in ["simplex-blocks-value", "simplex-finalizations-value"].map(Some) {
+        for (index, &height) in heights.iter().enumerate() {
+            assert!(read(index, false, part).1.is_none_or(|tip| tip >= height), "it passes for whole");
+        }
+        let is_made_good = (0..4).any(|index| read(index, true, part).0 >= heights[index]);
+        assert!(is_made_good, "after a power cut, no copy would count");
+    }
 }
 
 #[tokio::test]

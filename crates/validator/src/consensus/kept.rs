@@ -8,6 +8,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::{fs, io};
 
+use commonware_codec::CodecShared;
 use commonware_consensus::simplex::types::Finalization;
 use commonware_consensus::{Block as _, Heightable};
 use commonware_cryptography::Digestible;
@@ -19,12 +20,13 @@ use qm_protocol::Venue;
 
 use super::storage::{Partitions, failed};
 use super::{Entry, Hash, Payload, Runtime, Scheme, Stopped, VOTE_LABEL, namespace, participants};
+use crate::ordering::UNSTORED_BLOCKS;
 
 /// What a validator's files have after some height.
 pub(crate) struct Kept<B> {
     /// Those that follow on from there and that a quorum's votes show to be final, oldest first.
     pub blocks: Vec<Arc<B>>,
-    /// The last block that it may have signed. That is beyond those if one in between is missing or damaged.
+    /// The last block that it may have signed. That is beyond those if any is missing or damaged.
     pub tip: u64,
 }
 
@@ -39,7 +41,7 @@ pub(crate) fn final_blocks_after<B: Payload>(
     let (scheme, partitions) = (Scheme::verifier(&namespace(VOTE_LABEL, &venue.id), keys), Partitions::new(partition));
     // commonware repairs what it opens, and the folder must be left as it is.
     let copy = tempfile::tempdir()?;
-    for name in partitions.final_blocks() {
+    for name in partitions.final_blocks().chain(partitions.caches()) {
         copy_files(&folder.join(&name), &copy.path().join(&name))?;
     }
     let runtime = tokio::Config::new().with_worker_threads(1).with_storage_directory(copy.path());
@@ -75,24 +77,33 @@ async fn read<E: Runtime, B: Payload>(
     let finalizations =
         partitions.archive::<_, Finalization<Scheme, Hash>>(finalizations, "finalizations", validators).await?;
     let entries = partitions.archive::<_, Entry<B>>(context.child("blocks"), "blocks", ()).await?;
-    let (Some(tip), Some(last_entry)) = (finalizations.last_index(), entries.last_index()) else { return Ok(None) };
-    let votes = finalizations.get(Identifier::Index(tip)).await.map_err(failed)?;
+    let (Some(last_votes), Some(last_entry)) = (finalizations.last_index(), entries.last_index()) else {
+        return Ok(None);
+    };
+    let votes = finalizations.get(Identifier::Index(last_votes)).await.map_err(failed)?;
     if !votes.is_some_and(|it| it.verify(&mut context, scheme, &Sequential)) {
         return Ok(None);
     }
-    // A power cut can come between the writes of the votes and of their block, which it has then not signed.
-    let tip = tip - u64::from(last_entry + 1 == tip);
-    let last = entries.next_gap(after + 1).0.unwrap_or(after);
+    // A block and its votes are written side by side. A power cut can leave one without the other, and so can damage to
+    // what it has signed. The other is then looked for where it was put before it was final.
+    let tip = last_votes.max(last_entry);
+    let last = tip.min(entries.next_gap(after + 1).0.unwrap_or(after).saturating_add(UNSTORED_BLOCKS));
 
     // A block is final if a finalization names it, or it is the parent of one that is final.
     let (mut newest_first, mut final_digest) = (Vec::new(), None);
     for height in (after + 1..=last).rev() {
+        let mut entry = entries.get(Identifier::Index(height)).await.ok().flatten();
         if final_digest.is_none() {
-            let finalization = finalizations.get(Identifier::Index(height)).await.ok().flatten();
+            let finalization = match entry.as_ref().filter(|_| height > last_votes) {
+                Some(entry) => cached(&context, partitions, &["finalizations"], validators, entry.digest()).await,
+                None => finalizations.get(Identifier::Index(height)).await.ok().flatten(),
+            };
             let finalization = finalization.filter(|it| it.verify(&mut context, scheme, &Sequential));
             final_digest = finalization.map(|it| it.proposal.payload);
         }
-        let entry = entries.get(Identifier::Index(height)).await.ok().flatten();
+        if let Some(digest) = final_digest.filter(|_| height > last_entry) {
+            entry = cached(&context, partitions, &["verified", "notarized", "certified"], (), digest).await;
+        }
         let entry = entry.filter(|entry| Some(entry.digest()) == final_digest && entry.height().get() == height);
         final_digest = entry.as_ref().map(Entry::parent);
         match entry.and_then(|entry| entry.block) {
@@ -101,4 +112,23 @@ async fn read<E: Runtime, B: Payload>(
         }
     }
     Ok(Some(Kept { blocks: newest_first.into_iter().rev().collect(), tip }))
+}
+
+/// What one of these caches has for the block with this hash.
+async fn cached<E: Runtime, V: CodecShared>(
+    context: &E,
+    partitions: &Partitions,
+    names: &[&'static str],
+    codec_config: V::Cfg,
+    digest: Hash,
+) -> Option<V> {
+    for name in names {
+        let context = context.child("cache").child(name);
+        if let Ok(cache) = partitions.archive(context, &Partitions::cache(name), codec_config.clone()).await
+            && let Ok(Some(found)) = cache.get(Identifier::Key(&digest)).await
+        {
+            return Some(found);
+        }
+    }
+    None
 }

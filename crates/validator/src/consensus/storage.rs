@@ -95,6 +95,17 @@ impl Partitions {
         ARCHIVES.iter().flat_map(|name| ARCHIVE_PARTS.map(|part| format!("{}-{name}-{part}", self.prefix)))
     }
 
+    /// Marshal's caches, by the names that [`Partitions::archive`] takes.
+    pub fn cache(name: &str) -> String {
+        format!("marshal-cache-cache-0-{name}")
+    }
+
+    /// Their partitions.
+    pub fn caches(&self) -> impl Iterator<Item = String> {
+        let caches = MARSHAL_CACHES.into_iter().map(Self::cache);
+        caches.flat_map(|name| ARCHIVE_PARTS.map(|part| format!("{}-{name}-{part}", self.prefix)))
+    }
+
     /// Removes the journal alone. The final blocks may be the only copy of the last that this validator has signed.
     pub async fn forget_votes<E: Runtime>(&self, context: &E) -> Result<(), Stopped> {
         remove(context, &self.journal()).await
@@ -103,10 +114,8 @@ impl Partitions {
     /// Removes everything. The runtime cannot list partitions, so this names marshal's own; a test keeps that honest.
     pub async fn wipe<E: Runtime>(&self, context: &E) -> Result<(), Stopped> {
         let marshal = self.marshal();
-        let caches = MARSHAL_CACHES.map(|name| format!("{marshal}-cache-cache-0-{name}"));
-        let parts = caches.iter().flat_map(|name| ARCHIVE_PARTS.map(|part| format!("{name}-{part}")));
         let rest = [self.journal(), format!("{marshal}-cache-metadata"), format!("{marshal}-application-metadata")];
-        for partition in rest.into_iter().chain(self.final_blocks()).chain(parts).collect::<Vec<_>>() {
+        for partition in rest.into_iter().chain(self.final_blocks()).chain(self.caches()).collect::<Vec<_>>() {
             remove(context, &partition).await?;
         }
         Ok(())
