@@ -17,4 +17,7 @@ what the file holds is never read: `so_it_is_if_its_stamp_is_damaged`, which was
 **A stamp that was gone** did the same. Its name is now also kept outside the data, in `stamped`, which is asked only then: `and_if_its_stamp_is_gone`. To refuse all data without a stamp would have refused
 a new disk for its `lost+found`, and a `ledger/` that was copied in by hand.
 
-**Cost.** Two more files, `data/venue-ID` and `stamped`. To delete both is to say that the data is whichever venue's the next start names.
+**With both gone** the data was still taken by whichever venue the next start named. Data with no stamp is now refused, and the message names the file that says whose it is.
+`lost+found` and hidden files are no data: `and_if_both_its_stamps_are_gone_until_its_operator_says_whose_it_is`.
+
+**Cost.** Two more files, `data/venue-ID` and `stamped`. Whoever deletes both, or copies a part of the data into a folder that has never been started, has to make the first by hand.

@@ -184,10 +184,11 @@ impl Folder {
         let disk = FolderDisk::inspect(&data)?;
         let (own, stamps) = (format!("{STAMP}{}", hex::encode(venue.id.0)), disk.list(STAMP)?);
         let noted = fs::read_to_string(self.0.join(STAMPED)).ok().filter(|noted| noted.starts_with(STAMP));
+        let is_empty = disk.list("")?.iter().all(|name| stamps.contains(name) || is_no_data(name));
         let lost = noted.iter().filter(|_| stamps.is_empty());
         for other in stamps.iter().chain(lost).filter(|&stamp| *stamp != own) {
             ensure!(
-                disk.list("")? == stamps,
+                is_empty,
                 "{} holds the data of venue {}, and the genesis file is that of venue {}. Put the right genesis file \
                  back, or give the new venue a folder of its own",
                 data.display(),
@@ -195,6 +196,13 @@ impl Folder {
                 hex::encode(venue.id.0)
             );
         }
+        ensure!(
+            is_empty || !stamps.is_empty() || noted.is_some(),
+            "nothing says which venue's data {} holds. If it is sure to be that of this genesis file, make the empty \
+             file {}",
+            data.display(),
+            data.join(&own).display()
+        );
         stamps.iter().filter(|&stamp| *stamp != own).try_for_each(|other| disk.remove(other))?;
         if !stamps.contains(&own) {
             disk.write(&own, &[])?;
@@ -239,6 +247,11 @@ impl Folder {
         let removed = removed.and_then(|()| File::open(&self.0)?.sync_all());
         removed.with_context(|| format!("cannot remove {}: a validator must be able to, once", path.display()))
     }
+}
+
+/// Whether a new disk may come with this. A listing gives the `+` in `lost+found` as a slash.
+fn is_no_data(name: &str) -> bool {
+    name == "lost/found" || name.starts_with('.')
 }
 
 /// Reads a genesis file. It refuses one whose proofs are too weak, or whose known answers this build does not give.
@@ -306,5 +319,23 @@ mod tests {
         // With the data moved away, the keys may serve a new venue.
         fs::remove_dir_all(folder.data()).unwrap();
         folder.claim_data(&second).unwrap();
+    }
+
+    #[test]
+    fn and_if_both_its_stamps_are_gone_until_its_operator_says_whose_it_is() {
+        let [first, second] = [1000, 2000].map(|slot_ms| Stage::new(|it| it.terms.slot_ms = slot_ms).venue);
+        let place = tempfile::tempdir().unwrap();
+        let folder = Folder(place.path().into());
+        fs::create_dir_all(folder.data().join("lost+found")).unwrap();
+        folder.claim_data(&first).unwrap();
+        fs::create_dir(folder.data().join("ledger")).unwrap();
+        fs::remove_file(folder.data().join(format!("{STAMP}{}", hex::encode(first.id.0)))).unwrap();
+        fs::remove_file(folder.0.join(STAMPED)).unwrap();
+        assert!(folder.claim_data(&second).is_err(), "it took another venue's data");
+
+        let refusal = folder.claim_data(&first).unwrap_err().to_string();
+        fs::write(refusal.split_once("make the empty file ").unwrap().1, "").unwrap();
+        folder.claim_data(&first).unwrap();
+        assert!(folder.claim_data(&second).is_err());
     }
 }
