@@ -25,6 +25,7 @@ Five tests that restart three validators with the fourth dead asked for the oppo
 
 The file was removed only if it had been there at the start. If the missing validator came back before the restart, it stayed, and vouched for whatever disk the next start had.
 A validator that votes now removes it whenever it was made: `a_word_that_was_not_needed_does_not_outlast_the_outage`.
+It also stayed if the start that it was for ended without a vote, as when a colleague's operator had not vouched. A start now removes it at once: `nor_does_one_that_was_of_no_use_outlast_its_start`.
 
 If every honest validator that had a block has lost it, none can know. Only the followers' certificates help then. A copy of the folder from before its first start has `founding` in it.
 That, a wrong word, and certificates that come too late to set it right, are expected to fail: `so_it_does_if_its_backups_are_from_before_the_first_block`, `so_it_does_if_its_operators_vouch_for_backups` and

@@ -169,12 +169,16 @@ impl Server {
         let mut is_founding = config.founding;
         let mut process =
             qm_validator::Process::start(venue, &self.secrets, &self.folder.data(), config, self.settings)?;
+        // The word was for this start, even if it ends without a vote. The next may be from a backup.
+        if self.folder.is_vouched_for() {
+            self.folder.end_vouching()?;
+        }
         loop {
             let (height, standing) = process.stored().await?;
             if height > 0 && std::mem::take(&mut is_founding) {
                 self.folder.end_founding()?;
             }
-            // Also a word that was given since the start and never needed. The next start may be from a backup.
+            // Also a word that was given since the start and never needed.
             if standing.is_voting && self.folder.is_vouched_for() {
                 self.folder.end_vouching()?;
             }
@@ -275,5 +279,22 @@ mod tests {
                 assert!(done.is_ok(), "the word is left for the next start");
             }
         }
+    }
+
+    /// No colleague is up, so it never votes.
+    #[tokio::test]
+    async fn nor_does_one_that_was_of_no_use_outlast_its_start() {
+        let port = 10_000 + std::process::id() % 400 * 2;
+        let stage = Stage::new(|it| it.validators = (0..4).map(|nth| format!("127.0.78.{}:{port}", 5 + nth)).collect());
+        let place = tempfile::tempdir().unwrap();
+        let (folder, secrets) = (Folder(place.path().into()), stage.keyring.validator(0));
+        folder.configure(&Config::default()).unwrap();
+        std::fs::write(folder.0.join("vouched"), "").unwrap();
+        let settings = Settings::new(secrets.identity.clone(), &stage.venue, Recipient::Validator);
+        let server =
+            Server { settings, folder: folder.clone(), config: Config::default(), venue: stage.venue, secrets };
+        // It has started by the time that it first waits.
+        assert!(tokio::time::timeout(Duration::ZERO, server.run_validator()).await.is_err());
+        assert!(!folder.is_vouched_for(), "the word is left for the next start");
     }
 }
