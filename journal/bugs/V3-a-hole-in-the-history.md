@@ -15,9 +15,11 @@ A colleague that asks for the same block again is now sent the blocks: `a_valida
 
 **If that colleague had pruned them,** the others still never caught up. To take one word after a mere wait would have opened the hole again, to a hostile validator that outwaits a partition.
 But nobody signs a block that is more than 256 beyond those that it has stored. So a certificate that far beyond a snapshot proves that honest validators have stored all that led to it, and one offer is then taken
-if nothing else has helped for 3 s. A validator offers its newest snapshot first and then its oldest, and never prunes so far that those are closer than that.
+if nothing else has helped for 3 s. A validator never prunes so far that it has no such snapshot.
 `so_it_does_if_that_colleague_has_pruned_the_blocks` was expected to fail. `one_colleagues_latest_snapshot_is_never_taken_however_often_it_is_offered` keeps the hole shut, and `scripts/durability/lone_colleague.py` does it with real processes.
 
-**Cost.** Those 3 s. At least 256 blocks are kept before the newest snapshot, whatever `keep_gb` says.
-If the only colleague that is ahead has itself just come back from an empty disk, and has fewer blocks than that, its `ledger/` must be copied to the others by hand.
-`so_it_does_if_that_colleague_has_only_just_jumped_itself` is expected to fail.
+**If it had only just jumped itself,** to the newest snapshot, it had no certificate that far beyond, and its `ledger/` had to be copied to the others by hand. Now a colleague is offered only a snapshot that has 256 blocks after it,
+and is sent the last of those with it. So whoever has jumped and caught up can have its own offer taken. What a validator takes is as before.
+`so_it_does_if_that_colleague_has_only_just_jumped_itself` was expected to fail, and `and_if_the_others_had_pruned_theirs_before_that` is new.
+
+**Cost.** Those 3 s. At least 256 blocks are kept before the newest snapshot, whatever `keep_gb` says. A validator that jumps has 256 more blocks to execute.

@@ -15,6 +15,7 @@ use qm_ledger::CHECKPOINT_SLOTS;
 use qm_primitives::{Time, encode};
 use qm_protocol::{Action, Bulletin, Core, Disk, Event, FinalBlock, Peer, Snapshot, Verdict, disk_trouble};
 
+use crate::history::SNAPSHOT_SAVES_BLOCKS;
 use crate::ordering::UNSTORED_BLOCKS;
 use crate::{Config, Note};
 
@@ -34,12 +35,16 @@ pub(crate) enum Errand {
     /// All that it takes to get back to this height is on disk.
     Written(u64),
     Read(Peer, u64),
+    /// As a read, for a colleague that may jump. The last is the height of the ledger.
+    Skip(Peer, u64, u64),
     /// As a read of the first block, but it may start as late as leaves this many results.
     Rewind(Peer, u32),
     /// The blocks from that height to the end of their file.
     Found(Peer, u64, Vec<FinalBlock>),
     /// The oldest snapshot that can stand in for the blocks from that height, which are gone or not needed.
     Instead(Peer, u64, Option<Arc<Snapshot>>),
+    /// A snapshot for a colleague, and a block so far beyond it that one word for it is enough.
+    Offer(Peer, u64, Arc<Snapshot>, Option<FinalBlock>),
 }
 
 impl From<Errand> for Note {
@@ -150,11 +155,26 @@ impl Archive {
 
     fn read_for(&self, peer: Peer, height: u64) -> Errand {
         let blocks = self.blocks_from(height);
-        if blocks.is_empty() {
-            Errand::Instead(peer, height, self.snapshots_from(height).next().map(Arc::new))
-        } else {
-            Errand::Found(peer, height, blocks)
+        if !blocks.is_empty() {
+            return Errand::Found(peer, height, blocks);
         }
+        match (peer, self.snapshots_from(height).next()) {
+            (Peer::Validator(_), Some(oldest)) => self.offer(peer, height, oldest),
+            (_, oldest) => Errand::Instead(peer, height, oldest.map(Arc::new)),
+        }
+    }
+
+    /// A colleague jumps no further than leaves it able to have its own offer taken, should it be the only one left.
+    fn skip_for(&self, peer: Peer, height: u64, tip: u64) -> Errand {
+        let mut helpful = self.snapshots.range(height.saturating_add(SNAPSHOT_SAVES_BLOCKS)..).rev();
+        let snapshot = helpful
+            .find_map(|(&at, &file)| (at + UNSTORED_BLOCKS <= tip).then(|| self.read(&name(SNAPSHOT, at, file)))?);
+        snapshot.map_or_else(|| self.read_for(peer, height), |snapshot| self.offer(peer, height, snapshot))
+    }
+
+    fn offer(&self, peer: Peer, height: u64, snapshot: Snapshot) -> Errand {
+        let beyond = self.blocks_from(snapshot.certificate.header.height.saturating_add(UNSTORED_BLOCKS));
+        Errand::Offer(peer, height, Arc::new(snapshot), beyond.into_iter().next())
     }
 
     fn run(&mut self, errand: Errand) -> io::Result<Option<Errand>> {
@@ -181,11 +201,12 @@ impl Archive {
                 Some(Errand::Written(height))
             }
             Errand::Read(peer, height) => Some(self.read_for(peer, height)),
+            Errand::Skip(peer, height, tip) => Some(self.skip_for(peer, height, tip)),
             Errand::Rewind(peer, results) => Some(match self.snapshot_before(results) {
                 Some(height) => Errand::Instead(peer, 1, self.snapshots_from(height).next().map(Arc::new)),
                 None => self.read_for(peer, 1),
             }),
-            Errand::Written(_) | Errand::Found(..) | Errand::Instead(..) => None,
+            Errand::Written(_) | Errand::Found(..) | Errand::Instead(..) | Errand::Offer(..) => None,
         })
     }
 }

@@ -238,6 +238,15 @@ impl History {
                     self.forget(peer);
                 }
             }
+            Errand::Offer(peer, height, snapshot, beyond) if self.is_awaited(now, peer, height) => {
+                if let Some(block) = beyond {
+                    self.charge(now, peer, weight(&block));
+                    out.push(Action::Send(vec![peer], Message::Ledger(LedgerMessage::Block(block))));
+                }
+                if !self.send_snapshot(now, peer, Some(snapshot), 0, out) {
+                    self.forget(peer);
+                }
+            }
             _ => {}
         }
     }
@@ -285,12 +294,18 @@ impl History {
     }
 
     fn feed(&mut self, now: Time, peer: Peer, next: u64, out: &mut Out) {
-        if self.followers.get(&peer).is_some_and(|follower| follower.wants_state)
+        let is_colleague = matches!(peer, Peer::Validator(_));
+        if self.followers.get(&peer).is_some_and(|follower| follower.wants_state && !is_colleague)
             && self.send_snapshot(now, peer, self.snapshot.clone(), SNAPSHOT_SAVES_BLOCKS, out)
         {
             return;
         }
         let Some(follower) = self.followers.get_mut(&peer) else { return };
+        if is_colleague && std::mem::take(&mut follower.wants_state) && self.height - next >= SNAPSHOT_SAVES_BLOCKS {
+            follower.reading = true;
+            self.charge(now, peer, FILE_BYTES / 16);
+            return out.push(Action::Tell(ARCHIVE, Errand::Skip(peer, next, self.height).into()));
+        }
         let index = self.recent.len().checked_sub((self.height - next) as usize + 1);
         // Without a snapshot there is nowhere to start but the first block, which may not be on disk yet.
         match (

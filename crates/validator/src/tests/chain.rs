@@ -273,25 +273,33 @@ fn so_it_does_if_that_colleague_has_pruned_the_blocks() {
     assert_eq!(bench.core(0).ledger().height(), height, "it never caught up");
 }
 
-/// A known issue. It looks just like the hostile one below.
 #[test]
-#[should_panic(expected = "it never caught up")]
 fn so_it_does_if_that_colleague_has_only_just_jumped_itself() {
-    let mut bench = bench(None);
+    assert_catches_up_from_one_that_was_empty(None, 2048);
+}
+
+/// Now that one cannot have been sent the first blocks.
+#[test]
+fn and_if_the_others_had_pruned_theirs_before_that() {
+    assert_catches_up_from_one_that_was_empty(Some(1), 3 * 2048);
+}
+
+fn assert_catches_up_from_one_that_was_empty(keep_slots: Option<u64>, last_snapshot: u64) {
+    let mut bench = bench(keep_slots);
     let empty = |bench: &mut Bench, index: usize| {
         bench.seats[index].disk = MemoryDisk::default();
         bench.skip_to_tip(index);
         bench.start(index);
     };
-    bench.run_until(|bench| bench.chain.len() > 2048 + 20);
+    bench.run_until(|bench| bench.chain.len() as u64 > last_snapshot + 20);
     bench.kill(3);
     empty(&mut bench, 3);
     bench.run(2 * SECOND);
-    assert!(bench.core(3).ledger().height() > 2048);
+    assert!(bench.core(3).ledger().height() > last_snapshot);
     (0..3).for_each(|index| bench.kill(index));
     empty(&mut bench, 0);
     bench.run(30 * SECOND);
-    assert!(bench.core(0).ledger().height() > 2048, "it never caught up");
+    assert!(bench.core(0).ledger().height() > last_snapshot, "it never caught up");
 }
 
 /// It may be alone in having the certificates of the last blocks before it.
