@@ -31,8 +31,9 @@ If every honest validator that had a block has lost it, none can know. Only the 
 That, a wrong word, and certificates that come too late to set it right, are expected to fail: `so_it_does_if_its_backups_are_from_before_the_first_block`, `so_it_does_if_its_operators_vouch_for_backups` and
 `so_it_does_if_their_certificates_are_over_three_seconds_late`.
 
-A node also counted from the moment that its link was up, a little before its certificate came. It now counts once it has shown one, or after 3 s, as a node with an empty disk has none:
-`it_waits_for_what_those_nodes_have_to_show`, which was expected to fail.
+A node also counted from the moment that its link was up, a little before its certificate came. It then counted once it had shown one, or after 3 s, as a node with an empty disk has none:
+`it_waits_for_what_those_nodes_have_to_show`, which was expected to fail. A certificate could be later than that. A node with none now says so (`SeenNothing`), and no time ends the wait:
+`so_it_does_if_their_certificates_are_over_three_seconds_late`, which was expected to fail too.
 
 **What a review tried.** A `Seen` holds a validator back only with a quorum's signatures, so an honest validator has that block and the votes that finalise it.
 A hostile validator showed a restarted one its latest certificates, also those on which it had kept back its signature, and then fell silent. The three went on.

@@ -105,6 +105,8 @@ pub enum LedgerMessage {
     /// From a validator to a node that has just called, or whose away notice was too old: one that the node has signed
     /// before. The ledger will take any with a later date.
     PastNotice(Box<Signed<crate::Notice>>),
+    /// From a node that has no certificate, in place of [`LedgerMessage::Seen`].
+    SeenNothing,
 }
 
 impl LedgerMessage {

@@ -109,6 +109,7 @@ fn longest_messages(venue: &Venue) -> Vec<(Recipient, Peer, Message)> {
         (Node, VALIDATOR, block.clone()),
         (Node, VALIDATOR, past_notice.clone()),
         (Reader, VALIDATOR, past_notice),
+        (Validator, Peer::Node(node), Message::Ledger(LedgerMessage::SeenNothing)),
         (Archive, ARCHIVE, block),
         (Node, VALIDATOR, Message::Missed(busy.clone())),
         (Client, RELAY, Message::ToClient(ToClient::Certificate(busy.into()))),

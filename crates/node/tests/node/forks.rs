@@ -61,6 +61,12 @@ fn a_node_that_has_restarted_shows_validators_with_old_disks_a_block_that_they_l
 }
 
 #[test]
+fn one_with_an_empty_disk_tells_them_that_it_has_nothing_to_show() {
+    let bench = Bench::on(backed_up(), MemoryDisk::default());
+    assert!(bench.sent.contains(&(vec![VALIDATOR], Message::Ledger(LedgerMessage::SeenNothing))));
+}
+
+#[test]
 fn a_node_neither_signs_nor_prunes_on_a_ledger_that_has_been_founded_again() {
     takes_no_part(stopped(), Stage::opened(), false);
 }

@@ -345,7 +345,9 @@ fn a_quorum_whose_disks_may_be_old_waits_for_the_other_validator_or_for_three_no
 
     let mut bench = cold_start();
     for (seat, is_enough) in [false, false, true].into_iter().enumerate() {
-        bench.link(Peer::Node(qm_ledger::testing::node(seat)), true);
+        let node = Peer::Node(qm_ledger::testing::node(seat));
+        bench.link(node, true);
+        bench.send(node, 0..3, Message::Ledger(LedgerMessage::SeenNothing));
         assert_eq!(makes_blocks(&mut bench), is_enough);
     }
 }
@@ -356,9 +358,7 @@ fn it_waits_for_what_those_nodes_have_to_show() {
     assert_waits_for_certificates(100 * MS);
 }
 
-/// A known issue. A node with an empty disk shows nothing, and is not waited for.
 #[test]
-#[should_panic(expected = "a quorum went on from old disks")]
 fn so_it_does_if_their_certificates_are_over_three_seconds_late() {
     assert_waits_for_certificates(4 * SECOND);
 }
