@@ -27,9 +27,13 @@ The file was removed only if it had been there at the start. If the missing vali
 A validator that votes now removes it whenever it was made: `a_word_that_was_not_needed_does_not_outlast_the_outage`.
 It also stayed if the start that it was for ended without a vote, as when a colleague's operator had not vouched. A start now removes it at once: `nor_does_one_that_was_of_no_use_outlast_its_start`.
 
-If every honest validator that had a block has lost it, none can know. Only the followers' certificates help then. A copy of the folder from before its first start has `founding` in it.
-That, a wrong word, and certificates that come too late to set it right, are expected to fail: `so_it_does_if_its_backups_are_from_before_the_first_block`, `so_it_does_if_its_operators_vouch_for_backups` and
-`so_it_does_if_their_certificates_are_over_three_seconds_late`.
+A copy of the folder from before its first start has `founding` in it, and three of those founded the chain again. The first start now waits for every validator too, or for `vouched`:
+`so_it_does_if_its_backups_are_from_before_the_first_block`, which was expected to fail.
+
+**What has no fix.** Two cases are left, in which only the followers' certificates help. In each, all that the validators can read or hear is the same as in a case where they must go on.
+- Operators vouch for backups, with the fourth validator down. That is a power cut after which it stays down, and the word is true: `so_it_does_if_its_operators_vouch_for_backups`. To take no word would end a venue that lost one validator in a power cut.
+  Once the venue has opened, three nodes must also have said that they know no better.
+- All four are put back to before the first block. That is the first start: `and_if_every_validators_backup_is`.
 
 A node also counted from the moment that its link was up, a little before its certificate came. It then counted once it had shown one, or after 3 s, as a node with an empty disk has none:
 `it_waits_for_what_those_nodes_have_to_show`, which was expected to fail. A certificate could be later than that. A node with none now says so (`SeenNothing`), and no time ends the wait:
@@ -41,7 +45,7 @@ A hostile validator showed a restarted one its latest certificates, also those o
 **Tests.** `validators_with_empty_disks_never_found_the_chain_again`, in `validator/src/consensus/tests`, and
 `validators_whose_disks_are_all_old_make_no_block_in_place_of_one_that_a_follower_has`, in `validator/src/tests/chain.rs`.
 
-**Cost.** If two or more validators restart while another is down, or is corrupt and keeps silent, the ledger stays down until that one answers or their operators vouch.
+**Cost.** If two or more validators restart while another is down, or is corrupt and keeps silent, the ledger stays down until that one answers or their operators vouch. So does a first start without one of them.
 A new message, `Seen`. A cold start with one validator down takes 1.75 s longer. A validator must be able to write in its own folder, once.
 After a cold start with one validator down, there is no block, and so no refusal, until three nodes are up. A node's mark has a new format, and is up to 4 KB longer.
 Whoever has a certificate from a second history that is longer than the true one can hold up the validators that it is shown to, until they restart. A node that followed that history does so until its mark is deleted.

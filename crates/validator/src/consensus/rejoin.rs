@@ -20,6 +20,7 @@
 //!
 //! **At the founding** no journal holds anything, which is also how it looks when a quorum has lost its disks. So a
 //! validator takes part in the first views only if it is told, from outside its data, that it has never had a block.
+//! A backup from before the first block says so too, so the founding waits for every peer in the same way.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -120,7 +121,7 @@ impl<E: Runtime> Rejoin<E> {
             let afresh = latest.finalized_view() >= last_possible_vote;
             let witnesses = answers.values().filter(|answer| answer.watched).count();
             // The disks of all who have answered may be old together.
-            let is_unconfirmed = journal_view > 0 && witnesses <= faulty && answers.len() + 1 < validators;
+            let is_unconfirmed = witnesses <= faulty && answers.len() + 1 < validators;
             let patience = if journal_view + 1 < latest.view() || is_unconfirmed { LONG_PATIENCE } else { PATIENCE };
             let needed = context.current() >= still_since + patience;
             let trusted = journal.as_deref().is_some_and(|journal| {

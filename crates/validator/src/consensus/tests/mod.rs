@@ -458,7 +458,8 @@ fn a_damaged_disk_is_thrown_away_once_the_others_have_moved_on() {
 fn a_wipe_leaves_nothing() {
     runner(1).start(|context| async move {
         let empty = context.storage_audit();
-        let mut venue = Venue::start(context, Arc::default(), &[0, 1, 2]);
+        let mut venue = Venue { vouched: true, ..Venue::start(context, Arc::default(), &[]) };
+        (0..3).for_each(|index| venue.boot(index, "first"));
         assert!(venue.blocks_in(4 * SECOND).await > 0);
         for index in 0..3 {
             venue.kill(index).await;
@@ -677,20 +678,33 @@ fn so_it_does_if_its_operators_vouch_for_backups() {
     assert_old_disks_wait(true);
 }
 
-/// A known issue. To these three it looks just like the first start.
+/// To these three it looks just like the first start, with the fourth still to come.
+#[test]
+fn so_it_does_if_its_backups_are_from_before_the_first_block() {
+    assert_not_founded_again(3);
+}
+
+/// A known issue. To them it is the first start in every way.
 #[test]
 #[should_panic(expected = "they founded the chain again")]
-fn so_it_does_if_its_backups_are_from_before_the_first_block() {
+fn and_if_every_validators_backup_is() {
+    assert_not_founded_again(4);
+}
+
+fn assert_not_founded_again(restored: usize) {
     with_venue(|mut venue| async move {
         for index in 0..4 {
             venue.kill(index).await;
         }
         // The chain is forgotten, so that the cores take the second.
         *venue.record.lock() = Record::default();
-        for index in 0..3 {
+        for index in 0..restored {
             let config = Config { founding: true, ..venue.place(index, &format!("host{index}"), "empty") };
             venue.running[index] = Some(venue.launch(index, config));
         }
+        assert_eq!(venue.blocks_in(5 * SECOND).await, 0, "they founded the chain again");
+        // The last one knows better.
+        venue.boot(3, "first");
         assert_eq!(venue.blocks_in(5 * SECOND).await, 0, "they founded the chain again");
     });
 }
