@@ -25,9 +25,17 @@ the state gives late ones. `nor_however_long_the_other_nodes_have_traded_on_that
 The lineage now keeps the last 256 runs of four or more slots without a result, and a node refuses a ledger with one where it has seen a result. `nor_if_every_seat_has_traded_on_one_that_began_after_an_outage` fails without that.
 It costs the state's format again, and up to 4 KB of it and of the mark.
 
-**What is left.** The mark can be one write behind what the node has signed. A node with an empty disk has none. A long second history that every seat has signed on still hides itself after 256 more such runs, or if it has results for the
-very slots that were lost, which takes two validators and three nodes that sign for both at once. `nor_if_all_who_signed_in_the_lost_blocks_have_traded_on_that` is the second kind, and is expected to fail.
+**That still hid itself** after 256 more such runs, or if it had results for the very slots that were lost. But an honest node signs on the other history only in a new life, and a life begins with an away notice.
+So the lineage now keeps, for each seat, the point at which it had last signed at each of its last 128 notices. A node refuses a ledger on which a seat broke off before a point at which it has seen that seat sign,
+or that lacks a break that it has seen. Only a seat's own operator can push its breaks out, and a node can tell when that has happened to its own. It then halts too, and does not guess.
+`nor_if_all_who_signed_in_the_lost_blocks_have_traded_on_that` was expected to fail, and `nor_if_its_own_seat_has_traded_on_that_however_often_it_was_restarted` is new.
+It costs the state's format again, and up to 7 KB of it and of the mark. A node's backup from over 128 starts ago needs its `seen-*` deleted.
 
-**Why no checkpoint can mend that.** To that node it looks just like the true ledger, met with an old disk of its own, on which it must go on. To tell them apart, a checkpoint would have to bear out whichever block of the past any
+**What is left.** The mark can be one write behind what the node has signed. A node with an empty disk has none. A long second history with no lull still hides itself if every seat that signed in the lost blocks has signed on it
+in the same life, and no node was restarted in them. That takes two validators that sign for both at once, and a running copy of each node, the judging one among them. Receipts from the lost blocks that are played again late on the
+other history can stand in for those copies. `nor_if_every_node_has_signed_for_both_histories_in_one_life` is expected to fail.
+
+**Why no checkpoint can mend that.** To that node it looks just like the true ledger, met with a disk that was copied in the middle of a life, on which it must go on. To tell them apart, a checkpoint would have to bear out whichever block of the past any
 node may have stopped at, with no help from blocks that are pruned. A state of bounded size cannot hold that much.
-A proof from outside it could: the state would commit to all milestones in a hash tree, and validators would keep them all and show a node the path from its mark. That was not tried.
+A proof from outside it could: the state would commit to all milestones in a hash tree, and validators would keep them all and show a node the path from its mark. That was not built. Validators that have jumped
+would have to fetch all milestones, and a node with an old disk would wait for an operator whenever they could not.

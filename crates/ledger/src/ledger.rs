@@ -44,7 +44,7 @@ pub(crate) struct State {
     pub set_back: SetBack,
     /// The height of the last checkpoint, and the next slot to be sealed at the time.
     checkpoint: (u64, Slot),
-    lineage: Lineage,
+    pub lineage: Lineage,
     pub registry: Registry,
     pub safety: Safety,
     pub accountability: Accountability,

@@ -10,18 +10,23 @@
 //!
 //! If even those seats go on there, what gives it away is its **lull**. It starts from a backup, some time after the first
 //! history has ended, so it has no result for the slots that were lost. The state keeps such runs of slots far longer.
+//!
+//! Last, a node signs on the second history only in a new life, which begins with an away notice. So the state keeps the
+//! **breaks** of each seat: where it had last signed when it gave one. Only its own operator can use those up.
 
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;
-use qm_primitives::{Digest, NODES, NodeSet};
+use qm_primitives::{Digest, NODES, NodeId, NodeSet};
 
 /// How many are kept at each spacing.
 const KEPT: u64 = 32;
 /// So many slots in a row without a result are a lull, and so many lulls are kept.
 const LULL_SLOTS: u64 = 4;
 const KEPT_LULLS: usize = 256;
+/// How many breaks are kept for each seat.
+const KEPT_BREAKS: usize = 128;
 
 /// Some of a ledger's milestones, always with the first and the last.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -33,6 +38,8 @@ pub struct Lineage {
     traded_to: u64,
     /// The latest lulls that have ended.
     lulls: Vec<Range<u64>>,
+    /// By seat, what `witnessed` was at its latest away notices. They only rise.
+    breaks: [Vec<u64>; NODES],
 }
 
 impl Lineage {
@@ -55,6 +62,33 @@ impl Lineage {
         seats.iter().for_each(|seat| self.witnessed[seat.index()] = count);
     }
 
+    /// Notes that this seat's away notice has been taken.
+    pub(crate) fn note_away(&mut self, seat: NodeId) {
+        let (breaks, witnessed) = (&mut self.breaks[seat.index()], self.witnessed[seat.index()]);
+        if witnessed > breaks.last().copied().unwrap_or_default() {
+            breaks.push(witnessed);
+            breaks.drain(..breaks.len().saturating_sub(KEPT_BREAKS));
+        }
+    }
+
+    /// The earliest break of a seat that would still be kept.
+    fn remembered_from(&self, seat: NodeId) -> u64 {
+        let breaks = &self.breaks[seat.index()];
+        if breaks.len() < KEPT_BREAKS { 0 } else { breaks[0] }
+    }
+
+    /// Whether it still has every break of this seat since that ledger. If not, it may only seem to descend from that.
+    pub fn reaches_back_to(&self, earlier: &Self, seat: NodeId) -> bool {
+        self.remembered_from(seat) <= earlier.witnessed[seat.index()]
+    }
+
+    fn has_breaks_of(&self, earlier: &Self, seat: NodeId) -> bool {
+        let ([now, then], signed_to) =
+            ([self, earlier].map(|it| &it.breaks[seat.index()]), earlier.witnessed[seat.index()]);
+        now.iter().all(|at| *at >= signed_to || then.contains(at))
+            && then.iter().all(|at| *at < self.remembered_from(seat) || now.contains(at))
+    }
+
     /// Notes the slot of the latest result. A halt takes that back, which changes nothing here.
     pub(crate) fn note_result(&mut self, Slot(slot): Slot) {
         if slot >= self.traded_to + LULL_SLOTS {
@@ -72,6 +106,7 @@ impl Lineage {
             && self.traded_to >= earlier.traded_to
             && old_lulls.all(|lull| earlier.lulls.contains(lull))
             && self.witnessed.iter().zip(&earlier.witnessed).all(|(now, then)| now >= then)
+            && NodeId::all().all(|seat| self.has_breaks_of(earlier, seat))
             && common.all(|milestone| earlier.milestones.binary_search(milestone).is_ok())
     }
 }
@@ -121,6 +156,29 @@ mod tests {
             assert!(earlier.iter().all(|it| lineage.descends_from(it)), "after {step} steps");
         }
         assert_eq!(lineage.lulls.len(), KEPT_LULLS);
+    }
+
+    #[test]
+    fn a_seat_that_signs_on_a_fork_in_a_new_life_gives_it_away_until_it_is_known_that_it_cannot() {
+        let seat = NodeId::all().next().unwrap();
+        let signed = |lineage, history, milestones| {
+            let mut lineage = grown(lineage, history, milestones);
+            lineage.witness(seat.into());
+            lineage
+        };
+        let common = signed(Lineage::default(), "true", 10_001);
+        let seen = signed(common.clone(), "true", 3);
+        let (mut fork, mut past) = (common, vec![seen.clone()]);
+        for life in 1..=KEPT_BREAKS + 5 {
+            let mut truth = past[past.len() - 1].clone();
+            [&mut fork, &mut truth].into_iter().for_each(|it| (0..2).for_each(|_| it.note_away(seat)));
+            past.push(truth.clone());
+            (fork, truth) = (signed(fork, "false", 1000), signed(truth, "true", 1000));
+            assert!(!fork.descends_from(&seen) || !fork.reaches_back_to(&seen, seat), "in life {life}");
+            assert!(past.iter().all(|it| truth.descends_from(it)), "in life {life}");
+            assert_eq!(truth.reaches_back_to(&seen, seat), life <= KEPT_BREAKS);
+            past.push(truth);
+        }
     }
 
     /// Seats sign ever more rarely, so some marks are far older than the milestones around them.

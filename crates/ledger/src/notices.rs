@@ -54,7 +54,10 @@ impl Ledger {
                 safety.record_release(cx, *slot, reveal, out);
                 accountability.note_release(cx, safety, *slot);
             }
-            Says::Away(nonce, date) => accountability.record_away(cx, safety, signed, (*date, *nonce), out),
+            Says::Away(nonce, date) => {
+                accountability.record_away(cx, safety, signed, (*date, *nonce), out);
+                self.state.lineage.note_away(node);
+            }
             Says::Demand(demand) => accountability.record_demand(cx, safety, epoch, demand, out),
             Says::Answer(call, header) => {
                 accountability.record_answer(cx, safety, (epoch, node), *call, header.is_some(), out);

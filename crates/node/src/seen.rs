@@ -11,7 +11,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_ledger::{Follower, Ledger, Lineage};
 use qm_market::Slot;
-use qm_primitives::{Digest, encode};
+use qm_primitives::{Digest, NodeId, encode};
 use qm_protocol::{Action, Certificate, Disk, Urgency};
 
 use crate::chore::Later;
@@ -30,6 +30,8 @@ struct Mark {
     last_result: Option<Slot>,
     /// For validators to see, so that they do not begin a second history.
     certificate: Option<Certificate>,
+    /// The seat that it has signed for with this disk.
+    seat: Option<NodeId>,
 }
 
 #[derive(Default)]
@@ -85,6 +87,15 @@ impl Seen {
         if is_other_block || !ledger.lineage().descends_from(&self.mark.lineage) {
             return self.refuse(out);
         }
+        if self.mark.seat.is_some_and(|seat| !ledger.lineage().reaches_back_to(&self.mark.lineage, seat)) {
+            self.has_forked = true;
+            return out.push(Action::Halt(format!(
+                "this node has been started so often since block {}, where this disk ends, that it cannot tell whether \
+                 the validators show another history. It has signed and deleted nothing. If this is only an old backup, \
+                 delete `data/seen-*`",
+                self.mark.height
+            )));
+        }
         self.mark = Mark {
             height: ledger.height(),
             head: ledger.head(),
@@ -92,7 +103,13 @@ impl Seen {
             next_seal: ledger.next_seal(),
             last_result: ledger.hidden_state().slot,
             certificate: follower.seen().cloned(),
+            seat: self.mark.seat,
         };
+    }
+
+    /// Notes that it has begun to sign. Until then a new disk has only what a validator chose to show it first.
+    pub fn signs_for(&mut self, seat: NodeId) {
+        self.mark.seat = Some(seat);
     }
 
     /// Halts the node, as the ledger is not the one that it has seen.

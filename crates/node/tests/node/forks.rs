@@ -3,7 +3,7 @@
 use qm_ledger::testing::Stage;
 use qm_node::STATE_PREFIX;
 use qm_primitives::{Digest, NodeSet};
-use qm_protocol::{Disk, LedgerMessage, MemoryDisk, Message};
+use qm_protocol::{Disk, FinalBlock, LedgerMessage, MemoryDisk, Message};
 
 use crate::bench::{Bench, VALIDATOR, seat};
 
@@ -106,11 +106,47 @@ fn nor_if_every_seat_has_traded_on_one_that_began_after_an_outage() {
     takes_no_part(bench, other, true);
 }
 
-/// A known issue. This one has no lull: it was made at the same time as the true one, with every seat signing for both.
+/// This one has no lull: it was made at the same time as the true one, with every seat signing for both.
 #[test]
-#[should_panic(expected = "it has taken part")]
 fn nor_if_all_who_signed_in_the_lost_blocks_have_traded_on_that() {
     takes_no_part(stopped(), fork(NodeSet::ALL, 700), true);
+}
+
+/// A node that has run since before the backups, and the venue as of those.
+fn running_through_the_backups() -> (Bench, Stage) {
+    let (mut bench, mut other) = (stopped(), backed_up());
+    for FinalBlock { block, .. } in &bench.stage.blocks[other.blocks.len()..] {
+        other.now = block.time;
+        other.block(block.transactions.clone());
+    }
+    assert_eq!(other.ledger.head(), bench.stage.ledger.head());
+    other.block(Vec::new());
+    bench.run(5000);
+    bench.disk.write(&format!("{STATE_PREFIX}000000000000-{}", Digest([1; 32])), b"balances").unwrap();
+    (bench, other)
+}
+
+/// Its seat signs on the other history with another disk, in so many lives.
+#[test]
+fn nor_if_its_own_seat_has_traded_on_that_however_often_it_was_restarted() {
+    for lives in [1, 200] {
+        let (bench, mut other) = running_through_the_backups();
+        for life in 1..=lives {
+            other.block(vec![other.away(seat(), other.now.0 + life)]);
+            other.slots(2);
+        }
+        other.slots(700 - 2 * lives);
+        takes_no_part(bench, other, true);
+    }
+}
+
+/// A known issue. No node was restarted: a copy of each running machine has gone on signing, for the other history.
+#[test]
+#[should_panic(expected = "it has taken part")]
+fn nor_if_every_node_has_signed_for_both_histories_in_one_life() {
+    let (bench, mut other) = running_through_the_backups();
+    other.slots(700);
+    takes_no_part(bench, other, true);
 }
 
 #[test]
