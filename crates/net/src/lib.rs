@@ -37,4 +37,5 @@ pub use cable::Cable;
 pub use disk::{FolderDisk, make_private_file, make_private_folder, write_atomically, write_privately};
 pub use meter::{Meter, SlotTraffic};
 pub use monitor::{Health, serve_monitor};
+pub use pass::{PASS_BYTES, Pass, PassKey};
 pub use shell::{Bounds, Halted, Notes, Settings, Shell};

@@ -8,13 +8,14 @@ use qm_primitives::{Digest, SigningKey, Time, VerifyingKey};
 /// No TLS record starts so.
 pub(crate) const MARK: u8 = b'Q';
 /// The mark, the stamp and the tag.
-pub(crate) const PASS_BYTES: usize = 1 + 8 + 16;
+pub const PASS_BYTES: usize = 1 + 8 + 16;
 
-pub(crate) type Pass = [u8; PASS_BYTES];
+/// A call's first bytes.
+pub type Pass = [u8; PASS_BYTES];
 
 /// What one caller's passes to one listener are made with.
 #[derive(Clone, Copy)]
-pub(crate) struct PassKey(Digest);
+pub struct PassKey(Digest);
 
 impl PassKey {
     /// For calls between the holder of `own` and that of `other`, of which one is the `caller`.

@@ -20,12 +20,17 @@ use rand_core::{TryCryptoRng, TryRng};
 
 use super::Runtime;
 
-/// `E` in all but its clock, which it shares with its children.
-pub(super) struct Steady<E> {
-    inner: E,
+/// `E` in all but its clock, which it shares with its children, and its `calls`, which may have [passes](super::door).
+pub(super) struct Steady<E, C = ()> {
+    pub inner: E,
+    pub calls: C,
     regulator: Regulator,
     start: Start,
 }
+
+pub(super) trait Calls: Clone + Send + Sync + 'static {}
+
+impl<C: Clone + Send + Sync + 'static> Calls for C {}
 
 /// When it started, by the clock that it follows.
 #[derive(Clone, Copy)]
@@ -70,7 +75,7 @@ impl<E: Runtime> Steady<E> {
     /// Follows the clock of `inner`, which is a steady one or a simulated one.
     pub fn new(inner: E) -> Self {
         let now = inner.current();
-        Self { inner, regulator: Regulator::starting_at(now), start: Start::Inner(now) }
+        Self { inner, calls: (), regulator: Regulator::starting_at(now), start: Start::Inner(now) }
     }
 
     /// Follows the machine's monotonic clock.
@@ -78,12 +83,16 @@ impl<E: Runtime> Steady<E> {
         Self { start: Start::Machine(Instant::now()), ..Self::new(inner) }
     }
 
+    pub fn with_calls<C>(self, calls: C) -> Steady<E, C> {
+        Steady { inner: self.inner, calls, regulator: self.regulator, start: self.start }
+    }
+
     pub fn regulator(&self) -> Regulator {
         self.regulator.clone()
     }
 }
 
-impl<E: Runtime> Clock for Steady<E> {
+impl<E: Runtime, C: Calls> Clock for Steady<E, C> {
     fn current(&self) -> SystemTime {
         self.regulator.read(|| match self.start {
             Start::Inner(start) => self.inner.current().duration_since(start).unwrap_or_default(),
@@ -91,16 +100,16 @@ impl<E: Runtime> Clock for Steady<E> {
         })
     }
 
-    fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<E> {
+    fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<E, C> {
         self.inner.sleep(duration.saturating_mul(self.regulator.slowdown()))
     }
 
-    fn sleep_until(&self, deadline: SystemTime) -> impl Future<Output = ()> + Send + 'static + use<E> {
+    fn sleep_until(&self, deadline: SystemTime) -> impl Future<Output = ()> + Send + 'static + use<E, C> {
         self.sleep(deadline.duration_since(self.current()).unwrap_or_default())
     }
 }
 
-impl<E: Runtime> governor::clock::Clock for Steady<E> {
+impl<E: Runtime, C: Calls> governor::clock::Clock for Steady<E, C> {
     type Instant = SystemTime;
 
     fn now(&self) -> SystemTime {
@@ -108,15 +117,20 @@ impl<E: Runtime> governor::clock::Clock for Steady<E> {
     }
 }
 
-impl<E: Runtime> governor::clock::ReasonablyRealtime for Steady<E> {}
+impl<E: Runtime, C: Calls> governor::clock::ReasonablyRealtime for Steady<E, C> {}
 
-impl<E: Runtime> Supervisor for Steady<E> {
+impl<E: Runtime, C: Calls> Supervisor for Steady<E, C> {
     fn name(&self) -> Name {
         self.inner.name()
     }
 
     fn child(&self, label: &'static str) -> Self {
-        Self { inner: self.inner.child(label), regulator: self.regulator.clone(), start: self.start }
+        Self {
+            inner: self.inner.child(label),
+            calls: self.calls.clone(),
+            regulator: self.regulator.clone(),
+            start: self.start,
+        }
     }
 
     fn with_attribute(self, key: &'static str, value: impl Display) -> Self {
@@ -124,7 +138,7 @@ impl<E: Runtime> Supervisor for Steady<E> {
     }
 }
 
-impl<E: Runtime> Spawner for Steady<E> {
+impl<E: Runtime, C: Calls> Spawner for Steady<E, C> {
     fn shared(self, blocking: bool) -> Self {
         Self { inner: self.inner.shared(blocking), ..self }
     }
@@ -139,8 +153,8 @@ impl<E: Runtime> Spawner for Steady<E> {
         Fut: Future<Output = T> + Send + 'static,
         T: Send + 'static,
     {
-        let Self { inner, regulator, start } = self;
-        inner.spawn(move |inner| task(Self { inner, regulator, start }))
+        let Self { inner, calls, regulator, start } = self;
+        inner.spawn(move |inner| task(Self { inner, calls, regulator, start }))
     }
 
     fn stop(self, value: i32, timeout: Option<Duration>) -> impl Future<Output = Result<(), Error>> + Send {
@@ -152,7 +166,7 @@ impl<E: Runtime> Spawner for Steady<E> {
     }
 }
 
-impl<E: Runtime> Metrics for Steady<E> {
+impl<E: Runtime, C: Calls> Metrics for Steady<E, C> {
     fn register<N: Into<String>, H: Into<String>, M: Metric>(&self, name: N, help: H, metric: M) -> Registered<M> {
         self.inner.register(name, help, metric)
     }
@@ -180,7 +194,7 @@ impl<E: Runtime> Resolver for Steady<E> {
     }
 }
 
-impl<E: Runtime> Storage for Steady<E> {
+impl<E: Runtime, C: Calls> Storage for Steady<E, C> {
     type Blob = E::Blob;
 
     fn open_versioned(
@@ -201,7 +215,7 @@ impl<E: Runtime> Storage for Steady<E> {
     }
 }
 
-impl<E: Runtime> TryRng for Steady<E> {
+impl<E: Runtime, C: Calls> TryRng for Steady<E, C> {
     type Error = E::Error;
 
     fn try_next_u32(&mut self) -> Result<u32, E::Error> {
@@ -217,7 +231,7 @@ impl<E: Runtime> TryRng for Steady<E> {
     }
 }
 
-impl<E: Runtime> TryCryptoRng for Steady<E> {}
+impl<E: Runtime, C: Calls> TryCryptoRng for Steady<E, C> {}
 
 #[cfg(test)]
 mod tests {

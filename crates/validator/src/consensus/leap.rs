@@ -68,7 +68,7 @@ fn landing(
 pub(super) async fn leap<E: Runtime>(
     mut context: E,
     scheme: Scheme,
-    mut channel: Channel<E>,
+    mut channel: Channel<impl Runtime>,
     journal: &[Artifact<Scheme, Hash>],
 ) -> Finalization<Scheme, Hash> {
     let (validators, mut own, mut others) = (scheme.participants().len(), Remains::of(journal), BTreeMap::new());

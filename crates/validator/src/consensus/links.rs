@@ -22,6 +22,8 @@ use commonware_utils::ordered::{Map, Set};
 use commonware_utils::{Hostname, NZU32, NZUsize};
 use qm_net::Meter;
 
+use super::clock::Steady;
+use super::door::Passes;
 use super::{Config, MAX_BLOCK_BYTES, Runtime, Stopped, namespace, public_key};
 
 /// Room for the certificate and framing that travel with a block.
@@ -47,7 +49,7 @@ pub(super) struct BlockLinks<E: Runtime> {
     pub missing: Channel<E>,
 }
 
-impl<E: Runtime> Links<E> {
+impl<E: Runtime> Links<Steady<E, Arc<Passes>>> {
     /// Also gives the network's task, which ends only if it cannot listen.
     pub fn start(context: &E, config: &Config, signer: PrivateKey) -> Result<(Self, Handle<()>), Stopped> {
         let addresses = config.validators.iter().map(|(key, host, port)| Ok((public_key(key)?, address(host, *port)?)));
@@ -83,7 +85,8 @@ impl<E: Runtime> Links<E> {
                 NZUsize!(1024),
             )
         };
-        let (mut network, mut oracle) = lookup::Network::new(context.child("network"), settings);
+        let context = Steady::new(context.child("network")).with_calls(Passes::new(config));
+        let (mut network, mut oracle) = lookup::Network::new(context, settings);
         // Each calls only those listed before it. While a call is being made, the peer's own is turned away, so on a slow
         // link two that called each other would never meet.
         let callers = addresses.split_off(addresses.iter().take_while(|(key, _)| *key != me).count() + 1);

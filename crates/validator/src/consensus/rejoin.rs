@@ -78,7 +78,7 @@ impl<E: Runtime> Rejoin<E> {
     /// Waits until it is safe to vote. `journal` is `None` if it is not to be relied on.
     pub async fn find_entrance(
         &mut self,
-        mut context: E,
+        mut context: impl Runtime,
         journal: Option<Vec<Artifact<Scheme, Hash>>>,
         Word { founding, vouched }: Word,
     ) -> Entrance {
@@ -178,7 +178,7 @@ impl<E: Runtime> Rejoin<E> {
     }
 
     /// A hostile peer can hold things back, but cannot make up a view or a vote.
-    fn is_signed(&self, context: &mut E, testimony: &Testimony) -> bool {
+    fn is_signed(&self, context: &mut impl Runtime, testimony: &Testimony) -> bool {
         let scheme = &self.scheme;
         testimony.finalization.as_ref().is_none_or(|finalization| finalization.verify(context, scheme, &Sequential))
             && testimony.certificate.as_ref().is_none_or(|certificate| certificate.verify(context, scheme, &Sequential))

@@ -187,3 +187,63 @@ fn one_that_floods_is_outlasted() {
         outlast(venue, "first").await;
     });
 }
+
+/// What the nth call starts with.
+type FirstBytes = Box<dyn Fn(u64) -> Vec<u8> + Send>;
+
+/// Validator 3 restarts, and has to call the others, who are each called 400 times a second from its own address.
+fn assert_outlasts_calls(first_bytes: fn(usize) -> FirstBytes) {
+    with_venue(|mut venue| async move {
+        for index in 0..3 {
+            let (address, first_bytes) = (Ipv4Addr::new(10, 0, 0, 1 + index as u8), first_bytes(index));
+            venue.context.child("stranger").spawn(move |context| async move {
+                let mut calls = Vec::new();
+                for nth in 1.. {
+                    let (mut sink, stream) = context.dial((address, 9000).into()).await.unwrap();
+                    let _ = sink.send(first_bytes(nth)).await;
+                    calls.push((sink, stream));
+                    context.sleep(Duration::from_micros(2500)).await;
+                }
+            });
+        }
+        venue.blocks_in(4 * SECOND).await;
+        venue.kill(3).await;
+        venue.boot(3, "first");
+        venue.blocks_in(SECOND).await;
+        assert!(venue.standing(3).is_voting, "it is kept out");
+        venue.assert_takes_part(3).await;
+    });
+}
+
+#[test]
+fn strangers_who_call_and_say_nothing_keep_no_validator_out_of_consensus() {
+    assert_outlasts_calls(|_| Box::new(|_| Vec::new()));
+}
+
+/// What follows the first bytes is the start of a handshake.
+#[test]
+fn nor_do_those_who_show_a_false_pass() {
+    assert_outlasts_calls(|_| Box::new(|_| vec![0x80; qm_net::PASS_BYTES + 1]));
+}
+
+fn pass_key(caller: u8, callee: usize) -> qm_net::PassKey {
+    let [caller, callee] = [caller, callee as u8].map(|index| Secrets::from_seed(&[index; 32]).identity);
+    let scope = Digest::of(LINK_LABEL, &Digest([7; 32]));
+    qm_net::PassKey::new(&scope, &caller, &callee.public(), &caller.public()).unwrap()
+}
+
+#[test]
+fn nor_do_those_who_show_one_that_they_have_overheard() {
+    assert_outlasts_calls(|callee| {
+        let pass = pass_key(3, callee).issue(qm_primitives::Time(1));
+        Box::new(move |_| pass.to_vec())
+    });
+}
+
+#[test]
+fn nor_does_a_corrupt_validator_with_its_own() {
+    assert_outlasts_calls(|callee| {
+        let key = pass_key(0, callee);
+        Box::new(move |nth| key.issue(qm_primitives::Time(u64::MAX / 2 + nth)).to_vec())
+    });
+}
