@@ -108,22 +108,26 @@ impl Strikes {
 }
 
 /// The slots whose deadlines the plan's prices could not meet: a slow run's own, and those that machines which need
-/// [more than a slot for each run](crate::Costs::least_run_ms) could at best have finished within a slot of it.
+/// [more than a slot for each run](crate::Costs::least_run_ms) could at best have finished within a slot of it. Of those
+/// there are no more than the best scheduler would refuse, which serves each slot that can end by its very deadline.
 fn overpriced(record: &Record, strikes: &Strikes, deadline_ms: u64) -> BTreeSet<Slot> {
     let Some(costs) = record.plan.costs else { return BTreeSet::new() };
     let mut slots = BTreeSet::from_iter(costs.slow_run.filter(|&(_, ms)| ms >= deadline_ms).map(|(slot, _)| slot));
     let (rounds, mut behind_ms) = (record.ledger.venue().circuit().rounds, 0);
+    let (mut late, mut best_behind_ms, mut unavoidable) = (Vec::new(), 0, 0);
     for (slot, verdict) in &record.verdicts {
         let run_ms = costs.least_run_ms(strikes.sound_nodes(slot.0 * SLOT_MS), record.plan.weather, rounds);
         match *verdict {
-            Verdict::Refused(Refusal::Deadline) if behind_ms + run_ms > deadline_ms - SLOT_MS => {
-                _ = slots.insert(*slot)
-            }
+            Verdict::Refused(Refusal::Deadline) if behind_ms + run_ms > deadline_ms - SLOT_MS => late.push(*slot),
             Verdict::Refused(_) => {}
             Verdict::Result { .. } => behind_ms += run_ms,
         }
         behind_ms = behind_ms.saturating_sub(SLOT_MS);
+        let fits = best_behind_ms + run_ms <= deadline_ms;
+        unavoidable += usize::from(!fits);
+        best_behind_ms = (best_behind_ms + if fits { run_ms } else { 0 }).saturating_sub(SLOT_MS);
     }
+    slots.extend(late.into_iter().take(unavoidable));
     slots
 }
 
