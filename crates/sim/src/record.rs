@@ -80,6 +80,10 @@ pub struct Record {
     pub multiplied: BTreeSet<(Role, Slot)>,
     /// The rounds in which each node sent shares while it ran a tampered program, or if it is a sneak, by job.
     pub shared: BTreeMap<(Role, JobId), BTreeSet<u32>>,
+    /// Who signed a false header, and for which round of which job.
+    pub lies: BTreeSet<(NodeId, JobId, u32)>,
+    /// Who sent a part in each round of each job.
+    pub signers: BTreeMap<(JobId, u32), NodeSet>,
     /// Who sent a vote, and for which slot.
     pub voted: BTreeSet<(Role, Slot)>,
     /// What clients submitted against nodes, once for each message.
@@ -131,6 +135,8 @@ impl Record {
             stalls: BTreeMap::new(),
             multiplied: BTreeSet::new(),
             shared: BTreeMap::new(),
+            lies: BTreeSet::new(),
+            signers: BTreeMap::new(),
             voted: BTreeSet::new(),
             voters: BTreeMap::new(),
             testimony: Vec::new(),
@@ -304,6 +310,8 @@ impl Record {
                 self.voters.entry((vote.claim.slot, vote.claim.attempt)).or_default().insert(from);
             }
             Message::Work(slot, qm_mpc::Message::Part(job, part)) => {
+                let signers = self.signers.entry((*job, part.header.body.round)).or_default();
+                *signers = *signers | part.header.body.author.into();
                 let sneaks = |fault: &Fault| fault.harm == Harm::Misbehave(Misbehaviour::Sneak);
                 if part.header.body.kind == Kind::Shares && (is_tampered || self.plan.faults_of(from).any(sneaks)) {
                     self.shared.entry((from, *job)).or_default().insert(part.header.body.round);

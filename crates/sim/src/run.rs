@@ -290,9 +290,10 @@ impl Run {
         }
     }
 
-    fn brief_adversaries(&self) {
+    fn brief_adversaries(&mut self) {
         let mut loot = self.cast.loot.lock().unwrap_or_else(PoisonError::into_inner);
         loot.jobs.extend(self.record.ledger.jobs().map(|work| (work.job.id, work.job.clone())));
+        self.record.lies.append(&mut loot.lies);
     }
 
     /// Runs until something happens, or until `end`.

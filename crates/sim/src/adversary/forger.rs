@@ -52,6 +52,7 @@ impl Forger {
         } else {
             header.transcript.0[0] ^= 1;
         }
+        scene.loot().lies.insert((header.author, header.job, header.round));
         part.sign_again(scene.venue, scene.key);
     }
 

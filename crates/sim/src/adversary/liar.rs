@@ -86,6 +86,7 @@ impl Liar {
         let lie = Lie { honest: honest.clone(), told: scene.key.sign(scene.venue, told), chunk };
         self.lies.insert((honest.job, honest.round), lie);
         self.told.insert((honest.job, honest.round));
+        scene.loot().lies.insert((honest.author, honest.job, honest.round));
         Some(())
     }
 

@@ -1,6 +1,6 @@
 //! What corrupt processes have learnt between them, for a test to hold against the truth.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use p3_field::PrimeCharacteristicRing;
@@ -19,6 +19,8 @@ pub struct Loot {
     pub proofs: Vec<(Slot, Arc<Vec<u8>>)>,
     /// Every job that the ledger has opened. Anybody can read that, and this saves each adversary a follower.
     pub(crate) jobs: BTreeMap<JobId, Job>,
+    /// Who has signed a false header, and for which round of which job, until the record takes them.
+    pub(crate) lies: BTreeSet<(NodeId, JobId, u32)>,
     /// The nodes that drag jobs out.
     pub(super) draggers: NodeSet,
     /// Which of them drags each job, if they take turns.

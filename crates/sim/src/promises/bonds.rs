@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use qm_market::Slot;
-use qm_mpc::{Crew, Mode};
-use qm_primitives::{NodeId, NodeSet, SMALL_CREW};
+use qm_mpc::{Crew, JobId, Mode};
+use qm_primitives::{FULL_CREW, NodeId, NodeSet, SMALL_CREW};
 use qm_protocol::{Bulletin, Epoch, Offence, Says, Slashing, Transaction, WrongResult};
 
 use super::promise;
@@ -162,7 +162,7 @@ fn has_sneaked(record: &Record, fault: &Fault) -> bool {
 }
 
 /// Whether a tampered node got far enough in some run for others to see that it was wrong. Three shares always fit, so
-/// in a triple that is at the end.
+/// in a triple that is at the end. One that stops sooner needs [`witnesses`].
 fn has_run_tampered(record: &Record, fault: &Fault) -> bool {
     let Harm::Tamper(how) = fault.harm else { return false };
     let (_, first_wrong) = how.circuit(record.ledger.venue());
@@ -170,6 +170,61 @@ fn has_run_tampered(record: &Record, fault: &Fault) -> bool {
     record.attempts.values().any(|run| {
         record.shared.get(&(fault.role, run.job)).is_some_and(|rounds| rounds.len() > shown_in(run.crew.mode))
     })
+}
+
+/// Those who took part in the round in which `liar` signed something false, and that nothing befell from that job on, if
+/// they are enough to convict it: four of a full crew, or all of a whole one. A triple's run that follows one which is
+/// lost has no parent on the ledger, and cannot be played again.
+fn witnesses(record: &Record, liar: NodeId, job: JobId, round: u32) -> Option<NodeSet> {
+    let work = &record.jobs.get(&job)?.work;
+    let replaced = record.plan.new_epoch.map_or(NodeSet::EMPTY, |(_, seats)| seats);
+    let is_sound = |&node: &NodeId| {
+        let is_over = |fault: &Fault| fault.ms.end <= record.ms(work.job.opened);
+        !record.plan.is_corrupt(Role::Node(node)) && record.plan.faults_of(Role::Node(node)).all(is_over)
+    };
+    let sound: NodeSet = (*record.signers.get(&(job, round))? - replaced).iter().filter(is_sound).collect();
+    let are_enough = if work.job.crew.mode == Mode::Whole {
+        sound.covers(work.job.crew.members - liar.into()) && work.attempt.as_ref().is_none_or(|it| it.follows.is_none())
+    } else {
+        sound.len() >= FULL_CREW - 1
+    };
+    are_enough.then_some(sound)
+}
+
+/// Whether it signed even one false header before [`witnesses`], however briefly it lied and whoever else was down.
+fn has_lied_openly(record: &Record, fault: &Fault, ledger_stalls: bool) -> bool {
+    let Role::Node(seat) = fault.role else { return false };
+    let lies = record.lies.iter().filter(|(liar, ..)| *liar == seat);
+    let mut heard = lies.filter_map(|&(_, job, round)| witnesses(record, seat, job, round));
+    match fault.harm {
+        Harm::Tamper(how) => {
+            let (_, first_wrong) = how.circuit(record.ledger.venue());
+            record.attempts.keys().any(|&job| {
+                let round = record.shared.get(&(fault.role, job)).and_then(|rounds| rounds.iter().nth(first_wrong));
+                round.is_some_and(|&round| witnesses(record, seat, job, round).is_some())
+            })
+        }
+        // It tells those in even seats the truth.
+        Harm::Misbehave(Misbehaviour::TwoFaced) => heard.any(|nodes| nodes.iter().any(|node| node.index() % 2 == 1)),
+        // It tells only the validators, and only once.
+        Harm::Misbehave(Misbehaviour::Procrastinate(_)) => !ledger_stalls && heard.next().is_some(),
+        // A known issue: four witnesses are too few for a sheet.
+        Harm::Misbehave(Misbehaviour::LieOnSheet) => heard.any(|nodes| nodes.len() >= FULL_CREW),
+        Harm::Misbehave(how) => !how.offences().is_empty() && heard.next().is_some(),
+        _ => false,
+    }
+}
+
+/// Whether it signed two receipts, two results or a wrong one, even once, where the validators could compare them.
+fn has_misled_validators(record: &Record, fault: &Fault) -> bool {
+    match (fault.harm, fault.role) {
+        (Harm::Misbehave(Misbehaviour::Equivocate), Role::Node(seat)) => {
+            record.slots.range(fault.slots()).any(|(_, sealed)| sealed.receipts.contains(seat))
+        }
+        (Harm::Misbehave(Misbehaviour::VoteTwice), _) => sent(&record.voted, fault),
+        (Harm::Misbehave(Misbehaviour::VoteWrongly), _) => is_outvoted(record, fault),
+        _ => false,
+    }
 }
 
 pub fn only_offenders_are_slashed(record: &Record, broken: &mut Vec<Broken>) {
@@ -229,7 +284,7 @@ pub fn offenders_are_slashed(record: &Record, broken: &mut Vec<Broken>) {
 
     const CAUGHT: &str = "an offender loses its bond";
     let ledger_stalls = record.plan.faults.iter().filter(|fault| matches!(fault.role, Role::Validator(_))).count() > 1;
-    // A brief lie may fall between two jobs, and one that is told while many are down may reach nobody.
+    // Three slots of lying are enough while few are down, whatever is known of each lie.
     let had_the_chance = |fault: &Fault| match (fault.harm, fault.role) {
         (Harm::Misbehave(Misbehaviour::LieInProof), Role::Node(seat)) => {
             record.provers.range(fault.slots()).any(|(_, provers)| provers.contains(seat))
@@ -252,7 +307,11 @@ pub fn offenders_are_slashed(record: &Record, broken: &mut Vec<Broken>) {
         let lost: u64 = own.map(|slashing| slashing.amount).sum();
         let mut faults = record.plan.faults_of(role);
         if faults.any(|fault| {
-            is_plain_offence(fault) && has_witnesses || has_run_tampered(record, fault) || has_sneaked(record, fault)
+            is_plain_offence(fault) && has_witnesses
+                || has_run_tampered(record, fault)
+                || has_sneaked(record, fault)
+                || has_lied_openly(record, fault, ledger_stalls)
+                || !ledger_stalls && has_misled_validators(record, fault)
         }) {
             promise!(broken, CAUGHT, lost == record.ledger.venue().genesis.terms.bond, "{role:?} lost {lost}");
         } else if record.plan.faults_of(role).any(|fault| is_plain_silence(record, fault)) {

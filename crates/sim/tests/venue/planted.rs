@@ -91,6 +91,17 @@ fn a_second_vote_a_wrong_tape_or_shirking_that_goes_unpunished() {
     }
 }
 
+/// For one slot, or among three while four are down.
+#[test]
+fn a_single_lie_that_goes_unpunished() {
+    use Misbehaviour::{Equivocate, Lie, VoteTwice};
+    let three_left = Plan { stock_slots: 14, ..Plan::calm(1, 8) }.with(500..5000, Role::nodes(3..7), Harm::Pause);
+    for (plan, how) in [(plan(), Lie), (plan(), Equivocate), (plan(), VoteTwice), (three_left, Lie)] {
+        let plan = plan.with(2000..3000, Role::nodes([2]), Harm::Misbehave(how));
+        is_caught_by("an offender loses its bond", &plan, |record| record.slashings.clear());
+    }
+}
+
 /// Among seven, and in a triple, where it shows only at the end of a run.
 #[test]
 fn a_tampered_program_that_goes_unpunished() {
