@@ -12,3 +12,6 @@ from the tests of erasure. Nothing held the commands to ten slots. It used to be
 **Test.** Those two. The edge of the term is tested on virtual time, in `a_state_and_the_keys_to_it_are_kept_for_as_long_as_the_terms_say_and_a_later_accusation_still_counts`.
 
 **Cost.** Three rounds of venues in CI, for one.
+
+**A second reader,** who wrote none of this, confirms that the test was wrong: it asked for balances after their term, and no assertion has changed. Slots are as long as they were on every size of machine.
+One thing is no longer shown on real processes, that the balances outlast their term once the venue has halted. `a_state_ages_in_a_venue_that_has_no_results_but_not_in_an_outage_or_after_a_halt` shows it on virtual time.
