@@ -13,6 +13,8 @@ The simulator's consensus is a model. These now run against commonware's engine,
 The first five are in `validator/src/consensus/tests/hostility.rs`, on virtual time. They ask for three blocks in every round of four views, and that the timeouts do not grow.
 None found a new fault. [V1](V1-a-run-without-finalizations.md) is the one that was found this way before.
 
+The test of equivocation showed none for a time. One of the two copies had a single peer, and a validator needs two answers before it votes. The test now checks that both vote, and both fall silent at its end.
+
 **A leader that withheld its block** cost 500 ms in each of its turns: 19 blocks in 4 s, where 75 were asked for. It still voted, so Simplex never took it for dead.
 Each validator now notes whether a leader's block has come within four of a view's timeouts. If the latest did not, it refuses that leader's next proposals unseen, and goes on listening for their blocks.
 The first that comes clears it (`validator/src/consensus/patience.rs`). The wait grows with the timeouts, so slow links do not bring back [V2](V2-fixed-timeouts.md).

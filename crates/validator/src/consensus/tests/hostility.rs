@@ -149,9 +149,17 @@ fn one_that_equivocates_is_outlasted() {
         let mut venue = Venue::start(context, Arc::default(), &[]);
         venue.routes = [((0, 2), "nowhere"), ((0, 3), "nowhere")].into();
         let twin = Config { founding: true, ..venue.place(0, "twin", "twin") };
-        venue.launch(0, twin);
-        venue.routes = [((0, 1), "nowhere"), ((1, 0), "twin")].into();
+        venue.twin = Some(venue.launch(0, twin));
+        let twin = venue.desks[0].clone().unwrap();
+        // Each needs two answers before it votes, so validator 2 calls one and then the other.
+        venue.routes = [((0, 1), "nowhere"), ((1, 0), "twin"), ((2, 0), "twin")].into();
         (0..4).for_each(|index| venue.boot(index, "first"));
+        venue.blocks_in(3 * SECOND).await;
+        venue.kill(2).await;
+        venue.routes.remove(&(2, 0));
+        venue.boot(2, "first");
+        venue.blocks_in(5 * SECOND).await;
+        assert!(twin.standing().is_voting && venue.standing(0).is_voting, "only one of the two votes");
         outlast(venue, "empty").await;
     });
 }

@@ -54,6 +54,8 @@ struct Venue {
     context: Context,
     record: Arc<Mutex<Record>>,
     running: [Option<Handle<Stopped>>; 4],
+    /// A second validator 0, which ends with the first.
+    twin: Option<Handle<Stopped>>,
     cut: [Arc<AtomicBool>; 4],
     /// Unless it is zero, validator 2 is cut off when it has sent and received so many more messages.
     fuse: Arc<AtomicU64>,
@@ -75,6 +77,7 @@ impl Venue {
             context,
             record,
             running: Default::default(),
+            twin: None,
             cut: Default::default(),
             fuse: Arc::default(),
             boots: 0,
@@ -146,6 +149,7 @@ impl Venue {
 
     async fn kill(&mut self, index: usize) {
         let task = self.running[index].take().unwrap();
+        self.twin.take_if(|_| index == 0).iter().for_each(Handle::abort);
         task.abort();
         let _ = task.await;
         self.context.sleep(Duration::from_millis(10)).await;
