@@ -18,7 +18,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use qm_market::Slot;
-use qm_primitives::{FULL_CREW, NODES, SMALL_CREW};
+use qm_primitives::{FULL_CREW, NODES, NodeSet, SMALL_CREW};
 use qm_protocol::{Refusal, Verdict};
 
 use super::{promise, service};
@@ -28,6 +28,8 @@ use crate::{Broken, Harm, Record, Role};
 
 const RECOVERY_MS: u64 = 30_000;
 const LOST_AT_A_TAKEOVER: usize = 2;
+/// A node that starts late has this long to read the ledger, and to be given its keys.
+const HANDOVER_MS: u64 = 100;
 
 /// What the venue is up against at some moment, the mildest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -56,7 +58,8 @@ impl Strikes {
             };
             strikes.push((fault.role, start..end));
         }
-        strikes.extend(plan.latecomers.iter().map(|seat| (Role::Node(seat), 0..SLOT_MS)));
+        let keyless = 0..Self(strikes.clone()).keys_are_to_be_had(plan.latecomers);
+        strikes.extend(plan.latecomers.iter().map(|seat| (Role::Node(seat), keyless.clone())));
         // An operator that is being replaced owes nothing more, and its seat is empty until the new epoch has traded.
         if let Some((slot, seats)) = plan.new_epoch {
             let newcomers = &record.ledger.latest_epoch().nodes;
@@ -65,6 +68,17 @@ impl Strikes {
             strikes.extend(seats.iter().map(|seat| (Role::Node(seat), slot * SLOT_MS..end)));
         }
         Self(strikes)
+    }
+
+    /// When the nodes that start late can first be given their keys. Any two of the others lack a key, or two could read
+    /// every order. So it takes three, who stay for long enough to be asked.
+    fn keys_are_to_be_had(&self, latecomers: NodeSet) -> u64 {
+        let returns = self.0.iter().map(|(_, when)| when.end).filter(|&end| end > SLOT_MS);
+        let three_stay = |&from: &u64| {
+            let stays = |&seat: &_| !self.touch(&(from..from.saturating_add(HANDOVER_MS)), |it| it == Role::Node(seat));
+            (NodeSet::ALL - latecomers).iter().filter(stays).count() >= SMALL_CREW
+        };
+        returns.chain([SLOT_MS]).filter(three_stay).min().unwrap_or(u64::MAX)
     }
 
     fn count(&self, ms: u64, is_kind: fn(&Role) -> bool) -> usize {

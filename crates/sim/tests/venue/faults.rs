@@ -194,6 +194,13 @@ fn keys_are_made_with_two_nodes_away() {
     costs_no_slot(&Plan { latecomers: seats(&[0, 1]), ..Plan::calm(14, 8) });
 }
 
+/// Three nodes pause just after two others have started without keys, which the last two cannot give them.
+#[test]
+fn nodes_that_start_late_join_in_as_soon_as_three_others_can_give_them_their_keys() {
+    let record = keeps_its_promises(&Plan::drawn(245));
+    assert_eq!(record.slots[&qm_market::Slot(7)].receipts.len(), 7);
+}
+
 #[test]
 fn keys_are_rotated_with_no_balance_lost() {
     costs_no_slot(&Plan { new_epoch: Some((1, NodeSet::EMPTY)), ..Plan::calm(15, 24) });
@@ -249,16 +256,15 @@ fn schedules_keep_every_promise(draw: fn(u64) -> Plan, flags: &str, known_to_ref
     assert!(failures.is_empty(), "{}\n{repeat}", failures.join("\n"));
 }
 
-/// Seed 245 is a known issue, and has a test of its own.
 #[test]
 fn schedules_of_mixed_faults_keep_every_promise() {
-    schedules_keep_every_promise(Plan::drawn, "", &[(245, 1)]);
+    schedules_keep_every_promise(Plan::drawn, "", &[]);
 }
 
 /// Some of them still refuse slots that they should not: see `docs/testing.md`.
 #[test]
 fn schedules_of_mixed_faults_keep_every_promise_when_slots_overlap() {
-    let once = [14, 89, 128, 129, 164, 169, 194, 229, 245, 259, 374, 424, 439, 449, 469].map(|seed| (seed, 1));
+    let once = [14, 89, 128, 129, 164, 169, 194, 229, 259, 374, 424, 439, 449, 469].map(|seed| (seed, 1));
     let known = [&once[..], &[(364, 4), (463, 3)]].concat();
     schedules_keep_every_promise(Plan::drawn_with_costs, "--costs ", &known);
 }

@@ -60,13 +60,6 @@ fn a_triples_slots_outlast_the_ejection_of_a_member_for_an_earlier_lie() {
     keeps_its_promises(&Plan::drawn_with_costs(164));
 }
 
-/// K29. Three nodes pause just after two others have started without keys, which the last two cannot give them.
-#[test]
-#[should_panic(expected = "no slot is refused needlessly")]
-fn nodes_that_have_just_started_late_can_stand_in_for_three_that_pause() {
-    keeps_its_promises(&Plan::drawn(245));
-}
-
 /// K5. The triple that takes over is slower than the slots, and drops one that it would have had time for.
 #[test]
 #[should_panic(expected = "the triple drops a slot")]

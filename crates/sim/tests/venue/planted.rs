@@ -147,6 +147,15 @@ fn a_needless_refusal_is_noticed_however_small_the_stock() {
     }
 }
 
+/// Three others pause a tenth of a second after two have started. By then those must have their keys, and count.
+#[test]
+fn refusals_for_want_of_nodes_that_started_late_and_could_have_had_their_keys() {
+    let late = Plan { latecomers: crate::seats(&[1, 3]), ..Plan::calm(1, 8) };
+    is_caught_by("no slot is refused needlessly", &late.with(1100..6700, Role::nodes(4..7), Harm::Pause), |record| {
+        record.verdicts[2..5].iter_mut().for_each(|(_, verdict)| *verdict = Verdict::Refused(Refusal::TooFewNodes));
+    });
+}
+
 #[test]
 fn a_gap_that_costs_more_than_a_tenth() {
     let gap = Plan { stock_slots: 12, ..plan() }.with(500..16_500, Role::nodes([2]), crate::KILL);
