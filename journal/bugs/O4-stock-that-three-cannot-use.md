@@ -23,8 +23,10 @@ Both are true reports of what was hidden before. The run was cut off in its last
 **What it cost.** A new reason for a refusal, which is a change of format. A node that was away for over half the stock is unhealthy for longer. Beside eight joins a run took 430 ms in place of 320, at the simulator's prices of the main job.
 
 **What is left.** Three nodes cannot join anything, so four can always fail too soon. `three_nodes_can_use_the_whole_stock_soon_after_two_of_them_were_away` leaves five seconds, in which twelve tapes would have to be joined.
-With eight at once they served three slots, and makings already took over three seconds, so no wider window was tried. It is expected to fail.
+It is expected to fail. The second node is present only 2.8 s before the four die, and one join of a tape takes 2 s beside the others. The three now serve no slot of the fourteen. Two more fixes failed.
+To open no join until both nodes are present, so that none is made twice, served two. With up to 32 joins at once as well, and no makings meanwhile, they served none, and the slot before was lost too.
 And while the stock is short, a node that lately went away is kept out of makings, and next to nothing is joined. So after three nodes have been alone, the stock is first made up by five, and only then joined.
 
-One node that spoils every making, and is not convicted, keeps an honest one out too: after two failed crews only crews of five are tried, and they join nobody. That node's `/health` then fails, and `StockLow` stands, for as long as it lasts.
-Both are true, but the upgrade's `status --check` waits on them. `one_node_that_spoils_makings_keeps_no_other_from_the_stock` is expected to fail. To let the other two join in turn was not tried: the spoiler would waste an opening of each item.
+**One node that spoilt every making,** and was not convicted, kept an honest one out too: after two failed crews only crews of five were tried, and they join nobody. That node's `/health` failed, and the upgrade's `status --check` waited on it.
+Now, once a dispute has recurred and the stock is full, each of the other two is tried with the five, until that leaves a dispute (`with_a_sixth` in `ledger/src/scheduling/crews.rs`).
+That costs at most two more failed crews for each crew of five, and an opening of whatever they were joining. The test is `one_node_that_spoils_makings_keeps_no_other_from_the_stock`.

@@ -125,16 +125,3 @@ fn a_saboteur_among_four_cannot_pass_its_blame_by_giving_up() {
     let next = next_job(&mut stage, is_run).job.crew.members;
     assert!(!next.contains(node(saboteur)), "the next triple holds the saboteur");
 }
-
-/// O4, what is left. Once two crews have failed only crews of five are tried, and those leave out an honest node too.
-#[test]
-#[should_panic(expected = "has joined under half of the stock")]
-fn one_node_that_spoils_makings_keeps_no_other_from_the_stock() {
-    let mut stage = Stage::new(|it| (it.terms.opening_stock_slots, it.terms.stock_slots) = (30, 30)).open();
-    stage.spoilers = nodes([6]);
-    stage.slots(100);
-    let joined_by = |nodes| stage.ledger.stock_joined_by(nodes).slots();
-    for seat in 0..6 {
-        assert!(2 * joined_by(nodes([seat])) >= joined_by(NodeSet::EMPTY), "{seat} has joined under half of the stock");
-    }
-}

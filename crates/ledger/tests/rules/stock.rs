@@ -179,6 +179,18 @@ fn two_nodes_that_spoil_every_job_and_are_never_convicted_cannot_drain_the_stock
     assert!(stage.ledger.tapes(FIRST).count() >= 20 && stage.ledger.backlog() <= 2);
 }
 
+/// Crews of five would leave out an honest node too.
+#[test]
+fn one_node_that_spoils_makings_keeps_no_other_from_the_stock() {
+    let mut stage = Stage::new(|it| (it.terms.opening_stock_slots, it.terms.stock_slots) = (30, 30)).open();
+    stage.spoilers = nodes([6]);
+    stage.slots(100);
+    let joined_by = |nodes| stage.ledger.stock_joined_by(nodes).slots();
+    for seat in 0..6 {
+        assert!(2 * joined_by(nodes([seat])) >= joined_by(NodeSet::EMPTY), "{seat} has joined under half of the stock");
+    }
+}
+
 #[test]
 fn a_node_that_keeps_accusing_others_is_the_one_left_out() {
     let mut stage = Stage::opened();
