@@ -25,15 +25,6 @@ fn three_nodes_can_use_the_whole_stock_soon_after_two_of_them_were_away() {
     assert_three_finish(&record);
 }
 
-/// K11, what is left. Node 0 wastes openings until only the reserve is left, and is then as sound as the other two.
-#[test]
-#[should_panic(expected = "three nodes do not finish")]
-fn three_nodes_trade_again_however_many_of_their_proofs_have_failed() {
-    let plan = Plan { stock_slots: 72, ..Plan::calm(22, 66) }.with(1500..66_000, Role::nodes(3..7), Harm::Pause);
-    let record = simulate(&plan.with(1000..35_000, Role::nodes([0]), Harm::Misbehave(Misbehaviour::Squander)));
-    assert!(record.runs.range(Slot(35)..Slot(66)).next().is_some(), "three nodes do not finish: {}", record.strip());
-}
-
 /// H2, what is left. A triple needs over half a deadline here, and its saboteur shows itself only at the end of that.
 #[test]
 #[should_panic(expected = "though three nodes could finish")]
@@ -44,20 +35,6 @@ fn a_saboteur_among_three_costs_two_slots_at_most_on_the_slowest_machines_too() 
             .with(1000..9000, Role::nodes([1]), Harm::Misbehave(Misbehaviour::Squander));
         keeps_its_promises(&plan);
     }
-}
-
-/// H2e. A split heals while its triple is two slots behind. Makings begin on one of its members, and its proof is late.
-#[test]
-#[should_panic(expected = "no slot is refused needlessly")]
-fn a_triple_that_is_behind_keeps_its_chain_when_the_others_come_back() {
-    keeps_its_promises(&Plan::siege_with_costs(27));
-}
-
-/// H2f. The triple that takes over holds the liar, and its chain falls when that is convicted.
-#[test]
-#[should_panic(expected = "no slot is refused needlessly")]
-fn a_triples_slots_outlast_the_ejection_of_a_member_for_an_earlier_lie() {
-    keeps_its_promises(&Plan::drawn_with_costs(164));
 }
 
 /// K5. The triple that takes over is slower than the slots, and drops one that it would have had time for.
@@ -120,4 +97,20 @@ fn a_node_that_keeps_its_part_in_every_job_from_a_peer_pays() {
     let snub = Harm::Misbehave(Misbehaviour::Snub);
     let plan = Plan { stock_slots: 24, ..Plan::calm(7, 20) }.with(0..20_000, Role::nodes([1]), snub);
     assert!(!offences(&simulate(&plan)).is_empty(), "it keeps its bond");
+}
+
+/// K11, what is left. Node 0 wastes openings until only the reserve is left, and is then as sound as the other two.
+#[test]
+#[should_panic(expected = "three nodes do not finish")]
+fn three_nodes_trade_again_however_many_of_their_proofs_have_failed() {
+    let plan = Plan { stock_slots: 72, ..Plan::calm(22, 66) }.with(1500..66_000, Role::nodes(3..7), Harm::Pause);
+    let record = simulate(&plan.with(1000..35_000, Role::nodes([0]), Harm::Misbehave(Misbehaviour::Squander)));
+    assert!(record.runs.range(Slot(35)..Slot(66)).next().is_some(), "three nodes do not finish: {}", record.strip());
+}
+
+/// H2f. The triple that takes over holds the liar, and its chain falls when that is convicted.
+#[test]
+#[should_panic(expected = "no slot is refused needlessly")]
+fn a_triples_slots_outlast_the_ejection_of_a_member_for_an_earlier_lie() {
+    keeps_its_promises(&Plan::drawn_with_costs(164));
 }
