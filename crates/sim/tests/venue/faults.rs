@@ -264,7 +264,7 @@ fn schedules_of_mixed_faults_keep_every_promise() {
 /// Some of them still refuse slots that they should not: see `docs/testing.md`.
 #[test]
 fn schedules_of_mixed_faults_keep_every_promise_when_slots_overlap() {
-    let once = [14, 89, 128, 129, 164, 169, 194, 229, 259, 374, 424, 439, 449, 469].map(|seed| (seed, 1));
+    let once = [14, 89, 128, 129, 169, 194, 229, 259, 374, 424, 439, 449, 469].map(|seed| (seed, 1));
     let known = [&once[..], &[(364, 4), (463, 3)]].concat();
     schedules_keep_every_promise(Plan::drawn_with_costs, "--costs ", &known);
 }

@@ -107,10 +107,3 @@ fn three_nodes_trade_again_however_many_of_their_proofs_have_failed() {
     let record = simulate(&plan.with(1000..35_000, Role::nodes([0]), Harm::Misbehave(Misbehaviour::Squander)));
     assert!(record.runs.range(Slot(35)..Slot(66)).next().is_some(), "three nodes do not finish: {}", record.strip());
 }
-
-/// H2f. The triple that takes over holds the liar, and its chain falls when that is convicted.
-#[test]
-#[should_panic(expected = "no slot is refused needlessly")]
-fn a_triples_slots_outlast_the_ejection_of_a_member_for_an_earlier_lie() {
-    keeps_its_promises(&Plan::drawn_with_costs(164));
-}
