@@ -140,4 +140,8 @@ pub enum Refusal {
     /// openings left.
     #[error("there is stock, but no three of the nodes that answered can prove with it")]
     Unprovable,
+    /// Under five nodes answered, and any three of them that could take the slot had failed at it, or were resting after
+    /// failed proofs.
+    #[error("three nodes answered, but their work has lately failed")]
+    Failing,
 }

@@ -140,7 +140,8 @@ fn refusals_that_the_faults_do_not_excuse_and_trading_that_resumes_late() {
 fn a_needless_refusal_is_noticed_however_small_the_stock() {
     let mut record = crate::keeps_its_promises(&Plan::calm(1, 6).with(1500..1600, Role::nodes([0]), Harm::Pause));
     record.attempts.retain(|_, attempt| attempt.slot != Slot(4));
-    for why in [Refusal::Backlog, Refusal::Deadline, Refusal::TooFewNodes, Refusal::NoStock, Refusal::Unprovable] {
+    use Refusal::{Backlog, Deadline, Failing, NoStock, TooFewNodes, Unprovable};
+    for why in [Backlog, Deadline, TooFewNodes, NoStock, Unprovable, Failing] {
         record.verdicts[4].1 = Verdict::Refused(why);
         let is_noticed = record.broken_promises().iter().any(|it| it.promise == "no slot is refused needlessly");
         assert!(is_noticed, "the check excuses it: {why}");
