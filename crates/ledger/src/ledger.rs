@@ -222,9 +222,10 @@ impl Ledger {
             self.advance_epochs();
         }
         self.skip_outage();
+        let held_back = self.held_back();
         let (cx, safety, _, out) = self.parts();
         safety.cancel_unwanted(cx);
-        safety.grant_permits(cx, out);
+        safety.grant_permits(cx, held_back, out);
         self.dispatch();
         self.announce_references();
     }

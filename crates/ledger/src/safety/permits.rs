@@ -60,9 +60,14 @@ impl Safety {
 
     /// Whether a commitment can afford to have an opening wasted.
     pub fn has_slack(&self, cx: Context, item: JobId) -> bool {
+        self.slack(cx, item) > 0
+    }
+
+    /// How many it can.
+    pub fn slack(&self, cx: Context, item: JobId) -> usize {
         let outsiders = |it: &StockItem| cx.members(self.working_epoch(cx, it.epoch)) - it.makers();
         let may_join = self.stock_item(item).map_or(0, |it| outsiders(it).len());
-        self.openings_left(cx, item) > self.proofs_to_serve(item) + may_join + MAX_CORRUPT
+        self.openings_left(cx, item).saturating_sub(self.proofs_to_serve(item) + may_join + MAX_CORRUPT)
     }
 
     /// Whether it is of any use to start a job that would open a commitment.
@@ -81,9 +86,10 @@ impl Safety {
         self.jobs.get_mut(&id).expect("the request was checked").asked.insert(node, transcript);
     }
 
-    /// Gives each permit that a whole crew has asked for, or ends the job if it can have none.
-    pub fn grant_permits(&mut self, cx: Context, out: &mut Vec<Effect>) {
-        let waiting = self.jobs().filter(|work| work.permit.is_none());
+    /// Gives each permit that a whole crew has asked for, or ends the job if it can have none. The scheduler may have one
+    /// `held_back`, as it may end any job.
+    pub fn grant_permits(&mut self, cx: Context, held_back: Option<Task>, out: &mut Vec<Effect>) {
+        let waiting = self.jobs().filter(|work| work.permit.is_none() && held_back.as_ref() != Some(&work.job.task));
         for (id, transcript) in
             Vec::from_iter(waiting.filter_map(|work| Some((work.job.id, work.agreed_transcript()?))))
         {

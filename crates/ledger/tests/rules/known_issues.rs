@@ -125,3 +125,18 @@ fn a_saboteur_among_four_cannot_pass_its_blame_by_giving_up() {
     let next = next_job(&mut stage, is_run).job.crew.members;
     assert!(!next.contains(node(saboteur)), "the next triple holds the saboteur");
 }
+
+/// K11, what is left. A tape that only five have made has two openings to spare, and both are gone before a triple rests.
+#[test]
+#[should_panic(expected = "three nodes do not finish")]
+fn three_nodes_trade_again_after_failed_proofs_on_a_tape_that_only_five_made() {
+    let mut stage = Stage::new(|it| (it.terms.opening_stock_slots, it.terms.stock_slots) = (60, 60));
+    stage.up = nodes(0..5);
+    stage = stage.open();
+    stage.slots(2);
+    (stage.up, stage.spoilers) = (nodes(0..3), nodes([0]));
+    stage.slots(10);
+    stage.spoilers = NodeSet::EMPTY;
+    stage.slots(45);
+    assert!(stage.ledger.hidden_state().slot.is_some_and(|slot| slot.0 > 12), "three nodes do not finish");
+}

@@ -98,12 +98,3 @@ fn a_node_that_keeps_its_part_in_every_job_from_a_peer_pays() {
     let plan = Plan { stock_slots: 24, ..Plan::calm(7, 20) }.with(0..20_000, Role::nodes([1]), snub);
     assert!(!offences(&simulate(&plan)).is_empty(), "it keeps its bond");
 }
-
-/// K11, what is left. Node 0 wastes openings until only the reserve is left, and is then as sound as the other two.
-#[test]
-#[should_panic(expected = "three nodes do not finish")]
-fn three_nodes_trade_again_however_many_of_their_proofs_have_failed() {
-    let plan = Plan { stock_slots: 72, ..Plan::calm(22, 66) }.with(1500..66_000, Role::nodes(3..7), Harm::Pause);
-    let record = simulate(&plan.with(1000..35_000, Role::nodes([0]), Harm::Misbehave(Misbehaviour::Squander)));
-    assert!(record.runs.range(Slot(35)..Slot(66)).next().is_some(), "three nodes do not finish: {}", record.strip());
-}
