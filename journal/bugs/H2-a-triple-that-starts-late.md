@@ -26,7 +26,7 @@ To raise a proof's priority when its slot becomes the first was not built. A bac
 **A fixed sample,** before and after this fix, H2b, H2c, K11 and K5's: 24 sieges and 12 mixed schedules at the main job's prices, and 24 takeovers by four nodes with a saboteur, half of them at full size.
 Four broke the promise before, and one does now. Three refuse fewer slots, and none refuses more.
 
-**Left.** On machines where a triple needs half the deadline, a saboteur that shows itself only after the permit can still cost three slots. It is found 3.2 s after its triple started, and the next triple needs 2.4 s more.
+**Left.** On machines where a triple needs half the deadline, a saboteur that shows itself only after the permit can still cost three slots. It is found 3.2 s after its triple started, and the next triple needs 2.4 s more. A bolder estimate of that time, with less work beside the triple, lost the same three.
 Nor does anything bound the loss at two if several triples in a row hold a saboteur, as each uses up two of a slot's five seconds.
 
 **Tests.** `a_triple_that_starts_late_does_not_lose_its_whole_chain` has both seeds. `a_saboteur_among_three_costs_two_slots_at_most_on_the_slowest_machines_too` is expected to fail.

@@ -13,6 +13,7 @@ And one honest member that was faster than the other two ended a job that would 
 `a_saboteur_that_complains_first_does_not_use_up_the_others_time_to_speak` and `a_triple_of_which_only_one_member_has_been_kept_waiting_may_still_deliver` fail without that.
 
 **Left.** A member that gives up ends its triple's job at once, and whom it names is suspected. `a_saboteur_among_four_cannot_pass_its_blame_by_giving_up` is expected to fail. No bond rests on a suspicion.
+No rule on those reports can always leave the saboteur out. It can instead send a malformed message to one member alone, which then gives up and names it. The ledger sees the same in both cases, and any three of the four nodes hold one of the two.
 
 **Cost.** A saboteur that blames the others holds a slot up to 250 ms longer. A member that takes longer than that to answer can still be framed.
 
