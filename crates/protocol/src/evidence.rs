@@ -24,7 +24,8 @@ pub enum Evidence {
 }
 
 /// Two honest nodes never sign different claims for one attempt. In a full crew each has used only words that five vouched
-/// for. In a triple each has seen the other confirm all the inputs and words. Nobody else signs, and no id is used twice.
+/// for. In a triple each has seen the other confirm all the inputs and words. An inquiry signs only if its
+/// words are vouched for, and all of the triple confirmed those. Nobody else signs, and no id is used twice.
 /// So one honest witness is enough, and three would include one. Four are a majority, so that no three nodes which are
 /// wrong in the same way, as after a bad release, can convict the rest.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -93,7 +93,7 @@ pub struct Record {
     /// How many stripes with any words in them nodes sent.
     pub stripes: usize,
     /// Who has sent a vote on each attempt.
-    pub(crate) voters: BTreeMap<(Slot, JobId), BTreeSet<Role>>,
+    pub voters: BTreeMap<(Slot, JobId), BTreeSet<Role>>,
     /// At each seal: the unused tapes of every epoch, and the results that lack their proofs.
     pub levels: Vec<(usize, usize)>,
     /// At each seal: the slots for which the worst three of the answering nodes had stock.

@@ -1,0 +1,18 @@
+# K9c: a wrong vote in a triple kept the bond
+
+**How it showed.** One of three nodes did a run honestly, and voted for other balances. The run was lost, and the node paid nothing.
+
+**Cause.** A wrong result takes four witnesses, and a triple has two. The run was played again, as one that had stalled, but the inquiry kept its result to itself.
+
+**Fix.** A node whose inquiry takes a run to its end signs the claim, and sends it to the validators. They compare it with the triple's votes, by [the rule that there was](L6a-a-wrong-result.md).
+
+**Why no honest node pays.** Two liars can lead the third to sign a wrong result in good faith. But an inquiry ends with a claim only if all three seats confirmed its own last transcript, which covers the inputs and every word.
+One of those seats has had no corrupt operator, and confirmed one transcript. An honest member votes only on a transcript that this seat confirmed. So either it signed the inquiry's claim, or the inquiry signs nothing.
+A full crew and its inquiry both use only vouched words. The ledger takes no result for a job that is over, so the new votes settle nothing, and the nonces stay in. They hold only masked words, as the triple's own did.
+
+**Tests.** `a_wrong_result_among_three_costs_the_bond`, which was expected to fail, and `an_inquiry_signs_no_result_against_those_whom_a_liar_misled`. `--cornered` draws it.
+
+**Cost.** One vote from each node to each validator, for each run that is played again to its end.
+
+**What is left.** Two wrong votes among five: `a_run_of_five_whose_votes_fall_short_is_played_again` is expected to fail. And a validator must still have the wrong vote: it keeps each seat's last 1,024, until it restarts.
+Only operators of the run's own epoch count as its witnesses.
