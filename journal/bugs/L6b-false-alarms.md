@@ -10,5 +10,16 @@
 
 **Cost.** The ledger's rules and its state's format. Up to 112 jobs can wait in place of 16, each with its slot's packets. That has not been measured at full size.
 
-**What is left.** A liar can make honest members report runs, by a header for another transcript, which cannot be punished. After 16 of those its lie is not looked into: `every_run_that_honest_nodes_find_spoilt_is_played_again` is expected to fail.
-A place for every tape in stock would put over a hundred slots' packets in each checkpoint, at one corrupt node's will. Giving such a triple no more attempts would stop three nodes from trading after the liar has stopped.
+**A second way round.** A liar could make honest members report runs, by a header for another transcript, which cannot be punished. After 16 of those and 8 more its lie was not looked into.
+Nor was a stalled run behind false alarms: each of those had all its 32 tries first, and the run was forgotten after ten minutes.
+
+**Second fix.** Each run of a triple takes a tape, and three or four nodes make none. So there is now a place for as many as the stock holds. The search that has been tried least goes first, whatever its kind, and
+a run waits a tolerance longer for each job that waits with it. Only the number and order of inquiries change: each opens what it did before, and convicts by the same rule.
+`every_run_that_honest_nodes_find_spoilt_is_played_again` was expected to fail, and passes. See also `false_alarms_do_not_keep_a_stalled_run_waiting_until_it_is_forgotten`, and `--cornered`.
+
+**Its cost.** One corrupt node among three can put 64 MB more in each checkpoint, and have its epoch's keys kept for about half an hour in place of ten minutes. The bound keeps a snapshot within one message. By arithmetic it is about a hundred runs at
+40,000 traders, which is less than the default stock. Neither has been measured at full size. After three honest nodes have been alone, all their failed runs are played again, and not just eight.
+
+**What is left.** With four honest nodes, a liar can help to fill the stock, spoil runs, and let no inquiry finish, for ever. Until a fifth is back, the ledger is the same whichever of those runs holds the lie. A finite state must
+forget one, and the liar can see which. `every_run_of_a_triple_is_played_again_though_its_liar_has_the_stock_filled_meanwhile` is expected to fail. Giving such a triple no more attempts would stop three nodes from trading after the liar has stopped.
+Spoilt proofs still have 16 places on each node's word.

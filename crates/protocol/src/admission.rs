@@ -278,8 +278,9 @@ fn state_bytes(venue: &Venue, parties: usize, slot_bytes: usize) -> usize {
     let [backlog, deadline, tolerance, stock, challenge] =
         [terms.backlog_slots, terms.deadline_slots, terms.tolerance_slots, terms.stock_slots, terms.challenge_slots]
             .map(|slots| slots as usize);
-    // A slot's table and outcomes are held by its record, its attempts, and their jobs. One that fails is kept a while.
-    let slots = 8 * (backlog + deadline + 8 * tolerance + 8);
+    // A slot's table and outcomes are held by its record, its attempts, and their jobs. One that fails is kept a while,
+    // and a triple's until it has been played again.
+    let slots = 8 * (backlog + deadline + 8 * tolerance + 8) + 2 * stock;
     let fixed = STATE_BYTES + validators * FalseProof::MAX_BYTES + parties * size_of::<AccountKeys>();
     slots.saturating_mul(slot_bytes).min(LONGEST_MESSAGE_BYTES) + 4 * (stock + challenge) * STOCK_ITEM_BYTES + fixed
 }

@@ -9,8 +9,8 @@
 //! once five nodes answer. So does a guarded job that had its permit, until it is salvaged. No conviction ends a search:
 //! the convict may have an accomplice, and may have given itself up to save that one.
 //!
-//! Three shares always fit, so a member of a triple can lie and then stall, with nobody the wiser. A few of the triples'
-//! runs that fail in silence are therefore played again too.
+//! Three shares always fit, so a member of a triple can lie and then stall, with nobody the wiser. The triples' runs that
+//! fail in silence are therefore played again too. There is a place for each tape in stock, so a liar cannot use them up first.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_mpc::{JobId, Mode};
@@ -26,10 +26,14 @@ use crate::rejection::{Checked, obsolete_if};
 const INQUIRY_TRIES: u8 = 32;
 /// The most failed jobs that may wait for a search on one node's word. So false alarms use up only their own raiser's.
 const MAX_INQUIRIES: usize = 16;
-/// The most abandoned makings that are void at once, and the most abandoned runs that wait for a search. Each making costs
-/// every maker a replay, and is remembered for six tolerances.
+/// The most abandoned makings that are void at once. Each costs every maker a replay, and is remembered for six tolerances.
 const MAX_ABANDONED: usize = 8;
-/// How often an abandoned run is played again, and for how many tolerances it waits for that. Most hold no lie.
+/// So many more abandoned runs may wait for a search than the stock has tapes, as makings can overshoot.
+const SPARE_PLACES: usize = 8;
+/// Each holds its slot's packets, and a snapshot must fit in a message. This is a hundred at 40,000 traders.
+const ABANDONED_BYTES: usize = 64 << 20;
+/// How often an abandoned run is played again, and for how many tolerances it waits for that, beside one for each job
+/// that waits with it. Most hold no lie.
 const ABANDONED_TRIES: u8 = 2;
 const ABANDONED_TOLERANCES: u32 = 60;
 /// How many tolerances a void tape is remembered.
@@ -70,6 +74,11 @@ impl FailedJob {
             && self.work.attempt.as_ref().is_some_and(|attempt| attempt.follows.is_none())
             && self.work.guarded_permit().is_none()
             && self.last_inquiry.is_none()
+    }
+
+    /// How many of its inquiries have failed.
+    pub(crate) fn tries(&self) -> u8 {
+        if self.abandoned { ABANDONED_TRIES } else { INQUIRY_TRIES }.saturating_sub(self.inquiries_left)
     }
 
     /// Whether it would be news that `node` found it spoilt. A liar must not gain by being the first to say so.
@@ -143,9 +152,8 @@ impl Safety {
     }
 
     pub fn remember_failure(&mut self, cx: Context, work: OpenJob) {
-        let abandoned = matches!(work.job.task, Task::Run(_))
-            && work.job.crew.mode == Mode::Whole
-            && self.failed_jobs().filter(|it| it.abandoned && it.inquiries_left > 0).count() < MAX_ABANDONED;
+        let abandoned =
+            matches!(work.job.task, Task::Run(_)) && work.job.crew.mode == Mode::Whole && self.has_place_for_run(cx);
         let inquiries_left = if abandoned { ABANDONED_TRIES } else { work.guarded_permit().is_some().into() };
         let failed = FailedJob {
             work,
@@ -156,6 +164,13 @@ impl Safety {
             last_inquiry: None,
         };
         self.failed.insert(failed.work.job.id, failed);
+    }
+
+    fn has_place_for_run(&self, cx: Context) -> bool {
+        let runs =
+            || self.failed_jobs().filter(|it| it.abandoned && it.inquiries_left > 0 && it.work.attempt.is_some());
+        runs().count() < cx.terms().stock_slots as usize + SPARE_PLACES
+            && runs().map(|it| borsh::object_length(it).unwrap_or_default()).sum::<usize>() < ABANDONED_BYTES
     }
 
     fn mark_spoilt(&mut self, id: JobId, by: NodeSet) {
@@ -175,11 +190,12 @@ impl Safety {
     }
 
     pub fn prune_failures(&mut self, cx: Context) {
+        let waiting = self.failed_jobs().filter(|failed| failed.inquiries_left > 0).count() as u32;
         for id in Vec::from_iter(self.failed.keys().copied()) {
             let Some(failed) = self.failed_job(id) else { continue };
             let memory = if failed.is_void() { PATIENCE_TOLERANCES } else { 1 };
             let is_moot = failed.awaits_salvage() && !self.is_wanted(cx, &failed.work.job)
-                || failed.abandoned && cx.since(failed.ended) >= cx.tolerance() * ABANDONED_TOLERANCES;
+                || failed.abandoned && cx.since(failed.ended) >= cx.tolerance() * (ABANDONED_TOLERANCES + waiting);
             if failed.inquiries_left > 0 && (is_moot || cx.registry.latest_epoch().members().len() < FULL_CREW) {
                 self.close_inquiry(id);
             } else if failed.inquiries_left == 0 && cx.since(failed.ended) >= cx.tolerance() * memory {

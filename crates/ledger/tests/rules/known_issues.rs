@@ -2,7 +2,7 @@
 
 use qm_ledger::testing::{Stage, node, nodes};
 use qm_primitives::NodeSet;
-use qm_protocol::{Failure, Says};
+use qm_protocol::{Failure, Says, Task};
 
 use crate::*;
 
@@ -42,18 +42,18 @@ fn every_making_of_a_tape_that_fails_is_replayed() {
     assert!(stage.ledger.failed_job(job).unwrap().is_void(), "a lie in it would go free");
 }
 
-/// K9 and L6b. Node 2 spoils each of a triple's runs, at no cost, by a header for another transcript. Then it lies in one.
+/// L6b, what is left. Node 2 helps four honest nodes to fill the stock again, and lets no inquiry finish.
 #[test]
 #[should_panic(expected = "a lie in it would go free")]
-fn every_run_that_honest_nodes_find_spoilt_is_played_again() {
-    let mut stage = Stage::new(|it| (it.terms.opening_stock_slots, it.terms.stock_slots) = (30, 30)).open();
-    stage.up = nodes(0..3);
-    stage.hold = |job| is_run(&job.task);
-    for _ in 0..28 {
-        let job = next_job(&mut stage, is_run).job.id;
-        let spoilt = |seat| stage.says(FIRST, node(seat), Says::Failed(job, Failure::Spoilt(nodes([2]))));
-        stage.block(vec![spoilt(0), spoilt(1)]);
-        assert!(stage.ledger.failed_job(job).unwrap().inquiries_left > 0, "a lie in it would go free");
+fn every_run_of_a_triple_is_played_again_though_its_liar_has_the_stock_filled_meanwhile() {
+    let mut stage = Stage::new(|it| (it.terms.opening_stock_slots, it.terms.stock_slots) = (12, 12)).open();
+    for _ in 0..4 {
+        for job in proposals::stall_runs(&mut stage, 8) {
+            assert!(stage.ledger.failed_job(job).unwrap().inquiries_left > 0, "a lie in it would go free");
+        }
+        stage.up = nodes(0..5);
+        stage.hold = |job| matches!(job.task, Task::Inquire(_));
+        stage.slots(30);
     }
 }
 

@@ -378,22 +378,57 @@ fn false_alarms_use_up_no_other_nodes_inquiries_and_no_report_opens_a_search_twi
     assert!(stage.propose(Inquire(jobs[16], ALL)).is_err());
 }
 
+/// Node 2 spoils each of a triple's runs, at no cost, by a header for another transcript. Then it lies in one.
 #[test]
-fn eight_runs_of_triples_that_only_stalled_are_played_again_twice_at_most_and_wait_for_ten_minutes() {
-    let mut stage = Stage::new(|it| (it.terms.opening_stock_slots, it.terms.stock_slots) = (12, 12)).open();
+fn every_run_that_honest_nodes_find_spoilt_is_played_again() {
+    let mut stage = Stage::new(|it| (it.terms.opening_stock_slots, it.terms.stock_slots) = (30, 30)).open();
     stage.up = nodes(0..3);
     stage.hold = |job| is_run(&job.task);
+    for _ in 0..28 {
+        let job = next_job(&mut stage, is_run).job.id;
+        let spoilt = |seat| stage.says(FIRST, node(seat), Says::Failed(job, Failure::Spoilt(nodes([2]))));
+        stage.block(vec![spoilt(0), spoilt(1)]);
+        assert!(stage.ledger.failed_job(job).unwrap().inquiries_left > 0, "a lie in it would go free");
+    }
+}
+
+/// Nodes 0 to 2 are alone, and this many of their runs fail with no alarm.
+pub fn stall_runs(stage: &mut Stage, count: usize) -> Vec<JobId> {
+    stage.up = nodes(0..3);
+    stage.hold = |job| is_run(&job.task);
+    let stall = |_| {
+        let job = next_job(stage, is_run).job.id;
+        stage.propose(End(job)).unwrap();
+        job
+    };
+    (0..count).map(stall).collect()
+}
+
+#[test]
+fn runs_of_triples_that_only_stalled_are_played_again_twice_at_most_and_wait_for_ten_minutes_and_their_turn() {
+    let mut stage = Stage::new(|it| (it.terms.opening_stock_slots, it.terms.stock_slots) = (12, 12)).open();
     let awaiting =
         |stage: &Stage| Vec::from_iter(stage.ledger.failed_jobs().map(|it| it.inquiries_left).filter(|&it| it > 0));
-    for _ in 0..10 {
-        let job = next_job(&mut stage, is_run).job.id;
-        stage.propose(End(job)).unwrap();
-    }
+    stall_runs(&mut stage, 10);
     stage.senders = 0;
-    stage.slots(500);
-    assert_eq!(awaiting(&stage), [2; 8]);
-    stage.slots(120);
+    stage.slots(690);
+    assert_eq!(awaiting(&stage), [2; 11], "one more was cut short");
+    stage.slots(40);
     assert_eq!(stage.ledger.failed_jobs().count(), 0);
+}
+
+/// No inquiry finishes, as none does into a false alarm.
+#[test]
+fn false_alarms_do_not_keep_a_stalled_run_waiting_until_it_is_forgotten() {
+    let mut stage = Stage::new(|it| (it.terms.opening_stock_slots, it.terms.stock_slots) = (12, 12)).open();
+    let jobs = stall_runs(&mut stage, 9);
+    for &job in &jobs[..8] {
+        say(&mut stage, nodes([2]), &Says::Failed(job, Failure::Spoilt(ALL)));
+    }
+    (stage.up, stage.senders) = (ALL, 0);
+    stage.hold = |job| matches!(job.task, Task::Inquire(_));
+    stage.slots(100);
+    assert!(stage.ledger.failed_job(jobs[8]).unwrap().inquiries_left < 2);
 }
 
 #[test]
