@@ -2,8 +2,8 @@
 //!
 //! The scheduler may end any job at any moment.
 //!
-//! If a member says that a job was spoilt, the culprit is looked for. A spoilt making of a tape is **void**, and its
-//! seeds may be revealed. So is one that a member gave up on, or a stall could hide an accomplice's lie. It never
+//! If a member says that a job was spoilt, the culprit is looked for. Any making of a tape that fails is **void**, and
+//! its seeds may be revealed, or an accomplice could hide a lie by stalling or going away. It never
 //! entered the stock, so no void tape is ever assigned, nor an assigned one voided. A sheet or a join is never void, as
 //! its seeds would strip the padding from live commitments. A spoilt run or proof gets an **inquiry** (`inquiries.rs`),
 //! once five nodes answer. So does a guarded job that had its permit, until it is salvaged. No conviction ends a search:
@@ -26,7 +26,7 @@ use crate::rejection::{Checked, obsolete_if};
 const INQUIRY_TRIES: u8 = 32;
 /// The most failed jobs that may wait for a search on one node's word. So false alarms use up only their own raiser's.
 const MAX_INQUIRIES: usize = 16;
-/// The most abandoned makings that are void at once. Each costs every maker a replay, and is remembered for six tolerances.
+/// The most makings that are replayed at once for a stall alone. Each costs every maker a replay. The rest wait for a lull.
 const MAX_ABANDONED: usize = 8;
 /// So many more abandoned runs may wait for a search than the stock has tapes, as makings can overshoot.
 const SPARE_PLACES: usize = 8;
@@ -59,7 +59,12 @@ pub struct FailedJob {
 impl FailedJob {
     /// Whether its seeds may be revealed.
     pub fn is_void(&self) -> bool {
-        (self.is_spoilt() || self.abandoned) && matches!(self.work.job.task, Task::MakeTape(_))
+        matches!(self.work.job.task, Task::MakeTape(_))
+    }
+
+    /// Whether it is void, and there is cause to replay it however busy the nodes are.
+    pub fn is_suspect(&self) -> bool {
+        self.is_void() && (self.is_spoilt() || self.abandoned)
     }
 
     /// Whether any member says that it was spoilt.

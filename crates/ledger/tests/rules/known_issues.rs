@@ -31,17 +31,6 @@ fn a_run_of_five_whose_votes_fall_short_is_played_again() {
     assert!(stage.ledger.failed_job(job).unwrap().inquiries_left > 0, "a lie in it would go free");
 }
 
-/// K9, of a making that is never replayed. Nobody has said anything of it, as when a member has gone.
-#[test]
-#[should_panic(expected = "a lie in it would go free")]
-fn every_making_of_a_tape_that_fails_is_replayed() {
-    let mut stage = Stage::opened();
-    stage.hold = |job| is_tape(&job.task);
-    let job = next_job(&mut stage, is_tape).job.id;
-    stage.propose(qm_ledger::Proposal::End(job)).unwrap();
-    assert!(stage.ledger.failed_job(job).unwrap().is_void(), "a lie in it would go free");
-}
-
 /// L6b, what is left. Node 2 helps four honest nodes to fill the stock again, and lets no inquiry finish.
 #[test]
 #[should_panic(expected = "a lie in it would go free")]

@@ -313,7 +313,9 @@ fn only_a_proof_or_a_run_from_a_known_state_is_played_again_sixteen_at_most_and_
     let spoil = |stage: &mut Stage, proposal| {
         let job = admits_only(stage, proposal, &[]);
         stage.propose(End(job)).unwrap();
-        assert!(!stage.ledger.failed_job(job).unwrap().is_void(), "nobody has said anything of it");
+        let failed = stage.ledger.failed_job(job).unwrap();
+        assert!(!failed.is_suspect(), "nobody has said anything of it");
+        assert_eq!(failed.is_void(), matches!(proposal, MakeTape(..)));
         say(stage, nodes([0]), &Says::Failed(job, Failure::Spoilt(nodes([1]))));
         (job, stage.ledger.failed_job(job).unwrap().inquiries_left > 0)
     };

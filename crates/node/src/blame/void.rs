@@ -2,6 +2,9 @@
 //!
 //! A tape's seeds unmask everything that is run on it, so this is the only place that reveals them, and only for a
 //! making that the ledger has voided. With them a maker replays the honest making against what the crew signed.
+//!
+//! Most makings fail because a node has gone, which is just when the others have least time. So one that is not suspect
+//! waits until the venue has got over that.
 
 use std::collections::BTreeMap;
 
@@ -17,7 +20,11 @@ use crate::jobs::Jobs;
 use crate::keys::Keys;
 
 #[derive(Default)]
-pub(crate) struct VoidTapes(BTreeMap<JobId, Case>);
+pub(crate) struct VoidTapes {
+    cases: BTreeMap<JobId, Case>,
+    /// When the next that is not suspect may be opened.
+    open_at: Option<Time>,
+}
 
 struct Case {
     own: Reveal,
@@ -32,12 +39,12 @@ struct Case {
 
 impl VoidTapes {
     pub fn clock_set(&mut self, step: ClockStep) {
-        step.shift(self.0.values_mut().map(|case| &mut case.opened));
+        step.shift(self.cases.values_mut().map(|case| &mut case.opened));
     }
 
     /// Takes a peer's seeds. If they come before this node has seen the tape void, they will come again.
     pub fn on_seeds(&mut self, from: NodeId, job: JobId, reveal: &Reveal) {
-        if let Some(case) = self.0.get_mut(&job).filter(|case| !case.heard.contains(from)) {
+        if let Some(case) = self.cases.get_mut(&job).filter(|case| !case.heard.contains(from)) {
             case.heard.insert(from);
             if case.seeds.add(reveal).is_err() {
                 tracing::warn!(%from, job = job.0, "a peer's seeds are false");
@@ -47,18 +54,33 @@ impl VoidTapes {
 
     pub fn pass(&mut self, cx: &mut Context, keys: &Keys, jobs: &Jobs) {
         let ledger = cx.ledger;
-        let mut earlier = std::mem::take(&mut self.0);
+        let mut earlier = std::mem::take(&mut self.cases);
         // One replay at a time. Every void tape gets one, as a second liar could otherwise hide behind the first.
         let mut is_busy = ledger.next_accusation().is_some() || earlier.values().any(|case| case.replay.is_some());
-        for failed in ledger.failed_jobs().filter(|failed| failed.is_void()) {
-            let id = failed.work.job.id;
-            if let Some(mut case) = earlier.remove(&id).or_else(|| Case::new(cx, keys, failed)) {
-                case.advance(cx, keys, jobs, failed, is_busy);
+        let mut void = Vec::from_iter(ledger.failed_jobs().filter(|failed| failed.is_void()));
+        void.sort_by_key(|failed| !failed.is_suspect());
+        let has_lull = !void.is_empty() && has_lull(cx);
+        let tolerance = cx.slots(cx.own.venue.genesis.terms.tolerance_slots);
+        for failed in void {
+            let (id, is_suspect) = (failed.work.job.id, failed.is_suspect());
+            let is_timely = is_suspect || has_lull && ledger.time().since(failed.ended) >= tolerance;
+            let open = || {
+                let is_due = is_suspect || is_timely && cx.repeat(&mut self.open_at, cx.slots(1) / 2);
+                is_due.then(|| Case::new(cx, keys, failed))?
+            };
+            if let Some(mut case) = earlier.remove(&id).or_else(open) {
+                case.advance(cx, keys, jobs, failed, is_busy || !is_timely);
                 is_busy |= case.replay.is_some();
-                self.0.insert(id, case);
+                self.cases.insert(id, case);
             }
         }
     }
+}
+
+/// Whether runs keep up, and the stock is nearly full.
+fn has_lull(cx: &Context) -> bool {
+    let full = cx.own.venue.genesis.terms.stock_slots as usize;
+    !cx.ledger.is_behind() && cx.ledger.stock_joined_by(NodeSet::EMPTY).slots() >= full * 3 / 4
 }
 
 impl Case {
