@@ -6,7 +6,8 @@
 //! its seeds may be revealed, or an accomplice could hide a lie by stalling or going away. It never
 //! entered the stock, so no void tape is ever assigned, nor an assigned one voided. A sheet or a join is never void, as
 //! its seeds would strip the padding from live commitments. A spoilt run or proof gets an **inquiry** (`inquiries.rs`),
-//! once five nodes answer. So does a guarded job that had its permit, until it is salvaged. No conviction ends a search:
+//! once five nodes answer. So does a spoilt sheet, once a node answers that was not among its makers, and a guarded job
+//! that had its permit, until it is salvaged. No conviction ends a search:
 //! the convict may have an accomplice, and may have given itself up to save that one.
 //!
 //! Three shares always fit, so a member of a triple can lie and then stall, with nobody the wiser. The triples' runs that
@@ -14,7 +15,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_mpc::{JobId, Mode};
-use qm_primitives::{FULL_CREW, NodeId, NodeSet, Time};
+use qm_primitives::{FULL_CREW, NODES, NodeId, NodeSet, Time};
 use qm_protocol::{Epoch, Failure, Task};
 
 use super::Safety;
@@ -24,7 +25,8 @@ use crate::rejection::{Checked, obsolete_if};
 
 /// How often one inquiry is tried. Each try stays open for some seconds, so this is minutes with five nodes present.
 const INQUIRY_TRIES: u8 = 32;
-/// The most failed jobs that may wait for a search on one node's word. So false alarms use up only their own raiser's.
+/// The most failed jobs that may wait for a search on one node's word, and as many sheets. So false alarms use up only
+/// their own raiser's.
 const MAX_INQUIRIES: usize = 16;
 /// The most makings that are replayed at once for a stall alone. Each costs every maker a replay. The rest wait for a lull.
 const MAX_ABANDONED: usize = 8;
@@ -49,6 +51,7 @@ pub struct FailedJob {
     /// The members that say that it was spoilt, or that the proof of its result was.
     pub spoilt_for: NodeSet,
     /// Whether it is a making or a triple's run that is to be replayed, though nobody is known to have seen a lie in it.
+    /// A spoilt sheet counts as one too: the witnesses that it lacks may never come, so it must not wait for ever.
     pub(crate) abandoned: bool,
     /// How many more inquiries into it may be opened. Its crew keeps the messages that it saw while this is not zero.
     pub inquiries_left: u8,
@@ -75,8 +78,8 @@ impl FailedJob {
     /// Whether a search for its liar has yet to begin, and can. A salvage is an inquiry too, and one that is over must not be
     /// made again. A run that was still following another has no parent on the ledger to start from.
     pub fn is_unsearched(&self) -> bool {
-        matches!(self.work.job.task, Task::Run(_) | Task::Prove(_))
-            && self.work.attempt.as_ref().is_some_and(|attempt| attempt.follows.is_none())
+        self.can_be_searched()
+            && self.work.attempt.as_ref().is_none_or(|attempt| attempt.follows.is_none())
             && self.work.guarded_permit().is_none()
             && self.last_inquiry.is_none()
     }
@@ -88,8 +91,17 @@ impl FailedJob {
 
     /// Whether it would be news that `node` found it spoilt. A liar must not gain by being the first to say so.
     pub fn lacks_report_of(&self, node: NodeId) -> bool {
-        let can_be_searched = matches!(self.work.job.task, Task::Run(_) | Task::Prove(_));
-        !self.is_spoilt() || can_be_searched && !self.spoilt_for.contains(node)
+        !self.is_spoilt() || self.can_be_searched() && !self.spoilt_for.contains(node)
+    }
+
+    /// Seven makers of a sheet have five witnesses among themselves.
+    fn can_be_searched(&self) -> bool {
+        let job = &self.work.job;
+        matches!(job.task, Task::Run(_) | Task::Prove(_)) || self.is_sheet() && job.crew.members.len() < NODES
+    }
+
+    pub(crate) fn is_sheet(&self) -> bool {
+        self.work.job.task.sheet_slot().is_some()
     }
 }
 
@@ -179,13 +191,16 @@ impl Safety {
     }
 
     fn mark_spoilt(&mut self, id: JobId, by: NodeSet) {
-        let searches =
-            || self.failed_jobs().filter(|it| it.inquiries_left > 0 && !it.awaits_salvage() && !it.abandoned);
+        let is_sheet = self.failed_job(id).is_some_and(FailedJob::is_sheet);
+        let is_alike = |it: &&FailedJob| if is_sheet { it.is_sheet() } else { !it.awaits_salvage() && !it.abandoned };
+        let searches = || self.failed_jobs().filter(|it| it.inquiries_left > 0).filter(is_alike);
         let has_room =
             by.iter().any(|node| searches().filter(|it| it.spoilt_for.contains(node)).count() < MAX_INQUIRIES);
         let Some(failed) = self.failed.get_mut(&id).filter(|failed| !failed.spoilt_for.covers(by)) else { return };
         failed.spoilt_for = failed.spoilt_for | by;
-        if has_room && (failed.is_unsearched() || failed.abandoned && failed.inquiries_left > 0) {
+        if has_room && is_sheet && failed.is_unsearched() {
+            (failed.inquiries_left, failed.abandoned) = (ABANDONED_TRIES, true);
+        } else if has_room && !is_sheet && (failed.is_unsearched() || failed.abandoned && failed.inquiries_left > 0) {
             (failed.inquiries_left, failed.abandoned) = (INQUIRY_TRIES, false);
         }
         // If it was a candidate's proof, the run has failed with it, and may be what was spoilt.

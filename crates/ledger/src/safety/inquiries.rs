@@ -1,6 +1,6 @@
 //! Inquiries, in which five nodes play a failed job again.
 //!
-//! One kind looks for whoever spoilt a run or a proof. The other **salvages** a guarded job that failed after
+//! One kind looks for whoever spoilt a run, a proof or a sheet. The other **salvages** a guarded job that failed after
 //! its permit: it finishes that very proof, or convicts the member that committed to something wrong.
 
 use qm_mpc::{Crew, JobId, Mode};

@@ -31,6 +31,20 @@ fn a_run_of_five_whose_votes_fall_short_is_played_again() {
     assert!(stage.ledger.failed_job(job).unwrap().inquiries_left > 0, "a lie in it would go free");
 }
 
+/// K9, what is left of a wrong share among just five. A tape's seeds give none of its shares after the first sumcheck.
+#[test]
+#[should_panic(expected = "a lie in it would go free")]
+fn a_tape_or_a_join_that_is_spoilt_among_just_five_is_played_again_with_the_other_two() {
+    let mut stage = Stage::opened();
+    stage.up = nodes(0..5);
+    stage.slots(3);
+    stage.hold = |job| is_tape(&job.task);
+    let job = next_job(&mut stage, is_tape).job.id;
+    stage.block(vec![stage.says(FIRST, node(0), Says::Failed(job, Failure::Spoilt(nodes(1..5))))]);
+    stage.until(|ledger| ledger.job(job).is_none());
+    assert!(stage.ledger.failed_job(job).unwrap().inquiries_left > 0, "a lie in it would go free");
+}
+
 /// L6b, what is left. Node 2 helps four honest nodes to fill the stock again, and lets no inquiry finish.
 #[test]
 #[should_panic(expected = "a lie in it would go free")]
