@@ -10,5 +10,8 @@
 
 **Cost.** The ledger's rules, and the transcript of every proof's job. After three nodes have been alone, the venue plays up to eight of their runs again though nobody lied, and keeps their epoch's keys until then.
 
-**What is left.** The third can be got round, by stalling eight runs first, and it needs an honest member that has not restarted since. The other four kinds, and headers for another transcript or of the wrong kind, are [still free](../../docs/security.md#what-costs-no-bond-and-why).
+**Since then.** The third has [more places](L6b-false-alarms.md). See also [a wrong vote among three](K9c-a-wrong-vote-among-three.md), [makings that were not replayed](K9d-makings-that-were-not-replayed.md), [a sheet among five](K9e-a-sheet-among-five.md)
+and [a witness that has left](K9f-a-witness-that-has-left.md).
+
+**What is left.** The third needs an honest member that has not restarted since. Parts of the other kinds, and headers for another transcript or of the wrong kind, are [still free](../../docs/security.md#what-costs-no-bond-and-why).
 That page says of each why it cannot be done, or that it was not tried, and names its test.

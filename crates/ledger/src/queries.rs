@@ -37,6 +37,11 @@ impl Ledger {
         self.state.registry.key_holder(epoch, seat)
     }
 
+    /// The seats of an epoch whose operators are still taken as witnesses.
+    pub fn credible(&self, epoch: Epoch) -> NodeSet {
+        self.epoch(epoch).map_or(NodeSet::EMPTY, |record| self.state.registry.credible(record))
+    }
+
     /// The epochs that are in use, and the 32 before the latest, in order.
     pub fn epochs(&self) -> &[EpochRecord] {
         self.state.registry.epochs()

@@ -70,7 +70,11 @@ impl Exchange {
     fn wrong_share(&self, number: u32, accused: NodeId, witnesses: NodeSet) -> Option<WrongShare> {
         let round = self.rounds.get(&number)?;
         let (truth, accused) = (round.truth.as_ref()?, round.header(accused)?.clone());
-        let witnesses = witnesses.iter().filter_map(|node| round.header(node).cloned()).take(FULL_CREW);
+        let is_credible = |it: &&Signed<Header>| {
+            !self.setup.departed.contains(it.body.author) || self.setup.committee.verify(it).is_err()
+        };
+        let witnesses =
+            witnesses.iter().filter_map(|node| round.header(node)).filter(is_credible).take(FULL_CREW).cloned();
         let witnesses: [_; FULL_CREW] = Vec::from_iter(witnesses).try_into().ok()?;
         let chunk = truth.wrong_chunk(&accused.body);
         let shares = std::array::from_fn(|i| truth.chunk(witnesses[i].body.author, chunk));

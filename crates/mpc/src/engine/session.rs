@@ -40,6 +40,8 @@ pub struct Setup {
     /// In an inquiry by a later committee than the failed job's: that one. A seat of the failed crew then has two
     /// signers, the one in `committee` for its record and this one for its part in the inquiry.
     pub successors: Option<Arc<Committee>>,
+    /// In an inquiry, the seats of the failed crew whose signers in `committee` are no longer taken as witnesses.
+    pub departed: NodeSet,
 }
 
 impl Setup {
@@ -58,6 +60,7 @@ impl Setup {
             guarded: false,
             inquiry: None,
             successors: None,
+            departed: NodeSet::EMPTY,
         }
     }
 }

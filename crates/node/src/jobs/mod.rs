@@ -264,6 +264,7 @@ fn member(
         guarded: played.guarded,
         inquiry,
         successors,
+        departed: played.job.crew.members - cx.ledger.credible(played.job.epoch),
         ..Setup::new(Arc::new(committee), cx.seat, key, job.id, job.crew)
     };
     let ((accusations, accused), (midway, passed)) = (mpsc::channel(), mpsc::channel());
