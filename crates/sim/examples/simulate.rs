@@ -29,12 +29,16 @@ struct Args {
     /// Has it sign a wrong result, wrong roots or a made-up header instead.
     #[arg(long)]
     forging: bool,
+    /// Draws a node that lies while too few are up to convict it, in place of any other faults.
+    #[arg(long)]
+    cornered: bool,
 }
 
 fn main() -> ExitCode {
     let args = Args::parse();
     let draw = |seed| {
         let plan = match (args.sieges, args.costs) {
+            _ if args.cornered => Plan::cornered(seed),
             (false, false) => Plan::drawn(seed),
             (false, true) => Plan::drawn_with_costs(seed),
             (true, false) => Plan::siege(seed),

@@ -10,7 +10,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::adversary::{Misbehaviour, Tactic};
+use crate::adversary::{Forgery, Misbehaviour, Tactic};
 use crate::cast::{RELAYS, TRADER_CLIENTS, VALIDATORS};
 use crate::plan::{SLOT_MS, brief_accident};
 use crate::world::Weather;
@@ -52,6 +52,46 @@ impl Plan {
     pub fn siege_with_costs(seed: u64) -> Self {
         let costs = if seed / 8 % 4 == 3 { Costs::FULL_SIZE } else { Costs::MAIN_JOB };
         Self { costs: Some(costs), ..Self::siege(seed) }
+    }
+
+    /// A node lies while too few are up to convict it, and does what it can to get away. It must pay once they are back.
+    pub fn cornered(seed: u64) -> Self {
+        use Misbehaviour::{Accuse, Forge, Frame, Lie, LieOnSheet, LieOnTape, Procrastinate, Sneak, VoteWrongly};
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed ^ 0x636f_726e);
+        let mut nodes = Vec::from_iter(NodeId::all());
+        nodes.shuffle(rng);
+        let ([liar, victim, third], start) = ([0, 1, 2].map(|at| nodes[at]), onset(rng));
+        let (decoy, lie, away) = match seed % 6 {
+            0 => (Some(Accuse(victim)), Lie, 4),
+            1 => (Some(Forge(Forgery::Transcript)), [Lie, Sneak][rng.random_range(0..2)], 4),
+            2 => (None, Lie, 4),
+            3 => (None, VoteWrongly, 4),
+            4 => (None, LieOnSheet, 2),
+            _ => (None, LieOnTape, 2),
+        };
+        let first = (start / SLOT_MS + 3) * SLOT_MS;
+        let lies = first + decoy.map_or(0, |_| rng.random_range(4..12) * SLOT_MS);
+        let back = lies + rng.random_range(8000..10_000);
+        let corrupt = |plan: Self, ms, node, how| plan.with(ms, [Role::Node(node)], Harm::Misbehave(how));
+        let calm =
+            Self { stock_slots: 12 + slots_in(start..back), catch_all: true, ..Self::calm(seed, back / SLOT_MS + 12) };
+        let mut plan =
+            calm.with(start..back, nodes.iter().rev().take(away).copied().map(Role::Node), brief_accident(rng));
+        if let Some(decoy) = decoy {
+            plan = corrupt(plan, first..lies, liar, decoy);
+        }
+        plan = corrupt(plan, lies..lies + 3000, liar, lie);
+        if lie == LieOnTape {
+            let goes = lies + SLOT_MS + rng.random_range(0..SLOT_MS / 4);
+            plan = plan.with(goes..back, [Role::Node(victim)], Harm::Kill(Leftovers::Everything));
+        }
+        let (later, end) = (back + 4000, plan.slots * SLOT_MS);
+        match rng.random_range(0..3) {
+            _ if seed % 6 == 2 => corrupt(plan, lies + 3000..lies + 6000, third, Lie),
+            0 => corrupt(plan, 0..end, third, Frame(victim)),
+            1 => corrupt(plan, later..end, third, Procrastinate(rng.random_range(0..4000))),
+            _ => plan,
+        }
     }
 }
 
