@@ -213,7 +213,9 @@ impl Safety {
         let waiting = self.failed_jobs().filter(|failed| failed.inquiries_left > 0).count() as u32;
         for id in Vec::from_iter(self.failed.keys().copied()) {
             let Some(failed) = self.failed_job(id) else { continue };
-            let memory = if failed.is_void() { PATIENCE_TOLERANCES } else { 1 };
+            // One that nobody suspects is no reason to keep an old epoch's keys.
+            let awaits_replay = failed.is_suspect() || failed.is_void() && self.is_wanted(cx, &failed.work.job);
+            let memory = if awaits_replay { PATIENCE_TOLERANCES } else { 1 };
             let is_moot = failed.awaits_salvage() && !self.is_wanted(cx, &failed.work.job)
                 || failed.abandoned && cx.since(failed.ended) >= cx.tolerance() * (ABANDONED_TOLERANCES + waiting);
             if failed.inquiries_left > 0 && (is_moot || cx.registry.latest_epoch().members().len() < FULL_CREW) {
