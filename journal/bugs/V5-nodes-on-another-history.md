@@ -31,9 +31,12 @@ or that lacks a break that it has seen. Only a seat's own operator can push its 
 `nor_if_all_who_signed_in_the_lost_blocks_have_traded_on_that` was expected to fail, and `nor_if_its_own_seat_has_traded_on_that_however_often_it_was_restarted` is new.
 It costs the state's format again, and up to 7 KB of it and of the mark. A node's backup from over 128 starts ago needs its `seen-*` deleted.
 
+**A backup of a stopped node got past that.** A life then begins at the same point on both histories, so they had the same breaks. A break now also keeps the sum of its notices' nonces, and each life draws its own:
+`nor_if_it_was_started_from_the_backups_on_both`. It costs the state's format again, and up to 7 KB more.
+
 **What is left.** The mark can be one write behind what the node has signed. A node with an empty disk has none. A long second history with no lull still hides itself if every seat that signed in the lost blocks has signed on it
 in the same life, and no node was restarted in them. That takes two validators that sign for both at once, and a running copy of each node, the judging one among them. Receipts from the lost blocks that are played again late on the
-other history can stand in for those copies. `nor_if_every_node_has_signed_for_both_histories_in_one_life` is expected to fail.
+other history can stand in for those copies. `nor_if_every_node_has_signed_for_both_histories_in_one_life` and `nor_if_a_receipt_from_the_lost_blocks_is_played_again_on_that` are expected to fail.
 
 **Why no checkpoint can mend that.** To that node it looks just like the true ledger, met with a disk that was copied in the middle of a life, on which it must go on. To tell them apart, a checkpoint would have to bear out whichever block of the past any
 node may have stopped at, with no help from blocks that are pruned. A state of bounded size cannot hold that much.

@@ -12,7 +12,8 @@
 //! history has ended, so it has no result for the slots that were lost. The state keeps such runs of slots far longer.
 //!
 //! Last, a node signs on the second history only in a new life, which begins with an away notice. So the state keeps the
-//! **breaks** of each seat: where it had last signed when it gave one. Only its own operator can use those up.
+//! **breaks** of each seat: where it had last signed when it gave one, and which that was. Only its own operator can
+//! use those up.
 
 use std::ops::Range;
 
@@ -38,8 +39,8 @@ pub struct Lineage {
     traded_to: u64,
     /// The latest lulls that have ended.
     lulls: Vec<Range<u64>>,
-    /// By seat, what `witnessed` was at its latest away notices. They only rise.
-    breaks: [Vec<u64>; NODES],
+    /// By seat, what `witnessed` was at its latest away notices, which only rises, and the sum of the nonces given there.
+    breaks: [Vec<(u64, u64)>; NODES],
 }
 
 impl Lineage {
@@ -63,18 +64,21 @@ impl Lineage {
     }
 
     /// Notes that this seat's away notice has been taken.
-    pub(crate) fn note_away(&mut self, seat: NodeId) {
+    pub(crate) fn note_away(&mut self, seat: NodeId, nonce: [u8; 16]) {
         let (breaks, witnessed) = (&mut self.breaks[seat.index()], self.witnessed[seat.index()]);
-        if witnessed > breaks.last().copied().unwrap_or_default() {
-            breaks.push(witnessed);
+        if witnessed > breaks.last().map_or(0, |(at, _)| *at) {
+            breaks.push((witnessed, 0));
             breaks.drain(..breaks.len().saturating_sub(KEPT_BREAKS));
+        }
+        if let Some((_, nonces)) = breaks.last_mut() {
+            *nonces = nonces.wrapping_add(u128::from_le_bytes(nonce) as u64);
         }
     }
 
     /// The earliest break of a seat that would still be kept.
     fn remembered_from(&self, seat: NodeId) -> u64 {
         let breaks = &self.breaks[seat.index()];
-        if breaks.len() < KEPT_BREAKS { 0 } else { breaks[0] }
+        if breaks.len() < KEPT_BREAKS { 0 } else { breaks[0].0 }
     }
 
     /// Whether it still has every break of this seat since that ledger. If not, it may only seem to descend from that.
@@ -85,8 +89,10 @@ impl Lineage {
     fn has_breaks_of(&self, earlier: &Self, seat: NodeId) -> bool {
         let ([now, then], signed_to) =
             ([self, earlier].map(|it| &it.breaks[seat.index()]), earlier.witnessed[seat.index()]);
-        now.iter().all(|at| *at >= signed_to || then.contains(at))
-            && then.iter().all(|at| *at < self.remembered_from(seat) || now.contains(at))
+        // A break can have more notices until the seat signs again.
+        let is_kept = |old: &(u64, u64)| now.iter().any(|new| new == old || (new.0 == old.0 && old.0 == signed_to));
+        now.iter().all(|new| new.0 >= signed_to || then.contains(new))
+            && then.iter().all(|old| old.0 < self.remembered_from(seat) || is_kept(old))
     }
 
     /// Notes the slot of the latest result. A halt takes that back, which changes nothing here.
@@ -171,8 +177,10 @@ mod tests {
         let (mut fork, mut past) = (common, vec![seen.clone()]);
         for life in 1..=KEPT_BREAKS + 5 {
             let mut truth = past[past.len() - 1].clone();
-            [&mut fork, &mut truth].into_iter().for_each(|it| (0..2).for_each(|_| it.note_away(seat)));
-            past.push(truth.clone());
+            for _ in 0..2 {
+                [&mut fork, &mut truth].into_iter().for_each(|it| it.note_away(seat, [1; 16]));
+                past.push(truth.clone());
+            }
             (fork, truth) = (signed(fork, "false", 1000), signed(truth, "true", 1000));
             assert!(!fork.descends_from(&seen) || !fork.reaches_back_to(&seen, seat), "in life {life}");
             assert!(past.iter().all(|it| truth.descends_from(it)), "in life {life}");

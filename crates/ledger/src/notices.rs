@@ -56,7 +56,7 @@ impl Ledger {
             }
             Says::Away(nonce, date) => {
                 accountability.record_away(cx, safety, signed, (*date, *nonce), out);
-                self.state.lineage.note_away(node);
+                self.state.lineage.note_away(node, *nonce);
             }
             Says::Demand(demand) => accountability.record_demand(cx, safety, epoch, demand, out),
             Says::Answer(call, header) => {

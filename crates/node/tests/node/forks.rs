@@ -1,9 +1,10 @@
 //! Validators that have lost their data can certify a second history. A node must take no part in it.
 
 use qm_ledger::testing::Stage;
+use qm_market::Slot;
 use qm_node::STATE_PREFIX;
 use qm_primitives::{Digest, NodeSet};
-use qm_protocol::{Disk, FinalBlock, LedgerMessage, MemoryDisk, Message};
+use qm_protocol::{Disk, FinalBlock, LedgerMessage, MemoryDisk, Message, Transaction};
 
 use crate::bench::{Bench, VALIDATOR, seat};
 
@@ -112,6 +113,15 @@ fn nor_if_all_who_signed_in_the_lost_blocks_have_traded_on_that() {
     takes_no_part(stopped(), fork(NodeSet::ALL, 700), true);
 }
 
+/// The backups were made while it was stopped, so on both histories a life of its begins at the same point.
+#[test]
+fn nor_if_it_was_started_from_the_backups_on_both() {
+    let mut other = backed_up();
+    other.block(vec![other.away(seat(), other.now.0)]);
+    other.slots(700);
+    takes_no_part(stopped(), other, true);
+}
+
 /// A node that has run since before the backups, and the venue as of those.
 fn running_through_the_backups() -> (Bench, Stage) {
     let (mut bench, mut other) = (stopped(), backed_up());
@@ -145,6 +155,20 @@ fn nor_if_its_own_seat_has_traded_on_that_however_often_it_was_restarted() {
 #[should_panic(expected = "it has taken part")]
 fn nor_if_every_node_has_signed_for_both_histories_in_one_life() {
     let (bench, mut other) = running_through_the_backups();
+    other.slots(700);
+    takes_no_part(bench, other, true);
+}
+
+/// A known issue. Its seat signs there only in a new life, but seems to have signed for longer before that.
+#[test]
+#[should_panic(expected = "it has taken part")]
+fn nor_if_a_receipt_from_the_lost_blocks_is_played_again_on_that() {
+    let (bench, mut other) = running_through_the_backups();
+    let lost = (other.ledger.next_seal().0..).take(5).find_map(|slot| bench.receipt(Slot(slot))).unwrap();
+    other.up = NodeSet::ALL - seat().into();
+    other.slots(8);
+    other.block(vec![Transaction::LateReceipt(lost.receipt), other.away(seat(), other.now.0)]);
+    other.up = NodeSet::ALL;
     other.slots(700);
     takes_no_part(bench, other, true);
 }
