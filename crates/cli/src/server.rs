@@ -150,7 +150,11 @@ impl Server {
     }
 
     pub async fn run_validator(mut self) -> Result<()> {
-        let venue = self.venue.clone();
+        // The word was for this start, even if it fails or ends without a vote. The next may be from a backup.
+        let (venue, vouched) = (self.venue.clone(), self.folder.is_vouched_for());
+        if vouched {
+            self.folder.end_vouching()?;
+        }
         let gauges = self.take_place(Recipient::Validator, venue.genesis.validators.iter())?;
         // Consensus would find this out too, but could not say why.
         let (host, port) = qm_validator::consensus_address(self.settings.listen.as_deref().unwrap_or_default())?;
@@ -164,15 +168,11 @@ impl Server {
             keep_bytes,
             recover: self.config.recover,
             founding: self.folder.is_founding(),
-            vouched: self.folder.is_vouched_for(),
+            vouched,
         };
         let mut is_founding = config.founding;
         let mut process =
             qm_validator::Process::start(venue, &self.secrets, &self.folder.data(), config, self.settings)?;
-        // The word was for this start, even if it ends without a vote. The next may be from a backup.
-        if self.folder.is_vouched_for() {
-            self.folder.end_vouching()?;
-        }
         loop {
             let (height, standing) = process.stored().await?;
             if height > 0 && std::mem::take(&mut is_founding) {
@@ -295,6 +295,20 @@ mod tests {
             Server { settings, folder: folder.clone(), config: Config::default(), venue: stage.venue, secrets };
         // It has started by the time that it first waits.
         assert!(tokio::time::timeout(Duration::ZERO, server.run_validator()).await.is_err());
+        assert!(!folder.is_vouched_for(), "the word is left for the next start");
+    }
+
+    /// Its data is refused, which is just when an operator turns to a backup.
+    #[tokio::test]
+    async fn nor_one_whose_start_failed() {
+        let (stage, place) = (Stage::new(|_| {}), tempfile::tempdir().unwrap());
+        let (folder, secrets) = (Folder(place.path().into()), stage.keyring.validator(0));
+        std::fs::create_dir_all(folder.data().join("ledger")).unwrap();
+        std::fs::write(folder.0.join("vouched"), "").unwrap();
+        let settings = Settings::new(secrets.identity.clone(), &stage.venue, Recipient::Validator);
+        let server =
+            Server { settings, folder: folder.clone(), config: Config::default(), venue: stage.venue, secrets };
+        assert!(server.run_validator().await.unwrap_err().to_string().contains("which venue's data"));
         assert!(!folder.is_vouched_for(), "the word is left for the next start");
     }
 }
