@@ -28,9 +28,10 @@ It cost 25 bytes a call, two threads in each server, and a second use of the ide
 would only make them say something, and giving every newcomer a place would let a flood end the links that are up. A relay could favour the links that carry accounts. That was not tried. `strangers_who_say_nothing_cannot_take_every_guests_place` is expected to fail.
 
 **The port that consensus uses** is commonware's, and had no passes. One stranger could hold its 1,024 places for handshakes, or use up the rate of a validator's address, and a validator that had restarted then stayed out.
-A call there now starts with a pass too, and commonware is given it only after that (`validator/src/consensus/door.rs`). Each validator has 16 places and a rate of its own, and all the strangers share as much. A pass counts only if it is later than its holder's last.
+A call there now starts with a pass too, and commonware is given it only after that (`validator/src/consensus/door.rs`). Each validator has 16 places and a rate of its own, and all the strangers share as much. A pass counts only once.
 `strangers_who_call_and_say_nothing_keep_no_validator_out_of_consensus` and the three tests after it are on virtual time.
-It cost 25 bytes a call. A validator that restarts with its clock behind that of its last call has only the strangers' places until it has caught up.
+At first a pass had to be later than its holder's last. So a validator that restarted with its clock behind had only the strangers' places, and they kept it out. Such a pass now gets a second set of places, which only that validator's passes open:
+`nor_one_whose_clock_is_behind_that_of_its_last_call`. It cost 25 bytes a call, and the memory for each validator's last 65,536 stamps.
 
 **Tests.** `idle_connections_make_way_for_a_listed_peer`, and those in `callers.rs`. On real sockets, `a_listed_peers_handshake_outlasts_a_flood_from_its_own_address` and
 `the_first_handshakes_of_a_peer_that_calls_from_an_unlisted_address_outlast_a_flood_from_many`, which take the place of two of those names that tried only the table of addresses. Also

@@ -2,9 +2,11 @@
 //!
 //! commonware has one set of places for handshakes, and a rate for each address, and strangers can use up both. So it is
 //! given a call only once that has shown a pass, and each validator's under an address of their own, with a few places.
-//! A pass gets a call nothing else. One that is unknown, or no later than its holder's last, gets it the strangers' places.
+//! A pass gets a call nothing else. One that is unknown, or has been shown before, gets it the strangers' places.
+//! One that is earlier than its holder's last may have been overheard, or the holder's clock may have been put back. Each
+//! validator has a second address for those.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::pin::pin;
 use std::sync::Arc;
@@ -24,8 +26,10 @@ use super::{Config, LINK_LABEL, Runtime};
 
 /// For the calls whose passes have yet to come.
 const WAITING_PLACES: usize = 1024;
-/// For each validator's calls, and for all the strangers'.
+/// For the calls under each address.
 const PLACES: usize = 16;
+/// How many of each validator's passes are remembered.
+const KEPT_STAMPS: usize = 1 << 16;
 
 /// What one validator needs to make its passes, and to check the others'.
 pub(super) struct Passes {
@@ -82,8 +86,8 @@ impl<E: Runtime> Network for Steady<E, Arc<Passes>> {
             passes: self.calls.clone(),
             waiting: Places::default(),
             reading: Mutex::default(),
-            stamps: vec![Time(0); peers],
-            places: (0..=peers).map(|_| Places::default()).collect(),
+            stamps: (0..peers).map(|_| Stamps::default()).collect(),
+            places: (0..=2 * peers).map(|_| Places::default()).collect(),
         })
     }
 
@@ -92,6 +96,27 @@ impl<E: Runtime> Network for Steady<E, Arc<Passes>> {
         let stamp = Time(self.current().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64);
         sink.send(self.calls.issue(socket, stamp).to_vec()).await?;
         Ok((sink, Placed { stream, lost: None }))
+    }
+}
+
+/// Those of one validator's passes that have been shown.
+#[derive(Default)]
+struct Stamps {
+    shown: BTreeSet<Time>,
+    /// The order in which they came. It is the oldest that is forgotten, and not the earliest, as a clock may be behind.
+    order: VecDeque<Time>,
+}
+
+impl Stamps {
+    /// Says whether it is earlier than another, unless it has been shown before.
+    fn take(&mut self, stamp: Time) -> Option<bool> {
+        self.shown.insert(stamp).then(|| {
+            self.order.push_back(stamp);
+            if self.order.len() > KEPT_STAMPS {
+                self.order.pop_front().map(|oldest| self.shown.remove(&oldest));
+            }
+            self.shown.last() > Some(&stamp)
+        })
     }
 }
 
@@ -140,9 +165,9 @@ pub(super) struct Door<L: Listener> {
     waiting: Places,
     /// It is never locked, but a listener must be `Sync`.
     reading: Mutex<FuturesUnordered<BoxFuture<'static, Option<Spoken<L>>>>>,
-    /// The latest of each peer.
-    stamps: Vec<Time>,
-    /// Each peer's, and then the strangers'.
+    /// By peer.
+    stamps: Vec<Stamps>,
+    /// The strangers', and then each peer's two.
     places: Vec<Places>,
 }
 
@@ -174,12 +199,13 @@ impl<L: Listener> Listener for Door<L> {
             };
             self.reading.get_mut().push(read.boxed());
         };
-        let is_holder = |(peer, latest): (&Peer, &mut Time)| {
-            peer.from.check(&pass).filter(|stamp| stamp > latest).map(|stamp| *latest = stamp).is_some()
-        };
-        let holder = self.passes.peers.iter().zip(&mut self.stamps).position(is_holder).unwrap_or(self.stamps.len());
-        let address = Ipv4Addr::new(10, holder as u8, 0, 1);
-        Ok(((address, 0).into(), sink, self.places[holder].add(stream, PLACES)))
+        let entrance = self.passes.peers.iter().enumerate().find_map(|(nth, peer)| {
+            let is_early = self.stamps[nth].take(peer.from.check(&pass)?)?;
+            Some(1 + 2 * nth + usize::from(is_early))
+        });
+        let entrance = entrance.unwrap_or_default();
+        let address = Ipv4Addr::new(10, (entrance >> 8) as u8, entrance as u8, 1);
+        Ok(((address, 0).into(), sink, self.places[entrance].add(stream, PLACES)))
     }
 
     fn local_addr(&self) -> std::io::Result<SocketAddr> {

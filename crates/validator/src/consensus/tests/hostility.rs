@@ -248,6 +248,15 @@ fn nor_do_those_who_show_one_that_they_have_overheard() {
     });
 }
 
+/// The first call is from a life in which its clock was ahead. The rest are that one again, or have false passes.
+#[test]
+fn nor_one_whose_clock_is_behind_that_of_its_last_call() {
+    assert_outlasts_calls(|callee| {
+        let pass = pass_key(3, callee).issue(qm_primitives::Time(u64::MAX / 2));
+        Box::new(move |nth| if nth % 2 == 1 { pass.to_vec() } else { vec![0x80; qm_net::PASS_BYTES + 1] })
+    });
+}
+
 #[test]
 fn nor_does_a_corrupt_validator_with_its_own() {
     assert_outlasts_calls(|callee| {
