@@ -1,7 +1,6 @@
 //! Validators that have lost their data can certify a second history. A node must take no part in it.
 
 use qm_ledger::testing::Stage;
-use qm_market::Slot;
 use qm_node::STATE_PREFIX;
 use qm_primitives::{Digest, NodeSet};
 use qm_protocol::{Disk, FinalBlock, LedgerMessage, MemoryDisk, Message, Transaction};
@@ -164,10 +163,11 @@ fn nor_if_every_node_has_signed_for_both_histories_in_one_life() {
 #[should_panic(expected = "it has taken part")]
 fn nor_if_a_receipt_from_the_lost_blocks_is_played_again_on_that() {
     let (bench, mut other) = running_through_the_backups();
-    let lost = (other.ledger.next_seal().0..).take(5).find_map(|slot| bench.receipt(Slot(slot))).unwrap();
+    let lost = bench.all_receipts().into_iter().find(|receipt| receipt.slot >= other.ledger.next_seal()).unwrap();
+    let lost = other.operator(lost.epoch, seat()).identity.sign(&other.venue.id, lost);
     other.up = NodeSet::ALL - seat().into();
     other.slots(8);
-    other.block(vec![Transaction::LateReceipt(lost.receipt), other.away(seat(), other.now.0)]);
+    other.block(vec![Transaction::LateReceipt(lost), other.away(seat(), other.now.0)]);
     other.up = NodeSet::ALL;
     other.slots(700);
     takes_no_part(bench, other, true);
