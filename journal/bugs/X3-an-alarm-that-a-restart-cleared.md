@@ -4,8 +4,8 @@
 
 **Cause.** The watch remembered how far the archives had got, but first waited for their answer, and only then raised the alarm.
 
-**Fix.** It raises the alarm from what it remembers before it asks. An alarm that only the folder's budget gives still waits for the first round.
+**Fix.** It raises the alarm from what it remembers before it asks. At first that left out an alarm that only the folder's budget gives.
 
 **Cost.** A server that was down for long is unhealthy until an archive has answered.
 
-**Test.** `a_restart_does_not_clear_the_alarm_for_a_moment`.
+**Tests.** `a_restart_does_not_clear_the_alarm_for_a_moment` and `nor_one_that_only_the_budget_gives`.

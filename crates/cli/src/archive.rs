@@ -149,7 +149,9 @@ impl Watch {
         let mut asker = Shell::start(Asker { archives: self.archives.clone(), ask_at: Time(0) }, guest)?;
         let remembered = std::fs::read(&self.file).ok().and_then(|bytes| borsh::from_slice(&bytes).ok());
         let (mut archived, mut remember_at) = (remembered.unwrap_or_else(Time::now), Time(0));
-        gauges.raise((Time::now().since(archived) > self.keep / 4).then_some(UNARCHIVED));
+        let unarchived = Time::now().since(archived);
+        let lasts = self.budget.as_ref().and_then(|budget| budget_lasts(budget, archived, unarchived));
+        gauges.raise((unarchived > self.keep.min(lasts.unwrap_or(self.keep)) / 4).then_some(UNARCHIVED));
         tokio::spawn(async move {
             let mut was_raised = false;
             loop {
@@ -242,6 +244,21 @@ mod tests {
         let (file, keep) = (folder.path().join("archived"), Duration::from_secs(3600));
         std::fs::write(&file, qm_primitives::encode(&Time(1))).unwrap();
         let watch = Watch { kept: |_| Time(0), keep, budget: None, archives: Vec::new(), file };
+        watch.start(&venue, &settings, gauges.clone()).unwrap();
+        gauges.set(1, None, &[]);
+        assert_eq!(gauges.health(), Err(UNARCHIVED.into()));
+    }
+
+    #[tokio::test]
+    async fn nor_one_that_only_the_budget_gives() {
+        let (folder, venue) = (tempfile::TempDir::new().unwrap(), Stage::new(|_| ()).venue);
+        let settings = Settings::new(SigningKey::from_seed(&[9; 32]), &venue, Recipient::Watch);
+        let gauges = Gauges::serve(&venue, &Default::default(), None).unwrap();
+        let (file, keep) = (folder.path().join("archived"), Duration::from_hours(100));
+        std::fs::write(&file, qm_primitives::encode(&(Time::now() - Duration::from_hours(1)))).unwrap();
+        std::fs::write(folder.path().join("history"), [0; 500]).unwrap();
+        let budget = Some((folder.path().into(), 1000));
+        let watch = Watch { kept: |_| Time(0), keep, budget, archives: Vec::new(), file };
         watch.start(&venue, &settings, gauges.clone()).unwrap();
         gauges.set(1, None, &[]);
         assert_eq!(gauges.health(), Err(UNARCHIVED.into()));
