@@ -40,8 +40,8 @@ impl Desk {
     }
 
     /// The same, but an order that the records have lost counts only if it had these terms.
-    pub(crate) async fn look_for(&self, id: String, terms: Option<Order>) -> Result<Ticket, Problem> {
-        self.call(move |_, line| Blotter::look_for(line, &id, terms)).await
+    pub(crate) async fn look_for(&self, id: String, terms: Option<Order>, is_sent: bool) -> Result<Ticket, Problem> {
+        self.call(move |_, line| Blotter::look_for(line, &id, terms, is_sent)).await
     }
 
     /// Makes an order's present try its last. That try is called back, unless its slot is frozen, and then may still fill.

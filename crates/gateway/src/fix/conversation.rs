@@ -142,7 +142,11 @@ impl Conversation<'_> {
                 return Ok(());
             }
             Ok(Request::Refused(answer)) => answer,
-            Ok(Request::BadOrder { id, why, advice }) => self.refusal(message, &id, why, &advice).await?,
+            Ok(Request::BadOrder { id, why, advice }) => {
+                // If the id is another order's, the client must not think that order rejected.
+                let duplicate = |other: &Ticket| reports::duplicate(message, other, now);
+                self.deny(id, None, reports::rejection(message, why, &advice, now), duplicate).await?
+            }
             Ok(Request::Order { request, first_sent }) => {
                 return self.order(message, request, now.since(first_sent)).await;
             }
@@ -204,14 +208,6 @@ impl Conversation<'_> {
         Ok(())
     }
 
-    /// If the id is another order's, the client must not think that order rejected.
-    async fn refusal(&self, message: &Message, id: &str, why: Refusal, advice: &str) -> Result<Message, Problem> {
-        Ok(match self.find(id).await? {
-            Some(other) => reports::duplicate(message, &other, Time::now()),
-            None => reports::rejection(message, why, advice, Time::now()),
-        })
-    }
-
     /// Gives the `rejection` only if no such order can have traded. If the desk cannot tell yet, it is put off.
     async fn deny(
         &mut self,
@@ -220,7 +216,7 @@ impl Conversation<'_> {
         rejection: Message,
         if_known: impl FnOnce(&Ticket) -> Message,
     ) -> Result<Message, Problem> {
-        match self.acceptor.desk.look_for(id.clone(), terms).await {
+        match self.acceptor.desk.look_for(id.clone(), terms, reports::rejects_an_order(&rejection)).await {
             Ok(ticket) => Ok(if_known(&ticket)),
             Err(problem) if problem.code == Code::NotFound => Ok(rejection),
             Err(problem) if problem.code == Code::Stopped => Err(problem),

@@ -189,6 +189,11 @@ pub fn rejection(message: &Message, why: Refusal, advice: &str, now: Time) -> Me
         .with(tag::TEXT, advice)
 }
 
+/// Whether a rejection answers an order, and not a request for its status.
+pub fn rejects_an_order(rejection: &Message) -> bool {
+    rejection.get(tag::EXEC_TYPE) == Some(&REJECTED.to_string())
+}
+
 /// What is said in place of a rejection, of an order that records which were put back may have lost. It is pending while the
 /// desk has slots to read, and suspended if one of them held what may be this order.
 pub fn doubt(rejection: &Message, size: Option<u32>, problem: &Problem) -> Message {

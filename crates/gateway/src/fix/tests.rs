@@ -402,4 +402,6 @@ async fn no_order_is_called_rejected_or_unknown_until_the_desk_knows_that_it_has
     let known = ["8|11=a|150=I|39=9", "8|11=b|150=8|39=8|103=2", "8|11=c|150=8|39=8|103=8", "8|11=d|150=I|39=8|103=5"];
     assert_eq!(exchange(&[], 4).await, known);
     assert_eq!(exchange(&[status(7, "a"), resent(8, "a", 1), resent(9, "a", 600)], 3).await, [known[0]; 3]);
+    let mistyped = |number: u32, id: &str| resent(number, id, 1).replace("ACME", "ACNE");
+    assert_eq!(exchange(&[mistyped(10, "a"), mistyped(11, "e")], 2).await, [known[0], "8|11=e|150=8|39=8|103=1"]);
 }
