@@ -46,6 +46,17 @@ Three slots of room, and not two, would make every start a slot longer.
 **What it cost.** When the ledger stalls for a slot and a half, an order takes its spare slot, and is then `missed` or `refused`. Makers have no quotes in most such slots either. A daemon that starts while slots are refused
 is not ready for two slots after the first result. One whose first result is dated over half a slot after its close waits one slot more.
 
+**A hole that this left.** A life's cover told of the clearance that its receipts gave, though its first result could put that off. A desk ends an earlier life's claims where that cover says, so it could call an order unfilled that a later slot
+then filled. It takes a ledger and a trader's clock that are both ahead, and relays that hide that. Cover now tells of a life only from its first result. That costs a slot or two after catching up from an archive.
+`a_lifes_cover_never_says_that_it_was_cleared_for_a_slot_that_an_earlier_one_has_an_order_in` failed without it. While slots are refused, `not_found` still rests on the receipts, and so on the validators' clocks.
+
+**A slow return.** From outside, a daemon whose clock had been 2 to 4 s fast took orders only 5.6 to 8 s after it was put right. It sits out the slots that it had reserved, and after a restart is cleared only then.
+Random words need no reservation, so the two waits could overlap. That was not tried: `a_life_that_follows_one_with_a_fast_clock_and_has_its_disk_is_served_as_soon_as_any` is expected to fail.
+
+**A cost in privacy.** Relays that keep receipts and certificates from a trader for two slots stop its orders, and its cover still counts towards the floor. So no floor slows their [search for who asks](../../docs/security.md) (C7).
+Before, that took twelve slots, and the daemon then said that it was not ready. `a_trader_whose_orders_the_relays_have_stopped_does_not_count_towards_the_floor` is expected to fail.
+Silence in place of that cover would mend it, but then every stall of two slots would have slots refused. That was not tried.
+
 ## The second mode
 **Who does not wait.** The simulator's clients, a rehearsal's crowd and most of those in the client's own tests set `Config::has_no_secrets`. No daemon can: no file or flag reaches it. The desk's schedules wait, and so does every trader and maker that the capture test measures.
 

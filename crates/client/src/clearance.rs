@@ -36,8 +36,10 @@ pub(crate) struct Clearance {
     pub alone_from: Option<Slot>,
     /// The first slot that may carry orders and quotes.
     pub from: Option<Slot>,
-    /// A result has held this life's random words.
-    pub is_certified: bool,
+    /// The first slot in which an honest node was seen to have this life's random words.
+    began: Option<Slot>,
+    /// A result has held them.
+    is_certified: bool,
     /// Every earlier slot is known to be sealed, or refused.
     sealed_before: Slot,
     /// The traders for which a result has shown this [`Life`].
@@ -116,12 +118,18 @@ impl Client {
 
     /// An honest node has signed for a packet of this slot that this life made, and nothing from `from` on had been announced.
     pub(crate) fn clear(&mut self, slot: Slot, from: Slot, out: &mut Out) {
-        if self.awaits_clearance() {
-            self.outbox.set_stamp((!self.wallet.traders.is_empty()).then_some(slot..from));
-        }
+        self.clearance.began.get_or_insert(slot);
         if self.clearance.from < Some(from) {
             self.clearance.from = Some(from);
             out.push(report(Report::Cleared(from)));
         }
+    }
+
+    /// The same, by a result. Only now does cover tell of this life, as receipts do not show where earlier lives' orders end.
+    pub(crate) fn certify(&mut self, slot: Slot, from: Slot, out: &mut Out) {
+        self.clearance.is_certified = true;
+        self.clear(slot, from, out);
+        let life = self.clearance.began.zip(self.clearance.from).map(|(began, from)| began..from);
+        self.outbox.set_stamp(life.filter(|_| !self.wallet.traders.is_empty()));
     }
 }

@@ -89,6 +89,24 @@ fn a_life_that_follows_one_with_a_fast_clock_and_has_lost_its_disk_shows_nothing
     }
 }
 
+/// C3, a known issue. It sits out the slots that its journal has reserved, and only then begins to be cleared.
+#[test]
+#[should_panic(expected = "it is served late")]
+fn a_life_that_follows_one_with_a_fast_clock_and_has_its_disk_is_served_as_soon_as_any() {
+    let (mut rig, disk) = (Rig::new(), MemoryDisk::default());
+    rig.has_secrets = true;
+    let machine = rig.alice(Config::default(), Some(&disk));
+    rig.run_to(5, 0);
+    rig.world.set_skew(machine, 3_900_000);
+    rig.run_to(8, 0);
+    rig.world.set_skew(machine, 0);
+    rig.start(machine, rig.traders(0..1), Config::default(), Some(&disk));
+    (9..20).for_each(|slot| rig.order(machine, slot, buy(1)));
+    rig.run_to(19, 400);
+    let first = served(&rig, machine)[0];
+    assert!(first <= 13, "it is served late, in slot {first}");
+}
+
 /// The second venue is the first over again, which is all that relays can show a life whose clock has been set back.
 #[test]
 fn a_life_that_is_shown_an_earlier_ones_past_is_never_cleared() {
@@ -283,8 +301,7 @@ fn nor_by_a_life_that_began_while_all_the_clocks_were_ahead() {
 
 /// A block is dated four seconds ahead, and so is the first life's clock. The relays keep that date from the second life
 /// until it has sent.
-#[test]
-fn nor_if_the_relays_hide_that_the_ledger_is_ahead() {
+fn hide_that_the_ledger_is_ahead() -> (Rig, MachineId, [Packets; 2]) {
     let (mut rig, none) = (Rig::new(), Packets::default());
     let machine = rig.machine();
     // Certificates from after this time are replaced with the last from before it, while the flag is set.
@@ -314,8 +331,58 @@ fn nor_if_the_relays_hide_that_the_ledger_is_ahead() {
     rig.run_to(11, 600);
     hidden.lock().unwrap().1 = false;
     rig.run_to(18, 400);
+    (rig, machine, [first, second])
+}
+
+#[test]
+fn nor_if_the_relays_hide_that_the_ledger_is_ahead() {
+    let (rig, machine, [first, second]) = hide_that_the_ledger_is_ahead();
     assert_random_differences(&first, &second);
     assert!(served(&rig, machine).contains(&18), "{:?}", served(&rig, machine));
+}
+
+/// A desk takes that for the end of an earlier life's orders, and would call one unfilled that a later slot then fills.
+#[test]
+fn a_lifes_cover_never_says_that_it_was_cleared_for_a_slot_that_an_earlier_one_has_an_order_in() {
+    let (rig, machine, [first, _]) = hide_that_the_ledger_is_ahead();
+    let (mut held, mut last_order) = (None, Slot(0));
+    let last_sent = *first.lock().unwrap().keys().last().unwrap();
+    for report in &rig.reports[&machine] {
+        match *report {
+            Report::HeldBack(slot, _) => held = Some(slot),
+            Report::Sent(slot) if held != Some(slot) => last_order = slot,
+            _ => {}
+        }
+        if matches!(*report, Report::Sent(slot) if slot == last_sent) {
+            break;
+        }
+    }
+    let lives = rig.picked(machine, |it| if let Report::Life(life) = it { Some(life) } else { None });
+    let later = Vec::from_iter(lives.into_iter().filter(|life| life.began > Slot(8)));
+    assert!(!later.is_empty() && later.iter().all(|it| it.cleared_from > last_order), "{later:?}, {last_order}");
+}
+
+/// C7, a known issue. The relays pass on every packet, and keep the ledger's progress from the trader for three slots.
+#[test]
+#[should_panic(expected = "it counts towards the floor")]
+fn a_trader_whose_orders_the_relays_have_stopped_does_not_count_towards_the_floor() {
+    let mut rig = Rig::new();
+    let (machine, is_starved) = (rig.machine(), Arc::new(Mutex::new(false)));
+    for relay in 0..2 {
+        let is_starved = is_starved.clone();
+        rig.corrupt_relay(relay, move |message| {
+            let is_kept_back = matches!(message, Message::ToClient(_)) && *is_starved.lock().unwrap();
+            Vec::from_iter((!is_kept_back).then_some(message))
+        });
+    }
+    live(&mut rig, machine, TRADER, &Packets::default());
+    rig.run_to(8, 400);
+    *is_starved.lock().unwrap() = true;
+    rig.run_to(11, 400);
+    *is_starved.lock().unwrap() = false;
+    rig.run_to(16, 400);
+    let own = rig.settled(machine).into_iter().find(|it| it.slot == Slot(11)).unwrap().traders[0];
+    assert!(own.outcome.status != Status::Cover, "it counts towards the floor");
 }
 
 #[test]
