@@ -32,5 +32,7 @@ With an empty folder that goes for a thief of the keys alone.
 
 So does a life on an old or empty disk whose clock is slow, while both relays show it a ledger that is as old: `a_life_that_is_shown_an_earlier_ones_past_raises_no_alarm`. That test's one run is both stories.
 Read as a replay, its alarm is false. Read as it is played, a live venue in which another with the keys gets into every slot first, it is the alarm that the owner is promised, and the client hears the same bytes.
-The two differ only in whether the ledger is fresh. The client's one fresh thing is its own packet, which is just what the thief keeps out. It could ask the validators for the time, but whoever can replay
-its relays' links can cut those as well, and silence must then mean either a false alarm or a thief who is never noticed. The false alarm is the safe one, and such a daemon cannot trade meanwhile in any case.
+The two differ only in whether the ledger is fresh. The client's one fresh thing is its own packet, which is just what the thief keeps out. So no client can mend this with today's messages.
+
+A new one could. The client would have the validators sign a nonce with their height, and raise the alarm only for later results. Relays that kept the answer back would hide a thief, but they can do that already, by keeping back the results.
+That has not been tried. The false alarm is the safe one, and such a daemon cannot trade meanwhile in any case.
