@@ -7,7 +7,7 @@ use qm_ledger::{Followed, Follower, Ledger, Rejection};
 use qm_net::{Meter, Settings, Shell};
 use qm_primitives::{Digest, SigningKey, Time};
 use qm_protocol::{
-    Action, Core, Event, FinalBlock, Message, Peer, Recipient, RelayId, Transaction, ValidatorId, Venue,
+    Action, Core, Endpoint, Event, FinalBlock, Message, Peer, Recipient, RelayId, Transaction, ValidatorId, Venue,
 };
 
 use crate::folder::Via;
@@ -31,7 +31,7 @@ pub enum Note {
     Ended(Digest, Option<Rejection>),
 }
 
-struct Observer(Follower);
+struct Observer(Follower, Option<Peer>);
 
 /// Starts one at the first block.
 pub fn start_observer(venue: &Arc<Venue>, meter: &Meter) -> Result<Shell<Note>> {
@@ -49,20 +49,31 @@ pub fn start_observer_at_checkpoint(venue: &Arc<Venue>, via: Via, meter: &Meter)
     start(Follower::of_validators(venue.clone(), rand::random::<u8>().into()).skipping_history(), via, meter)
 }
 
-/// The same from the relays, for those who cannot reach a validator.
-pub fn start_observer_of_relays(venue: &Arc<Venue>) -> Result<Shell<Note>> {
-    let relays = (0..RELAYS).map(|id| Peer::Relay(RelayId(id)));
-    start(Follower::new(Ledger::new(venue.clone()), relays), Via::new(), &Meter::default())
+/// Starts one that calls only this server.
+pub fn start_observer_of(venue: &Arc<Venue>, server: Peer) -> Result<Shell<Note>> {
+    let follower = Follower::new(Ledger::new(venue.clone()), [server]);
+    let follower = if matches!(server, Peer::Validator(_)) { follower.skipping_history() } else { follower };
+    launch(Observer(follower, Some(server)), Via::new(), &Meter::default())
+}
+
+/// Those that an observer calls.
+pub fn servers(venue: &Venue) -> impl Iterator<Item = (Peer, &Endpoint)> {
+    let validators = (0..=u8::MAX).map(|id| Peer::Validator(ValidatorId(id))).zip(&venue.genesis.validators);
+    validators.chain((0..RELAYS).map(|id| Peer::Relay(RelayId(id))).zip(&venue.genesis.relays))
 }
 
 fn start(follower: Follower, via: Via, meter: &Meter) -> Result<Shell<Note>> {
-    let venue = follower.ledger().venue();
+    launch(Observer(follower, None), via, meter)
+}
+
+fn launch(observer: Observer, via: Via, meter: &Meter) -> Result<Shell<Note>> {
+    let venue = observer.0.ledger().venue();
     let settings = Settings {
         meter: meter.clone(),
         via,
         ..Settings::new(SigningKey::from_seed(&rand::random()), venue, Recipient::Reader)
     };
-    Ok(Shell::start(Observer(follower), settings)?)
+    Ok(Shell::start(observer, settings)?)
 }
 
 fn report(follower: &Follower, followed: impl IntoIterator<Item = Followed>, out: &mut Vec<Action<Note>>) {
@@ -81,10 +92,7 @@ impl Core for Observer {
         let follower = &mut self.0;
         match event {
             Event::Start => {
-                let genesis = &follower.ledger().venue().genesis;
-                let validators = (0..=u8::MAX).map(|id| Peer::Validator(ValidatorId(id))).zip(&genesis.validators);
-                let relays = (0..RELAYS).map(|id| Peer::Relay(RelayId(id))).zip(&genesis.relays);
-                let peers = validators.chain(relays);
+                let peers = servers(follower.ledger().venue()).filter(|(peer, _)| self.1.is_none_or(|it| it == *peer));
                 out.extend(peers.map(|(peer, endpoint)| Action::Know { peer, endpoint: endpoint.clone(), dial: true }));
             }
             Event::Tick => {

@@ -10,11 +10,11 @@ use qm_ledger::{Ledger, Rejection};
 use qm_market::Account;
 use qm_net::{Meter, Shell};
 use qm_primitives::{Digest, Time, VerifyingKey};
-use qm_protocol::{Transaction, Venue};
+use qm_protocol::{Peer, Transaction, Venue};
 use tokio::time::Instant;
 
 use crate::folder::Via;
-use crate::observer::{Note, start_observer_at_checkpoint, start_observer_of_relays};
+use crate::observer::{Note, start_observer_at_checkpoint, start_observer_of};
 use crate::status_line::StatusLine;
 
 /// Blocks come several times a second. A command that gets none for this long says so.
@@ -138,9 +138,9 @@ impl Reader {
         Ok(reader)
     }
 
-    /// The same from the relays. It may have read no block.
-    pub async fn connect_to_relays(venue: &Arc<Venue>) -> Result<Self> {
-        Self::of(venue, start_observer_of_relays(venue)?).read_to_tip().await
+    /// The same from one validator or relay. It may have read no block.
+    pub async fn connect_to(venue: Arc<Venue>, server: Peer) -> Result<Self> {
+        Self::of(&venue, start_observer_of(&venue, server)?).read_to_tip().await
     }
 
     async fn read_to_tip(mut self) -> Result<Self> {

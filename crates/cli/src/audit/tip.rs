@@ -7,10 +7,12 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use qm_audit::Auditor;
 use qm_primitives::Time;
-use qm_protocol::{Header, SetBack, Venue};
+use qm_protocol::{Header, Peer, SetBack, Venue};
 use qm_record::Record;
 use tokio::runtime::Handle;
+use tokio::task::JoinSet;
 
+use crate::observer::servers;
 use crate::reader::Reader;
 
 /// What is known of the end of a source.
@@ -32,22 +34,29 @@ impl Tip {
         last_header(venue, record).map_or(Self::Stalled(u64::MAX), |last| Self::Dated(last.time, last.set_back))
     }
 
-    /// Asks the validators, and then the relays.
+    /// Asks each validator and relay apart, as a corrupt one can play old blocks at the pace of new ones. The furthest
+    /// counts, once more validators than can be corrupt have shown a ledger that moves, or else once all have had their time.
     pub fn of_venue(venue: &Arc<Venue>, archive: Option<&str>) -> Self {
-        let mut height = 0;
-        for of_relays in [false, true] {
-            let read = async {
-                if of_relays {
-                    Reader::connect_to_relays(venue).await
-                } else {
-                    Reader::connect_even_if_stalled(venue, Default::default()).await
+        let (mut height, mut date) = (0, None);
+        let mut needed = venue.genesis.validators.len() - venue.quorum() + 1;
+        Handle::current().block_on(async {
+            let mut readings = JoinSet::from_iter(servers(venue).map(|(server, _)| {
+                let reading = Reader::connect_to(venue.clone(), server);
+                async move { (server, reading.await) }
+            }));
+            while needed > 0
+                && let Some(reading) = readings.join_next().await
+            {
+                let Ok((server, Ok(Reader { ledger, is_stalled, .. }))) = reading else { continue };
+                needed -= usize::from(!is_stalled && matches!(server, Peer::Validator(_)));
+                if (ledger.height(), !is_stalled) > (height, false) {
+                    (height, date) =
+                        (ledger.height(), (!is_stalled).then(|| Self::Dated(ledger.time(), ledger.set_back())));
                 }
-            };
-            match Handle::current().block_on(read) {
-                Ok(Reader { ledger, is_stalled: false, .. }) => return Self::Dated(ledger.time(), ledger.set_back()),
-                Ok(reader) => height = height.max(reader.ledger.height()),
-                Err(_) => {}
             }
+        });
+        if let Some(date) = date {
+            return date;
         }
         let archived = archive.and_then(|archive| last_header(venue, &Record::open(archive).ok()?));
         Self::Stalled(archived.map_or(height, |last| height.max(last.height)))
@@ -70,5 +79,80 @@ impl Tip {
             auditor.set_as_of(self.as_of(asked));
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+    use std::time::Duration;
+
+    use qm_ledger::testing::{BLOCK_TIME, Stage};
+    use qm_net::{Settings, Shell};
+    use qm_protocol::{Action, Core, Event, LedgerMessage, Message, Transaction};
+
+    use super::*;
+
+    /// How many blocks were made while the ledger's time was a day ahead, and how far apart.
+    const AHEAD: usize = 4;
+    const GAP: Duration = Duration::from_secs(2);
+
+    /// Serves whoever has asked last.
+    struct Validator {
+        stage: Stage,
+        /// A corrupt one plays those blocks, each in its time. An honest one is slower to answer.
+        is_corrupt: bool,
+        follower: Option<(Peer, usize)>,
+        due: Option<Time>,
+    }
+
+    impl Core for Validator {
+        type Note = ();
+
+        fn handle(&mut self, now: Time, event: Event<()>, out: &mut Vec<Action<()>>) {
+            if let Event::Message(peer, Message::Ledger(LedgerMessage::Follow(height))) = event {
+                self.follower = Some((peer, height.saturating_sub(1) as usize));
+                self.due = self.due.or(Some(now + Duration::from_secs(if self.is_corrupt { 0 } else { 5 })));
+            }
+            let (Some((peer, next)), true) = (&mut self.follower, self.due.is_some_and(|due| due <= now)) else {
+                return;
+            };
+            (self.stage.now, self.due) = (now, Some(now + if self.is_corrupt { GAP } else { BLOCK_TIME }));
+            self.stage.block(Vec::new());
+            let end = if self.is_corrupt { AHEAD.min(*next + 1) } else { self.stage.blocks.len() };
+            for block in self.stage.blocks.iter().take(end).skip(std::mem::replace(next, end)) {
+                out.push(Action::Send(vec![*peer], Message::Ledger(LedgerMessage::Block(block.clone()))));
+            }
+        }
+
+        fn wake_at(&self) -> Option<Time> {
+            self.due
+        }
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn one_validator_cannot_date_an_audit_by_blocks_from_before_a_set_back() {
+        let free =
+            |nth| TcpListener::bind(format!("127.0.79.{}:0", 10 + nth)).unwrap().local_addr().unwrap().to_string();
+        let (addresses, began) = ([0, 1, 2, 3, 4, 5].map(free), Time::now());
+        let start = |nth: usize| {
+            let mut stage =
+                Stage::new(|it| (it.validators, it.relays) = (addresses[..4].into(), addresses[4..].into()));
+            for block in 0..AHEAD as u32 {
+                stage.now = began + Duration::from_hours(24) + block * GAP;
+                stage.block(Vec::new());
+            }
+            stage.now = began;
+            stage.block(vec![Transaction::SetBack]);
+            let (venue, identity) = (stage.venue.clone(), stage.keyring.validator(nth).identity);
+            let settings = Settings::taking_everything(identity, venue.id).listen(&addresses[nth]);
+            (
+                venue,
+                Shell::start(Validator { stage, is_corrupt: nth == 0, follower: None, due: None }, settings).unwrap(),
+            )
+        };
+        let [(venue, _corrupt), _honest] = [0, 1].map(start);
+        let tip = tokio::task::spawn_blocking(move || Tip::of_venue(&venue, None)).await.unwrap();
+        assert!(!matches!(tip, Tip::Dated(_, SetBack(0))), "the audit would end before the set-back");
     }
 }
