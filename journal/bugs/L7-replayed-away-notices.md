@@ -31,3 +31,6 @@ The tests are `a_node_whose_clock_was_once_ahead_is_not_silent_while_it_catches_
 
 **A successor's notices could be its last life's.** Until it has read of its seat they all had one nonce. If its clock was put back while it caught up, their dates were consecutive, and its next life was told one of them.
 That life then signed the same notices again, the ledger refused eight as replays, and it was fined. Their nonce now says how far the date is from the clock: `nor_is_one_whose_clock_was_put_back_while_it_last_caught_up`.
+
+**A second reader** found the changed tests as strict. The two that were expected to fail ask the same of the ledger, and the herald now hears one validator and not four. The corrupt validator names the same last date, under the only kind of signature that
+it can get. But none had it show the node's *own* latest notice, and that was [a hole](L7b-a-store-of-notices.md).

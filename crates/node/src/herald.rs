@@ -35,8 +35,8 @@ impl Core for Herald {
                 });
             }
         }
-        if let Event::Message(_, Message::Ledger(LedgerMessage::PastNotice(past))) = &event {
-            self.life.recall(&self.venue, &self.identity, past);
+        if let Event::Message(from, Message::Ledger(LedgerMessage::PastNotice(past))) = &event {
+            self.life.recall(now, &self.venue, &self.identity, *from, past);
         }
         self.life.knock(now, &self.venue, &self.identity, matches!(event, Event::Connected { .. }), out);
         self.wake_at = Some(now + self.venue.genesis.terms.span(1) / 4);

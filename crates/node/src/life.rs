@@ -11,6 +11,8 @@
 //! The ledger refuses a notice that is dated before the node's last few, as it might be a replay. The clock may be behind
 //! those, so each validator shows it one of them as soon as it is called.
 
+use std::collections::BTreeMap;
+
 use qm_ledger::AwayMark;
 use qm_primitives::{NodeId, Signed, SigningKey, Time};
 use qm_protocol::{Action, Epoch, LedgerMessage, Message, Notice, Peer, Says, Transaction, ValidatorId, Venue};
@@ -29,6 +31,8 @@ pub(crate) struct Life {
     knocked: Option<(Time, Time)>,
     /// Just after the latest of its past notices that it has been shown.
     least_date: Time,
+    /// When each validator last moved that.
+    heeded: BTreeMap<Peer, Time>,
 }
 
 impl Life {
@@ -38,12 +42,17 @@ impl Life {
     }
 
     /// Only its own signature will do: a validator could name the last date that there is, and leave none for later lives.
-    pub fn recall(&mut self, venue: &Venue, key: &SigningKey, past: &Signed<Notice>) {
+    ///
+    /// Each is heeded no more often than notices fall due. Or one could show it each new notice, keep all that it then
+    /// signs, and post them later.
+    pub fn recall(&mut self, now: Time, venue: &Venue, key: &SigningKey, from: Peer, past: &Signed<Notice>) {
         if let Says::Away(_, date) = past.body.says
             && date >= self.least_date
+            && !self.heeded.get(&from).is_some_and(|&at| is_recent(at, now, venue))
             && past.verify(&venue.id, &key.public()).is_ok()
         {
             self.least_date = Time(date.0.saturating_add(1));
+            self.heeded.insert(from, now);
         }
     }
 
@@ -57,9 +66,7 @@ impl Life {
         is_new_link: bool,
         out: &mut Vec<Action<N>>,
     ) {
-        let terms = &venue.genesis.terms;
-        let is_recent = |at: Time| (at..at + terms.span(terms.tolerance_slots) / 2).contains(&now);
-        let recent = self.knocked.filter(|&(at, date)| is_recent(at) && date >= self.least_date);
+        let recent = self.knocked.filter(|&(at, date)| is_recent(at, now, venue) && date >= self.least_date);
         if recent.is_some() && !is_new_link {
             return;
         }
@@ -99,6 +106,12 @@ impl Life {
         }
         bond.away.filter(|_| self.is_on_ledger)
     }
+}
+
+/// Whether it is under half a tolerance ago.
+fn is_recent(at: Time, now: Time, venue: &Venue) -> bool {
+    let terms = &venue.genesis.terms;
+    (at..at + terms.span(terms.tolerance_slots) / 2).contains(&now)
 }
 
 /// The date of the notice after one of this date.

@@ -274,6 +274,30 @@ fn one_validator_cannot_have_a_node_use_up_its_dates() {
     }
 }
 
+/// For a moment only the corrupt validator hears it, and shows it each notice as soon as it has signed it. Later it puts
+/// them on the ledger one by one.
+#[test]
+fn one_validator_cannot_draw_a_store_of_notices_from_a_node_and_keep_it_away_with_them() {
+    for mut bench in [Bench::idle(), successor()] {
+        bench.run(3000);
+        bench.restart();
+        let mut store = Vec::new();
+        for _ in 0..100 {
+            store.extend(bench.intercept_away_notices());
+            bench.advise_as(3, store.last().unwrap().clone());
+        }
+        bench.run(8000);
+        let mut sealed = 0;
+        for second in 0..30 {
+            bench.stage.block(Vec::from_iter(store.get(second).cloned().map(Transaction::Notice)));
+            bench.run(1000);
+            sealed += usize::from(bench.stage.ledger.present(bench.stage.ledger.latest_epoch().epoch).contains(seat()));
+        }
+        bench.assert_clean_record();
+        assert!(sealed >= 25, "it is in {sealed} seals of 30");
+    }
+}
+
 #[test]
 fn a_node_starts_though_its_clock_is_behind_those_of_all_its_earlier_lives() {
     let mut bench = Bench::idle();

@@ -113,6 +113,13 @@ impl Bench {
         self.give(Event::Message(Peer::Validator(ValidatorId(validator)), advice));
     }
 
+    /// Takes the away notices that it has submitted for its seat. None of its notices reaches the next block.
+    pub fn intercept_away_notices(&mut self) -> Vec<Signed<Notice>> {
+        let notices =
+            self.submitted.drain(..).filter_map(|it| if let Transaction::Notice(it) = it { Some(it) } else { None });
+        notices.filter(|it| it.body.node == seat() && matches!(it.body.says, Says::Away(..))).collect()
+    }
+
     pub fn give(&mut self, event: Event<Note>) {
         let (now, mut events) = ((self.clock)(self.stage.now), VecDeque::from([event]));
         while let Some(event) = events.pop_front().filter(|_| self.halted.is_none()) {
