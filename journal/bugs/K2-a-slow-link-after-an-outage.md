@@ -35,4 +35,15 @@ So each of these, which is expected to fail, makes the same blocks as a test in 
 
 The beats that it missed outside those 40 add up, however many outages come between them.
 
-A gap is measured at the ledger. So a node that itself restarts on a slow link spends the four trips out of its tolerance: to the ledger it is one that was dead for that long.
+**What is left for honest nodes.** Both need trips of some 3 s, and both are expected to fail.
+- A gap is measured at the ledger. So a node that itself restarts on a slow link spends the four trips out of its tolerance: to the ledger it is one that was dead for that long.
+  `a_node_that_restarts_on_a_slow_link_is_not_fined_while_it_calls_again`
+- One seal ends the 40 beats. So if its only quick link is to a corrupt validator, that can take one receipt and then no more. To keep the beats would mend it, and would put off the fine of every node that dies soon after an outage. That was not tried.
+  `one_validator_cannot_end_a_nodes_time_to_call_the_others_again`
+
+**A second reader** judged the argument and the check.
+- The argument holds for an outage of the network, which is what its tests stage. If only the validators were down, a live node's peers go on hearing it, and a rule might fine a dead one sooner. That was not tried.
+- The new word can only spare a node. Its peers stop hearing it 0.8 s after it dies, so a dead one has the 40 beats from it once at most. One that lives and sends no receipts has them for as long as an honest node keeps losing its links
+  and two others lie, but away notices [buy as much](O6a-gaps-that-recur.md).
+- The simulator's `redialling` is looser by just the new rule, and the old one would now be wrong: it asked for the fine that an honest node must be spared. It takes the receipts' word, so it would not notice nodes that always gave it.
+  `a_nodes_receipts_say_for_a_moment_that_it_has_called_two_validators_again` would.

@@ -21,4 +21,4 @@ and `nobody_must_rest_while_the_seals_have_fewer_than_five_others`.
 **What cannot be mended.** `a_node_that_quits_every_run_pays_in_the_end_though_it_rests` is expected to fail. Take an honest node whose links to its peers fail for a moment in every run, and are sound at every close.
 Each gap is far under the tolerance, so it must lose nothing. A quitter can run the same program, and drop the same messages itself. Then all that anybody else sees is the same, whatever the program is.
 `a_node_that_can_finish_no_run_rests_and_loses_nothing` asks that such conduct be free. So no further duty tells them apart: longer rests, or a header to be made up later, would be done or left undone by both.
-`status` shows its absences, and the custodian can replace it.
+`status` shows its absences, and the custodian can replace it. A second reader found no way round this argument.

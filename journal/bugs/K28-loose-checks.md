@@ -17,10 +17,10 @@
 | 11 | a squanderer among three | wrong before | Asked for slot 31 again, it fails: the first result is in 34. The stock of 24 has run out when five are back in slot 29, and a corrupt member may hold up a making for five slots. So 31 is the luck of the first crew. The promise is 30 s, which `trading_resumes` asks of this run |
 | 12 | the limit on openings | **strict** | `the_worst_that_two_nodes_can_do_takes_just_nine_openings` reaches the ninth, asks that there be no tenth, and that every result be proved. A spoilt guarded proof still needs five nodes, by the rule |
 | 13 | leaving before the outcome | **strict** | The case was restored with the first fixes |
-| 14 | a full disk; a stale committee | wrong before; open | An order whose slot cannot be noted on the disk could use a pad twice after a restart. A client from which both relays hide the committee says `unknown`: that is O9. To report such a slot unread would let the relays choose which fingerprints a client never checks, and they could still hide the verdict. It was not tried |
+| 14 | a full disk; a stale committee | wrong before; open | An order whose slot cannot be noted on the disk could use a pad twice after a restart. A client from which both relays hide the committee says `unknown`: that is O9. To report such a slot unread would let the relays choose which fingerprints a client never checks, and they could still hide the verdict. It was not tried. `a_slot_below_the_floor_is_reported_so_though_both_relays_hide_the_new_committee` is expected to fail |
 | 15 | findings that were mended | wrong before | Only an omission can be mended, and only once what was missing has come and been verified (`Report::standing`). The colluders' slot never gets one, and exactly that one must stand |
 | 16 | the size of a full-size run | no fault test | It is a record of a cost, and has risen again with the fixes for leaks |
-| 17 | a maker's return | looser than P43, by a slot | P43 allows about four slots, and one more for each sixteen missed. The check allows five seconds and the same, and since [C3](C3-a-pad-used-twice.md) a start does take about five. Without the slot for each sixteen it would ask a client to read any absence at once, which none can |
+| 17 | a maker's return | looser than P43, by a slot | P43 allows about four slots, and one more for each sixteen missed. The check allows five seconds and the same, and since [C3](C3-a-pad-used-twice.md) a start does take about five. Without the slot for each sixteen it would ask a client to read any absence at once, which none can. `a_maker_quotes_again_in_the_fourth_slot_after_its_start` is expected to fail |
 | 18 | daemons that were struck; orders turned away | **strict** | Mended with the first fixes: `orders_are_taken`, and `answers_come_in_time` |
 | 19 | `check.py --same-traffic` | **strict** | Every slot of every node and relay must be the same to the byte, each in its own place. A machine so busy that proofs are shared out fails it, as their crews then depend on timing. **Its one run so far failed:** with 40 traders and 8 slots, one relay sent 447 messages in the last slot, not 470. The check was wrong there. A process of clients leaves once either relay has sent it the last fingerprints, which are one message for each account, and 23 is one process of 20 traders and the 3 makers. So in the last slot alone a relay may now send up to one fewer for each account. [It has passed since](#the-same-traffic) |
 
@@ -40,6 +40,17 @@ By reading alone, and by somebody who wrote none of the changes.
 | 14 | The full disk is confirmed: P36 promises cover. **The reason for the stale committee is rejected.** The validators certify the verdict, and it says `below_floor`, so `refused` would be no guess. The client says `unknown` because it cannot read the rest of that result. That is a loss since 53b2917, though of no guarantee: two relays that hide the committee can as well hide the verdict. It is open, with O9 |
 | 15 | Confirmed. If the colluders' finding were ever called mended, it would be missing from those that the test expects |
 | 17 | **Rejected as argued.** The sentence in `making.md` came in 6ce59ad, with the check's allowance and after the failures, so it cannot vouch for it. The check does hold the daemon to P43, to within a slot, and a client takes only sixteen slots at once. So it stays, as a cost that was found, and not as a check that was wrong |
+
+Checks 2, 5 and 6 were tightened after that, and yet another reader judged them. Neither change is looser anywhere.
+- 2 excuses only some of the slots that it did. `a_refusal_that_slow_machines_had_just_enough_time_to_avoid` plants a refusal on each side of the new bound.
+- 5 and 6 only add grounds on which the whole bond is asked for. Where one displaces the check of silence, that asked for less.
+
+## Disks and memory
+The check from outside, `disks_stay_flat`, failed in a long run and was replaced by `servers_stay_flat`. Somebody who wrote neither has compared them, by reading.
+- The old one was wrong. It asked for a flat disk a minute after `keep_minutes`, but nodes keep proofs for twice the stock's slots longer (`upkeep::prune`).
+- The new one is as strict wherever the old one was right: the same tenth, from the same moment for all but proofs, and for the whole disk once it is full. It also judges validators' disks, and memory.
+- Until then only the *slots* with proofs are counted, and not their bytes. So a run says nothing of the whole disk unless it lasts three minutes beyond that.
+- A record from before the change has no weights, so it gets no verdict. The run that failed also grew by 250 MB *after* it was full, as two nodes came back. The change does not explain that, and only a new long run can clear it.
 
 ## One lie is enough
 Checks 5 and 6 were first made as strict as P11: any false header, receipt or vote that a node signs must cost its bond. That ran on the 214 schedules among the first 120 plain, `--tampered` and `--forging` ones in which the old check asked less.

@@ -4,6 +4,7 @@ use qm_client::{Config, RelayFault, Report, Trouble};
 use qm_market::{Slot, Status};
 use qm_primitives::Pages;
 use qm_protocol::{Bulletin, Message, Openings, Refusal, RelayId, Subject, ToClient, Verdict};
+use qm_sim::world::MachineId;
 
 use crate::rig::{Rig, buy};
 
@@ -180,22 +181,39 @@ fn one_relays_word_that_slots_are_gone_skips_none() {
     rig.assert_settled(alice, 0..5);
 }
 
+/// So many relays hide it from a trader who has an order for slot 12.
+fn hide_a_new_committee(hostile: usize) -> (Rig, MachineId) {
+    let mut rig = Rig::new();
+    let is_new = |bulletin: &Bulletin| matches!(bulletin, Bulletin::Committee(it) if it.epoch.0 > 0);
+    for relay in 0..hostile {
+        rig.corrupt_relay(relay, move |message| match message {
+            Message::ToClient(ToClient::Certificate(it)) if it.header.bulletins.iter().any(is_new) => vec![],
+            other => vec![other],
+        });
+    }
+    let alice = rig.alice(Config::default(), None);
+    rig.order(alice, 12, buy(1));
+    rig.run_to(0, 400);
+    rig.instruct(qm_protocol::Command::NewEpoch(Vec::new()));
+    rig.run_to(12, 400);
+    (rig, alice)
+}
+
+/// K28, a known issue. The validators have certified that the slot served no order.
+#[test]
+#[should_panic(expected = "it says that it does not know")]
+fn a_slot_below_the_floor_is_reported_so_though_both_relays_hide_the_new_committee() {
+    let (mut rig, alice) = hide_a_new_committee(2);
+    let verdict = rig.backstage().ledger.slot(Slot(12)).unwrap().verdict.clone().unwrap();
+    assert_eq!(verdict.refusal(), Some(Refusal::BelowFloor));
+    rig.run_to(18, 400);
+    assert!(rig.settled(alice).iter().any(|it| it.slot == Slot(12)), "it says that it does not know");
+}
+
 #[test]
 fn a_stale_committee_costs_orders_only_if_both_relays_hide_the_new_one() {
     for (hostile, statuses) in [(1, &[(12, Status::Filled)][..]), (2, &[])] {
-        let mut rig = Rig::new();
-        let is_new = |bulletin: &Bulletin| matches!(bulletin, Bulletin::Committee(it) if it.epoch.0 > 0);
-        for relay in 0..hostile {
-            rig.corrupt_relay(relay, move |message| match message {
-                Message::ToClient(ToClient::Certificate(it)) if it.header.bulletins.iter().any(is_new) => vec![],
-                other => vec![other],
-            });
-        }
-        let alice = rig.alice(Config::default(), None);
-        rig.order(alice, 12, buy(1));
-        rig.run_to(0, 400);
-        rig.instruct(qm_protocol::Command::NewEpoch(Vec::new()));
-        rig.run_to(12, 400);
+        let (mut rig, alice) = hide_a_new_committee(hostile);
         assert_eq!(rig.statuses(alice), statuses);
         // The balances are handed over with no packets, and a client that lacks the committee cannot read that result.
         if hostile == 2 {

@@ -157,6 +157,20 @@ fn a_life_is_served_in_the_fifth_slot_after_its_start() {
     }
 }
 
+/// K28, a known issue. That was the promise before a start had to wait for its clearance.
+#[test]
+#[should_panic(expected = "it takes a slot longer")]
+fn a_maker_quotes_again_in_the_fourth_slot_after_its_start() {
+    for ms in [-900, -600, -300, 0] {
+        let mut rig = Rig::new();
+        let machine = machine_for(&mut rig, MAKER);
+        rig.run_to(3, ms);
+        live(&mut rig, machine, MAKER, &Packets::default());
+        rig.run_to(8, 400);
+        assert!(served(&rig, machine).contains(&7), "it takes a slot longer: {:?}", served(&rig, machine));
+    }
+}
+
 #[test]
 fn a_trader_is_cleared_though_no_slot_has_a_result() {
     let mut rig = Rig::new();

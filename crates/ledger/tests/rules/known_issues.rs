@@ -131,6 +131,32 @@ fn a_node_that_is_dead_for_longer_than_the_tolerance_pays_though_an_outage_came_
     assert_is_fined(&silence::unheard_after_an_outage());
 }
 
+/// K2, what is left. Node 6 is down for a second. Its link takes 3.5 s, and a new one carries its notice after four such trips.
+#[test]
+#[should_panic(expected = "an honest node is fined")]
+fn a_node_that_restarts_on_a_slow_link_is_not_fined_while_it_calls_again() {
+    let mut stage = Stage::opened();
+    stage.slots(2);
+    (stage.senders, stage.up) = (0, nodes(0..6));
+    stage.slots(1 + 14);
+    stage.block(vec![stage.away(node(6), 1)]);
+    assert_eq!(stage.ledger.slashings(), [], "an honest node is fined");
+}
+
+/// K2, what is left. After an outage its one quick link is to a corrupt validator, which takes one receipt and no more.
+#[test]
+#[should_panic(expected = "an honest node is fined")]
+fn one_validator_cannot_end_a_nodes_time_to_call_the_others_again() {
+    let mut stage = Stage::opened();
+    stage.slots(2);
+    (stage.senders, stage.now) = (0, stage.now + std::time::Duration::from_secs(60));
+    stage.block(Vec::new());
+    stage.slots(1);
+    stage.up = nodes(0..6);
+    stage.slots(13);
+    assert_eq!(stage.ledger.slashings(), [], "an honest node is fined");
+}
+
 /// H2c, what is left. A member that gives up ends its triple's job at once, before the others have waited long enough to speak.
 #[test]
 #[should_panic(expected = "the next triple holds the saboteur")]

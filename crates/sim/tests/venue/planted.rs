@@ -148,6 +148,21 @@ fn a_needless_refusal_is_noticed_however_small_the_stock() {
     }
 }
 
+/// The last run could at best have ended in the last slot before its deadline. Only on slower machines is that an excuse.
+#[test]
+fn a_refusal_that_slow_machines_had_just_enough_time_to_avoid() {
+    let mut record = crate::keeps_its_promises(&Plan::calm(1, 6));
+    record.verdicts.last_mut().expect("it has run").1 = Verdict::Refused(Refusal::Deadline);
+    let (slots, rounds) = (record.verdicts.len() as u64, record.ledger.venue().circuit().rounds);
+    let weather = record.plan.weather;
+    let ends_ms = |costs: &Costs| (slots * costs.least_run_ms(7, weather, rounds)).saturating_sub(1000 * (slots - 1));
+    for (after_ms, is_needless) in [(4500, true), (5000, false)] {
+        record.plan.costs = (0..).map(|run_ms| Costs { run_ms, ..Costs::FULL_SIZE }).find(|it| ends_ms(it) > after_ms);
+        let is_noticed = record.broken_promises().iter().any(|it| it.promise == "no slot is refused needlessly");
+        assert_eq!(is_noticed, is_needless, "it could have ended just after {after_ms} ms");
+    }
+}
+
 /// Three others pause a tenth of a second after two have started. By then those must have their keys, and count.
 #[test]
 fn refusals_for_want_of_nodes_that_started_late_and_could_have_had_their_keys() {
