@@ -15,6 +15,9 @@ and is then refused though it is harmless.
 **At first they did no join, rerun, inquiry or triple's run,** and no maker sent. Now the makers send, and three mishaps are staged. A node misses the first seal, and joins what is made without it. The first proof is said to be spoilt and its
 words lost, so it is looked into, and its run is done again. Only three nodes are in the second seal. That last saves the making of a tape and a sheet, so the whole takes about a twentieth longer than before.
 
+**That lost the commonest job of all,** as a second reader found: a full crew's run from another slot's balances. The changed `the_nodes_do_every_kind_of_job` asked more than the old one, but not that. Now there are three slots, the triple's is the last,
+and the test asks for a run from a parent in each mode. It fails with two. It took 4.4 and 4.5 s of a busy core, against 4.5 and 3.8 s with two.
+
 **What is left.** A test shows only what it runs. These nodes go through no change of epoch, salvage no proof and replay no making. A second epoch needs a second stock, which is half of their work, and was not tried.
 No slashing can be undone: by the evidence alone, a node on a bad release is one that computes wrongly. `the_nodes_go_through_a_change_of_epoch` is expected to fail.
 

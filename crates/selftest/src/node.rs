@@ -26,7 +26,7 @@ pub(crate) const NAME: &str = "node";
 const VALIDATOR: Peer = Peer::Validator(ValidatorId(0));
 const BLOCK_TIME: Duration = Duration::from_millis(100);
 /// How many nodes are in the seal of each slot. It goes on until the last is proved.
-const SEALED: [usize; 2] = [NODES - 1, SMALL_CREW];
+const SEALED: [usize; 3] = [NODES - 1, NODES - 1, SMALL_CREW];
 const LAST: Slot = Slot(SEALED.len() as u64 - 1);
 /// Far more blocks than that takes, and far more events than one block brings.
 const MOST_BLOCKS: usize = 200;
@@ -281,7 +281,11 @@ mod tests {
             "a release that changes only those would pass"
         );
         for mode in [Mode::Vouched, Mode::Whole] {
-            assert!(jobs.iter().any(|job| matches!(job.task, Task::Run(_)) && job.crew.mode == mode), "{mode:?}");
+            let has_a_parent = |job: &Job| matches!(job.task, Task::Run(slot) if slot > Slot(0));
+            assert!(
+                jobs.iter().any(|job| has_a_parent(job) && job.crew.mode == mode),
+                "{mode:?} runs only the first slot"
+            );
         }
     }
 
