@@ -12,3 +12,7 @@ So the check was wrong to count a node as sound from its start, whoever was ther
 It differs from the old one only if three of the other five are struck within 100 ms of the start. The seed's plan is unchanged, and it is no longer pinned.
 
 **Tests.** `nodes_that_start_late_join_in_as_soon_as_three_others_can_give_them_their_keys` is the seed. In `refusals_for_want_of_nodes_that_started_late_and_could_have_had_their_keys` the three pause at 100 ms, and planted refusals are caught.
+
+**A second reader** agrees that the old check asked for what must be impossible, and finds the new one as strict wherever the keys can be had. A latecomer counts from the very start of the 100 ms, and a fault of the ledger or a relay does not put that off.
+It is looser in two corners. Three of the others count as unable to give keys whatever has struck them, though one that is only slow might. And the wait is judged as an outage, which excuses refusals for thirty seconds after it,
+so in seed 245 it is the test's own count of receipts that holds the latecomers to their return.

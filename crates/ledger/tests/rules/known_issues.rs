@@ -4,6 +4,7 @@ use qm_ledger::testing::{Stage, node, nodes};
 use qm_primitives::NodeSet;
 use qm_protocol::{Failure, Says, Task};
 
+use crate::trials::{assert_trades_again, well_stocked};
 use crate::*;
 
 /// K9, of evidence that comes after a rotation.
@@ -181,4 +182,30 @@ fn three_nodes_trade_again_after_failed_proofs_on_a_tape_that_only_five_made() {
     stage.spoilers = NodeSet::EMPTY;
     stage.slots(45);
     assert!(stage.ledger.hidden_state().slot.is_some_and(|slot| slot.0 > 12), "three nodes do not finish");
+}
+
+/// K11, what is left. Node 0 passes each trial, and spoils just the proofs that open the balances.
+#[test]
+#[should_panic(expected = "three nodes do not finish")]
+fn three_nodes_trade_again_after_one_of_them_has_spoilt_only_first_proofs() {
+    let mut stage = well_stocked();
+    while stage.ledger.next_seal().0 < 70 {
+        let balances = stage.ledger.hidden_state().tape;
+        let opens_balances = |work: &OpenJob| {
+            work.permit.is_some() && work.attempt.as_ref().is_some_and(|it| it.parent.tape == balances)
+        };
+        stage.spoilers = if stage.ledger.jobs().any(opens_balances) { nodes([0]) } else { NodeSet::EMPTY };
+        stage.step();
+    }
+    assert_trades_again(stage, |stage| stage.slots(45));
+}
+
+/// K11, what is left. Each of their four triples wastes an opening, and none has to rest before all are gone.
+#[test]
+#[should_panic(expected = "three nodes do not finish")]
+fn four_nodes_trade_again_after_the_proofs_of_all_their_triples_have_failed() {
+    let mut stage = well_stocked();
+    (stage.up, stage.spoilers) = (nodes(0..4), nodes([0, 1]));
+    stage.slots(10);
+    assert_trades_again(stage, |stage| stage.slots(45));
 }

@@ -22,6 +22,7 @@ mod set_back;
 mod silence;
 mod statements;
 mod stock;
+mod trials;
 
 use qm_ledger::testing::Stage;
 use qm_ledger::{OpenJob, Rejection};
