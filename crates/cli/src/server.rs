@@ -131,8 +131,6 @@ impl Server {
         let venue = self.venue.clone();
         let gauges = self.take_place(Recipient::Relay, venue.genesis.relays.iter())?;
         self.settings.bounds.guests = self.config.guests.unwrap_or(RELAY_GUESTS);
-        // One link may carry thousands of traders.
-        self.settings.bounds.guest_queue_bytes = self.settings.bounds.queue_bytes;
         let mut shell = Shell::start(wrap(Relay::new(venue, qm_relay::Config::default())), self.settings)?;
         loop {
             if let qm_relay::Note::Status(status) = shell.report().await? {

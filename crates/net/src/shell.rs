@@ -34,7 +34,7 @@ pub struct Bounds {
     pub handshakes: usize,
     /// The largest frame from a guest.
     pub guest_frame_bytes: u32,
-    /// As `queue_bytes`, for a guest.
+    /// As `queue_bytes`, for a guest. It must hold a checkpoint, and one link may carry thousands of traders.
     pub guest_queue_bytes: usize,
     /// What all guests together may have in queues and in frames that are on their way in, beyond a little for each.
     pub all_guests_bytes: usize,
@@ -49,7 +49,7 @@ impl Default for Bounds {
             guests_with_two_lanes: usize::MAX,
             handshakes: 1024,
             guest_frame_bytes: FalseProof::MAX_BYTES as u32,
-            guest_queue_bytes: 64 << 20,
+            guest_queue_bytes: LONGEST_MESSAGE_BYTES,
             all_guests_bytes: 512 << 20,
         }
     }

@@ -216,6 +216,20 @@ async fn guests_that_never_read_hold_one_budget_between_them() {
     assert!(host.settings.meter.guests.get() as usize * 48 * MB <= Bounds::default().all_guests_bytes);
 }
 
+/// Failed runs or a backlog of proofs make a checkpoint this long at 40,000 traders, and blocks follow it at once.
+#[tokio::test]
+async fn a_guest_keeps_its_link_while_a_long_checkpoint_is_on_its_way() {
+    let host = Party::new(1);
+    let mut shell = host.start(&[]);
+    settle(&mut shell).await;
+    let _slow = host.raw_call().await.unwrap();
+    let guest = connected(&mut shell).await;
+    act(&shell, Action::Send(vec![guest], bulky(80 * MB))).await;
+    act(&shell, Action::Send(vec![guest], small(1))).await;
+    settle(&mut shell).await;
+    assert_eq!(host.settings.meter.guests.get(), 1);
+}
+
 #[tokio::test]
 async fn guests_that_never_finish_their_frames_hold_one_budget_and_keep_nobody_waiting() {
     let mut host = Party::new(1);
