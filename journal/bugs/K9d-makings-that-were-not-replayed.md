@@ -18,3 +18,6 @@ that they could not do before. The rule that convicts is the same.
 
 **What is left.** A void tape is forgotten then, or after six tolerances, replayed or not: `a_liar_in_a_making_that_is_cut_short_is_named_though_the_stock_then_stays_low_for_a_minute` is expected to fail.
 A longer wait would only move the number. A replay is a whole crew's work, so two nodes can end makings faster than one can replay them, and nothing else tells the one with the lie from the rest.
+
+**A second reader** of the two tests that changed. `stalled_makings_are_suspect_too_…` is as strict: `is_suspect` is the old `is_void`, word for word, and the numbers are the same.
+`only_a_proof_or_a_run_…` is as strict: it asks the same of `is_suspect`, and now also that nothing but a tape is void.
