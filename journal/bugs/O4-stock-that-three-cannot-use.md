@@ -30,3 +30,6 @@ And while the stock is short, a node that lately went away is kept out of making
 **One node that spoilt every making,** and was not convicted, kept an honest one out too: after two failed crews only crews of five were tried, and they join nobody. That node's `/health` failed, and the upgrade's `status --check` waited on it.
 Now, once a dispute has recurred and the stock is full, each of the other two is tried with the five, until that leaves a dispute (`with_a_sixth` in `ledger/src/scheduling/crews.rs`).
 That costs at most two more failed crews for each crew of five, and an opening of whatever they were joining. The test is `one_node_that_spoils_makings_keeps_no_other_from_the_stock`.
+
+**A sheet that is never joined (open).** From outside, after repeated crashes, one node was unhealthy for 55 s on idle cores, while the stock for any three fell by one a slot. A join that fails after its permit has used an opening, the
+background may use only two, and a slot that has a sheet gets no other. `the_stock_is_soon_whole_again_though_the_joins_of_a_sheet_have_failed_twice` shows the same fall, and is expected to fail. Making such a sheet again was not tried.
