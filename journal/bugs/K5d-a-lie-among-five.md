@@ -11,8 +11,9 @@ It waits that long because a liar may have told three others the truth, and it c
 
 **Test.** `a_lie_among_just_five_is_reported_at_once_and_a_triple_serves_its_slot`. Its plan refused three slots without the fix, and none with it.
 
-**Since C4 made runs longer** that plan refuses slot 8, so `a_lie_among_just_five_is_reported_at_once_and_costs_no_slot` is now expected to fail, as a case of [K5](K5-machines-with-no-slack.md). The triple still takes over in 342 ms.
+**Since C4 made runs longer** that plan refused slot 8, so `a_lie_among_just_five_is_reported_at_once_and_costs_no_slot` was for a time expected to fail, as a case of [K5](K5-machines-with-no-slack.md). The triple still takes over in 342 ms.
 But it starts a run only every 1.3 s, and its first two attempts take 4.0 and 3.8 s as they share their machines. By that measure slot 8 has too little time, though slot 9 then takes 2.4 s. Three fixes failed, as each still refused slot 8:
 to go by the shortest of the last three attempts; to go by a full crew's run and the shortest proof; and to make only one tape at a time while the triple is late.
+It passes again under later rules, and is no longer marked. It is not known whether [H2e](H2e-a-triple-that-is-behind.md)'s fix did that, or only another draw.
 
 **Left.** Under later rules `--costs 89` shows it again, and is pinned: a two-faced node deceives one member, which reports that only after the run has been cut.

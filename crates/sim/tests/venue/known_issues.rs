@@ -37,13 +37,6 @@ fn a_saboteur_among_three_costs_two_slots_at_most_on_the_slowest_machines_too() 
     }
 }
 
-/// K5. The triple that takes over is slower than the slots, and drops one that it would have had time for.
-#[test]
-#[should_panic(expected = "the triple drops a slot")]
-fn a_lie_among_just_five_is_reported_at_once_and_costs_no_slot() {
-    assert_eq!(keeps_its_promises(&crate::liveness::a_lie_among_just_five()).refused(), [], "the triple drops a slot");
-}
-
 /// K5, with five nodes on machines that need over a slot for each run.
 #[test]
 #[should_panic(expected = "no slot is refused needlessly")]
