@@ -16,4 +16,4 @@ But it starts a run only every 1.3 s, and its first two attempts take 4.0 and 3.
 to go by the shortest of the last three attempts; to go by a full crew's run and the shortest proof; and to make only one tape at a time while the triple is late.
 It passes again under later rules, and is no longer marked. It is not known whether [H2e](H2e-a-triple-that-is-behind.md)'s fix did that, or only another draw.
 
-**Left.** Under later rules `--costs 89` shows it again, and is pinned: a two-faced node deceives one member, which reports that only after the run has been cut.
+**Left.** Under later rules `--costs 89` showed it again: a two-faced node deceives one member, which reports that only after the run has been cut. That seed now draws another run, and passes, so no test shows this.
