@@ -1,0 +1,9 @@
+# C1b: with the cure for ties, a full-size venue refuses slots on one machine
+
+**Open.** No fix was tried: it would be a smaller circuit, and the leak was the worse bug.
+
+**How it showed.** With 40,000 traders and 250 orders a slot, and every process on one 32-core machine, 5 to 11 of 30 slots were refused at 33379b3, and none at f2952bd. [The README](../../README.md#what-the-bug-fixes-cost) has the runs.
+
+**Cause.** The cures for [C1](C1-ties-name-a-trader.md), [C2](C2-busy-names-a-trader.md) and [C4](C4-ties-name-a-maker.md) take a run from 32 rounds to 41, and from 4.1 million words to 6.8. That machine had no time to spare.
+
+**Test.** `the_full_size_run_is_no_larger_than_when_a_whole_venue_kept_up_on_one_machine` is expected to fail. It shows the cause, and not the refusals, which need the whole machine for minutes.
