@@ -31,7 +31,7 @@ pub struct MakeViewingKey {
     /// One epoch, or the first and the last, such as 3-9 [default: all that have ended]
     #[arg(long, value_parser = parse_range)]
     epochs: Option<RangeInclusive<u64>>,
-    /// Read the ledger from this archive, in place of the validators, who know only the last month's epochs
+    /// Read the ledger from this archive, in place of the validators, who know only the last 32 epochs
     #[arg(long)]
     archive: Option<String>,
     /// Print JSON

@@ -16,7 +16,7 @@ pub enum Trading {
     ///
     /// It exits with 0 if the order filled, and with 3 if it did not.
     Order(order::Order),
-    /// Make an order's present try its last. That try cannot be called back, and may still fill
+    /// Make an order's present try its last. That try is called back, unless its slot is frozen, and then may still fill
     StopTrying {
         /// The order's id
         id: String,

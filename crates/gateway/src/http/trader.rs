@@ -81,7 +81,7 @@ async fn order(
     desk.order(id).await.map(Json)
 }
 
-/// Makes an order's present try its last. That try cannot be called back, and may still fill.
+/// Makes an order's present try its last. That try is called back, unless its slot is frozen, and then may still fill.
 #[utoipa::path(post, path = "/v1/orders/{id}/stop", params(("id" = String, Path)), responses(
     (status = 200, body = Ticket, description = "OK"),
     (status = "default", body = Problem, description = "What to change"),
