@@ -70,7 +70,7 @@ What that found:
   that was not stuck. `validator/tests/loopback.rs` has the test of recovery.
 - **`quillmark up` takes 4.8 GB of disk** after five minutes, and then no more. Nothing said so.
 - Two pages still had background work in the idle class. A replay's progress read "68s of 30". The repricing example ended in a traceback.
-- A closed pipe makes a command panic. That is not mended.
+- A closed pipe made a command panic. That is [since mended](bugs/K21-closed-pipes.md).
 
 **The documents' other commands.** These ran on the two cores at both commits, and did as the pages say: those of `trading.md`, `making.md` and `audit.md`, with a node that lied, and nine kinds of bad
 input. So did the runbook, from `keygen` to a replaced node and wiped disks, with slots of 2 s and a stock of 12, and replays of 100 traders, with `check.py`, `--same-traffic` and `check_faults.py`.

@@ -41,7 +41,7 @@ killed by tests written in the meantime, and the rest by those below. `cargo mut
 | The last instant for a demand | 1 | `headers_can_be_demanded_until_just_three_slots_after_the_jobs_end` |
 | Which jobs' headers can be demanded | 3 | `of_the_jobs_that_succeed_only_a_full_crews_run_can_have_its_headers_demanded` |
 | Who is called to account | 2 | `only_members_of_the_failed_job_that_were_in_the_last_seal_are_called_to_account` |
-| Only the last away notice was safe from replay | 1 | `none_of_a_nodes_last_1024_away_notices_can_be_replayed_and_no_more_are_remembered` |
+| Only the last away notice was safe from replay | 1 | [now](bugs/L7-replayed-away-notices.md) `no_away_notice_is_taken_twice_whatever_its_date_and_the_next_can_always_be_dated` |
 | A fine of nothing was recorded | 1 | `once_half_the_bond_is_gone_a_gap_is_not_recorded_as_a_slashing` |
 
 The simulator had the opposite fault. It expected a node that gives up on every job to be fined within 15 slots, like one that says nothing. But that node answers

@@ -1,4 +1,4 @@
-# O7: after a restore, a proved no-quote became missed, in a slot that the order never had
+# O7, K23: after a restore, a proved no-quote became missed, in a slot that the order never had
 
 In the outside scenario `between-tries`, an order that had ended `no_quote` in slot 53 was `missed` in slot 56 after a restore, and had too few `tries`. K23 is the same bug. A restarted desk moved the ticket through each slot
 in which it might have been tried, and wrote each slot's verdict over the last.

@@ -1,4 +1,4 @@
-# T7: placed was said of an order that was never sent
+# T7, O3: placed was said of an order that was never sent
 
 When the journal could not be written, or the records were slow, cover went in the order's place, and the desk took the cover's receipts for the order's. O3 is the same bug. `scripts/daemon_faults.py PROGRAM full-disk` shows it
 on real processes, as does the outside scenario `full-disks`.
