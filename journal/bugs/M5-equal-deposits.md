@@ -6,7 +6,7 @@
 
 **Fix.** Each command signs a random reference, and says "Credited" only if the ledger took that one. Commands in a folder hold a lock until the ledger has their instruction, and read at least as far as
 the last number in [the books](M2-old-verdicts.md). A deposit is written there before it is sent, so an equal one cannot take the number of one that was cut short. A reader finds the tip by the ledger
-keeping pace with the time that passes, whatever the clock reads (`cli/src/reader.rs`).
+keeping pace with the time that passes, whatever the clock reads (`cli/src/reader/pace.rs`).
 
 **Tests.** The runbook's `all_that_was_credited_is_in_a_balance_or_owed_or_paid`, and `a_reader_stops_at_the_tip_whatever_its_clock_says`.
 

@@ -39,21 +39,16 @@ pub fn start_observer(venue: &Arc<Venue>, meter: &Meter) -> Result<Shell<Note>> 
 }
 
 /// Starts one at the block after this ledger's last.
-pub fn start_observer_after(ledger: Ledger, meter: &Meter) -> Result<Shell<Note>> {
+pub fn start_observer_after(ledger: Ledger, via: Via, meter: &Meter) -> Result<Shell<Note>> {
     let validators = (0..=u8::MAX).take(ledger.venue().genesis.validators.len());
-    start(Follower::new(ledger, validators.map(|id| Peer::Validator(ValidatorId(id)))), Via::new(), meter)
+    start(Follower::new(ledger, validators.map(|id| Peer::Validator(ValidatorId(id)))), via, meter)
 }
 
-/// Starts one at the validators' latest checkpoint, for those who need the ledger and not its history.
-pub fn start_observer_at_checkpoint(venue: &Arc<Venue>, via: Via, meter: &Meter) -> Result<Shell<Note>> {
-    start(Follower::of_validators(venue.clone(), rand::random::<u8>().into()).skipping_history(), via, meter)
-}
-
-/// Starts one that calls only this server.
-pub fn start_observer_of(venue: &Arc<Venue>, server: Peer) -> Result<Shell<Note>> {
-    let follower = Follower::new(Ledger::new(venue.clone()), [server]);
+/// Starts one that calls only this server. If the ledger has no block, it begins at a validator's latest checkpoint.
+pub fn start_observer_of(server: Peer, ledger: Ledger, via: Via) -> Result<Shell<Note>> {
+    let follower = Follower::new(ledger, [server]);
     let follower = if matches!(server, Peer::Validator(_)) { follower.skipping_history() } else { follower };
-    launch(Observer(follower, Some(server)), Via::new(), &Meter::default())
+    launch(Observer(follower, Some(server)), via, &Meter::default())
 }
 
 /// Those that an observer calls.

@@ -1,9 +1,11 @@
-//! `quillmark audit`, on a venue whose time was set back.
+//! The commands, on a venue whose time was set back.
 
 #![allow(clippy::unwrap_used, reason = "these are tests")]
 
 use std::collections::BTreeMap;
+use std::io::Write;
 use std::net::TcpListener;
+use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +18,7 @@ use qm_primitives::Time;
 use qm_proof::Params;
 use qm_protocol::{Action, Blueprint, Core, Event, LedgerMessage, Message, Peer, Transaction};
 use qm_record::{Record, Segment};
+use tempfile::TempDir;
 
 /// Seven blocks. From the first on, the steady time is a day ahead of the clock.
 fn set_back(adjust: impl FnOnce(&mut Blueprint)) -> Stage {
@@ -113,4 +116,120 @@ fn an_audit_does_not_end_early_and_pass_if_the_last_block_is_damaged() {
     let output = Command::new(env!("CARGO_BIN_EXE_quillmark")).args(["audit", &location]).output().unwrap();
     let [said, complaint] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
     assert!(!output.status.success() && said.contains("1 to 6"), "{said}{complaint}");
+}
+
+/// Sends each block when it is due, and reports the slots that it is sent prices for.
+struct Player {
+    stage: Stage,
+    /// The blocks that were made while the ledger's time was ahead. A corrupt one plays them, and nothing after.
+    ahead: std::ops::Range<usize>,
+    is_corrupt: bool,
+    /// How many blocks each has had.
+    followers: BTreeMap<Peer, usize>,
+    /// When it begins to answer, and when it next does.
+    times: Option<(Time, Time)>,
+}
+
+impl Core for Player {
+    type Note = Slot;
+
+    fn handle(&mut self, now: Time, event: Event<Slot>, out: &mut Vec<Action<Slot>>) {
+        match event {
+            Event::Message(peer, Message::Ledger(LedgerMessage::Follow(height))) => {
+                self.followers.insert(peer, height.saturating_sub(1) as usize);
+                let begins = now + Duration::from_secs(if self.is_corrupt { 0 } else { 3 });
+                self.times.get_or_insert((begins, begins));
+            }
+            Event::Message(_, Message::Ledger(LedgerMessage::Submit(Transaction::References(prices)))) => {
+                out.push(Action::Report(prices.body.from));
+            }
+            _ => {}
+        }
+        let Some((begins, due)) = self.times.as_mut().filter(|(_, due)| *due <= now) else { return };
+        *due = now + BLOCK_TIME;
+        while self.stage.now <= now {
+            self.stage.block(Vec::new());
+        }
+        let played = self.ahead.start + now.since(*begins).div_duration_f64(BLOCK_TIME) as usize;
+        let end = if self.is_corrupt { played.min(self.ahead.end) } else { self.stage.blocks.len() };
+        for (&peer, next) in &mut self.followers {
+            for block in self.stage.blocks.iter().take(end).skip(std::mem::replace(next, end.max(*next))) {
+                out.push(Action::Send(vec![peer], Message::Ledger(LedgerMessage::Block(block.clone()))));
+            }
+        }
+    }
+
+    fn wake_at(&self) -> Option<Time> {
+        self.times.map(|(_, due)| due)
+    }
+}
+
+/// A venue that has opened, been an hour ahead, and just been set back. The first validator is corrupt, so many others
+/// are honest and slower to answer, and the rest are down. The folder is the price source's.
+fn replay(first_host: u8, honest: usize) -> (Stage, Vec<Shell<Slot>>, TempDir) {
+    let free =
+        |nth| TcpListener::bind(format!("127.0.79.{}:0", first_host + nth)).unwrap().local_addr().unwrap().to_string();
+    let (addresses, began) = (Vec::from_iter((0..4).map(free)), Time::now());
+    let history = || {
+        let mut stage = Stage::new(|it| {
+            it.proof = Params::secure(&Matching::new(it.shape, it.limits, it.ladder.clone()).unwrap().circuit());
+            it.validators.clone_from(&addresses);
+            it.relays = (1..=2).map(|nth| format!("127.0.79.4:{nth}")).collect();
+        });
+        stage.now = began - Duration::from_mins(5);
+        let mut stage = stage.open();
+        let first = stage.blocks.len();
+        stage.now = began + Duration::from_hours(1);
+        (0..60).for_each(|_| _ = stage.block(Vec::new()));
+        let ahead = first..stage.blocks.len();
+        stage.now = began;
+        stage.block(vec![Transaction::SetBack]);
+        (stage, ahead)
+    };
+    let start = |nth| {
+        let (stage, ahead) = history();
+        let settings = Settings::taking_everything(stage.keyring.validator(nth).identity, stage.venue.id);
+        let player = Player { stage, ahead, is_corrupt: nth == 0, followers: BTreeMap::new(), times: None };
+        Shell::start(player, settings.listen(&addresses[nth])).unwrap()
+    };
+    let (stage, folder) = (history().0, tempfile::tempdir().unwrap());
+    let write = |name, text: &str| std::fs::write(folder.path().join(name), text).unwrap();
+    write("genesis.json", &stage.venue.genesis.to_json());
+    write("config.toml", "genesis = 'genesis.json'");
+    write("key", &hex::encode(stage.keyring.price_source().seed()));
+    std::fs::set_permissions(folder.path().join("key"), PermissionsExt::from_mode(0o600)).unwrap();
+    (stage, Vec::from_iter((0..=honest).map(start)), folder)
+}
+
+fn status(folder: &TempDir) -> [String; 2] {
+    let mut status = Command::new(env!("CARGO_BIN_EXE_quillmark"));
+    let output = status.args(["status", "--json", "--genesis", "genesis.json"]).current_dir(folder).output().unwrap();
+    [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap())
+}
+
+#[test]
+fn one_validator_cannot_pass_off_blocks_from_before_a_set_back_as_the_latest() {
+    let (stage, _validators, folder) = replay(20, 2);
+    let [said, complaint] = status(&folder);
+    let status: serde_json::Value = serde_json::from_str(&said).expect(&complaint);
+    assert!(status["height"].as_u64().unwrap() >= stage.ledger.height(), "it shows an old ledger: {said}");
+}
+
+#[test]
+fn nor_if_no_other_is_in_reach() {
+    let (_, _validators, folder) = replay(30, 0);
+    let [said, complaint] = status(&folder);
+    assert!(said.is_empty() && complaint.contains("too few validators"), "it shows an old ledger: {said}{complaint}");
+}
+
+#[tokio::test]
+async fn nor_have_prices_signed_for_a_slot_that_is_long_past() {
+    let (stage, mut validators, folder) = replay(40, 2);
+    let mut prices = tokio::process::Command::new(env!("CARGO_BIN_EXE_quillmark"));
+    let (input, mut feed) = std::io::pipe().unwrap();
+    let _prices = prices.args(["prices", "."]).current_dir(&folder).stdin(input).kill_on_drop(true).spawn().unwrap();
+    writeln!(feed, "{} 10", stage.venue.genesis.symbols[0]).unwrap();
+    let slot = tokio::time::timeout(Duration::from_secs(120), validators[1].report()).await.unwrap().unwrap();
+    let open = stage.ledger.schedule().unwrap().open_slot(stage.ledger.time());
+    assert!(slot >= open, "it signed for slot {slot}, and not {open}");
 }

@@ -7,13 +7,11 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use qm_audit::Auditor;
 use qm_primitives::Time;
-use qm_protocol::{Header, Peer, SetBack, Venue};
+use qm_protocol::{Header, SetBack, Venue};
 use qm_record::Record;
 use tokio::runtime::Handle;
-use tokio::task::JoinSet;
 
-use crate::observer::servers;
-use crate::reader::Reader;
+use crate::reader::{End, Search};
 
 /// What is known of the end of a source.
 #[derive(Clone, Copy)]
@@ -34,30 +32,17 @@ impl Tip {
         last_header(venue, record).map_or(Self::Stalled(u64::MAX), |last| Self::Dated(last.time, last.set_back))
     }
 
-    /// Asks each validator and relay apart, as a corrupt one can play old blocks at the pace of new ones. The furthest
-    /// counts, once more validators than can be corrupt have shown a ledger that moves, or else once all have had their time.
+    /// Asks the relays as well as the validators. It is right if one honest server is in reach.
     pub fn of_venue(venue: &Arc<Venue>, archive: Option<&str>) -> Self {
-        let (mut height, mut date) = (0, None);
-        let mut needed = venue.genesis.validators.len() - venue.quorum() + 1;
-        Handle::current().block_on(async {
-            let mut readings = JoinSet::from_iter(servers(venue).map(|(server, _)| {
-                let reading = Reader::connect_to(venue.clone(), server);
-                async move { (server, reading.await) }
-            }));
-            while needed > 0
-                && let Some(reading) = readings.join_next().await
-            {
-                let Ok((server, Ok(Reader { ledger, is_stalled, .. }))) = reading else { continue };
-                needed -= usize::from(!is_stalled && matches!(server, Peer::Validator(_)));
-                if (ledger.height(), !is_stalled) > (height, false) {
-                    (height, date) =
-                        (ledger.height(), (!is_stalled).then(|| Self::Dated(ledger.time(), ledger.set_back())));
-                }
-            }
+        let End { ledger, is_stalled } = Handle::current().block_on(async {
+            let mut search = Search::of_all_servers(venue);
+            search.finish_with_progress().await;
+            search.furthest
         });
-        if let Some(date) = date {
-            return date;
+        if !is_stalled {
+            return Self::Dated(ledger.time(), ledger.set_back());
         }
+        let height = ledger.height();
         let archived = archive.and_then(|archive| last_header(venue, &Record::open(archive).ok()?));
         Self::Stalled(archived.map_or(height, |last| height.max(last.height)))
     }
@@ -89,7 +74,7 @@ mod tests {
 
     use qm_ledger::testing::{BLOCK_TIME, Stage};
     use qm_net::{Settings, Shell};
-    use qm_protocol::{Action, Core, Event, LedgerMessage, Message, Transaction};
+    use qm_protocol::{Action, Core, Event, LedgerMessage, Message, Peer, Transaction};
 
     use super::*;
 

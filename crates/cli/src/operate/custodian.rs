@@ -213,6 +213,7 @@ impl Session {
         match transfer.direction {
             Direction::Deposit if is_repeat => {
                 tell!("Instruction {number} was given before, and is one deposit: it was credited in slot {slot}.");
+                self.say_if_stalled();
             }
             Direction::Deposit => tell!("Credited in slot {slot}."),
             Direction::Withdrawal => self.clear_payment(number, slot).await?,
@@ -352,10 +353,14 @@ impl Session {
             list += &format!("{in_words}: signed, and not on the ledger yet. {advice}\n");
         }
         output::print(&format!("{list}The next instruction is number {}.\n", ledger.next_instruction()))?;
-        if self.reader.is_stalled {
-            remark!("The ledger is not moving. This is how things stood at block {}.", ledger.height());
-        }
+        self.say_if_stalled();
         self.books.check_whole(ledger)
+    }
+
+    fn say_if_stalled(&self) {
+        if self.reader.is_stalled {
+            remark!("The ledger is not moving. This is how things stood at block {}.", self.reader.ledger.height());
+        }
     }
 
     async fn set_floor(&mut self, traders: u32) -> Result<()> {

@@ -23,7 +23,7 @@ use tracing::{info, warn};
 use super::unsigned::{Moment, Unsigned};
 use crate::folder::{Folder, read_text};
 use crate::gauges::Gauges;
-use crate::reader::{Reader, Tip};
+use crate::reader::{Reader, Search};
 
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// While the ledger is down, newer prices replace older ones here, and do not pile up behind it.
@@ -45,7 +45,8 @@ struct Source {
     key: SigningKey,
     listing: Listing,
     reader: Reader,
-    tip: Tip,
+    /// Until it has been, even the schedule that it has may be an old one.
+    has_been_at_tip: bool,
     unsigned: Unsigned,
     pending: BTreeMap<Digest, (Slot, Vec<Asset>)>,
     /// For each asset, the last slot whose price the ledger took.
@@ -67,14 +68,16 @@ impl Prices {
         let mut source = Source {
             key,
             listing: Listing::of(&venue.genesis),
-            reader: Reader::start(&venue, folder.config()?.via, &meter)?,
-            tip: Tip::new(),
+            reader: Reader::idle_at_genesis(&venue),
+            has_been_at_tip: false,
             unsigned: Unsigned::default(),
             pending: BTreeMap::new(),
             taken: BTreeMap::new(),
             failures: 0,
         };
         let (mut lines, mut has_ended) = (read_lines(self.file)?, false);
+        let via = folder.config()?.via;
+        let mut search = Search::of_validators(source.reader.ledger.clone(), &via);
         let mut looks = tokio::time::interval(LOOK_EVERY);
         while !(has_ended && source.unsigned.is_empty() && source.pending.is_empty()) {
             tokio::select! {
@@ -82,9 +85,16 @@ impl Prices {
                     Some((line, read)) => source.read(&line, read),
                     None => has_ended = true,
                 },
-                ended = source.reader.step() => match ended? {
-                    Some((id, rejection)) => source.note_answer(id, rejection),
-                    None => source.tip.see(&source.reader.ledger),
+                () = search.finish(), if !source.has_been_at_tip => {
+                    source.reader = Reader::after(search.end()?, via.clone(), &meter)?;
+                    source.has_been_at_tip = search.is_borne_out();
+                    if !source.has_been_at_tip {
+                        warn!("nothing is signed yet, as too few validators show a ledger that moves");
+                        search = Search::of_validators(source.reader.ledger.clone(), &via);
+                    }
+                }
+                ended = source.reader.step() => if let Some((id, rejection)) = ended? {
+                    source.note_answer(id, rejection);
                 },
                 _ = looks.tick() => {
                     source.sign().await?;
@@ -119,7 +129,7 @@ impl Source {
             self.failures += 1;
             warn!(assets = dropped, "prices are too old for any slot that can still be signed for");
         }
-        if self.pending.len() >= MAX_PENDING || !self.tip.is_reached {
+        if self.pending.len() >= MAX_PENDING || !self.has_been_at_tip {
             return Ok(());
         }
         let Some(references) = self.unsigned.take_due(schedule, now) else { return Ok(()) };

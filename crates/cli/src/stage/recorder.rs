@@ -51,7 +51,7 @@ pub async fn record(venue: Arc<Venue>, plan: &Plan, part: &Part, meter: &Meter) 
         needs.observe(&ledger, &header);
     }
     let mut blocks = Writer::new(record.clone(), &ledger);
-    let (mut observer, mut last_to_answer) = (start_observer_after(ledger, meter)?, RelayId(0));
+    let (mut observer, mut last_to_answer) = (start_observer_after(ledger, Default::default(), meter)?, RelayId(0));
     loop {
         match observer.report().await? {
             Note::Block(followed) => {

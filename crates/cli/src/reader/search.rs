@@ -1,0 +1,207 @@
+//! Finds the ledger's tip.
+//!
+//! A corrupt server can play old blocks at the pace of new ones, and after a set-back their dates are still ahead. So
+//! each server is read apart, and the furthest counts, once more validators than can be corrupt have shown a ledger that
+//! moves, or else once all have had their time.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::{Error, Result};
+use qm_ledger::Ledger;
+use qm_primitives::Time;
+use qm_protocol::{Peer, Venue};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::pace::Pace;
+use super::{SHOW_EVERY, STALL};
+use crate::folder::Via;
+use crate::observer::{Note, servers, start_observer_of};
+use crate::status_line::StatusLine;
+
+/// A server that is still sending old blocks after this long counts as out of reach.
+const LONGEST_SEARCH: Duration = Duration::from_secs(120);
+
+/// How far a server's blocks go.
+#[derive(Clone)]
+pub struct End {
+    pub ledger: Ledger,
+    /// No more came. Otherwise they were coming at the pace of new ones.
+    pub is_stalled: bool,
+}
+
+/// Dropping it ends its readings.
+pub struct Search {
+    /// Of the readings that have ended.
+    pub furthest: End,
+    readings: JoinSet<(Peer, Result<End>)>,
+    /// The highest block of any reading so far.
+    progress: Arc<AtomicU64>,
+    /// How many validators have had blocks and been read to their end, and how many of those showed a ledger that moves.
+    answered: usize,
+    moving: usize,
+    until: Instant,
+    failure: Option<Error>,
+}
+
+fn is_validator(server: &Peer) -> bool {
+    matches!(server, Peer::Validator(_))
+}
+
+impl Search {
+    /// Asks the validators for what comes after this ledger.
+    pub fn of_validators(from: Ledger, via: &Via) -> Self {
+        Self::new(from).asking(is_validator, via)
+    }
+
+    /// Asks the relays too.
+    pub fn of_all_servers(venue: &Arc<Venue>) -> Self {
+        Self::new(Ledger::new(venue.clone())).asking(|_| true, &Via::new())
+    }
+
+    fn new(ledger: Ledger) -> Self {
+        Self {
+            furthest: End { ledger, is_stalled: true },
+            readings: JoinSet::new(),
+            progress: Arc::default(),
+            answered: 0,
+            moving: 0,
+            until: Instant::now() + LONGEST_SEARCH,
+            failure: None,
+        }
+    }
+
+    fn asking(mut self, is_asked: impl Fn(&Peer) -> bool, via: &Via) -> Self {
+        let from = &self.furthest.ledger;
+        for server in servers(from.venue()).map(|(server, _)| server).filter(is_asked) {
+            let reading = read(server, from.clone(), via.clone(), self.progress.clone());
+            self.readings.spawn(async move { (server, reading.await) });
+        }
+        self
+    }
+
+    /// Among so many validators, one is honest.
+    fn enough(&self) -> usize {
+        let venue = self.furthest.ledger.venue();
+        venue.genesis.validators.len() - venue.quorum() + 1
+    }
+
+    /// Whether the furthest is the tip of a ledger that moves, whichever validators are corrupt.
+    pub fn is_borne_out(&self) -> bool {
+        self.moving >= self.enough() && !self.furthest.is_stalled
+    }
+
+    /// It is safe to cancel.
+    pub async fn finish(&mut self) {
+        while self.moving < self.enough()
+            && let Ok(Some(reading)) = timeout_at(self.until, self.readings.join_next()).await
+        {
+            match reading {
+                Ok((server, Ok(end))) => self.take(server, end),
+                Ok((_, Err(failure))) => self.failure = Some(failure),
+                Err(panic) => self.failure = Some(panic.into()),
+            }
+        }
+        self.readings.abort_all();
+    }
+
+    /// The same, and shows how far it has got.
+    pub async fn finish_with_progress(&mut self) {
+        let mut status = StatusLine::default();
+        while timeout(SHOW_EVERY, self.finish()).await.is_err() {
+            status.show(&format!("reading the ledger: block {}", self.progress.load(Relaxed)));
+        }
+    }
+
+    /// The furthest, unless a reading failed, as by a block that this release applies otherwise.
+    pub fn end(&mut self) -> Result<End> {
+        self.failure.take().map_or_else(|| Ok(self.furthest.clone()), Err)
+    }
+
+    fn take(&mut self, server: Peer, end: End) {
+        if is_validator(&server) && end.ledger.height() > 0 {
+            self.answered += 1;
+            self.moving += usize::from(!end.is_stalled);
+        }
+        if self.answered >= self.enough() {
+            self.until = self.until.min(Instant::now() + STALL);
+        }
+        // A ledger does not move if an honest server has nothing after the same block.
+        let rank = |end: &End| (end.ledger.height(), end.is_stalled);
+        if rank(&end) > rank(&self.furthest) {
+            self.furthest = end;
+        }
+    }
+}
+
+async fn read(server: Peer, mut ledger: Ledger, via: Via, progress: Arc<AtomicU64>) -> Result<End> {
+    let mut observer = start_observer_of(server, ledger.clone(), via)?;
+    let (mut pace, began, started) = (Pace::default(), Time::now(), Instant::now());
+    while let Ok(note) = timeout(STALL, observer.report()).await {
+        let Note::Block(followed) = note? else { continue };
+        ledger = followed.1;
+        progress.fetch_max(ledger.height(), Relaxed);
+        if pace.has_caught_up(ledger.time(), started.elapsed(), began) {
+            return Ok(End { ledger, is_stalled: false });
+        }
+    }
+    Ok(End { ledger, is_stalled: true })
+}
+
+#[cfg(test)]
+mod tests {
+    use qm_ledger::testing::Stage;
+    use qm_protocol::ValidatorId;
+
+    use super::*;
+
+    /// After how many seconds a validator's reading ends, at which block, and whether that has stalled.
+    type Reading = (u64, u64, bool);
+    const DOWN: Reading = (15, 0, true);
+    const STALLED: Reading = (15, 9, true);
+    const MOVING: Reading = (1, 9, false);
+    /// As that of one that sends an old block every 14 s.
+    const ENDLESS: Reading = (1_000_000, 3, true);
+
+    /// Gives the same of the search, and whether it is borne out.
+    async fn search(readings: [Reading; 4]) -> (Reading, bool) {
+        let mut stage = Stage::new(|_| {});
+        let mut ledgers = vec![Ledger::new(stage.venue.clone())];
+        while ledgers.len() < 10 {
+            stage.block(Vec::new());
+            ledgers.push(stage.ledger.clone());
+        }
+        let (mut search, started) = (Search::new(ledgers[0].clone()), Instant::now());
+        for (id, (seconds, height, is_stalled)) in (0..).zip(readings) {
+            let end = End { ledger: ledgers[height as usize].clone(), is_stalled };
+            search.readings.spawn(async move {
+                tokio::time::sleep(Duration::from_secs(seconds)).await;
+                (Peer::Validator(ValidatorId(id)), Ok(end))
+            });
+        }
+        search.finish().await;
+        let End { ledger, is_stalled } = search.end().unwrap();
+        ((started.elapsed().as_secs(), ledger.height(), is_stalled), search.is_borne_out())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn validators_that_are_down_cost_no_time() {
+        assert_eq!(search([DOWN, ENDLESS, MOVING, MOVING]).await, (MOVING, true));
+        assert_eq!(search([DOWN, DOWN, STALLED, STALLED]).await, (STALLED, false));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_server_that_keeps_sending_old_blocks_keeps_nobody_waiting_for_long() {
+        assert_eq!(search([ENDLESS, DOWN, STALLED, STALLED]).await, ((30, 9, true), false));
+        assert_eq!(search([ENDLESS, DOWN, DOWN, STALLED]).await, ((120, 9, true), false));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_validator_neither_hurries_a_search_nor_makes_a_stalled_ledger_move() {
+        assert_eq!(search([(0, 3, false), DOWN, DOWN, (100, 9, false)]).await, ((100, 9, false), true));
+        assert_eq!(search([MOVING, DOWN, DOWN, STALLED]).await, (STALLED, false));
+        assert_eq!(search([MOVING, DOWN, DOWN, DOWN]).await, ((15, 9, false), false));
+    }
+}

@@ -1,0 +1,18 @@
+# V6c: after a set-back, one corrupt validator passed old blocks off as the latest to every command but `audit`
+
+**How it showed.** By reading, and then by the tests below: `status` showed a ledger from before the set-back as a moving one, and `prices` signed for a slot that was long past.
+By reading, `custodian transfers` or a repeated `deposit` could likewise say "credited" of what a later halt had voided.
+
+**Cause.** A command took a tenth of a second of blocks for the tip, if they came at the pace of new ones and were dated no earlier than its clock. It did not ask who had sent them. The blocks from before a set-back are dated ahead.
+[V6b](V6b-an-audit-that-ended-early.md) mended that for the audit alone.
+
+**Fix.** The audit, `prices` and all other commands find the tip in one way (`cli/src/reader/search.rs`). Each validator is read apart, and the furthest counts once two have shown a ledger that moves, as one of those is honest.
+The command then follows all of them from there. If only one shows a ledger that moves, the command fails and says so, and `prices` asks again. An audit takes its word, as before.
+If one validator has nothing after a block, another no longer makes the ledger seem to move by playing its blocks up to that one. A repeated `deposit` now says when the ledger is not moving, as `transfers` does.
+
+**Tests.** `one_validator_cannot_pass_off_blocks_from_before_a_set_back_as_the_latest`, `nor_if_no_other_is_in_reach` and `nor_have_prices_signed_for_a_slot_that_is_long_past`, in `cli/tests/set_back.rs`. Each fails without it.
+On virtual time, `validators_that_are_down_cost_no_time` and `one_validator_neither_hurries_a_search_nor_makes_a_stalled_ledger_move`. No test has the custodian's commands under such a replay. They read the ledger as `status` does.
+
+**Cost.** A command needs two validators in reach, where one did. It reads the state from four in place of two, and calls them again afterwards. `prices` shows no height until its search has ended, which on a stalled ledger takes 15 s.
+
+**What is left.** A corrupt validator that is the only one in reach can show an old ledger as a stalled one, and the command then says that it is not moving. Nobody could tell that from a true stall with three validators down.
