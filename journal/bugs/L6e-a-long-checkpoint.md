@@ -12,7 +12,7 @@ in the middle of each checkpoint. The price source, `status`, the custodian's co
 
 **Cost.** One guest that does not read can hold 256 MB in place of 64. All of them together still hold 512 MB at most, so of many that fetch a long checkpoint at once, the first lose their links.
 
-**What is left.** By reading, a guest that has no block yet repeats its request, and each repeat queues another checkpoint, so four of 80 MB still end its link.
+**What is left.** A guest that asked again was sent another checkpoint, until [L6f](L6f-a-checkpoint-sent-again.md).
 
 Spoilt jobs are bounded in number, at 112, and not in bytes. With the backlog and a triple's stalled runs they can pass the 256 MB of a message. `failed_jobs_make_no_checkpoint_longer_than_a_message` is expected to fail: it makes one of about 350 MB, of which L6b's second fix adds under 64.
 It takes alarms from all seven nodes, so liars must spoil honest nodes' proofs. One bound in bytes for all failed jobs would mend it, at the price of more lies that go free. That was not tried.

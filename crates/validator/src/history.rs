@@ -204,6 +204,10 @@ impl History {
         {
             return;
         }
+        // A guest asks again while it has no block. What it asked for is on its way, and a checkpoint can be long.
+        if matches!(peer, Peer::Guest(_)) && from == 0 && follower.wants_state {
+            return;
+        }
         (follower.next, follower.rewind) = (from.max(1), None);
         // A colleague takes no snapshot on one word alone. If it asks again it has had no second, and needs the blocks.
         let is_new_to_colleague = matches!(peer, Peer::Validator(_)) && self.asked_for.insert(peer, from) != Some(from);

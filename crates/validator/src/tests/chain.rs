@@ -478,6 +478,28 @@ fn a_guest_gets_the_snapshot_in_place_of_kept_blocks_only_if_it_asks() {
 }
 
 #[test]
+fn a_guest_that_keeps_asking_for_the_snapshot_is_sent_it_once_on_each_link() {
+    let mut bench = bench(None);
+    bench.run_until(|bench| !bench.seats[0].disk.list("snapshot").unwrap().is_empty());
+    let assert_sent_once = |bench: &mut Bench, guest| {
+        bench.received.remove(&guest);
+        for _ in 0..4 {
+            bench.send(guest, [0], Message::Ledger(LedgerMessage::Follow(0)));
+            bench.run(SECOND);
+        }
+        let sent = heights(bench, guest);
+        let expected = (sent[0].0..=bench.chain.len() as u64).map(|height| (height, height == sent[0].0));
+        assert!(sent.iter().copied().eq(expected), "{} snapshots", sent.iter().filter(|it| it.1).count());
+    };
+    assert_sent_once(&mut bench, GUEST);
+    // One that lost its link, and the snapshot with it, calls again. So may one that had asked for no more.
+    assert_sent_once(&mut bench, Peer::Guest(2));
+    follow(&mut bench, GUEST, 0, u64::MAX);
+    bench.run(SECOND);
+    assert_sent_once(&mut bench, GUEST);
+}
+
+#[test]
 fn guests_that_ask_for_everything_share_one_rate_and_delay_no_live_block() {
     let mut bench = bench(None);
     bench.run(20 * SECOND);
