@@ -16,7 +16,7 @@ A notice that was signed and never applied can still be applied late, once, unti
 **The fix brought a fault of its own.** If 16 notices were dated by a clock that was ahead, or if the clock was behind now, the node was unheard at each start until it had read them. With a catch-up of 30 s it was fined.
 
 A validator now shows a node that calls one of its own notices (`LedgerMessage::PastNotice`), and the node dates the next one later. It is the middle one of those that are kept, so a few notices of earlier lives may land first.
-The node checks its own signature, so one validator is enough, and none can make it leap to the last date that there is. A node that is [taking its test](O6b-a-slow-start.md) calls as a guest, and is shown the notice when one of its own is refused as too old.
+The node checks its own signature, so one validator is enough, and none can make it leap to the last date that there is. A node that calls as a guest, as one [taking its test](O6b-a-slow-start.md) then did, is shown the notice when one of its own is refused as too old.
 The ledger's rule is unchanged, and so is all that it does against replays. It costs one short message for each link, a round trip more for a guest, and about 1.5 kB of the ledger's state for each operator, as the notices are kept whole.
 
 At first validators only named a date, and the node went by the second latest. That left a node unheard that reached only one of them, and one that was taking its test.

@@ -11,9 +11,12 @@ A restart now takes under 0.01 s of a core before it reads its key, where it too
 
 **Tests.** `a_node_that_restarts_does_not_spend_its_tolerance_on_a_test_that_it_has_passed`, and `a_new_program_can_pass_its_test_before_it_is_started`. The test of changed labels starts every changed program in a folder in which the true one has passed.
 
-**An upgrade that skips `--self-test`** still spent the test out of the tolerance. Now a node posts away notices for as long as it takes its test (`node/src/herald.rs`), unless its port shows that it is running already. It does so as a guest, and reads no block and
-writes no file meanwhile. So a program that fails its test has signed those notices and nothing else, and one that is started again and again is absent and not silent. A guest may find no place, and the test is then spent out of its tolerance as before:
-`nor_though_the_validators_have_no_place_for_a_guest` is expected to fail. To call under its own key was not tried.
+**An upgrade that skips `--self-test`** still spent the test out of the tolerance. Now a node posts away notices for as long as it takes its test (`node/src/herald.rs`), unless its port shows that it is running already. It reads no block and
+writes no file meanwhile. So a program that fails its test has signed those notices and nothing else, and one that is started again and again is absent and not silent.
+
+**At first it called as a guest,** so strangers who held every guest's place could still make it spend the test out of its tolerance. It now calls under the node's own key, and with a pass, and so has a listed peer's places.
+- `nor_though_the_validators_have_no_place_for_a_guest` fails with a guest's key. Its stand-in now lists the node, as a validator does, and it allows five starts like the test before it. `one_that_is_listed_shows_a_pass_though_it_takes_no_calls` shows the pass.
+- It costs this. For the length of the test a validator counts one more linked server, which does not tell it the time. And a second copy of a node, on another machine or port, takes the first one's links from the start of its test, and not from the end.
 
 `nor_does_a_new_program_that_is_started_at_once` now listens as a validator. It used to ask that a first start take no longer than a second, which the first test above forbids.
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use qm_net::{FolderDisk, Settings, Shell};
 use qm_node::{Herald, Node};
-use qm_primitives::{SMALL_CREW, SigningKey, Time};
+use qm_primitives::{SMALL_CREW, Time};
 use qm_protocol::{Admission, Core, Endpoint, Progress, Recipient, Secrets, Venue};
 use qm_relay::Relay;
 use qm_selftest::Extent;
@@ -48,8 +48,10 @@ fn announce(folder: &Folder, config: &Config, venue: &Arc<Venue>) -> Option<Shel
     let identity = folder.secrets().ok()?.identity;
     let listed = venue.genesis.nodes.iter().map(|node| &node.endpoint).find(|it| it.key == identity.public());
     TcpListener::bind(config.listen.as_ref().or(listed.map(|it| &it.address))?).ok()?;
-    let settings = Settings::new(SigningKey::from_seed(&rand::random()), venue, Recipient::Reader);
-    Shell::start(Herald::new(venue.clone(), identity), Settings { via: config.via.clone(), ..settings }).ok()
+    // Under its own key it has the node's places, which no stranger can take.
+    let settings = Settings::new(identity.clone(), venue, Recipient::Reader);
+    let settings = Settings { is_listed: true, via: config.via.clone(), ..settings };
+    Shell::start(Herald::new(venue.clone(), identity), settings).ok()
 }
 
 impl Server {

@@ -60,6 +60,7 @@ pub(crate) struct Links {
     pub budget: Arc<Budget>,
     pub bounds: Bounds,
     identity: SigningKey,
+    has_passes: bool,
     /// For the guests that are connected, and for as many that the core has yet to hear have gone.
     guest_places: Arc<Semaphore>,
     guests_second_lanes: Arc<Semaphore>,
@@ -110,6 +111,7 @@ impl Links {
             key: settings.identity.public(),
             venue: settings.venue,
             is_server: settings.listen.is_some(),
+            has_passes: settings.listen.is_some() || settings.is_listed,
             via: settings.via,
             tls: Tls::new(settings.identity.clone()).map_err(io::Error::other)?,
             identity: settings.identity,
@@ -199,9 +201,9 @@ impl Links {
         self.table.read().known.values().any(is_home)
     }
 
-    /// For calls between this process and the holder of `other`. Only servers are listed, so only they have passes.
+    /// For calls between this process and the holder of `other`. Only one that is listed has passes.
     pub fn pass_key(&self, other: &VerifyingKey, caller: &VerifyingKey) -> Option<PassKey> {
-        self.is_server.then(|| PassKey::new(&self.venue, &self.identity, other, caller))?
+        self.has_passes.then(|| PassKey::new(&self.venue, &self.identity, other, caller))?
     }
 
     /// The listed peer that made this pass, and its stamp.

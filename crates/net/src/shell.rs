@@ -84,6 +84,8 @@ pub struct Settings {
     pub venue: Digest,
     /// The `host:port` at which it takes calls. A client has none.
     pub listen: Option<String>,
+    /// Whether its peers list its key though it takes no calls. Its own then start with a pass, as a server's do.
+    pub is_listed: bool,
     /// For some peers' listed addresses, what to dial instead, such as a proxy. The peer must still prove its key.
     pub via: BTreeMap<String, String>,
     /// Which messages it takes from whom.
@@ -108,6 +110,7 @@ impl Settings {
             identity,
             venue,
             listen: None,
+            is_listed: false,
             via: BTreeMap::new(),
             admission: Admission::EVERYTHING,
             bounds: Bounds::default(),

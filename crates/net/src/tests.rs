@@ -123,6 +123,17 @@ async fn pair() -> ([Party; 2], [Shell<Note>; 2]) {
     ([a, b], shells)
 }
 
+#[tokio::test]
+async fn one_that_is_listed_shows_a_pass_though_it_takes_no_calls() {
+    let (mut a, b) = (Party::new(1), Party::new(2));
+    (a.settings.listen, a.settings.is_listed) = (None, true);
+    let listener = tokio::net::TcpListener::bind(&b.endpoint.address).await.unwrap();
+    let (_shell, mut pass) = (a.start(&[(&b, true)]), [0; crate::pass::PASS_BYTES]);
+    listener.accept().await.unwrap().0.read_exact(&mut pass).await.unwrap();
+    let key = crate::PassKey::new(&VENUE, &b.settings.identity, &a.endpoint.key, &a.endpoint.key).unwrap();
+    assert!(key.check(&pass).is_some());
+}
+
 fn small(number: u8) -> Message {
     Message::Fetch(Digest([number; 32]))
 }

@@ -16,7 +16,7 @@ pub struct Herald {
 }
 
 impl Herald {
-    /// For the node with this key. It calls as a guest, as a validator that hears from a node expects more of it.
+    /// For the node with this key.
     pub fn new(venue: Arc<Venue>, identity: SigningKey) -> Self {
         Self { venue, identity, life: Life::default(), wake_at: None }
     }
