@@ -34,11 +34,23 @@ It costs the state's format again, and up to 7 KB of it and of the mark. A node'
 **A backup of a stopped node got past that.** A life then begins at the same point on both histories, so they had the same breaks. A break now also keeps the sum of its notices' nonces, and each life draws its own:
 `nor_if_it_was_started_from_the_backups_on_both`. It costs the state's format again, and up to 7 KB more.
 
-**What is left.** The mark can be one write behind what the node has signed. A node with an empty disk has none. A long second history with no lull still hides itself if every seat that signed in the lost blocks has signed on it
-in the same life, and no node was restarted in them. That takes two validators that sign for both at once, and a running copy of each node, the judging one among them. Receipts from the lost blocks that are played again late on the
-other history can stand in for those copies. `nor_if_every_node_has_signed_for_both_histories_in_one_life` and `nor_if_a_receipt_from_the_lost_blocks_is_played_again_on_that` are expected to fail.
+**Running copies got past all that.** A long second history with no lull still hid itself if every seat that signed in the lost blocks had signed on it in the same life, or their receipts were played again there.
+To the node that looks just like the true ledger, met with a disk that was copied in the middle of a life, on which it must go on. No checkpoint can tell them apart: a state of bounded size cannot bear out whichever block any node may have stopped at.
 
-**Why no checkpoint can mend that.** To that node it looks just like the true ledger, met with a disk that was copied in the middle of a life, on which it must go on. To tell them apart, a checkpoint would have to bear out whichever block of the past any
-node may have stopped at, with no help from blocks that are pruned. A state of bounded size cannot hold that much.
-A proof from outside it could: the state would commit to all milestones in a hash tree, and validators would keep them all and show a node the path from its mark. That was not built. Validators that have jumped
-would have to fetch all milestones, and a node with an old disk would wait for an operator whenever they could not.
+So the validators now keep eight bytes of each block's hash, beside the ledger's state and long after the block (`validator/src/trail.rs`). A node already showed each of them the certificate in its mark, before asking for blocks.
+One that has another block at that height now answers `OtherHistory`, and serves it nothing on that link. The node halts on two such answers. A corrupt validator can serve it first, so after a jump past its mark it deletes no state, tape or key
+from before until two validators have served it. That doubt is in the mark, and outlasts a restart. It signs meanwhile, or it would be fined whenever it reached only one. On the true ledger no answer is sent, and none is waited for.
+
+`nor_if_every_node_has_signed_for_both_histories_in_one_life` and `nor_if_a_receipt_from_the_lost_blocks_is_played_again_on_that` were expected to fail. They still hand the node the checkpoint, and it now also calls two real validators, which have pruned all that they can.
+`it_deletes_nothing_while_only_one_validator_shows_it_that_and_halts_when_it_reaches_the_others` and `so_it_does_from_an_old_disk_whatever_the_validators_have_kept_and_though_one_objects` are new.
+`it_goes_on_from_a_checkpoint_of_the_true_ledger_however_long_it_was_away` has a second validator now, as one alone no longer makes a node prune.
+
+It costs a message, the mark's format, and at each validator one write of up to 128 KB with each checkpoint, and up to two such reads for each call from a node. The fingerprints take up to a sixteenth of `keep_gb`, beside that: 160 million blocks by default, or three months at twenty a second.
+A node that has signed on a second history while it reached only one validator has that history's mark, which its operator must delete. Its balances are still there.
+
+**What is left.** The mark can be one write behind what the node has signed. A node with an empty disk has none. And such a history still hides itself if two validators serve it before two object.
+Three have executed each of its blocks, so that takes two that lie, or that have since lost their disks or dropped that page. Or else a liar and one that jumped over that block, while the other two are out of reach.
+`nor_if_the_validators_have_since_lost_their_disks_as_well` is expected to fail. A validator is asked only as a link begins, so one that was linked since before the histories parted is not asked again. The proofs of the true history still expire, and only archives keep them.
+
+**Why that stays.** With no validator that knows, all that the node can read or hear is again what it would with an old disk on the true ledger. A hash tree in the state, with a path from the mark, would make a validator's word a proof, and was not built:
+whoever lacks the path or lies would give none. The node could then only wait for its operator, also on the true ledger, and it must rejoin by itself.

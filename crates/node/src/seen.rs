@@ -4,15 +4,20 @@
 //! for slots and jobs that are over, and would prune the true balances. So it keeps a mark on its disk. It does nothing
 //! on a ledger that is behind the mark, and halts on one that differs from it.
 //!
+//! After a jump past the mark, the state alone may not show a difference. The validators can: each is shown the mark's
+//! block before it is asked for any, and one that has another in its place objects. The node halts once an honest one
+//! must have. It deletes nothing from before the jump until an honest one must have served it instead.
+//!
 //! An old, empty or damaged disk has an earlier mark or none. That costs only this protection.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_ledger::{Follower, Ledger, Lineage};
 use qm_market::Slot;
 use qm_primitives::{Digest, NodeId, encode};
-use qm_protocol::{Action, Certificate, Disk, Urgency};
+use qm_protocol::{Action, Certificate, Disk, Epoch, LedgerMessage, Message, Peer, Urgency, Venue};
 
 use crate::chore::Later;
 use crate::context::Context;
@@ -32,12 +37,24 @@ struct Mark {
     certificate: Option<Certificate>,
     /// The seat that it has signed for with this disk.
     seat: Option<NodeId>,
+    epochs_in_use: Vec<Epoch>,
+    doubt: Option<Doubt>,
+}
+
+/// What it has jumped from, while too few validators have borne that out.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Doubt {
+    certificate: Certificate,
+    epochs_in_use: Vec<Epoch>,
 }
 
 #[derive(Default)]
 pub(crate) struct Seen {
     mark: Mark,
     has_forked: bool,
+    /// The validators that have sent it blocks from beyond its doubt, and those that say that they have another history.
+    serving: BTreeSet<Peer>,
+    objecting: BTreeSet<Peer>,
     /// Which of the files has the later mark.
     file: usize,
     /// How far that one had come.
@@ -61,6 +78,10 @@ impl Mark {
     }
 }
 
+fn has_honest(validators: &BTreeSet<Peer>, venue: &Venue) -> bool {
+    validators.len() > venue.genesis.validators.len() - venue.quorum()
+}
+
 impl Seen {
     pub fn open(disk: &dyn Disk) -> io::Result<Self> {
         let (first, second) = (Mark::read(disk, FILES[0])?, Mark::read(disk, FILES[1])?);
@@ -77,7 +98,52 @@ impl Seen {
         !self.has_forked && ledger.height() >= self.mark.height
     }
 
-    /// Looks at the ledger after each block, and after each jump.
+    /// While it is in doubt about a jump: the epochs whose keys it needed before that.
+    pub fn doubted_epochs(&self) -> Option<&[Epoch]> {
+        self.mark.doubt.as_ref().map(|doubt| &doubt.epochs_in_use[..])
+    }
+
+    /// Tells a validator that it has just called whatever the follower does not.
+    pub fn on_link(&self, follower: &Follower, validator: Peer, out: &mut Vec<Action<Note>>) {
+        let message = match (follower.seen(), &self.mark.doubt) {
+            (None, _) => LedgerMessage::SeenNothing,
+            (Some(seen), Some(doubt)) if *seen != doubt.certificate => LedgerMessage::Seen(doubt.certificate.clone()),
+            _ => return,
+        };
+        out.push(Action::Send(vec![validator], Message::Ledger(message)));
+    }
+
+    /// Notes that a validator has sent the block or the checkpoint at this height.
+    pub fn on_served(&mut self, venue: &Venue, validator: Peer, height: u64) {
+        if self.mark.doubt.as_ref().is_some_and(|doubt| height > doubt.certificate.header.height)
+            && matches!(validator, Peer::Validator(_))
+            && !self.objecting.contains(&validator)
+        {
+            self.serving.insert(validator);
+            self.mark.doubt.take_if(|_| has_honest(&self.serving, venue));
+        }
+    }
+
+    pub fn on_objection(&mut self, venue: &Venue, validator: Peer, out: &mut Vec<Action<Note>>) {
+        self.serving.remove(&validator);
+        self.objecting.insert(validator);
+        if has_honest(&self.objecting, venue) {
+            self.refuse(out);
+        }
+    }
+
+    /// Looks at the ledger after a jump.
+    pub fn observe_jump(&mut self, follower: &Follower, out: &mut Vec<Action<Note>>) {
+        if let Mark { doubt: doubt @ None, certificate: Some(certificate), height, epochs_in_use, .. } = &mut self.mark
+            && follower.ledger().height() > *height
+        {
+            *doubt = Some(Doubt { certificate: certificate.clone(), epochs_in_use: epochs_in_use.clone() });
+            self.serving.clear();
+        }
+        self.observe(follower, out);
+    }
+
+    /// Looks at the ledger after each block.
     pub fn observe(&mut self, follower: &Follower, out: &mut Vec<Action<Note>>) {
         let ledger = follower.ledger();
         if !self.admits(ledger) {
@@ -104,6 +170,8 @@ impl Seen {
             last_result: ledger.hidden_state().slot,
             certificate: follower.seen().cloned(),
             seat: self.mark.seat,
+            epochs_in_use: ledger.epochs_in_use().map(|record| record.epoch).collect(),
+            doubt: self.mark.doubt.take(),
         };
     }
 
@@ -117,8 +185,8 @@ impl Seen {
         if !std::mem::replace(&mut self.has_forked, true) {
             out.push(Action::Halt(format!(
                 "the validators show another history than the one that this node has followed up to block {}. It has \
-                 signed and deleted nothing. See that every validator has its own, latest data",
-                self.mark.height
+                 deleted nothing. See that every validator has its own, latest data",
+                self.mark.doubt.as_ref().map_or(self.mark.height, |doubt| doubt.certificate.header.height)
             )));
         }
     }

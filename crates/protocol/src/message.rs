@@ -107,6 +107,8 @@ pub enum LedgerMessage {
     PastNotice(Box<Signed<crate::Notice>>),
     /// From a node that has no certificate, in place of [`LedgerMessage::Seen`].
     SeenNothing,
+    /// From a validator to a node, in answer to [`LedgerMessage::Seen`]: it has another block at that height.
+    OtherHistory,
 }
 
 impl LedgerMessage {

@@ -17,6 +17,7 @@ use qm_protocol::{Action, Bulletin, Core, Disk, Event, FinalBlock, Peer, Snapsho
 
 use crate::history::SNAPSHOT_SAVES_BLOCKS;
 use crate::ordering::UNSTORED_BLOCKS;
+use crate::trail::{self, Pages};
 use crate::{Config, Note};
 
 const BLOCKS: &str = "blocks-";
@@ -31,7 +32,7 @@ pub struct ArchiveNote(pub(crate) Errand);
 #[derive(Debug)]
 pub(crate) enum Errand {
     WriteBlocks(Vec<FinalBlock>),
-    WriteSnapshot(Arc<Snapshot>),
+    WriteSnapshot(Arc<Snapshot>, Pages),
     /// All that it takes to get back to this height is on disk.
     Written(u64),
     Read(Peer, u64),
@@ -193,7 +194,8 @@ impl Archive {
                 self.blocks.insert(height, file);
                 Some(Errand::Written(last))
             }
-            Errand::WriteSnapshot(snapshot) => {
+            Errand::WriteSnapshot(snapshot, pages) => {
+                trail::write(&*self.disk, &pages, self.config.keep_bytes)?;
                 let height = snapshot.certificate.header.height;
                 let file = self.write(SNAPSHOT, height, &encode(&*snapshot), 0)?;
                 self.snapshots.insert(height, file);

@@ -21,6 +21,7 @@ use qm_protocol::{Abridged, Action, Bulletin, FinalBlock, LedgerMessage, Message
 
 use crate::archive::{Errand, is_result};
 use crate::pool::account;
+use crate::trail::Trail;
 use crate::{Note, Out, Reply};
 
 pub(crate) const ARCHIVE: WorkerId = WorkerId(0);
@@ -50,6 +51,7 @@ pub(crate) struct History {
     recent: VecDeque<(FinalBlock, usize)>,
     recent_bytes: usize,
     snapshot: Option<Arc<Snapshot>>,
+    pub trail: Trail,
     unwritten: Vec<FinalBlock>,
     unwritten_bytes: usize,
     write_at: Option<Time>,
@@ -97,12 +99,13 @@ fn weight(block: &FinalBlock) -> usize {
 
 impl History {
     /// All up to `height` is on disk.
-    pub fn new(height: u64, snapshot: Option<Arc<Snapshot>>) -> Self {
+    pub fn new(height: u64, snapshot: Option<Arc<Snapshot>>, trail: Trail) -> Self {
         Self {
             height,
             recent: VecDeque::new(),
             recent_bytes: 0,
             snapshot,
+            trail,
             unwritten: Vec::new(),
             unwritten_bytes: 0,
             write_at: None,
@@ -126,6 +129,7 @@ impl History {
     /// Adds the next block.
     pub fn push(&mut self, now: Time, block: FinalBlock, out: &mut Out) {
         self.height += 1;
+        self.trail.extend(&block.certificate.header);
         for bulletin in &block.certificate.header.bulletins {
             if let Bulletin::Sealed { receipts, .. } = *bulletin {
                 self.note_seal(receipts);
@@ -192,11 +196,15 @@ impl History {
             (self.height, self.recent, self.recent_bytes) = (height, VecDeque::new(), 0);
             self.last_seal.0 = height + 1;
         }
-        self.write(Errand::WriteSnapshot(snapshot.clone()), out);
+        let pages = self.trail.take_unwritten();
+        self.write(Errand::WriteSnapshot(snapshot.clone(), pages), out);
         self.snapshot = Some(snapshot);
     }
 
     pub fn follow(&mut self, now: Time, peer: Peer, from: u64) {
+        if self.trail.has_parted(peer) {
+            return;
+        }
         let follower = self.followers.entry(peer).or_default();
         if matches!(peer, Peer::Node(_) | Peer::Relay(_))
             && follower.is_on_its_way(from)
@@ -269,6 +277,11 @@ impl History {
 
     /// Does whatever is due.
     pub fn advance(&mut self, now: Time, out: &mut Out) {
+        for peer in self.trail.compare(self.height) {
+            tracing::warn!(%peer, "a node says that it has seen another history, and is given nothing of this one");
+            self.forget(peer);
+            out.push(Action::Send(vec![peer], Message::Ledger(LedgerMessage::OtherHistory)));
+        }
         if self.write_at.is_some_and(|at| at <= now) {
             self.write_blocks(out);
         }

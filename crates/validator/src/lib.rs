@@ -7,7 +7,7 @@
 //! 1. `intake` checks what peers send. It waits in `pool`, `sealing` or `tally`, and `conflicts` sees it pass.
 //! 2. `leading` makes a block of it, or vets another leader's.
 //! 3. Once the block is final, `chain` executes it, and `attest` gathers the signatures on its header.
-//! 4. `history` sends it to followers, and `archive` puts it on disk.
+//! 4. `history` sends it to followers, and `archive` puts it on disk. `trail` keeps its fingerprint for far longer.
 //!
 //! Beside these, `judging` checks the evidence that is too slow for a block.
 //!
@@ -30,6 +30,7 @@ mod sealing;
 mod tally;
 #[cfg(test)]
 mod tests;
+mod trail;
 mod validator;
 
 pub use archive::ArchiveNote;

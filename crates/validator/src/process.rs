@@ -134,7 +134,7 @@ pub fn read_ledger(venue: &Arc<Venue>, folder: &Path) -> io::Result<Ledger> {
 /// damaged folder the ledger can end before that.
 pub fn read_copy(venue: &Arc<Venue>, folder: &Path) -> io::Result<(Ledger, Option<u64>)> {
     let certified = Archive::open(Arc::new(FolderDisk::inspect(&folder.join(LEDGER))?), Config::default())?;
-    let (mut ledger, _) = reload(venue, &certified)?;
+    let (mut ledger, _) = reload(venue, &certified, |_| {})?;
     let last = consensus::final_blocks_after::<Block>(venue, &folder.join(CONSENSUS), PARTITION, ledger.height())?;
     for block in last.iter().flat_map(|kept| &kept.blocks) {
         ledger.apply(block);

@@ -83,8 +83,9 @@ impl Keys {
     }
 
     /// An epoch never comes back into use, so this is safe even on a ledger that is behind.
-    pub fn erase_unused(&mut self, cx: &mut Context) {
-        let in_use = BTreeSet::from_iter(cx.ledger.epochs_in_use().map(|record| record.epoch));
+    pub fn erase_unused(&mut self, cx: &mut Context, spared: &[Epoch]) {
+        let in_use =
+            BTreeSet::from_iter(cx.ledger.epochs_in_use().map(|record| record.epoch).chain(spared.iter().copied()));
         if in_use != self.in_use {
             self.epochs.retain(|epoch, _| in_use.contains(epoch));
             self.in_use.clone_from(&in_use);

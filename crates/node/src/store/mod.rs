@@ -27,6 +27,8 @@ use crate::context::Context;
 pub(crate) struct Store {
     in_memory: BTreeMap<Digest, (Label, Goods)>,
     on_disk: BTreeMap<Digest, Label>,
+    /// Those of them that must not be pruned yet.
+    held: Option<BTreeSet<Digest>>,
     /// They are on disk too.
     proofs: KeptProofs,
     /// A proof's new label, and whether there was a good file to copy to it.
@@ -175,6 +177,11 @@ impl Store {
         });
     }
 
+    /// For as long as this is asked, the files that were on disk when it first was are not pruned, but for proofs.
+    pub fn hold_files(&mut self, holds: bool) {
+        self.held = holds.then(|| self.held.take().unwrap_or_else(|| self.on_disk.keys().copied().collect()));
+    }
+
     /// Ends a pass. Memory keeps what was asked for, and the states and words that are `live`. The disk keeps all
     /// that is `live`, the states that the venue may yet go back to, and the proofs of `proof_slots` slots.
     pub fn sweep(&mut self, cx: &mut Context, proof_slots: u64, live: impl Fn(&Label) -> bool) {
@@ -190,7 +197,9 @@ impl Store {
         let spare = Vec::from_iter(self.in_memory.extract_if(.., is_spare));
         let is_kept =
             |label: &Label| live(label) || (label.kind == Kind::State && cx.ledger.keeps_state(JobId(label.number)));
-        let dead = self.on_disk.extract_if(.., |digest, label| !wanted.contains(digest) && !is_kept(label));
+        let is_held =
+            |digest: &Digest| wanted.contains(digest) || self.held.as_ref().is_some_and(|it| it.contains(digest));
+        let dead = self.on_disk.extract_if(.., |digest, label| !is_held(digest) && !is_kept(label));
         let dead = Vec::from_iter(dead.map(|(_, label)| label).chain(self.proofs.expire(proof_slots, &live)));
         if !spare.is_empty() || !dead.is_empty() {
             let disk = cx.own.disk.clone();

@@ -3,9 +3,10 @@
 use qm_ledger::testing::Stage;
 use qm_node::STATE_PREFIX;
 use qm_primitives::{Digest, NodeSet};
-use qm_protocol::{Disk, FinalBlock, LedgerMessage, MemoryDisk, Message, Transaction};
+use qm_protocol::{Disk, Event, FinalBlock, LedgerMessage, MemoryDisk, Message, Peer, Transaction, ValidatorId};
 
 use crate::bench::{Bench, VALIDATOR, seat};
+use crate::validators::{call, new_disk, pruned_disk};
 
 /// The venue as of the validators' backups.
 fn backed_up() -> Stage {
@@ -32,14 +33,31 @@ fn fork(up: NodeSet, slots: u64) -> Stage {
 }
 
 #[track_caller]
-fn takes_no_part(mut bench: Bench, other: Stage, jumps: bool) {
+fn takes_no_part(bench: Bench, other: Stage, jumps: bool) {
+    takes_no_part_after(bench, other, |bench| {
+        if jumps {
+            bench.jump();
+        }
+    });
+}
+
+/// One validator gives it the checkpoint whatever it has shown. Two real ones have this disk.
+#[track_caller]
+fn takes_no_part_beside(bench: Bench, other: Stage, disk: fn(&Stage) -> MemoryDisk) {
+    takes_no_part_after(bench, other, |bench| {
+        let disk = disk(&bench.stage);
+        bench.jump();
+        (1..3).for_each(|validator| call(bench, validator, &disk));
+    });
+}
+
+#[track_caller]
+fn takes_no_part_after(mut bench: Bench, other: Stage, start: impl FnOnce(&mut Bench)) {
     let files = |bench: &Bench| bench.disk.list("").unwrap();
     let (before, receipts) = (files(&bench), bench.all_receipts().len());
     bench.stage = other;
     bench.restart();
-    if jumps {
-        bench.jump();
-    }
+    start(&mut bench);
     bench.run(4000);
     assert_eq!((files(&bench), bench.all_receipts().len()), (before, receipts), "it has taken part");
     assert!(bench.halted.is_some_and(|why| why.contains("another history")));
@@ -52,7 +70,7 @@ fn a_node_that_has_restarted_shows_validators_with_old_disks_a_block_that_they_l
     bench.restart();
     bench.wake();
     bench.sent.clear();
-    bench.give(qm_protocol::Event::Connected { peer: VALIDATOR, key: bench.stage.venue.genesis.validators[0].key });
+    bench.give(Event::Connected { peer: VALIDATOR, key: bench.stage.venue.genesis.validators[0].key });
     let shown = bench.sent.iter().find_map(|(_, message)| match message {
         Message::Ledger(LedgerMessage::Seen(certificate)) => Some(certificate.header.height),
         _ => None,
@@ -149,18 +167,43 @@ fn nor_if_its_own_seat_has_traded_on_that_however_often_it_was_restarted() {
     }
 }
 
-/// A known issue. No node was restarted: a copy of each running machine has gone on signing, for the other history.
+/// No node was restarted: a copy of each running machine has gone on signing, for the other history.
 #[test]
-#[should_panic(expected = "it has taken part")]
 fn nor_if_every_node_has_signed_for_both_histories_in_one_life() {
     let (bench, mut other) = running_through_the_backups();
     other.slots(700);
-    takes_no_part(bench, other, true);
+    takes_no_part_beside(bench, other, pruned_disk);
 }
 
-/// A known issue. Its seat signs there only in a new life, but seems to have signed for longer before that.
+/// A known issue. Nobody that it can ask knows any longer which block that history has in place of its own.
 #[test]
 #[should_panic(expected = "it has taken part")]
+fn nor_if_the_validators_have_since_lost_their_disks_as_well() {
+    let (bench, mut other) = running_through_the_backups();
+    other.slots(700);
+    takes_no_part_beside(bench, other, new_disk);
+}
+
+#[test]
+fn it_deletes_nothing_while_only_one_validator_shows_it_that_and_halts_when_it_reaches_the_others() {
+    let (mut bench, mut other) = running_through_the_backups();
+    other.slots(700);
+    let before = bench.disk.list("").unwrap();
+    bench.stage = other;
+    for _ in 0..2 {
+        bench.restart();
+        bench.jump();
+        bench.run(4000);
+    }
+    let disk = pruned_disk(&bench.stage);
+    (1..3).for_each(|validator| call(&mut bench, validator, &disk));
+    let after = bench.disk.list("").unwrap();
+    assert!(before.iter().all(|name| after.contains(name)), "of {before:?} it has only {after:?}");
+    assert!(bench.halted.is_some_and(|why| why.contains("another history")));
+}
+
+/// Its seat signs there only in a new life, but seems to have signed for longer before that.
+#[test]
 fn nor_if_a_receipt_from_the_lost_blocks_is_played_again_on_that() {
     let (bench, mut other) = running_through_the_backups();
     let lost = bench.all_receipts().into_iter().find(|receipt| receipt.slot >= other.ledger.next_seal()).unwrap();
@@ -170,7 +213,7 @@ fn nor_if_a_receipt_from_the_lost_blocks_is_played_again_on_that() {
     other.block(vec![Transaction::LateReceipt(lost), other.away(seat(), other.now.0)]);
     other.up = NodeSet::ALL;
     other.slots(700);
-    takes_no_part(bench, other, true);
+    takes_no_part_beside(bench, other, pruned_disk);
 }
 
 #[test]
@@ -190,8 +233,30 @@ fn it_goes_on_from_a_checkpoint_of_the_true_ledger_however_long_it_was_away() {
         let receipts = bench.all_receipts().len();
         bench.restart();
         bench.jump();
+        let disk = pruned_disk(&bench.stage);
+        call(&mut bench, 1, &disk);
         bench.run(5000);
         assert!(bench.halted.is_none() && bench.all_receipts().len() > receipts);
         assert_eq!(bench.disk.list(STATE_PREFIX).unwrap(), [""; 0]);
+    }
+}
+
+/// Its seat has signed on since this disk was copied, which is just how those other histories look.
+#[test]
+fn so_it_does_from_an_old_disk_whatever_the_validators_have_kept_and_though_one_objects() {
+    for disk in [None, Some(pruned_disk as fn(&Stage) -> MemoryDisk), Some(new_disk)] {
+        let mut bench = stopped();
+        bench.stage.slots(300);
+        let receipts = bench.all_receipts().len();
+        bench.restart();
+        let objection = Message::Ledger(LedgerMessage::OtherHistory);
+        (0..2).for_each(|_| bench.give(Event::Message(Peer::Validator(ValidatorId(3)), objection.clone())));
+        bench.jump();
+        if let Some(disk) = disk.map(|disk| disk(&bench.stage)) {
+            call(&mut bench, 1, &disk);
+        }
+        bench.run(5000);
+        assert!(bench.halted.is_none() && bench.all_receipts().len() > receipts);
+        assert_eq!(bench.disk.list(STATE_PREFIX).unwrap().is_empty(), disk.is_some());
     }
 }
