@@ -12,7 +12,12 @@ in the middle of each checkpoint. The price source, `status`, the custodian's co
 
 **Cost.** One guest that does not read can hold 256 MB in place of 64. All of them together still hold 512 MB at most, so of many that fetch a long checkpoint at once, the first lose their links.
 
-**What is left.** A guest that asked again was sent another checkpoint, until [L6f](L6f-a-checkpoint-sent-again.md).
+**A checkpoint longer than a message.** Spoilt jobs were bounded in number, at 112, and not in bytes. With the backlog and a triple's stalled runs they could pass the 256 MB of a message, and whoever needed a checkpoint could not catch up.
+Once those that await an inquiry take 128 MB, no other stalled run waits for one, and a spoilt job only on the word of a node that has none waiting. So false alarms cannot silence an honest node.
+That alone failed, at 258 MB: jobs that await nothing are kept for a tolerance, in case of a late report, and took the rest. So while all failed jobs take 128 MB, a checkpoint now forgets the oldest of those, unless they ended within a slot.
+`failed_jobs_make_no_checkpoint_longer_than_a_message` was expected to fail, and its checkpoint has 184 MB in place of about 350. `a_node_with_no_alarm_waiting_is_heard_though_the_others_have_used_up_the_bytes` is new.
 
-Spoilt jobs are bounded in number, at 112, and not in bytes. With the backlog and a triple's stalled runs they can pass the 256 MB of a message. `failed_jobs_make_no_checkpoint_longer_than_a_message` is expected to fail: it makes one of about 350 MB, of which L6b's second fix adds under 64.
-It takes alarms from all seven nodes, so liars must spoil honest nodes' proofs. One bound in bytes for all failed jobs would mend it, at the price of more lies that go free. That was not tried.
+Nothing changes under 128 MB, which is about a hundred jobs at full size, and more than a triple's stalled runs and two liars' false alarms take. Beyond it, a lie goes free if each node that saw it has another alarm waiting,
+if it is in a triple's run that only stalled, or if it is first reported over a slot after its job has ended. The bound is fixed, so it leaves too little room for the backlog of a venue that is several times as large.
+
+A guest that asked again was sent another checkpoint, until [L6f](L6f-a-checkpoint-sent-again.md).

@@ -336,6 +336,8 @@ impl Ledger {
 
     fn take_checkpoint(&mut self) -> Vec<u8> {
         self.state.checkpoint = (self.state.height, self.next_seal());
+        let (cx, safety, ..) = self.parts();
+        safety.shed_failures(cx);
         let oldest = self.epochs_in_use().next().map(|record| record.epoch);
         let committees = self.state.registry.epochs().iter().filter(|record| Some(record.epoch) >= oldest);
         self.bulletins.extend(committees.filter_map(|record| record.committee.clone()).map(Bulletin::Committee));

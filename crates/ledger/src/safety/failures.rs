@@ -34,6 +34,9 @@ const MAX_ABANDONED: usize = 8;
 const SPARE_PLACES: usize = 8;
 /// Each holds its slot's packets, and a snapshot must fit in a message. This is a hundred at 40,000 traders.
 const ABANDONED_BYTES: usize = 64 << 20;
+/// The same for all failed jobs. It holds the abandoned runs and two liars' false alarms at full size. Once those that await
+/// an inquiry fill it, a node may have only one waiting on its word.
+const FAILED_BYTES: usize = 128 << 20;
 /// How often an abandoned run is played again, and for how many tolerances it waits for that, beside one for each job
 /// that waits with it. Most hold no lie.
 const ABANDONED_TRIES: u8 = 2;
@@ -92,6 +95,10 @@ impl FailedJob {
     /// Whether it would be news that `node` found it spoilt. A liar must not gain by being the first to say so.
     pub fn lacks_report_of(&self, node: NodeId) -> bool {
         !self.is_spoilt() || self.can_be_searched() && !self.spoilt_for.contains(node)
+    }
+
+    fn bytes(&self) -> usize {
+        borsh::object_length(self).unwrap_or_default()
     }
 
     /// Seven makers of a sheet have five witnesses among themselves.
@@ -187,15 +194,21 @@ impl Safety {
         let runs =
             || self.failed_jobs().filter(|it| it.abandoned && it.inquiries_left > 0 && it.work.attempt.is_some());
         runs().count() < cx.terms().stock_slots as usize + SPARE_PLACES
-            && runs().map(|it| borsh::object_length(it).unwrap_or_default()).sum::<usize>() < ABANDONED_BYTES
+            && runs().map(FailedJob::bytes).sum::<usize>() < ABANDONED_BYTES
+            && self.has_bytes_to_spare()
+    }
+
+    fn has_bytes_to_spare(&self) -> bool {
+        self.failed_jobs().filter(|it| it.inquiries_left > 0).map(FailedJob::bytes).sum::<usize>() < FAILED_BYTES
     }
 
     fn mark_spoilt(&mut self, id: JobId, by: NodeSet) {
         let is_sheet = self.failed_job(id).is_some_and(FailedJob::is_sheet);
         let is_alike = |it: &&FailedJob| if is_sheet { it.is_sheet() } else { !it.awaits_salvage() && !it.abandoned };
         let searches = || self.failed_jobs().filter(|it| it.inquiries_left > 0).filter(is_alike);
-        let has_room =
-            by.iter().any(|node| searches().filter(|it| it.spoilt_for.contains(node)).count() < MAX_INQUIRIES);
+        let is_kept = self.failed_job(id).is_some_and(|failed| failed.inquiries_left > 0);
+        let most = if is_sheet || is_kept || self.has_bytes_to_spare() { MAX_INQUIRIES } else { 1 };
+        let has_room = by.iter().any(|node| searches().filter(|it| it.spoilt_for.contains(node)).count() < most);
         let Some(failed) = self.failed.get_mut(&id).filter(|failed| !failed.spoilt_for.covers(by)) else { return };
         failed.spoilt_for = failed.spoilt_for | by;
         if has_room && is_sheet && failed.is_unsearched() {
@@ -207,6 +220,17 @@ impl Safety {
         if let Some(run) = failed.work.attempt.as_ref().map(|attempt| attempt.job) {
             self.mark_spoilt(run, by);
         }
+    }
+
+    /// Before a checkpoint: forgets the oldest that await nothing but late reports, while all together are too long.
+    pub fn shed_failures(&mut self, cx: Context) {
+        let mut bytes: usize = self.failed_jobs().map(FailedJob::bytes).sum();
+        self.failed.retain(|_, failed| {
+            let is_spare = failed.inquiries_left == 0 && failed.work.attempt.is_some();
+            let is_shed = is_spare && bytes >= FAILED_BYTES && cx.since(failed.ended) >= cx.span(1);
+            bytes -= if is_shed { failed.bytes() } else { 0 };
+            !is_shed
+        });
     }
 
     pub fn prune_failures(&mut self, cx: Context) {

@@ -210,37 +210,6 @@ fn four_nodes_trade_again_after_the_proofs_of_all_their_triples_have_failed() {
     assert_trades_again(stage, |stage| stage.slots(45));
 }
 
-/// L6e, what is left. A triple's runs stall, proofs fall behind, and each node reports sixteen of those spoilt. The stage's
-/// makers send nothing, so it takes 70,000 traders to fill a table as 40,000 and 120 makers do.
-#[test]
-#[should_panic(expected = "nobody could be sent this checkpoint")]
-fn failed_jobs_make_no_checkpoint_longer_than_a_message() {
-    let mut stage = Stage::new(|it| {
-        it.shape = qm_matching::Shape::for_peak(70_000, 3, 2, 2).unwrap();
-        (it.terms.opening_stock_slots, it.terms.stock_slots) = (120, 120);
-    })
-    .open();
-    stage.senders = 70_000;
-    proposals::stall_runs(&mut stage, 64);
-    stage.up = NodeSet::ALL;
-    stage.hold = |job| matches!(job.task, Task::Prove(_) | Task::Inquire(_));
-    let mut alarms = [0; 7];
-    for _ in 0..150 {
-        stage.snapshots.clear();
-        let job = next_job(&mut stage, is_proof).job;
-        stage.propose(qm_ledger::Proposal::End(job.id)).unwrap();
-        let reporter = job.crew.members.iter().min_by_key(|node| alarms[node.index()]).unwrap();
-        alarms[reporter.index()] += 1;
-        stage.block(vec![stage.says(FIRST, reporter, Says::Failed(job.id, Failure::Spoilt(job.crew.members)))]);
-    }
-    stage.snapshots.clear();
-    while stage.snapshots.is_empty() {
-        stage.step();
-    }
-    let bytes = stage.snapshots[0].state.len();
-    assert!(bytes < qm_protocol::LONGEST_MESSAGE_BYTES, "nobody could be sent this checkpoint: {} MB", bytes >> 20);
-}
-
 /// O4. A sheet that has no opening to spare for another join is not made again, and hides all those after it.
 #[test]
 #[should_panic(expected = "slots of stock for any three")]

@@ -419,6 +419,63 @@ fn runs_of_triples_that_only_stalled_are_played_again_twice_at_most_and_wait_for
     assert_eq!(stage.ledger.failed_jobs().count(), 0);
 }
 
+/// A triple's runs stall, proofs fall behind, and each node reports sixteen of those spoilt. The stage's
+/// makers send nothing, so it takes 70,000 traders to fill a table as 40,000 and 120 makers do.
+#[test]
+fn failed_jobs_make_no_checkpoint_longer_than_a_message() {
+    let mut stage = Stage::new(|it| {
+        it.shape = qm_matching::Shape::for_peak(70_000, 3, 2, 2).unwrap();
+        (it.terms.opening_stock_slots, it.terms.stock_slots) = (120, 120);
+    })
+    .open();
+    stage.senders = 70_000;
+    stall_runs(&mut stage, 64);
+    stage.up = NodeSet::ALL;
+    stage.hold = |job| matches!(job.task, Task::Prove(_) | Task::Inquire(_));
+    let mut alarms = [0; 7];
+    for _ in 0..150 {
+        stage.snapshots.clear();
+        let job = next_job(&mut stage, is_proof).job;
+        stage.propose(End(job.id)).unwrap();
+        let reporter = job.crew.members.iter().min_by_key(|node| alarms[node.index()]).unwrap();
+        alarms[reporter.index()] += 1;
+        stage.block(vec![stage.says(FIRST, reporter, Says::Failed(job.id, Failure::Spoilt(job.crew.members)))]);
+    }
+    stage.snapshots.clear();
+    while stage.snapshots.is_empty() {
+        stage.step();
+    }
+    let bytes = stage.snapshots[0].state.len();
+    assert!(bytes < qm_protocol::LONGEST_MESSAGE_BYTES, "nobody could be sent this checkpoint: {} MB", bytes >> 20);
+
+    let awaiting = Vec::from_iter(stage.ledger.failed_jobs().filter(|it| it.inquiries_left > 0));
+    assert!(awaiting.iter().map(|it| borsh::object_length(it).unwrap()).sum::<usize>() >= 128 << 20);
+}
+
+#[test]
+fn a_node_with_no_alarm_waiting_is_heard_though_the_others_have_used_up_the_bytes() {
+    let mut stage = Stage::new(|it| it.shape = qm_matching::Shape::for_peak(160_000, 3, 2, 2).unwrap()).open();
+    stage.senders = 160_000;
+    stage.hold = |job| matches!(job.task, Task::Prove(_) | Task::Inquire(_));
+    let (quiet, mut alarms, mut answers) = (node(0), [0; 7], Vec::new());
+    for _ in 0..200 {
+        stage.snapshots.clear();
+        let job = next_job(&mut stage, is_proof).job;
+        stage.propose(End(job.id)).unwrap();
+        let awaiting = stage.ledger.failed_jobs().filter(|it| it.inquiries_left > 0);
+        let is_full = awaiting.map(|it| borsh::object_length(it).unwrap()).sum::<usize>() >= 128 << 20;
+        let speakers = if is_full { job.crew.members } else { job.crew.members - quiet.into() };
+        let reporter = speakers.iter().min_by_key(|&node| (node != quiet, alarms[node.index()])).unwrap();
+        alarms[reporter.index()] += 1;
+        stage.block(vec![stage.says(FIRST, reporter, Says::Failed(job.id, Failure::Spoilt(job.crew.members)))]);
+        answers.extend((reporter == quiet).then(|| stage.ledger.failed_job(job.id).unwrap().inquiries_left > 0));
+        if answers.len() == 2 {
+            break;
+        }
+    }
+    assert_eq!(answers, [true, false], "after {alarms:?}");
+}
+
 /// No inquiry finishes, as none does into a false alarm.
 #[test]
 fn false_alarms_do_not_keep_a_stalled_run_waiting_until_it_is_forgotten() {
