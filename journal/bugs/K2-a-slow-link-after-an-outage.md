@@ -21,6 +21,15 @@ and `after_a_hitch_only_a_node_whose_last_receipt_was_late_has_them_and_only_onc
 The tests are `a_node_that_its_peers_hear_is_not_fined_while_it_calls_again_however_the_validators_restart`, `that_takes_the_word_of_three_spares_no_dead_node_and_lasts_four_tolerances`,
 `a_successor_whose_epoch_begins_soon_after_an_outage_has_what_is_left_of_the_four_tolerances` and `a_nodes_receipts_say_for_a_moment_that_it_has_called_two_validators_again`.
 
+**One validator could end the 40 beats,** as one seal ends them. If a node's only quick link was to a corrupt validator, that took one receipt after an outage, and then no more.
+- The ledger cannot mend it. Those are the blocks of a node that came back and died, which must pay after 12 beats. But the node knows its links. While no more of them are live than validators can be corrupt, it gives only late receipts (`node/src/reach.rs`).
+  Those pay as much, and end nothing. It does so after skipped slots, when its links drop to so few, and if it starts while it has such beats. No rule, message or field has changed.
+- A link is given up only after 12 s, and one that an outage has broken may seem to be up until then. So the program tells the node which links have missed three heartbeats, and those do not count.
+- It costs this. A node that is left with one validator is in no seal and no crew for 40 slots, or until a second link is up. If that is so of five nodes, those slots are refused. One that dies meanwhile has what is left of the 40 beats, as if its receipt had been lost.
+- `one_validator_cannot_end_a_nodes_time_to_call_the_others_again` staged the node's receipt, so no node could pass it. It now runs a real node through the same outage, with a beat more of silence. It fails without the fix, and so do `nor_if_the_node_has_yet_to_give_up_its_old_links` and
+  `nor_if_the_node_starts_only_after_the_outage`. The cost is in `a_node_that_is_left_with_one_link_stays_out_for_four_tolerances_and_loses_nothing` and `a_node_with_two_links_is_in_the_first_seal_after_an_outage`.
+  `a_link_is_doubted_for_as_long_as_it_is_silent` shows the shell's part. No test has the few lines between the two, and no real slow link was tried.
+
 **What cannot be mended.** A node that is dead for under 52 beats after an outage pays nothing, and each outage gives the 40 beats afresh. Take an honest node whose every trip is under the tolerance, and an outage of the network that breaks all its links.
 Until four trips are over nothing of it reaches a validator or a peer, and if the next outage comes first, nothing ever does. So every other process sees just what it would if the node were dead, and no rule can fine the one and spare the other.
 - Its peers' word does not help, as they hear neither. Nor does the speed of its link before the outage, which may have changed the route.
@@ -38,8 +47,8 @@ The beats that it missed outside those 40 add up, however many outages come betw
 **What is left for honest nodes.** Both need trips of some 3 s, and both are expected to fail.
 - A gap is measured at the ledger. So a node that itself restarts on a slow link spends the four trips out of its tolerance: to the ledger it is one that was dead for that long.
   `a_node_that_restarts_on_a_slow_link_is_not_fined_while_it_calls_again`
-- One seal ends the 40 beats. So if its only quick link is to a corrupt validator, that can take one receipt and then no more. To keep the beats would mend it, and would put off the fine of every node that dies soon after an outage. That was not tried.
-  `one_validator_cannot_end_a_nodes_time_to_call_the_others_again`
+- It takes a trip for a node to hear that a link has broken. If three validators restart in less, a corrupt fourth can keep it in the seals until its peers' word of that is over, and then drop it.
+  Its peers still hear it, and might carry its receipts. That was not tried. `one_validator_cannot_end_a_nodes_time_to_call_before_it_knows_that_it_must`
 
 **A second reader** judged the argument and the check.
 - The argument holds for an outage of the network, which is what its tests stage. If only the validators were down, a live node's peers go on hearing it, and a rule might fine a dead one sooner. That was not tried.

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use qm_net::{FolderDisk, Settings, Shell};
+use qm_net::{FolderDisk, Notes, Settings, Shell};
 use qm_node::{Herald, Node};
 use qm_primitives::{SMALL_CREW, Time};
-use qm_protocol::{Admission, Core, Endpoint, Progress, Recipient, Secrets, Venue};
+use qm_protocol::{Admission, Core, Endpoint, Peer, Progress, Recipient, Secrets, ValidatorId, Venue};
 use qm_relay::Relay;
 use qm_selftest::Extent;
 use rand::TryRng;
@@ -27,6 +27,8 @@ const KEEP_MINUTES: u32 = 60;
 const RELAY_LAG: Duration = Duration::from_secs(3);
 /// A validator whose timeouts are this many times their shortest cannot keep to slots of a second.
 const TOO_SLOW: u32 = 8;
+/// A node may be waiting for this news with its receipt, so it is well within the time that a seal waits for that.
+const DOUBTS_EVERY: Duration = Duration::from_millis(50);
 
 /// A server's folder, read and checked.
 pub struct Server {
@@ -52,6 +54,20 @@ fn announce(folder: &Folder, config: &Config, venue: &Arc<Venue>) -> Option<Shel
     let settings = Settings::new(identity.clone(), venue, Recipient::Reader);
     let settings = Settings { is_listed: true, via: config.via.clone(), ..settings };
     Shell::start(Herald::new(venue.clone(), identity), settings).ok()
+}
+
+/// Tells a node which of its links to the validators have fallen silent, whenever that changes.
+async fn tell_doubts(is_doubted: impl Fn(Peer) -> bool, node: Notes<qm_node::Note>, validators: usize) {
+    let mut told = Vec::new();
+    loop {
+        tokio::time::sleep(DOUBTS_EVERY).await;
+        let all = (0..=u8::MAX).take(validators).map(|id| Peer::Validator(ValidatorId(id)));
+        let doubted = Vec::from_iter(all.filter(|&peer| is_doubted(peer)));
+        if doubted != told && node.send(qm_node::Note::Doubted(doubted.clone())).await.is_err() {
+            return;
+        }
+        told = doubted;
+    }
 }
 
 impl Server {
@@ -89,6 +105,7 @@ impl Server {
         let entropy = |seed: &mut [u8; 32]| SysRng.try_fill_bytes(seed).expect("the system gives random bytes");
         let node = Node::new(venue.clone(), self.secrets, disk, config, Box::new(entropy))?;
         let mut shell = Shell::start(wrap(node), self.settings)?;
+        tokio::spawn(tell_doubts(shell.doubts(), shell.notes(), venue.genesis.validators.len()));
         let terms = &venue.genesis.terms;
         loop {
             if let qm_node::Note::Status(status) = shell.report().await? {

@@ -144,14 +144,15 @@ fn a_node_that_restarts_on_a_slow_link_is_not_fined_while_it_calls_again() {
     assert_eq!(stage.ledger.slashings(), [], "an honest node is fined");
 }
 
-/// K2, what is left. After an outage its one quick link is to a corrupt validator, which takes one receipt and no more.
+/// K2, what is left. Three validators restart, and the nodes' word of it is over before node 6 hears that its links have
+/// broken. The fourth is corrupt, and takes its receipts for just that long.
 #[test]
 #[should_panic(expected = "an honest node is fined")]
-fn one_validator_cannot_end_a_nodes_time_to_call_the_others_again() {
+fn one_validator_cannot_end_a_nodes_time_to_call_before_it_knows_that_it_must() {
     let mut stage = Stage::opened();
     stage.slots(2);
-    (stage.senders, stage.now) = (0, stage.now + std::time::Duration::from_secs(60));
-    stage.block(Vec::new());
+    stage.senders = 0;
+    silence::seal_after_a_restart(&mut stage, nodes(0..6), nodes(0..6));
     stage.slots(1);
     stage.up = nodes(0..6);
     stage.slots(13);
