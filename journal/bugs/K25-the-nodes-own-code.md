@@ -18,7 +18,11 @@ words lost, so it is looked into, and its run is done again. Only three nodes ar
 **That lost the commonest job of all,** as a second reader found: a full crew's run from another slot's balances. The changed `the_nodes_do_every_kind_of_job` asked more than the old one, but not that. Now there are three slots, the triple's is the last,
 and the test asks for a run from a parent in each mode. It fails with two. It took 4.4 and 4.5 s of a busy core, against 4.5 and 3.8 s with two.
 
-**What is left.** A test shows only what it runs. These nodes go through no change of epoch, salvage no proof and replay no making. A second epoch needs a second stock, which is half of their work, and was not tried.
-No slashing can be undone: by the evidence alone, a node on a bad release is one that computes wrongly. `the_nodes_go_through_a_change_of_epoch` is expected to fail.
+**Nor did they go through a change of epoch.** Now they make their keys themselves, and the custodian asks for a new epoch as soon as the venue opens. There are four slots: two in the first epoch, the handover, and a triple's under the new keys.
+Their stock is two slots, where it was four, and that pays for most of it: `node --self-test` takes 2.0 s of a core, against 1.8 s, in five runs of each side by side. `the_nodes_go_through_a_change_of_epoch` was expected to fail, and now also asks which epoch ran and proved each slot.
+The `node` answer has changed. It now follows from the nodes' own dealings, so a release that draws those otherwise is refused, though it is harmless.
+
+**What is left.** A test shows only what it runs. These nodes salvage no proof, replay no making and take in no new operator, and the handover is a full crew's. Those were not tried.
+No slashing can be undone: by the evidence alone, a node on a bad release is one that computes wrongly. `the_nodes_replay_a_making` is expected to fail.
 
 **Tests.** `the_known_answers_run_the_nodes_own_code`, `a_build_whose_nodes_make_something_else_is_caught_by_nodes_alone` and `the_nodes_do_every_kind_of_job`.

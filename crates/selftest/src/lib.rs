@@ -16,7 +16,7 @@
 //! | proof | the proofs of those, which must also verify | `engine` |
 //! | circuit | every gate of the small venue's circuit, on random wires | `circuit` |
 //! | circuit at full size | the same for the venue's own, in a process that uses it | `circuit` |
-//! | node | all that seven real nodes make as they open the small venue and run three slots, in a node | `node` |
+//! | node | all that seven real nodes make as they open the small venue, run four slots and change epoch, in a node | `node` |
 //!
 //! The ledger's run is recorded in the genesis file, so `script`, which only the founder runs, may change freely. The
 //! other inputs are fixed here, and to change one is to change the protocol.

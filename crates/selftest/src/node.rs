@@ -3,7 +3,7 @@
 //!
 //! Three mishaps make them do every kind of job. A node misses the first seal, and must join what is made without it. The
 //! first proof is said to be spoilt and its words lost, so it is looked into and its run is done again. And only three nodes
-//! are in the last seal.
+//! are in the last seal. The custodian asks for a new epoch as soon as the venue has opened, and it serves from the third slot.
 //!
 //! The answer takes only what they tell the ledger that they have made. A block comes when all are idle, and has its
 //! transactions in a fixed order. So builds need not agree on the order, the pieces or the exact moments of what they send.
@@ -26,8 +26,9 @@ pub(crate) const NAME: &str = "node";
 const VALIDATOR: Peer = Peer::Validator(ValidatorId(0));
 const BLOCK_TIME: Duration = Duration::from_millis(100);
 /// How many nodes are in the seal of each slot. It goes on until the last is proved.
-const SEALED: [usize; 3] = [NODES - 1, NODES - 1, SMALL_CREW];
+const SEALED: [usize; 4] = [NODES - 1, NODES - 1, NODES - 1, SMALL_CREW];
 const LAST: Slot = Slot(SEALED.len() as u64 - 1);
+const LAST_EPOCH: Epoch = Epoch(1);
 /// Far more blocks than that takes, and far more events than one block brings.
 const MOST_BLOCKS: usize = 200;
 const MOST_EVENTS: usize = 1_000_000;
@@ -74,21 +75,20 @@ pub(crate) fn answer(run: &LedgerRun, answers: &mut Answers) -> Option<()> {
 }
 
 impl Rehearsal {
-    /// The nodes take over from the recorded run as soon as it has made their keys.
+    /// The recorded run's venue, with a stock that is soon used up and a tolerance that gives short notice of a new epoch.
     fn new(run: &LedgerRun) -> Option<Self> {
-        let (mut stage, venue) = (Stage::new(|_| {}), Arc::new(Venue::new(run.genesis.clone()).ok()?));
+        let mut genesis = run.genesis.clone();
+        let terms = &mut genesis.terms;
+        (terms.opening_stock_slots, terms.stock_slots, terms.tolerance_slots) = (2, 2, 2);
+        let (mut stage, venue) = (Stage::new(|_| {}), Arc::new(Venue::new(genesis).ok()?));
         (stage.ledger, stage.venue) = (Ledger::new(venue.clone()), venue.clone());
-        let mut recorded = run.blocks.iter();
-        while stage.ledger.jobs().next().is_none() {
-            let block = recorded.next()?;
-            stage.now = block.time;
-            stage.block(block.transactions.clone());
-        }
 
         let (mut cores, mut events) = (BTreeMap::<_, Box<dyn Core<Note = Note>>>::new(), VecDeque::new());
         for seat in NodeId::all() {
             let disk = MemoryDisk::default();
-            disk.write(&format!("{KEYS_PREFIX}0"), &Stage::epoch_seed(Epoch(0), seat)).ok()?;
+            for epoch in (0..=LAST_EPOCH.0).map(Epoch) {
+                disk.write(&format!("{KEYS_PREFIX}{}", epoch.0), &Stage::epoch_seed(epoch, seat)).ok()?;
+            }
             // Nothing that a node draws by itself is in what a crew makes.
             let (secrets, entropy) = (stage.keyring.node(seat.index()), Box::new(|seed: &mut [u8; 32]| seed.fill(1)));
             let node = Node::new(venue.clone(), secrets, Arc::new(disk), Config::default(), entropy).ok()?;
@@ -97,8 +97,7 @@ impl Rehearsal {
             let peers = peers.map(|peer| (Peer::Node(peer), venue.genesis.nodes[peer.index()].endpoint.key));
             let links = peers.chain([(VALIDATOR, venue.genesis.validators.first()?.key)]);
             let links = links.map(|(peer, key)| Event::Connected { peer, key });
-            let blocks = stage.blocks.iter().map(from_validator);
-            events.extend([Event::Start].into_iter().chain(links).chain(blocks).map(|event| ((seat, None), event)));
+            events.extend([Event::Start].into_iter().chain(links).map(|event| ((seat, None), event)));
         }
         let (notices, receipts, votes) = Default::default();
         Some(Self { stage, cores, events, notices, receipts, votes, has_spoilt_a_proof: false })
@@ -112,18 +111,19 @@ impl Rehearsal {
         if schedule.close(slot) > *now + BLOCK_TIME * 2 {
             return Some(());
         }
+        let epoch = ledger.epoch_of(slot).epoch;
         for (seat, operator) in NodeId::all().zip(&venue.genesis.nodes) {
             let packet = |index: usize| {
                 let (trader, words) = (TraderId(index as u32), [index as u32 + 1; _]);
                 let key = keyring.trader(index as _).exchange.mac_key(&venue.id, &operator.exchange).ok()?;
-                Some((trader, words, key.tag(&Packet::tagged(Epoch(0), slot, trader, words))))
+                Some((trader, words, key.tag(&Packet::tagged(epoch, slot, trader, words))))
             };
             let packets = (0..venue.genesis.traders.len()).map(packet).collect::<Option<_>>()?;
             let quote = |index: usize| {
                 let (maker, rows) = (MakerId(index as u16), venue.table_layout().maker_rows);
                 let words = QuoteWords::from(vec![[index as u32 + 1; _]; rows.into()]);
                 let key = keyring.maker(index as _).exchange.mac_key(&venue.id, &operator.exchange).ok()?;
-                let tag = key.tag(&QuotePacket::tagged(Epoch(0), slot, maker, &words));
+                let tag = key.tag(&QuotePacket::tagged(epoch, slot, maker, &words));
                 Some((maker, words, tag))
             };
             let quotes = (0..venue.genesis.makers.len()).map(quote).collect::<Option<_>>()?;
@@ -182,6 +182,8 @@ impl Rehearsal {
         match message {
             // With those nodes back there would be more stock to make, which takes time and shows nothing new.
             Message::Ledger(LedgerMessage::Submit(Transaction::LateReceipt(it))) if it.body.slot == LAST => {}
+            // Nor would the second half of the rotation.
+            Message::Ledger(LedgerMessage::Submit(Transaction::Notice(it))) if it.body.epoch > LAST_EPOCH => {}
             Message::Ledger(LedgerMessage::Submit(notice)) => {
                 drop(self.notices.insert((seat, encode(&notice)), notice))
             }
@@ -210,6 +212,9 @@ impl Rehearsal {
     fn next_block(&mut self) -> Arc<Block> {
         self.spoil_a_proof();
         let mut transactions = Vec::from_iter(std::mem::take(&mut self.notices).into_values());
+        if self.stage.ledger.schedule().is_some() && self.stage.ledger.latest_epoch().epoch < LAST_EPOCH {
+            transactions.push(self.stage.instruct(Command::NewEpoch(Vec::new()), &[]));
+        }
         let votes = Vec::from_iter(std::mem::take(&mut self.votes).into_values());
         if let Some(first) = votes.first() {
             let signatures = votes.iter().flat_map(|vote| vote.signatures.clone()).collect();
@@ -289,10 +294,22 @@ mod tests {
         }
     }
 
+    #[test]
+    fn the_nodes_go_through_a_change_of_epoch() {
+        let jobs = finished();
+        assert!(jobs.iter().any(|job| job.epoch > Epoch(0)), "a release that is wrong only there would pass");
+        let epoch_of = |task: Task| jobs.iter().find(|job| job.task == task).map(|job| job.epoch.0);
+        for task in [Task::Run, Task::Prove] {
+            assert_eq!([0, 1, 2, 3].map(|slot| epoch_of(task(Slot(slot)))), [0, 0, 1, 1].map(Some));
+        }
+    }
+
     /// K25, what is left.
     #[test]
     #[should_panic(expected = "a release that is wrong only there would pass")]
-    fn the_nodes_go_through_a_change_of_epoch() {
-        assert!(finished().iter().any(|job| job.epoch > Epoch(0)), "a release that is wrong only there would pass");
+    fn the_nodes_replay_a_making() {
+        let jobs = finished();
+        let replays_one = |job: &Job| matches!(job.task, Task::Inquire(failed) if Task::commits_to_stock(failed));
+        assert!(jobs.iter().any(replays_one), "a release that is wrong only there would pass");
     }
 }
