@@ -13,6 +13,7 @@ Only signing keys that are erased with their epoch would tell them apart. That c
 **What could be mended.** Honest nodes bring evidence at once, so theirs is late only from a late inquiry. That took the first five headers that fitted, and those in the failed crew's record come first. If one was of a member that had left since,
 the ledger refused the evidence, and no other was made. An inquiry now passes over such a header, and waits for another witness. It only chooses among headers that fit, and the ledger's check is the same, so nobody can be framed by it.
 
-**Test.** `a_liar_among_three_is_named_though_one_who_saw_it_has_left_since`.
+**Test.** `a_liar_among_three_is_named_though_one_who_saw_it_has_left_since`. As first written it passed without the fix too: the seat's new operator holds its own header in place of the old one, and so brought good evidence.
+It now has a second case, in which that operator is paused during the inquiry. Without the fix nobody is then named.
 
 **Cost.** None. It takes five other witnesses: the seat's new operator does not count for a round that the old one signed.

@@ -21,4 +21,4 @@ writes no file meanwhile. So a program that fails its test has signed those noti
 `nor_does_a_new_program_that_is_started_at_once` now listens as a validator. It used to ask that a first start take no longer than a second, which the first test above forbids.
 
 **Daemons and commands** still took the test at every start. From outside, on busy cores, that was up to 4 s of the 7 to 9 s in which a restarted daemon took no order, and 3 s of each `custodian` command. They now keep such a note too.
-It is another file, since `consent` runs in a node's folder and takes a shorter test: `a_daemon_that_restarts_does_not_take_a_test_that_it_has_passed`.
+It is another file, since `consent` runs in a node's folder and takes a shorter test: `a_daemon_that_restarts_does_not_take_a_test_that_it_has_passed`. That was seen to fail both if no note is kept, and if the note is kept and not heeded.
