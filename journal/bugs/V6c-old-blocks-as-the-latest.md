@@ -10,9 +10,13 @@ By reading, `custodian transfers` or a repeated `deposit` could likewise say "cr
 The command then follows all of them from there. If only one shows a ledger that moves, the command fails and says so, and `prices` asks again. An audit takes its word, as before.
 If one validator has nothing after a block, another no longer makes the ledger seem to move by playing its blocks up to that one. A repeated `deposit` now says when the ledger is not moving, as `transfers` does.
 
+**An honest validator's old blocks could pass too.** One hold-up of a tenth of a second, while they were being read, made them seem to keep pace, and that bore the corrupt one out.
+A reading must now have had to wait for two blocks: `nor_because_it_was_held_up_once`, on virtual time, which fails without it.
+
 **Tests.** `one_validator_cannot_pass_off_blocks_from_before_a_set_back_as_the_latest`, `nor_if_no_other_is_in_reach` and `nor_have_prices_signed_for_a_slot_that_is_long_past`, in `cli/tests/set_back.rs`. Each fails without it.
 On virtual time, `validators_that_are_down_cost_no_time` and `one_validator_neither_hurries_a_search_nor_makes_a_stalled_ledger_move`. No test has the custodian's commands under such a replay. They read the ledger as `status` does.
 
 **Cost.** A command needs two validators in reach, where one did. It reads the state from four in place of two, and calls them again afterwards. `prices` shows no height until its search has ended, which on a stalled ledger takes 15 s.
 
 **What is left.** A corrupt validator that is the only one in reach can show an old ledger as a stalled one, and the command then says that it is not moving. Nobody could tell that from a true stall with three validators down.
+Whoever can also make an honest validator's old blocks come at their own pace, for two blocks, can still pass them off, until that has a checkpoint from after the set-back to start from.

@@ -7,6 +7,9 @@ use qm_primitives::Time;
 /// For how long the ledger must keep pace, if its blocks are new by this machine's clock, and if they are not.
 const BRIEF_PACE: Duration = Duration::from_millis(100);
 const LONG_PACE: Duration = Duration::from_secs(5);
+/// It must also have had to wait so often, and for so long, as a hold-up among old blocks makes them keep pace too.
+const WAITS: u32 = 2;
+const LEAST_WAIT: Duration = Duration::from_millis(10);
 
 /// Tells when a reader has caught up, without trusting this machine's clock.
 ///
@@ -15,8 +18,11 @@ const LONG_PACE: Duration = Duration::from_secs(5);
 pub struct Pace {
     /// A block's time, and when it was read. Every block since has kept pace with that one.
     since: Option<(Time, Duration)>,
-    /// The time of the block before.
+    /// How many of those it has had to wait for.
+    waits: u32,
+    /// The time of the block before, and when that was read.
     last: Time,
+    last_read_at: Duration,
 }
 
 impl Pace {
@@ -26,17 +32,19 @@ impl Pace {
         let (slack, wait) = if time >= began { (BRIEF_PACE / 2, BRIEF_PACE) } else { (LONG_PACE / 5, LONG_PACE) };
         let (first, read_at) = *self.since.get_or_insert((time, elapsed));
         let (made_in, read_in) = (time.since(first), elapsed - read_at);
+        self.waits +=
+            u32::from(read_in.min(elapsed - std::mem::replace(&mut self.last_read_at, elapsed)) >= LEAST_WAIT);
         // Blocks that are dated ahead may be old ones, from before a set-back. The last of those all have one time.
         let (is_ahead, last) = (time > began + elapsed + LONG_PACE, std::mem::replace(&mut self.last, time));
         if is_ahead && time == last {
-            return read_in >= LONG_PACE;
+            return read_in >= LONG_PACE && self.waits >= WAITS;
         }
         let has_paused = (time < began || is_ahead) && read_in > made_in + slack;
         if made_in > read_in + slack || has_paused || time < last {
-            self.since = Some((time, elapsed));
+            (self.since, self.waits) = (Some((time, elapsed)), 0);
             return false;
         }
-        read_in >= wait
+        read_in >= wait && self.waits >= WAITS
     }
 }
 
@@ -76,5 +84,22 @@ mod tests {
         };
         let height = (1..100_000).find(has_caught_up).unwrap();
         assert!((600..605).contains(&height), "{height}");
+    }
+
+    /// The blocks are from before a set-back, and come as fast as they are read.
+    #[test]
+    fn nor_because_it_was_held_up_once() {
+        for (ahead_ms, held_at, held_ms) in [(3_600_000, 51, 100), (3_600_000, 150, 6000), (1000, 50, 2000)] {
+            let (now_ms, mut pace) = (1_000_000_000, Pace::default());
+            let has_caught_up = |&height: &u64| {
+                let elapsed = Duration::from_millis(height / 10 + if height >= held_at { held_ms } else { 0 });
+                pace.has_caught_up(
+                    Time(1000 * (now_ms + ahead_ms + 50 * height.min(100))),
+                    elapsed,
+                    Time(1000 * now_ms),
+                )
+            };
+            assert_eq!((1..300).find(has_caught_up), None, "held up for {held_ms} ms");
+        }
     }
 }
