@@ -20,3 +20,4 @@ On virtual time, `validators_that_are_down_cost_no_time` and `one_validator_neit
 
 **What is left.** A corrupt validator that is the only one in reach can show an old ledger as a stalled one, and the command then says that it is not moving. Nobody could tell that from a true stall with three validators down.
 Whoever can also make an honest validator's old blocks come at their own pace, for two blocks, can still pass them off, until that has a checkpoint from after the set-back to start from.
+`nor_if_its_link_lets_old_blocks_through_at_their_own_pace` is expected to fail. Such blocks look the same as new ones to a reader whose clock is slow. It would take a new message, in which a validator says how far it has got: not tried.
