@@ -44,6 +44,32 @@ fn the_traffic_and_the_disk_are_the_same_whatever_the_orders_and_their_outcomes(
     assert!(idle == observe(|slot| mixed[slot as usize % mixed.len()]));
 }
 
+/// The ledger stands still, so nothing but an order wakes the client between its own moments.
+#[test]
+fn an_order_does_not_bring_forward_the_moment_at_which_a_clock_is_found_right() {
+    let observe = |late_ms: i64, has_orders: bool| {
+        let mut rig = Rig::new();
+        let alice = rig.alice(Config::default(), None);
+        rig.run_to(2, -100);
+        rig.backstage().nodes.conduct.stall = true;
+        rig.run_to(2, late_ms);
+        rig.backstage().nodes.conduct.stall = false;
+        rig.run_for(300);
+        rig.world.set_skew(alice, -3_500_000);
+        rig.backstage().frozen = true;
+        rig.world.tap();
+        for step in 0..40 {
+            rig.run_for(100);
+            if has_orders {
+                rig.order(alice, 10 + step, buy(1));
+            }
+        }
+        rig.world.trace().to_vec()
+    };
+    // The last certificate's time decides the moment.
+    assert_eq!([0, 300, 600].map(|late_ms| observe(late_ms, false) == observe(late_ms, true)), [true; 3]);
+}
+
 #[test]
 fn a_trader_sends_the_same_bytes_at_the_same_point_of_every_slot() {
     let mut rig = Rig::new();
