@@ -150,7 +150,7 @@ impl Line {
     /// Where the client is to go on from. It goes back for every awaited proof, and not only for those of slots with
     /// orders, which would show the relays which those were.
     pub(crate) fn resume(&self) -> Option<Slot> {
-        self.mark.unproved.first().copied().into_iter().chain(self.mark.next).min()
+        self.mark.unproved.first().copied().into_iter().chain(self.mark.outage_from).chain(self.mark.next).min()
     }
 
     /// The slots before that which it is to ask the archives for.
@@ -223,6 +223,10 @@ impl Line {
         if settled.slot >= self.heard {
             (self.heard, self.is_refused) = (settled.slot.next(), settled.verdict.refusal().is_some());
         }
+        self.mark.outage_from = match settled.verdict {
+            Verdict::Refused(Refusal::Outage) => self.mark.outage_from.or(self.mark.next),
+            _ => self.mark.outage_from.filter(|&from| settled.slot < from),
+        };
         self.takes_part |= matches!(settled.verdict, Verdict::Result { roster, .. } if roster.covers(self.account));
     }
 
@@ -421,8 +425,9 @@ impl Line {
     /// Writes what has changed, and then gives what may go to subscribers.
     pub(crate) fn commit(&mut self) -> Result<Vec<Event>, StoreError> {
         self.mark.balances = self.tally.balances();
+        let (new, old) = (&self.mark, &self.stored);
         let can_wait =
-            self.is_in_outage && (&self.mark.stops, &self.mark.alarm) == (&self.stored.stops, &self.stored.alarm);
+            self.is_in_outage && (&new.stops, &new.alarm, new.outage_from) == (&old.stops, &old.alarm, old.outage_from);
         if (self.mark != self.stored && !can_wait) || !self.entries.is_empty() {
             self.store.commit(&self.mark, &std::mem::take(&mut self.entries))?;
             self.stored = self.mark.clone();

@@ -72,6 +72,9 @@ pub struct Mark {
     pub unchecked: qm_client::Gaps,
     /// The results whose fingerprints are awaited from a relay. Both are the same with orders and without.
     pub unproved: BTreeSet<Slot>,
+    /// What `next` was when an outage's slots began to come, until a later verdict has. They are written only if an order
+    /// ends in one, so `next` would show the relays which that was.
+    pub outage_from: Option<Slot>,
     /// Before `next`, if all were known.
     pub balances: Option<Balances>,
     /// How many entries there are. They are numbered from 1.
