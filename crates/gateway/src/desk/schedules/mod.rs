@@ -10,6 +10,7 @@ mod daemon;
 #[allow(dead_code, unused_imports, reason = "the client's own tests use the rest")]
 #[path = "../../../../client/tests/client/rig/mod.rs"]
 mod rig;
+mod traffic;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
@@ -182,6 +183,12 @@ impl Venue {
 }
 
 impl Trader {
+    fn new(venue: &mut Venue, id: u32, usual_write_time: Duration) -> Self {
+        let daemon = Daemon::new(&mut venue.rig, TraderId(id), usual_write_time);
+        let (dice, (backups, harms, asked)) = (ChaCha8Rng::seed_from_u64(venue.dice.random()), Default::default());
+        Self { daemon, usual_write_time, dice, backups, harms, asked, read: 0, has_left: false }
+    }
+
     /// Whether something happens in this step that happens once in so many slots.
     fn once_in(&mut self, slots: u64) -> bool {
         self.dice.random_range(0..slots * STEPS_IN_A_SLOT) == 0
@@ -315,21 +322,10 @@ impl Trader {
 fn play(seed: u64) -> (Vec<String>, usize) {
     let mut venue = Venue::new(seed);
     let (schedule, listing) = (venue.rig.schedule(), Listing::of(&venue.rig.venue.genesis));
-    let mut traders = Vec::from_iter((rig::TRADERS..rig::TRADERS + DAEMONS).map(|id| {
-        let usual_write_time = Duration::from_millis(if id % 4 == 0 { 200 } else { 0 });
-        let daemon = Daemon::new(&mut venue.rig, TraderId(id), usual_write_time);
-        let (backups, harms, asked) = Default::default();
-        Trader {
-            daemon,
-            usual_write_time,
-            dice: ChaCha8Rng::seed_from_u64(venue.dice.random()),
-            backups,
-            harms,
-            asked,
-            read: 0,
-            has_left: false,
-        }
-    }));
+    let mut traders = Vec::from_iter(
+        (rig::TRADERS..rig::TRADERS + DAEMONS)
+            .map(|id| Trader::new(&mut venue, id, Duration::from_millis(if id % 4 == 0 { 200 } else { 0 }))),
+    );
     traders.iter_mut().for_each(|trader| trader.start(&mut venue));
     let peace = TROUBLED_SLOTS * STEPS_IN_A_SLOT;
     for step in 0..peace + PEACEFUL_SLOTS * STEPS_IN_A_SLOT {
@@ -373,11 +369,15 @@ fn play(seed: u64) -> (Vec<String>, usize) {
     (broken, venue.rig.backstage().nodes.served.values().filter(|(_, outcome)| outcome.fill.is_some()).count())
 }
 
+fn venues(usually: &str) -> std::ops::Range<u64> {
+    let venues = std::env::var("QUILLMARK_DESK_VENUES").unwrap_or_else(|_| usually.into());
+    let (first, end) = venues.split_once("..").expect("FIRST..END");
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
 #[test]
 fn every_word_that_a_caller_is_given_is_what_the_ledger_settled() {
-    let venues = std::env::var("QUILLMARK_DESK_VENUES").unwrap_or_else(|_| "0..8".into());
-    let (first, end) = venues.split_once("..").expect("FIRST..END");
-    let seeds = first.parse::<u64>().unwrap()..end.parse().unwrap();
+    let seeds = venues("0..8");
     // The other tests would wait behind this one for the common pool.
     let pool = rayon::ThreadPoolBuilder::new().build().unwrap();
     let (broken, fills): (Vec<_>, Vec<_>) =
