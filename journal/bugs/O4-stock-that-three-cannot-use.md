@@ -31,5 +31,9 @@ And while the stock is short, a node that lately went away is kept out of making
 Now, once a dispute has recurred and the stock is full, each of the other two is tried with the five, until that leaves a dispute (`with_a_sixth` in `ledger/src/scheduling/crews.rs`).
 That costs at most two more failed crews for each crew of five, and an opening of whatever they were joining. The test is `one_node_that_spoils_makings_keeps_no_other_from_the_stock`.
 
-**A sheet that is never joined (open).** From outside, after repeated crashes, one node was unhealthy for 55 s on idle cores, while the stock for any three fell by one a slot. A join that fails after its permit has used an opening, the
-background may use only two, and a slot that has a sheet gets no other. `the_stock_is_soon_whole_again_though_the_joins_of_a_sheet_have_failed_twice` shows the same fall, and is expected to fail. Making such a sheet again was not tried.
+**A sheet that was never joined.** From outside, after repeated crashes, one node was unhealthy for 55 s on idle cores, while the stock for any three fell by one a slot. A join that fails after its permit has used an opening, the
+background may use only two, and a slot that had a sheet got no other.
+
+Such a sheet is now made again, by a crew that has a node that lacks it (`next_sheet_again` in `ledger/src/scheduling/background.rs`). The new one serves the slot if it is ready before the seal.
+The old one stays in the stock until then, so its failed joins can still be looked into. That costs one more making, and only while the stock is full. The rules change, but only for a sheet that has wasted an opening.
+`the_stock_is_soon_whole_again_though_the_joins_of_a_sheet_have_failed_twice` failed without it, and in `three_nodes_trade_on_a_sheet_that_was_made_again_after_its_join_had_failed` a slot is run and proved on the second sheet.

@@ -152,7 +152,9 @@ impl Safety {
         out.push(Effect::Succeeded(Box::new(work.clone())));
         let played = &self.played_by(&work).clone();
         match product {
-            Product::Stock { words, roots, proof } => self.record_stock(&played.job, *words, roots, *proof, signers),
+            Product::Stock { words, roots, proof } => {
+                self.record_stock(cx, &played.job, *words, roots, *proof, signers)
+            }
             Product::Proof { commitments, proof, .. } => {
                 self.count_served(played);
                 self.record_proof(cx, played, *commitments, *proof, signers, out);

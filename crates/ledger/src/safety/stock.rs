@@ -89,7 +89,7 @@ impl StockItem {
 
 impl Safety {
     /// Every tape and sheet that may still be needed, used ones included, oldest first. A node may prune the rest.
-    pub fn stock(&self) -> impl Iterator<Item = &StockItem> + Clone {
+    pub fn stock(&self) -> impl DoubleEndedIterator<Item = &StockItem> + Clone {
         self.stock.values()
     }
 
@@ -120,10 +120,25 @@ impl Safety {
         made.chain(coming).fold(tape, Roster::common)
     }
 
-    /// The sheet for a slot.
+    /// The sheet for a slot. One that has been made again stays in the stock, as its joins may yet be looked into.
     pub fn sheet_of(&self, cx: Context, slot: Slot) -> Option<&StockItem> {
         let epoch = cx.registry.epoch_of(slot).epoch;
-        self.stock().find(|item| item.sheet_of == Some(slot) && item.epoch == epoch)
+        self.stock().rfind(|item| item.sheet_of == Some(slot) && item.epoch == epoch)
+    }
+
+    /// Whether a new sheet by `crew` would take this one's place, as failed joins have left no opening for those who lack
+    /// it. A sealed slot keeps its sheet, so that all its attempts check the makers' packets with the same weights.
+    pub fn may_make_again(&self, cx: Context, sheet: &StockItem, crew: NodeSet) -> bool {
+        sheet.sheet_of >= Some(self.next_seal)
+            && usize::from(sheet.openings) > sheet.makings.len()
+            && self.openings_left(cx, sheet.id) <= RESERVED_OPENINGS
+            && !sheet.makers().covers(crew)
+    }
+
+    /// Whether a sheet that has just been made is of no use. A slot's may be made twice, if the first making is late.
+    fn is_second_sheet(&self, cx: Context, job: &Job, slot: Slot) -> bool {
+        let first = self.stock().rfind(|it| (it.epoch, it.sheet_of) == (job.epoch, Some(slot)));
+        first.is_some_and(|first| first.id > job.id || !self.may_make_again(cx, first, job.crew.members))
     }
 
     pub fn makers_of(&self, item: JobId) -> NodeSet {
@@ -227,7 +242,15 @@ impl Safety {
         valid_if(extends, "a join must keep the words and the earlier commitments")
     }
 
-    pub fn record_stock(&mut self, job: &Job, words: Digest, roots: &Roots, proof: Digest, signers: Signers) {
+    pub fn record_stock(
+        &mut self,
+        cx: Context,
+        job: &Job,
+        words: Digest,
+        roots: &Roots,
+        proof: Digest,
+        signers: Signers,
+    ) {
         let making = Making { job: job.id, crew: job.crew.members, roots: roots.clone(), proof, signers };
         match job.task {
             Task::Join(id) => {
@@ -236,8 +259,7 @@ impl Safety {
                     item.makings.push(making);
                 });
             }
-            // A slot's sheet may be made twice, if the first making is late.
-            Task::MakeSheet(slot, _) if self.stock().any(|it| (it.epoch, it.sheet_of) == (job.epoch, Some(slot))) => {}
+            Task::MakeSheet(slot, _) if self.is_second_sheet(cx, job, slot) => {}
             Task::MakeTape(roster) | Task::MakeSheet(_, roster) => {
                 let item = StockItem {
                     id: job.id,

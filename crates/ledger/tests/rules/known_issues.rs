@@ -210,26 +210,3 @@ fn four_nodes_trade_again_after_the_proofs_of_all_their_triples_have_failed() {
     stage.slots(10);
     assert_trades_again(stage, |stage| stage.slots(45));
 }
-
-/// O4. A sheet that has no opening to spare for another join is not made again, and hides all those after it.
-#[test]
-#[should_panic(expected = "slots of stock for any three")]
-fn the_stock_is_soon_whole_again_though_the_joins_of_a_sheet_have_failed_twice() {
-    let mut stage = Stage::new(|it| (it.terms.opening_stock_slots, it.terms.stock_slots) = (120, 120)).open();
-    stage.up = nodes(0..6);
-    stage.slots(3);
-    stage.up = NodeSet::ALL;
-    stage.hold = |job| matches!(job.task, Task::Join(_));
-    stage.slots(3);
-    let lacks_one = |it: &&qm_ledger::StockItem| it.sheet_of.is_some() && it.makers() != NodeSet::ALL;
-    let sheet = stage.ledger.stock().filter(lacks_one).last().expect("one was made by six").id;
-    stage.hold = |_| false;
-    for opened in [2, 3] {
-        stage.until(|ledger| ledger.stock_item(sheet).unwrap().openings == opened);
-        let join = stage.ledger.jobs().find(|work| work.job.task == Task::Join(sheet)).expect("it has its permit");
-        stage.propose(qm_ledger::Proposal::End(join.job.id)).unwrap();
-    }
-    stage.slots(60);
-    let usable = stage.ledger.usable_stock().slots();
-    assert!(usable > 100, "a minute later there are {usable} slots of stock for any three");
-}
