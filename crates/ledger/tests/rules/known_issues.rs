@@ -4,7 +4,7 @@ use qm_ledger::testing::{Stage, node, nodes};
 use qm_primitives::NodeSet;
 use qm_protocol::{Failure, Says, Task};
 
-use crate::trials::{assert_trades_again, well_stocked};
+use crate::trials::{assert_trades_again, one_opening_to_spare, well_stocked};
 use crate::*;
 
 /// K9, of evidence that comes after a rotation.
@@ -209,4 +209,11 @@ fn four_nodes_trade_again_after_the_proofs_of_all_their_triples_have_failed() {
     (stage.up, stage.spoilers) = (nodes(0..4), nodes([0, 1]));
     stage.slots(10);
     assert_trades_again(stage, |stage| stage.slots(45));
+}
+
+/// K11's cost. The opening is kept for a slot, for as long as there is stock for one.
+#[test]
+#[should_panic(expected = "the last result is not proved")]
+fn a_triple_proves_the_last_result_after_its_rest_though_one_opening_is_left_to_spare() {
+    assert_eq!(one_opening_to_spare().ledger.backlog(), 0, "the last result is not proved");
 }

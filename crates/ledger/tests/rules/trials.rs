@@ -80,3 +80,26 @@ fn a_sound_triple_that_is_late_for_its_trial_wastes_no_opening_of_the_balances()
 fn a_triple_that_is_too_slow_for_a_trial_trades_again_after_its_rest() {
     assert_trades_again(slow_triple_at_rest(1700), |stage| slow_slots(stage, 60, 1700));
 }
+
+/// Three nodes are alone with 50 slots of stock, and nobody trades. They have failed three times to prove slot 0, so the
+/// balances have one opening to spare. Their trouble is now over, and so is their rest.
+pub fn one_opening_to_spare() -> Stage {
+    let mut stage = Stage::new(|it| (it.terms.opening_stock_slots, it.terms.stock_slots) = (50, 50)).open();
+    stage.hold = |job| is_proof(&job.task);
+    stage.slots(1);
+    stage.hold = |_| false;
+    (stage.up, stage.senders, stage.spoilers) = (nodes(0..3), 0, nodes([0]));
+    stage.slots(25);
+    stage.spoilers = NodeSet::EMPTY;
+    stage.slots(20);
+    let (_, tape) = stage.ledger.hidden_state().tape.unwrap();
+    assert_eq!(stage.ledger.stock_item(tape).unwrap().openings - 1 - u8::from(stage.ledger.backlog() == 0), 3);
+    stage
+}
+
+#[test]
+fn the_last_opening_to_spare_goes_to_the_last_results_proof_once_no_slot_could_use_it() {
+    let mut stage = one_opening_to_spare();
+    stage.slots(10);
+    assert_eq!(stage.ledger.backlog(), 0, "the last result is not proved");
+}
