@@ -56,6 +56,8 @@ pub struct Follower {
     turn: usize,
     silence: Duration,
     ahead: BTreeMap<u64, FinalBlock>,
+    /// Whether a block has come that was too far ahead to keep, since the last was applied.
+    is_overrun: bool,
     pending: Vec<Pending>,
     /// When the last block was applied.
     applied: Option<Time>,
@@ -139,6 +141,7 @@ impl Follower {
             turn: 0,
             silence: SILENCE,
             ahead: BTreeMap::new(),
+            is_overrun: false,
             pending: Vec::new(),
             applied: None,
             asked: None,
@@ -260,6 +263,7 @@ impl Follower {
                 if is_new && block.verify(self.ledger.venue()).is_ok() {
                     self.ahead.insert(at, block);
                 }
+                self.is_overrun |= height > 0 && at > height + REORDER_BLOCKS;
                 // The slower of two streams only ever repeats blocks, and is worth keeping as long as it is close.
                 if (height.saturating_sub(REORDER_BLOCKS)..=height + 1).contains(&at) {
                     source.heard = source.heard.map(|_| now);
@@ -292,7 +296,7 @@ impl Follower {
         let snapshot = offers.get(if is_rewinding { offers.len().saturating_sub(1) / 2 } else { 0 })?.clone();
         self.ledger = Ledger::restore(Arc::clone(self.ledger.venue()), &snapshot).ok()?;
         self.ahead = self.ahead.split_off(&(self.ledger.height() + 1));
-        (self.applied, self.silence) = (Some(now), SILENCE);
+        (self.applied, self.silence, self.is_overrun) = (Some(now), SILENCE, false);
         self.checkpoint = Some(Arc::clone(&snapshot));
         Some(Followed::Restored(snapshot))
     }
@@ -351,7 +355,7 @@ impl Follower {
             )));
             return Vec::new();
         }
-        (self.applied, self.silence) = (Some(now), SILENCE);
+        (self.applied, self.silence, self.is_overrun) = (Some(now), SILENCE, false);
         self.tell_time(now, out);
         for source in &mut self.sources {
             source.offer.take_if(|(snapshot, _)| snapshot.certificate.header.height <= applied.header.height);
@@ -392,7 +396,9 @@ impl Follower {
             source.heard.take_if(|heard| stuck || *heard + self.silence <= now);
         }
         if stuck {
-            (self.asked, self.silence) = (Some(now), (2 * self.silence).min(LONGEST_SILENCE));
+            // Sources that have run ahead were not slow, so the first that take their place get no longer.
+            let factor = if self.is_overrun && self.asked <= self.applied { 1 } else { 2 };
+            (self.asked, self.silence) = (Some(now), (factor * self.silence).min(LONGEST_SILENCE));
         }
         let mut followed = Vec::new();
         if self.jump_at().is_some_and(|at| at <= now) {

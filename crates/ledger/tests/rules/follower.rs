@@ -159,6 +159,23 @@ fn sources_that_are_silent_or_only_repeat_old_blocks_are_replaced() {
     assert_eq!(asked(&mut out), [validator(2), validator(3)]);
 }
 
+/// It has missed a block, and its requests for that are lost. A source that only runs ahead cannot keep it asking so often.
+#[test]
+fn a_follower_that_its_sources_have_left_behind_soon_asks_a_second_time() {
+    let (mut stage, mut out) = (Stage::opened(), Vec::new());
+    stage.slots(4);
+    let mut follower = follower(&stage, &mut out);
+    give(&mut follower, stage.now, &stage.blocks[0], &mut out);
+    out.clear();
+    let asks = |&tenths: &u32| {
+        let now = stage.now + Duration::from_millis(100) * tenths;
+        give(&mut follower, now, &stage.blocks[70], &mut out);
+        follower.tick(now, &mut out);
+        sent(&mut out).iter().any(|(_, it)| *it == LedgerMessage::Follow(2))
+    };
+    assert_eq!(Vec::from_iter((1..=60).filter(asks)), [5, 10, 20, 40, 60]);
+}
+
 #[test]
 fn a_transaction_is_sent_again_until_it_is_applied() {
     let (mut stage, mut out) = (Stage::new(|_| {}), Vec::new());

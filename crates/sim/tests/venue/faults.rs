@@ -201,6 +201,13 @@ fn nodes_that_start_late_join_in_as_soon_as_three_others_can_give_them_their_key
     assert_eq!(record.slots[&qm_market::Slot(7)].receipts.len(), 7);
 }
 
+/// One node is ejected, and three are killed 1.3 s after node 3 came back with an empty disk. It has yet to join the stock.
+#[test]
+fn a_node_that_has_just_come_back_with_an_empty_disk_can_be_one_of_the_last_three() {
+    let record = keeps_its_promises(&Plan::drawn(5).tampered());
+    assert_eq!(record.slots[&Slot(5)].receipts, seats(&[1, 3, 6]));
+}
+
 #[test]
 fn keys_are_rotated_with_no_balance_lost() {
     costs_no_slot(&Plan { new_epoch: Some((1, NodeSet::EMPTY)), ..Plan::calm(15, 24) });
@@ -269,10 +276,9 @@ fn schedules_of_mixed_faults_keep_every_promise_when_slots_overlap() {
     schedules_keep_every_promise(Plan::drawn_with_costs, "--costs ", &known);
 }
 
-/// Seed 5 is among the known issues.
 #[test]
 fn schedules_of_mixed_faults_keep_every_promise_when_a_nodes_program_is_tampered_with() {
-    schedules_keep_every_promise(|seed| Plan::drawn(seed).tampered(), "--tampered ", &[(5, 1)]);
+    schedules_keep_every_promise(|seed| Plan::drawn(seed).tampered(), "--tampered ", &[]);
 }
 
 #[test]

@@ -44,13 +44,6 @@ fn the_one_sound_triple_among_five_is_found_within_two_slots() {
     keeps_its_promises(&Plan::siege(2695));
 }
 
-/// K29b. One node is ejected, and three are killed 1.3 s after another came back with an empty disk.
-#[test]
-#[should_panic(expected = "no slot is refused needlessly")]
-fn a_node_that_has_just_come_back_with_an_empty_disk_can_be_one_of_the_last_three() {
-    keeps_its_promises(&Plan::drawn(5).tampered());
-}
-
 /// K5, with five nodes on machines that need over a slot for each run.
 #[test]
 #[should_panic(expected = "no slot is refused needlessly")]
