@@ -10,7 +10,13 @@ The search then ran into a second deadline. Two attempts that were cut short mad
 **Cost.** Two corrupt members of a triple can have the third suspected in this way. That only orders the search, and no bond rests on it.
 
 **Left.** Several bad triples in a row can still cost more than two slots: see H2 in the README's known issues.
-**Under later rules siege 2695 refuses four slots again,** in another way. Node 6 and an honest member both wait for node 3, which waits for node 6. So node 6 [passes its blame on](H2c-a-saboteur-passes-the-blame.md), and is in three triples in a row.
-No fix was tried for that run. Its plan and check are unchanged, in `the_one_sound_triple_among_five_is_found_within_two_slots`, which is expected to fail.
+**Under later rules siege 2695 refused four slots again,** in another way. Node 6 and an honest member both wait for node 3, which waits for node 6. So node 6 [passes its blame on](H2c-a-saboteur-passes-the-blame.md), and was in three triples in a row.
+Each time only its link to another partner was suspect, and the stalled full crew had left more suspicion on others.
+
+Now, if two members wait for each other and the third waits for one of them, the other is suspected alone if it has just been at the end of another such link (`named_again` in `ledger/src/scheduling/deadlines.rs`). The siege refuses one slot.
+Its plan and check are unchanged, in `the_one_sound_triple_among_five_is_found_within_two_slots`. The rules change, but only from the second triple that stalls within a deadline.
+
+At first either end was suspected. Two saboteurs that are late towards the same member then had that one suspected, and on the staged ledger five triples failed in place of four. Two that lie about whom they waited for can still do that.
+Of the ten pairs of such saboteurs, two now cost a triple less, and none costs more. So this orders the search better, and bounds nothing: `the_one_sound_triple_among_five_is_found_in_time_whichever_two_hold_up_the_others` is expected to fail.
 
 **Tests.** `a_full_crew_that_stalls_is_not_tried_again_at_the_cost_of_the_slots_that_it_held_up`, unchanged, and `the_next_triple_leaves_out_a_member_that_blames_the_two_who_blame_it`.

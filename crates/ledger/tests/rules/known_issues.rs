@@ -170,6 +170,16 @@ fn a_saboteur_among_four_cannot_pass_its_blame_by_giving_up() {
     assert!(!next.contains(node(saboteur)), "the next triple holds the saboteur");
 }
 
+/// H2, what is left. One triple in ten is sound, and each that is not takes a second to show it.
+#[test]
+#[should_panic(expected = "triples fail in a row")]
+fn the_one_sound_triple_among_five_is_found_in_time_whichever_two_hold_up_the_others() {
+    for saboteurs in nodes(0..5).subsets(2) {
+        let failed = scheduling::triples_held_up_by(saboteurs);
+        assert!(failed <= 3, "{failed} triples fail in a row");
+    }
+}
+
 /// K11, what is left. A tape that only five have made has two openings to spare, and both are gone before a triple rests.
 #[test]
 #[should_panic(expected = "three nodes do not finish")]

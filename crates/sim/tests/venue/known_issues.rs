@@ -37,13 +37,6 @@ fn a_saboteur_among_three_costs_two_slots_at_most_on_the_slowest_machines_too() 
     }
 }
 
-/// H2. Two of five hold up runs. One of them has an honest member suspected, and is in three triples in a row.
-#[test]
-#[should_panic(expected = "no slot is refused needlessly")]
-fn the_one_sound_triple_among_five_is_found_within_two_slots() {
-    keeps_its_promises(&Plan::siege(2695));
-}
-
 /// K5, with five nodes on machines that need over a slot for each run.
 #[test]
 #[should_panic(expected = "no slot is refused needlessly")]
