@@ -47,6 +47,7 @@ from before until two validators have served it. That doubt is in the mark, and 
 
 It costs a message, the mark's format, and at each validator one write of up to 128 KB with each checkpoint, and up to two such reads for each call from a node. The fingerprints take up to a sixteenth of `keep_gb`, beside that: 160 million blocks by default, or three months at twenty a second.
 A node that has signed on a second history while it reached only one validator has that history's mark, which its operator must delete. Its balances are still there.
+A running node that jumps prunes a moment later than it did, which redraws a simulated schedule from there on: one of the first twenty sieges.
 
 **What is left.** The mark can be one write behind what the node has signed. A node with an empty disk has none. And such a history still hides itself if two validators serve it before two object.
 Three have executed each of its blocks, so that takes two that lie, or that have since lost their disks or dropped that page. Or else a liar and one that jumped over that block, while the other two are out of reach.
