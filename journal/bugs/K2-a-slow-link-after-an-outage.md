@@ -25,7 +25,8 @@ The tests are `a_node_that_its_peers_hear_is_not_fined_while_it_calls_again_howe
 - The ledger cannot mend it. Those are the blocks of a node that came back and died, which must pay after 12 beats. But the node knows its links. While no more of them are live than validators can be corrupt, it gives only late receipts (`node/src/reach.rs`).
   Those pay as much, and end nothing. It does so after skipped slots, when its links drop to so few, and if it starts while it has such beats. No rule, message or field has changed.
 - A link is given up only after 12 s, and one that an outage has broken may seem to be up until then. So the program tells the node which links have missed three heartbeats, and those do not count.
-- It costs this. A node that is left with one validator is in no seal and no crew for 40 slots, or until a second link is up. If that is so of five nodes, those slots are refused. One that dies meanwhile has what is left of the 40 beats, as if its receipt had been lost.
+- It costs this. A node that is left with one validator is in no seal for 40 slots, or until a second link is up. If that is so of five nodes, those slots are refused.
+  Its late receipts go at once, so as to spend none of its tolerance. So it is still named in crews, and its one validator may wait a quarter of a second for it at every other seal. One that dies meanwhile has what is left of the 40 beats, as if its receipt had been lost.
 - `one_validator_cannot_end_a_nodes_time_to_call_the_others_again` staged the node's receipt, so no node could pass it. It now runs a real node through the same outage, with a beat more of silence. It fails without the fix, and so do `nor_if_the_node_has_yet_to_give_up_its_old_links` and
   `nor_if_the_node_starts_only_after_the_outage`. The cost is in `a_node_that_is_left_with_one_link_stays_out_for_four_tolerances_and_loses_nothing` and `a_node_with_two_links_is_in_the_first_seal_after_an_outage`.
   `a_link_is_doubted_for_as_long_as_it_is_silent` shows the shell's part. No test has the few lines between the two, and no real slow link was tried.
