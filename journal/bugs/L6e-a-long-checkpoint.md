@@ -19,5 +19,6 @@ That alone failed, at 258 MB: jobs that await nothing are kept for a tolerance, 
 
 Nothing changes under 128 MB, which is about a hundred jobs at full size, and more than a triple's stalled runs and two liars' false alarms take. Beyond it, a lie goes free if each node that saw it has another alarm waiting,
 if it is in a triple's run that only stalled, or if it is first reported over a slot after its job has ended. The bound is fixed, so it leaves too little room for the backlog of a venue that is several times as large.
+`a_second_alarm_gets_its_inquiry_however_long_the_failed_jobs_are` is expected to fail.
 
 A guest that asked again was sent another checkpoint, until [L6f](L6f-a-checkpoint-sent-again.md).

@@ -227,3 +227,10 @@ fn four_nodes_trade_again_after_the_proofs_of_all_their_triples_have_failed() {
 fn a_triple_proves_the_last_result_after_its_rest_though_one_opening_is_left_to_spare() {
     assert_eq!(one_opening_to_spare().ledger.backlog(), 0, "the last result is not proved");
 }
+
+/// L6e, what its bound costs.
+#[test]
+#[should_panic(expected = "this lie goes free")]
+fn a_second_alarm_gets_its_inquiry_however_long_the_failed_jobs_are() {
+    assert!(proposals::alarms_beyond_the_bytes()[1], "this lie goes free");
+}

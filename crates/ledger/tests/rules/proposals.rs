@@ -452,8 +452,8 @@ fn failed_jobs_make_no_checkpoint_longer_than_a_message() {
     assert!(awaiting.iter().map(|it| borsh::object_length(it).unwrap()).sum::<usize>() >= 128 << 20);
 }
 
-#[test]
-fn a_node_with_no_alarm_waiting_is_heard_though_the_others_have_used_up_the_bytes() {
+/// Whether a node's first two alarms get their inquiries, once the others' have used up the bytes.
+pub fn alarms_beyond_the_bytes() -> [bool; 2] {
     let mut stage = Stage::new(|it| it.shape = qm_matching::Shape::for_peak(160_000, 3, 2, 2).unwrap()).open();
     stage.senders = 160_000;
     stage.hold = |job| matches!(job.task, Task::Prove(_) | Task::Inquire(_));
@@ -473,7 +473,12 @@ fn a_node_with_no_alarm_waiting_is_heard_though_the_others_have_used_up_the_byte
             break;
         }
     }
-    assert_eq!(answers, [true, false], "after {alarms:?}");
+    answers.try_into().expect("it was in two crews")
+}
+
+#[test]
+fn a_node_with_no_alarm_waiting_is_heard_though_the_others_have_used_up_the_bytes() {
+    assert_eq!(alarms_beyond_the_bytes(), [true, false]);
 }
 
 /// No inquiry finishes, as none does into a false alarm.
