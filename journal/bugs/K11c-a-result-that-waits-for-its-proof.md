@@ -5,7 +5,9 @@
 **Cause.** [A triple that has had to rest](K11-openings-used-up.md) is not given a proof that would take the last opening that the balances can spare, since three nodes cannot trade without one. Only a result, or the fading of its mark, ended that.
 So the opening was kept long after the triple had no stock to trade with.
 
-**Fix.** It is kept only while the triple has a tape and a sheet (`is_out_of_stock` in `ledger/src/scheduling/background.rs`). After that no slot is run until five nodes are back, and they need no opening to spare.
+**Fix.** It is kept only while some three of those who answer have a tape and a sheet (`is_out_of_stock` in `ledger/src/scheduling/background.rs`). After that no slot is run until five nodes are back, and they need no opening to spare.
+
+At first only the failing triple's own stock was looked at. A second reader found that with four nodes it could then take the opening that another triple needed. No test stages that.
 
 **Cost.** If that proof fails too, and five nodes then make stock and leave again with no result, three cannot trade. The rules change, but only for a triple that has had to rest.
 
