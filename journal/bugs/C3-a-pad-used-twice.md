@@ -48,7 +48,17 @@ is not ready for two slots after the first result. One whose first result is dat
 
 **A hole that this left.** A life's cover told of the clearance that its receipts gave, though its first result could put that off. A desk ends an earlier life's claims where that cover says, so it could call an order unfilled that a later slot
 then filled. It takes a ledger and a trader's clock that are both ahead, and relays that hide that. Cover now tells of a life only from its first result. That costs a slot or two after catching up from an archive.
-`a_lifes_cover_never_says_that_it_was_cleared_for_a_slot_that_an_earlier_one_has_an_order_in` failed without it. While slots are refused, `not_found` still rests on the receipts, and so on the validators' clocks.
+`a_lifes_cover_never_says_that_it_was_cleared_for_a_slot_that_an_earlier_one_has_an_order_in` failed without it.
+
+**The same hole, while slots are refused.** The desk still took the receipts' clearance for the end of an earlier life's orders. In a test, with the ledger and the first life's clock four seconds ahead, a daemon with an empty folder said
+`not_found` of an id, and took it for a new order. The earlier life's order with that id then filled, and raised a false alarm. Where a restart had cut an order short, the end of its tries rested on receipts too.
+
+Now only the ledger's word *bounds* earlier lives: a result that holds this life's cover, or the seal of a slot that holds it and is refused in the same block, as one below the floor is. The client has that certificate and those paths already,
+so nothing more is sent. Until then the desk denies no id, takes no order and cuts no claim short. A life's cover dates it from that slot too.
+`an_earlier_lifes_order_that_is_still_to_be_served_is_neither_denied_nor_taken_again` and the test after it failed without the fix. `receipts_alone_do_not_show_where_an_earlier_lifes_tries_end` is for the claims.
+
+It costs a daemon that starts while slots are refused only later, as at their deadlines. That says `not_ready` until one is served, or is refused at once, and FIX leaves its rejections pending. Before, it took orders and told them `refused`.
+`a_daemon_that_starts_below_the_floor_is_soon_ready_and_its_orders_are_refused` is as it was.
 
 **A slow return.** From outside, a daemon whose clock had been 2 to 4 s fast took orders only 5.6 to 8 s after it was put right. It sits out the slots that it had reserved, and after a restart is cleared only then.
 Random words need no reservation, so the two waits could overlap. That was not tried: `a_life_that_follows_one_with_a_fast_clock_and_has_its_disk_is_served_as_soon_as_any` is expected to fail.

@@ -11,7 +11,7 @@ A FIX engine sends such orders again by itself, as the backup's sequence numbers
 
 **A second fault.** A fill that may be an older order's is not listed until that is known, and its id could be taken again meanwhile. That took a dated id, with the terms and label of an open order. It is now refused too.
 
-**A third.** A FIX order that was mistyped, and had the ClOrdID of a lost order, still had that ClOrdID called rejected. It now goes the same way as the others.
+**A third.** A FIX order that was mistyped, and had the ClOrdID of a lost order, still had that ClOrdID called rejected. It now goes the same way as the others. Without that, the FIX test below fails at its last case.
 
 **Tests.** `an_id_that_a_backup_lacks_is_never_said_to_name_no_order_if_it_may_have_filled`, the two after it, and `no_order_is_called_rejected_or_unknown_until_the_desk_knows_that_it_has_not_traded`.
 The desk's drawn schedules also look up every id that they send again.

@@ -79,6 +79,9 @@ pub enum Report {
     /// said a few slots after the start, unless the client [has no secrets](crate::Config::has_no_secrets). If no result has
     /// held one of its packets by then, the first that does may have it said again, with a later slot.
     Cleared(Slot),
+    /// No earlier life has an order or quotes in this slot, or in a later one. Receipts cannot show that, as the ledger may be
+    /// ahead of them. So it is said once a certified result or seal has held a packet of this life's, and only once.
+    Bounded(Slot),
     /// A result holds cover that says when its life was cleared. It is said before that slot's [`Report::Settled`].
     Life(Life),
     /// An order will be in the trader's packet for this slot.

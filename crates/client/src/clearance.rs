@@ -11,10 +11,12 @@
 //! So it knows the last slot that can have been announced to any of them, and from the next it is **cleared**. Two lives
 //! can still send for one slot, but then one of the packets is random, and so is their difference.
 //!
-//! While slots are refused there is no result. So three receipts for its random words clear a trader too, and it can take
-//! orders. But it sends none before its first result, which may put its clearance off.
+//! While slots are refused there is no result. So three receipts for its random words clear a trader too. But it sends no
+//! order before its first result, which may put its clearance off. Nor do receipts show where earlier lives' orders end: only
+//! a result **bounds** those, or the seal of a slot that is refused in the same block, as one below the floor is.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use qm_market::{Slot, TraderId};
@@ -36,8 +38,9 @@ pub(crate) struct Clearance {
     pub alone_from: Option<Slot>,
     /// The first slot that may carry orders and quotes.
     pub from: Option<Slot>,
-    /// The first slot in which an honest node was seen to have this life's random words.
-    began: Option<Slot>,
+    /// From the first slot whose certified seal was seen to have this life's random words, to the first that no earlier
+    /// life can have seen announced.
+    bound: Option<Range<Slot>>,
     /// A result has held them.
     is_certified: bool,
     /// Every earlier slot is known to be sealed, or refused.
@@ -85,7 +88,9 @@ impl Client {
 
     /// Whether an earlier life can have sent an order for a slot that this one has sent for.
     pub(crate) fn may_hold_earlier_order(&self, slot: Slot) -> bool {
-        [self.clearance.from, self.clearance.alone_from].into_iter().flatten().all(|from| slot < from)
+        let Clearance { from, bound, alone_from, .. } = &self.clearance;
+        let cleared_from = from.map(|from| bound.as_ref().map_or(from, |bound| bound.end.max(from)));
+        [cleared_from, *alone_from].into_iter().flatten().all(|from| slot < from)
     }
 
     pub(crate) fn awaits_clearance(&self) -> bool {
@@ -107,6 +112,32 @@ impl Client {
         })
     }
 
+    /// Bounds the earlier lives by a slot that was refused, if the certificate that says so has sealed this life's cover.
+    pub(crate) fn note_seal(&mut self, slot: Slot, out: &mut Out) {
+        let (Some(sent), Some(inbox)) = (self.sent.get(&slot), self.inboxes.get(&slot)) else { return };
+        let (Some(root), Some(keys)) = (inbox.sealed, self.epochs.keys(sent.epoch)) else { return };
+        let table = inbox.view(&self.places[Subject::Packets as usize], root);
+        let is_own = |trader| {
+            let plain = table.packet(trader).map(|words| unpadded(words, &keys.parties[trader], slot));
+            plain.is_some_and(|plain| self.outbox.is_own_cover(trader, slot, plain))
+        };
+        if self.awaits_bound() && (0..self.wallet.traders.len()).any(is_own) {
+            self.bound(slot, inbox.first_unannounced, out);
+        }
+    }
+
+    pub(crate) fn awaits_bound(&self) -> bool {
+        !self.config.has_no_secrets && self.clearance.bound.is_none()
+    }
+
+    /// This slot was sealed after the life began, and nothing from `from` on had been announced.
+    fn bound(&mut self, slot: Slot, from: Slot, out: &mut Out) {
+        if self.awaits_bound() {
+            self.clearance.bound = Some(slot..from);
+            out.push(report(Report::Bounded(from)));
+        }
+    }
+
     /// Cover goes on telling of this life until results have shown that, for every trader.
     pub(crate) fn note_lives(&mut self, lives: &[Life]) {
         let own = lives.iter().filter(|life| life.is_own).map(|life| life.trader);
@@ -116,9 +147,8 @@ impl Client {
         }
     }
 
-    /// An honest node has signed for a packet of this slot that this life made, and nothing from `from` on had been announced.
-    pub(crate) fn clear(&mut self, slot: Slot, from: Slot, out: &mut Out) {
-        self.clearance.began.get_or_insert(slot);
+    /// An honest node has signed for a packet that this life made, and had seen nothing from `from` on announced.
+    pub(crate) fn clear(&mut self, from: Slot, out: &mut Out) {
         if self.clearance.from < Some(from) {
             self.clearance.from = Some(from);
             out.push(report(Report::Cleared(from)));
@@ -128,8 +158,9 @@ impl Client {
     /// The same, by a result. Only now does cover tell of this life, as receipts do not show where earlier lives' orders end.
     pub(crate) fn certify(&mut self, slot: Slot, from: Slot, out: &mut Out) {
         self.clearance.is_certified = true;
-        self.clear(slot, from, out);
-        let life = self.clearance.began.zip(self.clearance.from).map(|(began, from)| began..from);
+        self.bound(slot, from, out);
+        self.clear(from, out);
+        let life = self.clearance.bound.as_ref().zip(self.clearance.from).map(|(bound, from)| bound.start..from);
         self.outbox.set_stamp(life.filter(|_| !self.wallet.traders.is_empty()));
     }
 }

@@ -85,6 +85,8 @@ pub(crate) struct Inbox {
     pub verdict: Option<Verdict>,
     /// The first slot that cannot have been announced before this one was sealed, by the date of its verdict.
     pub first_unannounced: Slot,
+    /// The root of its packets, if it was sealed in the block that has its verdict.
+    pub sealed: Option<Digest>,
     pub nonces: Option<Revealed>,
     pub commitments: Option<SlotCommitments>,
     /// Whether each trader has been reported as placed.

@@ -62,6 +62,8 @@ pub struct Line {
     first_sent: Option<Slot>,
     /// The first in which the client may put orders or quotes.
     cleared_from: Option<Slot>,
+    /// The first in which no earlier life has any. Receipts may clear a life before that is known.
+    pub(crate) bound: Option<Slot>,
     /// A result has shown when this [life](qm_client::Life) began. Until then it must send no order.
     pub(crate) is_shown: bool,
     /// The latest verdict that it has heard is a refusal.
@@ -127,6 +129,7 @@ impl Line {
             takes_part: venue.genesis.accounts().any(|(founder, _)| founder == account),
             first_sent: None,
             cleared_from: None,
+            bound: None,
             is_shown: false,
             is_refused: false,
             has_waiver: false,
@@ -246,6 +249,7 @@ impl Line {
             }
             Report::Rescheduled(schedule) => self.timetable = Some(Timetable::new(*schedule, self.send_lead)),
             Report::Cleared(slot) => self.cleared_from = Some(*slot),
+            Report::Bounded(slot) => self.bound = Some(*slot),
             Report::Life(life) => self.is_shown |= life.is_own,
             Report::HeldBack(_, Declined::Uncleared(_) | Declined::Stalled(_)) => {}
             Report::HeldBack(slot, why) => self.held_back = Some((*slot, *why)),
@@ -354,7 +358,7 @@ impl Line {
 
     /// The first slot that can hold nothing of an earlier life's, once that is known.
     fn alone_from(&self) -> Option<Slot> {
-        self.cleared_from.zip(self.first_sent).map(|(cleared, sent)| cleared.max(sent))
+        Some(self.bound?.max(self.cleared_from?).max(self.first_sent?))
     }
 
     /// Whether a slot from `first` on may hold an earlier life's order, and is among these `gaps` or has yet to come.
@@ -507,8 +511,11 @@ impl Line {
         let unshown = "the daemon has only just started, and no result has held one of its packets yet";
         // While slots are refused an order is taken all the same, and told so.
         let unshown = (!self.is_shown && !self.is_refused).then_some(unshown);
-        let too_soon = self.too_soon(slot.min(self.mark.next.unwrap_or_default()));
-        too_soon.or(unshown)
+        let read_until = slot.min(self.mark.next.unwrap_or_default());
+        let unbounded = "the daemon has only just started, or slots have been refused ever since, so it cannot tell yet what \
+            it sent before its start";
+        let unbounded = self.bound.is_none_or(|bound| read_until < bound).then_some(unbounded);
+        self.too_soon(read_until).or(unshown).or(unbounded)
     }
 
     /// Whether a trader has doubts, and an archive may be about to end them. A caller who waits until it is ready is then

@@ -58,6 +58,7 @@ impl<K: Keeper> Rig<K> {
         let (keeper, commands, events) = (make(&mut line), Vec::new(), Vec::new());
         let mut rig = Self { keeper, line, now: Time(0), commands, events, folder, venue, account, make };
         rig.hear(Report::Link(RelayId(0), true));
+        rig.hear(Report::Bounded(Slot(0)));
         rig.hear(Report::Cleared(Slot(0)));
         if let Account::Trader(trader) = account {
             rig.hear(Report::Life(Life { trader, began: Slot(0), cleared_from: Slot(0), is_own: true }));

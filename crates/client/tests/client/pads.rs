@@ -6,8 +6,7 @@ use std::time::Duration;
 
 use qm_client::{Config, Declined, Report};
 use qm_market::{Account, Slot, Status, TraderId};
-use qm_primitives::Time;
-use qm_protocol::{MemoryDisk, Message, PacketWords, ToClient, ToRelay, Transaction};
+use qm_protocol::{MemoryDisk, Message, PacketWords, ToRelay, Transaction};
 use qm_sim::world::MachineId;
 
 use crate::rig::{MAKER, Rig, Tampering, buy};
@@ -318,19 +317,7 @@ fn nor_by_a_life_that_began_while_all_the_clocks_were_ahead() {
 fn hide_that_the_ledger_is_ahead() -> (Rig, MachineId, [Packets; 2]) {
     let (mut rig, none) = (Rig::new(), Packets::default());
     let machine = rig.machine();
-    // Certificates from after this time are replaced with the last from before it, while the flag is set.
-    let hidden = Arc::new(Mutex::new((Time(u64::MAX), false)));
-    for relay in 0..2 {
-        let (hidden, mut last) = (hidden.clone(), None);
-        rig.corrupt_relay(relay, move |message| {
-            let Message::ToClient(ToClient::Certificate(certificate)) = &message else { return vec![message] };
-            let (time, (from, is_hiding)) = (certificate.header.time, *hidden.lock().unwrap());
-            if time <= from && last.as_ref().is_none_or(|(latest, _)| *latest < time) {
-                last = Some((time, message.clone()));
-            }
-            vec![if is_hiding && time > from { last.clone().unwrap().1 } else { message }]
-        });
-    }
+    let hidden = rig.hide_certificates();
     let first = live(&mut rig, machine, TRADER, &none);
     rig.run_to(8, 300);
     hidden.lock().unwrap().0 = rig.world.now();

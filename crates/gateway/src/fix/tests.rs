@@ -394,7 +394,7 @@ async fn no_order_is_called_rejected_or_unknown_until_the_desk_knows_that_it_has
     let traders = vec![TraderOutcome { trader: TraderId(0), order, label, outcome, receipts: 7, statement: None }];
     let settled = Report::Settled(Settled { traders, ..crate::testing::result(8, Time::now()) }.into());
     let hear = desk.call(move |blotter, line| {
-        let reports = [settled, Report::Cleared(Slot(9)), Report::Sent(Slot(9))];
+        let reports = [settled, Report::Bounded(Slot(9)), Report::Cleared(Slot(9)), Report::Sent(Slot(9))];
         reports.iter().for_each(|report| line.take_in(blotter, Time::now(), report));
         Ok(())
     });

@@ -17,7 +17,7 @@ use qm_market::{
 use qm_matching::Shape;
 use qm_primitives::{NodeId, SigningKey, Time};
 use qm_protocol::{
-    Blueprint, Disk, Instruction, Keyring, MemoryDisk, Message, Peer, Schedule, Secrets, ValidatorId, Venue,
+    Blueprint, Disk, Instruction, Keyring, MemoryDisk, Message, Peer, Schedule, Secrets, ToClient, ValidatorId, Venue,
 };
 use qm_relay::Relay;
 use qm_sim::world::{Happening, MachineId, Weather, World};
@@ -151,6 +151,23 @@ impl Rig {
     /// Replaces a relay with one that passes all that it sends through `tamper`.
     pub fn corrupt_relay(&mut self, relay: usize, tamper: impl FnMut(Message) -> Vec<Message> + Send + 'static) {
         self.world.start(self.relays[relay], Tampering(Relay::new(self.venue.clone(), Default::default()), tamper));
+    }
+
+    /// Has both relays replace the certificates from after a time with the last from before it, while a flag is set.
+    pub fn hide_certificates(&mut self) -> Arc<Mutex<(Time, bool)>> {
+        let hidden = Arc::new(Mutex::new((Time(u64::MAX), false)));
+        for relay in 0..2 {
+            let (hidden, mut last) = (hidden.clone(), None);
+            self.corrupt_relay(relay, move |message| {
+                let Message::ToClient(ToClient::Certificate(certificate)) = &message else { return vec![message] };
+                let (time, (from, is_hiding)) = (certificate.header.time, *hidden.lock().unwrap());
+                if time <= from && last.as_ref().is_none_or(|(latest, _)| *latest < time) {
+                    last = Some((time, message.clone()));
+                }
+                vec![if is_hiding && time > from { last.clone().unwrap().1 } else { message }]
+            });
+        }
+        hidden
     }
 
     /// A machine with a link key of its own.

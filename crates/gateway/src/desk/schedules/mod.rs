@@ -10,6 +10,7 @@ mod daemon;
 #[allow(dead_code, unused_imports, reason = "the client's own tests use the rest")]
 #[path = "../../../../client/tests/client/rig/mod.rs"]
 mod rig;
+mod starts;
 mod traffic;
 
 use std::sync::Arc;
