@@ -30,9 +30,28 @@ With an empty folder that goes for a thief of the keys alone.
 **What cannot be mended.** A backup from before a journal was lost takes the packets in between for a thief's: they were made with the account's keys and without its journal, which is just what a thief's are.
 `a_backup_from_before_a_lost_journal_raises_no_alarm` is expected to fail.
 
-So does a life on an old or empty disk whose clock is slow, while both relays show it a ledger that is as old: `a_life_that_is_shown_an_earlier_ones_past_raises_no_alarm`. That test's one run is both stories.
-Read as a replay, its alarm is false. Read as it is played, a live venue in which another with the keys gets into every slot first, it is the alarm that the owner is promised, and the client hears the same bytes.
-The two differ only in whether the ledger is fresh. The client's one fresh thing is its own packet, which is just what the thief keeps out. So no client can mend this with today's messages.
+## A slow clock, and a replay
+**How it showed.** In a test, a life on an old or empty disk had a clock that was 22 s slow, and both relays replayed what they had told the life before. It raised the alarm for that life's packets.
+So did one whose clock was put right just after it had begun to send, with honest relays from then on.
 
-A new one could. The client would have the validators sign a nonce with their height, and raise the alarm only for later results. Relays that kept the answer back would hide a thief, but they can do that already, by keeping back the results.
-That has not been tried. The false alarm is the safe one, and such a daemon cannot trade meanwhile in any case.
+**Cause.** It worked out by its own clock how far an earlier life can have sent, and nothing could move that.
+
+**What does not work.** The one fresh thing of a client's that the ledger certifies is its own packet, and a thief who sends first keeps just that out. So through its relays the owner of such a thief hears the same bytes as this life.
+
+**Fix.** No nonce is needed, as any later certificate shows that the clock was slow, whoever brings it.
+1. Until a seal has held its own packet, a life dates its start again by each certificate. That moves nothing unless its clock was over two slots behind the ledger.
+2. If a result has another life's packet in place of its own meanwhile, it calls the validators once, and asks for their latest certificates (`Latest`). A slot that could raise the alarm waits until that call ends.
+
+If no validator answers, the clock is believed and the alarm is raised. So whoever cuts a daemon off from them hides no thief. The call follows from which packet the slot holds, which the relays know, and not from what is in it.
+
+**Tests.** `a_life_that_is_shown_an_earlier_ones_past_raises_no_alarm` and the one after it failed without the fix. The first had been one run that stood for a replay and for a thief alike, as its validators were no further on than its relays.
+That run must raise the alarm, and is now `such_packets_raise_the_alarm_if_the_validators_have_got_no_further`. The new one replays what the relays really said, in a venue that has gone on.
+`a_thief_of_the_keys_who_sends_first_in_every_slot_raises_the_alarm_whether_or_not_a_validator_answers` holds the true alarm to its eight slots.
+
+**Cost.** One more message, which validators of an earlier release do not know. One call of two slots, in a life that finds another's packet at its start, and results can wait up to three slots for it.
+If the ledger's time leaps before a life's first packet is sealed, or its machine is suspended then, it counts as having started that much later.
+
+**What is left.** Each of these is just what the owner of a thief can hear.
+- A life that can reach no validator: `nor_one_that_can_reach_no_validator` is expected to fail. One that dies before it has learnt the time leaves a journal that is like a backup from before the loss.
+- A life that only [receipts](C3-a-pad-used-twice.md) have cleared, as its first slot was refused at the deadline, while the relays hid that the ledger and the earlier life were ahead. The earlier life's last order raises the alarm.
+  To let that pass would let a thief's pass too: `nor_if_its_first_slot_was_refused_only_at_the_deadline` is expected to fail.

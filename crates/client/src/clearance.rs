@@ -34,8 +34,12 @@ const DELAY: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub(crate) struct Clearance {
     /// The first slot for which no earlier life can have sent anything, by this one's clock. A thief who keeps this life from
-    /// being cleared cannot move that.
+    /// being cleared cannot move that. Only a certificate can, which shows that the clock was slow.
     pub alone_from: Option<Slot>,
+    /// The first slot that this life sent for, and when.
+    pub first_sent: Option<(Slot, Time)>,
+    /// Its salt key is held against packets from `alone_from` on, as no earlier life sent under it.
+    has_new_salt: bool,
     /// The first slot that may carry orders and quotes.
     pub from: Option<Slot>,
     /// From the first slot whose certified seal was seen to have this life's random words, to the first that no earlier
@@ -82,8 +86,33 @@ impl Client {
             let beyond_skew = schedule.open_slot(now + self.widest_skew()).max(slot);
             let alone_from = if self.config.has_no_secrets { slot } else { beyond_skew };
             self.clearance.alone_from = Some(alone_from);
+            (self.clearance.first_sent, self.clearance.has_new_salt) = (Some((slot, now)), self.salted_from.is_none());
             self.salted_from.get_or_insert(alone_from);
         }
+    }
+
+    /// Puts `alone_from` right, if the ledger's time shows that this life began to send later than its clock said.
+    pub(crate) fn redate_start(&mut self, now: Time) {
+        let (Some((_, sent)), Some(clock), true) = (self.clearance.first_sent, self.clock, self.awaits_bound()) else {
+            return;
+        };
+        let beyond_skew = clock.schedule.open_slot(self.slowest_clock() - now.since(sent) + self.widest_skew());
+        self.clearance.alone_from = self.clearance.alone_from.max(Some(beyond_skew));
+        if self.clearance.has_new_salt {
+            self.salted_from = self.clearance.alone_from;
+        }
+    }
+
+    /// Takes note of a result that has another life's packet, and none of this one's, and says whether it must wait.
+    ///
+    /// The packet is a thief's, or the clock is slow and the relays are replaying an earlier life's past. So the validators
+    /// are asked for the time, once. If none answers, the clock is believed.
+    pub(crate) fn doubts_the_time(&mut self, slot: Slot) -> bool {
+        let Clearance { first_sent, alone_from, .. } = self.clearance;
+        self.awaits_bound()
+            && first_sent.is_some_and(|(first, _)| first <= slot)
+            && self.witness.ask_the_time()
+            && alone_from <= Some(slot)
     }
 
     /// Whether an earlier life can have sent an order for a slot that this one has sent for.

@@ -232,6 +232,9 @@ impl Client {
                 Past::Slot(slot, mut inbox, keys) if slot == self.next || self.recalling.gaps.contains(slot) => {
                     let Some(reading) = self.reading_of(slot, &inbox, keys.as_ref()) else { continue };
                     let ((settled, alarms), lives) = (reading.read(now), reading.lives());
+                    if self.awaits_bound() && reading.holds_only_others() && self.doubts_the_time(slot) {
+                        continue;
+                    }
                     self.note_lives(&lives);
                     inbox.wronged.extend(alarms.iter().filter_map(Trouble::alarm).map(|(_, account)| account));
                     let proof = keys.map(|keys| match self.mismatches(slot, &inbox, &keys) {

@@ -54,6 +54,7 @@ impl Client {
             let give = time.since(self.ledger_time) / GIVE_PART;
             let carried = if self.ledger_time == Time(0) { time } else { self.reckoned(now) - give };
             (self.ledger_time, self.reckoning) = (time, Reckoning { time: time.max(carried), heard: now });
+            self.redate_start(now);
         }
     }
 
@@ -65,6 +66,11 @@ impl Client {
     /// How far apart two lives' clocks can be, if both send. A block may be dated half a slot ahead.
     pub(crate) fn widest_skew(&self) -> Duration {
         self.leeway() + self.venue.genesis.terms.span(SLOW_SLOTS + 1)
+    }
+
+    /// The earliest that a clock can show, and not be behind the ledger.
+    pub(crate) fn slowest_clock(&self) -> Time {
+        self.ledger_time - self.venue.genesis.terms.span(SLOW_SLOTS)
     }
 
     /// What is wrong with the clock, if anything.
@@ -105,6 +111,7 @@ impl Client {
         step.shift([&mut self.ask_at, &mut self.reckoning.heard]);
         step.shift(self.clock.as_mut().map(|clock| &mut clock.listening_until));
         step.shift(self.relays.values_mut().flat_map(|state| &mut state.kept_from).map(|(_, since)| since));
+        step.shift(self.clearance.first_sent.as_mut().map(|(_, sent)| sent));
         self.pending.clock_set(step);
         self.recalling.clock_set(step);
         if let Some(Clock { timetable, has_sent: true, .. }) = self.clock

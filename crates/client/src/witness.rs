@@ -10,8 +10,10 @@
 //! The relays may be the node's accomplices, which is why the client calls the validators itself. Every client may
 //! hold the same, so each has one **turn** in a period that grows with the venue, and drops what it holds once the node
 //! has lost its bond. Each thing is brought once. Cover has receipts as an order has, so none of this knows of orders.
+//!
+//! A life that finds another's packet in place of its first ones also calls, once and out of turn, to ask the time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use qm_primitives::{Digest, NodeId, Signed};
 use qm_protocol::{Action, Epoch, Evidence, LedgerMessage, Message, Offence, Peer, Receipt, Slashing, Transaction};
@@ -36,9 +38,23 @@ pub(crate) struct Witness {
     /// What waits for the turn.
     for_validators: BTreeMap<NodeId, Transaction>,
     /// What each validator is told when it answers the call that is under way.
-    calling: BTreeMap<ValidatorId, Vec<Transaction>>,
+    calling: BTreeMap<ValidatorId, Vec<Message>>,
+    /// The phase at which that call ends.
+    hang_up_at: u64,
+    question: Question,
     /// The last epoch in which the holder of each seat was accused, or lost its bond.
     closed: BTreeMap<NodeId, Epoch>,
+}
+
+/// How far the client has got with asking the validators for the time.
+#[derive(Default, PartialEq)]
+enum Question {
+    #[default]
+    Unasked,
+    Due,
+    /// These have yet to answer.
+    Open(BTreeSet<ValidatorId>),
+    Over,
 }
 
 impl Witness {
@@ -47,9 +63,9 @@ impl Witness {
         let clients = (traders / own_accounts.max(1)) as u64;
         let period = (clients / CALLERS_PER_SLOT).clamp(SHORTEST_PERIOD, LONGEST_PERIOD);
         let [a, b, c, d, ..] = Digest::of("quillmark client turn", entropy).0;
-        let (for_relays, for_validators, calling, closed) = Default::default();
+        let (for_relays, for_validators, calling, hang_up_at, question, closed) = Default::default();
         let phase = u64::from(u32::from_le_bytes([a, b, c, d])) % period;
-        Self { period, phase, for_relays, for_validators, calling, closed }
+        Self { period, phase, for_relays, for_validators, calling, hang_up_at, question, closed }
     }
 
     fn is_closed(&self, receipt: &Receipt) -> bool {
@@ -83,17 +99,39 @@ impl Witness {
         }
     }
 
+    /// Has the validators asked for their latest certificates, unless they have been. It says whether answers may yet come.
+    pub fn ask_the_time(&mut self) -> bool {
+        if self.question == Question::Unasked {
+            self.question = Question::Due;
+        }
+        self.question != Question::Over
+    }
+
+    /// Says whether this validator's answer was awaited. No second one is.
+    pub fn awaited(&mut self, validator: ValidatorId) -> bool {
+        if let Question::Open(awaited) = &mut self.question { awaited.remove(&validator) } else { false }
+    }
+
     /// Acts at a send point, and gives what is to go to the relays.
     pub fn step(&mut self, venue: &Venue, out: &mut Out) -> impl Iterator<Item = Message> + use<> {
         self.phase = (self.phase + 1) % self.period;
         let validators = (0..).map(ValidatorId).zip(&venue.genesis.validators);
-        if self.phase == 0 && !self.for_validators.is_empty() {
-            let brought = Vec::from_iter(std::mem::take(&mut self.for_validators).into_values());
+        let asks = self.question == Question::Due;
+        if self.calling.is_empty() && (asks || (self.phase == 0 && !self.for_validators.is_empty())) {
+            let mut brought = Vec::from_iter(std::mem::take(&mut self.for_validators).into_values().map(submission));
+            if asks {
+                brought.push(Message::Ledger(LedgerMessage::Latest));
+                self.question = Question::Open(validators.clone().map(|(id, _)| id).collect());
+            }
+            self.hang_up_at = (self.phase + CALL_SLOTS) % self.period;
             for (id, endpoint) in validators {
                 self.calling.insert(id, brought.clone());
                 out.push(Action::Know { peer: Peer::Validator(id), endpoint: endpoint.clone(), dial: true });
             }
-        } else if self.phase == CALL_SLOTS && !std::mem::take(&mut self.calling).is_empty() {
+        } else if self.phase == self.hang_up_at && !std::mem::take(&mut self.calling).is_empty() {
+            if matches!(self.question, Question::Open(_)) {
+                self.question = Question::Over;
+            }
             for (id, endpoint) in validators {
                 let peer = Peer::Validator(id);
                 out.extend([Action::Know { peer, endpoint: endpoint.clone(), dial: false }, Action::Hangup(peer)]);
@@ -105,7 +143,7 @@ impl Witness {
     /// A validator has answered the call.
     pub fn answered(&mut self, validator: ValidatorId, out: &mut Out) {
         let untold = self.calling.get_mut(&validator).map(std::mem::take).unwrap_or_default();
-        out.extend(untold.into_iter().map(|it| Action::Send(vec![Peer::Validator(validator)], submission(it))));
+        out.extend(untold.into_iter().map(|it| Action::Send(vec![Peer::Validator(validator)], it)));
     }
 }
 

@@ -111,6 +111,7 @@ fn longest_messages(venue: &Venue) -> Vec<(Recipient, Peer, Message)> {
         (Reader, VALIDATOR, past_notice),
         (Node, VALIDATOR, Message::Ledger(LedgerMessage::OtherHistory)),
         (Validator, Peer::Node(node), Message::Ledger(LedgerMessage::SeenNothing)),
+        (Validator, Peer::Guest(1), Message::Ledger(LedgerMessage::Latest)),
         (Archive, ARCHIVE, block),
         (Node, VALIDATOR, Message::Missed(busy.clone())),
         (Client, RELAY, Message::ToClient(ToClient::Certificate(busy.into()))),

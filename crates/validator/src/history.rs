@@ -33,6 +33,7 @@ const FILE_BLOCKS: usize = 64;
 const FILE_BYTES: usize = 4 << 20;
 const MAX_WRITES_WAITING: usize = 64;
 const RECENT_BYTES: usize = 32 << 20;
+const LATEST_BLOCKS: usize = 8;
 /// What a block is counted as, at least, for the work of checking it.
 const LEAST_BLOCK_BYTES: usize = 16 << 10;
 const CATCH_UP_BYTES_PER_MS: u64 = 100_000;
@@ -225,6 +226,13 @@ impl History {
     pub fn rewind(&mut self, now: Time, peer: Peer, results: u32) {
         self.follow(now, peer, 1);
         self.followers.entry(peer).and_modify(|follower| follower.rewind = Some(results));
+    }
+
+    /// Sends the latest certificate that is short enough, of the last few.
+    pub fn show_latest(&self, peer: Peer, out: &mut Out) {
+        let mut latest = self.recent.iter().rev().take(LATEST_BLOCKS).map(|(block, _)| &block.certificate);
+        let fits = latest.find(|it| borsh::object_length(it).is_ok_and(|bytes| bytes <= LedgerMessage::SEEN_BYTES));
+        out.extend(fits.map(|it| Action::Send(vec![peer], Message::Ledger(LedgerMessage::Seen(it.clone())))));
     }
 
     pub fn forget(&mut self, peer: Peer) {

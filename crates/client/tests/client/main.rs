@@ -10,6 +10,7 @@ mod making;
 mod pads;
 mod privacy;
 mod recovery;
+mod replays;
 mod rig;
 mod sending;
 mod trading;

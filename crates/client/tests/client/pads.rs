@@ -125,10 +125,9 @@ fn a_life_that_is_shown_an_earlier_ones_past_is_never_cleared() {
     }
 }
 
-/// D5, a known issue. The same run is that of a thief who has the keys and sends first, which must raise the alarm.
+/// The validators are in the second venue too. So it is the present, and the relays put a thief's packets in it.
 #[test]
-#[should_panic(expected = "it takes an earlier life's packets for a thief's")]
-fn a_life_that_is_shown_an_earlier_ones_past_raises_no_alarm() {
+fn such_packets_raise_the_alarm_if_the_validators_have_got_no_further() {
     let mut replayed = Packets::default();
     for later_ms in [0, 1] {
         let mut rig = Rig::new();
@@ -137,8 +136,7 @@ fn a_life_that_is_shown_an_earlier_ones_past_raises_no_alarm() {
         replayed = live(&mut rig, machine, TRADER, &replayed);
         rig.run_to(12, 400);
         let is_calm = rig.troubles(machine).iter().all(|trouble| trouble.alarm().is_none());
-        assert!(is_calm || later_ms == 1);
-        assert!(is_calm, "it takes an earlier life's packets for a thief's");
+        assert_eq!(is_calm, later_ms == 0);
     }
 }
 

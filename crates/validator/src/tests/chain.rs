@@ -394,6 +394,15 @@ fn validators_that_restart_beside_one_that_has_kept_running_need_no_node() {
 }
 
 #[test]
+fn a_guest_that_asks_is_shown_the_latest_certificate() {
+    let mut bench = Bench::new(&Stage::opened(), Config::default());
+    bench.run(SECOND);
+    bench.send(GUEST, [0], Message::Ledger(LedgerMessage::Latest));
+    let [(_, LedgerMessage::Seen(latest))] = &bench.received[&GUEST][..] else { panic!() };
+    assert_eq!(latest.verify(&bench.venue).unwrap().height, bench.chain.len() as u64);
+}
+
+#[test]
 fn a_forged_certificate_keeps_no_validator_from_voting() {
     let mut bench = bench(None);
     follow(&mut bench, GUEST, 0, 1);
