@@ -11,7 +11,7 @@ use qm_protocol::{Header, SetBack, Venue};
 use qm_record::Record;
 use tokio::runtime::Handle;
 
-use crate::reader::{End, Search};
+use crate::reader::Search;
 
 /// What is known of the end of a source.
 #[derive(Clone, Copy)]
@@ -34,15 +34,15 @@ impl Tip {
 
     /// Asks the relays as well as the validators. It is right if one honest server is in reach.
     pub fn of_venue(venue: &Arc<Venue>, archive: Option<&str>) -> Self {
-        let End { ledger, is_stalled } = Handle::current().block_on(async {
+        let search = Handle::current().block_on(async {
             let mut search = Search::of_all_servers(venue);
             search.finish_with_progress().await;
-            search.furthest
+            search
         });
-        if !is_stalled {
+        let (ledger, height) = (&search.furthest.ledger, search.height());
+        if search.is_unopposed() {
             return Self::Dated(ledger.time(), ledger.set_back());
         }
-        let height = ledger.height();
         let archived = archive.and_then(|archive| last_header(venue, &Record::open(archive).ok()?));
         Self::Stalled(archived.map_or(height, |last| height.max(last.height)))
     }

@@ -16,7 +16,8 @@ use qm_primitives::{Digest, VerifyingKey};
 use qm_protocol::{Transaction, Venue};
 use tokio::time::Instant;
 
-pub use self::search::{End, Search};
+use self::search::End;
+pub use self::search::Search;
 use crate::folder::Via;
 use crate::observer::{Note, start_observer_after};
 use crate::status_line::StatusLine;
@@ -80,6 +81,10 @@ impl Reader {
         let mut search = Search::of_validators(Ledger::new(venue.clone()), &via);
         search.finish_with_progress().await;
         let end = search.end()?;
+        ensure!(
+            search.is_borne_out() || search.height() == end.ledger.height(),
+            "the ledger could not be read to its end in time. Try again, or from a faster machine or link"
+        );
         let addresses = Vec::from_iter(venue.genesis.validators.iter().map(|it| it.address.as_str())).join(", ");
         ensure!(
             end.ledger.height() > 0,

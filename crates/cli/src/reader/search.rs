@@ -93,6 +93,16 @@ impl Search {
         self.moving >= self.enough() && !self.furthest.is_stalled
     }
 
+    /// The same if one honest server is in reach. That may be one whose reading was cut off.
+    pub fn is_unopposed(&self) -> bool {
+        self.is_borne_out() || (self.readings.is_empty() && !self.furthest.is_stalled)
+    }
+
+    /// The highest block that has come, even in a reading that was cut off.
+    pub fn height(&self) -> u64 {
+        self.progress.load(Relaxed).max(self.furthest.ledger.height())
+    }
+
     /// It is safe to cancel.
     pub async fn finish(&mut self) {
         while self.moving < self.enough()
@@ -111,7 +121,7 @@ impl Search {
     pub async fn finish_with_progress(&mut self) {
         let mut status = StatusLine::default();
         while timeout(SHOW_EVERY, self.finish()).await.is_err() {
-            status.show(&format!("reading the ledger: block {}", self.progress.load(Relaxed)));
+            status.show(&format!("reading the ledger: block {}", self.height()));
         }
     }
 
@@ -165,15 +175,14 @@ mod tests {
     /// As that of one that sends an old block every 14 s.
     const ENDLESS: Reading = (1_000_000, 3, true);
 
-    /// Gives the same of the search, and whether it is borne out.
-    async fn search(readings: [Reading; 4]) -> (Reading, bool) {
+    async fn finished(readings: [Reading; 4]) -> Search {
         let mut stage = Stage::new(|_| {});
         let mut ledgers = vec![Ledger::new(stage.venue.clone())];
         while ledgers.len() < 10 {
             stage.block(Vec::new());
             ledgers.push(stage.ledger.clone());
         }
-        let (mut search, started) = (Search::new(ledgers[0].clone()), Instant::now());
+        let mut search = Search::new(ledgers[0].clone());
         for (id, (seconds, height, is_stalled)) in (0..).zip(readings) {
             let end = End { ledger: ledgers[height as usize].clone(), is_stalled };
             search.readings.spawn(async move {
@@ -182,6 +191,13 @@ mod tests {
             });
         }
         search.finish().await;
+        search
+    }
+
+    /// Gives the same of the search, and whether it is borne out.
+    async fn search(readings: [Reading; 4]) -> (Reading, bool) {
+        let started = Instant::now();
+        let mut search = finished(readings).await;
         let End { ledger, is_stalled } = search.end().unwrap();
         ((started.elapsed().as_secs(), ledger.height(), is_stalled), search.is_borne_out())
     }
@@ -203,5 +219,12 @@ mod tests {
         assert_eq!(search([(0, 3, false), DOWN, DOWN, (100, 9, false)]).await, ((100, 9, false), true));
         assert_eq!(search([MOVING, DOWN, DOWN, STALLED]).await, (STALLED, false));
         assert_eq!(search([MOVING, DOWN, DOWN, DOWN]).await, ((15, 9, false), false));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn nor_does_its_word_stand_because_a_slow_reading_was_cut_off() {
+        assert!(!finished([(0, 3, false), DOWN, DOWN, (200, 9, false)]).await.is_unopposed());
+        assert!(finished([MOVING, DOWN, DOWN, DOWN]).await.is_unopposed());
+        assert!(finished([MOVING, MOVING, DOWN, ENDLESS]).await.is_unopposed());
     }
 }
