@@ -180,7 +180,8 @@ fn replay(first_host: u8, honest: usize) -> (Stage, Vec<Shell<Slot>>, TempDir) {
         let mut stage = stage.open();
         let first = stage.blocks.len();
         stage.now = began + Duration::from_hours(1);
-        (0..60).for_each(|_| _ = stage.block(Vec::new()));
+        // Alone, it has a minute of them, so that a command that is held up still sees them move.
+        (0..if honest == 0 { 1200 } else { 60 }).for_each(|_| _ = stage.block(Vec::new()));
         let ahead = first..stage.blocks.len();
         stage.now = began;
         stage.block(vec![Transaction::SetBack]);
