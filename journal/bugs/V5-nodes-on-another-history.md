@@ -49,6 +49,9 @@ It costs a message, the mark's format, and at each validator one write of up to 
 A node that has signed on a second history while it reached only one validator has that history's mark, which its operator must delete. Its balances are still there.
 A running node that jumps prunes a moment later than it did, which redraws a simulated schedule from there on: one of the first twenty sieges.
 
+**That doubt could last on the true ledger,** and keep old keys from being erased. A validator that had objected did not count as serving, so a liar that was one of the node's two streams could do both:
+`a_validator_that_objects_and_serves_it_too_does_not_keep_it_from_pruning`. And of seven validators three must serve it, but it asked only two. It now asks as many as it needs: `of_seven_validators_it_follows_as_many_as_must_serve_it`.
+
 **What is left.** The mark can be one write behind what the node has signed. A node with an empty disk has none. And such a history still hides itself if two validators serve it before two object.
 Three have executed each of its blocks, so that takes two that lie, or that have since lost their disks or dropped that page. Or else a liar and one that jumped over that block, while the other two are out of reach.
 `nor_if_the_validators_have_since_lost_their_disks_as_well` is expected to fail. A validator is asked only as a link begins, so one that was linked since before the histories parted is not asked again. The proofs of the true history still expire, and only archives keep them.

@@ -67,6 +67,8 @@ pub struct Follower {
     opening: LedgerMessage,
     /// How many sources must have offered a checkpoint before it jumps to one.
     offers_needed: usize,
+    /// How many sources it asks at once.
+    streams: usize,
     teller: TimeTeller,
 }
 
@@ -147,6 +149,7 @@ impl Follower {
             asked: None,
             opening: LedgerMessage::Follow(1),
             offers_needed: 1,
+            streams: STREAMS,
             teller: TimeTeller::default(),
         }
     }
@@ -165,6 +168,12 @@ impl Follower {
     /// in time. With no dissent, one source can hold it back by feeding it slowly what the others lack.
     pub fn keeping_history(self, dissent: usize) -> Self {
         Self { offers_needed: self.sources.len().saturating_sub(dissent).max(1), ..self }
+    }
+
+    /// Asks so many validators at once that one of them must be honest.
+    pub fn hearing_an_honest_one(self) -> Self {
+        let venue = self.ledger.venue();
+        Self { streams: STREAMS.max(venue.genesis.validators.len() - venue.quorum() + 1), ..self }
     }
 
     /// Shows the validators a certificate from its owner's last life, until it has a later one.
@@ -434,7 +443,7 @@ impl Follower {
 
     fn ask<N>(&mut self, now: Time, out: &mut Vec<Action<N>>) {
         for _ in 0..self.sources.len() {
-            if self.sources.iter().filter(|source| source.heard.is_some()).count() >= STREAMS {
+            if self.sources.iter().filter(|source| source.heard.is_some()).count() >= self.streams {
                 return;
             }
             let at = self.turn;

@@ -113,11 +113,11 @@ impl Seen {
         out.push(Action::Send(vec![validator], Message::Ledger(message)));
     }
 
-    /// Notes that a validator has sent the block or the checkpoint at this height.
+    /// Notes that a validator has sent the block or the checkpoint at this height. One that has objected counts too, or a liar
+    /// could do both, and so keep the doubt up for as long as it is followed.
     pub fn on_served(&mut self, venue: &Venue, validator: Peer, height: u64) {
         if self.mark.doubt.as_ref().is_some_and(|doubt| height > doubt.certificate.header.height)
             && matches!(validator, Peer::Validator(_))
-            && !self.objecting.contains(&validator)
         {
             self.serving.insert(validator);
             self.mark.doubt.take_if(|_| has_honest(&self.serving, venue));

@@ -260,3 +260,28 @@ fn so_it_does_from_an_old_disk_whatever_the_validators_have_kept_and_though_one_
         assert_eq!(bench.disk.list(STATE_PREFIX).unwrap().is_empty(), disk.is_some());
     }
 }
+
+#[test]
+fn a_validator_that_objects_and_serves_it_too_does_not_keep_it_from_pruning() {
+    let mut bench = stopped();
+    bench.stage.slots(35);
+    bench.restart();
+    bench.give(Event::Message(VALIDATOR, Message::Ledger(LedgerMessage::OtherHistory)));
+    bench.jump();
+    let disk = pruned_disk(&bench.stage);
+    call(&mut bench, 1, &disk);
+    bench.run(5000);
+    assert!(bench.halted.is_none() && bench.disk.list(STATE_PREFIX).unwrap().is_empty());
+}
+
+#[test]
+fn of_seven_validators_it_follows_as_many_as_must_serve_it() {
+    let stage = Stage::new(|it| it.validators = (0..7).map(|nth| format!("127.0.0.1:{}", 9000 + 2 * nth)).collect());
+    let mut bench = Bench::on(stage, MemoryDisk::default());
+    for id in 1..7 {
+        let key = bench.stage.venue.genesis.validators[usize::from(id)].key;
+        bench.give(Event::Connected { peer: Peer::Validator(ValidatorId(id)), key });
+    }
+    let asked = bench.sent.iter().filter(|(_, message)| matches!(message, Message::Ledger(LedgerMessage::Follow(_))));
+    assert_eq!(asked.count(), 3);
+}
