@@ -51,6 +51,7 @@ A running node that jumps prunes a moment later than it did, which redraws a sim
 
 **That doubt could last on the true ledger,** and keep old keys from being erased. A validator that had objected did not count as serving, so a liar that was one of the node's two streams could do both:
 `a_validator_that_objects_and_serves_it_too_does_not_keep_it_from_pruning`. And of seven validators three must serve it, but it asked only two. It now asks as many as it needs: `of_seven_validators_it_follows_as_many_as_must_serve_it`.
+Two liars among those three could still take back each block by objecting after it. An objection no longer does: `two_liars_among_seven_validators_cannot_keep_a_doubt_up_by_objecting_after_each_block`, which fails without that.
 
 **What is left.** The mark can be one write behind what the node has signed. A node with an empty disk has none. And such a history still hides itself if two validators serve it before two object.
 Three have executed each of its blocks, so that takes two that lie, or that have since lost their disks or dropped that page. Or else a liar and one that jumped over that block, while the other two are out of reach.

@@ -125,7 +125,6 @@ impl Seen {
     }
 
     pub fn on_objection(&mut self, venue: &Venue, validator: Peer, out: &mut Vec<Action<Note>>) {
-        self.serving.remove(&validator);
         self.objecting.insert(validator);
         if has_honest(&self.objecting, venue) {
             self.refuse(out);
@@ -206,4 +205,28 @@ impl Seen {
 /// The slot of the last final result that the node with this disk has seen.
 pub fn last_result(disk: &dyn Disk) -> io::Result<Option<Slot>> {
     Ok(Seen::open(disk)?.mark.last_result)
+}
+
+#[cfg(test)]
+mod tests {
+    use qm_ledger::testing::Stage;
+    use qm_protocol::ValidatorId;
+
+    use super::*;
+
+    #[test]
+    fn two_liars_among_seven_validators_cannot_keep_a_doubt_up_by_objecting_after_each_block() {
+        let mut stage = Stage::new(|it| it.validators = (0..7).map(|nth| format!("host:{}", 9000 + 2 * nth)).collect());
+        stage.block(Vec::new());
+        let mut seen = Seen::default();
+        seen.mark.doubt = Some(Doubt { certificate: stage.blocks[0].certificate.clone(), epochs_in_use: Vec::new() });
+        for id in 0..3 {
+            assert!(seen.doubted_epochs().is_some());
+            seen.on_served(&stage.venue, Peer::Validator(ValidatorId(id)), 100);
+            if id < 2 {
+                seen.on_objection(&stage.venue, Peer::Validator(ValidatorId(id)), &mut Vec::new());
+            }
+        }
+        assert!(seen.doubted_epochs().is_none() && !seen.has_forked, "the old keys are kept for good");
+    }
 }
