@@ -13,11 +13,15 @@ If one validator has nothing after a block, another no longer makes the ledger s
 **An honest validator's old blocks could pass too.** One hold-up of a tenth of a second, while they were being read, made them seem to keep pace, and that bore the corrupt one out.
 A reading must now have had to wait for two blocks: `nor_because_it_was_held_up_once`, on virtual time, which fails without it.
 
+**So they could on a link that somebody slowed** to their own pace. A reading now asks its validator how far it has got (`LedgerMessage::Latest`), and does not end before it has the answer and that block.
+`nor_if_the_links_to_the_others_let_old_blocks_through_at_their_own_pace` fails without it. The answer had to fit 4 KB, so with some 60 signatures there would have been none, and no command would have worked.
+That bound is now on the header alone, also for the block that a follower shows a validator. `the_longest_honest_messages_are_taken_at_every_size_of_venue` has such an answer, and failed before.
+
 **Tests.** `one_validator_cannot_pass_off_blocks_from_before_a_set_back_as_the_latest`, `nor_if_no_other_is_in_reach` and `nor_have_prices_signed_for_a_slot_that_is_long_past`, in `cli/tests/set_back.rs`. Each fails without it.
 On virtual time, `validators_that_are_down_cost_no_time` and `one_validator_neither_hurries_a_search_nor_makes_a_stalled_ledger_move`. No test has the custodian's commands under such a replay. They read the ledger as `status` does.
 
 **Cost.** A command needs two validators in reach, where one did. It reads the state from four in place of two, and calls them again afterwards. `prices` shows no height until its search has ended, which on a stalled ledger takes 15 s.
 
 **What is left.** A corrupt validator that is the only one in reach can show an old ledger as a stalled one, and the command then says that it is not moving. Nobody could tell that from a true stall with three validators down.
-Whoever can also make an honest validator's old blocks come at their own pace, for two blocks, can still pass them off, until that has a checkpoint from after the set-back to start from.
-`nor_if_its_link_lets_old_blocks_through_at_their_own_pace` is expected to fail. Such blocks look the same as new ones to a reader whose clock is slow. It would take a new message, in which a validator says how far it has got: not tried.
+An audit that reaches no honest validator takes the word of any other server. So whoever can also let an honest relay's old blocks through at their own pace can pass them off to it, as a corrupt server can:
+`nor_if_its_link_lets_old_blocks_through_at_their_own_pace` is expected to fail. To a reader whose clock is slow they look just like new ones, and a relay cannot know better, as its own links may be slowed.

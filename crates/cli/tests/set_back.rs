@@ -16,7 +16,7 @@ use qm_matching::Matching;
 use qm_net::{Settings, Shell};
 use qm_primitives::Time;
 use qm_proof::Params;
-use qm_protocol::{Action, Blueprint, Core, Event, LedgerMessage, Message, Peer, Transaction};
+use qm_protocol::{Action, Blueprint, Core, Event, FinalBlock, LedgerMessage, Message, Peer, Transaction};
 use qm_record::{Record, Segment};
 use tempfile::TempDir;
 
@@ -34,6 +34,11 @@ fn set_back(adjust: impl FnOnce(&mut Blueprint)) -> Stage {
     stage
 }
 
+/// What a validator answers when it is asked how far it has got.
+fn show<Note>(peer: Peer, latest: &FinalBlock) -> Action<Note> {
+    Action::Send(vec![peer], Message::Ledger(LedgerMessage::Seen(latest.certificate.clone())))
+}
+
 /// Makes blocks and serves them, once somebody has asked for the first. Only the audit itself does, at a validator.
 struct Server {
     stage: Stage,
@@ -49,6 +54,9 @@ impl Core for Server {
         if let Event::Message(peer, Message::Ledger(LedgerMessage::Follow(height))) = event {
             self.followers.insert(peer, height.max(1));
             self.due = self.due.or((height == 1).then_some(now));
+        }
+        if let Event::Message(peer, Message::Ledger(LedgerMessage::Latest)) = event {
+            out.push(show(peer, self.stage.blocks.last().unwrap()));
         }
         if self.due.is_some_and(|due| due <= now) {
             (self.stage.now, self.due) = (now, Some(now + BLOCK_TIME));
@@ -118,12 +126,22 @@ fn an_audit_does_not_end_early_and_pass_if_the_last_block_is_damaged() {
     assert!(!output.status.success() && said.contains("1 to 6"), "{said}{complaint}");
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Conduct {
+    /// Plays the blocks that are dated ahead, and nothing after.
+    Corrupt,
+    /// Is slower to answer.
+    Honest,
+    /// Is honest, and somebody lets those blocks through at their own pace.
+    Slowed,
+}
+
 /// Sends each block when it is due, and reports the slots that it is sent prices for.
 struct Player {
     stage: Stage,
-    /// The blocks that were made while the ledger's time was ahead. A corrupt one plays them, and nothing after.
+    /// The blocks that were made while the ledger's time was ahead.
     ahead: std::ops::Range<usize>,
-    is_corrupt: bool,
+    conduct: Conduct,
     /// How many blocks each has had.
     followers: BTreeMap<Peer, usize>,
     /// When it begins to answer, and when it next does.
@@ -137,8 +155,12 @@ impl Core for Player {
         match event {
             Event::Message(peer, Message::Ledger(LedgerMessage::Follow(height))) => {
                 self.followers.insert(peer, height.saturating_sub(1) as usize);
-                let begins = now + Duration::from_secs(if self.is_corrupt { 0 } else { 3 });
+                let begins = now + Duration::from_secs(if self.conduct == Conduct::Honest { 3 } else { 0 });
                 self.times.get_or_insert((begins, begins));
+            }
+            Event::Message(peer, Message::Ledger(LedgerMessage::Latest)) => {
+                let height = if self.conduct == Conduct::Corrupt { self.ahead.start } else { self.stage.blocks.len() };
+                out.push(show(peer, &self.stage.blocks[height - 1]));
             }
             Event::Message(_, Message::Ledger(LedgerMessage::Submit(Transaction::References(prices)))) => {
                 out.push(Action::Report(prices.body.from));
@@ -151,7 +173,11 @@ impl Core for Player {
             self.stage.block(Vec::new());
         }
         let played = self.ahead.start + now.since(*begins).div_duration_f64(BLOCK_TIME) as usize;
-        let end = if self.is_corrupt { played.min(self.ahead.end) } else { self.stage.blocks.len() };
+        let end = match self.conduct {
+            Conduct::Corrupt => played.min(self.ahead.end),
+            Conduct::Slowed if played < self.ahead.end => played,
+            _ => self.stage.blocks.len(),
+        };
         for (&peer, next) in &mut self.followers {
             for block in self.stage.blocks.iter().take(end).skip(std::mem::replace(next, end.max(*next))) {
                 out.push(Action::Send(vec![peer], Message::Ledger(LedgerMessage::Block(block.clone()))));
@@ -164,9 +190,9 @@ impl Core for Player {
     }
 }
 
-/// A venue that has opened, been an hour ahead, and just been set back. The first validator is corrupt, so many others
-/// are honest and slower to answer, and the rest are down. The folder is the price source's.
-fn replay(first_host: u8, honest: usize) -> (Stage, Vec<Shell<Slot>>, TempDir) {
+/// A venue that has opened, been an hour ahead, and just been set back. The first validator is corrupt, the next
+/// are these `others`, and the rest are down. The folder is the price source's.
+fn replay(first_host: u8, others: &[Conduct]) -> (Stage, Vec<Shell<Slot>>, TempDir) {
     let free =
         |nth| TcpListener::bind(format!("127.0.79.{}:0", first_host + nth)).unwrap().local_addr().unwrap().to_string();
     let (addresses, began) = (Vec::from_iter((0..4).map(free)), Time::now());
@@ -181,16 +207,16 @@ fn replay(first_host: u8, honest: usize) -> (Stage, Vec<Shell<Slot>>, TempDir) {
         let first = stage.blocks.len();
         stage.now = began + Duration::from_hours(1);
         // Alone, it has a minute of them, so that a command that is held up still sees them move.
-        (0..if honest == 0 { 1200 } else { 60 }).for_each(|_| _ = stage.block(Vec::new()));
+        (0..if others.is_empty() { 1200 } else { 60 }).for_each(|_| _ = stage.block(Vec::new()));
         let ahead = first..stage.blocks.len();
         stage.now = began;
         stage.block(vec![Transaction::SetBack]);
         (stage, ahead)
     };
-    let start = |nth| {
+    let start = |(nth, &conduct)| {
         let (stage, ahead) = history();
         let settings = Settings::taking_everything(stage.keyring.validator(nth).identity, stage.venue.id);
-        let player = Player { stage, ahead, is_corrupt: nth == 0, followers: BTreeMap::new(), times: None };
+        let player = Player { stage, ahead, conduct, followers: BTreeMap::new(), times: None };
         Shell::start(player, settings.listen(&addresses[nth])).unwrap()
     };
     let (stage, folder) = (history().0, tempfile::tempdir().unwrap());
@@ -199,7 +225,7 @@ fn replay(first_host: u8, honest: usize) -> (Stage, Vec<Shell<Slot>>, TempDir) {
     write("config.toml", "genesis = 'genesis.json'");
     write("key", &hex::encode(stage.keyring.price_source().seed()));
     std::fs::set_permissions(folder.path().join("key"), PermissionsExt::from_mode(0o600)).unwrap();
-    (stage, Vec::from_iter((0..=honest).map(start)), folder)
+    (stage, Vec::from_iter([Conduct::Corrupt].iter().chain(others).enumerate().map(start)), folder)
 }
 
 fn status(folder: &TempDir) -> [String; 2] {
@@ -208,24 +234,33 @@ fn status(folder: &TempDir) -> [String; 2] {
     [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap())
 }
 
-#[test]
-fn one_validator_cannot_pass_off_blocks_from_before_a_set_back_as_the_latest() {
-    let (stage, _validators, folder) = replay(20, 2);
+fn assert_status_is_new(first_host: u8, others: &[Conduct]) {
+    let (stage, _validators, folder) = replay(first_host, others);
     let [said, complaint] = status(&folder);
     let status: serde_json::Value = serde_json::from_str(&said).expect(&complaint);
     assert!(status["height"].as_u64().unwrap() >= stage.ledger.height(), "it shows an old ledger: {said}");
 }
 
 #[test]
+fn one_validator_cannot_pass_off_blocks_from_before_a_set_back_as_the_latest() {
+    assert_status_is_new(20, &[Conduct::Honest; 2]);
+}
+
+#[test]
+fn nor_if_the_links_to_the_others_let_old_blocks_through_at_their_own_pace() {
+    assert_status_is_new(50, &[Conduct::Slowed; 2]);
+}
+
+#[test]
 fn nor_if_no_other_is_in_reach() {
-    let (_, _validators, folder) = replay(30, 0);
+    let (_, _validators, folder) = replay(30, &[]);
     let [said, complaint] = status(&folder);
     assert!(said.is_empty() && complaint.contains("too few validators"), "it shows an old ledger: {said}{complaint}");
 }
 
 #[tokio::test]
 async fn nor_have_prices_signed_for_a_slot_that_is_long_past() {
-    let (stage, mut validators, folder) = replay(40, 2);
+    let (stage, mut validators, folder) = replay(40, &[Conduct::Honest; 2]);
     let mut prices = tokio::process::Command::new(env!("CARGO_BIN_EXE_quillmark"));
     let (input, mut feed) = std::io::pipe().unwrap();
     let _prices = prices.args(["prices", "."]).current_dir(&folder).stdin(input).kill_on_drop(true).spawn().unwrap();

@@ -370,7 +370,7 @@ impl Follower {
             source.offer.take_if(|(snapshot, _)| snapshot.certificate.header.height <= applied.header.height);
         }
         let is_later = self.seen.as_ref().is_none_or(|seen| seen.header.height < applied.header.height);
-        if is_later && borsh::object_length(&next.certificate).is_ok_and(|bytes| bytes <= LedgerMessage::SEEN_BYTES) {
+        if is_later && next.certificate.is_short() {
             self.seen = Some(next.certificate.clone());
         }
         if let Some(state) = applied.snapshot {

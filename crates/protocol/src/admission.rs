@@ -233,7 +233,7 @@ impl Recipient {
             (Self::Archive | Self::Reader, Peer::Node(_)) => kind == Fetched,
             (Self::Archive, Peer::Validator(_)) => is_for_followers,
             // A node calls as one of these while it takes its test.
-            (Self::Reader, Peer::Validator(_)) => is_for_followers || kind == PastNotice,
+            (Self::Reader, Peer::Validator(_)) => is_for_followers || matches!(kind, PastNotice | Seen),
             (Self::Archive | Self::Reader, Peer::Relay(_)) => {
                 is_for_followers || matches!(kind, Fetched | ShortToClient)
             }
@@ -329,7 +329,7 @@ impl Admission {
             Position | ShortToClient | BareReceipt | Release | Wanted | ShortToNode | Fetch => 0,
             Follow | Rewind | Attest | Clock | PastNotice | ShortToArchive | Progress => 0,
             Rejected => REASON_BYTES,
-            Seen => LedgerMessage::SEEN_BYTES,
+            Seen => crate::Certificate::SHORT_BYTES,
             Carry | TradersPackets => ACCOUNTS_PER_MESSAGE * size_of::<Packet>(),
             MakersPackets => MAKERS_PER_MESSAGE * sizes.makers_packet,
             Batch => sizes.batch,

@@ -285,6 +285,15 @@ pub enum CertificateError {
 }
 
 impl Certificate {
+    const SHORT_HEADER_BYTES: usize = 4 << 10;
+    /// The longest that a short one can be, with the most validators that there can be.
+    pub const SHORT_BYTES: usize = Self::SHORT_HEADER_BYTES + 256 * size_of::<(ValidatorId, Signature)>();
+
+    /// Whether it can be shown by itself, to say how far the ledger has got. Nearly every one can.
+    pub fn is_short(&self) -> bool {
+        borsh::object_length(&self.header).is_ok_and(|bytes| bytes <= Self::SHORT_HEADER_BYTES)
+    }
+
     /// The header, if a quorum of the venue's validators signed it.
     pub fn verify(&self, venue: &Venue) -> Result<&Header, CertificateError> {
         let (found, needed) = (self.signatures.len(), venue.quorum());

@@ -100,7 +100,7 @@ pub enum LedgerMessage {
     /// To a validator, while the ledger's time is old: the sender's own.
     Clock(Time),
     /// From a follower to a validator that it has just called: how far the ledger had got. It is a recent certificate
-    /// of at most [`LedgerMessage::SEEN_BYTES`]. It is also a validator's answer to [`LedgerMessage::Latest`].
+    /// that [is short](crate::Certificate::is_short). It is also a validator's answer to [`LedgerMessage::Latest`].
     Seen(crate::Certificate),
     /// From a validator to a node that has just called, or whose away notice was too old: one that the node has signed
     /// before. The ledger will take any with a later date.
@@ -109,13 +109,8 @@ pub enum LedgerMessage {
     SeenNothing,
     /// From a validator to a node, in answer to [`LedgerMessage::Seen`]: it has another block at that height.
     OtherHistory,
-    /// From a client that doubts its clock and its relays, to a validator: asks how far the ledger has got.
+    /// From a command, or a client that doubts its clock and its relays, to a validator: asks how far the ledger has got.
     Latest,
-}
-
-impl LedgerMessage {
-    /// Nearly every certificate is shorter, with a few dozen validators.
-    pub const SEEN_BYTES: usize = 4 << 10;
 }
 
 impl Message {

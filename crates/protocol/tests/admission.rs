@@ -109,6 +109,7 @@ fn longest_messages(venue: &Venue) -> Vec<(Recipient, Peer, Message)> {
         (Node, VALIDATOR, block.clone()),
         (Node, VALIDATOR, past_notice.clone()),
         (Reader, VALIDATOR, past_notice),
+        (Reader, VALIDATOR, Message::Ledger(LedgerMessage::Seen(certificate(vec![])))),
         (Node, VALIDATOR, Message::Ledger(LedgerMessage::OtherHistory)),
         (Validator, Peer::Node(node), Message::Ledger(LedgerMessage::SeenNothing)),
         (Validator, Peer::Guest(1), Message::Ledger(LedgerMessage::Latest)),

@@ -231,7 +231,7 @@ impl History {
     /// Sends the latest certificate that is short enough, of the last few.
     pub fn show_latest(&self, peer: Peer, out: &mut Out) {
         let mut latest = self.recent.iter().rev().take(LATEST_BLOCKS).map(|(block, _)| &block.certificate);
-        let fits = latest.find(|it| borsh::object_length(it).is_ok_and(|bytes| bytes <= LedgerMessage::SEEN_BYTES));
+        let fits = latest.find(|it| it.is_short());
         out.extend(fits.map(|it| Action::Send(vec![peer], Message::Ledger(LedgerMessage::Seen(it.clone())))));
     }
 

@@ -99,6 +99,10 @@ mod tests {
                 self.follower = Some((peer, height.saturating_sub(1) as usize));
                 self.due = self.due.or(Some(now + Duration::from_secs(if self.is_corrupt { 0 } else { 5 })));
             }
+            if let Event::Message(peer, Message::Ledger(LedgerMessage::Latest)) = event {
+                let latest = &self.stage.blocks[if self.is_corrupt { 0 } else { self.stage.blocks.len() - 1 }];
+                out.push(Action::Send(vec![peer], Message::Ledger(LedgerMessage::Seen(latest.certificate.clone()))));
+            }
             let (Some((peer, next)), true) = (&mut self.follower, self.due.is_some_and(|due| due <= now)) else {
                 return;
             };

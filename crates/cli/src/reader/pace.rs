@@ -103,7 +103,7 @@ mod tests {
         }
     }
 
-    /// An honest server's blocks from before a set-back, on a link that somebody slows.
+    /// An honest relay's blocks from before a set-back, on a link that somebody slows. It is not asked how far it has got.
     #[test]
     #[should_panic(expected = "old blocks passed for new ones")]
     fn nor_if_its_link_lets_old_blocks_through_at_their_own_pace() {

@@ -2,7 +2,8 @@
 //!
 //! A corrupt server can play old blocks at the pace of new ones, and after a set-back their dates are still ahead. So
 //! each server is read apart, and the furthest counts, once more validators than can be corrupt have shown a ledger that
-//! moves, or else once all have had their time.
+//! moves, or else once all have had their time. A slowed link makes an honest server's old blocks look new too, so a
+//! validator is also asked how far it has got, and is read at least that far.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -23,6 +24,8 @@ use crate::status_line::StatusLine;
 
 /// A server that is still sending old blocks after this long counts as out of reach.
 const LONGEST_SEARCH: Duration = Duration::from_secs(120);
+/// A validator has no answer until it has had a block that is short enough to show.
+const ASK_EVERY: Duration = Duration::from_millis(500);
 
 /// How far a server's blocks go.
 #[derive(Clone)]
@@ -149,11 +152,23 @@ impl Search {
 async fn read(server: Peer, mut ledger: Ledger, via: Via, progress: Arc<AtomicU64>) -> Result<End> {
     let mut observer = start_observer_of(server, ledger.clone(), via)?;
     let (mut pace, began, started) = (Pace::default(), Time::now(), Instant::now());
+    let (mut latest, mut ask_at) = ((!is_validator(&server)).then_some(0), started);
     while let Ok(note) = timeout(STALL, observer.report()).await {
-        let Note::Block(followed) = note? else { continue };
-        ledger = followed.1;
+        ledger = match note? {
+            Note::Block(followed) => followed.1,
+            Note::Latest(height) => {
+                latest.get_or_insert(height);
+                continue;
+            }
+            _ => continue,
+        };
         progress.fetch_max(ledger.height(), Relaxed);
-        if pace.has_caught_up(ledger.time(), started.elapsed(), began) {
+        if latest.is_none() && ask_at <= Instant::now() {
+            ask_at = Instant::now() + ASK_EVERY;
+            observer.notes().send(Note::AskLatest(server)).await?;
+        }
+        let keeps_pace = pace.has_caught_up(ledger.time(), started.elapsed(), began);
+        if keeps_pace && latest.is_some_and(|latest| latest <= ledger.height()) {
             return Ok(End { ledger, is_stalled: false });
         }
     }

@@ -78,7 +78,7 @@ pub async fn record(venue: Arc<Venue>, plan: &Plan, part: &Part, meter: &Meter) 
                 record.put_proof(&digest, bytes.to_vec())?;
             }
             Note::Skipped(height) => bail!("the recorder was away too long: the blocks before {height} are gone"),
-            Note::Fetched(..) | Note::Fetch(..) | Note::Submit(_) | Note::Ended(..) => {}
+            _ => {}
         }
         let now = Time::now();
         let under_way = needs.wanted.values().filter(|(due, _)| *due > now).count();
