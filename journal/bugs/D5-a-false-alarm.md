@@ -32,7 +32,6 @@ With an empty folder that goes for a thief of the keys alone.
 
 ## A slow clock, and a replay
 **How it showed.** In a test, a life on an old or empty disk had a clock that was 22 s slow, and both relays replayed what they had told the life before. It raised the alarm for that life's packets.
-So did one whose clock was put right just after it had begun to send, with honest relays from then on.
 
 **Cause.** It worked out by its own clock how far an earlier life can have sent, and nothing could move that.
 
@@ -44,14 +43,17 @@ So did one whose clock was put right just after it had begun to send, with hones
 
 If no validator answers, the clock is believed and the alarm is raised. So whoever cuts a daemon off from them hides no thief. The call follows from which packet the slot holds, which the relays know, and not from what is in it.
 
-**Tests.** `a_life_that_is_shown_an_earlier_ones_past_raises_no_alarm` and the one after it failed without the fix. The first had been one run that stood for a replay and for a thief alike, as its validators were no further on than its relays.
+**Tests.** `a_life_that_is_shown_an_earlier_ones_past_raises_no_alarm` failed without the fix. It had been one run that stood for a replay and for a thief alike, as its validators were no further on than its relays.
 That run must raise the alarm, and is now `such_packets_raise_the_alarm_if_the_validators_have_got_no_further`. The new one replays what the relays really said, in a venue that has gone on.
 `a_thief_of_the_keys_who_sends_first_in_every_slot_raises_the_alarm_whether_or_not_a_validator_answers` holds the true alarm to its eight slots.
 
 **Cost.** One more message, which validators of an earlier release do not know. One call of two slots, in a life that finds another's packet at its start, and results can wait up to three slots for it.
-If the ledger's time leaps before a life's first packet is sealed, or its machine is suspended then, it counts as having started that much later.
+If the ledger's time leaps before a life's first packet is sealed, it counts as having started that much later.
 
 **What is left.** Each of these is just what the owner of a thief can hear.
 - A life that can reach no validator: `nor_one_that_can_reach_no_validator` is expected to fail. One that dies before it has learnt the time leaves a journal that is like a backup from before the loss.
+- A life whose clock is put right after it has begun to send, and before it has learnt the time. At first that was mended too, by taking the step for no time at all. But a suspension is the same step, and a thief's packets in it then passed:
+  `so_does_one_who_sends_while_the_owners_machine_is_suspended_just_after_its_start`.
+  `nor_one_whose_clock_is_put_right_after_it_has_begun_to_send` is expected to fail.
 - A life that only [receipts](C3-a-pad-used-twice.md) have cleared, as its first slot was refused at the deadline, while the relays hid that the ledger and the earlier life were ahead. The earlier life's last order raises the alarm.
   To let that pass would let a thief's pass too: `nor_if_its_first_slot_was_refused_only_at_the_deadline` is expected to fail.

@@ -111,7 +111,12 @@ impl Client {
         step.shift([&mut self.ask_at, &mut self.reckoning.heard]);
         step.shift(self.clock.as_mut().map(|clock| &mut clock.listening_until));
         step.shift(self.relays.values_mut().flat_map(|state| &mut state.kept_from).map(|(_, since)| since));
-        step.shift(self.clearance.first_sent.as_mut().map(|(_, sent)| sent));
+        // A step forward may be a suspension, in which a thief's packets must still count.
+        if let Some((_, sent)) = &mut self.clearance.first_sent {
+            let mut shifted = *sent;
+            step.shift([&mut shifted]);
+            *sent = shifted.min(*sent);
+        }
         self.pending.clock_set(step);
         self.recalling.clock_set(step);
         if let Some(Clock { timetable, has_sent: true, .. }) = self.clock

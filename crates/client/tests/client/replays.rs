@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use qm_client::{Client, Config, Note, Report, Silence, Trouble};
 use qm_market::{Account, Slot, Status, TraderId};
-use qm_primitives::Time;
+use qm_primitives::{ClockStep, Time};
 use qm_protocol::{Action, Core, Event, MemoryDisk, Message, Peer};
 use qm_sim::world::MachineId;
 
@@ -20,6 +20,8 @@ struct Tape {
     /// It is played in place of what they say now.
     is_playing: bool,
     hides_validators: bool,
+    /// What a machine that has been suspended is told first.
+    step: Option<ClockStep>,
 }
 
 struct Taped(Client, Arc<Mutex<Tape>>);
@@ -29,6 +31,9 @@ impl Core for Taped {
 
     fn handle(&mut self, now: Time, mut event: Event<Note>, out: &mut Vec<Action<Note>>) {
         let tape = &mut *self.1.lock().unwrap();
+        if let Some(step) = tape.step.take() {
+            self.0.handle(now, Event::ClockSet(step), out);
+        }
         match &event {
             Event::Message(Peer::Validator(_), _) if tape.hides_validators => return,
             Event::Message(Peer::Relay(_), _) if tape.is_playing => return,
@@ -116,15 +121,15 @@ fn a_life_that_is_shown_an_earlier_ones_past_raises_no_alarm() {
     }
 }
 
+/// D5, a known issue. It hears just what the owner does whose machine was suspended while a thief had its keys.
 #[test]
+#[should_panic(expected = "it takes an earlier life's packets for a thief's")]
 fn nor_one_whose_clock_is_put_right_after_it_has_begun_to_send() {
-    for account in [ALICE, MAKER] {
-        let (mut rig, machine, tape) = replay(account, false);
-        tape.lock().unwrap().hides_validators = true;
-        rig.run_to(25, 0);
-        assert!(!rig.picked(machine, |it| matches!(it, Report::Sent(_)).then_some(())).is_empty());
-        assert_recovers(rig, machine, &tape, account);
-    }
+    let (mut rig, machine, tape) = replay(ALICE, false);
+    tape.lock().unwrap().hides_validators = true;
+    rig.run_to(25, 0);
+    assert!(!rig.picked(machine, |it| matches!(it, Report::Sent(_)).then_some(())).is_empty());
+    assert_recovers(rig, machine, &tape, ALICE);
 }
 
 /// D5, a known issue. It hears just what the owner does whose thief sends first, and keeps the validators out of reach.
@@ -155,4 +160,26 @@ fn a_thief_of_the_keys_who_sends_first_in_every_slot_raises_the_alarm_whether_or
         let alarms = alarms(&rig, alice);
         assert!(alarms[0] <= first_sent + 8 && alarms == Vec::from_iter(alarms[0]..20), "{first_sent}, {alarms:?}");
     }
+}
+
+#[test]
+fn so_does_one_who_sends_while_the_owners_machine_is_suspended_just_after_its_start() {
+    let mut rig = Rig::new();
+    rig.has_secrets = true;
+    let thief = rig.alice(Config::default(), None);
+    rig.world.set_skew(thief, 400_000);
+    rig.run_to(6, 0);
+    let (alice, tape) = (rig.machine(), Arc::<Mutex<Tape>>::default());
+    let client = rig.client(alice, rig.traders(0..1), Config::default(), Some(&MemoryDisk::default()));
+    rig.world.start(alice, Taped(client, tape.clone()));
+    while rig.picked(alice, |it| matches!(it, Report::Sent(_)).then_some(())).is_empty() {
+        rig.run_for(10);
+    }
+    let suspended = rig.world.now();
+    rig.world.pause(alice);
+    rig.run_to(30, 0);
+    tape.lock().unwrap().step = Some(ClockStep::between(suspended, rig.world.now()));
+    rig.world.resume(alice);
+    rig.run_to(45, 400);
+    assert!(alarms(&rig, alice).contains(&25), "{:?}", alarms(&rig, alice));
 }
