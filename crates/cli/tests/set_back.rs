@@ -243,12 +243,12 @@ fn assert_status_is_new(first_host: u8, others: &[Conduct]) {
 
 #[test]
 fn one_validator_cannot_pass_off_blocks_from_before_a_set_back_as_the_latest() {
-    assert_status_is_new(20, &[Conduct::Honest; 2]);
+    assert_status_is_new(20, &[Conduct::Honest; 3]);
 }
 
 #[test]
 fn nor_if_the_links_to_the_others_let_old_blocks_through_at_their_own_pace() {
-    assert_status_is_new(50, &[Conduct::Slowed; 2]);
+    assert_status_is_new(50, &[Conduct::Slowed; 3]);
 }
 
 #[test]
@@ -260,7 +260,7 @@ fn nor_if_no_other_is_in_reach() {
 
 #[tokio::test]
 async fn nor_have_prices_signed_for_a_slot_that_is_long_past() {
-    let (stage, mut validators, folder) = replay(40, &[Conduct::Honest; 2]);
+    let (stage, mut validators, folder) = replay(40, &[Conduct::Honest; 3]);
     let mut prices = tokio::process::Command::new(env!("CARGO_BIN_EXE_quillmark"));
     let (input, mut feed) = std::io::pipe().unwrap();
     let _prices = prices.args(["prices", "."]).current_dir(&folder).stdin(input).kill_on_drop(true).spawn().unwrap();

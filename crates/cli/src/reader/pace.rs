@@ -103,7 +103,8 @@ mod tests {
         }
     }
 
-    /// An honest relay's blocks from before a set-back, on a link that somebody slows. It is not asked how far it has got.
+    /// Blocks from before a set-back, from a relay on a link that somebody slows, or from any server that is itself fed them so.
+    /// An audit takes its word if it can read no other to its end.
     #[test]
     #[should_panic(expected = "old blocks passed for new ones")]
     fn nor_if_its_link_lets_old_blocks_through_at_their_own_pace() {

@@ -1,9 +1,11 @@
 //! Finds the ledger's tip.
 //!
 //! A corrupt server can play old blocks at the pace of new ones, and after a set-back their dates are still ahead. So
-//! each server is read apart, and the furthest counts, once more validators than can be corrupt have shown a ledger that
-//! moves, or else once all have had their time. A slowed link makes an honest server's old blocks look new too, so a
-//! validator is also asked how far it has got, and is read at least that far.
+//! each server is read apart, and the furthest counts, once a quorum of validators have shown a ledger that moves, or else
+//! once all have had their time. Fewer may be the corrupt ones, and honest ones whom they feed those blocks.
+//!
+//! A slowed link makes an honest server's old blocks look new too. So a validator is also asked how far it has got, and
+//! does not count as moving until it has been read that far.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -85,15 +87,14 @@ impl Search {
         self
     }
 
-    /// Among so many validators, one is honest.
-    fn enough(&self) -> usize {
-        let venue = self.furthest.ledger.venue();
-        venue.genesis.validators.len() - venue.quorum() + 1
+    /// Among so many validators, an honest one has signed the latest block.
+    fn quorum(&self) -> usize {
+        self.furthest.ledger.venue().quorum()
     }
 
     /// Whether the furthest is the tip of a ledger that moves, whichever validators are corrupt.
     pub fn is_borne_out(&self) -> bool {
-        self.moving >= self.enough() && !self.furthest.is_stalled
+        self.moving >= self.quorum() && !self.furthest.is_stalled
     }
 
     /// The same if one honest server is in reach. That may be one whose reading was cut off.
@@ -108,7 +109,7 @@ impl Search {
 
     /// It is safe to cancel.
     pub async fn finish(&mut self) {
-        while self.moving < self.enough()
+        while self.moving < self.quorum()
             && let Ok(Some(reading)) = timeout_at(self.until, self.readings.join_next()).await
         {
             match reading {
@@ -138,7 +139,7 @@ impl Search {
             self.answered += 1;
             self.moving += usize::from(!end.is_stalled);
         }
-        if self.answered >= self.enough() {
+        if self.answered > self.furthest.ledger.venue().genesis.validators.len() - self.quorum() {
             self.until = self.until.min(Instant::now() + STALL);
         }
         // A ledger does not move if an honest server has nothing after the same block.
@@ -165,7 +166,8 @@ async fn read(server: Peer, mut ledger: Ledger, via: Via, progress: Arc<AtomicU6
         progress.fetch_max(ledger.height(), Relaxed);
         if latest.is_none() && ask_at <= Instant::now() {
             ask_at = Instant::now() + ASK_EVERY;
-            observer.notes().send(Note::AskLatest(server)).await?;
+            // If it has halted, its next report says why.
+            _ = observer.notes().send(Note::AskLatest(server)).await;
         }
         let keeps_pace = pace.has_caught_up(ledger.time(), started.elapsed(), began);
         if keeps_pace && latest.is_some_and(|latest| latest <= ledger.height()) {
@@ -219,7 +221,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn validators_that_are_down_cost_no_time() {
-        assert_eq!(search([DOWN, ENDLESS, MOVING, MOVING]).await, (MOVING, true));
+        assert_eq!(search([DOWN, MOVING, MOVING, MOVING]).await, (MOVING, true));
+        assert_eq!(search([ENDLESS, MOVING, MOVING, MOVING]).await, (MOVING, true));
         assert_eq!(search([DOWN, DOWN, STALLED, STALLED]).await, (STALLED, false));
     }
 
@@ -231,15 +234,22 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn one_validator_neither_hurries_a_search_nor_makes_a_stalled_ledger_move() {
-        assert_eq!(search([(0, 3, false), DOWN, DOWN, (100, 9, false)]).await, ((100, 9, false), true));
+        assert_eq!(search([(0, 3, false), DOWN, (100, 9, false), (100, 9, false)]).await, ((100, 9, false), true));
         assert_eq!(search([MOVING, DOWN, DOWN, STALLED]).await, (STALLED, false));
         assert_eq!(search([MOVING, DOWN, DOWN, DOWN]).await, ((15, 9, false), false));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn nor_with_an_honest_one_that_it_keeps_behind() {
+        let old = (0, 3, false);
+        assert_eq!(search([old, old, DOWN, (10, 9, false)]).await, ((10, 9, false), true));
+        assert_eq!(search([old, old, DOWN, DOWN]).await, ((15, 3, false), false));
     }
 
     #[tokio::test(start_paused = true)]
     async fn nor_does_its_word_stand_because_a_slow_reading_was_cut_off() {
         assert!(!finished([(0, 3, false), DOWN, DOWN, (200, 9, false)]).await.is_unopposed());
         assert!(finished([MOVING, DOWN, DOWN, DOWN]).await.is_unopposed());
-        assert!(finished([MOVING, MOVING, DOWN, ENDLESS]).await.is_unopposed());
+        assert!(finished([MOVING, MOVING, MOVING, ENDLESS]).await.is_unopposed());
     }
 }
