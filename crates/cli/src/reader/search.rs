@@ -92,7 +92,8 @@ impl Search {
         self.furthest.ledger.venue().quorum()
     }
 
-    /// Whether the furthest is the tip of a ledger that moves, whichever validators are corrupt.
+    /// Whether the furthest is the tip of a ledger that moves. Corrupt validators can hide only the few blocks that they
+    /// alone can certify.
     pub fn is_borne_out(&self) -> bool {
         self.moving >= self.quorum() && !self.furthest.is_stalled
     }
@@ -250,6 +251,7 @@ mod tests {
     async fn nor_does_its_word_stand_because_a_slow_reading_was_cut_off() {
         assert!(!finished([(0, 3, false), DOWN, DOWN, (200, 9, false)]).await.is_unopposed());
         assert!(finished([MOVING, DOWN, DOWN, DOWN]).await.is_unopposed());
+        assert!(!finished([MOVING, MOVING, DOWN, ENDLESS]).await.is_unopposed());
         assert!(finished([MOVING, MOVING, MOVING, ENDLESS]).await.is_unopposed());
     }
 }

@@ -402,6 +402,19 @@ fn a_guest_that_asks_is_shown_the_latest_certificate() {
     assert_eq!(latest.verify(&bench.venue).unwrap().height, bench.chain.len() as u64);
 }
 
+/// V6c, a known issue. With one validator down, a corrupt one can keep its signatures back, and certify for others alone.
+#[test]
+#[should_panic(expected = "its answer hides blocks that it has signed")]
+fn a_validator_says_how_far_it_has_signed_though_it_lacks_the_certificates() {
+    let mut bench = Bench::new(&Stage::opened(), Config::default());
+    bench.run(SECOND);
+    bench.lose_attests = true;
+    bench.run(SECOND);
+    bench.send(GUEST, [0], Message::Ledger(LedgerMessage::Latest));
+    let [(_, LedgerMessage::Seen(latest))] = &bench.received[&GUEST][..] else { panic!() };
+    assert_eq!(latest.header.height, bench.chain.len() as u64, "its answer hides blocks that it has signed");
+}
+
 #[test]
 fn a_forged_certificate_keeps_no_validator_from_voting() {
     let mut bench = bench(None);
