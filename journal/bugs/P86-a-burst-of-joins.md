@@ -22,6 +22,8 @@ A node that has been out of the crews for longer than the stock lasts must join 
 r65 ended 40 s after two nodes came back, on cores with time to spare, on which joins go faster. In r64 the cores were saturated, and the nodes had not joined by the end. That r65 saw this burst is inferred, and not shown.
 **So `short-gaps` can fail this check again on a fast machine.** r67 passed it as its first half held the first burst, and the blocks from before the first pruning.
 
+There is no test. In the simulator, with a stock of 30 and two nodes away for 93 slots, a validator's disk stayed within a tenth when they came back.
+
 ## What does grow
 A validator's own memory rose steadily, from 44 to 57 MB in 1,000 s, and was still 57 MB 400 s later. By reading, it keeps the last 1,024 receipts and claims of each seat, to notice conflicts (`validator/src/conflicts.rs`).
 [Half an hour at full size](../../docs/performance.md) levels off at the same age.

@@ -1,7 +1,5 @@
 //! Named faults, each on the whole venue, and schedules drawn at random.
 
-use std::collections::BTreeMap;
-
 use qm_client::Report;
 use qm_market::{Slot, Status};
 use qm_primitives::NodeSet;
@@ -247,18 +245,6 @@ fn disks_stay_flat() {
         let [earlier, later] = [earlier, later].map(|slots| slots.iter().map(|disks| disks[role]).max().unwrap_or(0));
         assert!(later <= earlier + earlier / 20, "the disk of {role:?} grew from {earlier} bytes to {later}");
     }
-}
-
-/// P86. Nodes that were away for longer than the stock lasts join all of it, and the blocks of those jobs are kept a while.
-#[test]
-#[should_panic(expected = "a validator's disk grew")]
-fn so_they_do_while_nodes_that_were_long_away_join_the_stock() {
-    let plan = Plan { history_slots: Some(10), stock_slots: 30, ..Plan::calm(21, 130) };
-    let record = simulate(&plan.with(1500..95_000, Role::nodes(0..2), Harm::Pause));
-    let (earlier, later) = record.disk_bytes[60..].split_at(35);
-    let most = |slots: &[_]| slots.iter().map(|disks: &BTreeMap<_, _>| disks[&Role::Validator(0)]).max().unwrap_or(0);
-    let [earlier, later]: [usize; 2] = [most(earlier), most(later)];
-    assert!(later <= earlier + earlier / 10, "a validator's disk grew from {earlier} bytes to {later}");
 }
 
 /// `QUILLMARK_SCHEDULES` says how many. Each seed that is `known_to_refuse` must break that promise just so many times.
