@@ -123,6 +123,17 @@ async fn pair() -> ([Party; 2], [Shell<Note>; 2]) {
     ([a, b], shells)
 }
 
+/// A link is reported before its second connection is made, and ends at once if that fails. This one has both, and the
+/// caller has heard from it on each.
+async fn pair_with_both_lanes() -> ([Party; 2], [Shell<Note>; 2]) {
+    let ([a, b], [mut caller, listener]) = pair().await;
+    for sent in [small(1), bulky(1)] {
+        act(&listener, Action::Send(vec![a.peer], sent.clone())).await;
+        assert_eq!(message(&mut caller).await, sent);
+    }
+    ([a, b], [caller, listener])
+}
+
 #[tokio::test]
 async fn one_that_is_listed_shows_a_pass_though_it_takes_no_calls() {
     let (mut a, b) = (Party::new(1), Party::new(2));
@@ -136,10 +147,7 @@ async fn one_that_is_listed_shows_a_pass_though_it_takes_no_calls() {
 
 #[tokio::test]
 async fn a_link_is_doubted_for_as_long_as_it_is_silent() {
-    let ([a, b], shells) = pair().await;
-    act(&shells[1], Action::Send(vec![a.peer], small(1))).await;
-    let [mut caller, _listener] = shells;
-    message(&mut caller).await;
+    let ([_, b], [caller, _listener]) = pair_with_both_lanes().await;
     let is_doubted = caller.doubts();
     for is_silent in [true, false] {
         b.settings.cable.set_plugged(!is_silent);
@@ -274,7 +282,7 @@ async fn an_impostor_at_the_right_address_gets_no_link() {
 
 #[tokio::test]
 async fn a_long_partition_ends_the_link_and_it_comes_back() {
-    let ([a, b], [mut sender, mut receiver]) = pair().await;
+    let ([a, b], [mut sender, mut receiver]) = pair_with_both_lanes().await;
     b.settings.cable.set_plugged(false);
     act(&sender, Action::Send(vec![b.peer], small(1))).await;
     assert!(matches!(next(&mut sender).await, Event::Disconnected(_)));
