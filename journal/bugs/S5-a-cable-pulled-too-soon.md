@@ -7,5 +7,6 @@ So the link ended at once, as it should, and the core was told. There was no lin
 
 **Fix.** The test was wrong, and the system was not. It now first has a message come on each lane. Its limits and what it asserts are the same. Under the same load it passed 2,000 runs of 2,000.
 `a_long_partition_ends_the_link_and_it_comes_back` starts in the same way now. The race could let it pass with no long partition at all.
+A second reader judged both as strict. That reader also saw that a step of the machine's clock would have reached these tests as an event that they did not expect. Their stand-in core now ignores it. That was never seen to happen.
 
 **Cost.** None.

@@ -39,6 +39,8 @@ impl Core for Puppet {
             Event::Note(Note::Do(action)) => out.push(*action),
             Event::Note(Note::Wait(release)) => _ = release.recv(),
             Event::Note(Note::Panic) => panic!("as told"),
+            // The machine's clock may be set at any time, and no test here is about that.
+            Event::ClockSet(_) => {}
             event => out.push(Action::Report(Note::Saw(Box::new(event)))),
         }
     }
