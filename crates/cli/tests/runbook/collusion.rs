@@ -128,16 +128,19 @@ fn nobody_is_paid_after_a_result_that_is_never_proved_until_a_person_accepts_the
 fn a_false_proof_is_found_before_a_withdrawal_is_paid_and_halts_the_venue() {
     let _turn = take_turn();
     let mut site = colluding_venue();
-    // Nobody is watching, so the ledger covers the theft. The custodian's command is the first to look.
+    // An audit of the archive tells the ledger nothing, so that covers the theft. The custodian's command is the first to tell.
     site.stop("auditor");
     mint(&site, CoverUp::None);
+    // However late the proof is. A command that gave up on it would say only that there is none.
+    site.until("the false proof", || site.run("audit archive", "").1.contains("is false"));
+    assert!(site.status()["void_from"].is_null());
     site.write("consent", &site.ok(&format!("consent bob withdraw {LOOT}")));
     let pay = format!("custodian custodian withdraw bob.json {LOOT} --consent consent");
     site.refuses(&pay, "is false");
     site.until("the venue to halt", || site.status()["void_from"].is_u64());
     site.refuses(&pay, "NOT APPLIED");
     site.start_auditor();
-    has_ended_before_the_false_proof(site);
+    has_ended_before_the_false_proof(site, CoverUp::None);
 }
 
 #[test]
@@ -146,10 +149,10 @@ fn a_false_proof_halts_the_venue_though_its_nonces_are_kept_back() {
     let site = colluding_venue();
     mint(&site, CoverUp::KeepNoncesBack);
     site.until("the venue to halt", || site.status()["void_from"].is_u64());
-    has_ended_before_the_false_proof(site);
+    has_ended_before_the_false_proof(site, CoverUp::KeepNoncesBack);
 }
 
-fn has_ended_before_the_false_proof(mut site: Site) {
+fn has_ended_before_the_false_proof(mut site: Site, cover_up: CoverUp) {
     let slot = until_found(&site, "false_proof");
     assert_eq!((until_found(&site, "void"), site.status()["void_from"].as_u64()), (slot, Some(slot)));
     site.refuses(&format!("audit accept custodian/audit --slots {slot} --by dana --reason rashly"), "only a gap");
@@ -161,12 +164,18 @@ fn has_ended_before_the_false_proof(mut site: Site) {
     let status = site.status();
     let broke = status["nodes"].as_array().unwrap().iter().filter(|node| node["bond"] == 0);
     assert_eq!(broke.count(), 3, "the three who signed the proof lose their bonds: {status}");
-    let files = Vec::from_iter(std::fs::read_dir(site.path("custodian/audit/evidence")).unwrap());
-    assert_eq!(files.len(), 3);
-    for file in files {
+    // If the halt takes longer than the tolerance, those who keep the slot's nonces back are rightly fined for that first.
+    let kept_back = format!("The result of slot {slot} was final, and the ledger called on it for its nonces");
+    let mut signers = 0;
+    for file in std::fs::read_dir(site.path("custodian/audit/evidence")).unwrap() {
         let explained = site.ok(&format!("verify {} --genesis genesis.json", file.unwrap().path().display()));
-        assert!(explained.contains("signed a false proof"), "{explained}");
+        if explained.contains("signed a false proof") {
+            signers += 1;
+        } else {
+            assert!(cover_up == CoverUp::KeepNoncesBack && explained.contains(&kept_back), "{explained}");
+        }
     }
+    assert_eq!(signers, 3);
 
     let balances = read_balances_from_the_dead(&mut site, ["node0", "node3", "node6"]);
     assert!(balances.contains("trader1,cash,400.00\n"), "{balances}");
