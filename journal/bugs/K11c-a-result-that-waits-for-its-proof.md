@@ -7,10 +7,11 @@ So the opening was kept long after the triple had no stock to trade with.
 
 **Fix.** It is kept only while some three of those who answer have a tape and a sheet (`is_out_of_stock` in `ledger/src/scheduling/background.rs`). After that no slot is run until five nodes are back, and they need no opening to spare.
 
-At first only the failing triple's own stock was looked at. A second reader found that with four nodes it could then take the opening that another triple needed. No test stages that.
+At first only the failing triple's own stock was looked at. A second reader found that with four nodes it could then take the opening that another triple needed.
 
 **Cost.** If that proof fails too, and five nodes then make stock and leave again with no result, three cannot trade. The rules change, but only for a triple that has had to rest.
 
 **Left.** While the stock lasts and nobody trades, the result waits: two minutes at most, by default. To prove it sooner would stake all further trading by the three on a proof that has just failed three times.
 
-**Tests.** `the_last_opening_to_spare_goes_to_the_last_results_proof_once_no_slot_could_use_it` fails without the fix. `a_triple_proves_the_last_result_after_its_rest_though_one_opening_is_left_to_spare` is expected to fail.
+**Tests.** `the_last_opening_to_spare_goes_to_the_last_results_proof_once_no_slot_could_use_it` fails without the fix, and `a_triple_that_is_out_of_stock_leaves_the_last_opening_to_spare_to_another_that_is_not` with its first form.
+`a_triple_proves_the_last_result_after_its_rest_though_one_opening_is_left_to_spare` is expected to fail.

@@ -2,9 +2,11 @@
 
 use std::cell::Cell;
 
+use qm_ledger::Proposal;
 use qm_ledger::testing::{Stage, nodes};
+use qm_market::Slot;
 use qm_primitives::{NodeSet, Time};
-use qm_protocol::Refusal;
+use qm_protocol::{Epoch, Refusal, Task};
 
 use crate::*;
 
@@ -102,4 +104,28 @@ fn the_last_opening_to_spare_goes_to_the_last_results_proof_once_no_slot_could_u
     let mut stage = one_opening_to_spare();
     stage.slots(10);
     assert_eq!(stage.ledger.backlog(), 0, "the last result is not proved");
+}
+
+/// Four nodes are alone. Node 3 lacks the sheet of slot 0, so only the other three can prove that, and node 0 spoils each
+/// proof. It lacks every later sheet, so that triple is out of stock. But nodes 1 to 3 are not.
+#[test]
+fn a_triple_that_is_out_of_stock_leaves_the_last_opening_to_spare_to_another_that_is_not() {
+    let mut stage = Stage::new(|it| (it.terms.opening_stock_slots, it.terms.stock_slots) = (1, 1));
+    stage.is_scheduled = false;
+    stage.until(|ledger| ledger.latest_epoch().ceremony.is_complete);
+    let sheets = (1..80).map(|slot| Proposal::MakeSheet(Slot(slot), nodes(1..7)));
+    let tapes = [Proposal::MakeTape(Epoch(0), NodeSet::ALL); 8];
+    for making in sheets.chain(tapes).chain([Proposal::MakeSheet(Slot(0), NodeSet::ALL - nodes([3]))]) {
+        stage.propose(making).unwrap();
+    }
+    stage.is_scheduled = true;
+    stage.hold = |job| is_proof(&job.task) || matches!(job.task, Task::Join(_));
+    let mut stage = stage.open();
+    stage.slots(1);
+    stage.hold = |_| false;
+    (stage.up, stage.senders, stage.spoilers) = (nodes(0..4), 0, nodes([0]));
+    stage.slots(60);
+    assert_eq!((stage.ledger.hidden_state().slot, stage.ledger.backlog()), (Some(Slot(0)), 1));
+    (stage.up, stage.senders) = (nodes(1..4), 6);
+    assert_trades_again(stage, |stage| stage.slots(10));
 }
