@@ -22,7 +22,16 @@ A node that has been out of the crews for longer than the stock lasts must join 
 r65 ended 40 s after two nodes came back, on cores with time to spare, on which joins go faster. In r64 the cores were saturated, and the nodes had not joined by the end. That r65 saw this burst is inferred, and not shown.
 **So `short-gaps` can fail this check again on a fast machine.** r67 passed it as its first half held the first burst, and the blocks from before the first pruning.
 
-There is no test. In the simulator, with a stock of 30 and two nodes away for 93 slots, a validator's disk stayed within a tenth when they came back.
+## The test
+`a_validators_disk_stays_within_a_tenth_while_nodes_that_were_away_join_the_stock` is expected to fail. It gives the blocks of a staged venue to real validators, which keep 30 slots, and weighs a disk just before it is pruned.
+Two nodes are away for as long as the stock lasts.
+
+| stock | healthy, MB | 30 slots after they are back | 60 | 90 |
+| ---: | ---: | ---: | ---: | ---: |
+| 30, as in the test | 1.36 | 1.49 | 1.56 | 1.38 |
+| 60 | 1.44 | 1.79 | 1.88 | 1.49 |
+
+No test shows the nodes' memory: on virtual time all share one process, and their tapes are tiny. An earlier try in the simulator, with a stock of 30 and two nodes away for 93 slots, did not show the disk either.
 
 ## What does grow
 A validator's own memory rose steadily, from 44 to 57 MB in 1,000 s, and was still 57 MB 400 s later. By reading, it keeps the last 1,024 receipts and claims of each seat, to notice conflicts (`validator/src/conflicts.rs`).
