@@ -7,6 +7,7 @@ use qm_market::Slot;
 use qm_sim::adversary::Misbehaviour;
 use qm_sim::{Costs, Harm, Plan, Record, Role, simulate};
 
+use crate::keeping_up::assert_recovers_from_no_stock;
 use crate::{KILL, keeps_its_promises, offences};
 
 #[track_caller]
@@ -42,6 +43,13 @@ fn a_saboteur_among_three_costs_two_slots_at_most_on_the_slowest_machines_too() 
 #[should_panic(expected = "no slot is refused needlessly")]
 fn five_nodes_on_the_slowest_machines_lose_no_more_slots_than_they_must() {
     (750_008..=750_009).for_each(|seed| _ = keeps_its_promises(&Plan::siege_with_costs(seed)));
+}
+
+/// P56. These machines refuse no slot while they have stock. Four nodes are away until it is used up.
+#[test]
+#[should_panic(expected = "30 s after the last fault")]
+fn slow_machines_that_rotate_their_keys_refuse_no_slot_half_a_minute_after_the_stock_ran_out() {
+    assert_recovers_from_no_stock(Costs { tape_ms: 2400, ..Costs::MAIN_JOB }, 54);
 }
 
 /// K28. The run would end about 4.8 s after the close. It is cut short at 4.6, for the sake of the next slot.
