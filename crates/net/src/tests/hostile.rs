@@ -325,6 +325,10 @@ async fn idle_connections_make_way_for_a_listed_peer() {
 
 /// Makes 200 calls that each say something, and returns once the host has closed the middle hundred.
 async fn flood_of_calls(host: &Party, from: impl Fn(u8) -> [u8; 4], says: impl Fn(u8) -> Vec<u8>) -> Vec<TcpStream> {
+    with_the_middle_closed(many_calls(host, from, says).await).await
+}
+
+async fn many_calls(host: &Party, from: impl Fn(u8) -> [u8; 4], says: impl Fn(u8) -> Vec<u8>) -> Vec<TcpStream> {
     let mut calls = Vec::new();
     for nth in 0..200 {
         let socket = tokio::net::TcpSocket::new_v4().unwrap();
@@ -332,6 +336,10 @@ async fn flood_of_calls(host: &Party, from: impl Fn(u8) -> [u8; 4], says: impl F
         calls.push(socket.connect(host.endpoint.address.parse().unwrap()).await.unwrap());
         _ = calls[usize::from(nth)].write_all(&says(nth)).await;
     }
+    calls
+}
+
+async fn with_the_middle_closed(mut calls: Vec<TcpStream>) -> Vec<TcpStream> {
     let closed = async {
         for call in &mut calls[50..150] {
             assert!(matches!(call.read(&mut [0]).await, Ok(0) | Err(_)));
@@ -414,7 +422,11 @@ async fn a_listed_peer_waits_for_no_strangers_handshake_and_no_other_peers() {
     threads.door.spawn(crate::door::keep_answering(links.clone(), threads, listener));
     let key = PassKey::new(&VENUE, &corrupt.settings.identity, &host.endpoint.key, &corrupt.endpoint.key).unwrap();
     let _strangers = flood_of_calls(&host, |_| [127, 0, 0, 1], |_| vec![0x16]).await;
-    let _passes = flood_of_calls(&host, |_| [127, 0, 0, 1], |nth| key.issue(Time(nth.into())).to_vec()).await;
+    let later_than_any = |nth| key.issue(Time(u64::MAX - u64::from(u8::MAX - nth))).to_vec();
+    let passes = many_calls(&host, |_| [127, 0, 0, 1], later_than_any).await;
+    // A pass that later ones have overtaken gets a stranger's place, and here only more strangers can take that from it.
+    let _more_strangers = many_calls(&host, |_| [127, 0, 0, 1], |_| vec![0x16]).await;
+    let _passes = with_the_middle_closed(passes).await;
     let _caller = peer.start(&[(&host, true)]);
     until(|| links.link_to(peer.peer).is_some()).await;
 }
