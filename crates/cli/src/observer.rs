@@ -5,9 +5,9 @@ use std::sync::Arc;
 use anyhow::Result;
 use qm_ledger::{Followed, Follower, Ledger, Rejection};
 use qm_net::{Meter, Settings, Shell};
-use qm_primitives::{Digest, SigningKey, Time};
+use qm_primitives::{Digest, Signed, SigningKey, Time};
 use qm_protocol::{
-    Action, Core, Endpoint, Event, FinalBlock, LedgerMessage, Message, Peer, Recipient, RelayId, Transaction,
+    Action, Core, Endpoint, Event, FinalBlock, LedgerMessage, Message, Peer, Reached, Recipient, RelayId, Transaction,
     ValidatorId, Venue,
 };
 
@@ -26,10 +26,10 @@ pub enum Note {
     Block(Box<(FinalBlock, Ledger)>),
     /// The validators no longer keep the blocks before this height.
     Skipped(u64),
-    /// Asks this validator how far it has got. There may be no answer.
-    AskLatest(Peer),
-    /// Its answer, unchecked.
-    Latest(u64),
+    /// Asks this server how far the ledger has been signed, with this nonce. There may be no answer.
+    HowFar(Peer, Digest),
+    /// An answer, unchecked.
+    Reached(Signed<Reached>),
     /// Asks for a transaction to be seen onto the ledger.
     Submit(Box<Transaction>),
     /// The transaction with this id was applied in the block just reported, unless there is a rejection.
@@ -102,8 +102,8 @@ impl Core for Observer {
             Event::ClockSet(step) => follower.clock_set(step),
             Event::Connected { peer, .. } => follower.connected(now, peer, out),
             Event::Disconnected(peer) => follower.disconnected(now, peer, out),
-            Event::Message(_, Message::Ledger(LedgerMessage::Seen(latest))) => {
-                out.extend(self.1.map(|_| Action::Report(Note::Latest(latest.header.height))))
+            Event::Message(_, Message::Ledger(LedgerMessage::Reached(reached))) => {
+                out.extend(self.1.map(|_| Action::Report(Note::Reached(reached))))
             }
             Event::Message(peer, Message::Ledger(message)) => {
                 let restored = follower.receive(now, peer, message);
@@ -118,8 +118,8 @@ impl Core for Observer {
             Event::Note(Note::Fetch(relay, digest)) => {
                 out.push(Action::Send(vec![Peer::Relay(relay)], Message::Fetch(digest)))
             }
-            Event::Note(Note::AskLatest(peer)) => {
-                out.push(Action::Send(vec![peer], Message::Ledger(LedgerMessage::Latest)))
+            Event::Note(Note::HowFar(peer, nonce)) => {
+                out.push(Action::Send(vec![peer], Message::Ledger(LedgerMessage::HowFar(nonce))))
             }
             Event::Note(Note::Submit(transaction)) => _ = follower.submit(now, *transaction, out),
             Event::Message(..) | Event::Note(_) => {}

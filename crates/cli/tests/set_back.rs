@@ -14,9 +14,9 @@ use qm_ledger::testing::{BLOCK_TIME, Stage};
 use qm_market::Slot;
 use qm_matching::Matching;
 use qm_net::{Settings, Shell};
-use qm_primitives::Time;
+use qm_primitives::{Digest, Time};
 use qm_proof::Params;
-use qm_protocol::{Action, Blueprint, Core, Event, FinalBlock, LedgerMessage, Message, Peer, Transaction};
+use qm_protocol::{Action, Blueprint, Core, Event, LedgerMessage, Message, Peer, Reached, Transaction, ValidatorId};
 use qm_record::{Record, Segment};
 use tempfile::TempDir;
 
@@ -34,9 +34,11 @@ fn set_back(adjust: impl FnOnce(&mut Blueprint)) -> Stage {
     stage
 }
 
-/// What a validator answers when it is asked how far it has got.
-fn show<Note>(peer: Peer, latest: &FinalBlock) -> Action<Note> {
-    Action::Send(vec![peer], Message::Ledger(LedgerMessage::Seen(latest.certificate.clone())))
+/// What a validator answers when it is asked how far it has signed.
+fn answer<Note>(stage: &Stage, validator: u8, peer: Peer, nonce: Digest, height: usize) -> Action<Note> {
+    let reached = Reached { validator: ValidatorId(validator), nonce, height: height as u64 };
+    let reached = stage.keyring.validator(validator.into()).identity.sign(&stage.venue.id, reached);
+    Action::Send(vec![peer], Message::Ledger(LedgerMessage::Reached(reached)))
 }
 
 /// Makes blocks and serves them, once somebody has asked for the first. Only the audit itself does, at a validator.
@@ -55,8 +57,8 @@ impl Core for Server {
             self.followers.insert(peer, height.max(1));
             self.due = self.due.or((height == 1).then_some(now));
         }
-        if let Event::Message(peer, Message::Ledger(LedgerMessage::Latest)) = event {
-            out.push(show(peer, self.stage.blocks.last().unwrap()));
+        if let Event::Message(peer, Message::Ledger(LedgerMessage::HowFar(nonce))) = event {
+            out.push(answer(&self.stage, 0, peer, nonce, self.stage.blocks.len()));
         }
         if self.due.is_some_and(|due| due <= now) {
             (self.stage.now, self.due) = (now, Some(now + BLOCK_TIME));
@@ -138,6 +140,7 @@ enum Conduct {
 
 /// Sends each block when it is due, and reports the slots that it is sent prices for.
 struct Player {
+    id: u8,
     stage: Stage,
     /// The blocks that were made while the ledger's time was ahead.
     ahead: std::ops::Range<usize>,
@@ -158,9 +161,9 @@ impl Core for Player {
                 let begins = now + Duration::from_secs(if self.conduct == Conduct::Honest { 3 } else { 0 });
                 self.times.get_or_insert((begins, begins));
             }
-            Event::Message(peer, Message::Ledger(LedgerMessage::Latest)) => {
+            Event::Message(peer, Message::Ledger(LedgerMessage::HowFar(nonce))) => {
                 let height = if self.conduct == Conduct::Corrupt { self.ahead.start } else { self.stage.blocks.len() };
-                out.push(show(peer, &self.stage.blocks[height - 1]));
+                out.push(answer(&self.stage, self.id, peer, nonce, height));
             }
             Event::Message(_, Message::Ledger(LedgerMessage::Submit(Transaction::References(prices)))) => {
                 out.push(Action::Report(prices.body.from));
@@ -216,7 +219,7 @@ fn replay(first_host: u8, others: &[Conduct]) -> (Stage, Vec<Shell<Slot>>, TempD
     let start = |(nth, &conduct)| {
         let (stage, ahead) = history();
         let settings = Settings::taking_everything(stage.keyring.validator(nth).identity, stage.venue.id);
-        let player = Player { stage, ahead, conduct, followers: BTreeMap::new(), times: None };
+        let player = Player { id: nth as u8, stage, ahead, conduct, followers: BTreeMap::new(), times: None };
         Shell::start(player, settings.listen(&addresses[nth])).unwrap()
     };
     let (stage, folder) = (history().0, tempfile::tempdir().unwrap());

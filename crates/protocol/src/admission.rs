@@ -82,6 +82,8 @@ pub enum Kind {
     Clock,
     Seen,
     PastNotice,
+    HowFar,
+    Reached,
     Recall,
     ShortToArchive,
     Recalled,
@@ -119,6 +121,8 @@ impl Kind {
             [10, 9, ..] => Self::Clock,
             [10, 10 | 12 | 14, ..] => Self::Seen,
             [10, 11 | 13, ..] => Self::PastNotice,
+            [10, 15, ..] => Self::HowFar,
+            [10, 16, ..] => Self::Reached,
             [11, ..] => Self::Fetch,
             [12, ..] => Self::Fetched,
             [13, ..] => Self::Body,
@@ -182,6 +186,8 @@ impl Message {
             Self::Ledger(LedgerMessage::Clock(_)) => Kind::Clock,
             Self::Ledger(LedgerMessage::Seen(_) | LedgerMessage::SeenNothing | LedgerMessage::Latest) => Kind::Seen,
             Self::Ledger(LedgerMessage::PastNotice(_) | LedgerMessage::OtherHistory) => Kind::PastNotice,
+            Self::Ledger(LedgerMessage::HowFar(_)) => Kind::HowFar,
+            Self::Ledger(LedgerMessage::Reached(_)) => Kind::Reached,
             Self::Fetch(_) => Kind::Fetch,
             Self::Fetched(..) => Kind::Fetched,
             Self::Body(..) => Kind::Body,
@@ -202,7 +208,7 @@ impl Recipient {
     pub fn takes(self, from: Peer, kind: Kind) -> bool {
         use Kind::*;
         let is_for_followers = matches!(kind, Block | Snapshot | Rejected);
-        let is_for_validators = matches!(kind, Submit | Follow | Rewind | Accuse | Clock | Seen);
+        let is_for_validators = matches!(kind, Submit | Follow | Rewind | Accuse | Clock | Seen | HowFar);
         let is_for_archives = matches!(kind, Recall | ShortToArchive | Fetch | Follow);
         match (self, from) {
             (Self::Node, Peer::Node(_)) => matches!(kind, Work | ShortToNode | Proof | Fetch | Fetched),
@@ -233,7 +239,7 @@ impl Recipient {
             (Self::Archive | Self::Reader, Peer::Node(_)) => kind == Fetched,
             (Self::Archive, Peer::Validator(_)) => is_for_followers,
             // A node calls as one of these while it takes its test.
-            (Self::Reader, Peer::Validator(_)) => is_for_followers || matches!(kind, PastNotice | Seen),
+            (Self::Reader, Peer::Validator(_)) => is_for_followers || matches!(kind, PastNotice | Reached),
             (Self::Archive | Self::Reader, Peer::Relay(_)) => {
                 is_for_followers || matches!(kind, Fetched | ShortToClient)
             }
@@ -327,7 +333,7 @@ impl Admission {
         }
         let growing_part = match kind {
             Position | ShortToClient | BareReceipt | Release | Wanted | ShortToNode | Fetch => 0,
-            Follow | Rewind | Attest | Clock | PastNotice | ShortToArchive | Progress => 0,
+            Follow | Rewind | Attest | Clock | PastNotice | HowFar | Reached | ShortToArchive | Progress => 0,
             Rejected => REASON_BYTES,
             Seen => crate::Certificate::SHORT_BYTES,
             Carry | TradersPackets => ACCOUNTS_PER_MESSAGE * size_of::<Packet>(),

@@ -7,7 +7,7 @@ use qm_market::Slot;
 use qm_mpc::{Handover, JobId, Point, Reveal};
 use qm_primitives::{Digest, Signature, Signed, Statement, Time};
 
-use crate::{Abridged, Body, Certificate, Epoch, FromArchive, Receipt, ToArchive};
+use crate::{Abridged, Body, Certificate, Epoch, FromArchive, Receipt, ToArchive, ValidatorId};
 use crate::{FinalBlock, FullReceipt, PacketBatch, SlotResult, Snapshot, ToClient, ToRelay, Transaction};
 
 /// One frame on a link.
@@ -73,6 +73,21 @@ impl Statement for KeysWanted {
     const DOMAIN: &'static str = "quillmark keys wanted";
 }
 
+/// A validator's word that it had signed no later block when it was asked.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Reached {
+    /// Who says so.
+    pub validator: ValidatorId,
+    /// From the question, so that no earlier answer can stand in for this one.
+    pub nonce: Digest,
+    /// The block may have no certificate yet.
+    pub height: u64,
+}
+
+impl Statement for Reached {
+    const DOMAIN: &'static str = "quillmark height reached";
+}
+
 /// How the ledger is written and read. Relays answer these too, for callers who cannot reach a validator.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum LedgerMessage {
@@ -109,8 +124,12 @@ pub enum LedgerMessage {
     SeenNothing,
     /// From a validator to a node, in answer to [`LedgerMessage::Seen`]: it has another block at that height.
     OtherHistory,
-    /// From a command, or a client that doubts its clock and its relays, to a validator: asks how far the ledger has got.
+    /// From a client that doubts its clock and its relays, to a validator: asks for the latest certificate.
     Latest,
+    /// From a command, with a nonce: asks a validator how far it has signed. One that has just started may not answer.
+    HowFar(Digest),
+    /// The answer to [`LedgerMessage::HowFar`].
+    Reached(Signed<Reached>),
 }
 
 impl Message {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use qm_market::{Account, Limits, MakerId, Slot, TraderId};
 use qm_matching::Shape;
 use qm_mpc::JobId;
-use qm_primitives::{Digest, NODES, NodeId, NodeSet, Pages, Signature, SigningKey, Time, Word, Words, encode};
+use qm_primitives::{Digest, NODES, NodeId, NodeSet, Pages, Signature, Signed, SigningKey, Time, Word, Words, encode};
 use qm_proof::Params;
 use qm_protocol::*;
 
@@ -86,6 +86,9 @@ fn longest_messages(venue: &Venue) -> Vec<(Recipient, Peer, Message)> {
     let away = Notice { epoch: Epoch(0), node, says: Says::Away([0; 16], Time(0)) };
     let past_notice =
         Message::Ledger(LedgerMessage::PastNotice(SigningKey::from_seed(&[1; 32]).sign(&venue.id, away).into()));
+    let how_far = Message::Ledger(LedgerMessage::HowFar(root));
+    let reached = Reached { validator: ValidatorId(0), nonce: root, height: u64::MAX };
+    let reached = Message::Ledger(LedgerMessage::Reached(Signed { body: reached, signature: Signature([0; 64]) }));
     let mut messages = vec![
         (Node, Peer::Node(node), Message::Fetched(root, Some(goods))),
         (Node, Peer::Node(node), Message::Work(slot, qm_mpc::Message::Ahead(JobId(1), 0, shares.into()))),
@@ -109,7 +112,9 @@ fn longest_messages(venue: &Venue) -> Vec<(Recipient, Peer, Message)> {
         (Node, VALIDATOR, block.clone()),
         (Node, VALIDATOR, past_notice.clone()),
         (Reader, VALIDATOR, past_notice),
-        (Reader, VALIDATOR, Message::Ledger(LedgerMessage::Seen(certificate(vec![])))),
+        (Client, VALIDATOR, Message::Ledger(LedgerMessage::Seen(certificate(vec![])))),
+        (Validator, GUEST, how_far.clone()),
+        (Reader, VALIDATOR, reached.clone()),
         (Node, VALIDATOR, Message::Ledger(LedgerMessage::OtherHistory)),
         (Validator, Peer::Node(node), Message::Ledger(LedgerMessage::SeenNothing)),
         (Validator, Peer::Guest(1), Message::Ledger(LedgerMessage::Latest)),

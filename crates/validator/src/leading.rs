@@ -99,6 +99,7 @@ impl Validator {
             transactions = vec![Transaction::SetBack];
         }
         let block = Arc::new(Block { time: now, transactions });
+        self.last_life.note_proposed(&block);
         out.push(Action::Report(Note::Reply(Reply::Proposed { ticket: turn.ticket, block })));
     }
 

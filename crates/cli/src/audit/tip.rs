@@ -74,7 +74,7 @@ mod tests {
 
     use qm_ledger::testing::{BLOCK_TIME, Stage};
     use qm_net::{Settings, Shell};
-    use qm_protocol::{Action, Core, Event, LedgerMessage, Message, Peer, Transaction};
+    use qm_protocol::{Action, Core, Event, LedgerMessage, Message, Peer, Reached, Transaction, ValidatorId};
 
     use super::*;
 
@@ -99,9 +99,13 @@ mod tests {
                 self.follower = Some((peer, height.saturating_sub(1) as usize));
                 self.due = self.due.or(Some(now + Duration::from_secs(if self.is_corrupt { 0 } else { 5 })));
             }
-            if let Event::Message(peer, Message::Ledger(LedgerMessage::Latest)) = event {
-                let latest = &self.stage.blocks[if self.is_corrupt { 0 } else { self.stage.blocks.len() - 1 }];
-                out.push(Action::Send(vec![peer], Message::Ledger(LedgerMessage::Seen(latest.certificate.clone()))));
+            if let Event::Message(peer, Message::Ledger(LedgerMessage::HowFar(nonce))) = event {
+                let (ids, height) = if self.is_corrupt { (0..1, 1) } else { (1..2, self.stage.ledger.height()) };
+                for id in ids {
+                    let key = self.stage.keyring.validator(id.into()).identity;
+                    let reached = key.sign(&self.stage.venue.id, Reached { validator: ValidatorId(id), nonce, height });
+                    out.push(Action::Send(vec![peer], Message::Ledger(LedgerMessage::Reached(reached))));
+                }
             }
             let (Some((peer, next)), true) = (&mut self.follower, self.due.is_some_and(|due| due <= now)) else {
                 return;

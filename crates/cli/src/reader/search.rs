@@ -4,17 +4,18 @@
 //! each server is read apart, and the furthest counts, once a quorum of validators have shown a ledger that moves, or else
 //! once all have had their time. Fewer may be the corrupt ones, and honest ones whom they feed those blocks.
 //!
-//! A slowed link makes an honest server's old blocks look new too. So a validator is also asked how far it has got, and
-//! does not count as moving until it has been read that far.
+//! A slowed link makes an honest server's old blocks look new too, and so do signatures that a corrupt validator hands out
+//! late. So each validator is also asked how far it has signed, and counts only once the ledger has been read that far.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Error, Result};
 use qm_ledger::Ledger;
-use qm_primitives::Time;
-use qm_protocol::{Peer, Venue};
+use qm_primitives::{Digest, Signed, Time};
+use qm_protocol::{Peer, Reached, ValidatorId, Venue};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -26,7 +27,7 @@ use crate::status_line::StatusLine;
 
 /// A server that is still sending old blocks after this long counts as out of reach.
 const LONGEST_SEARCH: Duration = Duration::from_secs(120);
-/// A validator has no answer until it has had a block that is short enough to show.
+/// A validator that has just started has no answer yet.
 const ASK_EVERY: Duration = Duration::from_millis(500);
 
 /// How far a server's blocks go.
@@ -92,8 +93,7 @@ impl Search {
         self.furthest.ledger.venue().quorum()
     }
 
-    /// Whether the furthest is the tip of a ledger that moves. Corrupt validators can hide only the few blocks that they
-    /// alone can certify.
+    /// Whether the furthest is the tip of a ledger that moves. No later block had a certificate when the search began.
     pub fn is_borne_out(&self) -> bool {
         self.moving >= self.quorum() && !self.furthest.is_stalled
     }
@@ -151,28 +151,73 @@ impl Search {
     }
 }
 
+/// What one server has shown.
+struct Reading {
+    server: Peer,
+    nonce: Digest,
+    began: Time,
+    pace: Pace,
+    keeps_pace: bool,
+    /// How far each validator has said that it had signed, at some time since this began.
+    signed: BTreeMap<ValidatorId, u64>,
+}
+
+impl Reading {
+    fn new(server: Peer, began: Time) -> Self {
+        let nonce = Digest(rand::random());
+        Self { server, nonce, began, pace: Pace::default(), keeps_pace: false, signed: BTreeMap::new() }
+    }
+
+    fn hear(&mut self, venue: &Venue, answer: &Signed<Reached>) {
+        let Reached { validator, nonce, height } = answer.body;
+        let key = venue.genesis.validators.get(usize::from(validator.0)).map(|it| &it.key);
+        if nonce == self.nonce && key.is_some_and(|key| answer.verify(&venue.id, key).is_ok()) {
+            self.signed.entry(validator).or_insert(height);
+        }
+    }
+
+    /// The validators that had signed nothing after this ledger's last block.
+    fn vouchers(&self, ledger: &Ledger) -> BTreeSet<ValidatorId> {
+        self.signed.iter().filter(|&(_, &height)| height <= ledger.height()).map(|(&id, _)| id).collect()
+    }
+
+    /// Takes the ledger after the next block, and says whether the reading has ended.
+    fn is_at_tip(&mut self, ledger: &Ledger, elapsed: Duration) -> bool {
+        self.keeps_pace = self.pace.has_caught_up(ledger.time(), elapsed, self.began);
+        self.keeps_pace
+            && match self.server {
+                Peer::Validator(id) => self.vouchers(ledger).contains(&id),
+                _ => true,
+            }
+    }
+
+    /// Whether it has no answer yet, or lacks nothing else.
+    fn wants_answers(&self) -> bool {
+        is_validator(&self.server) && (self.signed.is_empty() || self.keeps_pace)
+    }
+}
+
 async fn read(server: Peer, mut ledger: Ledger, via: Via, progress: Arc<AtomicU64>) -> Result<End> {
     let mut observer = start_observer_of(server, ledger.clone(), via)?;
-    let (mut pace, began, started) = (Pace::default(), Time::now(), Instant::now());
-    let (mut latest, mut ask_at) = ((!is_validator(&server)).then_some(0), started);
-    while let Ok(note) = timeout(STALL, observer.report()).await {
-        ledger = match note? {
-            Note::Block(followed) => followed.1,
-            Note::Latest(height) => {
-                latest.get_or_insert(height);
-                continue;
-            }
-            _ => continue,
-        };
+    let (mut reading, started) = (Reading::new(server, Time::now()), Instant::now());
+    let (mut ask_at, mut stalls_at) = (started, started + STALL);
+    while let Ok(note) = timeout_at(stalls_at, observer.report()).await {
+        let note = note?;
+        if let Note::Reached(answer) = note {
+            reading.hear(ledger.venue(), &answer);
+            continue;
+        }
+        stalls_at = Instant::now() + STALL;
+        let Note::Block(followed) = note else { continue };
+        ledger = followed.1;
         progress.fetch_max(ledger.height(), Relaxed);
-        if latest.is_none() && ask_at <= Instant::now() {
+        if reading.is_at_tip(&ledger, started.elapsed()) {
+            return Ok(End { ledger, is_stalled: false });
+        }
+        if reading.wants_answers() && ask_at <= Instant::now() {
             ask_at = Instant::now() + ASK_EVERY;
             // If it has halted, its next report says why.
-            _ = observer.notes().send(Note::AskLatest(server)).await;
-        }
-        let keeps_pace = pace.has_caught_up(ledger.time(), started.elapsed(), began);
-        if keeps_pace && latest.is_some_and(|latest| latest <= ledger.height()) {
-            return Ok(End { ledger, is_stalled: false });
+            _ = observer.notes().send(Note::HowFar(server, reading.nonce)).await;
         }
     }
     Ok(End { ledger, is_stalled: true })
@@ -180,20 +225,19 @@ async fn read(server: Peer, mut ledger: Ledger, via: Via, progress: Arc<AtomicU6
 
 #[cfg(test)]
 mod tests {
-    use qm_ledger::testing::Stage;
-    use qm_protocol::ValidatorId;
+    use qm_ledger::testing::{BLOCK_TIME, Stage};
 
     use super::*;
 
     /// After how many seconds a validator's reading ends, at which block, and whether that has stalled.
-    type Reading = (u64, u64, bool);
-    const DOWN: Reading = (15, 0, true);
-    const STALLED: Reading = (15, 9, true);
-    const MOVING: Reading = (1, 9, false);
+    type Ending = (u64, u64, bool);
+    const DOWN: Ending = (15, 0, true);
+    const STALLED: Ending = (15, 9, true);
+    const MOVING: Ending = (1, 9, false);
     /// As that of one that sends an old block every 14 s.
-    const ENDLESS: Reading = (1_000_000, 3, true);
+    const ENDLESS: Ending = (1_000_000, 3, true);
 
-    async fn finished(readings: [Reading; 4]) -> Search {
+    async fn finished(readings: [Ending; 4]) -> Search {
         let mut stage = Stage::new(|_| {});
         let mut ledgers = vec![Ledger::new(stage.venue.clone())];
         while ledgers.len() < 10 {
@@ -213,7 +257,7 @@ mod tests {
     }
 
     /// Gives the same of the search, and whether it is borne out.
-    async fn search(readings: [Reading; 4]) -> (Reading, bool) {
+    async fn search(readings: [Ending; 4]) -> (Ending, bool) {
         let started = Instant::now();
         let mut search = finished(readings).await;
         let End { ledger, is_stalled } = search.end().unwrap();
@@ -253,5 +297,34 @@ mod tests {
         assert!(finished([MOVING, DOWN, DOWN, DOWN]).await.is_unopposed());
         assert!(!finished([MOVING, MOVING, DOWN, ENDLESS]).await.is_unopposed());
         assert!(finished([MOVING, MOVING, MOVING, ENDLESS]).await.is_unopposed());
+    }
+
+    const FIRST: Peer = Peer::Validator(ValidatorId(0));
+
+    /// What a validator answers to this reading.
+    fn answer(stage: &Stage, reading: &Reading, validator: u8, height: u64) -> Signed<Reached> {
+        let reached = Reached { validator: ValidatorId(validator), nonce: reading.nonce, height };
+        stage.keyring.validator(validator.into()).identity.sign(&stage.venue.id, reached)
+    }
+
+    /// A server that has given these answers sends 200 blocks at their own pace, dated an hour ahead. Gives the one that
+    /// is taken for the tip.
+    fn tip(server: Peer, answers: impl Fn(&Stage, &Reading) -> Vec<Signed<Reached>>) -> Option<u64> {
+        let mut stage = Stage::new(|_| {});
+        let mut reading = Reading::new(server, stage.now);
+        stage.now = stage.now + Duration::from_hours(1);
+        answers(&stage, &reading).iter().for_each(|answer| reading.hear(&stage.venue, answer));
+        (1..=200).find(|&height| {
+            stage.block(Vec::new());
+            reading.is_at_tip(&stage.ledger, BLOCK_TIME * height as u32)
+        })
+    }
+
+    #[test]
+    fn a_validator_is_read_as_far_as_it_has_signed() {
+        assert_eq!(tip(FIRST, |stage, reading| vec![answer(stage, reading, 0, 150)]), Some(150));
+        assert_eq!(tip(FIRST, |stage, reading| vec![answer(stage, reading, 0, 201)]), None);
+        assert_eq!(tip(FIRST, |stage, reading| vec![answer(stage, reading, 1, 150)]), None);
+        assert!(tip(FIRST, |stage, reading| vec![answer(stage, reading, 0, 1)]).is_some_and(|height| height < 5));
     }
 }

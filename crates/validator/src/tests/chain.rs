@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use qm_ledger::testing::Stage;
 use qm_market::{Asset, Price, Slot};
-use qm_primitives::{NodeId, Signed, SigningKey};
+use qm_primitives::{Digest, NodeId, Signed, SigningKey};
 use qm_protocol::*;
 
 use super::bench::{Bench, MS};
 use crate::Config;
 use crate::attest::{Attestations, Executed};
+use crate::ordering::UNSTORED_BLOCKS;
 use crate::pool::{MAX_IN_A_BLOCK, Pool};
 
 const GUEST: Peer = Peer::Guest(1);
@@ -402,17 +403,53 @@ fn a_guest_that_asks_is_shown_the_latest_certificate() {
     assert_eq!(latest.verify(&bench.venue).unwrap().height, bench.chain.len() as u64);
 }
 
-/// V6c, a known issue. With one validator down, a corrupt one can keep its signatures back, and certify for others alone.
+/// What the first validator answers.
+fn how_far(bench: &mut Bench) -> Option<u64> {
+    let nonce = Digest([9; 32]);
+    bench.send(GUEST, [0], Message::Ledger(LedgerMessage::HowFar(nonce)));
+    let [(_, LedgerMessage::Reached(answer))] = &bench.received.remove(&GUEST)?[..] else { panic!() };
+    let reached = answer.verify(&bench.venue.id, &bench.venue.genesis.validators[0].key).unwrap();
+    assert_eq!((reached.validator, reached.nonce), (ValidatorId(0), nonce));
+    Some(reached.height)
+}
+
+/// With one validator down, a corrupt one can keep its signatures back, and certify for others alone.
 #[test]
-#[should_panic(expected = "its answer hides blocks that it has signed")]
 fn a_validator_says_how_far_it_has_signed_though_it_lacks_the_certificates() {
     let mut bench = Bench::new(&Stage::opened(), Config::default());
     bench.run(SECOND);
     bench.lose_attests = true;
     bench.run(SECOND);
-    bench.send(GUEST, [0], Message::Ledger(LedgerMessage::Latest));
-    let [(_, LedgerMessage::Seen(latest))] = &bench.received[&GUEST][..] else { panic!() };
-    assert_eq!(latest.header.height, bench.chain.len() as u64, "its answer hides blocks that it has signed");
+    assert_eq!(how_far(&mut bench), Some(bench.chain.len() as u64), "its answer hides blocks that it has signed");
+}
+
+#[test]
+fn after_a_restart_it_says_nothing_until_it_has_all_that_it_may_have_signed() {
+    let mut bench = bench(None);
+    bench.run(SECOND);
+    bench.lose_attests = true;
+    bench.run(SECOND);
+    bench.kill(0);
+    // Consensus has yet to give it those blocks again.
+    let (signed, stored) = (bench.chain.len(), bench.seats[0].stored);
+    bench.skip_to_tip(0);
+    bench.start(0);
+    assert!(bench.core(0).ledger().height() < signed as u64);
+    assert_eq!(how_far(&mut bench), None);
+
+    bench.kill(0);
+    bench.seats[0].stored = stored;
+    bench.start(0);
+    bench.run_until(|bench| bench.chain.len() == signed + 5);
+    assert_eq!(how_far(&mut bench), Some(signed as u64 + 5), "one of those five was its own");
+}
+
+/// It starts with an empty disk, and is given old blocks, more than it can have signed without storing them.
+#[test]
+fn nor_do_any_number_of_blocks_show_that_it_has() {
+    let mut stage = Stage::new(|_| {});
+    (0..2 * UNSTORED_BLOCKS).for_each(|_| _ = stage.block(Vec::new()));
+    assert_eq!(how_far(&mut Bench::new(&stage, Config::default())), None);
 }
 
 #[test]
