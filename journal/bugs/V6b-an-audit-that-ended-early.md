@@ -11,7 +11,7 @@ anybody had, it asks again. If that fails too, so does the audit.
 
 **One corrupt validator could still end it early.** The date came from whichever source answered first. It could play the blocks from before the set-back at the pace of new ones, and a tenth of a second of that passed for the tip.
 Each validator and relay is now asked apart, and the furthest counts, once three validators have shown a ledger that moves or all have had [their time](V6d-a-server-that-drips.md): `one_validator_cannot_date_an_audit_by_blocks_from_before_a_set_back`.
-The audit needs one honest server in reach for that.
+That needed one honest server in reach. It now needs [three validators' signed word](V6c-old-blocks-as-the-latest.md).
 
 **Tests.** `an_audit_does_not_end_early_if_no_validator_answers_at_its_start` and `nor_if_it_reaches_only_a_relay`, in `cli/tests/set_back.rs`.
 

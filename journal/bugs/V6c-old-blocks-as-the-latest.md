@@ -7,7 +7,7 @@ By reading, `custodian transfers` or a repeated `deposit` could likewise say "cr
 [V6b](V6b-an-audit-that-ended-early.md) mended that for the audit alone.
 
 **Fix.** The audit, `prices` and all other commands find the tip in one way (`cli/src/reader/search.rs`). Each validator is read apart, and the furthest counts once three of four have shown a ledger that moves.
-The command then follows all of them from there. If fewer show a ledger that moves, the command fails and says so, and `prices` asks again. An audit takes their word, as before.
+The command then follows all of them from there. If fewer show a ledger that moves, the command fails and says so, and `prices` asks again. An audit still took their word.
 If one validator has nothing after a block, another no longer makes the ledger seem to move by playing its blocks up to that one. A repeated `deposit` now says when the ledger is not moving, as `transfers` does.
 
 **An honest validator's old blocks could pass too.** One hold-up of a tenth of a second, while they were being read, made them seem to keep pace, and that bore the corrupt one out.
@@ -25,8 +25,19 @@ On virtual time, `validators_that_are_down_cost_no_time` and `one_validator_neit
 
 **Cost.** A command needs three validators in reach, where one did. It reads the state from four in place of two, and calls them again afterwards. `prices` shows no height until its search has ended, which on a stalled ledger takes 15 s.
 
+**Signatures that were kept back.** A validator answered with its latest certificate, and might have signed 256 blocks more. With one down, a corrupt one could hand its own signatures out late, and so have the others show a ledger that was 13 s old.
+A command now asks `HowFar`, and the answer is the height that the validator has signed. One that lies upward only fails to count. On a healthy ledger that block has come before the reading has kept pace for long enough.
+After a start a validator does not know what it has signed, so it is silent until a block that it has proposed since is final. At first it also answered once it was 256 blocks beyond its disk. A second reader saw that an old or empty disk defeats that.
+Tests, on virtual time: `a_validator_says_how_far_it_has_signed_though_it_lacks_the_certificates`, which was expected to fail, `after_a_restart_it_says_nothing_until_it_has_all_that_it_may_have_signed`, `nor_do_any_number_of_blocks_show_that_it_has` and `a_validator_is_read_as_far_as_it_has_signed`.
+
+**An audit took a lone server's word,** so that it could work through the relays. Old blocks at their own pace could then hide a halt from it. The answer to `HowFar` is therefore signed, with the asker's nonce, and a relay asks the validators for its followers.
+An audit of a running venue passes only once it has read a block that three validators vouch for so. That trusts no relay, link or clock. Otherwise it still reports what it has read, says `UNSURE`, and fails.
+That also closes two ways to pass an audit with `--to` by keeping later blocks back: to show the ledger as stalled, and to starve the audit after it had found the tip.
+Tests: `an_audit_does_not_pass_on_the_word_of_fewer_than_three_validators`, with the real program. On virtual time, `nor_if_its_link_lets_old_blocks_through_at_their_own_pace`, which was expected to fail, and is now of a whole reading and not of its pace alone,
+`no_answer_counts_that_is_old_or_forged_or_given_twice`, `an_audit_is_in_doubt_until_it_has_read_the_block_that_was_vouched_for` and `a_guest_that_follows_the_ledger_is_told_how_far_each_validator_has_signed`. The stand-in servers of the earlier tests now bring three answers.
+
+**What those cost.** Two more messages, and a signature for each answer. A server of an earlier release hangs up at them, so validators are upgraded first. A validator that never gets a block through as leader never counts.
+An audit needs three validators or one honest relay in reach, where any honest server did. One with `--to` no longer passes on a stalled ledger, where an archive can be audited instead.
+
 **What is left.** A corrupt validator that is the only one in reach, or whoever cuts every link part of the way through, can show an old ledger as a stalled one, and the command then says that it is not moving. Nobody could tell that from a true stall with three validators down.
-A validator answers with its latest certificate, and may have signed up to 256 blocks more. With one down, a corrupt one can keep its own signatures back, and so have the others show a ledger that is up to 13 s old.
-`a_validator_says_how_far_it_has_signed_though_it_lacks_the_certificates` is expected to fail. To answer with the height that it has signed was not tried.
-An audit that can read no honest validator to the latest block takes the word of any other server. So whoever can also have an honest one give old blocks at their own pace can pass them off to it, as a corrupt server can:
-`nor_if_its_link_lets_old_blocks_through_at_their_own_pace` is expected to fail. To a reader whose clock is slow they look just like new ones, and the server may know no better. To refuse would end all audits through the relays, or of a venue with two validators out of reach: not tried.
+A [daemon that asks the time](D5-a-false-alarm.md) needs a certificate, and still asks for the latest. By reading, signatures that are kept back can leave it as one that reaches no validator, which is open there.

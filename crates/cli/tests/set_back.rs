@@ -44,6 +44,8 @@ fn answer<Note>(stage: &Stage, validator: u8, peer: Peer, nonce: Digest, height:
 /// Makes blocks and serves them, once somebody has asked for the first. Only the audit itself does, at a validator.
 struct Server {
     stage: Stage,
+    /// How many validators' answers it brings.
+    answers: u8,
     /// The block that each wants next.
     followers: BTreeMap<Peer, u64>,
     due: Option<Time>,
@@ -58,7 +60,7 @@ impl Core for Server {
             self.due = self.due.or((height == 1).then_some(now));
         }
         if let Event::Message(peer, Message::Ledger(LedgerMessage::HowFar(nonce))) = event {
-            out.push(answer(&self.stage, 0, peer, nonce, self.stage.blocks.len()));
+            out.extend((0..self.answers).map(|id| answer(&self.stage, id, peer, nonce, self.stage.blocks.len())));
         }
         if self.due.is_some_and(|due| due <= now) {
             (self.stage.now, self.due) = (now, Some(now + BLOCK_TIME));
@@ -77,9 +79,9 @@ impl Core for Server {
     }
 }
 
-/// Only one server is up: the first relay, or the first validator.
-async fn assert_audit_reads_on(is_relay: bool) {
-    let host = format!("127.0.79.{}", 1 + u8::from(is_relay));
+/// Only one server is up: the first relay, or the first validator. Gives whether it passed, and what it printed.
+async fn audit(host: u8, is_relay: bool, answers: u8) -> (bool, String, String) {
+    let host = format!("127.0.79.{host}");
     let address = TcpListener::bind((host, 0)).unwrap().local_addr().unwrap().to_string();
     let stage = set_back(|it| {
         it.validators = (1..=4).map(|nth| format!("127.0.79.3:{}", 2 * nth)).collect();
@@ -91,13 +93,18 @@ async fn assert_audit_reads_on(is_relay: bool) {
     std::fs::write(&genesis, stage.venue.genesis.to_json()).unwrap();
     let secrets = if is_relay { stage.keyring.relay(0) } else { stage.keyring.validator(0) };
     let settings = Settings::taking_everything(secrets.identity, stage.venue.id).listen(&address);
-    let _server = Shell::start(Server { stage, followers: BTreeMap::new(), due: None }, settings).unwrap();
+    let _server = Shell::start(Server { stage, answers, followers: BTreeMap::new(), due: None }, settings).unwrap();
 
     let mut audit = Command::new(env!("CARGO_BIN_EXE_quillmark"));
     audit.args(["audit", "--json", "--genesis"]).arg(genesis.path());
     let output = tokio::task::spawn_blocking(move || audit.output()).await.unwrap().unwrap();
     let [said, complaint] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
-    assert!(output.status.success(), "{said}{complaint}");
+    (output.status.success(), said, complaint)
+}
+
+async fn assert_audit_reads_on(is_relay: bool) {
+    let (has_passed, said, complaint) = audit(1 + u8::from(is_relay), is_relay, 3).await;
+    assert!(has_passed, "{said}{complaint}");
     let report: serde_json::Value = serde_json::from_str(&said).unwrap();
     assert!(report["blocks"][0][1].as_u64().unwrap() > 7, "it ended early, and passed: {said}");
 }
@@ -110,6 +117,14 @@ async fn an_audit_does_not_end_early_if_no_validator_answers_at_its_start() {
 #[tokio::test]
 async fn nor_if_it_reaches_only_a_relay() {
     assert_audit_reads_on(true).await;
+}
+
+/// For all that it can tell, these blocks are from before a later set-back.
+#[tokio::test]
+async fn an_audit_does_not_pass_on_the_word_of_fewer_than_three_validators() {
+    let (has_passed, said, complaint) = audit(5, false, 2).await;
+    assert!(!has_passed, "{said}{complaint}");
+    assert!(said.contains(r#""passes":false"#) && said.contains(r#""doubt":""#), "{said}{complaint}");
 }
 
 /// The last block cannot say what the steady time is.

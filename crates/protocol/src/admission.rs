@@ -231,9 +231,9 @@ impl Recipient {
             (Self::Relay, Peer::Node(_)) => {
                 matches!(kind, Receipt | BareReceipt | Body | Vote | Release | Proof | Fetched)
             }
-            (Self::Relay, Peer::Validator(_)) => is_for_followers || kind == Abridged,
+            (Self::Relay, Peer::Validator(_)) => is_for_followers || matches!(kind, Abridged | Reached),
             (Self::Relay, Peer::Guest(_)) => {
-                matches!(kind, Carry | TradersPackets | MakersPackets | Position | Submit | Follow | Fetch)
+                matches!(kind, Carry | TradersPackets | MakersPackets | Position | Submit | Follow | HowFar | Fetch)
             }
 
             (Self::Archive | Self::Reader, Peer::Node(_)) => kind == Fetched,
@@ -241,7 +241,7 @@ impl Recipient {
             // A node calls as one of these while it takes its test.
             (Self::Reader, Peer::Validator(_)) => is_for_followers || matches!(kind, PastNotice | Reached),
             (Self::Archive | Self::Reader, Peer::Relay(_)) => {
-                is_for_followers || matches!(kind, Fetched | ShortToClient)
+                is_for_followers || matches!(kind, Fetched | ShortToClient | Reached)
             }
             (Self::Archive, Peer::Archive(_)) => is_for_followers || is_for_archives || kind == Fetched,
             (Self::Archive, Peer::Guest(_)) => is_for_archives,

@@ -127,6 +127,7 @@ pub enum LedgerMessage {
     /// From a client that doubts its clock and its relays, to a validator: asks for the latest certificate.
     Latest,
     /// From a command, with a nonce: asks a validator how far it has signed. One that has just started may not answer.
+    /// A relay asks them all for a guest that follows it.
     HowFar(Digest),
     /// The answer to [`LedgerMessage::HowFar`].
     Reached(Signed<Reached>),

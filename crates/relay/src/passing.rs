@@ -3,19 +3,19 @@
 //! A transaction is checked before it is passed on, and each signer has an allowance of its own. So a flood through one
 //! relay cannot crowd out the reference prices.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use qm_ledger::Rejection;
-use qm_primitives::{ClockStep, Digest, Time};
-use qm_protocol::{Action, FinalBlock, Grievance, LedgerMessage, Message, Peer, Transaction, ValidatorId};
+use qm_primitives::{ClockStep, Digest, Signed, Time};
+use qm_protocol::{Action, FinalBlock, Grievance, LedgerMessage, Message, Peer, Reached, Transaction, ValidatorId};
 
 use crate::relay::spend;
 use crate::{Out, Relay};
 
 const REFERENCES_PER_SLOT: u32 = 64;
 const INSTRUCTIONS_PER_SLOT: u32 = 256;
-/// Of proofs, of evidence, and of places to follow from.
+/// Of proofs, of evidence, of places to follow from, and of how far the validators have signed.
 const REQUESTS_PER_SLOT: u32 = 16;
 const MAX_FOLLOWERS: usize = 32;
 const KEPT_BLOCK_BYTES: usize = 192 << 20;
@@ -41,6 +41,8 @@ pub(crate) struct Passing {
     block_bytes: usize,
     /// The height that each following link needs next.
     followers: BTreeMap<u64, u64>,
+    /// The nonce with which each of those last asked how far the validators have signed, and who has answered.
+    questions: BTreeMap<u64, (Digest, BTreeSet<Peer>)>,
     feed_at: Option<Time>,
     /// No feeding step comes sooner than this.
     fed_until: Time,
@@ -103,7 +105,29 @@ impl Relay {
                 self.passing.feed_at = Some(self.passing.fed_until);
                 Ok(())
             }
+            LedgerMessage::HowFar(nonce) if self.passing.followers.contains_key(&link) => {
+                self.request(link)?;
+                let Passing { questions, followers, .. } = &mut self.passing;
+                questions.retain(|link, _| followers.contains_key(link));
+                questions.insert(link, (nonce, BTreeSet::new()));
+                out.push(self.tell_validators(message));
+                Ok(())
+            }
             _ => Err(Grievance::Unexpected),
+        }
+    }
+
+    fn tell_validators(&self, message: LedgerMessage) -> Action<crate::Note> {
+        let validators = (0..self.venue.genesis.validators.len() as u8).map(|id| Peer::Validator(ValidatorId(id)));
+        Action::Send(validators.collect(), Message::Ledger(message))
+    }
+
+    /// Each validator has one answer to a question. The guest checks it.
+    pub(crate) fn pass_answer(&mut self, from: Peer, reached: &Signed<Reached>, out: &mut Out) {
+        for (&link, (nonce, answered)) in &mut self.passing.questions {
+            if *nonce == reached.body.nonce && answered.insert(from) {
+                out.push(answer(link, LedgerMessage::Reached(reached.clone())));
+            }
         }
     }
 
@@ -173,8 +197,7 @@ impl Relay {
     fn submit_evidence(&mut self, link: u64, evidence: Transaction, out: &mut Out) -> Result<(), Grievance> {
         self.request(link)?;
         spend(&mut self.allowance.evidence)?;
-        let validators = (0..self.venue.genesis.validators.len() as u8).map(|id| Peer::Validator(ValidatorId(id)));
-        out.push(Action::Send(validators.collect(), Message::Ledger(LedgerMessage::Submit(evidence))));
+        out.push(self.tell_validators(LedgerMessage::Submit(evidence)));
         Ok(())
     }
 

@@ -132,7 +132,8 @@ impl Audit {
         let (report, viewers) = (auditor.report(), auditor.viewers());
         let lists_entries = csv.is_none();
         csv.map(|file| history::write_csv(&venue, viewers, file)).transpose().context("cannot write the CSV")?;
-        summary::print(&venue, report, viewers, lists_entries, self.json)?;
+        let doubt = tip.doubt().filter(|_| self.folder.is_none());
+        summary::print(&venue, report, doubt, viewers, lists_entries, self.json)?;
         let stands = |finding: &&Finding| auditor.halt().is_none_or(|halt| finding.first < halt.void_from);
         let false_proof = report.findings.iter().filter(stands).find(|finding| finding.kind == Kind::FalseProof);
         if let Some((finding, location)) = false_proof.zip(self.folder) {
@@ -141,6 +142,9 @@ impl Audit {
             bail!("the record does not verify. This brings the false proof to the validators: {command}");
         }
         ensure!(report.passes(), "the record does not verify");
+        if let Some(doubt) = doubt {
+            bail!("what was read verifies, but a later halt could have made it void: {doubt}");
+        }
         for viewer in viewers {
             let epochs = Vec::from_iter(viewer.false_keys().iter().map(|epoch| epoch.0));
             let account = viewer.account();

@@ -10,9 +10,17 @@ use super::history::{Row, rows};
 use super::timestamp;
 use crate::output;
 
-/// Prints the report of an audit that has ended.
-pub fn print(venue: &Venue, report: &Report, viewers: &[Viewer], lists_entries: bool, json: bool) -> Result<()> {
+/// Prints the report of an audit that has ended. With a doubt that it read the latest block, it does not pass.
+pub fn print(
+    venue: &Venue,
+    report: &Report,
+    doubt: Option<&str>,
+    viewers: &[Viewer],
+    lists_entries: bool,
+    json: bool,
+) -> Result<()> {
     let entries = |viewer| Vec::from_iter(rows(venue, viewer).filter(|_| lists_entries));
+    let passes = report.passes() && doubt.is_none();
     if json {
         let account = |viewer| {
             let (read, unread) = coverage(report, viewer);
@@ -21,7 +29,8 @@ pub fn print(venue: &Venue, report: &Report, viewers: &[Viewer], lists_entries: 
             account
         };
         let mut value = as_json(venue, report);
-        value["passes"] = report.passes().into();
+        value["passes"] = passes.into();
+        value["doubt"] = doubt.into();
         value["accounts"] = viewers.iter().map(account).collect();
         return Ok(output::print(&format!("{value}\n"))?);
     }
@@ -35,7 +44,8 @@ pub fn print(venue: &Venue, report: &Report, viewers: &[Viewer], lists_entries: 
         }
         lines.extend(entries(viewer).iter().map(Row::to_string));
     }
-    if report.passes() {
+    lines.extend(doubt.map(|doubt| format!("UNSURE     that those blocks are the latest: {doubt}")));
+    if passes {
         let caveat = if report.expired.is_empty() { "" } else { ", but for the proofs that are no longer kept" };
         let verdict = format!("the record verifies for slots {}{caveat}", list_slots(&report.asked));
         lines.push(if report.asked.is_empty() {

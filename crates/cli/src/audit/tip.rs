@@ -1,6 +1,7 @@
 //! When an audit was asked, in the ledger's steady time.
 //!
 //! Only the ledger's tip says how far its time has been set back. By any earlier block the audit could end too soon.
+//! So an audit of a running venue passes only if it has read a block that a quorum of validators vouch for as the latest.
 
 use std::sync::Arc;
 
@@ -18,6 +19,12 @@ use crate::reader::Search;
 pub enum Tip {
     /// The last block's time, and how far that has been set back.
     Dated(Time, SetBack),
+    /// The same of a running venue, until the auditor has read the block at this height.
+    Vouched(Time, SetBack, u64),
+    /// Blocks came up to this one, and too few validators vouched for any as the latest.
+    Doubted(u64),
+    /// That was so at the second time of asking.
+    Unvouched,
     /// Nobody had a block after this one. That may be an old one, so there is no date unless the ledger goes on.
     Stalled(u64),
 }
@@ -32,7 +39,7 @@ impl Tip {
         last_header(venue, record).map_or(Self::Stalled(u64::MAX), |last| Self::Dated(last.time, last.set_back))
     }
 
-    /// Asks the relays as well as the validators. It is right if one honest server is in reach.
+    /// Asks the relays as well as the validators.
     pub fn of_venue(venue: &Arc<Venue>, archive: Option<&str>) -> Self {
         let search = Handle::current().block_on(async {
             let mut search = Search::of_all_servers(venue);
@@ -40,8 +47,11 @@ impl Tip {
             search
         });
         let (ledger, height) = (&search.furthest.ledger, search.height());
-        if search.is_unopposed() {
-            return Self::Dated(ledger.time(), ledger.set_back());
+        if search.is_borne_out() {
+            return Self::Vouched(ledger.time(), ledger.set_back(), ledger.height());
+        }
+        if !search.furthest.is_stalled || height > ledger.height() {
+            return Self::Doubted(height);
         }
         let archived = archive.and_then(|archive| last_header(venue, &Record::open(archive).ok()?));
         Self::Stalled(archived.map_or(height, |last| height.max(last.height)))
@@ -51,19 +61,42 @@ impl Tip {
     pub fn as_of(self, asked: Time) -> Time {
         match self {
             Self::Dated(time, set_back) => set_back.steady(time.max(asked)),
-            Self::Stalled(_) => Time(u64::MAX),
+            Self::Vouched(..) | Self::Doubted(_) | Self::Stalled(_) => Time(u64::MAX),
+            Self::Unvouched => Time(0),
         }
     }
 
-    /// Looks again if the auditor has got beyond where the ledger had stalled.
+    /// Looks again if the auditor has got beyond the last block that anybody had, and dates the audit once it has the tip.
     pub fn renew(&mut self, auditor: &mut Auditor, asked: Time, archive: Option<&str>) -> Result<()> {
-        let is_passed = |tip: Self| matches!(tip, Self::Stalled(height) if height < auditor.height());
+        let is_passed =
+            |tip: Self| matches!(tip, Self::Stalled(height) | Self::Doubted(height) if height < auditor.height());
         if is_passed(*self) {
-            *self = Self::of_venue(auditor.ledger().venue(), archive);
+            *self = match Self::of_venue(auditor.ledger().venue(), archive) {
+                Self::Doubted(_) => Self::Unvouched,
+                tip => tip,
+            };
             ensure!(!is_passed(*self), "cannot tell how far the ledger has got: check that its servers are in reach");
             auditor.set_as_of(self.as_of(asked));
         }
+        if let Self::Vouched(time, set_back, height) = *self
+            && height <= auditor.height()
+        {
+            *self = Self::Dated(time, set_back);
+            auditor.set_as_of(self.as_of(asked));
+        }
         Ok(())
+    }
+
+    /// Why an audit of a running venue that has ended may have missed later blocks.
+    pub fn doubt(self) -> Option<&'static str> {
+        match self {
+            Self::Dated(..) => None,
+            Self::Vouched(..) => Some("the validators have later blocks, which were not read"),
+            Self::Doubted(_) | Self::Unvouched => {
+                Some("too few validators have vouched for the latest block, directly or by a relay")
+            }
+            Self::Stalled(_) => Some("the ledger has stalled, or its later blocks are kept back"),
+        }
     }
 }
 
@@ -72,9 +105,13 @@ mod tests {
     use std::net::TcpListener;
     use std::time::Duration;
 
+    use qm_audit::{Fetched, Next, Scope, Source, Step};
     use qm_ledger::testing::{BLOCK_TIME, Stage};
     use qm_net::{Settings, Shell};
-    use qm_protocol::{Action, Core, Event, LedgerMessage, Message, Peer, Reached, Transaction, ValidatorId};
+    use qm_primitives::Digest;
+    use qm_protocol::{
+        Action, Core, Event, FinalBlock, LedgerMessage, Message, Peer, Reached, Transaction, ValidatorId,
+    };
 
     use super::*;
 
@@ -82,7 +119,7 @@ mod tests {
     const AHEAD: usize = 4;
     const GAP: Duration = Duration::from_secs(2);
 
-    /// Serves whoever has asked last.
+    /// Serves whoever has asked last. An honest one also brings the answers of the two that are out of reach.
     struct Validator {
         stage: Stage,
         /// A corrupt one plays those blocks, each in its time. An honest one is slower to answer.
@@ -100,7 +137,7 @@ mod tests {
                 self.due = self.due.or(Some(now + Duration::from_secs(if self.is_corrupt { 0 } else { 5 })));
             }
             if let Event::Message(peer, Message::Ledger(LedgerMessage::HowFar(nonce))) = event {
-                let (ids, height) = if self.is_corrupt { (0..1, 1) } else { (1..2, self.stage.ledger.height()) };
+                let (ids, height) = if self.is_corrupt { (0..1, 1) } else { (1..4, self.stage.ledger.height()) };
                 for id in ids {
                     let key = self.stage.keyring.validator(id.into()).identity;
                     let reached = key.sign(&self.stage.venue.id, Reached { validator: ValidatorId(id), nonce, height });
@@ -146,6 +183,44 @@ mod tests {
         };
         let [(venue, _corrupt), _honest] = [0, 1].map(start);
         let tip = tokio::task::spawn_blocking(move || Tip::of_venue(&venue, None)).await.unwrap();
-        assert!(!matches!(tip, Tip::Dated(_, SetBack(0))), "the audit would end before the set-back");
+        assert!(matches!(tip, Tip::Vouched(_, SetBack(1..), _)), "the audit would end before the set-back");
+    }
+
+    /// Has these blocks, and keeps back the rest.
+    struct Blocks(Vec<FinalBlock>);
+
+    impl Source for Blocks {
+        fn next(&mut self, height: u64) -> std::io::Result<Next> {
+            Ok(self.0.get(height as usize - 1).cloned().map_or(Next::Wait, Next::Block))
+        }
+
+        fn proof(&mut self, _: &Digest) -> std::io::Result<Fetched> {
+            Ok(Fetched::Missing)
+        }
+    }
+
+    /// The ledger's time stands still, so only the height tells the tip from the blocks before it.
+    #[test]
+    fn an_audit_is_in_doubt_until_it_has_read_the_block_that_was_vouched_for() {
+        let mut stage = Stage::new(|_| {});
+        let asked = stage.now;
+        stage.now = asked + Duration::from_hours(1);
+        for _ in 0..10 {
+            stage.block(Vec::new());
+            stage.now = asked;
+        }
+        let audit = |given: usize| {
+            let mut tip = Tip::Vouched(stage.ledger.time(), stage.ledger.set_back(), 9);
+            let scope = Scope { as_of: Some(tip.as_of(asked)), ..Scope::default() };
+            let mut auditor = Auditor::new(stage.venue.clone(), scope, Vec::new());
+            let mut source = Blocks(stage.blocks[..given].to_vec());
+            let has_ended = (0..20).any(|_| {
+                let step = auditor.step(&mut source, asked).unwrap();
+                tip.renew(&mut auditor, asked, None).unwrap();
+                matches!(step, Step::Finished)
+            });
+            (has_ended, tip.doubt().is_some())
+        };
+        assert_eq!([audit(8), audit(10)], [(false, true), (true, false)]);
     }
 }

@@ -102,15 +102,4 @@ mod tests {
             assert_eq!((1..300).find(has_caught_up), None, "held up for {held_ms} ms");
         }
     }
-
-    /// Blocks from before a set-back, from a relay on a link that somebody slows, or from any server that is itself fed them so.
-    /// An audit takes its word if it can read no other to its end.
-    #[test]
-    #[should_panic(expected = "old blocks passed for new ones")]
-    fn nor_if_its_link_lets_old_blocks_through_at_their_own_pace() {
-        let (began, mut pace) = (Time(1_000_000_000_000), Pace::default());
-        let mut arrivals = (1..200).map(|height| Duration::from_millis(50 * height));
-        let has_caught_up = |elapsed| pace.has_caught_up(began + Duration::from_hours(1) + elapsed, elapsed, began);
-        assert!(!arrivals.any(has_caught_up), "old blocks passed for new ones");
-    }
 }

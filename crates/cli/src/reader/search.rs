@@ -6,6 +6,7 @@
 //!
 //! A slowed link makes an honest server's old blocks look new too, and so do signatures that a corrupt validator hands out
 //! late. So each validator is also asked how far it has signed, and counts only once the ledger has been read that far.
+//! The answer is signed, and repeats a nonce, so a relay can pass it on.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -38,16 +39,19 @@ pub struct End {
     pub is_stalled: bool,
 }
 
+/// The validators that had signed nothing after the last block of a ledger that moves.
+type Vouchers = BTreeSet<ValidatorId>;
+
 /// Dropping it ends its readings.
 pub struct Search {
     /// Of the readings that have ended.
     pub furthest: End,
-    readings: JoinSet<(Peer, Result<End>)>,
+    readings: JoinSet<(Peer, Result<(End, Vouchers)>)>,
     /// The highest block of any reading so far.
     progress: Arc<AtomicU64>,
-    /// How many validators have had blocks and been read to their end, and how many of those showed a ledger that moves.
+    /// How many validators have had blocks and been read to their end.
     answered: usize,
-    moving: usize,
+    vouchers: Vouchers,
     until: Instant,
     failure: Option<Error>,
 }
@@ -73,7 +77,7 @@ impl Search {
             readings: JoinSet::new(),
             progress: Arc::default(),
             answered: 0,
-            moving: 0,
+            vouchers: Vouchers::new(),
             until: Instant::now() + LONGEST_SEARCH,
             failure: None,
         }
@@ -95,12 +99,7 @@ impl Search {
 
     /// Whether the furthest is the tip of a ledger that moves. No later block had a certificate when the search began.
     pub fn is_borne_out(&self) -> bool {
-        self.moving >= self.quorum() && !self.furthest.is_stalled
-    }
-
-    /// The same if one honest server is in reach. That may be one whose reading was cut off.
-    pub fn is_unopposed(&self) -> bool {
-        self.is_borne_out() || (self.readings.is_empty() && !self.furthest.is_stalled)
+        self.vouchers.len() >= self.quorum() && !self.furthest.is_stalled
     }
 
     /// The highest block that has come, even in a reading that was cut off.
@@ -110,11 +109,11 @@ impl Search {
 
     /// It is safe to cancel.
     pub async fn finish(&mut self) {
-        while self.moving < self.quorum()
+        while self.vouchers.len() < self.quorum()
             && let Ok(Some(reading)) = timeout_at(self.until, self.readings.join_next()).await
         {
             match reading {
-                Ok((server, Ok(end))) => self.take(server, end),
+                Ok((server, Ok((end, vouchers)))) => self.take(server, end, vouchers),
                 Ok((_, Err(failure))) => self.failure = Some(failure),
                 Err(panic) => self.failure = Some(panic.into()),
             }
@@ -135,11 +134,9 @@ impl Search {
         self.failure.take().map_or_else(|| Ok(self.furthest.clone()), Err)
     }
 
-    fn take(&mut self, server: Peer, end: End) {
-        if is_validator(&server) && end.ledger.height() > 0 {
-            self.answered += 1;
-            self.moving += usize::from(!end.is_stalled);
-        }
+    fn take(&mut self, server: Peer, end: End, vouchers: Vouchers) {
+        self.vouchers.extend(vouchers);
+        self.answered += usize::from(is_validator(&server) && end.ledger.height() > 0);
         if self.answered > self.furthest.ledger.venue().genesis.validators.len() - self.quorum() {
             self.until = self.until.min(Instant::now() + STALL);
         }
@@ -176,8 +173,7 @@ impl Reading {
         }
     }
 
-    /// The validators that had signed nothing after this ledger's last block.
-    fn vouchers(&self, ledger: &Ledger) -> BTreeSet<ValidatorId> {
+    fn vouchers(&self, ledger: &Ledger) -> Vouchers {
         self.signed.iter().filter(|&(_, &height)| height <= ledger.height()).map(|(&id, _)| id).collect()
     }
 
@@ -187,17 +183,17 @@ impl Reading {
         self.keeps_pace
             && match self.server {
                 Peer::Validator(id) => self.vouchers(ledger).contains(&id),
-                _ => true,
+                _ => self.vouchers(ledger).len() >= ledger.venue().quorum(),
             }
     }
 
     /// Whether it has no answer yet, or lacks nothing else.
     fn wants_answers(&self) -> bool {
-        is_validator(&self.server) && (self.signed.is_empty() || self.keeps_pace)
+        self.signed.is_empty() || self.keeps_pace
     }
 }
 
-async fn read(server: Peer, mut ledger: Ledger, via: Via, progress: Arc<AtomicU64>) -> Result<End> {
+async fn read(server: Peer, mut ledger: Ledger, via: Via, progress: Arc<AtomicU64>) -> Result<(End, Vouchers)> {
     let mut observer = start_observer_of(server, ledger.clone(), via)?;
     let (mut reading, started) = (Reading::new(server, Time::now()), Instant::now());
     let (mut ask_at, mut stalls_at) = (started, started + STALL);
@@ -212,7 +208,8 @@ async fn read(server: Peer, mut ledger: Ledger, via: Via, progress: Arc<AtomicU6
         ledger = followed.1;
         progress.fetch_max(ledger.height(), Relaxed);
         if reading.is_at_tip(&ledger, started.elapsed()) {
-            return Ok(End { ledger, is_stalled: false });
+            let vouchers = reading.vouchers(&ledger);
+            return Ok((End { ledger, is_stalled: false }, vouchers));
         }
         if reading.wants_answers() && ask_at <= Instant::now() {
             ask_at = Instant::now() + ASK_EVERY;
@@ -220,12 +217,13 @@ async fn read(server: Peer, mut ledger: Ledger, via: Via, progress: Arc<AtomicU6
             _ = observer.notes().send(Note::HowFar(server, reading.nonce)).await;
         }
     }
-    Ok(End { ledger, is_stalled: true })
+    Ok((End { ledger, is_stalled: true }, Vouchers::new()))
 }
 
 #[cfg(test)]
 mod tests {
     use qm_ledger::testing::{BLOCK_TIME, Stage};
+    use qm_protocol::RelayId;
 
     use super::*;
 
@@ -249,7 +247,8 @@ mod tests {
             let end = End { ledger: ledgers[height as usize].clone(), is_stalled };
             search.readings.spawn(async move {
                 tokio::time::sleep(Duration::from_secs(seconds)).await;
-                (Peer::Validator(ValidatorId(id)), Ok(end))
+                let vouchers = Vouchers::from_iter((!is_stalled).then_some(ValidatorId(id)));
+                (Peer::Validator(ValidatorId(id)), Ok((end, vouchers)))
             });
         }
         search.finish().await;
@@ -293,10 +292,10 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn nor_does_its_word_stand_because_a_slow_reading_was_cut_off() {
-        assert!(!finished([(0, 3, false), DOWN, DOWN, (200, 9, false)]).await.is_unopposed());
-        assert!(finished([MOVING, DOWN, DOWN, DOWN]).await.is_unopposed());
-        assert!(!finished([MOVING, MOVING, DOWN, ENDLESS]).await.is_unopposed());
-        assert!(finished([MOVING, MOVING, MOVING, ENDLESS]).await.is_unopposed());
+        assert!(!finished([(0, 3, false), DOWN, DOWN, (200, 9, false)]).await.is_borne_out());
+        assert!(!finished([MOVING, DOWN, DOWN, DOWN]).await.is_borne_out());
+        assert!(!finished([MOVING, MOVING, DOWN, ENDLESS]).await.is_borne_out());
+        assert!(finished([MOVING, MOVING, MOVING, ENDLESS]).await.is_borne_out());
     }
 
     const FIRST: Peer = Peer::Validator(ValidatorId(0));
@@ -326,5 +325,38 @@ mod tests {
         assert_eq!(tip(FIRST, |stage, reading| vec![answer(stage, reading, 0, 201)]), None);
         assert_eq!(tip(FIRST, |stage, reading| vec![answer(stage, reading, 1, 150)]), None);
         assert!(tip(FIRST, |stage, reading| vec![answer(stage, reading, 0, 1)]).is_some_and(|height| height < 5));
+    }
+
+    const RELAY: Peer = Peer::Relay(RelayId(0));
+
+    /// The validators' answers, in order, with these heights.
+    fn saying(heights: &[u64]) -> impl Fn(&Stage, &Reading) -> Vec<Signed<Reached>> {
+        move |stage, reading| (0..).zip(heights).map(|(id, &height)| answer(stage, reading, id, height)).collect()
+    }
+
+    /// Blocks from before a set-back, from a relay on a link that somebody slows, or from any server that is itself fed them so.
+    #[test]
+    fn nor_if_its_link_lets_old_blocks_through_at_their_own_pace() {
+        for heights in [&[][..], &[1], &[1, 1], &[1, 1, 201, 201], &[201; 4]] {
+            assert_eq!(tip(RELAY, saying(heights)), None, "old blocks passed for new ones");
+        }
+    }
+
+    #[test]
+    fn a_relay_is_read_as_far_as_a_quorum_has_signed() {
+        assert_eq!(tip(RELAY, saying(&[1, 150, 149])), Some(150));
+        assert_eq!(tip(RELAY, saying(&[u64::MAX, 150, 149, 150])), Some(150));
+    }
+
+    #[test]
+    fn no_answer_counts_that_is_old_or_forged_or_given_twice() {
+        let old = |stage: &Stage, _: &Reading| saying(&[1; 4])(stage, &Reading::new(RELAY, stage.now));
+        assert_eq!(tip(RELAY, old), None);
+        let forged = |stage: &Stage, reading: &Reading| {
+            let Signed { body, signature } = answer(stage, reading, 0, 1);
+            (0..5).map(|id| Signed { body: Reached { validator: ValidatorId(id), ..body }, signature }).collect()
+        };
+        assert_eq!(tip(RELAY, forged), None);
+        assert_eq!(tip(RELAY, |stage, reading| (1..5).map(|height| answer(stage, reading, 0, height)).collect()), None);
     }
 }

@@ -185,3 +185,25 @@ fn a_guest_can_follow_the_ledger_and_fetch_proofs_but_nothing_else() {
     let blocks = rig.backstage().blocks.clone().into_iter().map(|it| Some(Message::Ledger(LedgerMessage::Block(it))));
     assert!(rig.heard[&auditor] == Vec::from_iter(blocks));
 }
+
+#[test]
+fn a_guest_that_follows_the_ledger_is_told_how_far_each_validator_has_signed() {
+    let mut rig = Rig::new();
+    rig.run_to(1, 0);
+    let (auditor, nonce) = (guest(&mut rig), Digest([9; 32]));
+    let answers = |rig: &mut Rig| {
+        rig.world.tell(auditor, Some(Message::Ledger(LedgerMessage::HowFar(nonce))), Duration::ZERO);
+        rig.run_for(100);
+        let heard = rig.heard.remove(&auditor).unwrap_or_default();
+        let mut answers = Vec::from_iter(heard.into_iter().filter_map(|message| match message {
+            Some(Message::Ledger(LedgerMessage::Reached(it))) => Some((it.body.validator.0, it.body.nonce)),
+            _ => None,
+        }));
+        answers.sort();
+        answers
+    };
+    assert_eq!(answers(&mut rig), []);
+    rig.world.tell(auditor, Some(Message::Ledger(LedgerMessage::Follow(1))), Duration::ZERO);
+    rig.run_for(100);
+    assert_eq!(answers(&mut rig), [0, 1, 2, 3].map(|validator| (validator, nonce)));
+}
