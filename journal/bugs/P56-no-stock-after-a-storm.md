@@ -1,6 +1,6 @@
 # P56: after a storm on slow cores the stock did not come back
 
-**Open.** Two fixes were tried in the simulator, and each helps only in part.
+**Mended in part.** Two fixes were tried in the simulator, and the second is in.
 
 **How it showed.** In [r76](../../docs/promises.md#the-runs), at 60905de, with keys rotated every 20 slots, the stock ran out during the faults and was still empty 66 s after the last. Slots were served as their tapes were made,
 and two were refused after the 30 s that are allowed. No answer was wrong.
@@ -19,12 +19,15 @@ That r76 had just these causes is inferred, as its blocks were not kept. Its las
 
 **What was tried.** (1) A wait for a tape is no strain. (2) No spares are made while a slot waits for a tape. Here the stock is 12, four nodes are away until slot 14, and there are 75 slots. With no fault, none of these machines refuses a slot in that time.
 
-| ms for a tape, and a run | | as it is | no rotation | fix 1 | fix 2 | both |
+| ms for a tape, and a run | | before | no rotation | fix 1 | fix 2 | both |
 | --- | --- | --- | --- | --- | --- | --- |
 | 2,400 and 200 | slots refused after 20 | 38, 41, 49, 70 | none | 38, 41, 44 | none | none |
 | 2,200 and 400 | the same | 41, 50, 69 | 70 | 41, 63, 69 | 61 | none |
 | 1,400 and 600 | tapes at the end | 0 | 7 | 2 | 1 | 3 |
 
-On the first two the stock stays empty, whatever is done. The first fix acts whenever slots wait for tapes, and was not run on the drawn schedules. The second left 96 of them just as they were. Neither has been run on real processes, and neither is in.
+On the first two the stock stays empty, whatever is done. The first fix acts whenever slots wait for tapes, and was not run on the drawn schedules. The second left 96 of them just as they were. Neither has been run on real processes.
 
-**Test.** `slow_machines_that_rotate_their_keys_refuse_no_slot_half_a_minute_after_the_stock_ran_out` is the first row, and is expected to fail.
+**Cost.** If one of an epoch's last attempts fails while the stock is empty, its slot waits for another tape to be made.
+
+**Tests.** `slow_machines_that_rotate_their_keys_refuse_no_slot_half_a_minute_after_the_stock_ran_out` is the first row, and fails without the fix.
+`machines_whose_runs_are_slow_too_refuse_no_slot_half_a_minute_after_the_stock_ran_out` is the second, and is expected to fail.

@@ -45,11 +45,11 @@ fn five_nodes_on_the_slowest_machines_lose_no_more_slots_than_they_must() {
     (750_008..=750_009).for_each(|seed| _ = keeps_its_promises(&Plan::siege_with_costs(seed)));
 }
 
-/// P56. These machines refuse no slot while they have stock. Four nodes are away until it is used up.
+/// P56, what is left. These machines refuse no slot while they have stock. Four nodes are away until it is used up.
 #[test]
 #[should_panic(expected = "30 s after the last fault")]
-fn slow_machines_that_rotate_their_keys_refuse_no_slot_half_a_minute_after_the_stock_ran_out() {
-    assert_recovers_from_no_stock(Costs { tape_ms: 2400, ..Costs::MAIN_JOB }, 54);
+fn machines_whose_runs_are_slow_too_refuse_no_slot_half_a_minute_after_the_stock_ran_out() {
+    assert_recovers_from_no_stock(Costs { tape_ms: 2200, run_ms: 400, ..Costs::MAIN_JOB }, 66);
 }
 
 /// K28. The run would end about 4.8 s after the close. It is cut short at 4.6, for the sake of the next slot.
