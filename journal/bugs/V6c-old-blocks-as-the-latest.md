@@ -36,8 +36,9 @@ That also closes two ways to pass an audit with `--to` by keeping later blocks b
 Tests: `an_audit_does_not_pass_on_the_word_of_fewer_than_three_validators`, with the real program. On virtual time, `nor_if_its_link_lets_old_blocks_through_at_their_own_pace`, which was expected to fail, and is now of a whole reading and not of its pace alone,
 `no_answer_counts_that_is_old_or_forged_or_given_twice`, `an_audit_is_in_doubt_until_it_has_read_the_block_that_was_vouched_for` and `a_guest_that_follows_the_ledger_is_told_how_far_each_validator_has_signed`. The stand-in servers of the earlier tests now bring three answers.
 
-**What those cost.** Two more messages, and a signature for each answer. A server of an earlier release hangs up at them, so validators are upgraded first. A validator that never gets a block through as leader never counts.
+**What those cost.** Two more messages, and a signature for each answer. A server of an earlier release hangs up at them, so validators are upgraded first. A validator that never gets a block through as leader [never counts](V6e-a-validator-that-never-leads.md).
 An audit needs three validators or one honest relay in reach, where any honest server did. One with `--to` no longer passes on a stalled ledger, where an archive can be audited instead.
+By reading, with slots of 8 s or more an audit's repeated questions can use up the 16 requests that a relay allows a guest in a slot.
 
 **What is left.** A corrupt validator that is the only one in reach, or whoever cuts every link part of the way through, can show an old ledger as a stalled one, and the command then says that it is not moving. Nobody could tell that from a true stall with three validators down.
 A [daemon that asks the time](D5-a-false-alarm.md) needs a certificate, and still asks for the latest. By reading, signatures that are kept back can leave it as one that reaches no validator, which is open there.

@@ -444,6 +444,22 @@ fn after_a_restart_it_says_nothing_until_it_has_all_that_it_may_have_signed() {
     assert_eq!(how_far(&mut bench), Some(signed as u64 + 5), "one of those five was its own");
 }
 
+/// V6e, a known issue. With a colleague down as well, no command gets its three answers, though the ledger moves.
+#[test]
+#[should_panic(expected = "it never says how far it has signed")]
+fn a_validator_whose_own_blocks_all_come_too_late_says_how_far_it_has_signed() {
+    let mut bench = bench(None);
+    bench.run(SECOND);
+    bench.kill(3);
+    bench.kill(0);
+    bench.late_leader = Some(0);
+    bench.start(0);
+    let height = bench.chain.len();
+    bench.run(30 * SECOND);
+    assert!(bench.chain.len() > height + 50 && bench.core(0).ledger().height() == bench.chain.len() as u64);
+    assert!(how_far(&mut bench).is_some(), "it never says how far it has signed");
+}
+
 /// It starts with an empty disk, and is given old blocks, more than it can have signed without storing them.
 #[test]
 fn nor_do_any_number_of_blocks_show_that_it_has() {

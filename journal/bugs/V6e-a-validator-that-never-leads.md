@@ -1,0 +1,14 @@
+# V6e: a validator whose own blocks all come too late never says how far it has signed
+
+**Open.** It is a cost of [V6c's fix](V6c-old-blocks-as-the-latest.md), which stays, as the old bug was a wrong answer and this one is a refusal.
+
+**How it showed.** A reader of that fix found it, and the test below shows it. It has not been seen on real processes.
+
+**Cause.** After a start a validator answers `HowFar` only once a block that it has proposed since is final. On a slow link or disk it may vote in time and yet never lead in time.
+If another validator is down as well, the ledger moves, but a command gets two answers where it needs three. It then fails, and an audit says `UNSURE`.
+
+**Fixes that were weighed, and not tried.**
+- It could ask its colleagues how far they have signed. But a block that it signed in its last life may be one that they have yet to execute, and a corrupt one can hand it a low answer.
+- It could put a nonce of its own in another's block, and answer once that is final. That looks sound. It takes a new kind of transaction, and so a change to the ledger's rules.
+
+**Test.** `a_validator_whose_own_blocks_all_come_too_late_says_how_far_it_has_signed`, on virtual time, is expected to fail.
