@@ -89,6 +89,10 @@ enum Command {
     Node {
         #[command(flatten)]
         home: Home,
+        // Takes the test out of a new program's first start: 2.0 s of a core, in which the node would serve no slot.
+        // Off by default, as the command then only tests, and runs no node. Use it in an upgrade, after installing and
+        // before restarting. See journal/bugs/O6b-a-slow-start.md, and journal/bugs/K25-the-nodes-own-code.md for the
+        // figure.
         /// Only take the test that a new program takes at its first start, beside the node that is running
         #[arg(long)]
         self_test: bool,

@@ -14,21 +14,40 @@ struct Args {
     first: u64,
     /// Runs every seed from the first up to this one, and shows the first promise that each broke.
     end: Option<u64>,
+    // Finds a venue that stops trading: 20,000 plain schedules passed while one late node could have 106 slots in a row
+    // refused. Off by default, as sieges are drawn apart, so that old seeds keep their meaning. Turn it on after a
+    // change to the scheduler or the rules of silence. See journal/liveness-checks.md.
     /// Draws faults that last, in place of brief and mixed ones.
     #[arg(long)]
     sieges: bool,
+    // Makes slots overlap, and so finds what fails only on busy machines: 8 of the first 120 schedules did, once they
+    // were no longer excused. Off by default: its prices are an early build's, and some seeds still refuse slots at
+    // them (docs/testing.md). Turn it on to see whether a change lets the venue keep up. See
+    // journal/liveness-checks.md.
     /// Makes work take time.
     #[arg(long)]
     costs: bool,
+    // Asks the same at prices that fit a slot. At 06b0b69 it found the one failure in 6,700 schedules of this kind and
+    // sieges (docs/testing.md). Off by default, as work is free in a plain schedule. Turn it on to tell a flaw in the
+    // rules from a machine that is too slow. See journal/liveness-checks.md and
+    // journal/bugs/H4-no-stock-with-a-full-stock.md.
     /// Makes it take the time that was measured for the main job, in which there is some to spare.
     #[arg(long)]
     main_job: bool,
+    // In 150 schedules and 64 sieges it showed two ways for a liar to keep its bond. Off by default, as it replaces a
+    // fault that the seed drew. Turn it on after a change to how lies are caught. See journal/tampered-programs.md.
     /// Has the first node that is struck run a tampered program instead.
     #[arg(long)]
     tampered: bool,
+    // Tests that false signatures cost the bond: under a stricter check, four of the first 120 showed a wrong vote
+    // going free. Off by default, as it replaces a fault that the seed drew. Turn it on after a change to evidence or
+    // slashing. See journal/bugs/L6a-a-wrong-result.md, and journal/bugs/K28-loose-checks.md for the figure.
     /// Has it sign a wrong result, wrong roots or a made-up header instead.
     #[arg(long)]
     forging: bool,
+    // Tests that such a liar is convicted later. How much more that finds was not measured. Off by default, as it
+    // replaces all other faults. Turn it on after a change to inquiries or to how jobs are played again. See
+    // journal/bugs/K9c-a-wrong-vote-among-three.md and journal/bugs/L6b-false-alarms.md.
     /// Draws a node that lies while too few are up to convict it, in place of any other faults.
     #[arg(long)]
     cornered: bool,

@@ -9,6 +9,9 @@ fn main() {
     let args = Vec::from_iter(std::env::args().skip(1));
     let has = |flag: &str| args.iter().any(|arg| arg == flag);
     let seed = args.iter().find_map(|arg| arg.parse().ok()).expect("a seed");
+    // `--sieges`, `--costs`, `--tampered` and `--main-job` are off by default, as in simulate.rs, which has their gains
+    // and reasons. Give those with which the seed failed. See journal/liveness-checks.md and
+    // journal/tampered-programs.md.
     let mut plan = match (has("--sieges"), has("--costs")) {
         (false, false) => Plan::drawn(seed),
         (false, true) => Plan::drawn_with_costs(seed),
@@ -23,6 +26,9 @@ fn main() {
     }
     let lossless = Weather { loss: 0.0, doubling: 0.0, reordering: 0.0, ..plan.weather };
     let idle = |it| Costs { proof_ms: 0, tape_ms: 0, sheet_ms: 0, expansion_ms: 0, ..it };
+    // Each variant shows whether a refusal depends on one thing, and `--timeline` shows what happened in it. The gain
+    // was not measured. None runs unless it is named, as each is a whole run. Name those that you suspect. No journal
+    // entry or document covers them.
     let variants = [
         ("as-drawn", plan.clone()),
         ("lossless", Plan { weather: lossless, ..plan.clone() }),

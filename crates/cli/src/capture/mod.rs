@@ -68,6 +68,9 @@ pub struct Capture {
     /// Keep the processes' folders here [default: a temporary folder]
     #[arg(long)]
     dir: Option<PathBuf>,
+    // Shows that the test can catch a real leak: with the old daemon, 28 tests fired in 2,000 slots, and with the new
+    // one none. Off by default, as it is this build that is to be tested. Give it to try the test on a daemon that is
+    // known to leak. See journal/capture.md.
     /// Take the daemons from another build of this program, which must speak the same protocol
     #[arg(long, value_name = "PROGRAM")]
     daemons: Option<PathBuf>,

@@ -39,6 +39,10 @@ pub struct LastResort {
     /// and the one that is furthest on is used
     #[arg(long, global = true, value_name = "DATA")]
     ledger: Vec<PathBuf>,
+    // Gives balances where the command would refuse. That gain was not measured. Off by default, as a result of the
+    // last moment can then be missed: one validator once gave balances without a fill, where with three disks or four,
+    // 51 kills just after a fill lost none. Use it only when fewer than three validators' disks are left. See
+    // journal/bugs/M4-a-ledger-that-is-too-old.md.
     /// Go on with too few copies to be sure of the last result, as every other validator's data is lost. With no copy
     /// at all, ask the validators
     #[arg(long, global = true)]
@@ -68,6 +72,8 @@ enum Step {
         folder: PathBuf,
         /// What the operators' `last-resort share` wrote
         shares: Vec<PathBuf>,
+        // Completes the list of what is owed and paid. The gain was not measured. Off by default, as the genesis file
+        // lists no archive. Give one if the books are old or lost. See journal/bugs/M2-old-verdicts.md.
         /// An archive, as a folder or s3://BUCKET/PREFIX, for old verdicts that the custodian's books lack
         #[arg(long)]
         archive: Option<String>,

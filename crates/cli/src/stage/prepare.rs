@@ -48,9 +48,16 @@ pub struct Staging {
     /// The size of each process's thread pools [default: a share of its machine's cores]
     #[arg(long)]
     pub threads: Option<usize>,
+    // Gains no speed. Only such a run shows what relays cost when traders share no link: with 10,000 links a relay, 7%
+    // of one machine's orders were missed, and with 4,000, 14 of 900,000 orders. Off by default, as shared links take
+    // far fewer relays and machines. Turn it on to size relays, and plan on 1,000 links a core (docs/performance.md).
+    // See journal/own-connections.md and journal/fan-out.md.
     /// Give each simulated trader a client and connections of its own
     #[arg(long)]
     pub own_connections: bool,
+    // Lets `demo`, which turns it on, compare an order's slot with idle ones. Its gain and cost were not measured. Off
+    // by default, as a recorded run counts anyway. Turn it on to read the counts of a run that is not recorded. No
+    // journal entry covers the switch. journal/operating.md has the demonstration.
     /// Has each process write down its traffic, even if the run is not recorded.
     #[arg(skip)]
     pub count_traffic: bool,

@@ -15,6 +15,9 @@ use crate::site::{PATIENCE, PROGRAM, Site, servers, take_turn};
 fn a_venue_is_upgraded_and_changes_its_keys_and_a_node_under_load_and_loses_no_order_or_bond() {
     let _turn = take_turn();
     let mut site = Site::founded();
+    // The variable makes this a true upgrade. In one, 115 of 117 orders filled, 2 were in a refused slot, and no bond
+    // was touched. Off by default, as it needs a second build. Set it to the running build before you roll out a
+    // release. See journal/first-use.md, "The runbook, run as written".
     site.install(&std::env::var_os("QUILLMARK_UPGRADE_FROM").map_or(PROGRAM.into(), PathBuf::from));
     site.open();
     std::fs::create_dir(site.path("feed")).unwrap();
