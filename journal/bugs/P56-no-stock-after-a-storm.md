@@ -28,7 +28,7 @@ That r76 had just these causes is inferred, as its blocks were not kept. Its las
 On the first two the stock stays empty, whatever is done. The first fix acts whenever slots wait for tapes, and was not run on the drawn schedules. The second left 96 of them just as they were. Neither has been run on real processes.
 
 **Cost.** If one of an epoch's last attempts fails while the stock is empty, its slot waits for another tape to be made.
-The ledger's rules changed, and no known answer shows it. So the self-test does not keep an earlier build out of the same venue, and the two would disagree once that case arose.
+The ledger's rules changed, and at first [no known answer showed it](K25b-a-rule-that-no-answer-reached.md).
 
 **Tests.** `slow_machines_that_rotate_their_keys_refuse_no_slot_half_a_minute_after_the_stock_ran_out` is the first row, and fails without the fix.
 `machines_whose_runs_are_slow_too_refuse_no_slot_half_a_minute_after_the_stock_ran_out` is the second, and is expected to fail.

@@ -36,7 +36,7 @@ That also closes two ways to pass an audit with `--to` by keeping later blocks b
 Tests: `an_audit_does_not_pass_on_the_word_of_fewer_than_three_validators`, with the real program. On virtual time, `nor_if_its_link_lets_old_blocks_through_at_their_own_pace`, which was expected to fail, and is now of a whole reading and not of its pace alone,
 `no_answer_counts_that_is_old_or_forged_or_given_twice`, `an_audit_is_in_doubt_until_it_has_read_the_block_that_was_vouched_for` and `a_guest_that_follows_the_ledger_is_told_how_far_each_validator_has_signed`. The stand-in servers of the earlier tests now bring three answers.
 
-**What those cost.** Two more messages, and a signature for each answer. A server of an earlier release hangs up at them, so validators are upgraded first. A validator that never gets a block through as leader [never counts](V6e-a-validator-that-never-leads.md).
+**What those cost.** Two more messages, and a signature for each answer. A server of an earlier release hangs up at them, and [the two cannot be mixed](K25b-a-rule-that-no-answer-reached.md). A validator that never gets a block through as leader [never counts](V6e-a-validator-that-never-leads.md).
 An audit needs three validators or one honest relay in reach, where any honest server did. One with `--to` no longer passes on a stalled ledger, where an archive can be audited instead.
 By reading, with slots of 8 s or more an audit's repeated questions can use up the 16 requests that a relay allows a guest in a slot.
 

@@ -2,9 +2,10 @@
 
 **Open.** It is a cost of [V6c's fix](V6c-old-blocks-as-the-latest.md), which stays, as the old bug was a wrong answer and this one is a refusal.
 
-**How it showed.** A reader of that fix found it, and the test below shows it. It has not been seen on real processes.
+**How it showed.** A reader of that fix found it, and the test below shows it. A tester of the fix then saw it on real processes, in 2 runs of 2, with a validator that was restarted with its clock 1 s fast.
+Its `/health` was ok, and `status` had no alarm. Once another validator was stopped, `status` and `consent` failed after 20 to 24 s. They passed with a right clock, and with the program from before the fix.
 
-**Cause.** After a start a validator answers `HowFar` only once a block that it has proposed since is final. On a slow link or disk it may vote in time and yet never lead in time.
+**Cause.** After a start a validator answers `HowFar` only once a block that it has proposed since is final. On a slow link or disk, or with a fast clock, it may vote in time and yet never lead in time.
 If another validator is down as well, the ledger moves, but a command gets two answers where it needs three. It then fails, and an audit says `UNSURE`.
 
 **Fixes that were weighed, and not tried.**

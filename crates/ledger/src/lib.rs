@@ -43,3 +43,6 @@ pub use safety::{
     Attempt, FailedJob, HiddenState, Making, OpenJob, ProofError, ProofInputs, ProofRecord, ProofRoots, Proposal,
     ProvedResult, RunInputs, Signers, SlotRecord, StockItem, StockLevel,
 };
+
+/// Change it with any rule. It is in the known answers, whose recorded run does not reach every rule.
+pub const RULES_LABEL: &str = "quillmark ledger rules 2";

@@ -66,6 +66,7 @@ impl LedgerRun {
             }
         }
         answers.add("ledger", &tied_seal(&venue));
+        answers.add("ledger", &Digest::of(qm_ledger::RULES_LABEL, &()));
         answers.add("messages", &(Mandate::DOMAIN, KeysWanted::DOMAIN, qm_validator::consensus::LABELS));
         answers.add("messages", &(Message::Fetch(qm_protocol::proof_digest(&[])), Message::Wanted(Digest::default())));
         sample

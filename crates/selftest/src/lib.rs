@@ -2,12 +2,12 @@
 //!
 //! A node that computes anything differently from the others sends wrong shares, and loses its bond. So the program
 //! that founds a venue [records](record) in the genesis file what it makes of some fixed inputs, and every process
-//! [checks](check) that it makes the same of them before it opens a link. No version number is compared: a build may
+//! [checks](check) that it makes the same of them before it opens a link. No release number is compared: a build may
 //! join if and only if its answers agree.
 //!
 //! | answer | is the hash of | in |
 //! | --- | --- | --- |
-//! | ledger | every header, and every rejection, in a recorded run of a small venue | `ledger` |
+//! | ledger | every header, and every rejection, in a recorded run of a small venue, and the label of the rules | `ledger` |
 //! | lottery | the draws and the other public inputs of each slot of that run | `ledger` |
 //! | messages | the encoding of some messages, and the labels that only links and consensus use | `ledger` |
 //! | keys | a key ceremony's dealings, a complaint, a handover, a viewing key and a packet's tag | `engine` |
