@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use qm_primitives::Time;
 use subtle::ConstantTimeEq;
@@ -39,6 +39,8 @@ pub struct FixSettings {
 pub struct Acceptor {
     pub(super) desk: Desk,
     pub(super) journal: Arc<Journal>,
+    /// No earlier life of the daemon has answered anything since.
+    pub(super) opened: Instant,
     settings: FixSettings,
     logged_on: Mutex<BTreeSet<String>>,
 }
@@ -55,7 +57,8 @@ impl Drop for Seat<'_> {
 impl Acceptor {
     /// Opens the journal.
     pub fn open(desk: Desk, settings: FixSettings) -> Result<Self, StoreError> {
-        Ok(Self { desk, journal: Journal::open(&settings.journal)?.into(), settings, logged_on: Mutex::default() })
+        let journal = Journal::open(&settings.journal)?.into();
+        Ok(Self { desk, journal, opened: Instant::now(), settings, logged_on: Mutex::default() })
     }
 
     /// Serves until it is dropped.

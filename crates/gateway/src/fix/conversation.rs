@@ -30,6 +30,8 @@ const RESENT_AT_ONCE: usize = 256;
 const MAX_PUT_OFF: usize = 64;
 /// An engine sends again what it could not send while the daemon was down. By this age the trader has moved on.
 const OLDEST_ORDER: Duration = Duration::from_secs(120);
+/// An engine may give its times in whole seconds.
+const COARSEST_TIME: Duration = Duration::from_secs(1);
 
 /// Why a conversation ends without a Logout. The client misses nothing that it cannot ask for again.
 enum End {
@@ -60,6 +62,9 @@ struct Conversation<'a> {
     halted: Option<String>,
     /// When the present second began, and the messages read in it.
     second: (Instant, u32),
+    /// An order that is sent again within this long of its first sending was first sent in this life of the daemon. It is
+    /// fixed at the Logon, as a later message may have waited in the socket for any time.
+    lived: Duration,
 }
 
 /// Returns when the connection should be closed.
@@ -75,6 +80,7 @@ pub async fn hold(acceptor: &Acceptor, socket: &mut TcpStream, decoder: Decoder,
         is_behind: true,
         halted: None,
         second: (Instant::now(), 0),
+        lived: acceptor.opened.elapsed().saturating_sub(COARSEST_TIME),
     };
     match conversation.run(decoder).await {
         Ok(()) | Err(End::Closed) => {}
@@ -148,7 +154,7 @@ impl Conversation<'_> {
                 self.deny(id, None, reports::rejection(message, why, &advice, now), duplicate).await?
             }
             Ok(Request::Order { request, first_sent }) => {
-                return self.order(message, request, now.since(first_sent)).await;
+                return self.order(message, request, first_sent).await;
             }
             Ok(Request::Status(id)) => {
                 let echo = |report| reports::echo(report, message, &[tag::ORD_STATUS_REQ_ID]);
@@ -164,14 +170,23 @@ impl Conversation<'_> {
         Ok(())
     }
 
-    async fn order(&mut self, message: &Message, request: OrderRequest, age: Duration) -> Result<(), End> {
+    async fn order(&mut self, message: &Message, request: OrderRequest, first_sent: Time) -> Result<(), End> {
         let (id, now) = (request.id.clone(), Time::now());
         let (is_new, terms) = (self.find(&id).await?.is_none(), request.order(self.acceptor.desk.listing()).ok());
         let duplicate = |other: &Ticket| reports::duplicate(message, other, now);
         // This message gets an answer in its place.
         self.mark.put_off.remove(&id);
-        if is_new && age > OLDEST_ORDER {
-            let advice = format!("it was first sent {} s ago: send it afresh if it is still wanted", age.as_secs());
+        // The records may be a backup, which lacks an order that an earlier life called canceled or rejected. Both of these
+        // times are by the client's clock, which need not agree with the daemon's.
+        let waited = message.time(tag::SENDING_TIME).map_or(Duration::MAX, |sent| sent.since(first_sent));
+        let age = now.since(first_sent);
+        if is_new && (age > OLDEST_ORDER || waited > self.lived) {
+            let when = if age > OLDEST_ORDER {
+                format!("{} s ago", age.as_secs())
+            } else {
+                "before the daemon started, or may have been".into()
+            };
+            let advice = format!("it was first sent {when}: send it afresh if it is still wanted");
             let answer =
                 self.deny(id, terms, reports::rejection(message, Refusal::Stale, &advice, now), duplicate).await?;
             self.send(answer);

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-use qm_market::Side;
+use qm_client::{Label, Life, Report, Settled, TraderOutcome};
+use qm_market::{Outcome, Side, Slot, Status, TraderId};
 use qm_primitives::Time;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::reports::{Told, due};
 use super::wire::timestamp;
@@ -347,23 +349,81 @@ fn a_session_that_was_told_of_a_fill_is_told_once_that_a_halt_has_undone_it() {
     assert_eq!(tell(Told::Placed, OrderState::Void), ["8|17=7-end|150=4|39=4|14=0"]);
 }
 
-/// A real acceptor, whose desk has no relays and hears only what the test tells it.
-#[tokio::test]
-async fn no_order_is_called_rejected_or_unknown_until_the_desk_knows_that_it_has_not_traded() {
-    use qm_client::{Label, Report, Settled, TraderOutcome};
-    use qm_market::{Outcome, Slot, Status, TraderId};
-    use tokio::io::{AsyncReadExt, AsyncWriteExt};
-
-    let (stage, folder) =
-        (qm_ledger::testing::Stage::new(|it| it.relays = vec!["127.0.0.1:1".into(); 2]), tempfile::tempdir().unwrap());
-    let desk = crate::Desk::start(crate::testing::first_trader(stage, folder.path()), TraderId(0)).unwrap();
+/// A real acceptor that has run for so long, whose desk has no relays and hears only what the test tells it. It gives a
+/// connection, and the Logon to send.
+async fn connect(folder: &std::path::Path, uptime: Duration) -> (crate::Desk, tokio::net::TcpStream, String) {
+    let stage = qm_ledger::testing::Stage::new(|it| it.relays = vec!["127.0.0.1:1".into(); 2]);
+    let desk = crate::Desk::start(crate::testing::first_trader(stage, folder), TraderId(0)).unwrap();
     let token = crate::http::Token::random();
     let logon = format!("A|34=1|98=0|108=600|554={}", token.expose());
-    let settings = FixSettings { name: "QUILLMARK".into(), token, journal: folder.path().join("fix") };
+    let settings = FixSettings { name: "QUILLMARK".into(), token, journal: folder.join("fix") };
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let mut socket = tokio::net::TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-    tokio::spawn(Acceptor::open(desk.clone(), settings).unwrap().serve(listener));
+    let socket = tokio::net::TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let mut acceptor = Acceptor::open(desk.clone(), settings).unwrap();
+    acceptor.opened -= uptime;
+    tokio::spawn(acceptor.serve(listener));
+    (desk, socket, logon)
+}
 
+/// The desk is ready, and its records are a backup that has only the order "kept".
+#[tokio::test]
+async fn an_order_that_an_earlier_life_may_have_called_canceled_is_not_taken_when_it_is_resent() {
+    let folder = tempfile::tempdir().unwrap();
+    let (desk, mut socket, logon) = connect(folder.path(), Duration::from_secs(10)).await;
+    let hear = desk.call(|blotter, line| {
+        // Slot 9 has just begun, and outlasts the test.
+        let schedule = qm_protocol::Schedule::new(Time::now() - Duration::from_secs(9 * 3600 + 200), 3_600_000);
+        let reports = [
+            Report::Link(qm_protocol::RelayId(1), true),
+            Report::Rescheduled(schedule),
+            Report::Bounded(Slot(0)),
+            Report::Cleared(Slot(0)),
+            Report::Life(Life { trader: TraderId(0), began: Slot(0), cleared_from: Slot(0), is_own: true }),
+            Report::Settled(crate::testing::result(8, Time::now()).into()),
+            Report::Sent(Slot(9)),
+        ];
+        reports.iter().for_each(|report| line.take_in(blotter, Time::now(), report));
+        Ok(())
+    });
+    hear.await.unwrap();
+    let (id, symbol, limit) = ("kept".into(), "ACME".into(), "101.25".into());
+    desk.submit(crate::OrderRequest { id, side: Side::Buy, size: 2, symbol, limit, retry_slots: 0 }).await.unwrap();
+    socket.write_all(&from_client(&logon, Time::now()).encode()).await.unwrap();
+
+    let (now, seconds) = (Time::now(), Duration::from_secs);
+    let (slow, fast) = (now - seconds(30), now + seconds(100));
+    let resent = |clock: Time, age| format!("43=Y|122={}", timestamp(clock - seconds(age)));
+    let (stale, taken) = ("8|150=8|103=8", "8|150=A");
+    let cases = [
+        ("kept", now, resent(now, 100), "8|150=I"),
+        ("canceled", now, resent(now, 100), stale),
+        ("by-a-fast-clock", fast, resent(fast, 100), stale),
+        ("by-the-application", now, format!("97=Y|60={}", timestamp(now - seconds(100))), stale),
+        ("lost-in-this-life", slow, resent(slow, 5), taken),
+        ("fresh", slow, String::new(), taken),
+    ];
+    let (mut decoder, mut bytes) = (Decoder::default(), [0; 4096]);
+    for (number, (id, clock, more, wanted)) in (2..).zip(cases) {
+        let order = format!("D|34={number}|11={id}|55=ACME|54=1|38={number}|40=2|44=101.25|59=4|{more}");
+        socket.write_all(&from_client(&order, clock).encode()).await.unwrap();
+        let answer = loop {
+            if let Some(answer) = decoder.by_ref().map(Result::unwrap).find(|it| it.get(11) == Some(id)) {
+                break answer;
+            }
+            let count = tokio::time::timeout(seconds(100), socket.read(&mut bytes)).await.unwrap().unwrap();
+            assert!(count > 0, "{id}");
+            decoder.feed(&bytes[..count]);
+        };
+        assert_eq!(show(&answer, &[150, 103]), wanted, "{id}: {:?}", answer.get(58));
+        let is_had = wanted != stale;
+        assert_eq!((answer.get(37) != Some("NONE"), desk.order(id.into()).await.is_ok()), (is_had, is_had), "{id}");
+    }
+}
+
+#[tokio::test]
+async fn no_order_is_called_rejected_or_unknown_until_the_desk_knows_that_it_has_not_traded() {
+    let folder = tempfile::tempdir().unwrap();
+    let (desk, mut socket, logon) = connect(folder.path(), Duration::from_secs(10)).await;
     let mut decoder = Decoder::default();
     let mut exchange = async |sent: &[String], awaited: usize| {
         let bytes = sent.iter().flat_map(|text| from_client(text, Time::now()).encode());
@@ -404,4 +464,5 @@ async fn no_order_is_called_rejected_or_unknown_until_the_desk_knows_that_it_has
     assert_eq!(exchange(&[status(7, "a"), resent(8, "a", 1), resent(9, "a", 600)], 3).await, [known[0]; 3]);
     let mistyped = |number: u32, id: &str| resent(number, id, 1).replace("ACME", "ACNE");
     assert_eq!(exchange(&[mistyped(10, "a"), mistyped(11, "e")], 2).await, [known[0], "8|11=e|150=8|39=8|103=1"]);
+    assert_eq!(exchange(&[resent(12, "a", 100)], 1).await, [known[0]]);
 }
