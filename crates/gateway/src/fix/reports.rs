@@ -72,7 +72,8 @@ impl From<Code> for Refusal {
 /// The reports that take a client from what it has been told to how the order stands.
 pub fn due(told: Told, ticket: &Ticket, now: Time) -> Vec<Message> {
     let stage = Told::all_of(ticket);
-    let event = |name: &str, what, status| report(ticket, format!("{}-{name}", ticket.number), what, status, now);
+    let exec_id = |name: &str| format!("{}-{name}", order_id(ticket));
+    let event = |name: &str, what, status| report(ticket, exec_id(name), what, status, now);
     let mut reports = Vec::new();
     if told < Told::Taken {
         reports.push(event("taken", PENDING_NEW, PENDING_NEW));
@@ -85,7 +86,7 @@ pub fn due(told: Told, ticket: &Ticket, now: Time) -> Vec<Message> {
         let price = ticket.price.as_ref();
         reports.push(event("end", TRADE, FILLED).with(tag::LAST_QTY, ticket.size).with_any(tag::LAST_PX, price));
     } else if told == Told::Outcome && stage == Told::Void {
-        let undone = event("void", TRADE_CANCEL, CANCELED).with(tag::EXEC_REF_ID, format!("{}-end", ticket.number));
+        let undone = event("void", TRADE_CANCEL, CANCELED).with(tag::EXEC_REF_ID, exec_id("end"));
         reports.push(undone.with(tag::LAST_QTY, ticket.size).with_any(tag::LAST_PX, ticket.price.as_ref()));
     } else if told < stage && stage >= Told::Outcome {
         let why = if ticket.reason == Some(Reason::Unfunded) { Refusal::ExceedsLimit } else { Refusal::Other };
@@ -117,6 +118,11 @@ pub fn duplicate(message: &Message, ticket: &Ticket, now: Time) -> Message {
     report.with(tag::ORD_REJ_REASON, Refusal::Duplicate as u8).with(tag::TEXT, advice)
 }
 
+/// The number alone would not do, as records that were put back or lost give it to another order.
+fn order_id(ticket: &Ticket) -> String {
+    format!("{}-{}", ticket.number, ticket.taken_ms)
+}
+
 fn standing(ticket: &Ticket) -> char {
     match (ticket.state, ticket.reason) {
         (OrderState::Queued, _) => PENDING_NEW,
@@ -132,7 +138,7 @@ fn standing(ticket: &Ticket) -> char {
 fn report(ticket: &Ticket, id: String, what: char, status: char, now: Time) -> Message {
     let is_working = matches!(status, PENDING_NEW | NEW | SUSPENDED);
     Message::new(kind::EXECUTION_REPORT)
-        .with(tag::ORDER_ID, ticket.number)
+        .with(tag::ORDER_ID, order_id(ticket))
         .with(tag::CL_ORD_ID, &ticket.id)
         .with(tag::EXEC_ID, id)
         .with(tag::EXEC_TYPE, what)

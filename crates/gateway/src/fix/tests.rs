@@ -319,16 +319,32 @@ fn the_reports_are_the_same_whether_a_client_follows_an_order_or_comes_back_to_i
         reports
     };
     for (end, last) in [
-        (ticket(OrderState::Filled, 7, None), "8|17=7-end|150=F|39=2|14=5|151=0|31=1.50"),
-        (ticket(OrderState::Unfilled, 7, Some(Reason::NoQuote)), "8|17=7-end|150=4|39=4|14=0|151=0"),
-        (ticket(OrderState::Unfilled, 7, Some(Reason::Unfunded)), "8|17=7-end|150=8|39=8|14=0|151=0|103=3"),
-        (ticket(OrderState::Lost, 7, None), "8|17=7-end|150=9|39=9|14=0|151=5"),
+        (ticket(OrderState::Filled, 7, None), "8|17=7-0-end|150=F|39=2|14=5|151=0|31=1.50"),
+        (ticket(OrderState::Unfilled, 7, Some(Reason::NoQuote)), "8|17=7-0-end|150=4|39=4|14=0|151=0"),
+        (ticket(OrderState::Unfilled, 7, Some(Reason::Unfunded)), "8|17=7-0-end|150=8|39=8|14=0|151=0|103=3"),
+        (ticket(OrderState::Lost, 7, None), "8|17=7-0-end|150=9|39=9|14=0|151=5"),
     ] {
-        let all = ["8|17=7-taken|150=A|39=A|14=0|151=5", "8|17=7-placed|150=0|39=0|14=0|151=5", last];
+        let all = ["8|17=7-0-taken|150=A|39=A|14=0|151=5", "8|17=7-0-placed|150=0|39=0|14=0|151=5", last];
         let (queued, placed) = (ticket(OrderState::Queued, 0, None), ticket(OrderState::Placed, 3, None));
         assert_eq!(reports(&[queued, placed.clone(), end.clone(), placed, end.clone()]), all);
         assert_eq!(reports(&[end]), all);
     }
+}
+
+#[test]
+fn two_orders_that_a_restore_gave_one_number_share_no_order_id_and_no_exec_id() {
+    let ids = |id: &str, taken_ms, now| {
+        let order = |state| Ticket { id: id.into(), taken_ms, ..ticket(state, 7, None) };
+        let reports =
+            [due(Told::Nothing, &order(OrderState::Filled), now), due(Told::Outcome, &order(OrderState::Void), now)];
+        Vec::from_iter(
+            reports.iter().flatten().flat_map(|it| [37, 17, 19].map(|tag| it.get(tag).map(str::to_owned))).flatten(),
+        )
+    };
+    let (before, after) = (ids("a", 1_000, START), ids("b", 9_000, START));
+    assert!(before.len() == 9 && before.iter().all(|id| !after.contains(id)), "{before:?}, {after:?}");
+    // A report that a backup makes again is known for the same one.
+    assert_eq!(ids("a", 1_000, START + Duration::from_secs(60)), before);
 }
 
 #[test]
@@ -344,9 +360,9 @@ fn a_session_that_was_told_of_a_fill_is_told_once_that_a_halt_has_undone_it() {
     };
     tell(Told::Placed, OrderState::Filled);
     assert_eq!(["FUN", "FUND"].map(|client| journal.fills(client).unwrap()), [vec![], vec!["a".to_owned()]]);
-    assert_eq!(tell(Told::Outcome, OrderState::Void), ["8|17=7-void|19=7-end|150=H|39=4|14=0|32=5"]);
+    assert_eq!(tell(Told::Outcome, OrderState::Void), ["8|17=7-0-void|19=7-0-end|150=H|39=4|14=0|32=5"]);
     assert!(journal.fills("FUND").unwrap().is_empty() && tell(Told::Void, OrderState::Void).is_empty());
-    assert_eq!(tell(Told::Placed, OrderState::Void), ["8|17=7-end|150=4|39=4|14=0"]);
+    assert_eq!(tell(Told::Placed, OrderState::Void), ["8|17=7-0-end|150=4|39=4|14=0"]);
 }
 
 /// A real acceptor that has run for so long, whose desk has no relays and hears only what the test tells it. It gives a
