@@ -44,6 +44,17 @@ impl Desk {
         self.call(move |_, line| Blotter::look_for(line, &id, terms, is_sent)).await
     }
 
+    /// Those of these orders that the records have, as they stand at one moment, in the order of their slots.
+    pub(crate) async fn orders(&self, ids: Vec<String>) -> Result<Vec<Ticket>, Problem> {
+        self.call(move |_, line| {
+            let found = ids.iter().filter_map(|id| line.store.named(id).transpose());
+            let mut tickets: Vec<Ticket> = found.collect::<Result<_, _>>()?;
+            tickets.sort_by_key(|ticket| (ticket.slot, ticket.number));
+            Ok(tickets)
+        })
+        .await
+    }
+
     /// Makes an order's present try its last. That try is called back, unless its slot is frozen, and then may still fill.
     pub async fn stop_retrying(&self, id: String) -> Result<Ticket, Problem> {
         self.call(move |blotter, line| blotter.stop_retrying(line, &id)).await

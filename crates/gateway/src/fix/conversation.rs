@@ -201,12 +201,19 @@ impl Conversation<'_> {
             self.commit(watching, Vec::new()).await?;
         }
         match self.acceptor.desk.submit(request).await {
-            Ok((ticket, _)) if self.mark.watched.get(&id) == Some(&Told::Nothing) => self.tell(&ticket),
             Ok((ticket, _)) => {
-                self.tell(&ticket);
-                self.send(reports::status(&ticket, now));
+                let is_repeat = self.mark.watched.get(&id) != Some(&Told::Nothing);
                 if !ticket.done {
                     self.mark.watched.entry(id).or_insert(Told::all_of(&ticket));
+                }
+                if ticket.state.is_working() {
+                    self.tell(&ticket);
+                } else {
+                    // Its ending must not overtake those of earlier slots.
+                    self.tell_all().await?;
+                }
+                if is_repeat {
+                    self.send(reports::status(&ticket, now));
                 }
             }
             // The order may be on disk, so it must not be called rejected.
@@ -266,6 +273,14 @@ impl Conversation<'_> {
         }
     }
 
+    /// The same for every order that is watched, in the order of their slots.
+    async fn tell_all(&mut self) -> Result<(), Problem> {
+        let tickets = self.acceptor.desk.orders(self.mark.watched.keys().cloned().collect()).await?;
+        self.mark.watched.retain(|id, _| tickets.iter().any(|ticket| ticket.id == *id));
+        tickets.iter().for_each(|ticket| self.tell(ticket));
+        Ok(())
+    }
+
     async fn catch_up(&mut self) -> Result<(), End> {
         if std::mem::take(&mut self.mark.was_slow) {
             let advice = "the last connection was dropped because it did not read: keep reading while you send";
@@ -279,12 +294,7 @@ impl Conversation<'_> {
                 }
             }
         }
-        for id in Vec::from_iter(self.mark.watched.keys().cloned()) {
-            match self.find(&id).await? {
-                Some(ticket) => self.tell(&ticket),
-                None => _ = self.mark.watched.remove(&id),
-            }
-        }
+        self.tell_all().await?;
         for (id, (terms, rejection)) in std::mem::take(&mut self.mark.put_off) {
             let answer = self.deny(id.clone(), terms, rejection, |ticket| reports::status(ticket, Time::now())).await?;
             if !self.mark.put_off.contains_key(&id) {

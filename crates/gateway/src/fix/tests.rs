@@ -365,27 +365,23 @@ fn a_session_that_was_told_of_a_fill_is_told_once_that_a_halt_has_undone_it() {
     assert_eq!(tell(Told::Placed, OrderState::Void), ["8|17=7-0-end|150=4|39=4|14=0"]);
 }
 
-/// A real acceptor that has run for so long, whose desk has no relays and hears only what the test tells it. It gives a
-/// connection, and the Logon to send.
-async fn connect(folder: &std::path::Path, uptime: Duration) -> (crate::Desk, tokio::net::TcpStream, String) {
+/// A real acceptor that has run for so long, whose desk has no relays and hears only what the test tells it. It gives its
+/// address, and the Logon to send.
+async fn serve(folder: &std::path::Path, uptime: Duration) -> (crate::Desk, std::net::SocketAddr, String) {
     let stage = qm_ledger::testing::Stage::new(|it| it.relays = vec!["127.0.0.1:1".into(); 2]);
     let desk = crate::Desk::start(crate::testing::first_trader(stage, folder), TraderId(0)).unwrap();
     let token = crate::http::Token::random();
     let logon = format!("A|34=1|98=0|108=600|554={}", token.expose());
     let settings = FixSettings { name: "QUILLMARK".into(), token, journal: folder.join("fix") };
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let socket = tokio::net::TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let address = listener.local_addr().unwrap();
     let mut acceptor = Acceptor::open(desk.clone(), settings).unwrap();
     acceptor.opened -= uptime;
     tokio::spawn(acceptor.serve(listener));
-    (desk, socket, logon)
+    (desk, address, logon)
 }
 
-/// The desk is ready, and its records are a backup that has only the order "kept".
-#[tokio::test]
-async fn an_order_that_an_earlier_life_may_have_called_canceled_is_not_taken_when_it_is_resent() {
-    let folder = tempfile::tempdir().unwrap();
-    let (desk, mut socket, logon) = connect(folder.path(), Duration::from_secs(10)).await;
+async fn make_ready(desk: &crate::Desk) {
     let hear = desk.call(|blotter, line| {
         // Slot 9 has just begun, and outlasts the test.
         let schedule = qm_protocol::Schedule::new(Time::now() - Duration::from_secs(9 * 3600 + 200), 3_600_000);
@@ -402,8 +398,80 @@ async fn an_order_that_an_earlier_life_may_have_called_canceled_is_not_taken_whe
         Ok(())
     });
     hear.await.unwrap();
+}
+
+/// The session was told that three orders were taken. Their ids sort the other way round from their slots.
+#[tokio::test]
+async fn a_client_that_comes_back_is_told_of_endings_in_the_order_of_their_slots() {
+    use crate::Keeper;
+
+    let (ids, seconds) = (["c", "b", "a"], Duration::from_secs);
+    for first in ["0|34=2|112=2", "D|34=2|11=a|55=ACME|54=1|38=3|40=2|44=101.25|59=4"] {
+        let folder = tempfile::tempdir().unwrap();
+        let mark = journal::Mark { watched: ids.map(|id| (id.into(), Told::Taken)).into(), ..Default::default() };
+        journal::Journal::open(&folder.path().join("fix")).unwrap().commit("FUND", &mark, &[], false).unwrap();
+        let (desk, address, logon) = serve(folder.path(), Duration::ZERO).await;
+        make_ready(&desk).await;
+        let fill = desk.call(move |blotter, line| {
+            let (now, mut orders) = (Time::now(), std::collections::BTreeMap::new());
+            for (size, id) in (1..).zip(ids) {
+                let (id, symbol, limit) = (id.into(), "ACME".into(), "101.25".into());
+                let request = crate::OrderRequest { id, side: Side::Buy, size, symbol, limit, retry_slots: 0 };
+                let order = request.order(&line.listing)?;
+                orders.insert(blotter.submit(line, now, request)?.0.slot, order);
+            }
+            for slot in 9..=*orders.keys().last().unwrap() {
+                for _ in 0..crate::office::ROUNDS {
+                    blotter.tick(line, now)?;
+                    line.commit()?;
+                }
+                let order = orders.get(&slot).copied();
+                let filled =
+                    Outcome { status: Status::Filled, fill: Some(qm_market::Fill { price: qm_market::Price(10_010) }) };
+                let outcome = order.map_or(Outcome::unfilled(Status::Cover), |_| filled);
+                let traders = vec![TraderOutcome {
+                    trader: TraderId(0),
+                    order,
+                    label: None,
+                    outcome,
+                    receipts: 7,
+                    statement: None,
+                }];
+                line.take_in(
+                    blotter,
+                    now,
+                    &Report::Settled(Settled { traders, ..crate::testing::result(slot, now) }.into()),
+                );
+            }
+            line.prompt_commands.clear();
+            Ok(())
+        });
+        fill.await.unwrap();
+
+        let sent = [&logon, first].map(|text| from_client(text, Time::now()).encode());
+        let mut socket = tokio::net::TcpStream::connect(address).await.unwrap();
+        socket.write_all(&sent.concat()).await.unwrap();
+        let (mut decoder, mut bytes, mut fills) = (Decoder::default(), [0; 4096], Vec::new());
+        while fills.len() < ids.len() {
+            let count = tokio::time::timeout(seconds(100), socket.read(&mut bytes)).await.unwrap().unwrap();
+            assert!(count > 0, "{fills:?}");
+            decoder.feed(&bytes[..count]);
+            let all = decoder.by_ref().map(Result::unwrap).filter(|it| it.get(150) == Some("F"));
+            fills.extend(all.map(|it| it.get(11).unwrap().to_owned()));
+        }
+        assert_eq!(fills, ids, "{first}");
+    }
+}
+
+/// The desk is ready, and its records are a backup that has only the order "kept".
+#[tokio::test]
+async fn an_order_that_an_earlier_life_may_have_called_canceled_is_not_taken_when_it_is_resent() {
+    let folder = tempfile::tempdir().unwrap();
+    let (desk, address, logon) = serve(folder.path(), Duration::from_secs(10)).await;
+    make_ready(&desk).await;
     let (id, symbol, limit) = ("kept".into(), "ACME".into(), "101.25".into());
     desk.submit(crate::OrderRequest { id, side: Side::Buy, size: 2, symbol, limit, retry_slots: 0 }).await.unwrap();
+    let mut socket = tokio::net::TcpStream::connect(address).await.unwrap();
     socket.write_all(&from_client(&logon, Time::now()).encode()).await.unwrap();
 
     let (now, seconds) = (Time::now(), Duration::from_secs);
@@ -439,7 +507,8 @@ async fn an_order_that_an_earlier_life_may_have_called_canceled_is_not_taken_whe
 #[tokio::test]
 async fn no_order_is_called_rejected_or_unknown_until_the_desk_knows_that_it_has_not_traded() {
     let folder = tempfile::tempdir().unwrap();
-    let (desk, mut socket, logon) = connect(folder.path(), Duration::from_secs(10)).await;
+    let (desk, address, logon) = serve(folder.path(), Duration::from_secs(10)).await;
+    let mut socket = tokio::net::TcpStream::connect(address).await.unwrap();
     let mut decoder = Decoder::default();
     let mut exchange = async |sent: &[String], awaited: usize| {
         let bytes = sent.iter().flat_map(|text| from_client(text, Time::now()).encode());
