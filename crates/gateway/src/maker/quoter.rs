@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::Anchor;
-use super::protection::{Exposure, ReferenceWindow, Room, Stops};
+use super::protection::{Exposure, Room, Stops};
 use super::rule::{Cap, Rule, WINDOW_SLOTS};
 use crate::line::Line;
 use crate::store::{Entry, disk};
@@ -99,7 +99,6 @@ struct Position {
     since: Slot,
     in_force: bool,
     withheld: Option<String>,
-    references: ReferenceWindow,
     exposure: Exposure,
 }
 
@@ -116,12 +115,12 @@ impl Position {
 
     /// Judges the reference that a packet is about to be priced on, and no other. So a reset accepts just what the maker
     /// is shown. A spell with no rule is a gap, in which the guard keeps the last reference that it saw.
-    fn guard(&mut self, stops: &mut Stops, asset: Asset, slot: Slot, reference: Price) {
-        if self.rule().is_some() || self.references.is_empty() {
-            self.references.push(slot, reference);
-            stops.references.insert(asset.0, reference.0);
+    fn guard(&self, stops: &mut Stops, asset: Asset, slot: Slot, reference: Price) {
+        let window = stops.windows.entry(asset.0).or_default();
+        if self.rule().is_some() || window.is_empty() {
+            window.push(slot, reference);
         }
-        if let Some(jump) = self.rule().and_then(|rule| self.references.jump(rule.max_jump?)) {
+        if let Some(jump) = self.rule().and_then(|rule| window.jump(rule.max_jump?)) {
             stops.jumps.entry(asset.0).or_insert(jump);
         }
     }
@@ -162,8 +161,8 @@ impl Quoter {
         let position = |asset| Position { own: own.remove(&asset), ..Position::default() };
         let mut positions = Vec::from_iter(line.listing.assets().map(position));
         let next = line.mark.next.unwrap_or_default();
-        for (&asset, &price) in &line.mark.stops.references {
-            positions[usize::from(asset)].references.push(next, Price(price));
+        for (asset, price) in std::mem::take(&mut line.mark.stops.references) {
+            line.mark.stops.windows.entry(asset).or_default().push(next, Price(price));
         }
         let (mut before, mut counted) = (u64::MAX, VecDeque::new());
         'fills: while let fills @ [.., oldest] = &line.store.latest::<Fill>(before, FILLS_IN_A_READ)?[..] {
@@ -211,7 +210,7 @@ impl Quoter {
         if let Some(symbol) = symbol {
             let asset = line.listing.asset(symbol)?;
             stops.jumps.remove(&asset.0);
-            self.positions[asset.index()].references.accept();
+            stops.windows.entry(asset.0).or_default().accept();
         } else {
             (stops.halted, stops.has_had_cap, stops.forgiven) = (None, false, line.mark.entries);
             self.positions.iter_mut().for_each(|position| position.exposure.forgive());
