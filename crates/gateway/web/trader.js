@@ -22,9 +22,11 @@ addEventListener("hashchange", () => location.reload());
 
 const orders = new Map();
 const form = $("ticket");
-// An id, and how many of its sends have not been turned away. It is kept while any may have got through, so sending again after
-// a silence cannot trade twice. Otherwise it is dropped, as its date may be too old for good.
-let next = null;
+// By an order's terms: its id, and how many of its sends have not been turned away. It is kept while any may have got through, so
+// sending the same again after a silence cannot trade twice. Otherwise it is dropped, as its date may be too old for good.
+// A daemon's restart means a new load, perhaps in a new tab. So the id is also in `localStorage`, under `owner` and the terms.
+const unanswered = new Map();
+let owner = null;
 let settled = null;
 
 function newId() {
@@ -32,20 +34,51 @@ function newId() {
   return `${date}web-${Array.from(crypto.getRandomValues(new Uint32Array(2)), (part) => part.toString(36)).join("")}`;
 }
 
-async function call(path, body) {
+async function exchange(path, body) {
   const headers = { authorization: `Bearer ${sessionStorage.token ?? ""}` };
   const answer = await fetch(`v1/${path}`, { headers, ...(body && { method: "POST", body: JSON.stringify(body) }) });
   const value = await answer.json();
   if (!answer.ok) throw value;
-  return value;
+  return { value, status: answer.status };
 }
+
+const call = async (path, body) => (await exchange(path, body)).value;
 
 function say(id, text) {
   Object.assign($(id), { textContent: text ?? "", hidden: !text });
 }
 
+// Takes over the id that another load has stored, if any. Its send may have got through, whatever becomes of this load's.
+function recall(terms) {
+  const id = localStorage[owner + terms];
+  if (id && !unanswered.has(terms)) unanswered.set(terms, { id, sends: 1 });
+}
+
+function forget(terms, own) {
+  if (unanswered.get(terms) === own) unanswered.delete(terms);
+  if (localStorage[owner + terms] === own.id) delete localStorage[owner + terms];
+}
+
+function showUnanswered() {
+  const line = ([terms, own]) => {
+    const onclick = () => {
+      forget(terms, own);
+      say("refusal");
+      showUnanswered();
+    };
+    const text = `“${terms}” has had no answer, and may have got through. Sending the same repeats that order. To place another like it, first `;
+    return el("p", "note", text, Object.assign(el("button", "", "forget it"), { type: "button", onclick }));
+  };
+  $("unanswered").replaceChildren(...Array.from(unanswered, line));
+}
+
 function showStatus(status) {
   settled = status.settled;
+  if (owner === null) {
+    owner = JSON.stringify([status.venue, status.account]);
+    for (const key of Object.keys(localStorage)) if (key.startsWith(owner)) recall(key.slice(owner.length));
+    showUnanswered();
+  }
   $("subtitle").textContent = `${status.account} · ${status.venue}`;
   if (status.ready) showLink("good", `slot ${grouped(status.sent)} · ${status.relays} relays`);
   else showLink("warn", "not in touch with the venue");
@@ -99,23 +132,40 @@ function showOrders(...changed) {
 form.addEventListener("submit", async (event) => {
   event.preventDefault();
   const { side, size, symbol, limit, retry_slots } = Object.fromEntries(new FormData(form));
-  const own = (next ??= { id: newId(), sends: 0 });
-  const drop = () => next === own && (next = null);
+  // An order that is typed anew is the same, however its numbers are written and however long it may try.
+  const terms = `${side} ${Number(size)} ${symbol}, limit ${Number(limit)}`;
+  recall(terms);
+  const own = unanswered.get(terms) ?? { id: newId(), sends: 0 };
+  try {
+    localStorage[owner + terms] ??= own.id;
+  } catch {
+    return say("refusal", "The browser would not store the order's id, so nothing was sent. Let this page store data.");
+  }
+  unanswered.set(terms, own);
   own.sends++;
   try {
-    showOrders(await call("orders", { id: own.id, side, size: Number(size), symbol, limit: limit.trim(), retry_slots: Number(retry_slots) }));
-    drop();
+    const { value, status } = await exchange("orders", { id: own.id, side, size: Number(size), symbol, limit: limit.trim(), retry_slots: Number(retry_slots) });
+    showOrders(value);
+    forget(terms, own);
+    // The form cannot be sent without a size, so a double click places no second order.
     form.size.value = "";
-    say("refusal");
-  } catch (problem) {
-    if (problem.error && problem.error !== "stopped" && --own.sends === 0) drop();
-    if (problem.error === "id_in_use" && own.sends > 0) {
-      drop();
-      say("refusal", "Your last order did get through: see the blotter. This one was not sent.");
+    if (status === 201) {
+      say("refusal");
     } else {
-      say("refusal", problem.error ? problem.message : "The daemon did not answer. It is safe to send the same order again.");
+      const taken = new Date(value.taken_ms).toLocaleString("en-GB");
+      say("refusal", `That order did get through, on ${taken}, and is ${value.state}. Nothing new was sent. For a second order, enter it again.`);
+    }
+  } catch (problem) {
+    if (problem.error && problem.error !== "stopped" && --own.sends === 0) forget(terms, own);
+    if (problem.error === "id_in_use" && own.sends > 0) {
+      forget(terms, own);
+      form.size.value = "";
+      say("refusal", "That order did get through: see the blotter. Nothing new was sent. For a second order, enter it again.");
+    } else {
+      say("refusal", problem.error ? problem.message : `The daemon did not answer. It is safe to send the same order again from this browser, at ${location.host}.`);
     }
   }
+  showUnanswered();
 });
 
 $("blotter").addEventListener("click", ({ target }) => {

@@ -5,30 +5,97 @@ const assert = require("node:assert/strict");
 // All but its import, and the loop that follows the daemon.
 const source = require("node:fs").readFileSync(0, "utf8").replace(/^import .*$/m, "").split("\nfor (;;) {")[0];
 
-function open() {
+// Loads the page in a new tab of the browser that has this storage.
+function open(localStorage = {}, account = "trader0") {
   const [elements, calls, nothing] = [{}, [], () => {}];
-  const $ = (id) => (elements[id] ??= { addEventListener: (_, handle) => (elements[id].handle = handle), size: {}, symbol: [0] });
+  const $ = (id) => (elements[id] ??= {
+    addEventListener: (_, handle) => (elements[id].handle = handle), replaceChildren: (...children) => (elements[id].children = children),
+    size: {}, symbol: [0],
+  });
+  let typed;
   const globals = {
-    $, el: nothing, grouped: nothing, lines: nothing, pill: nothing, rows: nothing, showLink: nothing, addEventListener: nothing,
-    location: {}, sessionStorage: {}, history: { replaceState: nothing }, crypto: require("node:crypto").webcrypto,
-    FormData: function () { return Object.entries({ side: "buy", size: "1", symbol: "ACME", limit: "1", retry_slots: "0" }); },
+    $, el: (_, __, ...children) => ({ children }), grouped: nothing, lines: nothing, pill: nothing, rows: nothing, showLink: nothing, addEventListener: nothing,
+    location: {}, localStorage, sessionStorage: {}, history: { replaceState: nothing }, crypto: require("node:crypto").webcrypto,
+    FormData: function () { return Object.entries({ side: "buy", size: "1", symbol: "ACME", limit: "1", retry_slots: "0", ...typed }); },
     fetch: (_, { body }) => new Promise((resolve, reject) => body && calls.push({ id: JSON.parse(body).id, resolve, reject })),
   };
   const showStatus = new Function(...Object.keys(globals), `${source}; return showStatus`)(...Object.values(globals));
   let settled = 0;
-  // Sends an order in a later slot. Its answer is an error's name, "taken" or "silence", and gives what the page then says.
-  return () => {
-    showStatus({ settled: ++settled });
+  showStatus({ settled, account });
+  // Sends an order in a later slot. Its answer is an error's name, "taken", "known" or "silence", and gives what the page then says.
+  const send = (changes) => {
+    typed = changes;
+    showStatus({ settled: ++settled, account });
     const handled = elements.ticket.handle({ preventDefault: nothing });
-    const { id, resolve, reject } = calls.pop();
+    const { id, resolve, reject } = calls.pop() ?? {};
     const answer = async (error) => {
+      const status = { taken: 201, known: 200 }[error];
       if (error === "silence") reject(new TypeError());
-      else resolve({ ok: error === "taken", json: async () => (error === "taken" ? {} : { error, message: error }) });
+      else resolve({ ok: !!status, status, json: async () => (status ? {} : { error, message: error }) });
       await handled;
       return elements.refusal.textContent;
     };
     return { id, answer };
   };
+  // Each is a text and a button.
+  const listed = () => $("unanswered").children.map((line) => line.children);
+  return Object.assign(send, { listed, size: $("ticket").size });
+}
+
+// A browser whose page has sent one order, and had this answer, if any.
+async function browserAfter(answer) {
+  const storage = {};
+  const tab = open(storage);
+  const first = tab();
+  if (answer) await first.answer(answer);
+  return { storage, tab, id: first.id };
+}
+
+async function checkLoads() {
+  for (const answer of [null, "silence", "stopped"]) {
+    const { storage, id } = await browserAfter(answer);
+    await open(storage)().answer("not_ready");
+    assert.equal(open(storage)({ limit: " 1.00", retry_slots: "5" }).id, id, `it could trade twice after ${answer} and a new load`);
+    assert.match(open(storage).listed()[0][0], /buy 1 ACME, limit 1.*may have got through/);
+  }
+  for (const answer of ["taken", "not_ready"]) {
+    assert.deepEqual((await browserAfter(answer)).storage, {}, `it stores an order that was ${answer}`);
+  }
+  {
+    const { storage, tab, id } = await browserAfter("silence");
+    for (const changes of [{ side: "sell" }, { size: "2" }, { symbol: "BOLT" }, { limit: "1.01" }]) {
+      const other = open(storage)(changes);
+      assert.notEqual(other.id, id, "another order has the kept id");
+      await other.answer("taken");
+    }
+    assert.notEqual(open(storage, "trader1")().id, id, "another account has the kept id");
+    const later = open(storage);
+    const again = later();
+    assert.equal(again.id, id, "other orders made it forget");
+    assert.match(await again.answer("known"), /Nothing new was sent/, "an old order passes for a new one");
+    assert.deepEqual(later.listed(), []);
+    const second = later();
+    assert.notEqual(second.id, id);
+    await second.answer("silence");
+    const stale = tab();
+    assert.equal(stale.id, id, "the first tab still says that this is safe");
+    await stale.answer("known");
+    assert.equal(open(storage)().id, second.id, "one tab made another forget");
+  }
+  {
+    const { storage, id } = await browserAfter("silence");
+    const later = open(storage);
+    later.listed()[0][1].onclick();
+    assert.deepEqual([storage, later.listed()], [{}, []]);
+    assert.notEqual(later().id, id, "a new order with the same terms cannot be placed");
+  }
+  for (const answer of ["taken", "known", "id_in_use"]) {
+    const { tab } = await browserAfter("silence");
+    await tab().answer(answer);
+    assert.equal(tab.size.value, "", `a double click trades twice after ${answer}`);
+  }
+  const full = new Proxy({}, { set() { throw new Error(); } });
+  assert.equal(open(full)().id, undefined, "it sends an id that it has not stored");
 }
 
 async function keepsIdAfter(...answers) {
@@ -58,4 +125,5 @@ async function keepsIdAfter(...answers) {
   assert.equal(await send().answer("id_in_use"), "id_in_use", "it says that an order got through, and none was sent");
   await send().answer("silence");
   assert.match(await send().answer("id_in_use"), /did get through/);
+  await checkLoads();
 })();
