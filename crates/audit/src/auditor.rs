@@ -378,6 +378,7 @@ impl Auditor {
         }
         self.ledger = ledger;
         self.last_result = self.last_result.max(self.ledger.hidden_state().slot);
+        self.note_result(self.ledger.hidden_state().slot);
         self.halt = self.ledger.halt();
         let unfinished = self.pending.extract_if(.., |_, pending| pending.checked != Some(true));
         let mut skipped = Vec::from_iter(unfinished.map(|(slot, _)| slot..slot.next()));
@@ -458,6 +459,11 @@ impl Auditor {
                             header.height
                         )));
                     }
+                    for bulletin in &header.bulletins {
+                        if let Bulletin::Verdict(slot, Verdict::Result { .. }) = *bulletin {
+                            self.note_result(Some(slot));
+                        }
+                    }
                     let halted = |it: &Bulletin| if let Bulletin::Halted(halt) = *it { Some(halt) } else { None };
                     (header.height, header.steady_time(), header.bulletins.iter().rev().find_map(halted))
                 }
@@ -466,6 +472,7 @@ impl Auditor {
                     if ledger.height() <= height {
                         return Err(io::Error::other("the checkpoint in place of the next block is an earlier one"));
                     }
+                    self.note_result(ledger.hidden_state().slot);
                     (ledger.height(), ledger.steady_time(), ledger.halt())
                 }
                 Next::Wait => return Ok(Step::Waiting),
@@ -481,8 +488,14 @@ impl Auditor {
         Ok(Step::Worked)
     }
 
+    /// An earlier life may have seen a later one.
+    fn note_result(&mut self, slot: Option<Slot>) {
+        self.report.last_result = self.report.last_result.max(slot);
+    }
+
     fn take_result(&mut self, slot: Slot) {
         self.last_result = Some(slot);
+        self.note_result(Some(slot));
         if !self.to_cover(slot..slot.next()).is_empty() {
             let pending = Pending { since: self.clock, proved: None, is_released: false, checked: None, lacks: None };
             self.pending.insert(slot, pending);

@@ -30,7 +30,9 @@ pub struct Report {
     pub blocks: RangeInclusiveSet<u64>,
     /// The time of the last block, in microseconds since 1970.
     pub time_micros: u64,
-    /// The slashings in those blocks.
+    /// The last slot whose result it has seen as final, verified or not.
+    pub last_result: Option<Slot>,
+    /// The slashings in its blocks.
     pub slashings: Vec<Slashed>,
     /// All that it has ever found wrong, in the order found.
     pub findings: Vec<Finding>,

@@ -35,7 +35,7 @@ mod validator;
 
 pub use archive::ArchiveNote;
 pub use ordering::{Reply, Request};
-pub use process::{Process, ProcessError, consensus_address, read_copy, read_ledger, run};
+pub use process::{Process, ProcessError, consensus_address, read_copy, read_ledger, read_owner, run};
 pub use validator::{Config, Note, StartError, Validator};
 
 type Out = Vec<qm_protocol::Action<Note>>;

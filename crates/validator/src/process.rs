@@ -8,8 +8,8 @@ use std::sync::Arc;
 use futures::channel::oneshot;
 use futures::future::{Either, select};
 use qm_ledger::Ledger;
-use qm_net::{FolderDisk, Halted, Settings, Shell};
-use qm_protocol::{Block, Secrets, Venue};
+use qm_net::{FolderDisk, Halted, Settings, Shell, write_atomically};
+use qm_protocol::{Block, Secrets, ValidatorId, Venue};
 
 use crate::archive::Archive;
 use crate::chain::reload;
@@ -20,6 +20,8 @@ use crate::{Config, Note, Reply, StartError, Validator};
 const LEDGER: &str = "ledger";
 const CONSENSUS: &str = "consensus";
 const PARTITION: &str = "simplex";
+/// Beside them, the number of the validator that last ran on them.
+const OWNER: &str = "owner";
 
 /// Why a validator's process did not start, or has ended.
 #[derive(Debug, thiserror::Error)]
@@ -64,6 +66,9 @@ impl Process {
         let disk = Arc::new(FolderDisk::open(folder.join(LEDGER))?);
         let Config { recover, founding, vouched, .. } = config;
         let core = Validator::new(venue.clone(), secrets.identity.clone(), disk, config)?;
+        if read_owner(folder) != Some(core.me) {
+            write_atomically(&folder.join(OWNER), &[format!("{}\n", core.me.0).as_bytes()])?;
+        }
         let validators = &venue.genesis.validators;
         let address = settings.listen.clone().unwrap_or_else(|| validators[usize::from(core.me.0)].address.clone());
         let (host, port) = consensus_address(&address)?;
@@ -140,6 +145,11 @@ pub fn read_copy(venue: &Arc<Venue>, folder: &Path) -> io::Result<(Ledger, Optio
         ledger.apply(block);
     }
     Ok((ledger, last.map(|kept| kept.tip)))
+}
+
+/// The validator that last ran in this folder, if it says. That tells copies apart, and is no proof.
+pub fn read_owner(folder: &Path) -> Option<ValidatorId> {
+    std::fs::read_to_string(folder.join(OWNER)).ok()?.trim().parse().ok().map(ValidatorId)
 }
 
 /// Runs a validator on this thread, for as long as it can.

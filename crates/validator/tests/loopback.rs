@@ -207,6 +207,7 @@ async fn a_block_that_anybody_has_been_shown_is_on_the_disk_of_each_of_its_signe
         // As if it had never seen that certificate. It needs its older files, as consensus skips blocks that the core
         // has fetched for itself. They are copied, as a write may still be under way.
         let (own, copy) = (cluster.folder(signer.0.into()), tempfile::tempdir().unwrap());
+        assert_eq!(qm_validator::read_owner(&own), Some(*signer));
         let (folder, mut files) = (copy.path(), Vec::new());
         fs::create_dir(folder.join("ledger")).unwrap();
         for file in fs::read_dir(own.join("ledger")).unwrap().map(Result::unwrap) {

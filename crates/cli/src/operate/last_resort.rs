@@ -35,8 +35,8 @@ const LATER_COPY: &str = "Start again, with --ledger for every validator's data 
 pub struct LastResort {
     #[command(subcommand)]
     step: Step,
-    /// Read the ledger from a copy of a validator's data folder. Give every one that is left: it takes three of four,
-    /// and the one that is furthest on is used
+    /// Read the ledger from a copy of a validator's data folder. Give every one that is left, and no older backup:
+    /// it takes those of three validators of four, and the one that is furthest on is used
     #[arg(long, global = true, value_name = "DATA")]
     ledger: Vec<PathBuf>,
     // Gives balances where the command would refuse. That gain was not measured. Off by default, as a result of the
@@ -167,6 +167,7 @@ fn check_not_older(ledger: &Ledger, seen: Option<Slot>, by: &str) -> Result<()> 
 /// The same for what the custodian has seen. `report` is its auditor's.
 fn check_against_custodian(ledger: &Ledger, books: &Books, report: &Report) -> Result<()> {
     check_not_older(ledger, books.last_slot(), "one of your commands")?;
+    check_not_older(ledger, report.last_result, "your auditor")?;
     let void = report.findings.iter().find(|finding| finding.kind == Kind::Void && !is_void(ledger, finding.first));
     void.map_or(Ok(()), |void| bail!("this ledger is too old: your auditor has seen a halt, at {void}. {LATER_COPY}"))
 }
@@ -286,10 +287,12 @@ mod tests {
     use std::collections::VecDeque;
     use std::net::TcpListener;
 
+    use qm_audit::{Auditor, RecordSource, Scope};
     use qm_ledger::testing::{BLOCK_TIME, Stage};
     use qm_net::{Settings, Shell};
     use qm_primitives::Time;
     use qm_protocol::{Action, Core, Event, FinalBlock, LedgerMessage, Message, Peer};
+    use qm_record::{Record, Segment};
     use tempfile::TempDir;
 
     use super::*;
@@ -346,6 +349,34 @@ mod tests {
         let mut stage = stage.open();
         stage.slots(60);
         assert_replay_is_refused(stage).await;
+    }
+
+    #[test]
+    fn a_ledger_that_lacks_a_result_which_the_custodians_auditor_has_seen_is_refused() {
+        let (mut stage, folder) = (Stage::opened(), TempDir::new().unwrap());
+        stage.slots(2);
+        let copy = stage.ledger.clone();
+        stage.slots(3);
+        let audit = |report, to, blocks: &[FinalBlock]| {
+            let record = Record::in_memory(&stage.venue).unwrap();
+            record.put_segment(Slot(0), &Segment { blocks: blocks.to_vec(), ..Segment::default() }).unwrap();
+            let mut source = RecordSource::new(stage.venue.clone(), record).unwrap();
+            let scope = Scope { to, as_of: Some(stage.now), ..Scope::default() };
+            let mut auditor = Auditor::resume(stage.venue.clone(), scope, report, None).unwrap();
+            while auditor.step(&mut source, stage.now).unwrap() != qm_audit::Step::Finished {}
+            auditor.report().clone()
+        };
+        let (books, early) =
+            (Books::open(folder.path(), &stage.venue).unwrap(), &stage.blocks[..copy.height() as usize]);
+        assert!(check_against_custodian(&copy, &books, &audit(Report::default(), None, early)).is_ok());
+
+        // A later life that has not got as far forgets nothing.
+        for to in [None, Some(Slot(0))] {
+            let report = audit(audit(Report::default(), to, &stage.blocks), None, early);
+            assert!(check_against_custodian(&stage.ledger, &books, &report).is_ok());
+            let refusal = check_against_custodian(&copy, &books, &report).expect_err("old balances are given");
+            assert!(refusal.to_string().contains("your auditor has seen a final result"), "{refusal}");
+        }
     }
 
     /// The one disk that is left is of the validator that had not signed for the last result. A trader has seen that

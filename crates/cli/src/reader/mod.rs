@@ -13,7 +13,7 @@ use qm_ledger::{Ledger, Rejection};
 use qm_market::Account;
 use qm_net::{Meter, Shell};
 use qm_primitives::{Digest, VerifyingKey};
-use qm_protocol::{Transaction, Venue};
+use qm_protocol::{Transaction, ValidatorId, Venue};
 use tokio::time::Instant;
 
 use self::search::End;
@@ -32,7 +32,7 @@ pub struct Reader {
     pub ledger: Ledger,
     /// The validators had no new block, or it was read from a copy.
     pub is_stalled: bool,
-    /// How many different copies were read whose validators had signed no block beyond this ledger.
+    /// How many different validators' copies were read that had signed no block beyond this ledger.
     pub whole_copies: usize,
     /// `None` for a copy, or one that is idle.
     observer: Option<Shell<Note>>,
@@ -53,17 +53,17 @@ impl Reader {
     /// Reads the copy of a validator's data folder that is furthest on. With none, it asks the validators, who may have
     /// stalled.
     pub async fn open(venue: &Arc<Venue>, via: Via, copies: &[PathBuf]) -> Result<Self> {
-        let (mut on_disk, mut tips) = (Vec::new(), BTreeMap::new());
+        let (mut on_disk, mut tips) = (Vec::new(), Vec::new());
         for data in copies {
             let read = qm_validator::read_copy(venue, data);
             let (ledger, tip) = read.with_context(|| format!("cannot read {}", data.display()))?;
             ensure!(ledger.height() > 0, "{} holds no block of this venue's ledger", data.display());
             on_disk.push(ledger);
-            tips.insert(std::fs::canonicalize(data)?, tip);
+            tips.extend(qm_validator::read_owner(data).map(|owner| (owner, tip)));
         }
         match on_disk.into_iter().max_by_key(Ledger::height) {
             Some(ledger) => {
-                let whole_copies = tips.into_values().flatten().filter(|&tip| tip <= ledger.height()).count();
+                let whole_copies = count_whole(&tips, ledger.height());
                 Ok(Self { ledger, is_stalled: true, whole_copies, observer: None })
             }
             None => Self::connect_even_if_stalled(venue, via).await.context("without validators, give --ledger"),
@@ -169,5 +169,29 @@ impl Reader {
             "the ledger has stalled at block {height}: it needs {quorum} validators to be running"
         );
         Ok(())
+    }
+}
+
+/// Takes each copy's validator, and how far that may have signed. A validator counts once, and only if all its copies
+/// are whole: one that is whole beside one that is not may be a backup.
+fn count_whole(tips: &[(ValidatorId, Option<u64>)], height: u64) -> usize {
+    let mut are_whole = BTreeMap::new();
+    for &(owner, tip) in tips {
+        *are_whole.entry(owner).or_insert(true) &= tip.is_some_and(|tip| tip <= height);
+    }
+    are_whole.into_values().filter(|&is_whole| is_whole).count()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn copies_of_one_validator_count_as_one() {
+        let count = |tips: [(u8, Option<u64>); 3]| count_whole(&tips.map(|(id, tip)| (ValidatorId(id), tip)), 9);
+        assert_eq!(count([(0, Some(7)), (1, Some(8)), (3, Some(9))]), 3);
+        assert_eq!(count([(3, Some(7)), (3, Some(8)), (3, Some(9))]), 1);
+        assert_eq!(count([(0, Some(9)), (3, Some(10)), (3, Some(7))]), 1);
+        assert_eq!(count([(0, Some(9)), (3, None), (3, Some(7))]), 1);
     }
 }

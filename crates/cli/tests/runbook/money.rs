@@ -139,10 +139,12 @@ fn a_ledger_that_is_too_old_is_refused(site: &Site) {
     fs::remove_file(site.path("branch/books.jsonl")).unwrap();
     fs::create_dir(site.path("part")).unwrap();
     copy(site, "validator2/data/ledger", "part/ledger");
+    copy(site, "validator2/data/owner", "part/owner");
     copy(site, "part", "hollow");
     fs::create_dir(site.path("hollow/consensus")).unwrap();
     let [part, hollow] = ["part", "hollow"].map(|copy| format!("--ledger validator1/data --ledger {copy}"));
-    for others in ["", "--ledger ./old --ledger old/", &part, &hollow] {
+    let same_validator = "--ledger validator0/data --ledger validator1/data";
+    for others in ["", "--ledger ./old --ledger old/", same_validator, &part, &hollow] {
         site.refuses(&format!("last-resort request branch --ledger old {others}"), "the data of 3 validators");
     }
     site.write("request", &site.ok("last-resort request branch --ledger old --no-other-copy"));
