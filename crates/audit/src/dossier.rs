@@ -160,9 +160,10 @@ impl Dossier {
         self.exhibits.iter().flat_map(|exhibit| shown(&exhibit.header, &self.slashing)).count()
     }
 
-    /// From the first exhibit to the slashing.
+    /// From the first exhibit to the slashing, in steady time: the time of day may have been set back in between.
     fn span(&self) -> Duration {
-        self.exhibits.first().map_or(Duration::ZERO, |first| self.certificate.header.time.since(first.header.time))
+        let slashed = self.certificate.header.steady_time();
+        self.exhibits.first().map_or(Duration::ZERO, |first| slashed.since(first.header.steady_time()))
     }
 
     /// What it shows, in plain words. It must have been verified.
@@ -170,7 +171,7 @@ impl Dossier {
         let Slashing { slot, epoch, node, offence, amount, ground } = self.slashing;
         let (terms, seconds, shown) = (&venue.genesis.terms, self.span().as_secs_f64(), self.shown());
         let tolerance = terms.tolerance_slots;
-        let what = match (&self.evidence, ground) {
+        let mut what = match (&self.evidence, ground) {
             (Some(evidence), _) => {
                 let stand_ins = self.bench().into_iter().flat_map(|bench| &bench.stand_ins);
                 stand_ins.fold(describe(evidence), |said, (seat, _)| {
@@ -206,6 +207,12 @@ impl Dossier {
                 tolerance * WINDOW_TOLERANCES
             ),
         };
+        if self.exhibits.first().is_some_and(|first| first.header.set_back != self.certificate.header.set_back) {
+            let skip = terms.set_back_skip().as_secs();
+            what += &format!(
+                " The ledger's time was set back in between, and each set-back counts as {skip} of those seconds."
+            );
+        }
         let charge = match offence {
             Offence::WrongShare if matches!(self.evidence, Some(Evidence::Proof(_))) => {
                 "sent a wrong message while a result was being proved"
