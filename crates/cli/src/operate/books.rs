@@ -22,6 +22,7 @@ use qm_protocol::Venue;
 use qm_record::Record;
 use serde::{Deserialize, Serialize};
 
+use super::consent::describe_transfer;
 use crate::status_line::with_progress;
 
 const BOOKS: &str = "books.jsonl";
@@ -185,13 +186,27 @@ impl Books {
 
     /// Those that were signed in this folder, and whose number this ledger has not reached.
     pub fn unsent(&self, ledger: &Ledger) -> Vec<Instructed> {
-        let mut unsent: Vec<Instructed> = Vec::new();
-        for signed in self.signed.range(ledger.next_instruction()..).flat_map(|(_, signed)| signed) {
-            if !unsent.iter().any(|it| (it.sequence, it.transfer) == (signed.sequence, signed.transfer)) {
-                unsent.push(*signed);
-            }
-        }
-        unsent
+        self.signed.range(ledger.next_instruction()..).flat_map(|(_, signed)| distinct(signed)).collect()
+    }
+
+    /// Those that were signed in this folder, and whose number went to another instruction.
+    pub fn displaced(&self, ledger: &Ledger) -> Vec<Instructed> {
+        let (fates, is_whole) = (self.fates(ledger), self.lacking(ledger) == 0);
+        let is_displaced = |it: &Instructed| match fates.get(&it.sequence) {
+            Some((taken, _)) => taken.transfer != it.transfer || self.is_rival_deposit(taken),
+            None => is_whole,
+        };
+        let passed = self.signed.range(..ledger.next_instruction());
+        passed.flat_map(|(_, signed)| distinct(signed)).filter(is_displaced).collect()
+    }
+
+    /// Whether another copy of this folder gave it, while an equal deposit was signed here under its number. A
+    /// withdrawal is the one that its owner consented to, whoever sent it.
+    pub fn is_rival_deposit(&self, taken: &Instructed) -> bool {
+        let own = self.signed(taken.sequence);
+        taken.transfer.direction == Direction::Deposit
+            && own.iter().any(|signed| signed.transfer == taken.transfer)
+            && !own.contains(taken)
     }
 
     /// Whether a command in this folder has said to pay it.
@@ -282,6 +297,23 @@ impl Books {
     }
 }
 
+/// Those of one number, without the repeats.
+fn distinct(signed: &[Instructed]) -> impl Iterator<Item = Instructed> {
+    let is_first = |&(at, it): &(usize, &Instructed)| signed[..at].iter().all(|before| before.transfer != it.transfer);
+    signed.iter().enumerate().filter(is_first).map(|(_, it)| *it)
+}
+
+/// What to say of one of [`Books::displaced`].
+pub fn describe_displaced(venue: &Venue, signed: &Instructed) -> String {
+    let advice = match signed.transfer.direction {
+        Direction::Deposit => {
+            "Unless it was credited as another instruction, any money that you took for it is in no balance"
+        }
+        Direction::Withdrawal => "Pay nothing for it",
+    };
+    format!("NEVER TAKEN, as its number went to another: {}. {advice}.", describe_transfer(venue, signed))
+}
+
 /// Whether a halt has voided the result of this slot, if it had one.
 pub fn is_void(ledger: &Ledger, slot: Slot) -> bool {
     ledger.halt().is_some_and(|halt| halt.void_from <= slot)
@@ -345,6 +377,8 @@ mod tests {
 
         let mut lost = Books::open(empty.path(), &stage.venue).unwrap();
         assert_eq!((lost.fate(ledger, 0), lost.lacking(ledger)), (None, ledger.forgotten_transfers()));
+        lost.note_signed(books.fate(ledger, 0).unwrap().0);
+        assert_eq!(lost.displaced(ledger), [], "a transfer whose verdict they lack may have been taken");
         let archive = Record::in_memory(&stage.venue).unwrap();
         archive.put_segment(Slot(0), &Segment { blocks: stage.blocks.clone(), ..Segment::default() }).unwrap();
         for checkpoint in &stage.snapshots {

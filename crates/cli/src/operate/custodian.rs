@@ -17,7 +17,7 @@ use qm_market::{Account, Direction, MakerId, Slot, TraderId, Transfer};
 use qm_primitives::{NodeId, SigningKey, VerifyingKey};
 use qm_protocol::{Command, Epoch, Floor, Instruction, Memo, Operator, Payment, Transaction, Venue};
 
-use super::books::{Books, Fate, MAY_BE_BEHIND, PAID_ELSEWHERE, Turn};
+use super::books::{Books, Fate, MAY_BE_BEHIND, PAID_ELSEWHERE, Turn, describe_displaced};
 use super::card::Card;
 use super::consent::{Amount, Consent, Seats, describe, describe_transfer};
 use crate::audit::AuditFolder;
@@ -239,10 +239,8 @@ impl Session {
         };
         let in_words = describe_transfer(&self.venue, &taken);
         ensure!(taken.transfer == transfer, "nothing was sent: that number has other terms. The ledger has {in_words}");
-        // A withdrawal is the one that its owner consented to, whoever sent it.
-        let mut own = self.books.signed(number).iter().filter(|signed| signed.transfer == transfer).peekable();
         ensure!(
-            transfer.direction == Direction::Withdrawal || own.peek().is_none() || own.any(|signed| *signed == taken),
+            !self.books.is_rival_deposit(&taken),
             "NOT CREDITED BY THIS FOLDER: the ledger has {in_words}, as another copy of it gave that. Find out whether \
              the two were for the same money"
         );
@@ -357,6 +355,9 @@ impl Session {
             };
             list += &format!("{}: {fate}\n", describe_transfer(&self.venue, &instructed));
         }
+        for signed in self.books.displaced(ledger) {
+            list += &(describe_displaced(&self.venue, &signed) + "\n");
+        }
         for instructed in self.books.unsent(ledger) {
             let (in_words, advice) = (describe_transfer(&self.venue, &instructed), how_to_repeat(instructed.sequence));
             list += &format!("{in_words}: signed, and not on the ledger yet. {advice}\n");
@@ -447,6 +448,9 @@ impl Session {
         self.books.note_taken(sequence);
         self.write_books_if_possible();
         self.turn = None;
+        for signed in self.books.displaced(&self.reader.ledger).iter().filter(|it| it.sequence == sequence) {
+            remark!("WARNING: an earlier command was cut short. {}", describe_displaced(&self.venue, signed));
+        }
         Ok(())
     }
 

@@ -18,7 +18,7 @@ use qm_ledger::Ledger;
 use qm_market::{Account, Balances, Direction, Holding, Transfer};
 use qm_node::FinalBalances;
 
-use super::books::{Books, Fate, MAY_BE_BEHIND, PAID_ELSEWHERE};
+use super::books::{Books, Fate, MAY_BE_BEHIND, PAID_ELSEWHERE, describe_displaced};
 use super::consent::describe_transfer;
 
 pub struct WindingUp {
@@ -97,6 +97,7 @@ impl WindingUp {
             }
             lines.push(format!("{}: {words}.", describe_transfer(venue, &instructed)));
         }
+        lines.extend(books.displaced(ledger).iter().map(|signed| describe_displaced(venue, signed)));
         for instructed in books.unsent(ledger) {
             let advice = match instructed.transfer.direction {
                 Direction::Deposit => "If you have the money, give it back",
@@ -130,6 +131,7 @@ impl WindingUp {
 mod tests {
     use std::sync::Arc;
 
+    use qm_ledger::Instructed;
     use qm_ledger::testing::Stage;
     use qm_market::{Slot, TraderId};
     use qm_protocol::{Accusation, Command};
@@ -169,6 +171,33 @@ mod tests {
         assert!(said.contains("2.00 cash from trader 0: OWED") && said.contains("NOT VERIFIED"), "{said}");
         assert!(said.contains("opening 80.00 + deposits 0.50 = balances 77.50 + owed 2.00 + paid 1.00"), "{said}");
         assert!(wind_up(&stage, &books, 751).is_err());
+    }
+
+    #[test]
+    fn a_deposit_that_was_cut_short_stays_listed_when_another_instruction_takes_its_number() {
+        let (mut stage, folder) = (Stage::opened(), TempDir::new().unwrap());
+        let mut books = Books::open(folder.path(), &stage.venue).unwrap();
+        let mut sign = |sequence, amount, reference| {
+            let transfer = Transfer { account: TRADER, holding: Holding::Cash, amount, direction: Direction::Deposit };
+            books.note_signed(Instructed { sequence, transfer, reference });
+        };
+        // Number 0 goes to another deposit, 1 to no transfer, 2 to a rival's equal deposit, and 3 to a repeat.
+        for (sequence, amount) in [(0, 7000), (0, 7000), (1, 8000), (2, 200), (3, 300)] {
+            sign(sequence, amount, 77);
+        }
+        transfer(&mut stage, Direction::Deposit, 100);
+        stage.block(vec![stage.instruct(Command::SetFloor(3), &[])]);
+        transfer(&mut stage, Direction::Deposit, 200);
+        transfer(&mut stage, Direction::Deposit, 300);
+        for number in [0, 3] {
+            books.note_signed(books.fate(&stage.ledger, number).unwrap().0);
+        }
+        let (_, said) = wind_up(&stage, &books, 1600).unwrap();
+        let listed = Vec::from_iter(said.lines().filter(|line| line.starts_with("NEVER TAKEN")));
+        assert_eq!(listed.len(), 3, "{said}");
+        for (line, amount) in listed.iter().zip([" 70.00 cash", " 80.00 cash", " 2.00 cash"]) {
+            assert!(line.contains(amount), "{said}");
+        }
     }
 
     /// Gives books that were copied just after the ledger took a withdrawal. The real ones went on to say "pay".
