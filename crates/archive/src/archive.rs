@@ -118,6 +118,7 @@ impl Archive {
             Event::Note(Note::Internal(Errand::Served(worker))) => self.serving.served(worker, out),
             event => self.copier.handle(now, event, out)?,
         }
+        self.proofs.follow(self.copier.ledger());
         self.copier.lists.drain(..).for_each(|list| self.proofs.want(now, list));
         self.know_nodes(out);
         self.proofs.advance(now, out)?;

@@ -15,6 +15,7 @@ use qm_primitives::{Digest, Time};
 use qm_protocol::{Action, ArchiveId, Bulletin, Event, FinalBlock, Message, Peer, Snapshot, ValidatorId, Venue};
 use qm_record::{Record, Wanted, Writer, proofs_of};
 
+use crate::proofs::Expired;
 use crate::{Config, Note, Out};
 
 /// Blocks wait this long for more to join their segment.
@@ -41,8 +42,8 @@ pub(crate) struct Copier {
     wanted: Option<Wanted>,
     recent_proofs: VecDeque<Digest>,
     flush_at: Option<Time>,
-    /// How far the clock has been set forward. That may be wrong, so it makes no proof too old to keep.
-    lead: Duration,
+    /// By the last block that the record had at its start. Only a hole can have blocks that old.
+    expired: Expired,
     /// The height and time of the last block in the writer, and of the last in the record.
     taken: (u64, Time),
     pub stored: (u64, Time),
@@ -77,6 +78,9 @@ impl Copier {
             file_evidence(&venue, &record, &mut clerk, &block)?;
         }
 
+        // A damaged tip is for an audit to find. Without it, every proof is wanted.
+        let seals = record.tip().ok().flatten().map_or(0, |tip| tip.certificate.header.seals);
+        let expired = Expired::at(seals, config.keep_proofs, &venue);
         let sources = Vec::from_iter(sources(&venue, &config).map(|(peer, _)| peer));
         let (writer, reached) = (Writer::new(record.clone(), &ledger), (ledger.height(), ledger.time()));
         Ok(Self {
@@ -90,7 +94,7 @@ impl Copier {
             wanted: None,
             recent_proofs: VecDeque::new(),
             flush_at: None,
-            lead: Duration::ZERO,
+            expired,
             taken: reached,
             stored: reached,
             lists: Vec::new(),
@@ -132,7 +136,6 @@ impl Copier {
             Event::ClockSet(step) => {
                 self.follower.clock_set(step);
                 step.shift(&mut self.flush_at);
-                step.add_to(&mut self.lead);
             }
             Event::Connected { peer, .. } => self.follower.connected(now, peer, out),
             Event::Disconnected(peer) => self.follower.disconnected(now, peer, out),
@@ -170,10 +173,11 @@ impl Copier {
                 file_evidence(venue, &self.record, &mut clerk, &later)?;
             }
         }
-        let wanted = self.wanted.get_or_insert(Wanted { height: header.height, time: header.time, proofs: Vec::new() });
+        let wanted = self.wanted.get_or_insert(Wanted { height, time: header.time, seals: 0, proofs: Vec::new() });
+        wanted.seals = header.seals;
         for bulletin in &header.bulletins {
             if let Bulletin::Proved { slot, .. } = *bulletin
-                && (now - self.lead).since(header.time) < self.config.keep_proofs
+                && !self.expired.has(header.seals)
             {
                 let mut proofs = proofs_of(ledger, slot);
                 proofs.retain(|proof| !self.recent_proofs.contains(proof));

@@ -12,8 +12,9 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use qm_ledger::Ledger;
 use qm_primitives::{ClockStep, Digest, NODES, Time};
-use qm_protocol::{Action, Message, Peer, WorkerId, proof_digest};
+use qm_protocol::{Action, Message, Peer, Venue, WorkerId, proof_digest};
 use qm_record::{Record, Wanted};
 
 use crate::archive::Errand;
@@ -36,11 +37,28 @@ const LOOK_EVERY: Duration = Duration::from_secs(10);
 /// Servers are not told of a list that is older than this. They have pruned its proofs long since.
 const STALE: Duration = Duration::from_secs(2 * 3600);
 
+/// Which proofs are too old to fetch. That goes by the ledger's seals, as any clock may be wrong.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Expired {
+    before_seals: u64,
+}
+
+impl Expired {
+    /// On a ledger with so many seals.
+    pub fn at(seals: u64, keep: Duration, venue: &Venue) -> Self {
+        Self { before_seals: seals.saturating_sub(keep.div_duration_f64(venue.genesis.terms.span(1)) as u64) }
+    }
+
+    /// Whether those of a block with so many seals are.
+    pub fn has(self, seals: u64) -> bool {
+        seals < self.before_seals
+    }
+}
+
 pub(crate) struct Proofs {
     record: Record,
     keep: Duration,
-    /// How far the clock has been set forward, as for the copier.
-    lead: Duration,
+    expired: Expired,
     /// By height. A list's own proofs are those that it still awaits, and beside it are those that were given up.
     lists: BTreeMap<u64, (Wanted, Vec<Digest>)>,
     /// The height of the first stored list that is not among those.
@@ -72,7 +90,7 @@ impl Proofs {
         Ok(Self {
             record,
             keep,
-            lead: Duration::ZERO,
+            expired: Expired::default(),
             lists: BTreeMap::new(),
             backlog: None,
             look_at: Time(0),
@@ -98,8 +116,12 @@ impl Proofs {
         self.lists.values().map(|(list, _)| list.time).find(|&time| tip.since(time) < STALE).unwrap_or(tip)
     }
 
+    /// Takes the age of stored lists from this ledger.
+    pub fn follow(&mut self, ledger: &Ledger) {
+        self.expired = Expired::at(ledger.seals(), self.keep, ledger.venue());
+    }
+
     pub fn clock_set(&mut self, step: ClockStep) {
-        step.add_to(&mut self.lead);
         step.shift(self.sources.values_mut().chain([&mut self.look_at]));
         step.shift(self.active.iter_mut().flat_map(|fetch| &mut fetch.open).map(|(_, until)| until));
         let mut waiting = Vec::from_iter(std::mem::take(&mut self.waiting));
@@ -220,7 +242,7 @@ impl Proofs {
         for &height in heights.iter().take(LISTS_AT_ONCE) {
             let Some(mut list) = self.record.wanted(height)? else { continue };
             for digest in std::mem::take(&mut list.proofs) {
-                if (now - self.lead).since(list.time) < self.keep && !self.record.has_proof(&digest)? {
+                if !self.expired.has(list.seals) && !self.record.has_proof(&digest)? {
                     list.proofs.push(digest);
                 }
             }

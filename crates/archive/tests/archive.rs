@@ -213,6 +213,41 @@ fn the_same_holds_in_an_s3_bucket() {
     assert_eq!(Record::open(&location).unwrap().tip().unwrap().as_ref(), scene.stage.blocks.last());
 }
 
+/// In its first life nobody has the proofs, so the second finds their lists in the record.
+#[test]
+fn an_archive_that_starts_with_its_clock_a_year_fast_drops_no_proof() {
+    let mut scene = Scene::new();
+    let ((machine, _), record) = (scene.machine(), scene.record());
+    let proofs = std::mem::take(&mut scene.held.lock().unwrap().proofs);
+    scene.start(machine, &record, &scene.config());
+    scene.run_for(30_000);
+    scene.world.kill(machine);
+    assert!(!record.wanted_heights().unwrap().is_empty());
+
+    scene.held.lock().unwrap().proofs = proofs;
+    scene.world.set_skew(machine, 365 * 86_400 * 1_000_000);
+    scene.start(machine, &record, &scene.config());
+    scene.run_past_the_end();
+    scene.assert_whole(&record);
+}
+
+#[test]
+fn proofs_that_have_expired_by_the_ledger_are_not_wanted_for_a_hole() {
+    let mut scene = Scene::new();
+    scene.run_past_the_end();
+    scene.held.lock().unwrap().pruned = [scene.checkpoint(0); 4];
+    let ((machine, _), record, venue) = (scene.machine(), scene.record(), scene.stage.venue.clone());
+    let config = Config { keep_proofs: Duration::from_secs(20), ..scene.config() };
+    scene.start(machine, &record, &config);
+    scene.run_for(300_000);
+
+    scene.held.lock().unwrap().pruned = [0; 4];
+    let hole = record.holes_after(0).unwrap().remove(0);
+    scene.world.start(machine, Filler::new(venue, record.clone(), config, hole).unwrap());
+    scene.run_for(60_000);
+    assert_eq!((record.holes_after(0).unwrap(), record.wanted_heights().unwrap()), (vec![], vec![]));
+}
+
 #[test]
 fn validators_that_lack_old_blocks_make_no_hole_while_two_have_them() {
     let mut scene = Scene::new();

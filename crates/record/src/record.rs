@@ -60,6 +60,8 @@ pub struct Wanted {
     pub height: u64,
     /// That block's time.
     pub time: Time,
+    /// How many slots had been sealed at the segment's last block.
+    pub seals: u64,
     /// Their hashes.
     pub proofs: Vec<Digest>,
 }

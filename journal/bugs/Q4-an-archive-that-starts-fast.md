@@ -1,0 +1,11 @@
+# Q4: an archive that started with its clock over a week fast dropped proofs for good
+
+**How it showed.** A tester of the operator's tools restarted an archive with its clock eight days fast, and put that right after 15 seconds. Every gauge was then well, but its audit failed for missing proofs that the nodes still had. No restart fetched them.
+
+**Cause.** The archive judged by its own clock which proofs were too old to fetch, both as it copied blocks and as it read its stored lists. [V7](V7-a-clock-that-was-ahead.md) allowed for a step while it ran, and not for a clock that was wrong from the start.
+
+**Fix.** Age is counted in the ledger's seals, as expiry counts it. A list of wanted proofs holds its number of seals, and a filler goes by the record's last block. The allowance for steps is gone.
+
+**Tests.** `an_archive_that_starts_with_its_clock_a_year_fast_drops_no_proof`, and `proofs_that_have_expired_by_the_ledger_are_not_wanted_for_a_hole` for what must not change.
+
+**Cost.** The format of the lists in `wanted/` and `missing/`: an archive cannot read older ones. One that reaches too few validators, and follows another archive through history that is older than proofs are kept, asks for those proofs in vain.
