@@ -157,9 +157,7 @@ impl Watch {
             loop {
                 let heard = tokio::time::timeout(ASK_EVERY, asker.report()).await;
                 let now = Time::now();
-                if let Ok(Ok(progress)) = heard {
-                    archived = archived.max((self.kept)(progress).min(now));
-                }
+                archived = archived_by(now, archived, heard.ok().and_then(Result::ok).map(self.kept));
                 if remember_at <= now || remember_at > now + REMEMBER_EVERY {
                     remember_at = now + REMEMBER_EVERY;
                     let file = self.file.clone();
@@ -184,6 +182,11 @@ impl Watch {
         });
         Ok(())
     }
+}
+
+/// The best progress so far. One that is ahead of `now` is from a clock that was fast, and would silence the alarm.
+fn archived_by(now: Time, before: Time, heard: Option<Time>) -> Time {
+    before.max(heard.unwrap_or(before)).min(now)
 }
 
 /// How long a history fits in a folder's budget, at the rate at which it has grown in the time since `archived`.
@@ -262,6 +265,16 @@ mod tests {
         watch.start(&venue, &settings, gauges.clone()).unwrap();
         gauges.set(1, None, &[]);
         assert_eq!(gauges.health(), Err(UNARCHIVED.into()));
+    }
+
+    #[test]
+    fn a_clock_that_was_fast_and_is_put_right_does_not_put_off_the_alarm() {
+        let (right, minute) = (Time(1 << 50), Duration::from_secs(60));
+        let fast = right + 60 * minute;
+        let archived = archived_by(right, archived_by(fast, right, Some(fast)), None);
+        assert_eq!(archived_by(right + minute, archived, None), right, "nothing has been archived since");
+        assert_eq!(archived_by(right + minute, archived, Some(right - minute)), right, "the best archive counts");
+        assert_eq!(archived_by(right + minute, archived, Some(right + minute)), right + minute);
     }
 
     #[test]
