@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use qm_market::Slot;
 use qm_sim::adversary::Misbehaviour;
-use qm_sim::{Costs, Harm, Plan, Record, Role, simulate};
+use qm_sim::{Costs, Harm, Leftovers, Plan, Record, Role, simulate};
 
 use crate::keeping_up::assert_recovers_from_no_stock;
 use crate::{KILL, keeps_its_promises, offences};
@@ -13,6 +13,16 @@ use crate::{KILL, keeps_its_promises, offences};
 #[track_caller]
 fn assert_three_finish(record: &Record) {
     assert!(record.refused().len() <= 2, "three nodes do not finish: {}", record.strip());
+}
+
+/// R1. Four nodes are down while three trade. They come back with their keys, just as the three lose their disks.
+#[test]
+#[should_panic(expected = "the balances are lost")]
+fn the_balances_outlast_the_disks_of_a_triple_that_has_traded_alone() {
+    let alone = Plan { stock_slots: 12, ..Plan::calm(1, 6) }.with(1500..6000, Role::nodes(0..4), KILL);
+    let wiped = |seats| simulate(&alone.clone().with(5500..6000, Role::nodes(seats), Harm::Kill(Leftovers::Nothing)));
+    assert!(wiped(4..6).balances.is_some(), "one of the three is not enough");
+    assert!(wiped(4..7).balances.is_some(), "the balances are lost");
 }
 
 /// O4, K12. Nodes 0 and 1 are away while the whole stock is made anew. Soon after they are back, four others die.
