@@ -26,6 +26,8 @@ pub(crate) struct Expiry {
     due: Time,
     /// Nor before it has this many seals.
     due_seals: u64,
+    /// The first block of the segment that those two are from, if there was a hole before it.
+    after_hole: Option<u64>,
 }
 
 impl Expiry {
@@ -37,6 +39,7 @@ impl Expiry {
             manifest: None,
             due: Time(0),
             due_seals: 0,
+            after_hole: None,
         }
     }
 
@@ -46,9 +49,16 @@ impl Expiry {
         let keep_proofs_seconds = Some(self.keep.as_secs());
         let mut manifest = Manifest { keep_proofs_seconds, proofs_through_height: through, ..stored.clone() };
         let (mut expired, mut expired_through) = (Vec::new(), manifest.expired_through_height);
+        if let Some(first) = self.after_hole
+            && self.record.segments_from(expired_through + 1)?.next().transpose()?.is_some_and(|it| it.first < first)
+        {
+            // Older blocks have been copied into the hole.
+            (self.due, self.due_seals) = (Time(0), 0);
+        }
         let segments = is_due(self).then(|| self.record.segments_from(expired_through + 1)).transpose()?;
         for entry in segments.into_iter().flatten().take(SEGMENTS_AT_ONCE) {
             let entry = entry?;
+            self.after_hole = (entry.first > expired_through + 1).then_some(entry.first);
             let segment = match self.record.segment(entry) {
                 Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                     tracing::error!(%error, "delete it, and it will be copied again");

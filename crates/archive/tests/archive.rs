@@ -286,6 +286,29 @@ fn a_hole_and_its_proofs_are_filled_from_another_archive() {
     scene.assert_whole(&record);
 }
 
+/// X4. The filler wants no proofs that have expired, so an audit fails for as long as the manifest promises them.
+#[test]
+fn the_proofs_of_a_hole_expire_once_it_is_filled_and_not_only_after_a_restart() {
+    let mut scene = Scene::new();
+    scene.run_past_the_end();
+    scene.held.lock().unwrap().pruned = [scene.checkpoint(2); 4];
+    let ((archive, _), record, venue) = (scene.machine(), scene.record(), scene.stage.venue.clone());
+    let config = Config { keep_proofs: Duration::from_secs(20), ..scene.config() };
+    let first_promised = || record.manifest().unwrap().proofs_from_slot;
+    scene.start(archive, &record, &config);
+    scene.run_for(60_000);
+    assert_eq!(first_promised(), 0);
+
+    scene.held.lock().unwrap().pruned = [0; 4];
+    let ((machine, _), hole) = (scene.machine(), record.holes_after(0).unwrap().remove(0));
+    scene.world.start(machine, Filler::new(venue, record.clone(), config.clone(), hole).unwrap());
+    scene.run_for(60_000);
+    let filled = first_promised();
+    scene.start(archive, &record, &config);
+    scene.run_for(60_000);
+    assert!(filled > 0 && filled == first_promised(), "it promises slot {filled}, and then {}", first_promised());
+}
+
 #[test]
 fn the_evidence_of_a_silence_that_began_in_a_hole_is_filed_once_the_hole_is_filled() {
     let mut stage = Stage::opened();
