@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::collections::BTreeMap;
 
 use qm_market::{Account, Holding, Slot};
-use qm_mpc::{JobId, Revealed, Scope};
-use qm_primitives::{NodeId, NodeSet, Signed, VerifyingKey};
+use qm_mpc::{JobId, Mode, Revealed, Scope};
+use qm_primitives::{Digest, NodeId, NodeSet, Signed, VerifyingKey};
 use qm_protocol::{AccountKeys, Epoch, Receipt, Roster, Schedule, Slashing, SlotResult};
 
 use crate::registry::scope;
@@ -14,6 +14,26 @@ use crate::{
     Attempt, Bond, Demandable, EpochRecord, FailedJob, HiddenState, Instructed, Ledger, OpenAccusation, OpenJob,
     Rejection, SettledTransfer, SlotRecord, StockItem, StockLevel,
 };
+
+/// A masked state that as few as three nodes may have, and that they so give to archives.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ScarceState {
+    /// The slot that left it.
+    pub slot: Slot,
+    /// The tape whose masks it is under.
+    pub tape: JobId,
+    /// The hash of its words.
+    pub digest: Digest,
+    /// The triple, or every seat if the ledger no longer knows the crew.
+    pub holders: NodeSet,
+}
+
+impl ScarceState {
+    /// What a guest fetches it by. A replaced operator is a guest too, and goes on asking for every state by its hash.
+    pub fn alias(&self) -> Digest {
+        Digest::of("quillmark scarce state", &self.digest)
+    }
+}
 
 /// From `registry`.
 impl Ledger {
@@ -158,6 +178,19 @@ impl Ledger {
     /// The balances that the last final result left.
     pub fn hidden_state(&self) -> &HiddenState {
         self.state.safety.hidden_state()
+    }
+
+    /// The last final state, unless a full crew is known to have left it, and then those of the candidates.
+    pub fn scarce_states(&self) -> impl Iterator<Item = ScarceState> {
+        let hidden = self.hidden_state();
+        let last = hidden.slot.zip(hidden.tape).map(|(slot, (_, tape))| (slot, tape, hidden.digest));
+        let later =
+            self.chain().filter_map(|(it, attempt)| Some((it.slot, attempt.tape, it.result.as_ref()?.claim.state)));
+        last.into_iter().chain(later).filter_map(|(slot, tape, digest)| {
+            let crew = self.slot(slot).and_then(|record| Some(record.attempt.as_ref()?.crew));
+            let holders = crew.map_or(NodeSet::ALL, |crew| crew.members);
+            crew.is_none_or(|crew| crew.mode == Mode::Whole).then_some(ScarceState { slot, tape, digest, holders })
+        })
     }
 
     /// The attempts that have no verdict, in slot order, each with its slot's record.

@@ -57,6 +57,8 @@ pub struct Stage {
     pub proof_bytes: usize,
     /// What runs say of their transfers.
     pub covered: bool,
+    /// What a run on a tape claims as the hash of its state.
+    pub state: fn(JobId) -> Digest,
     keys: BTreeMap<(Epoch, NodeId), NodeKeys>,
     operators: Vec<Secrets>,
 }
@@ -102,6 +104,7 @@ impl Stage {
             is_scheduled: true,
             proof_bytes: 8,
             covered: true,
+            state: |tape| Digest::of("staged state", &tape),
             keys: BTreeMap::new(),
         }
     }
@@ -342,7 +345,7 @@ impl Stage {
             slot,
             attempt: attempt.job,
             parent: attempt.parent.digest,
-            state: Digest::of("staged state", &attempt.tape),
+            state: (self.state)(attempt.tape),
             outcomes: outcome_pages(&outcomes).root(),
             lottery: drawn.digest(),
             rounds: Vec::new(),

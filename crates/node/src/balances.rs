@@ -106,8 +106,9 @@ impl BalanceShare {
 
 impl FinalBalances {
     /// Puts together the shares of different seats. It needs three that are right, among any number that are not.
-    pub fn from_shares(ledger: &Ledger, shares: &[BalanceShare]) -> Result<Self, BalancesError> {
-        let (values, wrong) = unmask(ledger, shares)?;
+    /// `copy` is the masked state from elsewhere, which is checked as theirs are.
+    pub fn from_shares(ledger: &Ledger, shares: &[BalanceShare], copy: Option<&Words>) -> Result<Self, BalancesError> {
+        let (values, wrong) = unmask(ledger, shares, copy)?;
         let held = ledger.venue().matching.balances(&values, &ledger.hidden_state().seating);
         let mut held = held.map_err(|_| BalancesError::Garbled)?;
         let balances = ledger.accounts().map(|(account, _)| (account, held.of(account).clone())).collect();
@@ -122,7 +123,11 @@ impl FinalBalances {
 }
 
 /// The values of the last state, and the seats whose shares were wrong.
-fn unmask(ledger: &Ledger, shares: &[BalanceShare]) -> Result<(Vec<Word>, NodeSet), BalancesError> {
+fn unmask(
+    ledger: &Ledger,
+    shares: &[BalanceShare],
+    copy: Option<&Words>,
+) -> Result<(Vec<Word>, NodeSet), BalancesError> {
     let (venue, hidden) = (ledger.venue(), ledger.hidden_state());
     let Some((_, tape)) = hidden.tape else { return Ok((venue.opening_state(), NodeSet::EMPTY)) };
     let masks = BTreeMap::from_iter(shares.iter().filter_map(|share| Some((share.seat, share.masks.as_ref()?))));
@@ -132,7 +137,7 @@ fn unmask(ledger: &Ledger, shares: &[BalanceShare]) -> Result<(Vec<Word>, NodeSe
     let (tape, setting) = (ledger.stock_item(tape).ok_or(BalancesError::Forgotten)?, venue.setting());
     let opened = setting.open_masks(&tape.roots, &Vec::from_iter(masks));
     let opened = opened.map_err(|error| BalancesError::WrongShares(error.wrong))?;
-    let mut states = shares.iter().filter_map(|share| share.state.as_ref());
+    let mut states = shares.iter().filter_map(|share| share.state.as_ref()).chain(copy);
     // A proof binds the state's commitment, and not the hash that its crew claimed for it.
     let is_true = |words: &&Words| match tape.state_root {
         Some(proved) => words.len() == opened.masks.len() && setting.state_root(words) == proved,
@@ -165,5 +170,5 @@ pub fn read_balances(
     nodes: &[(Secrets, Arc<dyn Disk>)],
 ) -> Result<Vec<(Account, Balances)>, BalancesError> {
     let shares = nodes.iter().filter_map(|(secrets, disk)| BalanceShare::new(ledger, secrets, &**disk).ok());
-    FinalBalances::from_shares(ledger, &Vec::from_iter(shares)).map(|read| read.balances)
+    FinalBalances::from_shares(ledger, &Vec::from_iter(shares), None).map(|read| read.balances)
 }

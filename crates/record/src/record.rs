@@ -1,5 +1,6 @@
 //! Reading and writing each kind of object.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -7,7 +8,7 @@ use std::{fmt, fs, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;
-use qm_primitives::{Digest, Time, encode};
+use qm_primitives::{Digest, Time, Words, encode};
 use qm_protocol::{Certificate, Epoch, FinalBlock, Slashing, Snapshot, Venue};
 use serde::{Deserialize, Serialize};
 
@@ -245,6 +246,30 @@ impl Record {
         self.store.remove(&proof_name(digest))
     }
 
+    /// What is filed as the masked state that a slot left under a tape.
+    pub fn state(&self, slot: Slot, tape: u64) -> io::Result<Option<Words>> {
+        self.read(&state_name(slot, tape))
+    }
+
+    /// The slot and the tape of every state.
+    pub fn states(&self) -> io::Result<BTreeSet<(Slot, u64)>> {
+        let parse = |name: &String| {
+            let (slot, tape) = name.split_once('-')?;
+            Some((Slot(slot.parse().ok()?), tape.parse().ok()?))
+        };
+        Ok(self.store.list("states")?.iter().filter_map(parse).collect())
+    }
+
+    /// Files the encoding of a state.
+    pub fn put_state(&self, slot: Slot, tape: u64, bytes: Vec<u8>) -> io::Result<()> {
+        self.store.put(&state_name(slot, tape), bytes)
+    }
+
+    /// Deletes a state, if it is there.
+    pub fn remove_state(&self, slot: Slot, tape: u64) -> io::Result<()> {
+        self.store.remove(&state_name(slot, tape))
+    }
+
     /// Files a list of proofs to fetch.
     pub fn put_wanted(&self, list: &Wanted) -> io::Result<()> {
         self.store.put(&list_name(WANTED, list.height), encode(list))
@@ -334,6 +359,10 @@ fn committee_name(epoch: Epoch) -> String {
 
 fn proof_name(digest: &Digest) -> String {
     format!("proofs/{digest}")
+}
+
+fn state_name(slot: Slot, tape: u64) -> String {
+    format!("states/{:012}-{tape}", slot.0)
 }
 
 fn list_name(folder: &str, height: u64) -> String {

@@ -17,9 +17,10 @@ use qm_ledger::Ledger;
 use qm_market::{Direction, Holding, Slot, Transfer};
 use qm_mpc::{Ciphertext, Point};
 use qm_net::{FolderDisk, write_atomically};
-use qm_node::{BalanceShare, FinalBalances};
+use qm_node::{BalanceShare, BalancesError, FinalBalances};
 use qm_primitives::{Digest, NodeId, Signed, Statement, encode};
 use qm_protocol::{Secrets, Venue};
+use qm_record::Record;
 use zeroize::Zeroizing;
 
 use super::books::{Books, is_void};
@@ -73,8 +74,10 @@ enum Step {
         /// What the operators' `last-resort share` wrote
         shares: Vec<PathBuf>,
         // Completes the list of what is owed and paid. The gain was not measured. Off by default, as the genesis file
-        // lists no archive. Give one if the books are old or lost. See journal/bugs/M2-old-verdicts.md.
-        /// An archive, as a folder or s3://BUCKET/PREFIX, for old verdicts that the custodian's books lack
+        // lists no archive. Give one if the books are old or lost, or no share has the last state. See
+        // journal/bugs/M2-old-verdicts.md and journal/bugs/R1-a-state-on-three-disks.md.
+        /// An archive, as a folder or s3://BUCKET/PREFIX, for old verdicts that the custodian's books lack, and for a
+        /// state that only three other nodes had
         #[arg(long)]
         archive: Option<String>,
     },
@@ -133,7 +136,7 @@ impl LastResort {
                 if let Some(archive) = archive.as_ref().filter(|_| books.lacking(&ledger) > 0) {
                     books = books.filled_from(archive, &ledger).await?;
                 }
-                balances(&ledger, &secrets, &books, &report, shares)?;
+                balances(&ledger, &secrets, &books, &report, shares, archive.as_deref())?;
                 say_whether_verified(&ledger, &report);
                 Ok(())
             }
@@ -212,7 +215,28 @@ fn read_share(ledger: &Ledger, custodian: &Secrets, path: &Path) -> Result<Balan
     share.filter(|share| share.seat == *seat).with_context(|| format!("{seat} signed something that is not its share"))
 }
 
-fn balances(ledger: &Ledger, custodian: &Secrets, books: &Books, report: &Report, paths: &[PathBuf]) -> Result<()> {
+/// If no share has the masked state, the archive may.
+fn put_together(ledger: &Ledger, shares: &[BalanceShare], archive: Option<&str>) -> Result<FinalBalances> {
+    let hidden = ledger.hidden_state();
+    match (FinalBalances::from_shares(ledger, shares, None), archive.zip(hidden.slot.zip(hidden.tape))) {
+        (Err(BalancesError::NoState), Some((archive, (slot, (_, tape))))) => {
+            let copy = Record::open(archive)?.state(slot, tape.0)?;
+            FinalBalances::from_shares(ledger, shares, copy.as_ref())
+                .context("get a share from another operator, or name another archive")
+        }
+        (read @ Err(BalancesError::NoState), _) => read.context("get a share from another operator, or add --archive"),
+        (read, _) => read.context("get a share from another operator"),
+    }
+}
+
+fn balances(
+    ledger: &Ledger,
+    custodian: &Secrets,
+    books: &Books,
+    report: &Report,
+    paths: &[PathBuf],
+    archive: Option<&str>,
+) -> Result<()> {
     let mut shares = Vec::new();
     for path in paths {
         match read_share(ledger, custodian, path) {
@@ -223,7 +247,7 @@ fn balances(ledger: &Ledger, custodian: &Secrets, books: &Books, report: &Report
     for share in &shares {
         check_not_older(ledger, share.last_result, &share.seat.to_string())?;
     }
-    let read = FinalBalances::from_shares(ledger, &shares).context("get a share from another operator")?;
+    let read = put_together(ledger, &shares, archive)?;
     read.wrong.iter().for_each(|seat| remark!("WARNING: the share of {seat} is wrong, and is left out."));
 
     let wound_up = WindingUp::new(ledger, &read, books, report);

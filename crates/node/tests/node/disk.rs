@@ -1,10 +1,10 @@
 use std::sync::Arc;
 
-use qm_ledger::testing::{Stage, node};
+use qm_ledger::testing::{Stage, node, nodes};
 use qm_market::Slot;
 use qm_node::{KEYS_PREFIX, STATE_PREFIX};
 use qm_primitives::{Digest, encode};
-use qm_protocol::{Disk, Event, MemoryDisk, Message, Peer};
+use qm_protocol::{Disk, Event, MemoryDisk, Message, Peer, RelayId};
 
 use crate::bench::Bench;
 
@@ -33,7 +33,7 @@ fn the_epoch_key_is_on_file_before_it_is_posted_and_a_later_life_uses_it() {
 }
 
 #[test]
-fn a_guest_is_served_proofs_only_and_a_state_that_nobody_needs_is_pruned() {
+fn a_guest_is_served_proofs_and_a_state_that_nobody_needs_is_withheld_and_pruned() {
     let (disk, digests) = (MemoryDisk::default(), [Digest([1; 32]), Digest([2; 32])]);
     disk.write(&format!("{STATE_PREFIX}000000000000-{}", digests[0]), b"state").unwrap();
     disk.write(&format!("proof-000000000000-{}", digests[1]), b"proof").unwrap();
@@ -49,6 +49,27 @@ fn a_guest_is_served_proofs_only_and_a_state_that_nobody_needs_is_pruned() {
     bench.run(500);
     let files = Vec::from_iter(bench.disk.list("").unwrap().into_iter().filter(|name| !name.starts_with("seen-")));
     assert_eq!(files, [format!("{KEYS_PREFIX}0"), format!("proof-000000000000-{}", digests[1])]);
+}
+
+/// R1. A replaced operator asks by the hash, and a relay is not to pass states on.
+#[test]
+fn a_guest_is_served_the_last_state_of_a_triple_by_its_alias() {
+    let (mut stage, disk) = (Stage::opened(), MemoryDisk::default());
+    stage.up = nodes(4..7);
+    stage.slots(3);
+    let state = stage.ledger.scarce_states().next().unwrap();
+    disk.write(&format!("{STATE_PREFIX}{:012}-{}", state.tape.0, state.digest), b"state").unwrap();
+    let mut bench = Bench::on(stage, disk);
+    bench.wake();
+    let (guest, relay) = (Peer::Guest(1), Peer::Relay(RelayId(0)));
+    for (peer, name) in [(guest, state.digest), (relay, state.alias()), (guest, state.alias())] {
+        bench.give(Event::Message(peer, Message::Fetch(name)));
+    }
+    let answers = bench
+        .sent
+        .iter()
+        .filter_map(|(_, it)| if let Message::Fetched(_, it) = it { Some(it.as_deref().cloned()) } else { None });
+    assert_eq!(Vec::from_iter(answers), [None, None, Some(b"state".to_vec())]);
 }
 
 #[test]
