@@ -43,6 +43,8 @@ pub struct Line {
     pub(crate) send_lead: Option<Duration>,
     pub(crate) timetable: Option<Timetable>,
     pub(crate) entries: Vec<Entry>,
+    /// A door could not write its own file. The next commit fails with this, which stops the office.
+    pub(crate) failure: Option<StoreError>,
     /// These go before the disk is written, as a crash that forgets them does no harm.
     pub(crate) prompt_commands: Vec<Command>,
     pub(crate) spreads: Spreads,
@@ -118,6 +120,7 @@ impl Line {
             send_lead: None,
             timetable: None,
             entries: Vec::new(),
+            failure: None,
             prompt_commands: Vec::new(),
             spreads: Spreads::default(),
             events: Vec::new(),
@@ -428,6 +431,7 @@ impl Line {
 
     /// Writes what has changed, and then gives what may go to subscribers.
     pub(crate) fn commit(&mut self) -> Result<Vec<Event>, StoreError> {
+        self.failure.take().map_or(Ok(()), Err)?;
         self.mark.balances = self.tally.balances();
         let (new, old) = (&self.mark, &self.stored);
         let can_wait =

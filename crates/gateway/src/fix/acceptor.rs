@@ -83,7 +83,13 @@ impl Acceptor {
         let mut decoder = Decoder::default();
         let late = |_| Err(format!("send a whole Logon (35=A) within {} s of connecting", PATIENCE.as_secs()));
         let first = timeout(PATIENCE, first_message(&mut socket, &mut decoder)).await.unwrap_or_else(late);
-        let farewell = match first.as_ref().map_err(String::clone).and_then(|message| self.admit(message)) {
+        let mut admitted = first.as_ref().map_err(String::clone).and_then(|message| self.admit(message));
+        if admitted.is_ok()
+            && let Err(stopped) = self.desk.status().await
+        {
+            admitted = Err(stopped.message);
+        }
+        let farewell = match admitted {
             Ok((_seat, logon, mark)) => {
                 conversation::hold(&self, &mut socket, decoder, logon, mark).await;
                 Vec::new()

@@ -18,6 +18,7 @@ use super::request::Request;
 use super::session::{Logon, Output, Sent, Session};
 use super::tag;
 use super::wire::{Decoder, Message};
+use crate::office::stopped;
 use crate::{Code, Event, OrderRequest, OrderState, Problem, Ticket};
 
 /// For a Logon to come, and for a client to take what is written.
@@ -305,12 +306,22 @@ impl Conversation<'_> {
         Ok(())
     }
 
-    /// Writes on the office's thread, which keeps off the disk when the client is about to use it.
+    /// Writes on the office's thread, which keeps off the disk when the client is about to use it. A journal that has
+    /// failed once takes no more writes, so that stops the office, as the failure of its own records does.
     async fn commit(&mut self, mark: Mark, kept: Vec<Sent>) -> Result<(), Problem> {
         let (journal, client) = (self.acceptor.journal.clone(), self.client.clone());
         let resets = std::mem::take(&mut self.resets);
         let commit = move || journal.commit(&client, &mark, &kept, resets).map(|()| mark);
-        self.stored = self.acceptor.desk.call(move |_, _| Ok(commit()?)).await?;
+        self.stored = self
+            .acceptor
+            .desk
+            .call(move |_, line| {
+                commit().map_err(|failure| {
+                    line.failure = Some(failure);
+                    stopped()
+                })
+            })
+            .await?;
         Ok(())
     }
 

@@ -49,6 +49,15 @@ impl Journal {
         Ok(Self(database))
     }
 
+    /// Makes every later commit fail.
+    #[cfg(test)]
+    pub fn spoil(&self) {
+        let transaction = self.0.begin_write().unwrap();
+        transaction.delete_table(SENT).unwrap();
+        transaction.open_table(TableDefinition::<(), ()>::new("sent")).unwrap();
+        transaction.commit().unwrap();
+    }
+
     /// Nothing, if the session is new and there is no room for it.
     pub fn mark(&self, client: &str) -> Result<Option<Mark>, StoreError> {
         let marks = self.0.begin_read().map_err(disk)?.open_table(MARKS).map_err(disk)?;

@@ -365,9 +365,12 @@ fn a_session_that_was_told_of_a_fill_is_told_once_that_a_halt_has_undone_it() {
     assert_eq!(tell(Told::Placed, OrderState::Void), ["8|17=7-0-end|150=4|39=4|14=0"]);
 }
 
-/// A real acceptor that has run for so long, whose desk has no relays and hears only what the test tells it. It gives its
+/// A real acceptor, whose desk has no relays and hears only what the test tells it. It gives its
 /// address, and the Logon to send.
-async fn serve(folder: &std::path::Path, uptime: Duration) -> (crate::Desk, std::net::SocketAddr, String) {
+async fn serve(
+    folder: &std::path::Path,
+    prepare: impl FnOnce(&mut Acceptor),
+) -> (crate::Desk, std::net::SocketAddr, String) {
     let stage = qm_ledger::testing::Stage::new(|it| it.relays = vec!["127.0.0.1:1".into(); 2]);
     let desk = crate::Desk::start(crate::testing::first_trader(stage, folder), TraderId(0)).unwrap();
     let token = crate::http::Token::random();
@@ -376,9 +379,24 @@ async fn serve(folder: &std::path::Path, uptime: Duration) -> (crate::Desk, std:
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
     let mut acceptor = Acceptor::open(desk.clone(), settings).unwrap();
-    acceptor.opened -= uptime;
+    prepare(&mut acceptor);
     tokio::spawn(acceptor.serve(listener));
     (desk, address, logon)
+}
+
+#[tokio::test]
+async fn a_daemon_that_cannot_write_its_fix_journal_says_that_it_has_stopped() {
+    let folder = tempfile::tempdir().unwrap();
+    let (desk, address, logon) = serve(folder.path(), |it| it.journal.spoil()).await;
+    let log_on = async || {
+        let (mut socket, mut bytes) = (tokio::net::TcpStream::connect(address).await.unwrap(), Vec::new());
+        socket.write_all(&from_client(&logon, Time::now()).encode()).await.unwrap();
+        tokio::time::timeout(Duration::from_secs(100), socket.read_to_end(&mut bytes)).await.unwrap().unwrap();
+        Vec::from_iter(decode(&bytes).into_iter().map(|it| show(&it.unwrap(), &[58])))
+    };
+    assert!(desk.status().await.is_ok() && log_on().await.is_empty());
+    assert_eq!(desk.status().await.err().map(|problem| problem.code), Some(crate::Code::Stopped));
+    assert_eq!(log_on().await, [format!("5|58={}", crate::office::stopped().message)]);
 }
 
 async fn make_ready(desk: &crate::Desk) {
@@ -410,7 +428,7 @@ async fn a_client_that_comes_back_is_told_of_endings_in_the_order_of_their_slots
         let folder = tempfile::tempdir().unwrap();
         let mark = journal::Mark { watched: ids.map(|id| (id.into(), Told::Taken)).into(), ..Default::default() };
         journal::Journal::open(&folder.path().join("fix")).unwrap().commit("FUND", &mark, &[], false).unwrap();
-        let (desk, address, logon) = serve(folder.path(), Duration::ZERO).await;
+        let (desk, address, logon) = serve(folder.path(), |_| {}).await;
         make_ready(&desk).await;
         let fill = desk.call(move |blotter, line| {
             let (now, mut orders) = (Time::now(), std::collections::BTreeMap::new());
@@ -467,7 +485,7 @@ async fn a_client_that_comes_back_is_told_of_endings_in_the_order_of_their_slots
 #[tokio::test]
 async fn an_order_that_an_earlier_life_may_have_called_canceled_is_not_taken_when_it_is_resent() {
     let folder = tempfile::tempdir().unwrap();
-    let (desk, address, logon) = serve(folder.path(), Duration::from_secs(10)).await;
+    let (desk, address, logon) = serve(folder.path(), |it| it.opened -= Duration::from_secs(10)).await;
     make_ready(&desk).await;
     let (id, symbol, limit) = ("kept".into(), "ACME".into(), "101.25".into());
     desk.submit(crate::OrderRequest { id, side: Side::Buy, size: 2, symbol, limit, retry_slots: 0 }).await.unwrap();
@@ -507,7 +525,7 @@ async fn an_order_that_an_earlier_life_may_have_called_canceled_is_not_taken_whe
 #[tokio::test]
 async fn no_order_is_called_rejected_or_unknown_until_the_desk_knows_that_it_has_not_traded() {
     let folder = tempfile::tempdir().unwrap();
-    let (desk, address, logon) = serve(folder.path(), Duration::from_secs(10)).await;
+    let (desk, address, logon) = serve(folder.path(), |it| it.opened -= Duration::from_secs(10)).await;
     let mut socket = tokio::net::TcpStream::connect(address).await.unwrap();
     let mut decoder = Decoder::default();
     let mut exchange = async |sent: &[String], awaited: usize| {
