@@ -60,6 +60,8 @@ pub enum Command {
     /// Puts a number below 2^30 in a maker's packets from the next on, in place of zero. Only the maker can
     /// [read it back](MakerOutcome::edition), in any life. It is answered only if it is [declined](Report::Declined).
     Edition(MakerId, u32),
+    /// Does nothing, and is answered by [`Report::Echo`].
+    Echo,
     /// Submits any transaction, such as reference prices or an instruction of the custodian's. It goes at once, so a
     /// trader or a maker must not use it.
     Submit(Box<Transaction>),
@@ -90,6 +92,9 @@ pub enum Report {
     Cancelled(TraderId, Slot),
     /// A command for this account was not carried out.
     Declined(Account, Declined),
+    /// The commands before a [`Command::Echo`] have been carried out or declined, and each slot that was frozen before
+    /// them has been reported as sent, if it was.
+    Echo,
     /// The packets for this slot have gone. Orders that come from now on are for a later one.
     Sent(Slot),
     /// This slot's packets could hold no orders and no quotes, for this reason. It is said before [`Report::Sent`].

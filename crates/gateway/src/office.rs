@@ -13,7 +13,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use qm_client::{Client, Config, Note, Report, Timetable};
+use qm_client::{Client, Command, Config, Note, Report, Timetable};
 use qm_market::{Account, Slot};
 use qm_net::{FolderDisk, Meter, Settings, Shell};
 use qm_primitives::{SigningKey, Time};
@@ -102,6 +102,8 @@ struct Clerk<K> {
     line: Line,
     setup: Setup,
     traffic: BTreeMap<Slot, Traffic>,
+    /// The rest of a call, which waits for the client's echo. No other call is taken meanwhile.
+    sequel: Option<Call<K>>,
 }
 
 impl<K: Keeper> Office<K> {
@@ -122,10 +124,14 @@ impl<K: Keeper> Office<K> {
         let (meter, via) = (setup.meter.clone(), setup.via.clone());
         let shell =
             Shell::start(client, Settings { meter, via, ..Settings::new(link, &setup.venue, Recipient::Client) })?;
+        Self::serve(keeper, line, setup, shell)
+    }
 
+    /// Starts the thread, beside a client that is running.
+    pub(crate) fn serve(keeper: K, line: Line, setup: Setup, shell: Shell<Note>) -> Result<Self, SetupError> {
         let (calls, waiting) = mpsc::channel(WAITING_CALLS);
         let office = Self { calls, events: broadcast::channel(WAITING_EVENTS).0, listing: line.listing.clone().into() };
-        let clerk = Clerk { keeper, line, setup, traffic: BTreeMap::new() };
+        let clerk = Clerk { keeper, line, setup, traffic: BTreeMap::new(), sequel: None };
         let (runtime, events) =
             (tokio::runtime::Builder::new_current_thread().enable_time().build()?, office.events.clone());
         std::thread::Builder::new()
@@ -152,6 +158,28 @@ impl<K: Keeper> Office<K> {
         work: impl FnOnce(&mut K, &mut Line) -> Result<R, Problem> + Send + 'static,
     ) -> Result<R, Problem> {
         self.ask(|clerk| work(&mut clerk.keeper, &mut clerk.line)).await
+    }
+
+    /// Does the work, and answers with how things stand once the client has taken the commands that it left. By then a
+    /// packet that they came too late for is known to have gone.
+    pub(crate) async fn command<R: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut K, &mut Line) -> Result<(), Problem> + Send + 'static,
+        view: fn(&K, &Line) -> R,
+    ) -> Result<R, Problem> {
+        let (answer, answered) = oneshot::channel();
+        let sequel: Call<K> = Box::new(move |clerk| {
+            let seen = view(&clerk.keeper, &clerk.line);
+            Box::new(move || _ = answer.send(seen))
+        });
+        let begun = self.ask(|clerk| {
+            work(&mut clerk.keeper, &mut clerk.line)?;
+            clerk.line.prompt_commands.push(Command::Echo);
+            clerk.sequel = Some(sequel);
+            Ok(())
+        });
+        begun.await?;
+        answered.await.map_err(|_| stopped())
     }
 
     /// Returns once the thread has stopped, which it does only if its client has.
@@ -207,10 +235,11 @@ impl<K: Keeper> Clerk<K> {
             let (report, call) = tokio::select! {
                 biased;
                 report = shell.report() => match report {
+                    Ok(Note::Report(Report::Echo)) => (None, self.sequel.take()),
                     Ok(report) => (Some(report), None),
                     Err(halted) => return error!(%halted, "the client has stopped"),
                 },
-                call = calls.recv() => if call.is_some() { (None, call) } else { return },
+                call = calls.recv(), if self.sequel.is_none() => if call.is_some() { (None, call) } else { return },
                 () = tokio::time::sleep(self.line.span(1)) => (None, None),
             };
             std::thread::sleep(self.line.timetable.map_or(Duration::ZERO, |timetable| hush(timetable, Time::now())));
@@ -234,6 +263,7 @@ impl<K: Keeper> Clerk<K> {
             }
         };
         error!(%failure, "refusing all calls until restarted");
+        self.sequel = None;
         _ = events.send(Event::Error { id: None, problem: stopped() });
         tokio::select! {
             _ = shell.halted() => {}

@@ -26,6 +26,23 @@ fn quote(rig: &mut Rig, maker: MachineId, slot: u64, quotes: Vec<Quote>) {
 const NO_QUOTE: Outcome = Outcome { status: Status::NoQuote, fill: None };
 
 #[test]
+fn an_echo_follows_the_news_that_the_packet_has_gone_which_quotes_came_too_late_for() {
+    let mut rig = Rig::new();
+    let maker = rig.lone_maker();
+    rig.run_to(1, -510);
+    quote(&mut rig, maker, 1, quotes(1, USUAL));
+    rig.tell(maker, Command::Echo);
+    rig.run_to(1, -400);
+    let heard = rig.picked(maker, |report| match report {
+        Report::Sent(Slot(1)) => Some("sent"),
+        Report::Declined(_, Declined::TooLate(Slot(1))) => Some("too late"),
+        Report::Echo => Some("echo"),
+        _ => None,
+    });
+    assert_eq!(heard, ["sent", "too late", "echo"]);
+}
+
+#[test]
 fn quotes_last_one_slot_and_can_be_replaced_or_pulled_until_it_is_frozen() {
     let mut rig = Rig::new();
     let (alice, maker) = (rig.alice(Config::default(), None), rig.lone_maker());

@@ -22,6 +22,7 @@ pub(crate) use protection::Stops;
 pub use quoter::{Fill, Quoter, Quoting, Shortfall, Standing};
 pub use rule::{BandOffer, Cap, Inventory, Offer, RuleCheck, RuleSet, RuleSpec, Sides};
 
+use crate::line::Line;
 use crate::{Office, Problem, Setup, SetupError};
 
 /// A running maker. It sends one packet of the same size in every slot, whatever it quotes.
@@ -37,18 +38,23 @@ impl Maker {
     /// Replaces the rules for some assets, from the next packet. They lapse if whatever sends them dies, and the
     /// daemon's own rules then come back.
     pub async fn stream(&self, rules: RuleSet) -> Result<Quoting, Problem> {
-        self.call(move |quoter, line| quoter.stream(line, Time::now(), &rules)).await
+        self.command(move |quoter, line| quoter.stream(line, Time::now(), &rules).map(drop), Quoter::view).await
     }
 
     /// Quotes nothing from the next packet on, across restarts too, until it is [reset](Self::reset).
     pub async fn pull(&self) -> Result<Quoting, Problem> {
-        self.call(|quoter, line| Ok(quoter.pull(line, Time::now()))).await
+        let pull = |quoter: &mut Quoter, line: &mut Line| {
+            quoter.pull(line, Time::now());
+            Ok(())
+        };
+        self.command(pull, Quoter::view).await
     }
 
     /// Quotes again after a pull or a cap, and starts the caps' windows afresh. With a symbol, it instead accepts that
     /// asset's present reference after a jump.
     pub async fn reset(&self, symbol: Option<String>) -> Result<Quoting, Problem> {
-        self.call(move |quoter, line| quoter.reset(line, Time::now(), symbol.as_deref())).await
+        self.command(move |quoter, line| quoter.reset(line, Time::now(), symbol.as_deref()).map(drop), Quoter::view)
+            .await
     }
 
     /// The rules, what they quote, and why any does not.
