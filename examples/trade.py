@@ -46,4 +46,6 @@ while not order["done"]:
     order = call(f"orders/{order['id']}?after={order['revision']}")  # waits for the next change
     outcome = {"filled": order["price"], "unfilled": order["reason"]}.get(order["state"], "")
     print(f"slot {order['slot']}: {order['state']}", outcome, order["proof"] or "")
+if order["proof"] == "mismatch":
+    sys.exit("the proof is not about this order and outcome: stop trading, and see `quillmark status`")
 sys.exit(order["state"] != "filled")

@@ -1,5 +1,6 @@
 //! A maker's own paths.
 
+use axum::body::Bytes;
 use axum::extract::{Request, State};
 use axum::http::Method;
 use axum::{Json, Router, routing::get, routing::post};
@@ -7,7 +8,7 @@ use serde::Deserialize;
 use utoipa::{IntoParams, OpenApi};
 
 use super::extract::{Body, Options, Page};
-use crate::{Fill, Maker, Problem, Quoting, RuleSet};
+use crate::{Code, Fill, Maker, Problem, Quoting, RuleSet};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -74,7 +75,15 @@ struct Reset {
     (status = 200, body = Quoting, description = "OK"),
     (status = "default", body = Problem, description = "What to change"),
 ))]
-async fn reset(State(maker): State<Maker>, Options(reset): Options<Reset>) -> Result<Json<Quoting>, Problem> {
+async fn reset(
+    State(maker): State<Maker>,
+    Options(reset): Options<Reset>,
+    body: Bytes,
+) -> Result<Json<Quoting>, Problem> {
+    // A symbol that was overlooked would make this the reset that ends a pull.
+    if body.trim_ascii() != b"null" && body.iter().any(u8::is_ascii_alphanumeric) {
+        return Err(Code::Malformed.because("a reset takes no body: name an asset as in /v1/reset?symbol=ACME"));
+    }
     maker.reset(reset.symbol).await.map(Json)
 }
 
