@@ -211,10 +211,13 @@ impl Auditor {
         }
     }
 
-    /// Goes on with an earlier life's report, from its last [place](Event::Place) if it had one.
+    /// Goes on with an earlier life's report, from its last [place](Event::Place) if it had one. A place that is
+    /// beyond a slot which that report has not settled is from another report, and is not used.
     pub fn resume(venue: Arc<Venue>, scope: Scope, report: Report, place: Option<&Place>) -> io::Result<Self> {
         let mut auditor = Self { report, ..Self::new(venue, scope, Vec::new()) };
-        if let Some(place) = place {
+        let Some(place) = place else { return Ok(auditor) };
+        let there = Ledger::restore(auditor.ledger.venue().clone(), &place.checkpoint).map_err(io::Error::other)?;
+        if auditor.is_settled_before(there.next_verdict()) {
             auditor.jump(&place.checkpoint)?;
             auditor.clerk = place.clerk.clone();
             auditor.place = Some(Arc::new(place.clone()));
@@ -559,11 +562,13 @@ impl Auditor {
         wrong.into_iter().for_each(|(slot, detail)| self.find(Kind::Account, slot..slot.next(), detail));
     }
 
+    fn is_settled_before(&self, slot: Slot) -> bool {
+        let from = self.scope.from.0;
+        slot.0 <= self.report.settled().get(&from).map_or(from, |range| range.end().saturating_add(1))
+    }
+
     fn move_place(&mut self) {
-        let Some((next_verdict, _)) = self.next_place else { return };
-        let settled = self.report.settled();
-        let done_until = settled.get(&self.scope.from.0).map_or(self.scope.from.0, |range| range.end() + 1);
-        if next_verdict.0 <= done_until {
+        if self.next_place.as_ref().is_some_and(|&(next_verdict, _)| self.is_settled_before(next_verdict)) {
             self.place = self.next_place.take().map(|(_, place)| place);
             self.events.extend(self.place.clone().map(Event::Place));
         }
