@@ -231,6 +231,23 @@ fn an_archive_that_starts_with_its_clock_a_year_fast_drops_no_proof() {
     scene.assert_whole(&record);
 }
 
+/// Q7. Its `proofs/` was copied before a result was proved, and the rest afterwards.
+#[test]
+#[should_panic(expected = "the proof is not asked for")]
+fn an_archive_whose_store_was_copied_in_the_wrong_order_fetches_the_proofs_that_it_lacks() {
+    let mut scene = Scene::new();
+    let ((machine, _), record) = (scene.machine(), scene.record());
+    scene.start(machine, &record, &scene.config());
+    scene.run_past_the_end();
+    scene.assert_whole(&record);
+    scene.world.kill(machine);
+    let proof = scene.results[&Slot(50)].1[0];
+    record.remove_proof(&proof).unwrap();
+    scene.start(machine, &record, &scene.config());
+    scene.run_past_the_end();
+    assert!(record.has_proof(&proof).unwrap(), "the proof is not asked for");
+}
+
 #[test]
 fn proofs_that_have_expired_by_the_ledger_are_not_wanted_for_a_hole() {
     let mut scene = Scene::new();
