@@ -303,6 +303,16 @@ mod tests {
         assert!(!raises(&stage, "FloorLow") && raises(&stage, "FloorFalling"));
     }
 
+    /// Q8. No relay of this venue has ever run.
+    #[test]
+    #[should_panic(expected = "nothing is said of the relays")]
+    fn a_relay_that_is_down_is_an_alarm() {
+        let mut stage = Stage::opened();
+        stage.slots(3);
+        let alarms = Status::of(&stage.ledger, false).alarms;
+        assert!(alarms.iter().any(|alarm| alarm.name.starts_with("Relay")), "nothing is said of the relays");
+    }
+
     #[test]
     fn stock_that_a_node_has_yet_to_join_is_not_counted() {
         let mut stage = Stage::opened();
