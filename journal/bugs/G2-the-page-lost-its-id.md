@@ -14,6 +14,10 @@ Any tab that sends those terms uses it. An id that lasts must not swallow an ord
 
 **A fix that was not enough.** At first it left the form filled then, so the second half of a double click would have been that new order. It now empties the size.
 
+**Nor was the second.** A tester of the fix saw Chromium send the request again by itself, when its connection ended after a restart. The new daemon refused the old pass, the page took that for the order's refusal and dropped the id,
+and a second order was taken: three times of three. The page now keeps the id after `unauthorized` and `too_many`, which the door gives without looking at it. The test had demanded that `too_many` drop it, and now demands the opposite.
+Such an order is listed until it is sent again or forgotten, though it may never have got through.
+
 **Test.** `the_page_keeps_an_id_just_while_an_order_with_it_may_have_got_through` now loads the page anew, and in several tabs, and fails with the earlier page. It needs Node.js, and no browser.
 
 **Cost.** Each order's terms pass through the browser's profile, and may leave traces on its disk. Until an order is answered or forgotten, [whoever has the port](T12-local-doors.md) can read them with a page of

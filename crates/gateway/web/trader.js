@@ -156,7 +156,9 @@ form.addEventListener("submit", async (event) => {
       say("refusal", `That order did get through, on ${taken}, and is ${value.state}. Nothing new was sent. For a second order, enter it again.`);
     }
   } catch (problem) {
-    if (problem.error && problem.error !== "stopped" && --own.sends === 0) forget(terms, own);
+    // A browser sends again by itself if a connection ends unanswered, and the door refuses without looking at the id.
+    const isInDoubt = [undefined, "stopped", "unauthorized", "too_many"].includes(problem.error);
+    if (!isInDoubt && --own.sends === 0) forget(terms, own);
     if (problem.error === "id_in_use" && own.sends > 0) {
       forget(terms, own);
       form.size.value = "";

@@ -52,7 +52,7 @@ async function browserAfter(answer) {
 }
 
 async function checkLoads() {
-  for (const answer of [null, "silence", "stopped"]) {
+  for (const answer of [null, "silence", "stopped", "unauthorized"]) {
     const { storage, id } = await browserAfter(answer);
     await open(storage)().answer("not_ready");
     assert.equal(open(storage)({ limit: " 1.00", retry_slots: "5" }).id, id, `it could trade twice after ${answer} and a new load`);
@@ -108,10 +108,10 @@ async function keepsIdAfter(...answers) {
 }
 
 (async () => {
-  for (const answers of [["taken"], ["not_ready"], ["bad_price"], ["too_many", "not_ready"], ["silence", "taken"], ["silence", "id_in_use"]]) {
+  for (const answers of [["taken"], ["not_ready"], ["bad_price"], ["bad_price", "not_ready"], ["silence", "taken"], ["silence", "id_in_use"]]) {
     assert.equal(await keepsIdAfter(...answers), false, `it keeps a stale id after ${answers}`);
   }
-  for (const answers of [["silence"], ["stopped"], ["silence", "not_ready"], ["stopped", "bad_price", "not_ready"]]) {
+  for (const answers of [["silence"], ["stopped"], ["unauthorized"], ["too_many", "not_ready"], ["silence", "not_ready"], ["stopped", "bad_price", "not_ready"]]) {
     assert.equal(await keepsIdAfter(...answers), true, `it could trade twice after ${answers}`);
   }
   for (const [other, keeps] of [["silence", true], ["not_ready", false]]) {
