@@ -7,7 +7,7 @@ the maker went on quoting, and an order filled at 108.03: three times of three, 
 
 **Fix.** The window itself is among the stops that are written, and there is no other copy. So a reset's acceptance outlasts a restart too. As before, the guard knows only the references that the daemon saw.
 
-**Tests.** `a_restart_changes_nothing_in_what_the_guard_compares_with`, which fails without the fix, and `an_upgrade_keeps_the_one_reference_of_records_without_windows`.
+**Test.** `a_restart_changes_nothing_in_what_the_guard_compares_with` fails without the fix.
 
-**Cost.** The records have a new field, and older ones are still read. The mark, which is written in each slot, grows by about 1 KB for each asset that has a rule. A reference that comes after its slot
+**Cost.** The records' format has changed. The mark, which is written in each slot, grows by about 1 KB for each asset that has a rule. A reference that comes after its slot
 has become the next one takes a write of its own, as one that had moved always did.

@@ -39,10 +39,7 @@ pub struct Stops {
     /// By asset, the two references of a jump that has not been accepted.
     pub(super) jumps: BTreeMap<u8, [u32; 2]>,
     /// By asset, the references that the guard compares with.
-    #[serde(default)]
     pub(super) windows: BTreeMap<u8, ReferenceWindow>,
-    /// What records from before there were `windows` have in their place: the latest reference. A start moves it there.
-    pub(super) references: BTreeMap<u8, u32>,
     /// By asset, the first slot without the last streamed rule. The rule itself is not kept, and it may have been a
     /// stop or a cap, so a daemon that no longer has it quotes nothing in that asset before then.
     pub(super) streamed_until: BTreeMap<u8, Slot>,

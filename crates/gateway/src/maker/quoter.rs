@@ -160,10 +160,6 @@ impl Quoter {
     pub(crate) fn load(maker: MakerId, mut own: BTreeMap<Asset, Rule>, line: &mut Line) -> Result<Self, StoreError> {
         let position = |asset| Position { own: own.remove(&asset), ..Position::default() };
         let mut positions = Vec::from_iter(line.listing.assets().map(position));
-        let next = line.mark.next.unwrap_or_default();
-        for (asset, price) in std::mem::take(&mut line.mark.stops.references) {
-            line.mark.stops.windows.entry(asset).or_default().push(next, Price(price));
-        }
         let (mut before, mut counted) = (u64::MAX, VecDeque::new());
         'fills: while let fills @ [.., oldest] = &line.store.latest::<Fill>(before, FILLS_IN_A_READ)?[..] {
             for fill in fills {
