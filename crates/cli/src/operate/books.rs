@@ -200,6 +200,24 @@ impl Books {
         passed.flat_map(|(_, signed)| distinct(signed)).filter(is_displaced).collect()
     }
 
+    /// What to say of one of those. To old books, a repeat of their own deposit looks like another's equal one.
+    pub fn describe_displaced(&self, ledger: &Ledger, signed: &Instructed) -> String {
+        let what = describe_transfer(ledger.venue(), signed);
+        if self.fate(ledger, signed.sequence).is_some_and(|(taken, _)| taken.transfer == signed.transfer) {
+            return format!(
+                "TAKEN ONCE, from other books: {what}. If that was a repeat of the one that was signed here, nothing \
+                 more is owed. Find out whether the two were for the same money."
+            );
+        }
+        let advice = match signed.transfer.direction {
+            Direction::Deposit => {
+                "Unless it was credited as another instruction, any money that you took for it is in no balance"
+            }
+            Direction::Withdrawal => "Pay nothing for it",
+        };
+        format!("NEVER TAKEN, as its number went to another: {what}. {advice}.")
+    }
+
     /// Whether another copy of this folder gave it, while an equal deposit was signed here under its number. A
     /// withdrawal is the one that its owner consented to, whoever sent it.
     pub fn is_rival_deposit(&self, taken: &Instructed) -> bool {
@@ -301,17 +319,6 @@ impl Books {
 fn distinct(signed: &[Instructed]) -> impl Iterator<Item = Instructed> {
     let is_first = |&(at, it): &(usize, &Instructed)| signed[..at].iter().all(|before| before.transfer != it.transfer);
     signed.iter().enumerate().filter(is_first).map(|(_, it)| *it)
-}
-
-/// What to say of one of [`Books::displaced`].
-pub fn describe_displaced(venue: &Venue, signed: &Instructed) -> String {
-    let advice = match signed.transfer.direction {
-        Direction::Deposit => {
-            "Unless it was credited as another instruction, any money that you took for it is in no balance"
-        }
-        Direction::Withdrawal => "Pay nothing for it",
-    };
-    format!("NEVER TAKEN, as its number went to another: {}. {advice}.", describe_transfer(venue, signed))
 }
 
 /// Whether a halt has voided the result of this slot, if it had one.

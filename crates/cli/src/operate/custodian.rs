@@ -17,7 +17,7 @@ use qm_market::{Account, Direction, MakerId, Slot, TraderId, Transfer};
 use qm_primitives::{NodeId, SigningKey, VerifyingKey};
 use qm_protocol::{Command, Epoch, Floor, Instruction, Memo, Operator, Payment, Transaction, Venue};
 
-use super::books::{Books, Fate, MAY_BE_BEHIND, PAID_ELSEWHERE, Turn, describe_displaced};
+use super::books::{Books, Fate, MAY_BE_BEHIND, PAID_ELSEWHERE, Turn};
 use super::card::Card;
 use super::consent::{Amount, Consent, Seats, describe, describe_transfer};
 use crate::audit::AuditFolder;
@@ -356,7 +356,7 @@ impl Session {
             list += &format!("{}: {fate}\n", describe_transfer(&self.venue, &instructed));
         }
         for signed in self.books.displaced(ledger) {
-            list += &(describe_displaced(&self.venue, &signed) + "\n");
+            list += &(self.books.describe_displaced(ledger, &signed) + "\n");
         }
         for instructed in self.books.unsent(ledger) {
             let (in_words, advice) = (describe_transfer(&self.venue, &instructed), how_to_repeat(instructed.sequence));
@@ -449,7 +449,10 @@ impl Session {
         self.write_books_if_possible();
         self.turn = None;
         for signed in self.books.displaced(&self.reader.ledger).iter().filter(|it| it.sequence == sequence) {
-            remark!("WARNING: an earlier command was cut short. {}", describe_displaced(&self.venue, signed));
+            remark!(
+                "WARNING: an earlier command was cut short. {}",
+                self.books.describe_displaced(&self.reader.ledger, signed)
+            );
         }
         Ok(())
     }

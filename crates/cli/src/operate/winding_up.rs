@@ -18,7 +18,7 @@ use qm_ledger::Ledger;
 use qm_market::{Account, Balances, Direction, Holding, Transfer};
 use qm_node::FinalBalances;
 
-use super::books::{Books, Fate, MAY_BE_BEHIND, PAID_ELSEWHERE, describe_displaced};
+use super::books::{Books, Fate, MAY_BE_BEHIND, PAID_ELSEWHERE};
 use super::consent::describe_transfer;
 
 pub struct WindingUp {
@@ -97,7 +97,7 @@ impl WindingUp {
             }
             lines.push(format!("{}: {words}.", describe_transfer(venue, &instructed)));
         }
-        lines.extend(books.displaced(ledger).iter().map(|signed| describe_displaced(venue, signed)));
+        lines.extend(books.displaced(ledger).iter().map(|signed| books.describe_displaced(ledger, signed)));
         for instructed in books.unsent(ledger) {
             let advice = match instructed.transfer.direction {
                 Direction::Deposit => "If you have the money, give it back",
@@ -193,11 +193,24 @@ mod tests {
             books.note_signed(books.fate(&stage.ledger, number).unwrap().0);
         }
         let (_, said) = wind_up(&stage, &books, 1600).unwrap();
-        let listed = Vec::from_iter(said.lines().filter(|line| line.starts_with("NEVER TAKEN")));
+        let listed = Vec::from_iter(said.lines().filter(|line| line.contains("TAKEN")));
         assert_eq!(listed.len(), 3, "{said}");
-        for (line, amount) in listed.iter().zip([" 70.00 cash", " 80.00 cash", " 2.00 cash"]) {
-            assert!(line.contains(amount), "{said}");
+        let expected = [("NEVER TAKEN", " 70.00 cash"), ("NEVER TAKEN", " 80.00 cash"), ("TAKEN ONCE", " 2.00 cash")];
+        for (line, (fate, amount)) in listed.iter().zip(expected) {
+            assert!(line.starts_with(fate) && line.contains(amount), "{said}");
         }
+    }
+
+    /// They were copied after it was cut short, and lack the reference of its repeat.
+    #[test]
+    fn old_books_do_not_say_of_a_deposit_that_was_repeated_and_credited_that_it_was_never_taken() {
+        let (mut stage, folder) = (Stage::opened(), TempDir::new().unwrap());
+        let mut backup = Books::open(folder.path(), &stage.venue).unwrap();
+        transfer(&mut stage, Direction::Deposit, 50);
+        let repeat = backup.fate(&stage.ledger, 0).unwrap().0;
+        backup.note_signed(Instructed { reference: !repeat.reference, ..repeat });
+        let (_, said) = wind_up(&stage, &backup, 1050).unwrap();
+        assert!(!said.contains("NEVER TAKEN") && said.contains("nothing more is owed"), "{said}");
     }
 
     /// Gives books that were copied just after the ledger took a withdrawal. The real ones went on to say "pay".
