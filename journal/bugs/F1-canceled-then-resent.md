@@ -11,9 +11,12 @@ An order that the records have gets its status, as before.
 The plain way is to compare the first sending with the time of the start. But a client's clock may be two minutes off: a fast one would get the order through, and a slow one would have fresh orders rejected.
 So two spans are compared: from the first sending to the resend, by the client's clock, and from the start to the Logon, by the daemon's steady one. A fresh order has waited for no time, and is never stale by this rule.
 
+**A fix that went too far.** At first that was all. But an engine that logs on in the daemon's first second then had every resend rejected, for as long as it stayed connected, and the test against hotfix failed so.
+An order that was first sent since the connection's Logon is now known to be of this life.
+
 **Test.** `an_order_that_an_earlier_life_may_have_called_canceled_is_not_taken_when_it_is_resent`.
 
 **What it cost.** An order that an engine queued while the daemon was down is always rejected, where it was taken if the daemon was ready by the Logon. So is the odd resend of an order from this life,
-if it has waited for longer than the daemon had run at the Logon. Either may be sent afresh.
+if it is from before the Logon, and has waited for longer than the daemon had run at the Logon. Either may be sent afresh.
 
 **What it rests on.** The client's clock is not set back between an order's first sending and its resend.

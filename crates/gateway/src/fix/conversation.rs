@@ -66,6 +66,8 @@ struct Conversation<'a> {
     /// An order that is sent again within this long of its first sending was first sent in this life of the daemon. It is
     /// fixed at the Logon, as a later message may have waited in the socket for any time.
     lived: Duration,
+    /// So was one that was first sent from this time on, by the client's clock.
+    logged_on: Time,
 }
 
 /// Returns when the connection should be closed.
@@ -75,6 +77,7 @@ pub async fn hold(acceptor: &Acceptor, socket: &mut TcpStream, decoder: Decoder,
         socket,
         client: logon.client.clone(),
         resets: logon.resets,
+        logged_on: logon.sent,
         session: Session::open(logon, mark.numbers, Time::now()),
         stored: mark.clone(),
         mark,
@@ -177,11 +180,11 @@ impl Conversation<'_> {
         let duplicate = |other: &Ticket| reports::duplicate(message, other, now);
         // This message gets an answer in its place.
         self.mark.put_off.remove(&id);
-        // The records may be a backup, which lacks an order that an earlier life called canceled or rejected. Both of these
+        // The records may be a backup, which lacks an order that an earlier life called canceled or rejected. All of these
         // times are by the client's clock, which need not agree with the daemon's.
         let waited = message.time(tag::SENDING_TIME).map_or(Duration::MAX, |sent| sent.since(first_sent));
         let age = now.since(first_sent);
-        if is_new && (age > OLDEST_ORDER || waited > self.lived) {
+        if is_new && (age > OLDEST_ORDER || (first_sent < self.logged_on && waited > self.lived)) {
             let when = if age > OLDEST_ORDER {
                 format!("{} s ago", age.as_secs())
             } else {

@@ -65,6 +65,8 @@ pub struct Logon {
     pub client: String,
     /// Whether both directions start again from 1.
     pub resets: bool,
+    /// By the client's clock.
+    pub(super) sent: Time,
     own_name: String,
     number: u64,
     heartbeat: Duration,
@@ -96,8 +98,8 @@ impl Logon {
             if resets && number != 1 {
                 return Err(Why::OutOfRange.at(tag::MSG_SEQ_NUM, "must be 1 with ResetSeqNumFlag (141)"));
             }
-            let heartbeat = Duration::from_secs(seconds);
-            Ok(Self { client: client.into(), resets, own_name: own_name.into(), number, heartbeat })
+            let (heartbeat, sent) = (Duration::from_secs(seconds), message.time(tag::SENDING_TIME)?);
+            Ok(Self { client: client.into(), resets, sent, own_name: own_name.into(), number, heartbeat })
         };
         read().map_err(|flaw: Flaw| flaw.advice)
     }

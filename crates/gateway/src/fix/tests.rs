@@ -484,25 +484,29 @@ async fn a_client_that_comes_back_is_told_of_endings_in_the_order_of_their_slots
 /// The desk is ready, and its records are a backup that has only the order "kept".
 #[tokio::test]
 async fn an_order_that_an_earlier_life_may_have_called_canceled_is_not_taken_when_it_is_resent() {
+    resend_by_a_clock(Time::now() + Duration::from_secs(100)).await;
+    resend_by_a_clock(Time::now() - Duration::from_secs(15)).await;
+}
+
+async fn resend_by_a_clock(now: Time) {
     let folder = tempfile::tempdir().unwrap();
     let (desk, address, logon) = serve(folder.path(), |it| it.opened -= Duration::from_secs(10)).await;
     make_ready(&desk).await;
     let (id, symbol, limit) = ("kept".into(), "ACME".into(), "101.25".into());
     desk.submit(crate::OrderRequest { id, side: Side::Buy, size: 2, symbol, limit, retry_slots: 0 }).await.unwrap();
     let mut socket = tokio::net::TcpStream::connect(address).await.unwrap();
-    socket.write_all(&from_client(&logon, Time::now()).encode()).await.unwrap();
+    socket.write_all(&from_client(&logon, now).encode()).await.unwrap();
 
-    let (now, seconds) = (Time::now(), Duration::from_secs);
-    let (slow, fast) = (now - seconds(30), now + seconds(100));
+    let seconds = Duration::from_secs;
     let resent = |clock: Time, age| format!("43=Y|122={}", timestamp(clock - seconds(age)));
     let (stale, taken) = ("8|150=8|103=8", "8|150=A");
     let cases = [
         ("kept", now, resent(now, 100), "8|150=I"),
         ("canceled", now, resent(now, 100), stale),
-        ("by-a-fast-clock", fast, resent(fast, 100), stale),
         ("by-the-application", now, format!("97=Y|60={}", timestamp(now - seconds(100))), stale),
-        ("lost-in-this-life", slow, resent(slow, 5), taken),
-        ("fresh", slow, String::new(), taken),
+        ("lost-in-this-life", now, resent(now, 5), taken),
+        ("lost-since-the-logon", now + seconds(15), resent(now, 0), taken),
+        ("fresh", now, String::new(), taken),
     ];
     let (mut decoder, mut bytes) = (Decoder::default(), [0; 4096]);
     for (number, (id, clock, more, wanted)) in (2..).zip(cases) {
