@@ -277,8 +277,18 @@ impl Conversation<'_> {
         }
     }
 
-    /// The same for every order that is watched, in the order of their slots.
-    async fn tell_all(&mut self) -> Result<(), Problem> {
+    /// The same for every order that is watched, and every fill that a halt has undone, in the order of their slots.
+    async fn tell_all(&mut self) -> Result<(), End> {
+        let halted = self.acceptor.desk.status().await?.halted;
+        if std::mem::replace(&mut self.halted, halted) != self.halted {
+            // The journal must know of every report that has been made.
+            self.flush().await?;
+            for id in self.acceptor.journal.fills(&self.client).map_err(Problem::from)? {
+                if self.find(&id).await?.is_some_and(|ticket| ticket.state == OrderState::Void) {
+                    self.mark.watched.insert(id, Told::Outcome);
+                }
+            }
+        }
         let tickets = self.acceptor.desk.orders(self.mark.watched.keys().cloned().collect()).await?;
         self.mark.watched.retain(|id, _| tickets.iter().any(|ticket| ticket.id == *id));
         tickets.iter().for_each(|ticket| self.tell(ticket));
@@ -289,14 +299,6 @@ impl Conversation<'_> {
         if std::mem::take(&mut self.mark.was_slow) {
             let advice = "the last connection was dropped because it did not read: keep reading while you send";
             self.session.notify(advice, Time::now());
-        }
-        let halted = self.acceptor.desk.status().await?.halted;
-        if std::mem::replace(&mut self.halted, halted) != self.halted {
-            for id in self.acceptor.journal.fills(&self.client).map_err(Problem::from)? {
-                if self.find(&id).await?.is_some_and(|ticket| ticket.state == OrderState::Void) {
-                    self.mark.watched.insert(id, Told::Outcome);
-                }
-            }
         }
         self.tell_all().await?;
         for (id, (terms, rejection)) in std::mem::take(&mut self.mark.put_off) {

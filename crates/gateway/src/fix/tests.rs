@@ -418,11 +418,81 @@ async fn make_ready(desk: &crate::Desk) {
     hear.await.unwrap();
 }
 
+/// Has the desk take these orders, of 1, 2 and 3 lots, and hear that they have filled.
+async fn fill(desk: &crate::Desk, ids: [&'static str; 3]) {
+    use crate::Keeper;
+
+    let fill = desk.call(move |blotter, line| {
+        let (now, mut orders) = (Time::now(), std::collections::BTreeMap::new());
+        for (size, id) in (1..).zip(ids) {
+            let (id, symbol, limit) = (id.into(), "ACME".into(), "101.25".into());
+            let request = crate::OrderRequest { id, side: Side::Buy, size, symbol, limit, retry_slots: 0 };
+            let order = request.order(&line.listing)?;
+            orders.insert(blotter.submit(line, now, request)?.0.slot, order);
+        }
+        for slot in 9..=*orders.keys().last().unwrap() {
+            for _ in 0..crate::office::ROUNDS {
+                blotter.tick(line, now)?;
+                line.commit()?;
+            }
+            let order = orders.get(&slot).copied();
+            let filled =
+                Outcome { status: Status::Filled, fill: Some(qm_market::Fill { price: qm_market::Price(10_010) }) };
+            let outcome = order.map_or(Outcome::unfilled(Status::Cover), |_| filled);
+            let traders =
+                vec![TraderOutcome { trader: TraderId(0), order, label: None, outcome, receipts: 7, statement: None }];
+            line.take_in(
+                blotter,
+                now,
+                &Report::Settled(Settled { traders, ..crate::testing::result(slot, now) }.into()),
+            );
+        }
+        line.prompt_commands.clear();
+        Ok(())
+    });
+    fill.await.unwrap();
+}
+
+/// The session was told of three fills, and "c" is no longer watched. Its first message repeats an order.
+#[tokio::test]
+async fn a_client_that_comes_back_after_a_halt_is_told_once_of_each_fill_that_is_undone() {
+    let (ids, folder) = (["c", "b", "a"], tempfile::tempdir().unwrap());
+    let mark = journal::Mark { watched: ["b", "a"].map(|id| (id.into(), Told::Outcome)).into(), ..Default::default() };
+    let told = ids.map(|id| Sent { number: 0, at_us: 0, body: message(&format!("8|11={id}|150=F")) });
+    journal::Journal::open(&folder.path().join("fix")).unwrap().commit("FUND", &mark, &told, false).unwrap();
+    let (desk, address, logon) = serve(folder.path(), |_| {}).await;
+    make_ready(&desk).await;
+    fill(&desk, ids).await;
+    let halt = desk.call(|blotter, line| {
+        line.take_in(blotter, Time::now(), &Report::Halted(qm_protocol::Halt { void_from: Slot(9) }));
+        Ok(())
+    });
+    halt.await.unwrap();
+
+    let mut socket = tokio::net::TcpStream::connect(address).await.unwrap();
+    let (mut decoder, mut bytes, mut undone) = (Decoder::default(), [0; 4096], Vec::new());
+    for sent in [&[&logon, "D|34=2|11=a|55=ACME|54=1|38=3|40=2|44=101.25|59=4"][..], &["H|34=3|11=a|55=ACME|54=1"]] {
+        socket
+            .write_all(&Vec::from_iter(sent.iter().flat_map(|text| from_client(text, Time::now()).encode())))
+            .await
+            .unwrap();
+        let mut is_answered = false;
+        while !is_answered {
+            let count = tokio::time::timeout(Duration::from_secs(100), socket.read(&mut bytes)).await.unwrap().unwrap();
+            assert!(count > 0, "{undone:?}");
+            decoder.feed(&bytes[..count]);
+            for report in decoder.by_ref().map(Result::unwrap) {
+                is_answered |= report.get(150) == Some("I");
+                undone.extend(report.get(11).filter(|_| report.get(150) == Some("H")).map(str::to_owned));
+            }
+        }
+    }
+    assert_eq!(undone, ids);
+}
+
 /// The session was told that three orders were taken. Their ids sort the other way round from their slots.
 #[tokio::test]
 async fn a_client_that_comes_back_is_told_of_endings_in_the_order_of_their_slots() {
-    use crate::Keeper;
-
     let (ids, seconds) = (["c", "b", "a"], Duration::from_secs);
     for first in ["0|34=2|112=2", "D|34=2|11=a|55=ACME|54=1|38=3|40=2|44=101.25|59=4"] {
         let folder = tempfile::tempdir().unwrap();
@@ -430,41 +500,7 @@ async fn a_client_that_comes_back_is_told_of_endings_in_the_order_of_their_slots
         journal::Journal::open(&folder.path().join("fix")).unwrap().commit("FUND", &mark, &[], false).unwrap();
         let (desk, address, logon) = serve(folder.path(), |_| {}).await;
         make_ready(&desk).await;
-        let fill = desk.call(move |blotter, line| {
-            let (now, mut orders) = (Time::now(), std::collections::BTreeMap::new());
-            for (size, id) in (1..).zip(ids) {
-                let (id, symbol, limit) = (id.into(), "ACME".into(), "101.25".into());
-                let request = crate::OrderRequest { id, side: Side::Buy, size, symbol, limit, retry_slots: 0 };
-                let order = request.order(&line.listing)?;
-                orders.insert(blotter.submit(line, now, request)?.0.slot, order);
-            }
-            for slot in 9..=*orders.keys().last().unwrap() {
-                for _ in 0..crate::office::ROUNDS {
-                    blotter.tick(line, now)?;
-                    line.commit()?;
-                }
-                let order = orders.get(&slot).copied();
-                let filled =
-                    Outcome { status: Status::Filled, fill: Some(qm_market::Fill { price: qm_market::Price(10_010) }) };
-                let outcome = order.map_or(Outcome::unfilled(Status::Cover), |_| filled);
-                let traders = vec![TraderOutcome {
-                    trader: TraderId(0),
-                    order,
-                    label: None,
-                    outcome,
-                    receipts: 7,
-                    statement: None,
-                }];
-                line.take_in(
-                    blotter,
-                    now,
-                    &Report::Settled(Settled { traders, ..crate::testing::result(slot, now) }.into()),
-                );
-            }
-            line.prompt_commands.clear();
-            Ok(())
-        });
-        fill.await.unwrap();
+        fill(&desk, ids).await;
 
         let sent = [&logon, first].map(|text| from_client(text, Time::now()).encode());
         let mut socket = tokio::net::TcpStream::connect(address).await.unwrap();
