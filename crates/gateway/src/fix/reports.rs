@@ -85,9 +85,11 @@ pub fn due(told: Told, ticket: &Ticket, now: Time) -> Vec<Message> {
     if told < stage && ticket.state == OrderState::Filled {
         let price = ticket.price.as_ref();
         reports.push(event("end", TRADE, FILLED).with(tag::LAST_QTY, ticket.size).with_any(tag::LAST_PX, price));
-    } else if told == Told::Outcome && stage == Told::Void {
+    } else if told < stage && stage == Told::Void {
+        // The journal may be a backup, so the client may have had the fill whatever it says.
         let undone = event("void", TRADE_CANCEL, CANCELED).with(tag::EXEC_REF_ID, exec_id("end"));
         reports.push(undone.with(tag::LAST_QTY, ticket.size).with_any(tag::LAST_PX, ticket.price.as_ref()));
+        reports.extend((told < Told::Outcome).then(|| event("canceled", CANCELED, CANCELED)));
     } else if told < stage && stage >= Told::Outcome {
         let why = if ticket.reason == Some(Reason::Unfunded) { Refusal::ExceedsLimit } else { Refusal::Other };
         let end = event("end", standing(ticket), standing(ticket));

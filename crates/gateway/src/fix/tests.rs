@@ -362,7 +362,9 @@ fn a_session_that_was_told_of_a_fill_is_told_once_that_a_halt_has_undone_it() {
     assert_eq!(["FUN", "FUND"].map(|client| journal.fills(client).unwrap()), [vec![], vec!["a".to_owned()]]);
     assert_eq!(tell(Told::Outcome, OrderState::Void), ["8|17=7-0-void|19=7-0-end|150=H|39=4|14=0|32=5"]);
     assert!(journal.fills("FUND").unwrap().is_empty() && tell(Told::Void, OrderState::Void).is_empty());
-    assert_eq!(tell(Told::Placed, OrderState::Void), ["8|17=7-0-end|150=4|39=4|14=0"]);
+    // This journal may be a backup from before the fill was told.
+    let both = ["8|17=7-0-void|19=7-0-end|150=H|39=4|14=0|32=5", "8|17=7-0-canceled|150=4|39=4|14=0"];
+    assert_eq!(tell(Told::Placed, OrderState::Void), both);
 }
 
 /// A real acceptor, whose desk has no relays and hears only what the test tells it. It gives its
