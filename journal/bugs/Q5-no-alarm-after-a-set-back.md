@@ -11,3 +11,4 @@
 **Cost.** After a clock was slow for a moment, the alarm can be raised until an archive next answers.
 
 **What is left.** An archive that still answers, and has stored no block since before the set-back, names a time in the future. A server takes that for the present, as it cannot tell it from its own clock being slow.
+That was found by reading, and no fix was tried. `nor_does_an_archive_that_has_been_stuck_since_then` is expected to fail.

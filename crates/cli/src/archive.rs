@@ -277,6 +277,16 @@ mod tests {
         assert_eq!(archived_by(right + minute, archived, Some(right + minute)), right + minute);
     }
 
+    /// Q5, a known issue. The archive still answers, and its last block is from before the set-back.
+    #[test]
+    #[should_panic(expected = "a stuck archive seems up to date")]
+    fn nor_does_an_archive_that_has_been_stuck_since_then() {
+        let (right, minute) = (Time(1 << 50), Duration::from_secs(60));
+        let stuck = Some(right + 60 * minute);
+        let archived = archived_by(right + minute, archived_by(right, right, stuck), stuck);
+        assert_eq!(archived, right, "a stuck archive seems up to date");
+    }
+
     #[test]
     fn history_that_fills_its_budget_is_kept_for_less_time() {
         let (folder, minute) = (tempfile::TempDir::new().unwrap(), Duration::from_secs(60));

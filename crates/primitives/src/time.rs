@@ -33,11 +33,6 @@ impl ClockStep {
     pub fn shift<'a>(self, moments: impl IntoIterator<Item = &'a mut Time>) {
         moments.into_iter().for_each(|moment| moment.0 = moment.0.saturating_add_signed(self.0));
     }
-
-    /// Adds the step to how far the clock may be ahead, which is never less than nothing.
-    pub fn add_to(self, lead: &mut Duration) {
-        *lead = Duration::from_micros(micros(*lead).saturating_add_signed(self.0));
-    }
 }
 
 fn micros(span: Duration) -> u64 {
