@@ -12,6 +12,8 @@ The same tester found that the new `status` hung or failed during that upgrade, 
 **Fix.** The ledger's known answer includes `RULES_LABEL`, which is to be changed with any rule. The two builds refuse each other's genesis files, so that upgrade is refused at once, with the reason.
 This [rests on somebody's remembering](../known-answers.md), and so only adds to the recorded run. A later change that neither shows will pass as this one did.
 
-**Test.** `a_build_with_any_one_label_changed_refuses_to_join_and_names_both_versions` tries this label as it does every other. It fails if the answer leaves the label out.
+**Test.** `a_build_with_any_one_label_changed_refuses_to_join_and_names_both_versions` tries this label as it does every other. It demands an answer for each label, and was not run without this one.
 
 **Cost.** No earlier build's venue can be upgraded to this one.
+
+A tester of the fix tried 31 roles and commands with the other build's genesis file, in both directions. All refused.

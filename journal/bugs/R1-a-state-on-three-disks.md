@@ -22,3 +22,6 @@ Those sizes are reckoned from f2952bd's. It has not been run at 40,000 traders.
 **What is left.** `the_balances_outlast_the_disks_of_a_triple_that_has_traded_alone` has no archive, and is expected to fail.
 - Nothing waits for the copy. If no archive has it when the three disks are lost, the balances are lost too.
 - Nodes do not fetch from an archive. So with the copy the balances can be read and paid out, but the venue does not trade again.
+- By a tester's reading, and not run: guests that flood a node share its eight answers with the archive, and an archive whose link carries less than a state a slot may keep none.
+
+A tester of the fix got the right balances from the archive's copy three times of three: with a kill at the moment of a fill, a restart of the archive, a rotation, and an archive that came back late.
