@@ -8,4 +8,6 @@
 
 **Tests.** `an_archive_that_starts_with_its_clock_a_year_fast_drops_no_proof`, and `proofs_that_have_expired_by_the_ledger_are_not_wanted_for_a_hole` for what must not change.
 
-**Cost.** The format of the lists in `wanted/` and `missing/`: an archive cannot read older ones. One that reaches too few validators, and follows another archive through history that is older than proofs are kept, asks for those proofs in vain.
+**A false alarm that the fix caused.** A tester of the operator's fixes filled an empty archive from a whole one, at a venue older than proofs are kept. It was soon whole, but `proofs_missing` stayed above a hundred. An empty record knows no number of seals, so the archive wanted every proof of the first blocks that it took before it jumped, and counted each when nobody had it. Now a proof that has expired by the time that it is given up is neither counted nor set aside. The test is `a_proof_that_has_expired_since_it_was_wanted_is_not_missing`.
+
+**Cost.** The format of the lists in `wanted/` and `missing/`: an archive cannot read older ones. One that reaches too few validators, and follows another archive through history that is older than proofs are kept, asks for those proofs in vain. So does an empty one, for its first blocks.

@@ -258,7 +258,8 @@ impl Proofs {
     fn conclude(&mut self, fetch: &Fetch, is_stored: bool) -> io::Result<()> {
         let Some((list, missing)) = self.lists.get_mut(&fetch.height) else { return Ok(()) };
         list.proofs.retain(|digest| *digest != fetch.digest);
-        if !is_stored {
+        // An empty archive takes its first blocks before it knows how old they are.
+        if !is_stored && !self.expired.has(list.seals) {
             tracing::warn!(proof = %fetch.digest, height = fetch.height, "nobody supplies this proof");
             missing.push(fetch.digest);
             self.missing += 1;

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use qm_archive::{Archive, Config, Filler};
+use qm_archive::{Archive, Config, Filler, Note};
 use qm_audit::Dossier;
 use qm_ledger::Ledger;
 use qm_ledger::testing::{Stage, node, nodes};
@@ -84,6 +84,8 @@ struct Scene {
     /// The proofs that each result stands on, and when it was proved.
     results: BTreeMap<Slot, (Time, Vec<Digest>)>,
     archives: u8,
+    /// What the archives have reported, in order.
+    notes: Vec<Note>,
 }
 
 impl Scene {
@@ -119,7 +121,7 @@ impl Scene {
             let machine = world.add_machine(key);
             world.start(machine, Server { me, held: held.clone(), followers: BTreeMap::new(), feed_at: Time(0) });
         }
-        Self { stage, world, held, results, archives: 0 }
+        Self { stage, world, held, results, archives: 0, notes: Vec::new() }
     }
 
     fn machine(&mut self) -> (MachineId, Endpoint) {
@@ -145,8 +147,12 @@ impl Scene {
         while let happenings = self.world.run_until(end)
             && !happenings.is_empty()
         {
-            if let Some(Happening::Halt(_, why)) = happenings.iter().find(|it| matches!(it, Happening::Halt(..))) {
-                panic!("{why}");
+            for happening in happenings {
+                match happening {
+                    Happening::Halt(_, why) => panic!("{why}"),
+                    Happening::Report(_, note) => self.notes.extend(note.downcast().ok().map(|note| *note)),
+                    Happening::Sent(..) => {}
+                }
             }
         }
     }
@@ -263,6 +269,20 @@ fn proofs_that_have_expired_by_the_ledger_are_not_wanted_for_a_hole() {
     scene.world.start(machine, Filler::new(venue, record.clone(), config, hole).unwrap());
     scene.run_for(60_000);
     assert_eq!((record.holes_after(0).unwrap(), record.wanted_heights().unwrap()), (vec![], vec![]));
+}
+
+/// Nobody has two proofs. It wants each while that is new, and only one is still to be kept when it gives them up.
+#[test]
+fn a_proof_that_has_expired_since_it_was_wanted_is_not_missing() {
+    let mut scene = Scene::new();
+    for slot in [10, 90] {
+        scene.held.lock().unwrap().proofs.remove(&scene.results[&Slot(slot)].1[0]).unwrap();
+    }
+    let ((machine, _), record) = (scene.machine(), scene.record());
+    scene.start(machine, &record, &Config { keep_proofs: Duration::from_secs(40), ..scene.config() });
+    scene.run_for(2 * 3_600_000);
+    let Some(Note::Status(status)) = scene.notes.last() else { panic!("no status") };
+    assert_eq!((status.proofs_wanted, status.proofs_missing), (0, 1));
 }
 
 #[test]
