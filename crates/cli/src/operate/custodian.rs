@@ -332,7 +332,13 @@ impl Session {
     fn list_transfers(&self) -> Result<()> {
         let (ledger, report, mut list) = (&self.reader.ledger, self.audit.report(&self.venue)?, String::new());
         let elsewhere = self.books.last_given_elsewhere(ledger);
+        let mut last_verified = None;
         for (number, (instructed, fate)) in self.books.fates(ledger) {
+            if let (Fate::Done(slot), Direction::Withdrawal) = (&fate, instructed.transfer.direction)
+                && report.vouches_for(*slot).is_ok()
+            {
+                last_verified = last_verified.max(Some(*slot));
+            }
             let is_paid = self.books.is_paid(ledger, number);
             let fate = match (fate, instructed.transfer.direction) {
                 (Fate::Waiting, _) => "waiting".into(),
@@ -354,6 +360,10 @@ impl Session {
                 },
             };
             list += &format!("{}: {fate}\n", describe_transfer(&self.venue, &instructed));
+        }
+        for accepted in report.accepted.iter().filter(|it| Some(it.first) <= last_verified) {
+            let first = accepted.first;
+            list += &format!("What is verified from slot {first} on rests on a gap that was accepted: {accepted}\n");
         }
         for signed in self.books.displaced(ledger) {
             list += &(self.books.describe_displaced(ledger, &signed) + "\n");

@@ -122,6 +122,8 @@ fn nobody_is_paid_after_a_result_that_is_never_proved_until_a_person_accepts_the
     let paid = site.ok(&pay);
     assert!(paid.contains("by dana") && paid.contains("Pay instruction"), "{paid}");
     assert!(site.read("custodian/audit/accepted.jsonl").contains("rashly"));
+    let list = site.ok("custodian custodian transfers");
+    assert!(list.contains("rests on a gap that was accepted") && list.contains("by dana"), "{list}");
 }
 
 #[test]
