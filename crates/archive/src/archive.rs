@@ -99,7 +99,13 @@ impl Archive {
 
     fn step(&mut self, now: Time, event: Event<Note>, out: &mut Out) -> io::Result<()> {
         match &event {
-            Event::Start => self.start(out),
+            Event::Start => {
+                self.start(out);
+                // Its last life ended between a jump and the blocks after it, so the hole does not show yet.
+                if self.record.last_segment()?.map_or(0, |entry| entry.last) < self.copier.height() {
+                    out.push(Action::Report(Note::Jumped));
+                }
+            }
             Event::ClockSet(step) => {
                 self.proofs.clock_set(*step);
                 self.states.clock_set(*step);

@@ -285,6 +285,31 @@ fn a_proof_that_has_expired_since_it_was_wanted_is_not_missing() {
     assert_eq!((status.proofs_wanted, status.proofs_missing), (0, 1));
 }
 
+/// Q10. Its first look for holes comes before there is a block after this one, and only that note brings another.
+#[test]
+fn an_archive_that_was_killed_just_after_a_jump_reports_it_again() {
+    let mut scene = Scene::new();
+    scene.run_past_the_end();
+    scene.held.lock().unwrap().pruned = [scene.checkpoint(0); 4];
+    let ((machine, _), record) = (scene.machine(), scene.record());
+    let has_jumped = |scene: &mut Scene| scene.notes.drain(..).any(|note| matches!(note, Note::Jumped));
+    scene.start(machine, &record, &scene.config());
+    assert!((0..60_000).any(|_| {
+        scene.run_for(1);
+        has_jumped(&mut scene)
+    }));
+    scene.world.kill(machine);
+    assert!(record.last_segment().unwrap().is_none());
+
+    for is_first in [true, false] {
+        scene.start(machine, &record, &scene.config());
+        scene.run_for(60_000);
+        assert_eq!(has_jumped(&mut scene), is_first, "the jump is reported until the hole shows");
+        assert_eq!(record.holes_after(0).unwrap().len(), 1);
+        scene.world.kill(machine);
+    }
+}
+
 #[test]
 fn validators_that_lack_old_blocks_make_no_hole_while_two_have_them() {
     let mut scene = Scene::new();

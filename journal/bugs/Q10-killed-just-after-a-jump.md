@@ -1,0 +1,9 @@
+# Q10: an archive that was killed just after a jump did not see its hole for five minutes
+
+**How it showed.** A tester of the operator's fixes killed an archive within two seconds of a jump, and started it again. `blocks_missing` was 0 and it asked for nothing, while its audit found blocks missing.
+
+**Cause.** A jump stores its checkpoint at once, and the blocks after it up to two seconds later. A hole shows only once those are there. The next life went on from the checkpoint without jumping, looked for holes too early, and had no reason to look again before its five minutes were up.
+
+**Fix.** An archive that starts from a checkpoint beyond its last block reports the jump again, so it looks once more five seconds later, as after any jump. It costs one more listing at each start.
+
+**Test.** `an_archive_that_was_killed_just_after_a_jump_reports_it_again`.
