@@ -1,11 +1,12 @@
 //! A node, relay or validator, as its operator runs it.
 
+use std::io::ErrorKind;
 use std::net::TcpListener;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use qm_net::{FolderDisk, Notes, Settings, Shell};
 use qm_node::{Herald, Node};
 use qm_primitives::{SMALL_CREW, Time};
@@ -29,6 +30,9 @@ const RELAY_LAG: Duration = Duration::from_secs(3);
 const TOO_SLOW: u32 = 8;
 /// A node may be waiting for this news with its receipt, so it is well within the time that a seal waits for that.
 const DOUBTS_EVERY: Duration = Duration::from_millis(50);
+/// A node that was killed may hold its port for a moment longer. It is tried this often, and so many times.
+const PORT_EVERY: Duration = Duration::from_millis(100);
+const PORT_TRIES: u32 = 50;
 
 /// A server's folder, read and checked.
 pub struct Server {
@@ -54,6 +58,17 @@ fn announce(folder: &Folder, config: &Config, venue: &Arc<Venue>) -> Option<Shel
     let settings = Settings::new(identity.clone(), venue, Recipient::Reader);
     let settings = Settings { is_listed: true, via: config.via.clone(), ..settings };
     Shell::start(Herald::new(venue.clone(), identity), settings).ok()
+}
+
+/// Fails if something listens there. Any other fault of the address is for the real attempt to report.
+async fn await_free_port(address: &str) -> Result<()> {
+    for _ in 0..PORT_TRIES {
+        if !TcpListener::bind(address).is_err_and(|error| error.kind() == ErrorKind::AddrInUse) {
+            return Ok(());
+        }
+        tokio::time::sleep(PORT_EVERY).await;
+    }
+    bail!("cannot listen on {address}: is this node running already? Stop what is using that port, or choose another")
 }
 
 /// Tells a node which of its links to the validators have fallen silent, whenever that changes.
@@ -96,6 +111,8 @@ impl Server {
         let is_taken = venue.genesis.validators.iter().chain(&venue.genesis.relays).any(|other| other.key == key);
         ensure!(!is_taken, "this folder's key is a validator's or a relay's: a node needs a folder of its own");
         let gauges = self.take_place(Recipient::Node, venue.genesis.nodes.iter().map(|node| &node.endpoint))?;
+        // Opening the disk removes its drafts, which would halt a node that is running on it.
+        await_free_port(self.settings.listen.as_deref().unwrap_or_default()).await?;
         let disk = Arc::new(FolderDisk::open(self.folder.data())?);
         let config = qm_node::Config {
             keep_proofs_slots: self.keep(&gauges, |progress| progress.proofs, None)?,
@@ -263,6 +280,22 @@ mod tests {
     use qm_ledger::testing::Stage;
 
     use super::*;
+
+    /// Q11. The listener and the draft stand for the node that is running.
+    #[tokio::test]
+    async fn a_second_start_of_a_node_leaves_the_drafts_of_the_first() {
+        let (stage, place) = (Stage::new(|_| {}), tempfile::tempdir().unwrap());
+        let (folder, secrets) = (Folder(place.path().into()), stage.keyring.node(0));
+        let (first, draft) = (TcpListener::bind("127.0.0.1:0").unwrap(), folder.data().join("seen-1.0.unfinished"));
+        folder.configure(&Config::default()).and_then(|()| folder.claim_data(&stage.venue)).unwrap();
+        std::fs::write(&draft, "").unwrap();
+        let config = Config { listen: Some(first.local_addr().unwrap().to_string()), ..Config::default() };
+        let settings = Settings::new(secrets.identity.clone(), &stage.venue, Recipient::Node);
+        let second = Server { settings, folder, config, venue: stage.venue, secrets };
+        let error = second.run_node(|node| node).await.unwrap_err().to_string();
+        assert!(error.contains("cannot listen on"), "{error}");
+        assert!(draft.exists(), "the first node's draft is gone");
+    }
 
     /// The missing validator came back before this one had been restarted.
     #[tokio::test]

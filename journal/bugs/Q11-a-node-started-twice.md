@@ -1,0 +1,13 @@
+# Q11: starting a running node a second time halted the running one
+
+**How it showed.** A tester of the operator's fixes ran `quillmark node` on the folder of a running node that had no `monitor`. The second could not listen, and the first halted with "the disk has failed".
+
+**Cause.** A node opened its disk before it took its port, and opening removes the drafts of writes that were cut short. These were the first node's, on their way to their places. With a `monitor`, that port stopped the second in time.
+
+**Fix.** A node does not open its disk while something listens on its address. It waits up to five seconds for that to end, as a process that was just killed may still hold the port.
+
+**Not chosen.** A lock on the folder. The port refuses no start that could have listened, and is free again after any crash. But it does not guard a folder against two starts at the same moment, or against a second with another `listen` or on another machine.
+
+**Test.** `a_second_start_of_a_node_leaves_the_drafts_of_the_first`.
+
+**Cost.** A node whose port is taken says so five seconds later.
