@@ -285,6 +285,20 @@ fn a_proof_that_has_expired_since_it_was_wanted_is_not_missing() {
     assert_eq!((status.proofs_wanted, status.proofs_missing), (0, 1));
 }
 
+/// Q4. It catches up in one segment, whose list is as young as its last block.
+#[test]
+#[should_panic(expected = "an expired proof counts as missing")]
+fn nor_is_one_that_shares_its_list_with_proofs_that_are_still_kept() {
+    let mut scene = Scene::new();
+    scene.run_past_the_end();
+    scene.held.lock().unwrap().proofs.remove(&scene.results[&Slot(50)].1[0]).unwrap();
+    let ((machine, _), record) = (scene.machine(), scene.record());
+    scene.start(machine, &record, &Config { keep_proofs: Duration::from_secs(40), ..scene.config() });
+    scene.run_for(2 * 3_600_000);
+    let Some(Note::Status(status)) = scene.notes.last() else { panic!("no status") };
+    assert_eq!(status.proofs_missing, 0, "an expired proof counts as missing");
+}
+
 /// Q10. Its first look for holes comes before there is a block after this one, and only that note brings another.
 #[test]
 fn an_archive_that_was_killed_just_after_a_jump_reports_it_again() {
