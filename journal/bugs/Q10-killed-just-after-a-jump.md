@@ -4,6 +4,9 @@
 
 **Cause.** A jump stores its checkpoint at once, and the blocks after it up to two seconds later. A hole shows only once those are there. The next life went on from the checkpoint without jumping, looked for holes too early, and had no reason to look again before its five minutes were up.
 
-**Fix.** An archive that starts from a checkpoint beyond its last block reports the jump again, so it looks once more five seconds later, as after any jump. It costs one more listing at each start.
+**Fix.** An archive that starts from a checkpoint beyond its last block reports the jump again once it has stored a later block, so it looks once more. It costs one more listing at each start.
 
-**Test.** `an_archive_that_was_killed_just_after_a_jump_reports_it_again`.
+**A fix that was not enough.** At first it reported the jump at its start. A tester of that fix paused its sources for 9 s, and the one look again came too early, in 2 archives of 2.
+By reading, so can the look after a jump that no restart follows, if the sources stop just then.
+
+**Test.** `an_archive_that_was_killed_just_after_a_jump_reports_it_again`, in which no block comes at first. It fails with the first fix too.

@@ -48,6 +48,8 @@ pub struct Archive {
     /// Whom it knows as the holder of each seat.
     seats: [Option<VerifyingKey>; NODES],
     status_at: Time,
+    /// The checkpoint that its last life jumped to, until a later block is stored.
+    hole_shows_after: Option<u64>,
 }
 
 impl Archive {
@@ -62,6 +64,7 @@ impl Archive {
             serving: Serving::default(),
             seats: [None; NODES],
             status_at: Time(0),
+            hole_shows_after: None,
             venue,
             record,
             config,
@@ -102,9 +105,8 @@ impl Archive {
             Event::Start => {
                 self.start(out);
                 // Its last life ended between a jump and the blocks after it, so the hole does not show yet.
-                if self.record.last_segment()?.map_or(0, |entry| entry.last) < self.copier.height() {
-                    out.push(Action::Report(Note::Jumped));
-                }
+                let last = self.record.last_segment()?.map_or(0, |entry| entry.last);
+                self.hole_shows_after = Some(self.copier.height()).filter(|&height| last < height);
             }
             Event::ClockSet(step) => {
                 self.proofs.clock_set(*step);
@@ -134,6 +136,9 @@ impl Archive {
             Event::Note(Note::Internal(Errand::Stored(digest))) => self.proofs.stored(digest)?,
             Event::Note(Note::Internal(Errand::Served(worker))) => self.serving.served(worker, out),
             event => self.copier.handle(now, event, out)?,
+        }
+        if self.hole_shows_after.take_if(|height| *height < self.copier.stored.0).is_some() {
+            out.push(Action::Report(Note::Jumped));
         }
         self.proofs.follow(self.copier.ledger());
         self.copier.lists.drain(..).for_each(|list| self.proofs.want(now, list));

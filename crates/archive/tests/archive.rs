@@ -316,7 +316,12 @@ fn an_archive_that_was_killed_just_after_a_jump_reports_it_again() {
     assert!(record.last_segment().unwrap().is_none());
 
     for is_first in [true, false] {
+        // At first nobody sends it a block, so a look would find no hole.
+        let blocks = std::mem::take(&mut scene.held.lock().unwrap().blocks);
         scene.start(machine, &record, &scene.config());
+        scene.run_for(9000);
+        scene.notes.clear();
+        scene.held.lock().unwrap().blocks = blocks;
         scene.run_for(60_000);
         assert_eq!(has_jumped(&mut scene), is_first, "the jump is reported until the hole shows");
         assert_eq!(record.holes_after(0).unwrap().len(), 1);
