@@ -1,5 +1,6 @@
 //! Drives one logged-on connection: the socket, the desk and the journal, around a [`Session`].
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::error;
 
 use super::acceptor::Acceptor;
-use super::journal::Mark;
+use super::journal::{Mark, rejected_id};
 use super::reports::{self, Refusal, Told};
 use super::request::Request;
 use super::session::{Logon, Output, Sent, Session};
@@ -55,6 +56,8 @@ struct Conversation<'a> {
     mark: Mark,
     /// What is on disk.
     stored: Mark,
+    /// The ClOrdIDs whose rejections are not yet on disk.
+    rejected: BTreeSet<String>,
     /// The journal's messages are from before a reset.
     resets: bool,
     /// Orders may have changed unheard.
@@ -81,6 +84,7 @@ pub async fn hold(acceptor: &Acceptor, socket: &mut TcpStream, decoder: Decoder,
         session: Session::open(logon, mark.numbers, Time::now()),
         stored: mark.clone(),
         mark,
+        rejected: BTreeSet::new(),
         is_behind: true,
         halted: None,
         second: (Instant::now(), 0),
@@ -184,13 +188,17 @@ impl Conversation<'_> {
         // times are by the client's clock, which need not agree with the daemon's.
         let waited = message.time(tag::SENDING_TIME).map_or(Duration::MAX, |sent| sent.since(first_sent));
         let age = now.since(first_sent);
-        if is_new && (age > OLDEST_ORDER || (first_sent < self.logged_on && waited > self.lived)) {
-            let when = if age > OLDEST_ORDER {
-                format!("{} s ago", age.as_secs())
-            } else {
-                "before the daemon started, or may have been".into()
-            };
-            let advice = format!("it was first sent {when}: send it afresh if it is still wanted");
+        let stale = if !is_new {
+            None
+        } else if age > OLDEST_ORDER {
+            Some(format!("it was first sent {} s ago", age.as_secs()))
+        } else if first_sent < self.logged_on && waited > self.lived {
+            Some("it was first sent before the daemon started, or may have been".into())
+        } else {
+            self.repeats_a_rejected_order(message, &id)?.then(|| "it has been rejected already".into())
+        };
+        if let Some(why) = stale {
+            let advice = format!("{why}: send it afresh if it is still wanted");
             let answer =
                 self.deny(id, terms, reports::rejection(message, Refusal::Stale, &advice, now), duplicate).await?;
             self.send(answer);
@@ -234,6 +242,12 @@ impl Conversation<'_> {
         Ok(())
     }
 
+    /// A resend is no new try: it may have crossed the rejection, on which the client replaces the order.
+    fn repeats_a_rejected_order(&self, message: &Message, id: &str) -> Result<bool, Problem> {
+        let is_resent = message.flag(tag::POSS_DUP_FLAG) || message.get(tag::POSS_RESEND).is_some_and(|it| it != "N");
+        Ok(is_resent && (self.rejected.contains(id) || self.acceptor.journal.was_rejected(id)?))
+    }
+
     /// Gives the `rejection` only if no such order can have traded. If the desk cannot tell yet, it is put off.
     async fn deny(
         &mut self,
@@ -265,6 +279,7 @@ impl Conversation<'_> {
     }
 
     fn send(&mut self, message: Message) {
+        self.rejected.extend(rejected_id(&message).map(str::to_owned));
         self.session.send(message, Time::now());
     }
 
@@ -339,6 +354,7 @@ impl Conversation<'_> {
                 _ => None,
             });
             self.commit(self.mark.clone(), kept.collect()).await?;
+            self.rejected.clear();
         }
         for output in outputs {
             match output {

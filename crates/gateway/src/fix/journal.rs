@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::reports::{self, Told};
 use super::session::{Numbers, Sent};
+use super::tag;
 use super::wire::Message;
 use crate::StoreError;
 use crate::store::{decode, disk, open_database};
@@ -18,6 +19,8 @@ const MARKS: TableDefinition<&str, &[u8]> = TableDefinition::new("marks");
 const SENT: TableDefinition<(&str, u64), &[u8]> = TableDefinition::new("sent");
 /// By session and ClOrdID, the fills that it has been told of. A halt may yet undo them.
 const FILLS: TableDefinition<(&str, &str), ()> = TableDefinition::new("fills");
+/// The ClOrdIDs that any session has been told are rejected. A reset does not forget them.
+const REJECTED: TableDefinition<&str, ()> = TableDefinition::new("rejected");
 
 const CACHE_BYTES: usize = 4 << 20;
 pub const MAX_SESSIONS: u64 = 64;
@@ -45,6 +48,7 @@ impl Journal {
         transaction.open_table(MARKS).map_err(disk)?;
         transaction.open_table(SENT).map_err(disk)?;
         transaction.open_table(FILLS).map_err(disk)?;
+        transaction.open_table(REJECTED).map_err(disk)?;
         transaction.commit().map_err(disk)?;
         Ok(Self(database))
     }
@@ -81,6 +85,10 @@ impl Journal {
             for (id, stands) in kept.iter().filter_map(|sent| reports::trade(&sent.body)) {
                 if stands { fills.insert((client, id), ()) } else { fills.remove((client, id)) }.map_err(disk)?;
             }
+            let mut rejected = transaction.open_table(REJECTED).map_err(disk)?;
+            for id in kept.iter().filter_map(|sent| rejected_id(&sent.body)) {
+                rejected.insert(id, ()).map_err(disk)?;
+            }
             transaction.open_table(MARKS).map_err(disk)?.insert(client, encode(mark)?.as_slice()).map_err(disk)?;
         }
         transaction.commit().map_err(disk)
@@ -93,12 +101,23 @@ impl Journal {
         range.map(|entry| Ok(entry.map_err(disk)?.0.value().1.to_owned())).collect()
     }
 
+    /// Whether any session has been told that an order with this ClOrdID is rejected.
+    pub fn was_rejected(&self, id: &str) -> Result<bool, StoreError> {
+        let table = self.0.begin_read().map_err(disk)?.open_table(REJECTED).map_err(disk)?;
+        Ok(table.get(id).map_err(disk)?.is_some())
+    }
+
     /// The first `most` kept messages with these numbers.
     pub fn sent(&self, client: &str, numbers: RangeInclusive<u64>, most: usize) -> Result<Vec<Sent>, StoreError> {
         let table = self.0.begin_read().map_err(disk)?.open_table(SENT).map_err(disk)?;
         let range = table.range((client, *numbers.start())..=(client, *numbers.end())).map_err(disk)?;
         range.take(most).map(|entry| decode(entry.map_err(disk)?.1.value())).collect()
     }
+}
+
+/// The ClOrdID of the order that a message rejects.
+pub fn rejected_id(message: &Message) -> Option<&str> {
+    message.get(tag::CL_ORD_ID).filter(|_| reports::rejects_an_order(message))
 }
 
 fn encode(value: &impl Serialize) -> Result<Vec<u8>, StoreError> {

@@ -611,3 +611,52 @@ async fn no_order_is_called_rejected_or_unknown_until_the_desk_knows_that_it_has
     assert_eq!(exchange(&[mistyped(10, "a"), mistyped(11, "e")], 2).await, [known[0], "8|11=e|150=8|39=8|103=1"]);
     assert_eq!(exchange(&[resent(12, "a", 100)], 1).await, [known[0]]);
 }
+
+/// "old" was rejected in an earlier life, and the Logon resets the numbers.
+#[tokio::test]
+async fn an_order_that_was_told_rejected_is_not_taken_when_it_is_resent() {
+    let (folder, now) = (tempfile::tempdir().unwrap(), Time::now());
+    let told = [Sent { number: 1, at_us: 0, body: message("8|11=old|150=8") }];
+    journal::Journal::open(&folder.path().join("fix"))
+        .unwrap()
+        .commit("FUND", &Default::default(), &told, false)
+        .unwrap();
+    let (desk, address, logon) = serve(folder.path(), |_| {}).await;
+    make_ready(&desk).await;
+    let link = |is_up| {
+        desk.call(move |blotter, line| {
+            line.take_in(blotter, Time::now(), &Report::Link(qm_protocol::RelayId(1), is_up));
+            Ok(())
+        })
+    };
+    let mut socket = tokio::net::TcpStream::connect(address).await.unwrap();
+    let logon = if logon.contains("141=Y") { logon } else { logon + "|141=Y" };
+    socket.write_all(&from_client(&logon, now).encode()).await.unwrap();
+    let (mut decoder, mut numbers) = (Decoder::default(), 2..);
+    let mut exchange = async |orders: &[&str]| {
+        let sent = orders.iter().zip(&mut numbers).flat_map(|(order, number)| {
+            let terms = format!("54=1|38={number}|40=2|44=101.25|59=4|60={}", timestamp(now));
+            from_client(&format!("D|34={number}|{order}|{terms}"), now).encode()
+        });
+        socket.write_all(&Vec::from_iter(sent)).await.unwrap();
+        let (mut reports, mut bytes) = (Vec::new(), [0; 4096]);
+        while reports.len() < orders.len() {
+            let count = tokio::time::timeout(Duration::from_secs(100), socket.read(&mut bytes)).await.unwrap().unwrap();
+            assert!(count > 0, "{reports:?}");
+            decoder.feed(&bytes[..count]);
+            let all = decoder.by_ref().map(Result::unwrap).filter(|it| it.kind == "8");
+            reports.extend(all.map(|it| show(&it, &[150, 103])));
+        }
+        reports
+    };
+    let (stale, taken) = ("8|150=8|103=8", "8|150=A");
+    link(false).await.unwrap();
+    assert_eq!(exchange(&["11=a|55=ACME"]).await, ["8|150=8|103=2"]);
+    link(true).await.unwrap();
+    let by_the_engine = format!("43=Y|122={}|11=a|55=ACME", timestamp(now));
+    assert_eq!(exchange(&["97=Y|11=a|55=ACME", &by_the_engine, "97=Y|11=old|55=ACME"]).await, [stale; 3]);
+    // The first rejection is not on disk when the second message is read.
+    assert_eq!(exchange(&["11=b|55=ACNE", "97=Y|11=b|55=ACME"]).await, ["8|150=8|103=1", stale]);
+    assert!(desk.history(None, 1).await.unwrap().is_empty());
+    assert_eq!(exchange(&["11=a|55=ACME", "97=Y|11=c|55=ACME"]).await, [taken; 2]);
+}

@@ -1,0 +1,13 @@
+# F8: a FIX order that was told Rejected was resent, and filled
+
+**How it showed.** The tester who made the last check from outside saw it on real processes, in 3 of 306 orders, and in 2 of 2 when it was aimed at. An order that came in a daemon's first seconds was rejected, as the daemon was not ready.
+The same order, sent again with PossResend (97=Y), was taken and filled. Once the resend had crossed the rejection, so a client that replaces a rejected order would have traded twice.
+
+**Cause.** A refusal left no record, so the resend was taken for a new order.
+
+**Fix.** The FIX journal keeps each rejected ClOrdID, in the transaction that numbers the rejection. A resend (97=Y or 43=Y) of one that the desk does not have is rejected as stale. A message with neither flag is still a new try,
+as the rejection's Text invites, and so is the same id over HTTP.
+
+**Test.** `an_order_that_was_told_rejected_is_not_taken_when_it_is_resent`.
+
+**Cost.** A new table in `data/fix`, with a row for each rejected ClOrdID, which is never pruned. If a new try under a rejected ClOrdID is lost in flight, its resend is rejected too, and it must be sent afresh once more.
