@@ -10,3 +10,17 @@ and no Trade Cancel. A receiver that drops an ExecID which it has seen keeps a f
 **Test.** The last case of `a_session_that_was_told_of_a_fill_is_told_once_that_a_halt_has_undone_it`, which used to demand the faulty report.
 
 **What it cost.** A client that was away for both the fill and the halt gets a Trade Cancel that names a fill which it never had.
+
+## The fix held only if the fill was read before the halt was heard of
+**How it showed.** A tester of this fix found it, on real processes, in two of four restores of one backup. The session again got Canceled under the fill's ExecID, and no Trade Cancel.
+
+**Cause.** After a halt every live certificate carries it, so a restored daemon can hear of it before it reads the fill. A halt ends every order at once, as its void slots may never come. So the order was `unfilled`, and never `void`.
+
+**Fix.** FIX reports an order as it does a void one if an earlier life may have sent it, no try of it is known to have been served, and its last slot is void.
+
+**Test.** `an_earlier_lifes_order_that_a_halt_has_ended_unread_gets_a_trade_cancel`.
+
+**What it cost.** Such an order gets a Trade Cancel even if it never filled. That report has no LastPx, as the fill has not been read.
+
+**What is left.** The desk still calls the order `unfilled`, and lists the fill as a `found:` order that is `void` if it reads it later. Both say that nothing traded. Waiting for the void slots was passed over, as they may never come,
+and so was changing the ending afterwards, as the desk takes no ending back. Neither was tried. `a_backup_that_hears_of_a_halt_before_its_orders_fill_calls_that_order_void` shows it, and is expected to fail.

@@ -8,7 +8,7 @@ mod schedules;
 mod tests;
 mod ticket;
 
-use qm_market::{Account, Order, TraderId};
+use qm_market::{Account, Order, Slot, TraderId};
 use qm_primitives::Time;
 
 pub use blotter::Blotter;
@@ -53,6 +53,17 @@ impl Desk {
             Ok(tickets)
         })
         .await
+    }
+
+    /// Whether an earlier life may have seen this unfilled order fill. A halt ends an order without reading its void slots,
+    /// and the records may be a backup.
+    pub(crate) async fn may_be_void(&self, ticket: &Ticket) -> Result<bool, Problem> {
+        let is_unserved = matches!(ticket.reason, Some(Reason::Missed | Reason::Expired | Reason::Refused));
+        if ticket.state != OrderState::Unfilled || !is_unserved {
+            return Ok(false);
+        }
+        let (first, last) = (Slot(ticket.try_slot), Slot(ticket.last_slot));
+        self.call(move |_, line| Ok(line.precedes_this_life(first) && line.is_void(last))).await
     }
 
     /// Makes an order's present try its last. That try is called back, unless its slot is frozen, and then may still fill.

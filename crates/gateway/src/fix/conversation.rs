@@ -123,7 +123,7 @@ impl Conversation<'_> {
                     Ok(count) => decoder.feed(&bytes[..count]),
                 },
                 event = events.recv() => match event {
-                    Ok(Event::Order(ticket)) if !self.is_behind => self.tell(&ticket),
+                    Ok(Event::Order(ticket)) if !self.is_behind => self.tell(&ticket).await?,
                     Ok(Event::Status(status)) => self.is_behind |= status.halted != self.halted || !self.mark.put_off.is_empty(),
                     Ok(_) => {}
                     Err(RecvError::Lagged(_)) => self.is_behind = true,
@@ -219,7 +219,7 @@ impl Conversation<'_> {
                     self.mark.watched.entry(id).or_insert(Told::all_of(&ticket));
                 }
                 if ticket.state.is_working() {
-                    self.tell(&ticket);
+                    self.tell(&ticket).await?;
                 } else {
                     // Its ending must not overtake those of earlier slots.
                     self.tell_all().await?;
@@ -284,12 +284,16 @@ impl Conversation<'_> {
     }
 
     /// Sends whatever reports are due on an order, if it is one of this session's. An old ticket changes nothing.
-    fn tell(&mut self, ticket: &Ticket) {
-        let Some(told) = self.mark.watched.remove(&ticket.id) else { return };
-        reports::due(told, ticket, Time::now()).into_iter().for_each(|report| self.send(report));
+    async fn tell(&mut self, ticket: &Ticket) -> Result<(), Problem> {
+        let Some(&told) = self.mark.watched.get(&ticket.id) else { return Ok(()) };
+        let may_be_void = told < Told::Outcome && self.acceptor.desk.may_be_void(ticket).await?;
+        let due = if may_be_void { reports::due_if_void } else { reports::due };
+        due(told, ticket, Time::now()).into_iter().for_each(|report| self.send(report));
+        self.mark.watched.remove(&ticket.id);
         if !ticket.done {
             self.mark.watched.insert(ticket.id.clone(), told.max(Told::all_of(ticket)));
         }
+        Ok(())
     }
 
     /// The same for every order that is watched, and every fill that a halt has undone, in the order of their slots.
@@ -306,7 +310,9 @@ impl Conversation<'_> {
         }
         let tickets = self.acceptor.desk.orders(self.mark.watched.keys().cloned().collect()).await?;
         self.mark.watched.retain(|id, _| tickets.iter().any(|ticket| ticket.id == *id));
-        tickets.iter().for_each(|ticket| self.tell(ticket));
+        for ticket in &tickets {
+            self.tell(ticket).await?;
+        }
         Ok(())
     }
 

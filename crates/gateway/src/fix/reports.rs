@@ -101,6 +101,16 @@ pub fn due(told: Told, ticket: &Ticket, now: Time) -> Vec<Message> {
     reports
 }
 
+/// The same for an unfilled order whose void fill an earlier life may have reported.
+pub fn due_if_void(told: Told, ticket: &Ticket, now: Time) -> Vec<Message> {
+    let text = format!("slot {}: the venue was halted, and any fill of this order is undone", ticket.try_slot);
+    let reword = |mut report: Message| {
+        report.fields.retain(|field| field.0 != tag::TEXT);
+        report.with(tag::TEXT, &text)
+    };
+    due(told, &Ticket { state: OrderState::Void, ..ticket.clone() }, now).into_iter().map(reword).collect()
+}
+
 /// The order that a message tells of a fill of, and whether that fill stands.
 pub fn trade(message: &Message) -> Option<(&str, bool)> {
     let what = message.get(tag::EXEC_TYPE)?.parse().ok().filter(|what| [TRADE, TRADE_CANCEL].contains(what))?;

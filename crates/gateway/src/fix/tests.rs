@@ -455,6 +455,50 @@ async fn fill(desk: &crate::Desk, ids: [&'static str; 3]) {
     fill.await.unwrap();
 }
 
+/// The records are a backup that had all of them working. "a" ended before the halt, and "d" is this life's own.
+#[tokio::test]
+async fn an_earlier_lifes_order_that_a_halt_has_ended_unread_gets_a_trade_cancel() {
+    let folder = tempfile::tempdir().unwrap();
+    let orders =
+        [("a", 1, Reason::Refused), ("b", 2, Reason::Missed), ("c", 3, Reason::Refused), ("d", 9, Reason::Refused)];
+    let mark = journal::Mark { watched: orders.map(|it| (it.0.into(), Told::Placed)).into(), ..Default::default() };
+    journal::Journal::open(&folder.path().join("fix")).unwrap().commit("FUND", &mark, &[], false).unwrap();
+    let (desk, address, logon) = serve(folder.path(), |_| {}).await;
+    make_ready(&desk).await;
+    let halt = desk.call(move |blotter, line| {
+        for (id, slot, reason) in orders {
+            let (number, mut it) = (line.number(), ticket(OrderState::Unfilled, 0, Some(reason)));
+            (it.number, it.id, it.slot, it.try_slot, it.last_slot, it.done) =
+                (number, id.into(), slot, slot, slot + 1, true);
+            line.entries.push(crate::store::Entry::new(number, Some(id), &it));
+        }
+        line.take_in(blotter, Time::now(), &Report::Halted(qm_protocol::Halt { void_from: Slot(3) }));
+        Ok(())
+    });
+    halt.await.unwrap();
+
+    let mut socket = tokio::net::TcpStream::connect(address).await.unwrap();
+    let sent = [logon.as_str(), "H|34=2|11=a|55=ACME|54=1"].map(|text| from_client(text, Time::now()).encode());
+    socket.write_all(&sent.concat()).await.unwrap();
+    let (mut decoder, mut bytes, mut told) = (Decoder::default(), [0; 4096], Vec::<String>::new());
+    while !told.iter().any(|it| it.contains("11=d") && it.contains("150=4")) {
+        let count = tokio::time::timeout(Duration::from_secs(100), socket.read(&mut bytes)).await.unwrap().unwrap();
+        assert!(count > 0, "{told:?}");
+        decoder.feed(&bytes[..count]);
+        let events = decoder.by_ref().map(Result::unwrap).filter(|it| it.get(150).is_some_and(|what| what != "I"));
+        told.extend(events.map(|it| show(&it, &[11, 17, 19, 150])));
+    }
+    let expected = [
+        "8|11=a|17=1-0-end|150=4",
+        "8|11=b|17=2-0-void|19=2-0-end|150=H",
+        "8|11=b|17=2-0-canceled|150=4",
+        "8|11=c|17=3-0-void|19=3-0-end|150=H",
+        "8|11=c|17=3-0-canceled|150=4",
+        "8|11=d|17=4-0-end|150=4",
+    ];
+    assert_eq!(told, expected);
+}
+
 /// The session was told of three fills, and "c" is no longer watched. Its first message repeats an order.
 #[tokio::test]
 async fn a_client_that_comes_back_after_a_halt_is_told_once_of_each_fill_that_is_undone() {
