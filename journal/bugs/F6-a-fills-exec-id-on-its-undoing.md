@@ -24,3 +24,6 @@ and no Trade Cancel. A receiver that drops an ExecID which it has seen keeps a f
 
 **What is left.** The desk still calls the order `unfilled`, and lists the fill as a `found:` order that is `void` if it reads it later. Both say that nothing traded. Waiting for the void slots was passed over, as they may never come,
 and so was changing the ending afterwards, as the desk takes no ending back. Neither was tried. `a_backup_that_hears_of_a_halt_before_its_orders_fill_calls_that_order_void` shows it, and is expected to fail.
+
+**Nor does it hold if `data/fix` is newer than `data/records`.** A tester of the second fix put such a backup together by hand. Whenever the halt was heard of first, 5 times of 10, no Trade Cancel came, and the client kept its void fills.
+Whole backups had every one, 11 times of 11. A fill in the journal is undone only if its order is `void`. No fix was tried. `a_fill_that_only_the_fix_journal_knows_of_gets_a_trade_cancel` is expected to fail.

@@ -11,3 +11,6 @@ as the rejection's Text invites, and so is the same id over HTTP.
 **Test.** `an_order_that_was_told_rejected_is_not_taken_when_it_is_resent`.
 
 **Cost.** A new table in `data/fix`, with a row for each rejected ClOrdID, which is never pruned. If a new try under a rejected ClOrdID is lost in flight, its resend is rejected too, and it must be sent afresh once more.
+
+**What is left.** A tester of the fix sent the resend in a second session, while the first was still working through the batch with the rejected order. It was taken and filled: once in 1,976 orders, once in 380, and it was taken 8 times of 8 when aimed at.
+In one session it never was, in 672. A rejection that is not yet on disk is known only to its own connection. Sharing those between sessions, under a lock, should mend it. That was not tried, and **no test shows it,** as none was found that does not rest on a race.

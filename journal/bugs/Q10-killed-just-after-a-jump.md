@@ -9,5 +9,6 @@
 **A fix that was not enough.** At first it reported the jump at its start. A tester of that fix paused its sources for 9 s, and the one look again came too early, in 2 archives of 2.
 By reading, so can the look after a jump that no restart follows, if the sources stop just then.
 The tester's case was run again with the second fix. One of the two archives jumped, and it filled its hole. The other did not jump, and followed its peer through a history whose proofs were kept for only 60 slots. It lacked two slots' proofs, and counted them as missing.
+A tester of the second fix saw five archives of five fill their holes. One audit of a running archive called an expired proof missing, and passed once that had stopped. The cause was not found.
 
 **Test.** `an_archive_that_was_killed_just_after_a_jump_reports_it_again`, in which no block comes at first. It fails with the first fix too.

@@ -320,7 +320,7 @@ fn an_archive_that_was_killed_just_after_a_jump_reports_it_again() {
         let blocks = std::mem::take(&mut scene.held.lock().unwrap().blocks);
         scene.start(machine, &record, &scene.config());
         scene.run_for(9000);
-        scene.notes.clear();
+        assert!(!has_jumped(&mut scene), "it is reported before the hole shows");
         scene.held.lock().unwrap().blocks = blocks;
         scene.run_for(60_000);
         assert_eq!(has_jumped(&mut scene), is_first, "the jump is reported until the hole shows");

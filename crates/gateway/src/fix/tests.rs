@@ -455,6 +455,41 @@ async fn fill(desk: &crate::Desk, ids: [&'static str; 3]) {
     fill.await.unwrap();
 }
 
+/// F6, a known issue. The journal has told of b's fill, and the records are older. "d" is this life's own.
+#[tokio::test]
+#[should_panic(expected = "the client keeps a fill that is undone")]
+async fn a_fill_that_only_the_fix_journal_knows_of_gets_a_trade_cancel() {
+    let folder = tempfile::tempdir().unwrap();
+    let mark = journal::Mark { watched: [("d".into(), Told::Placed)].into(), ..Default::default() };
+    let fill = [Sent { number: 1, at_us: 0, body: message("8|11=b|150=F") }];
+    journal::Journal::open(&folder.path().join("fix")).unwrap().commit("FUND", &mark, &fill, false).unwrap();
+    let (desk, address, logon) = serve(folder.path(), |_| {}).await;
+    make_ready(&desk).await;
+    let halt = desk.call(move |blotter, line| {
+        for (id, slot) in [("b", 3), ("d", 9)] {
+            let (number, mut it) = (line.number(), ticket(OrderState::Unfilled, 0, Some(Reason::Refused)));
+            (it.number, it.id, it.slot, it.try_slot, it.last_slot, it.done) =
+                (number, id.into(), slot, slot, slot + 1, true);
+            line.entries.push(crate::store::Entry::new(number, Some(id), &it));
+        }
+        line.take_in(blotter, Time::now(), &Report::Halted(qm_protocol::Halt { void_from: Slot(3) }));
+        Ok(())
+    });
+    halt.await.unwrap();
+
+    let mut socket = tokio::net::TcpStream::connect(address).await.unwrap();
+    let sent = [logon.as_str(), "H|34=2|11=b|55=ACME|54=1"].map(|text| from_client(text, Time::now()).encode());
+    socket.write_all(&sent.concat()).await.unwrap();
+    let (mut decoder, mut bytes, mut told) = (Decoder::default(), [0; 4096], Vec::<String>::new());
+    while !told.iter().any(|it| it == "8|11=d|150=4") {
+        let count = tokio::time::timeout(Duration::from_secs(100), socket.read(&mut bytes)).await.unwrap().unwrap();
+        assert!(count > 0, "{told:?}");
+        decoder.feed(&bytes[..count]);
+        told.extend(decoder.by_ref().map(|it| show(&it.unwrap(), &[11, 150])));
+    }
+    assert!(told.iter().any(|it| it == "8|11=b|150=H"), "the client keeps a fill that is undone: {told:?}");
+}
+
 /// The records are a backup that had all of them working. "a" ended before the halt, and "d" is this life's own.
 #[tokio::test]
 async fn an_earlier_lifes_order_that_a_halt_has_ended_unread_gets_a_trade_cancel() {
