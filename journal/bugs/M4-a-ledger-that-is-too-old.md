@@ -15,7 +15,7 @@ So a stalled ledger must be read from the disks of enough validators to include 
 
 A second found that one validator could get round that. It played a dead ledger's blocks at their own pace, so the ledger seemed to move, and the command took it from wherever the validator chose.
 A check that the last block was newer than the command failed too. It rested on the party's clock, and it told a party to check its clock when validators had merely started after an outage.
-So only disks count now, and to ask the validators takes `--no-other-copy` (`one_validator_cannot_pass_off_the_start_of_a_dead_ledger_as_a_moving_one`, and `nor_to_a_party_whose_clock_is_slow`, which was expected to fail).
+So only disks count now, and to ask the validators takes `--no-other-copy` (`one_validator_cannot_pass_off_the_start_of_a_dead_ledger_as_a_moving_one`, and `replayed_blocks_are_refused_by_a_party_whose_clock_is_slow`, which was expected to fail).
 To ask only for a halted ledger would not do: a later halt can void more.
 
 A copy without `consensus/`, where the last blocks are, counted among the three too, and then one in which that was empty or damaged. It now counts only if a quorum's votes for a block can be read there.

@@ -7,47 +7,34 @@
 use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use qm_audit::{Kind, Report};
+use qm_audit::Report;
 use qm_gateway::Listing;
 use qm_ledger::Ledger;
-use qm_market::{Direction, Holding, Slot, Transfer};
+use qm_market::{Direction, Holding, Transfer};
 use qm_mpc::{Ciphertext, Point};
 use qm_net::{FolderDisk, write_atomically};
 use qm_node::{BalanceShare, BalancesError, FinalBalances};
 use qm_primitives::{Digest, NodeId, Signed, Statement, encode};
-use qm_protocol::{Secrets, Venue};
+use qm_protocol::Secrets;
 use qm_record::Record;
 use zeroize::Zeroizing;
 
-use super::books::{Books, is_void};
+use super::books::Books;
+use super::final_ledger::{Copies, check_against_custodian, check_not_older};
 use super::winding_up::WindingUp;
 use crate::audit::AuditFolder;
-use crate::folder::{Folder, Via, read_text};
+use crate::folder::{Folder, read_text};
 use crate::output::remark;
-use crate::reader::Reader;
-
-const LATER_COPY: &str = "Start again, with --ledger for every validator's data folder that is left";
 
 #[derive(clap::Args)]
 pub struct LastResort {
     #[command(subcommand)]
     step: Step,
-    /// Read the ledger from a copy of a validator's data folder. Give every one that is left, and no older backup:
-    /// it takes those of three validators of four, and the one that is furthest on is used
-    #[arg(long, global = true, value_name = "DATA")]
-    ledger: Vec<PathBuf>,
-    // Gives balances where the command would refuse. That gain was not measured. Off by default, as a result of the
-    // last moment can then be missed: one validator once gave balances without a fill, where with three disks or four,
-    // 51 kills just after a fill lost none. Use it only when fewer than three validators' disks are left. See
-    // journal/bugs/M4-a-ledger-that-is-too-old.md.
-    /// Go on with too few copies to be sure of the last result, as every other validator's data is lost. With no copy
-    /// at all, ask the validators
-    #[arg(long, global = true)]
-    no_other_copy: bool,
+    #[command(flatten)]
+    copies: Copies,
 }
 
 #[derive(clap::Subcommand)]
@@ -117,7 +104,7 @@ impl LastResort {
             "{} does not hold this venue's custodian key",
             folder.0.display()
         );
-        let ledger = read_whole_ledger(&venue, folder.config()?.via, &self.ledger, self.no_other_copy).await?;
+        let ledger = self.copies.read(&venue, folder.config()?.via).await?;
         match ledger.hidden_state().slot {
             Some(slot) => remark!("At block {} of the ledger, the last result is slot {slot}'s.", ledger.height()),
             None => remark!("At block {} of the ledger, no slot has had a result.", ledger.height()),
@@ -142,37 +129,6 @@ impl LastResort {
             }
         }
     }
-}
-
-/// Fails unless the ledger has every result that there has been, or `no_other_copy` takes that on trust.
-async fn read_whole_ledger(venue: &Arc<Venue>, via: Via, copies: &[PathBuf], no_other_copy: bool) -> Result<Ledger> {
-    let Reader { ledger, whole_copies, .. } = Reader::open(venue, via, copies).await?;
-    // A result is on the disks of the quorum that signed for it. So many may not have signed, and as many again may have
-    // signed and hand in an older copy. What running validators send counts for nothing: one of them can make a dead
-    // ledger seem to move, by playing its blocks again at their own pace.
-    let needed = 2 * (venue.genesis.validators.len() - venue.quorum()) + 1;
-    ensure!(
-        whole_copies >= needed || no_other_copy,
-        "this ledger may be too old: it takes the data of {needed} validators, all of it, to be sure of its last result, \
-         and this is from {whole_copies}. {LATER_COPY}. If fewer are left, add --no-other-copy"
-    );
-    Ok(ledger)
-}
-
-/// A result that anybody has seen as final may have been acted on, so a ledger without it is of no use.
-fn check_not_older(ledger: &Ledger, seen: Option<Slot>, by: &str) -> Result<()> {
-    match seen.filter(|&slot| slot >= ledger.next_verdict()) {
-        Some(slot) => bail!("this ledger is too old: {by} has seen a final result in slot {slot}. {LATER_COPY}"),
-        None => Ok(()),
-    }
-}
-
-/// The same for what the custodian has seen. `report` is its auditor's.
-fn check_against_custodian(ledger: &Ledger, books: &Books, report: &Report) -> Result<()> {
-    check_not_older(ledger, books.last_slot(), "one of your commands")?;
-    check_not_older(ledger, report.last_result, "your auditor")?;
-    let void = report.findings.iter().find(|finding| finding.kind == Kind::Void && !is_void(ledger, finding.first));
-    void.map_or(Ok(()), |void| bail!("this ledger is too old: your auditor has seen a halt, at {void}. {LATER_COPY}"))
 }
 
 fn request(ledger: &Ledger, custodian: &Secrets) -> Result<()> {
@@ -304,118 +260,4 @@ fn check_totals(ledger: &Ledger, read: &FinalBalances) -> Result<()> {
         );
     }
     Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use std::collections::VecDeque;
-    use std::net::TcpListener;
-
-    use qm_audit::{Auditor, RecordSource, Scope};
-    use qm_ledger::testing::{BLOCK_TIME, Stage};
-    use qm_net::{Settings, Shell};
-    use qm_primitives::Time;
-    use qm_protocol::{Action, Core, Event, FinalBlock, LedgerMessage, Message, Peer};
-    use qm_record::{Record, Segment};
-    use tempfile::TempDir;
-
-    use super::*;
-
-    /// A validator that plays old blocks to whoever asks, at the pace at which they were made.
-    struct Replayer {
-        blocks: VecDeque<FinalBlock>,
-        due: Option<(Peer, Time)>,
-    }
-
-    impl Core for Replayer {
-        type Note = ();
-
-        fn handle(&mut self, now: Time, event: Event<()>, out: &mut Vec<Action<()>>) {
-            if let Event::Message(peer, _) = event {
-                self.due.get_or_insert((peer, now));
-            }
-            if let Some((peer, due)) = self.due.take_if(|(_, due)| *due <= now)
-                && let Some(block) = self.blocks.pop_front()
-            {
-                out.push(Action::Send(vec![peer], Message::Ledger(LedgerMessage::Block(block))));
-                self.due = Some((peer, due + BLOCK_TIME));
-            }
-        }
-
-        fn wake_at(&self) -> Option<Time> {
-            self.due.map(|(_, due)| due)
-        }
-    }
-
-    async fn assert_replay_is_refused(stage: Stage) {
-        let address = TcpListener::bind("127.0.77.8:0").unwrap().local_addr().unwrap().to_string();
-        let settings = Settings::taking_everything(stage.keyring.validator(0).identity, stage.venue.id);
-        let replayer = Replayer { blocks: stage.blocks.clone().into(), due: None };
-        let _validator = Shell::start(replayer, settings.listen(&address)).unwrap();
-        let servers = stage.venue.genesis.validators.iter().chain(&stage.venue.genesis.relays);
-        let via = servers.map(|server| (server.address.clone(), address.clone())).collect();
-        let read = read_whole_ledger(&stage.venue, via, &[], false).await.map(|ledger| ledger.next_verdict());
-        assert!(read.is_err(), "it ends before {read:?}, and the ledger before {}", stage.ledger.next_verdict());
-    }
-
-    #[tokio::test]
-    async fn one_validator_cannot_pass_off_the_start_of_a_dead_ledger_as_a_moving_one() {
-        let mut stage = Stage::opened();
-        stage.slots(8);
-        assert_replay_is_refused(stage).await;
-    }
-
-    /// By this party's clock, every block is new.
-    #[tokio::test]
-    async fn nor_to_a_party_whose_clock_is_slow() {
-        let mut stage = Stage::new(|_| {});
-        stage.now = Time::now() + std::time::Duration::from_hours(24);
-        let mut stage = stage.open();
-        stage.slots(60);
-        assert_replay_is_refused(stage).await;
-    }
-
-    #[test]
-    fn a_ledger_that_lacks_a_result_which_the_custodians_auditor_has_seen_is_refused() {
-        let (mut stage, folder) = (Stage::opened(), TempDir::new().unwrap());
-        stage.slots(2);
-        let copy = stage.ledger.clone();
-        stage.slots(3);
-        let audit = |report, to, blocks: &[FinalBlock]| {
-            let record = Record::in_memory(&stage.venue).unwrap();
-            record.put_segment(Slot(0), &Segment { blocks: blocks.to_vec(), ..Segment::default() }).unwrap();
-            let mut source = RecordSource::new(stage.venue.clone(), record).unwrap();
-            let scope = Scope { to, as_of: Some(stage.now), ..Scope::default() };
-            let mut auditor = Auditor::resume(stage.venue.clone(), scope, report, None).unwrap();
-            while auditor.step(&mut source, stage.now).unwrap() != qm_audit::Step::Finished {}
-            auditor.report().clone()
-        };
-        let (books, early) =
-            (Books::open(folder.path(), &stage.venue).unwrap(), &stage.blocks[..copy.height() as usize]);
-        assert!(check_against_custodian(&copy, &books, &audit(Report::default(), None, early)).is_ok());
-
-        // A later life that has not got as far forgets nothing.
-        for to in [None, Some(Slot(0))] {
-            let report = audit(audit(Report::default(), to, &stage.blocks), None, early);
-            assert!(check_against_custodian(&stage.ledger, &books, &report).is_ok());
-            let refusal = check_against_custodian(&copy, &books, &report).expect_err("old balances are given");
-            assert!(refusal.to_string().contains("your auditor has seen a final result"), "{refusal}");
-        }
-    }
-
-    /// The one disk that is left is of the validator that had not signed for the last result. A trader has seen that
-    /// result, and the nodes died before they had noted it.
-    #[test]
-    #[should_panic(expected = "the last result is lost")]
-    fn the_only_copy_that_is_left_is_refused_if_it_lacks_the_last_result() {
-        let (mut stage, folder) = (Stage::opened(), TempDir::new().unwrap());
-        stage.slots(2);
-        let (copy, noted) = (stage.ledger.clone(), stage.ledger.hidden_state().slot);
-        stage.slots(1);
-        assert!(check_not_older(&copy, stage.ledger.hidden_state().slot, "a trader").is_err());
-        let books = Books::open(folder.path(), &stage.venue).unwrap();
-        let checked =
-            check_against_custodian(&copy, &books, &Report::default()).and(check_not_older(&copy, noted, "a node"));
-        assert!(checked.is_err(), "the last result is lost");
-    }
 }

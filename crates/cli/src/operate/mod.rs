@@ -8,6 +8,7 @@ mod card;
 mod consent;
 mod custodian;
 mod description;
+mod final_ledger;
 mod keygen;
 mod last_resort;
 mod prices;

@@ -1,0 +1,180 @@
+//! The ledger of a venue that has stopped, and the checks that it lacks no result.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Result, bail, ensure};
+use qm_audit::{Kind, Report};
+use qm_ledger::Ledger;
+use qm_market::Slot;
+use qm_protocol::Venue;
+
+use super::books::{Books, is_void};
+use crate::folder::Via;
+use crate::reader::Reader;
+
+const LATER_COPY: &str = "Start again, with --ledger for every validator's data folder that is left";
+
+// Where to read it from. A doc comment here would become the help of each command that takes these.
+#[derive(Default, clap::Args)]
+pub struct Copies {
+    /// Read the ledger from a copy of a validator's data folder. Give every one that is left, and no older backup:
+    /// it takes those of three validators of four, and the one that is furthest on is used
+    #[arg(long, global = true, value_name = "DATA")]
+    ledger: Vec<PathBuf>,
+    // Gives balances where the command would refuse. That gain was not measured. Off by default, as a result of the
+    // last moment can then be missed: one validator once gave balances without a fill, where with three disks or four,
+    // 51 kills just after a fill lost none. Use it only when fewer than three validators' disks are left. See
+    // journal/bugs/M4-a-ledger-that-is-too-old.md.
+    /// Go on with too few copies to be sure of the last result, as every other validator's data is lost. With no copy
+    /// at all, ask the validators
+    #[arg(long, global = true)]
+    no_other_copy: bool,
+}
+
+impl Copies {
+    /// Fails unless the ledger has every result that there has been, or `--no-other-copy` takes that on trust.
+    pub async fn read(&self, venue: &Arc<Venue>, via: Via) -> Result<Ledger> {
+        let Reader { ledger, whole_copies, .. } = Reader::open(venue, via, &self.ledger).await?;
+        // A result is on the disks of the quorum that signed for it. So many may not have signed, and as many again may
+        // have signed and hand in an older copy. What running validators send counts for nothing: one of them can make a
+        // dead ledger seem to move, by playing its blocks again at their own pace.
+        let needed = 2 * (venue.genesis.validators.len() - venue.quorum()) + 1;
+        ensure!(
+            whole_copies >= needed || self.no_other_copy,
+            "this ledger may be too old: it takes the data of {needed} validators, all of it, to be sure of its last \
+             result, and this is from {whole_copies}. {LATER_COPY}. If fewer are left, add --no-other-copy"
+        );
+        Ok(ledger)
+    }
+}
+
+/// A result that anybody has seen as final may have been acted on, so a ledger without it is of no use.
+pub fn check_not_older(ledger: &Ledger, seen: Option<Slot>, by: &str) -> Result<()> {
+    match seen.filter(|&slot| slot >= ledger.next_verdict()) {
+        Some(slot) => bail!("this ledger is too old: {by} has seen a final result in slot {slot}. {LATER_COPY}"),
+        None => Ok(()),
+    }
+}
+
+/// The same for what the custodian has seen. `report` is its auditor's.
+pub fn check_against_custodian(ledger: &Ledger, books: &Books, report: &Report) -> Result<()> {
+    check_not_older(ledger, books.last_slot(), "one of your commands")?;
+    check_not_older(ledger, report.last_result, "your auditor")?;
+    let void = report.findings.iter().find(|finding| finding.kind == Kind::Void && !is_void(ledger, finding.first));
+    void.map_or(Ok(()), |void| bail!("this ledger is too old: your auditor has seen a halt, at {void}. {LATER_COPY}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+    use std::net::TcpListener;
+
+    use qm_audit::{Auditor, RecordSource, Scope};
+    use qm_ledger::testing::{BLOCK_TIME, Stage};
+    use qm_net::{Settings, Shell};
+    use qm_primitives::Time;
+    use qm_protocol::{Action, Core, Event, FinalBlock, LedgerMessage, Message, Peer};
+    use qm_record::{Record, Segment};
+    use tempfile::TempDir;
+
+    use super::*;
+
+    /// A validator that plays old blocks to whoever asks, at the pace at which they were made.
+    struct Replayer {
+        blocks: VecDeque<FinalBlock>,
+        due: Option<(Peer, Time)>,
+    }
+
+    impl Core for Replayer {
+        type Note = ();
+
+        fn handle(&mut self, now: Time, event: Event<()>, out: &mut Vec<Action<()>>) {
+            if let Event::Message(peer, _) = event {
+                self.due.get_or_insert((peer, now));
+            }
+            if let Some((peer, due)) = self.due.take_if(|(_, due)| *due <= now)
+                && let Some(block) = self.blocks.pop_front()
+            {
+                out.push(Action::Send(vec![peer], Message::Ledger(LedgerMessage::Block(block))));
+                self.due = Some((peer, due + BLOCK_TIME));
+            }
+        }
+
+        fn wake_at(&self) -> Option<Time> {
+            self.due.map(|(_, due)| due)
+        }
+    }
+
+    async fn assert_replay_is_refused(stage: Stage) {
+        let address = TcpListener::bind("127.0.77.8:0").unwrap().local_addr().unwrap().to_string();
+        let settings = Settings::taking_everything(stage.keyring.validator(0).identity, stage.venue.id);
+        let replayer = Replayer { blocks: stage.blocks.clone().into(), due: None };
+        let _validator = Shell::start(replayer, settings.listen(&address)).unwrap();
+        let servers = stage.venue.genesis.validators.iter().chain(&stage.venue.genesis.relays);
+        let via = servers.map(|server| (server.address.clone(), address.clone())).collect();
+        let read = Copies::default().read(&stage.venue, via).await.map(|ledger| ledger.next_verdict());
+        assert!(read.is_err(), "it ends before {read:?}, and the ledger before {}", stage.ledger.next_verdict());
+    }
+
+    #[tokio::test]
+    async fn one_validator_cannot_pass_off_the_start_of_a_dead_ledger_as_a_moving_one() {
+        let mut stage = Stage::opened();
+        stage.slots(8);
+        assert_replay_is_refused(stage).await;
+    }
+
+    /// By this party's clock, every block is new.
+    #[tokio::test]
+    async fn replayed_blocks_are_refused_by_a_party_whose_clock_is_slow() {
+        let mut stage = Stage::new(|_| {});
+        stage.now = Time::now() + std::time::Duration::from_hours(24);
+        let mut stage = stage.open();
+        stage.slots(60);
+        assert_replay_is_refused(stage).await;
+    }
+
+    #[test]
+    fn a_ledger_that_lacks_a_result_which_the_custodians_auditor_has_seen_is_refused() {
+        let (mut stage, folder) = (Stage::opened(), TempDir::new().unwrap());
+        stage.slots(2);
+        let copy = stage.ledger.clone();
+        stage.slots(3);
+        let audit = |report, to, blocks: &[FinalBlock]| {
+            let record = Record::in_memory(&stage.venue).unwrap();
+            record.put_segment(Slot(0), &Segment { blocks: blocks.to_vec(), ..Segment::default() }).unwrap();
+            let mut source = RecordSource::new(stage.venue.clone(), record).unwrap();
+            let scope = Scope { to, as_of: Some(stage.now), ..Scope::default() };
+            let mut auditor = Auditor::resume(stage.venue.clone(), scope, report, None).unwrap();
+            while auditor.step(&mut source, stage.now).unwrap() != qm_audit::Step::Finished {}
+            auditor.report().clone()
+        };
+        let (books, early) =
+            (Books::open(folder.path(), &stage.venue).unwrap(), &stage.blocks[..copy.height() as usize]);
+        assert!(check_against_custodian(&copy, &books, &audit(Report::default(), None, early)).is_ok());
+
+        // A later life that has not got as far forgets nothing.
+        for to in [None, Some(Slot(0))] {
+            let report = audit(audit(Report::default(), to, &stage.blocks), None, early);
+            assert!(check_against_custodian(&stage.ledger, &books, &report).is_ok());
+            let refusal = check_against_custodian(&copy, &books, &report).expect_err("old balances are given");
+            assert!(refusal.to_string().contains("your auditor has seen a final result"), "{refusal}");
+        }
+    }
+
+    /// The one disk that is left is of the validator that had not signed for the last result. A trader has seen that
+    /// result, and the nodes died before they had noted it.
+    #[test]
+    #[should_panic(expected = "the last result is lost")]
+    fn the_only_copy_that_is_left_is_refused_if_it_lacks_the_last_result() {
+        let (mut stage, folder) = (Stage::opened(), TempDir::new().unwrap());
+        stage.slots(2);
+        let (copy, noted) = (stage.ledger.clone(), stage.ledger.hidden_state().slot);
+        stage.slots(1);
+        assert!(check_not_older(&copy, stage.ledger.hidden_state().slot, "a trader").is_err());
+        let books = Books::open(folder.path(), &stage.venue).unwrap();
+        let checked =
+            check_against_custodian(&copy, &books, &Report::default()).and(check_not_older(&copy, noted, "a node"));
+        assert!(checked.is_err(), "the last result is lost");
+    }
+}
