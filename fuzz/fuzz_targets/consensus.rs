@@ -3,11 +3,11 @@
 #![no_main]
 #![allow(dead_code)]
 
-#[path = "../../crates/validator/src/consensus/entry.rs"]
+#[path = "../../crates/consensus/src/entry.rs"]
 mod entry;
-#[path = "../../crates/validator/src/consensus/remains.rs"]
+#[path = "../../crates/consensus/src/remains.rs"]
 mod remains;
-#[path = "../../crates/validator/src/consensus/witness.rs"]
+#[path = "../../crates/consensus/src/witness.rs"]
 mod witness;
 
 use commonware_codec::{DecodeExt, Encode};

@@ -191,7 +191,8 @@ impl Server {
         }
         let gauges = self.take_place(Recipient::Validator, venue.genesis.validators.iter())?;
         // Consensus would find this out too, but could not say why.
-        let (host, port) = qm_validator::consensus_address(self.settings.listen.as_deref().unwrap_or_default())?;
+        let (host, port) =
+            qm_validator_process::consensus_address(self.settings.listen.as_deref().unwrap_or_default())?;
         TcpListener::bind(format!("{host}:{port}"))
             .with_context(|| format!("cannot listen on {host}:{port}: a validator needs the port after its own too"))?;
         let keep_bytes =
@@ -206,7 +207,7 @@ impl Server {
         };
         let mut is_founding = config.founding;
         let mut process =
-            qm_validator::Process::start(venue, &self.secrets, &self.folder.data(), config, self.settings)?;
+            qm_validator_process::Process::start(venue, &self.secrets, &self.folder.data(), config, self.settings)?;
         loop {
             let (height, standing) = process.stored().await?;
             if height > 0 && std::mem::take(&mut is_founding) {

@@ -17,6 +17,7 @@ mod json;
 mod lists;
 mod message;
 mod openings;
+pub mod ordering;
 mod packet;
 mod process;
 mod references;

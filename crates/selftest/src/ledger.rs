@@ -70,7 +70,7 @@ impl LedgerRun {
         answers.add("ledger", &Digest::of(qm_ledger::RULES_LABEL, &()));
         let scarce = ScarceState { slot: Slot(0), tape: JobId(0), digest: Digest::default(), holders: NodeSet::ALL };
         answers.add("messages", &scarce.alias());
-        answers.add("messages", &(Mandate::DOMAIN, KeysWanted::DOMAIN, qm_validator::consensus::LABELS));
+        answers.add("messages", &(Mandate::DOMAIN, KeysWanted::DOMAIN, qm_protocol::ordering::LABELS));
         answers.add("messages", &(Message::Fetch(qm_protocol::proof_digest(&[])), Message::Wanted(Digest::default())));
         sample
     }

@@ -1,7 +1,7 @@
 //! A validator: it orders blocks with its peers, executes them, and certifies what came of them.
 //!
-//! [`Validator`] is the core, which has no I/O. [`consensus`] orders its blocks without looking inside them. The two
-//! exchange only [`Request`]s and [`Reply`]s, and [`Process`] joins them and puts them on the network.
+//! [`Validator`] is the core, which has no I/O. `qm-consensus` orders its blocks without looking inside them. The two
+//! exchange only [`Request`]s and [`Reply`]s, and `qm-validator-process` joins them on the network.
 //!
 //! A block's way through the core:
 //! 1. `intake` checks what peers send. It waits in `pool`, `sealing` or `tally`, and `conflicts` sees it pass.
@@ -18,14 +18,12 @@ mod attest;
 mod chain;
 mod clock;
 mod conflicts;
-pub mod consensus;
 mod history;
 mod intake;
 mod judging;
 mod leading;
-mod ordering;
 mod pool;
-mod process;
+mod reading;
 mod sealing;
 mod tally;
 #[cfg(test)]
@@ -34,8 +32,9 @@ mod trail;
 mod validator;
 
 pub use archive::ArchiveNote;
-pub use ordering::{Reply, Request};
-pub use process::{Process, ProcessError, consensus_address, read_copy, read_ledger, read_owner, run};
+use qm_protocol::ordering;
+pub use qm_protocol::ordering::{Reply, Request};
+pub use reading::certified_ledger;
 pub use validator::{Config, Note, StartError, Validator};
 
 type Out = Vec<qm_protocol::Action<Note>>;

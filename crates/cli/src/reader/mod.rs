@@ -55,11 +55,11 @@ impl Reader {
     pub async fn open(venue: &Arc<Venue>, via: Via, copies: &[PathBuf]) -> Result<Self> {
         let (mut on_disk, mut tips) = (Vec::new(), Vec::new());
         for data in copies {
-            let read = qm_validator::read_copy(venue, data);
+            let read = qm_validator_process::read_copy(venue, data);
             let (ledger, tip) = read.with_context(|| format!("cannot read {}", data.display()))?;
             ensure!(ledger.height() > 0, "{} holds no block of this venue's ledger", data.display());
             on_disk.push(ledger);
-            tips.extend(qm_validator::read_owner(data).map(|owner| (owner, tip)));
+            tips.extend(qm_validator_process::read_owner(data).map(|owner| (owner, tip)));
         }
         match on_disk.into_iter().max_by_key(Ledger::height) {
             Some(ledger) => {

@@ -25,7 +25,7 @@ pub struct EpochSecrets {
 
 fn ledger(site: &Site) -> Ledger {
     let venue = Arc::new(Venue::from_json(&site.read("genesis.json")).unwrap());
-    qm_validator::read_ledger(&venue, &site.path("validator0/data")).unwrap()
+    qm_validator_process::read_ledger(&venue, &site.path("validator0/data")).unwrap()
 }
 
 impl EpochSecrets {

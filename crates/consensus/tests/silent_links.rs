@@ -5,10 +5,10 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use qm_consensus::{Config, Desk, Service};
 use qm_primitives::Digest;
 use qm_protocol::Secrets;
-use qm_validator::consensus::{Config, Desk, Service};
-use qm_validator::{Reply, Request};
+use qm_protocol::ordering::{Reply, Request};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
@@ -78,7 +78,10 @@ async fn links_that_have_gone_silent_are_ended_and_dialled_again() {
         let (ask, requests) = mpsc::unbounded_channel();
         let desk = Desk::new(move |request| drop(ask.send(request)));
         tokio::spawn(core(desk.clone(), requests, highest.clone()));
-        Service::start(config, folder.path().join(listen.port().to_string()), desk, |why| panic!("{why}")).unwrap()
+        Service::start_with_any_payload(config, folder.path().join(listen.port().to_string()), desk, |why| {
+            panic!("{why}")
+        })
+        .unwrap()
     };
     let _services = Vec::from_iter(secrets.into_iter().zip(listens).map(start));
 

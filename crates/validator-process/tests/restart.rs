@@ -1,4 +1,5 @@
 //! Whole validators on real sockets and disks, of which one is hostile.
+#![allow(clippy::unwrap_used, reason = "a test")]
 
 use std::net::TcpListener;
 use std::path::Path;
@@ -7,17 +8,17 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use qm_consensus::{Desk, Service, hostile};
 use qm_ledger::testing::Stage;
 use qm_market::{Asset, Price, Slot};
 use qm_net::{FolderDisk, Settings, Shell};
 use qm_primitives::Time;
 use qm_protocol::Recipient;
 use qm_protocol::*;
+use qm_validator::{Config, Note, Reply, Validator};
+use qm_validator_process::{Process, consensus_address};
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
-
-use crate::consensus::{self, Desk, Service, hostile};
-use crate::{Config, Note, Process, Reply, Validator, consensus_address};
 
 const MS: Duration = Duration::from_millis(1);
 
@@ -71,7 +72,7 @@ fn start_hostile(
     let core = Validator::new(venue.clone(), secrets.identity.clone(), disk, Config::default()).unwrap();
     let address = venue.genesis.validators[0].address.clone();
     let place = |it: &Endpoint| consensus_address(&it.address).map(|(host, port)| (it.key, host, port)).unwrap();
-    let config = consensus::Config {
+    let config = qm_consensus::Config {
         venue: venue.id,
         secrets: secrets.clone(),
         validators: venue.genesis.validators.iter().map(place).collect(),
@@ -88,7 +89,7 @@ fn start_hostile(
     let mut shell = Shell::start(Stingy { core, executed, last, junk }, settings).unwrap();
     let notes = shell.notes();
     let desk = Desk::new(move |request| _ = notes.blocking_send(Note::Request(request)));
-    let service = Service::start(config, folder.join("consensus"), desk.clone(), drop).unwrap();
+    let service = Service::start(config, folder.join("consensus"), desk.clone(), Box::new(drop)).unwrap();
     tokio::spawn(async move {
         let _service = service;
         while let Ok(note) = shell.report().await {

@@ -7,10 +7,10 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, channel};
 use std::time::{Duration, Instant};
 
+use qm_consensus::{Config, Desk, Service};
 use qm_primitives::Digest;
 use qm_protocol::Keyring;
-use qm_validator::consensus::{Config, Desk, Service};
-use qm_validator::{Reply, Request};
+use qm_protocol::ordering::{Reply, Request};
 
 const EMPTY_BLOCK_AFTER: Duration = Duration::from_millis(50);
 
@@ -99,7 +99,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let ask = ask.clone();
         let desk = Desk::new(move |request| drop(ask.send((index, request))));
         cores.desks.push(desk.clone());
-        services.push(Service::start(config, folder.path().join(index.to_string()), desk, |why| eprintln!("{why}"))?);
+        services.push(Service::start_with_any_payload(config, folder.path().join(index.to_string()), desk, |why| {
+            eprintln!("{why}")
+        })?);
     }
 
     println!("first block after {:.1?}", cores.time(Instant::now(), 8));

@@ -13,7 +13,8 @@ use qm_net::{Cable, Settings, Shell};
 use qm_primitives::{SigningKey, Time};
 use qm_protocol::Recipient;
 use qm_protocol::*;
-use qm_validator::{Config, Process, ProcessError};
+use qm_validator::Config;
+use qm_validator_process::{Process, ProcessError, consensus_address, read_copy, read_ledger, read_owner};
 use tokio::task::JoinHandle;
 
 const FOR_EVER: Duration = Duration::from_secs(60);
@@ -207,7 +208,7 @@ async fn a_block_that_anybody_has_been_shown_is_on_the_disk_of_each_of_its_signe
         // As if it had never seen that certificate. It needs its older files, as consensus skips blocks that the core
         // has fetched for itself. They are copied, as a write may still be under way.
         let (own, copy) = (cluster.folder(signer.0.into()), tempfile::tempdir().unwrap());
-        assert_eq!(qm_validator::read_owner(&own), Some(*signer));
+        assert_eq!(read_owner(&own), Some(*signer));
         let (folder, mut files) = (copy.path(), Vec::new());
         fs::create_dir(folder.join("ledger")).unwrap();
         for file in fs::read_dir(own.join("ledger")).unwrap().map(Result::unwrap) {
@@ -216,14 +217,14 @@ async fn a_block_that_anybody_has_been_shown_is_on_the_disk_of_each_of_its_signe
             files.extend(fs::copy(file.path(), &to).is_ok().then_some((height, to)));
         }
         files.sort();
-        let read = || qm_validator::read_ledger(&cluster.venue, folder).unwrap();
+        let read = || read_ledger(&cluster.venue, folder).unwrap();
         while read().height() >= shown.header.height {
             fs::remove_file(files.pop().unwrap().1).unwrap();
         }
         let certified = read().height();
 
         fs::rename(own.join("consensus"), folder.join("consensus")).unwrap();
-        let (ledger, is_whole) = (read(), || qm_validator::read_copy(&cluster.venue, folder).unwrap().1.is_some());
+        let (ledger, is_whole) = (read(), || read_copy(&cluster.venue, folder).unwrap().1.is_some());
         assert!(is_whole());
         assert!(ledger.height() >= shown.header.height, "validator{} has {} blocks", signer.0, ledger.height());
         assert!(ledger.height() > shown.header.height || ledger.head() == shown.header.digest());
@@ -258,7 +259,7 @@ async fn a_copy_with_a_gap_does_not_pass_for_one_that_ends_there() {
             fs::write(file, bytes).unwrap();
         }
     }
-    let (ledger, tip) = qm_validator::read_copy(&cluster.venue, copy.path()).unwrap();
+    let (ledger, tip) = read_copy(&cluster.venue, copy.path()).unwrap();
     assert!(ledger.height() < shown.header.height);
     assert!(tip.is_none_or(|tip| tip >= shown.header.height), "it passes for whole");
 }
@@ -287,7 +288,7 @@ async fn nor_does_one_that_lacks_only_its_last_block_or_the_votes_for_that() {
             let bytes = fs::read(&last_file).unwrap();
             fs::write(last_file, &bytes[..bytes.len().saturating_sub(1)]).unwrap();
         }
-        let (ledger, tip) = qm_validator::read_copy(&cluster.venue, copy.path()).unwrap();
+        let (ledger, tip) = read_copy(&cluster.venue, copy.path()).unwrap();
         (ledger.height(), tip)
     };
     let heights = [0, 1, 2, 3].map(|index| read(index, false, None).0);
@@ -303,7 +304,7 @@ async fn nor_does_one_that_lacks_only_its_last_block_or_the_votes_for_that() {
 #[tokio::test]
 async fn a_consensus_port_that_is_taken_is_named() {
     let mut cluster = Cluster::new(1);
-    let address = qm_validator::consensus_address(&cluster.venue.genesis.validators[0].address).unwrap();
+    let address = consensus_address(&cluster.venue.genesis.validators[0].address).unwrap();
     let _taken = TcpListener::bind(address.clone()).unwrap();
     cluster.start(0);
     let error = tokio::time::timeout(FOR_EVER, cluster.running[0].take().unwrap()).await.unwrap().unwrap();

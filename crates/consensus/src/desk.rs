@@ -16,9 +16,9 @@ use commonware_utils::acknowledgement::Exact;
 use commonware_utils::channel::oneshot;
 use commonware_utils::sync::Mutex;
 use futures::StreamExt;
+use qm_protocol::ordering::{Reply, Request};
 
 use super::{Entry, Hash, Payload, Runtime, Scheme, VIEW_TIMEOUT};
-use crate::{Reply, Request};
 
 /// The most ancestors that a proposer is shown. Repeating a transaction from an older one does no harm.
 const MAX_ANCESTORS: usize = 16;

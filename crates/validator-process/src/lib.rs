@@ -1,4 +1,4 @@
-//! The core, consensus and the network shell, as one process.
+//! A validator's core, consensus and the network shell, as one process.
 
 use std::io;
 use std::net::ToSocketAddrs;
@@ -7,14 +7,11 @@ use std::sync::Arc;
 
 use futures::channel::oneshot;
 use futures::future::{Either, select};
+use qm_consensus::{Desk, Service, Standing, Stopped};
 use qm_ledger::Ledger;
 use qm_net::{FolderDisk, Halted, Settings, Shell, write_atomically};
 use qm_protocol::{Block, Secrets, ValidatorId, Venue};
-
-use crate::archive::Archive;
-use crate::chain::reload;
-use crate::consensus::{self, Desk, Service, Standing, Stopped};
-use crate::{Config, Note, Reply, StartError, Validator};
+use qm_validator::{Config, Note, Reply, StartError, Validator, certified_ledger};
 
 /// In a validator's folder: the certified blocks, and the files of consensus, whose names start with the last.
 const LEDGER: &str = "ledger";
@@ -66,11 +63,11 @@ impl Process {
         let disk = Arc::new(FolderDisk::open(folder.join(LEDGER))?);
         let Config { recover, founding, vouched, .. } = config;
         let core = Validator::new(venue.clone(), secrets.identity.clone(), disk, config)?;
-        if read_owner(folder) != Some(core.me) {
-            write_atomically(&folder.join(OWNER), &[format!("{}\n", core.me.0).as_bytes()])?;
+        if read_owner(folder) != Some(core.id()) {
+            write_atomically(&folder.join(OWNER), &[format!("{}\n", core.id().0).as_bytes()])?;
         }
         let validators = &venue.genesis.validators;
-        let address = settings.listen.clone().unwrap_or_else(|| validators[usize::from(core.me.0)].address.clone());
+        let address = settings.listen.clone().unwrap_or_else(|| validators[usize::from(core.id().0)].address.clone());
         let (host, port) = consensus_address(&address)?;
         let listen = format!("{host}:{port}").to_socket_addrs()?.next();
         let listen = listen.ok_or_else(|| ProcessError::Address(address.clone()))?;
@@ -79,7 +76,7 @@ impl Process {
             consensus_address(dialled).map(|(host, port)| (listed.key, host, port))
         });
         let cable = settings.cable.clone();
-        let consensus = consensus::Config {
+        let consensus = qm_consensus::Config {
             venue: venue.id,
             secrets: secrets.clone(),
             validators: validators.collect::<Result<_, _>>()?,
@@ -98,7 +95,8 @@ impl Process {
         // Consensus has far fewer requests open than the shell has room for, so this does not wait.
         let desk = Desk::new(move |request| _ = notes.blocking_send(Note::Request(request)));
         let (stop, stopped) = oneshot::channel();
-        let service = Service::start(consensus, folder.join(CONSENSUS), desk.clone(), |why| _ = stop.send(why))?;
+        let stop = Box::new(|why| _ = stop.send(why));
+        let service = Service::start(consensus, folder.join(CONSENSUS), desk.clone(), stop)?;
         Ok(Self { _consensus: service, stopped, desk, shell })
     }
 
@@ -138,9 +136,8 @@ pub fn read_ledger(venue: &Arc<Venue>, folder: &Path) -> io::Result<Ledger> {
 /// The same, and the height up to which this validator may have signed, if `consensus/` can be read and says so. In a
 /// damaged folder the ledger can end before that.
 pub fn read_copy(venue: &Arc<Venue>, folder: &Path) -> io::Result<(Ledger, Option<u64>)> {
-    let certified = Archive::open(Arc::new(FolderDisk::inspect(&folder.join(LEDGER))?), Config::default())?;
-    let (mut ledger, _) = reload(venue, &certified, |_| {})?;
-    let last = consensus::final_blocks_after::<Block>(venue, &folder.join(CONSENSUS), PARTITION, ledger.height())?;
+    let mut ledger = certified_ledger(venue, Arc::new(FolderDisk::inspect(&folder.join(LEDGER))?))?;
+    let last = qm_consensus::final_blocks_after(venue, &folder.join(CONSENSUS), PARTITION, ledger.height())?;
     for block in last.iter().flat_map(|kept| &kept.blocks) {
         ledger.apply(block);
     }
@@ -150,12 +147,4 @@ pub fn read_copy(venue: &Arc<Venue>, folder: &Path) -> io::Result<(Ledger, Optio
 /// The validator that last ran in this folder, if it says. That tells copies apart, and is no proof.
 pub fn read_owner(folder: &Path) -> Option<ValidatorId> {
     std::fs::read_to_string(folder.join(OWNER)).ok()?.trim().parse().ok().map(ValidatorId)
-}
-
-/// Runs a validator on this thread, for as long as it can.
-pub fn run(venue: Arc<Venue>, secrets: &Secrets, folder: &Path, config: Config, settings: Settings) -> ProcessError {
-    match Process::start(venue, secrets, folder, config, settings) {
-        Ok(process) => futures::executor::block_on(process.serve()),
-        Err(error) => error,
-    }
 }

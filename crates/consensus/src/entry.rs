@@ -9,10 +9,9 @@ use commonware_consensus::types::Height;
 use commonware_consensus::{Block, Heightable};
 use commonware_cryptography::Digestible;
 use qm_primitives::{Digest, encode};
+use qm_protocol::ordering::ENTRY_LABEL;
 
 use super::Hash;
-
-pub(super) const ENTRY_LABEL: &str = "quillmark consensus entry";
 
 /// The longest encoded block: a seal with seven different tables of 160,000 packets fits.
 pub const MAX_BLOCK_BYTES: usize = qm_protocol::Block::MAX_BYTES;

@@ -18,7 +18,7 @@ use super::storage::Partitions;
 pub(super) struct Writes {
     made: AtomicU64,
     synced: AtomicU64,
-    #[cfg(test)]
+    #[cfg(any(test, feature = "testing"))]
     journal: String,
 }
 
@@ -36,7 +36,7 @@ impl Writes {
     fn note_when_synced(self: Arc<Self>, sync: Handle<()>) -> Handle<()> {
         let made = self.made.load(SeqCst);
         Handle::from_future(async move {
-            #[cfg(test)]
+            #[cfg(any(test, feature = "testing"))]
             super::hostile::hold_up_sync(&self.journal).await;
             sync.await.map(|()| _ = self.synced.fetch_max(made, SeqCst))
         })
@@ -48,7 +48,7 @@ pub(super) struct Watched<A>(A, pub Arc<Writes>);
 impl<A> Watched<A> {
     pub fn new(archive: A, _partitions: &Partitions) -> Self {
         let writes = Writes::default();
-        #[cfg(test)]
+        #[cfg(any(test, feature = "testing"))]
         let writes = Writes { journal: _partitions.journal(), ..writes };
         Self(archive, Arc::new(writes))
     }

@@ -13,12 +13,12 @@ use commonware_cryptography::certificate::{ConstantProvider, Scheme as _};
 use commonware_parallel::Sequential;
 use commonware_runtime::Handle;
 use commonware_utils::{NZDuration, NZUsize};
+use qm_protocol::ordering::UNSTORED_BLOCKS;
 
 use super::links::BlockLinks;
 use super::storage::{self, Partitions};
 use super::synced::{Watched, Writes};
 use super::{Desk, Entry, ONE_EPOCH, Payload, Runtime, Scheme, Stopped};
-use crate::ordering::UNSTORED_BLOCKS;
 
 /// How many final blocks are kept for peers. One that is further behind catches up through its core.
 pub(super) const KEPT_BLOCKS: u64 = 1024;
@@ -87,7 +87,7 @@ pub(super) async fn start<E: Runtime, B: Payload>(
         priority_requests: false,
         priority_responses: false,
     };
-    #[cfg(test)]
+    #[cfg(any(test, feature = "testing"))]
     let (proposed, missing) = {
         use super::hostile::{Carries, wrap};
         (wrap(proposed, Carries::Proposals, partitions), wrap(missing, Carries::OldBlocks, partitions))

@@ -46,13 +46,14 @@ use commonware_utils::{NZDuration, NZUsize};
 use futures::future::{Either, FutureExt, select, select_all};
 use qm_primitives::{Digest, VerifyingKey};
 use qm_protocol::Secrets;
+use qm_protocol::ordering::{LINK_LABEL, VOTE_LABEL};
 use rand_core::CryptoRng;
 
 use clock::Steady;
 pub use desk::{Desk, Standing};
 use entry::Entry;
 pub use entry::{MAX_BLOCK_BYTES, Payload};
-pub(crate) use kept::final_blocks_after;
+pub use kept::{Kept, final_blocks_after};
 use links::Links;
 use pace::Pace;
 use patience::Patience;
@@ -81,7 +82,7 @@ type Scheme = simplex::scheme::ed25519::Scheme;
 type Hash = blake3::Digest;
 
 /// What consensus needs of commonware's runtimes: the real one, or the deterministic one in tests.
-pub trait Runtime: Clock + CryptoRng + Metrics + Network + Resolver + Spawner + Storage {}
+trait Runtime: Clock + CryptoRng + Metrics + Network + Resolver + Spawner + Storage {}
 
 impl<E: Clock + CryptoRng + Metrics + Network + Resolver + Spawner + Storage> Runtime for E {}
 
@@ -127,7 +128,7 @@ pub enum Stopped {
 }
 
 /// Takes part in consensus on behalf of the core behind `desk`, for as long as it can.
-pub async fn run<E: Runtime, B: Payload>(context: E, config: Config, desk: Desk<B>) -> Stopped {
+async fn run<E: Runtime, B: Payload>(context: E, config: Config, desk: Desk<B>) -> Stopped {
     // commonware reports a failing disk by panicking.
     log_storage_panics();
     let started = std::panic::AssertUnwindSafe(start(&context, &config, desk)).catch_unwind().await;
@@ -158,7 +159,7 @@ async fn start<E: Runtime, B: Payload>(context: &E, config: &Config, desk: Desk<
     let (links, network) = Links::start(context, config, signer)?;
     let Links { oracle, votes, certificates, missing_certificates, status, leap, blocks } = links;
     let partitions = Partitions::new(&config.partition);
-    #[cfg(test)]
+    #[cfg(any(test, feature = "testing"))]
     let [votes, certificates] = [votes, certificates].map(|it| hostile::wrap(it, hostile::Carries::Votes, &partitions));
     desk.reconnect();
 
@@ -278,17 +279,11 @@ fn public_key(key: &VerifyingKey) -> Result<ed25519::PublicKey, Stopped> {
     ed25519::PublicKey::decode(key.0.to_vec()).map_err(|_| Stopped::Config("a validator's key is malformed".into()))
 }
 
-const VOTE_LABEL: &str = "quillmark consensus vote";
-const LINK_LABEL: &str = "quillmark consensus link";
-
-/// What separates the hashes and signatures of consensus from all others. Validators must agree on these.
-pub const LABELS: [&str; 3] = [entry::ENTRY_LABEL, VOTE_LABEL, LINK_LABEL];
-
 fn namespace(purpose: &str, venue: &Digest) -> Vec<u8> {
     [purpose.as_bytes(), &venue.0].concat()
 }
 
-#[cfg(test)]
-pub(crate) mod hostile;
+#[cfg(any(test, feature = "testing"))]
+pub mod hostile;
 #[cfg(test)]
 mod tests;

@@ -16,27 +16,22 @@ use commonware_cryptography::certificate::Scheme as _;
 use commonware_parallel::Sequential;
 use commonware_runtime::{Runner, tokio};
 use commonware_storage::archive::{Archive, Identifier};
-use qm_protocol::Venue;
+use qm_protocol::ordering::UNSTORED_BLOCKS;
+use qm_protocol::{Block, Venue};
 
 use super::storage::{Partitions, failed};
-use super::{Entry, Hash, Payload, Runtime, Scheme, Stopped, VOTE_LABEL, namespace, participants};
-use crate::ordering::UNSTORED_BLOCKS;
+use super::{Entry, Hash, Runtime, Scheme, Stopped, VOTE_LABEL, namespace, participants};
 
 /// What a validator's files have after some height.
-pub(crate) struct Kept<B> {
+pub struct Kept {
     /// Those that follow on from there and that a quorum's votes show to be final, oldest first.
-    pub blocks: Vec<Arc<B>>,
+    pub blocks: Vec<Arc<Block>>,
     /// The last block that it may have signed. That is beyond those if any is missing or damaged.
     pub tip: u64,
 }
 
 /// `None` if the files cannot be opened, or have no quorum's votes for any block.
-pub(crate) fn final_blocks_after<B: Payload>(
-    venue: &Venue,
-    folder: &Path,
-    partition: &str,
-    height: u64,
-) -> io::Result<Option<Kept<B>>> {
+pub fn final_blocks_after(venue: &Venue, folder: &Path, partition: &str, height: u64) -> io::Result<Option<Kept>> {
     let keys = participants(venue.genesis.validators.iter().map(|it| &it.key)).map_err(io::Error::other)?;
     let (scheme, partitions) = (Scheme::verifier(&namespace(VOTE_LABEL, &venue.id), keys), Partitions::new(partition));
     // commonware repairs what it opens, and the folder must be left as it is.
@@ -66,17 +61,17 @@ fn copy_files(from: &Path, to: &Path) -> io::Result<()> {
     Ok(())
 }
 
-async fn read<E: Runtime, B: Payload>(
+async fn read<E: Runtime>(
     mut context: E,
     scheme: &Scheme,
     partitions: &Partitions,
     after: u64,
-) -> Result<Option<Kept<B>>, Stopped> {
+) -> Result<Option<Kept>, Stopped> {
     let validators = scheme.participants().len();
     let finalizations = context.child("finalizations");
     let finalizations =
         partitions.archive::<_, Finalization<Scheme, Hash>>(finalizations, "finalizations", validators).await?;
-    let entries = partitions.archive::<_, Entry<B>>(context.child("blocks"), "blocks", ()).await?;
+    let entries = partitions.archive::<_, Entry<Block>>(context.child("blocks"), "blocks", ()).await?;
     let (Some(last_votes), Some(last_entry)) = (finalizations.last_index(), entries.last_index()) else {
         return Ok(None);
     };

@@ -10,10 +10,10 @@ use commonware_runtime::{Blob, Handle, Listener, Runner as _, Sink, Stream, Supe
 use commonware_storage::archive::{Archive as _, Identifier};
 use commonware_utils::sync::Mutex;
 use futures::StreamExt;
+use qm_protocol::ordering::{Reply, Request};
 
 use super::blocks::KEPT_BLOCKS;
 use super::*;
-use crate::{Reply, Request};
 
 mod hostility;
 
@@ -488,8 +488,7 @@ fn a_disk_that_takes_no_more_writes_is_reported() {
 #[test]
 fn a_disk_that_takes_no_more_writes_is_not_reported_as_a_panic() {
     let mut test = std::process::Command::new(std::env::current_exe().unwrap());
-    let output =
-        test.args(["--exact", "consensus::tests::a_disk_that_takes_no_more_writes_is_reported", "--nocapture"]);
+    let output = test.args(["--exact", "tests::a_disk_that_takes_no_more_writes_is_reported", "--nocapture"]);
     let output = output.output().unwrap();
     let [said, errors] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
     assert!(said.contains("1 passed") && !errors.contains("panicked"), "{said}{errors}");

@@ -1,6 +1,6 @@
 //! All that passes between a validator's core and whatever orders its blocks.
 //!
-//! In a real process that is [`crate::consensus`]. The simulator puts a seeded service in its place, which has to keep
+//! In a real process that is `qm-consensus`. The simulator puts a seeded service in its place, which has to keep
 //! four promises:
 //! - Every validator is given the same block at each height, and a quorum found that block sound.
 //! - A [`Request::Final`] block is durable. After a restart it is given again, unless [`Reply::Stored`] covered it.
@@ -11,7 +11,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 /// How many blocks that it has not stored the core may be given, and so may have signed.
-pub(crate) const UNSTORED_BLOCKS: u64 = 256;
+pub const UNSTORED_BLOCKS: u64 = 256;
+
+/// Labels the hash of a block as consensus sees it.
+pub const ENTRY_LABEL: &str = "quillmark consensus entry";
+/// Labels a vote in consensus.
+pub const VOTE_LABEL: &str = "quillmark consensus vote";
+/// Labels the handshake of a link of consensus.
+pub const LINK_LABEL: &str = "quillmark consensus link";
+/// What separates the hashes and signatures of consensus from all others. Validators must agree on these.
+pub const LABELS: [&str; 3] = [ENTRY_LABEL, VOTE_LABEL, LINK_LABEL];
 
 /// What the ordering service asks of the core. A request may be abandoned without notice.
 #[derive(Clone, Debug)]

@@ -1,5 +1,6 @@
 //! For tests: a validator that keeps some of what it should send to itself. From the first time that it does, it answers
 //! no request for an old block.
+#![allow(clippy::unwrap_used, reason = "only tests have it")]
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
@@ -16,7 +17,8 @@ const FINALIZE: u8 = 2;
 
 /// What it keeps to itself.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) enum Withheld {
+pub enum Withheld {
+    /// Nothing.
     Nothing,
     /// Its votes to finalise, and the finalizations that it makes.
     Finalizations,
@@ -31,11 +33,13 @@ pub(crate) enum Withheld {
 /// By journal, so that tests which run at once do not meet.
 static WITHHOLDING: Mutex<BTreeMap<String, Withheld>> = Mutex::new(BTreeMap::new());
 
-pub(crate) fn withhold(partition: &str, what: Withheld) {
+/// Tells the validator with this partition what to keep to itself from now on.
+pub fn withhold(partition: &str, what: Withheld) {
     WITHHOLDING.lock().unwrap().insert(Partitions::new(partition).journal(), what);
 }
 
-pub(crate) fn withhold_finalizations(partition: &str, now: bool) {
+/// The same, for its finalizations or for nothing.
+pub fn withhold_finalizations(partition: &str, now: bool) {
     withhold(partition, if now { Withheld::Finalizations } else { Withheld::Nothing });
 }
 

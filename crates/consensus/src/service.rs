@@ -10,6 +10,7 @@ use std::{fs, io};
 use commonware_runtime::{Runner, tokio};
 use futures::channel::oneshot;
 use futures::future::{Either, select};
+use qm_protocol::Block;
 
 use super::clock::Steady;
 use super::{Config, Desk, MAX_BLOCK_BYTES, Payload, Stopped, run};
@@ -27,7 +28,20 @@ pub struct Service {
 
 impl Service {
     /// Starts it, with its files in `folder`. If it cannot go on, it calls `stopped`.
-    pub fn start<B: Payload>(
+    ///
+    /// It is not generic, so that commonware's code is generated once, in this crate, and not in the caller's.
+    #[inline(never)]
+    pub fn start(
+        config: Config,
+        folder: PathBuf,
+        desk: Desk<Block>,
+        stopped: Box<dyn FnOnce(Stopped) + Send>,
+    ) -> io::Result<Self> {
+        Self::start_with_any_payload(config, folder, desk, stopped)
+    }
+
+    /// The same, for a test or a benchmark of consensus alone. The caller compiles all of consensus again.
+    pub fn start_with_any_payload<B: Payload>(
         config: Config,
         folder: PathBuf,
         desk: Desk<B>,
