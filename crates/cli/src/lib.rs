@@ -5,23 +5,19 @@
 
 mod archive;
 mod audit;
-mod capture;
-mod client;
 mod daemon;
-mod demo;
 mod folder;
 mod gauges;
+#[cfg(feature = "lab")]
+mod lab;
 mod observer;
 mod operate;
 mod output;
 mod pass;
 mod reader;
-mod replay;
 mod server;
-mod stage;
 mod status_line;
 mod trading;
-mod up;
 
 use std::io::IsTerminal;
 use std::path::PathBuf;
@@ -49,10 +45,9 @@ struct Cli {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Start a small venue, trade on it, and watch it outlast a node that pauses, one that lies and four that die
-    Demo(demo::Demo),
-    /// Run a whole venue on this machine, with simulated traders and makers, until Ctrl-C
-    Up(up::Up),
+    #[cfg(feature = "lab")]
+    #[command(flatten)]
+    Lab(lab::Lab),
     /// Run a trader's daemon: it keeps the keys, sends cover in every slot, and verifies all that it is told
     Trader(daemon::RunTrader),
     /// Run a maker's daemon: it sends sealed quotes in every slot, and reads the maker's private reports
@@ -61,16 +56,12 @@ enum Command {
     Trading(trading::Trading),
     /// Serve the public web console of a venue
     Console(daemon::RunConsole),
-    /// Run a workload on real processes, and write a record of what the clients saw
-    Replay(replay::Replay),
     /// Check a range of slots in a record, an archive or a running venue: every block, proof and piece of evidence
     Audit(audit::Audit),
     /// Write a key that reads an account's history in some epochs, and cannot trade
     ViewingKey(audit::MakeViewingKey),
     /// Check one piece of evidence offline, and explain it
     Verify(audit::Verify),
-    /// Tap and probe real traders' and makers' daemons, and try to tell orders from cover
-    Capture(capture::Capture),
     /// Make one party's keys and folder, and print the public part
     Keygen(operate::Keygen),
     /// Put together a venue's genesis file from public keys, and print its hash
@@ -103,15 +94,6 @@ enum Command {
     Validator(Home),
     /// Run an archive: it keeps the venue's history, and serves it to auditors and to whoever was away
     Archive(Home),
-    /// One process of a staged venue, which its host may harm
-    #[command(hide = true)]
-    Perform { machine: PathBuf, member: stage::Member },
-    /// A node that mints cash together with the other six, for a test
-    #[command(hide = true)]
-    Collude(Home),
-    /// One trader of a capture
-    #[command(hide = true)]
-    Subject(Home),
 }
 
 #[derive(clap::Args)]
@@ -146,16 +128,27 @@ pub fn main() -> ExitCode {
 impl Command {
     /// Whether it runs until it is stopped, and keeps a log.
     fn is_service(&self) -> bool {
-        use Command::{Audit, Console, Maker, Node, Perform, Prices, Relay, Trader, Validator};
-        matches!(self, Node { .. } | Relay(_) | Validator(_) | Perform { .. } | Trader(_) | Maker(_))
-            || matches!(
-                self,
-                Self::Archive(_) | Self::Collude(_) | Console(_) | Prices(_) | Audit(audit::Audit { follow: true, .. })
-            )
+        match self {
+            Self::Node { .. } | Self::Relay(_) | Self::Validator(_) | Self::Archive(_) => true,
+            Self::Trader(_) | Self::Maker(_) | Self::Console(_) | Self::Prices(_) => true,
+            Self::Audit(audit) => audit.follow,
+            #[cfg(feature = "lab")]
+            Self::Lab(lab) => lab.is_service(),
+            _ => false,
+        }
+    }
+
+    /// Whether a signal is its usual end.
+    fn runs_until_stopped(&self) -> bool {
+        match self {
+            #[cfg(feature = "lab")]
+            Self::Lab(lab::Lab::Up(_)) => true,
+            _ => self.is_service(),
+        }
     }
 
     fn run_until_signal(self) -> Result<()> {
-        let runs_until_stopped = self.is_service() || matches!(self, Self::Up(_));
+        let runs_until_stopped = self.runs_until_stopped();
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let done = runtime.block_on(async {
             let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
@@ -173,18 +166,15 @@ impl Command {
 
     async fn run(self) -> Result<()> {
         match self {
-            Self::Demo(demo) => demo.run().await,
-            Self::Up(up) => up.run().await,
+            #[cfg(feature = "lab")]
+            Self::Lab(lab) => lab.run().await,
             Self::Trader(trader) => trader.run().await,
             Self::Maker(maker) => maker.run().await,
             Self::Trading(trading) => trading.run().await,
             Self::Console(console) => console.run().await,
-            Self::Replay(replay) => replay.run().await,
             Self::Audit(audit) => audit.run().await,
             Self::ViewingKey(key) => key.run().await,
             Self::Verify(verify) => verify.run(),
-            Self::Capture(capture) => capture.run().await,
-            Self::Subject(home) => capture::trade(Folder(home.folder)).await,
             Self::Keygen(keygen) => keygen.run(),
             Self::Genesis(genesis) => genesis.run().await,
             Self::Status(status) => status.run().await,
@@ -197,11 +187,9 @@ impl Command {
                 folder.tested_venue(&folder.config()?.genesis, Extent::WithNode, |_| ()).map(drop)
             }
             Self::Node { home, .. } => Server::open(Folder(home.folder), Extent::WithNode)?.run_node(|node| node).await,
-            Self::Collude(home) => stage::collude(Folder(home.folder)).await,
             Self::Relay(home) => Server::open(Folder(home.folder), Extent::Protocol)?.run_relay(|relay| relay).await,
             Self::Validator(home) => Server::open(Folder(home.folder), Extent::WithCircuit)?.run_validator().await,
             Self::Archive(home) => archive::run_archive(Folder(home.folder)).await,
-            Self::Perform { machine, member } => stage::perform(&machine, member).await,
         }
     }
 }

@@ -100,6 +100,7 @@ impl Server {
     }
 
     /// The same server with a program that has been tampered with, for a staged attack.
+    #[cfg(feature = "lab")]
     pub fn tampered(self, tamper: impl FnOnce(&Venue) -> Venue) -> Self {
         Self { venue: Arc::new(tamper(&self.venue)), ..self }
     }

@@ -15,10 +15,10 @@ use crate::daemon::{
     CONSOLE_ADDRESS, FIX_ADDRESS, FIX_NAME, MAKER_ADDRESS, Premises, RunConsole, RunMaker, RunTrader, TRADER_ADDRESS,
 };
 use crate::folder::{Config, Folder, read_text};
+use crate::lab::stage::{Fault, Host, Layout, MarketSize, Staging, Workload, prepare};
 use crate::operate::Card;
 use crate::output::tell;
 use crate::pass::Pass;
-use crate::stage::{Fault, Host, Layout, MarketSize, Staging, Workload, prepare};
 use crate::status_line::StatusLine;
 
 /// From the folder of any other process.
@@ -183,7 +183,7 @@ impl Up {
             Folder::create(folder.join(format!("{prefix}trader")), &config, &[keyring.trader(trader)])?;
             Folder::create(folder.join(format!("{prefix}maker")), &config, &[keyring.maker(maker)])?;
         }
-        Ok(std::fs::write(folder.join("maker/rules.toml"), include_str!("../../../examples/rules.toml"))?)
+        Ok(std::fs::write(folder.join("maker/rules.toml"), include_str!("../../../../examples/rules.toml"))?)
     }
 }
 

@@ -12,8 +12,8 @@ use qm_protocol::Offence;
 
 use super::audience::{Audience, Seen};
 use crate::audit::explain_evidence;
+use crate::lab::stage::{Harm, Member, Role};
 use crate::output::tell;
-use crate::stage::{Harm, Member, Role};
 
 const ORDER: Order = Order { asset: Asset(0), side: Side::Buy, size: Lots(250), limit: Price(10_125) };
 /// An order that has come back unfilled has done nothing, so it is safe to send again.

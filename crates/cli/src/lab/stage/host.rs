@@ -22,8 +22,8 @@ use super::part::sync_tree;
 use super::process::Process;
 use super::recorder::Standing;
 use super::{Fault, Harm, Member, Part, Plan, Progress, Role};
-use crate::client::{next_report, start_client};
 use crate::folder::read_venue;
+use crate::lab::client::{next_report, start_client};
 use crate::status_line::StatusLine;
 
 /// Faults begin and end to within this.

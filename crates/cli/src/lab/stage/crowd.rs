@@ -17,8 +17,8 @@ use super::diary::Diary;
 use super::prepare::Script;
 use super::workload::Rule;
 use super::{Member, Part, Plan, Role};
-use crate::client::{new_client, next_report};
 use crate::folder::Folder;
+use crate::lab::client::{new_client, next_report};
 
 /// References are posted this many slots before the orders that they are for, so as to be in time for their announcement.
 const POSTED_AHEAD: u64 = ANNOUNCED_AHEAD + 1;

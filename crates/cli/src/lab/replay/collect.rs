@@ -13,8 +13,8 @@ use serde_json::json;
 
 use super::history::History;
 use crate::folder::read_venue;
+use crate::lab::stage::{Member, Part, Plan, Role, vault};
 use crate::output::remark;
-use crate::stage::{Member, Part, Plan, Role, vault};
 
 /// Every process, and the part that it wrote in.
 type Authors<'a> = BTreeMap<Member, &'a Part>;

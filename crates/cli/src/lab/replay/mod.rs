@@ -10,8 +10,8 @@ use qm_primitives::Digest;
 use qm_protocol::Keyring;
 
 use crate::folder::read_text;
+use crate::lab::stage::{Host, Layout, Part, Staging, Workload, prepare};
 use crate::output::{remark, tell};
-use crate::stage::{Host, Layout, Part, Staging, Workload, prepare};
 
 /// The whole replay on this machine, or one of its steps.
 #[derive(clap::Args)]

@@ -12,9 +12,9 @@ use std::time::Instant;
 use anyhow::Result;
 
 use self::audience::Audience;
+use crate::lab::stage::{MarketSize, Staging};
+use crate::lab::up::{LocalVenue, local_slot_ms};
 use crate::output::tell;
-use crate::stage::{MarketSize, Staging};
-use crate::up::{LocalVenue, local_slot_ms};
 
 /// Small enough for all of a venue's processes to share two cores. The others send only cover, so that a slot without
 /// the user's order is truly idle.

@@ -14,10 +14,10 @@ use qm_protocol::Recipient;
 use serde::{Deserialize, Serialize};
 
 use super::leak::{Leak, Leaky};
-use crate::client::next_report;
 use crate::folder::{Folder, read_text};
+use crate::lab::client::next_report;
+use crate::lab::stage::obey_host;
 use crate::server::set_threads;
-use crate::stage::obey_host;
 
 const SCRIPT: &str = "script.json";
 

@@ -14,11 +14,11 @@ use qm_primitives::{NodeId, NodeSet, Time};
 use qm_protocol::{PacketWords, Refusal, Schedule, Venue, Verdict};
 
 use crate::audit::{self, Watch};
-use crate::client::{next_report, start_client};
+use crate::lab::client::{next_report, start_client};
+use crate::lab::stage::{Member, Part};
+use crate::lab::up::LocalVenue;
 use crate::observer::{self, start_observer};
-use crate::stage::{Member, Part};
 use crate::status_line::StatusLine;
-use crate::up::LocalVenue;
 
 /// For any one thing to happen.
 const PATIENCE_SLOTS: u32 = 45;

@@ -37,10 +37,10 @@ pub use self::subject::trade;
 use self::subject::{Script, Subject};
 use self::tap::Tap;
 use crate::folder::{Config, Folder, read_venue};
+use crate::lab::stage::{Host, Layout, MarketSize, Plan, Role, Staging, Workload, prepare};
+use crate::lab::up::local_slot_ms;
 use crate::server::Server;
-use crate::stage::{Host, Layout, MarketSize, Plan, Role, Staging, Workload, prepare};
 use crate::status_line::StatusLine;
-use crate::up::local_slot_ms;
 
 /// How long a sync takes on each disk. The daemons on one disk trade an asset of their own.
 const SYNC_MS: [u64; 3] = [0, 10, 60];
