@@ -17,6 +17,7 @@
 
 mod accountability;
 mod context;
+mod estate;
 mod follower;
 mod ledger;
 mod lineage;
@@ -34,6 +35,7 @@ pub mod testing;
 pub use accountability::{
     AwayMark, Bond, Charge, Demandable, FINED_AGAIN_MS, OpenAccusation, OpenCall, REDIAL_TOLERANCES, WINDOW_TOLERANCES,
 };
+pub use estate::ForgottenState;
 pub use follower::{Followed, Follower, TimeTeller};
 pub use ledger::{Applied, CHECKPOINT_SLOTS, Ledger, RestoreError};
 pub use lineage::Lineage;

@@ -1,4 +1,4 @@
-//! How the genesis file spells keys and accounts.
+//! How the genesis file and an estate spell keys and accounts.
 
 /// A key or proof, as the hex of its encoding.
 pub mod hex {
@@ -16,12 +16,25 @@ pub mod hex {
     }
 }
 
+/// A long list, one item to a line.
+pub mod lines {
+    use serde::ser::Error;
+    use serde::{Serialize, Serializer};
+    use serde_json::value::to_raw_value;
+
+    pub fn serialize<S: Serializer>(
+        items: impl IntoIterator<Item: Serialize>,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        let lines = items.into_iter().map(|item| to_raw_value(&item));
+        lines.collect::<Result<Vec<_>, _>>().map_err(S::Error::custom)?.serialize(serializer)
+    }
+}
+
 /// Accounts, one to a line.
 pub mod accounts {
     use qm_market::Balances;
-    use serde::ser::Error;
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
-    use serde_json::value::to_raw_value;
 
     use crate::AccountKeys;
 
@@ -33,8 +46,7 @@ pub mod accounts {
     }
 
     pub fn serialize<S: Serializer>(accounts: &[(AccountKeys, Balances)], serializer: S) -> Result<S::Ok, S::Error> {
-        let lines = accounts.iter().map(|(keys, balances)| to_raw_value(&Line { keys, balances }));
-        lines.collect::<Result<Vec<_>, _>>().map_err(S::Error::custom)?.serialize(serializer)
+        super::lines::serialize(accounts.iter().map(|(keys, balances)| Line { keys, balances }), serializer)
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<(AccountKeys, Balances)>, D::Error> {

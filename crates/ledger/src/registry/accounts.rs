@@ -14,8 +14,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::{Account, Direction, Holding, MakerId, Slot, TraderId, Transfer};
 use qm_primitives::{Signature, Signed, Time, VerifyingKey};
-use qm_protocol::{AccountKeys, Command, Genesis, Instruction, Payment, Roster, Venue};
-use serde::{Deserialize, Serialize};
+use qm_protocol::{AccountKeys, Command, Genesis, Instruction, Payment, Roster, Venue, estate};
+pub use qm_protocol::{Instructed, SettledTransfer};
 
 use super::Registry;
 use crate::Rejection;
@@ -25,28 +25,6 @@ use crate::rejection::{Checked, early_if, obsolete_if, valid_if};
 const MAX_QUEUED_TRANSFERS: usize = 4096;
 /// So many are kept even when they are booked, for books that are put back from a recent backup.
 const KEPT_SETTLED_TRANSFERS: usize = 1024;
-
-/// A transfer, and the number of the instruction that ordered it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-pub struct Instructed {
-    /// The instruction's number.
-    pub sequence: u64,
-    /// What it ordered.
-    pub transfer: Transfer,
-    /// The custodian's own [reference](qm_protocol::Memo::reference).
-    pub reference: u64,
-}
-
-/// What became of a transfer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-pub struct SettledTransfer {
-    /// What was ordered.
-    pub instructed: Instructed,
-    /// The slot whose run applied it.
-    pub slot: Slot,
-    /// False for a withdrawal that the balance did not cover.
-    pub took_effect: bool,
-}
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(super) struct Accounts {
@@ -136,6 +114,20 @@ impl Registry {
     /// Whether this instruction is a withdrawal for which there has been no payment.
     pub fn is_unpaid(&self, sequence: u64) -> bool {
         self.accounts.unpaid.contains(&sequence)
+    }
+
+    /// The custodian's side of the ledger, for a successor.
+    pub fn money(&self, genesis: &Genesis) -> estate::Money {
+        let Accounts { totals, queued, settled, forgotten, booked, unpaid, .. } = &self.accounts;
+        let total = |(&holding, &now)| estate::Total { holding, opening: genesis.total(holding), now };
+        estate::Money {
+            totals: totals.iter().map(total).collect(),
+            queued: queued.clone(),
+            settled: settled.iter().copied().collect(),
+            forgotten: *forgotten,
+            booked: *booked,
+            unpaid: unpaid.iter().copied().collect(),
+        }
     }
 
     pub fn check_payment(&self, venue: &Venue, signed: &Signed<Payment>) -> Checked {

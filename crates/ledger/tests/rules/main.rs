@@ -7,6 +7,7 @@ mod attempts;
 mod calls;
 mod chain;
 mod epochs;
+mod estate;
 mod evidence;
 mod false_proofs;
 mod floor;

@@ -1,0 +1,140 @@
+//! Writing down what a successor needs of the ledger. There is no rule here.
+
+use std::collections::BTreeSet;
+
+use qm_market::Account;
+use qm_protocol::estate::{
+    Charter, End, Estate, FORMAT, Keys, LastBalances, MaskedState, Penalty, Stake, Unfinished, Unreleased,
+};
+use qm_protocol::{Slashing, Venue};
+
+use crate::{EpochRecord, Ledger, SlotRecord};
+
+/// The ledger no longer has the commitments to its last balances.
+#[derive(Debug, thiserror::Error)]
+#[error("the venue was halted at a slot so long past that its state is no longer kept")]
+pub struct ForgottenState;
+
+impl Ledger {
+    /// The venue's estate, if it ends with the last block. Attempts that have no verdict are left out: their release
+    /// keys never come out, so they have traded nothing.
+    pub fn estate(&self) -> Result<Estate, ForgottenState> {
+        let is_void = |record: &SlotRecord| self.state.safety.is_void(record.slot);
+        let backlog = self.slots().filter(|record| record.is_in_backlog() && !is_void(record));
+        let unfinished = Vec::from_iter(backlog.map(|record| unfinished(&self.venue, record)));
+
+        let mut needed = BTreeSet::from_iter(self.epochs_in_use().map(|record| record.epoch));
+        needed.insert(self.latest_epoch().epoch);
+        let keys_of = |is_wanted: fn(&Account) -> bool| {
+            self.accounts().filter(|(account, _)| is_wanted(account)).map(|(_, keys)| keys.clone()).collect()
+        };
+        let bonds = self.state.accountability.bonds();
+        Ok(Estate {
+            format: FORMAT,
+            venue: charter(&self.venue),
+            end: self.end(),
+            balances: self.last_balances()?,
+            epochs: self.epochs().iter().filter(|record| needed.contains(&record.epoch)).map(keys).collect(),
+            unfinished,
+            money: self.state.registry.money(&self.venue.genesis),
+            bonds: bonds
+                .map(|(&operator, bond)| Stake { operator, left: bond.left, released: bond.released })
+                .collect(),
+            penalties: self.slashings().iter().map(penalty).collect(),
+            traders: keys_of(|account| matches!(account, Account::Trader(_))),
+            makers: keys_of(|account| matches!(account, Account::Maker(_))),
+        })
+    }
+
+    fn end(&self) -> End {
+        End {
+            height: self.height(),
+            head: self.head(),
+            time_us: self.time().0,
+            set_back_us: self.set_back().0,
+            first_close_us: self.schedule().map(|schedule| schedule.first_close.0),
+            next_verdict: self.next_verdict(),
+            next_seal: self.next_seal(),
+            seals: self.seals(),
+            jobs: self.state.safety.jobs_opened(),
+            next_instruction: self.next_instruction(),
+            floor: self.floor_of(self.next_seal()),
+            coming_floor: self.coming_floor().map(|floor| (floor.from, floor.traders)),
+            void_from: self.halt().map(|halt| halt.void_from),
+        }
+    }
+
+    fn last_balances(&self) -> Result<LastBalances, ForgottenState> {
+        let (hidden, genesis) = (self.hidden_state(), &self.venue.genesis);
+        let Some((slot, (epoch, tape))) = hidden.slot.zip(hidden.tape) else {
+            let [traders, makers] =
+                [&genesis.traders, &genesis.makers].map(|list| list.iter().map(|(_, held)| held.clone()).collect());
+            return Ok(LastBalances::Opening { traders, makers });
+        };
+        let item = self.stock_item(tape).filter(|_| self.epoch(epoch).is_some()).ok_or(ForgottenState)?;
+        Ok(LastBalances::Masked(Box::new(MaskedState {
+            slot,
+            digest: hidden.digest,
+            state_root: item.state_root,
+            epoch: epoch.0,
+            tape,
+            roots: item.roots.clone(),
+            openings: item.openings,
+            seating: hidden.seating.clone(),
+        })))
+    }
+}
+
+fn charter(venue: &Venue) -> Charter {
+    let genesis = &venue.genesis;
+    Charter {
+        id: venue.id,
+        name: genesis.name.clone(),
+        symbols: genesis.symbols.clone(),
+        cash_decimals: genesis.cash_decimals,
+        limits: genesis.limits,
+        ladder: genesis.ladder.clone(),
+        shape: genesis.shape,
+        proof: genesis.proof,
+        slot_ms: genesis.terms.slot_ms,
+        validators: genesis.validators.clone(),
+        relays: genesis.relays.clone(),
+        custodian: genesis.custodian,
+        price_source: genesis.price_source,
+    }
+}
+
+fn keys(record: &EpochRecord) -> Keys {
+    Keys {
+        epoch: record.epoch.0,
+        first_slot: record.first_slot(),
+        nodes: record.nodes.clone(),
+        out: record.out,
+        exchange: record.ceremony.exchange,
+        public: record.keys.clone(),
+        dealings: record.ceremony.pairs.iter().map(|turn| (turn.dealer, turn.dealing.clone())).collect(),
+    }
+}
+
+fn unfinished(venue: &Venue, record: &SlotRecord) -> Unfinished {
+    let (attempt, result) = record.attempt.as_ref().zip(record.result.as_ref()).expect("the slot is settled");
+    let verdicts = venue.matching.outcome_range(venue.matching.public_party());
+    let unreleased = (!record.missing_nonces().is_empty()).then(|| Unreleased {
+        nonces: record.nonces.clone(),
+        transfers: attempt.transfers.clone(),
+        verdicts: result.outcomes[verdicts].to_vec().into(),
+        outcomes: result.outcomes.clone(),
+    });
+    let is_proved = record.proof.is_some();
+    Unfinished { slot: record.slot, epoch: attempt.epoch.0, tape: attempt.tape, is_proved, unreleased }
+}
+
+fn penalty(slashing: &Slashing) -> Penalty {
+    Penalty {
+        slot: slashing.slot,
+        epoch: slashing.epoch.0,
+        seat: slashing.node.index() as u8,
+        offence: slashing.offence.name().into(),
+        amount: slashing.amount,
+    }
+}
