@@ -74,6 +74,8 @@ enum Command {
     Consent(operate::GiveConsent),
     /// Have three operators give the custodian every final balance, when the venue is over
     LastResort(operate::LastResort),
+    /// Write a stopped venue's last certified state as one public file, for a successor, and print its hash
+    Estate(operate::WriteEstate),
     /// Sign reference prices, and put them on the ledger
     Prices(operate::Prices),
     /// Run a compute node
@@ -181,6 +183,7 @@ impl Command {
             Self::Custodian(custodian) => custodian.run().await,
             Self::Consent(consent) => consent.run().await,
             Self::LastResort(last_resort) => last_resort.run().await,
+            Self::Estate(estate) => estate.run().await,
             Self::Prices(prices) => prices.run().await,
             Self::Node { home, self_test: true } => {
                 let folder = Folder(home.folder);
