@@ -31,7 +31,7 @@ So that a power cut does not make every copy useless, the missing half is looked
 **Cost.** A share's format. If every copy that is left is too old, the last resort gives nothing. Asking the running validators is no longer enough, even for a halted venue: it takes copies of their data. With fewer than three disks left it takes `--no-other-copy`. With one, or a dishonest one of two, a result of the last moment can then be missed
 (`the_only_copy_that_is_left_is_refused_if_it_lacks_the_last_result`, expected to fail).
 
-**Why that has no fix.** Take two venues that die with a slot under way. In one, the three validators whose disks are then lost have just certified its result, and in the other they have not. The disk that is left, the
+**Why that has no fix,** unless an archive has the block ([M16](M16-the-last-resort-and-archives.md)). Take two venues that die with a slot under way. In one, the three validators whose disks are then lost have just certified its result, and in the other they have not. The disk that is left, the
 nodes' disks and the books are the same in both. The command can refuse both, as it does, or give the earlier balances for both, as it does with `--no-other-copy`. Having a node note a result before it releases its keys
 would not tell them apart: three nodes release enough, and three others may give the shares.
 Nor would the states that nodes write before they vote, which are there in both. And in the first venue the result's block is gone, so nothing could give the right balances.

@@ -38,10 +38,7 @@ pub struct RecordSource {
 impl RecordSource {
     /// Fails unless it says that it is a record of `venue`.
     pub fn new(venue: Arc<Venue>, record: Record) -> io::Result<Self> {
-        let manifest = record.manifest()?;
-        if manifest.venue != venue.id.to_string() {
-            return Err(io::Error::other(format!("{record} holds the history of another venue")));
-        }
+        let manifest = record.manifest_of(&venue)?;
         let (tip, set_back, refreshed, ran_out) = Default::default();
         Ok(Self { venue, record, manifest, tip, set_back, refreshed, blocks: None, ran_out })
     }

@@ -16,11 +16,12 @@
 //! Every object is written whole or not at all. So a writer may be killed at any
 //! moment, and a reader needs no lock.
 //!
-//! **Nothing that is read here has been checked.** Names only say where to look. A reader that holds the genesis file
+//! **Only [`Record::advance`] checks what it reads.** Names only say where to look. A reader that holds the genesis file
 //! verifies certificates and hashes itself, so whoever keeps a record can withhold history and cannot alter it.
 
 mod index;
 mod record;
+mod replay;
 mod store;
 mod writer;
 

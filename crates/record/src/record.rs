@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fmt, fs, io};
 
@@ -84,6 +84,18 @@ impl Record {
         Ok(Self { store, location: location.into() })
     }
 
+    /// The same, and fails unless it says that it is a record of `venue`.
+    pub fn open_of(location: &str, venue: &Venue) -> io::Result<Self> {
+        let record = Self::open(location)?;
+        record.manifest_of(venue).map(|_| record)
+    }
+
+    /// Whether this names a bucket, or a folder with a record in it.
+    pub fn is_at(location: &str) -> bool {
+        let folder = Path::new(location);
+        location.starts_with("s3://") || folder.join(MANIFEST).exists() || folder.join("data").join(MANIFEST).exists()
+    }
+
     /// Opens a record of `venue` for its one writer, and starts it if it is new.
     pub fn create(location: &str, venue: &Venue) -> io::Result<Self> {
         if !location.starts_with("s3://") {
@@ -109,10 +121,16 @@ impl Record {
                 expired_through_height: 0,
             })?;
         }
-        if self.manifest()?.venue != venue.id.to_string() {
+        self.manifest_of(venue).map(|_| self)
+    }
+
+    /// Its manifest, if that names `venue`.
+    pub fn manifest_of(&self, venue: &Venue) -> io::Result<Manifest> {
+        let manifest = self.manifest()?;
+        if manifest.venue != venue.id.to_string() {
             return Err(io::Error::other(format!("{self} holds the history of another venue")));
         }
-        Ok(self)
+        Ok(manifest)
     }
 
     /// Fails if this is not a record, or is one of another format.
@@ -329,11 +347,11 @@ impl Record {
         Index { store: self.store.clone(), folder: "blocks" }
     }
 
-    fn snapshots(&self) -> Index {
+    pub(crate) fn snapshots(&self) -> Index {
         Index { store: self.store.clone(), folder: "snapshots" }
     }
 
-    fn snapshot(&self, entry: Option<Entry>) -> io::Result<Option<Snapshot>> {
+    pub(crate) fn snapshot(&self, entry: Option<Entry>) -> io::Result<Option<Snapshot>> {
         entry.map(|entry| self.read_listed(&self.snapshots().name(entry))).transpose()
     }
 

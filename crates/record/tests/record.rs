@@ -6,7 +6,7 @@ use qm_ledger::Ledger;
 use qm_ledger::testing::Stage;
 use qm_market::Slot;
 use qm_protocol::{Bulletin, Epoch};
-use qm_record::{Record, Writer};
+use qm_record::{Record, Segment, Writer};
 
 /// Writes the blocks whose heights pass `keep`, ten to a segment.
 fn write(stage: &Stage, record: &Record, keep: impl Fn(u64) -> bool) {
@@ -42,6 +42,31 @@ fn blocks_come_back_once_each_and_holes_show() {
         let mut bulletins = segment.blocks.iter().flat_map(|block| &block.certificate.header.bulletins);
         assert!(bulletins.any(|it| matches!(it, Bulletin::Sealed { slot: sealed, .. } if *sealed == slot)));
     }
+}
+
+#[test]
+fn the_ledger_is_read_from_the_last_sound_checkpoint_and_never_from_a_forged_block() {
+    let mut stage = Stage::opened();
+    while stage.snapshots.len() < 2 {
+        stage.slots(1);
+    }
+    stage.slots(1);
+    let (record, mut forged) = (Record::in_memory(&stage.venue).unwrap(), stage.snapshots[1].clone());
+    let (start, end) = (stage.snapshots[0].certificate.header.height, stage.ledger.height());
+    write(&stage, &record, |height| start < height && height < end);
+    record.put_snapshot(Slot(0), &stage.snapshots[0]).unwrap();
+    forged.state.push(0);
+    record.put_snapshot(Slot(0), &forged).unwrap();
+    let mut last = stage.blocks.last().unwrap().clone();
+    last.certificate.signatures.truncate(1);
+    record.put_segment(Slot(0), &Segment { blocks: vec![last], ..Segment::default() }).unwrap();
+
+    let mut ledger = Ledger::new(stage.venue.clone());
+    record.advance(&mut ledger).unwrap();
+    assert_eq!((ledger.height(), record.last_height().unwrap()), (end - 1, end));
+    write(&stage, &record, |height| height >= end - 1);
+    record.advance(&mut ledger).unwrap();
+    assert_eq!(ledger.head(), stage.ledger.head());
 }
 
 #[test]

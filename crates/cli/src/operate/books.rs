@@ -281,10 +281,13 @@ impl Books {
         Ok(())
     }
 
-    /// With the verdicts that they lack noted, as far as the archive at this place has them.
-    pub async fn filled_from(mut self, archive: &str, ledger: &Ledger) -> Result<Self> {
-        let (archive, ledger) = (archive.to_owned(), ledger.clone());
-        let fill = move || self.fill_from(Record::open(&archive)?, &ledger).map(|()| self);
+    /// With the verdicts that they lack noted, as far as this archive has them.
+    pub async fn filled_from(mut self, archive: &Record, ledger: &Ledger) -> Result<Self> {
+        if self.lacking(ledger) == 0 {
+            return Ok(self);
+        }
+        let (archive, ledger) = (archive.clone(), ledger.clone());
+        let fill = move || self.fill_from(archive, &ledger).map(|()| self);
         with_progress("reading old verdicts from the archive", fill).await
     }
 

@@ -16,6 +16,7 @@ use qm_ledger::{Instructed, Ledger};
 use qm_market::{Account, Direction, MakerId, Slot, TraderId, Transfer};
 use qm_primitives::{NodeId, SigningKey, VerifyingKey};
 use qm_protocol::{Command, Epoch, Floor, Instruction, Memo, Operator, Payment, Transaction, Venue};
+use qm_record::Record;
 
 use super::books::{Books, Fate, MAY_BE_BEHIND, PAID_ELSEWHERE, Turn};
 use super::card::Card;
@@ -23,7 +24,7 @@ use super::consent::{Amount, Consent, Seats, describe, describe_transfer};
 use crate::audit::AuditFolder;
 use crate::folder::Folder;
 use crate::output::{self, remark, tell};
-use crate::reader::Reader;
+use crate::reader::{Disks, Reader};
 use crate::status_line::StatusLine;
 
 #[derive(clap::Args)]
@@ -47,8 +48,8 @@ pub struct Custodian {
     archive: Option<String>,
     // Gives verdicts while no validator runs. There is no gain to measure. Off by default, as nothing can be sent with
     // it. Use it for `transfers` or a repeat when the validators are down. See journal/bugs/M2-old-verdicts.md.
-    /// Read verdicts from a copy of a validator's data folder, and send nothing. Give several, and the one that is
-    /// furthest on is used [default: ask the validators]
+    /// Read verdicts from a copy of a validator's data folder or from an archive, and send nothing. Give several,
+    /// and the one that is furthest on is used [default: ask the validators]
     #[arg(long, global = true, value_name = "DATA")]
     ledger: Vec<PathBuf>,
 }
@@ -120,7 +121,7 @@ impl Custodian {
             "{} does not hold this venue's custodian key",
             folder.0.display()
         );
-        let mut reader = Reader::open(&venue, folder.config()?.via, &self.ledger).await?;
+        let mut reader = Reader::open(&venue, folder.config()?.via, &Disks::open(&venue, &self.ledger)?).await?;
         let turn =
             if matches!(self.task, Task::Transfers) { None } else { Some(take_turn(&folder, &mut reader).await?) };
         let mut books = Books::open(&folder.0, &venue)?;
@@ -129,7 +130,7 @@ impl Custodian {
             reader.until(|it| is_seen(it).then_some(()).ok_or("reading up to your last instruction".into())).await?;
         }
         if let Some(archive) = self.archive.as_ref().filter(|_| books.lacking(&reader.ledger) > 0) {
-            books = books.filled_from(archive, &reader.ledger).await?;
+            books = books.filled_from(&Record::open(archive)?, &reader.ledger).await?;
             books.write()?;
         }
         let (audit, waits) = (AuditFolder::of_custodian(&folder), !self.no_wait);

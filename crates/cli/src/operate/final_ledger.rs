@@ -11,17 +11,23 @@ use qm_protocol::Venue;
 
 use super::books::{Books, is_void};
 use crate::folder::Via;
-use crate::reader::Reader;
+use crate::reader::{Disks, Reader};
 
-const LATER_COPY: &str = "Start again, with --ledger for every validator's data folder that is left";
+pub const LATER_COPY: &str = "Start again, with --ledger for every validator's data folder and archive that is left";
 
 // Where to read it from. A doc comment here would become the help of each command that takes these.
 #[derive(Default, clap::Args)]
 pub struct Copies {
-    /// Read the ledger from a copy of a validator's data folder. Give every one that is left, and no older backup:
-    /// it takes those of three validators of four, and the one that is furthest on is used
+    /// Read the ledger from a copy of a validator's data folder, or from an archive (a folder or s3://BUCKET/PREFIX).
+    /// Give every one that is left, and no older backup: it takes those of three validators of four, and the one that
+    /// is furthest on is used
     #[arg(long, global = true, value_name = "DATA")]
     ledger: Vec<PathBuf>,
+    // Lets a command that asks the validators read an archive too. The gain was not measured. Off by default, as the
+    // genesis file lists no archive. See journal/bugs/M16-the-last-resort-and-archives.md.
+    /// The same as --ledger for an archive, but with no --ledger the validators are still asked
+    #[arg(long, global = true)]
+    archive: Option<String>,
     // Gives balances where the command would refuse. That gain was not measured. Off by default, as a result of the
     // last moment can then be missed: one validator once gave balances without a fill, where with three disks or four,
     // 51 kills just after a fill lost none. Use it only when fewer than three validators' disks are left. See
@@ -33,9 +39,22 @@ pub struct Copies {
 }
 
 impl Copies {
+    /// The folders and archives that were named.
+    pub fn disks(&self, venue: &Venue) -> Result<Disks> {
+        let mut disks = Disks::open(venue, &self.ledger)?;
+        self.archive.iter().try_for_each(|archive| disks.add_archive(venue, archive))?;
+        Ok(disks)
+    }
+
     /// Fails unless the ledger has every result that there has been, or `--no-other-copy` takes that on trust.
     pub async fn read(&self, venue: &Arc<Venue>, via: Via) -> Result<Ledger> {
-        let Reader { ledger, whole_copies, .. } = Reader::open(venue, via, &self.ledger).await?;
+        let disks = self.disks(venue)?;
+        let start = if self.ledger.is_empty() {
+            Reader::open(venue, via, &Disks::default()).await?.ledger
+        } else {
+            Ledger::new(venue.clone())
+        };
+        let (ledger, whole_copies) = disks.read(start)?;
         // A result is on the disks of the quorum that signed for it. So many may not have signed, and as many again may
         // have signed and hand in an older copy. What running validators send counts for nothing: one of them can make a
         // dead ledger seem to move, by playing its blocks again at their own pace.
@@ -132,6 +151,24 @@ mod tests {
         let mut stage = stage.open();
         stage.slots(60);
         assert_replay_is_refused(stage).await;
+    }
+
+    #[tokio::test]
+    async fn the_ledger_is_no_older_than_an_archive_that_was_given_by_either_flag() {
+        let (mut stage, folders) = (Stage::opened(), [(); 2].map(|()| TempDir::new().unwrap()));
+        let [old, new] = folders.each_ref().map(|folder| {
+            stage.slots(2);
+            let record = Record::create(folder.path().to_str().unwrap(), &stage.venue).unwrap();
+            record.put_segment(Slot(0), &Segment { blocks: stage.blocks.clone(), ..Segment::default() }).unwrap();
+            record.to_string()
+        });
+        for (ledger, archive) in [(&old, &new), (&new, &old)] {
+            let mut copies =
+                Copies { ledger: vec![ledger.into()], archive: Some(archive.clone()), no_other_copy: true };
+            assert_eq!(copies.read(&stage.venue, Via::new()).await.unwrap().head(), stage.ledger.head());
+            copies.no_other_copy = false;
+            assert!(copies.read(&stage.venue, Via::new()).await.is_err(), "an archive may lack the last blocks");
+        }
     }
 
     #[test]

@@ -2,7 +2,7 @@
 //!
 //! The custodian signs a request, which names one state and a key. Each operator answers with its
 //! [share](qm_node::BalanceShare) of that state, encrypted to that key and signed. Nothing has to be running: each
-//! party can read the ledger from a copy of a validator's data, which it checks against the genesis file.
+//! party can read the ledger from copies of validators' data and from archives, which it checks against the genesis file.
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
@@ -19,15 +19,15 @@ use qm_net::{FolderDisk, write_atomically};
 use qm_node::{BalanceShare, BalancesError, FinalBalances};
 use qm_primitives::{Digest, NodeId, Signed, Statement, encode};
 use qm_protocol::Secrets;
-use qm_record::Record;
 use zeroize::Zeroizing;
 
 use super::books::Books;
-use super::final_ledger::{Copies, check_against_custodian, check_not_older};
+use super::final_ledger::{Copies, LATER_COPY, check_against_custodian, check_not_older};
 use super::winding_up::WindingUp;
 use crate::audit::AuditFolder;
 use crate::folder::{Folder, read_text};
 use crate::output::remark;
+use crate::reader::Disks;
 
 #[derive(clap::Args)]
 pub struct LastResort {
@@ -60,13 +60,6 @@ enum Step {
         folder: PathBuf,
         /// What the operators' `last-resort share` wrote
         shares: Vec<PathBuf>,
-        // Completes the list of what is owed and paid. The gain was not measured. Off by default, as the genesis file
-        // lists no archive. Give one if the books are old or lost, or no share has the last state. See
-        // journal/bugs/M2-old-verdicts.md and journal/bugs/R1-a-state-on-three-disks.md.
-        /// An archive, as a folder or s3://BUCKET/PREFIX, for old verdicts that the custodian's books lack, and for a
-        /// state that only three other nodes had
-        #[arg(long)]
-        archive: Option<String>,
     },
 }
 
@@ -116,14 +109,15 @@ impl LastResort {
                 request(&ledger, &secrets)
             }
             Step::Share { request, out, .. } => share(&ledger, &folder, &secrets, request, out),
-            Step::Balances { shares, archive, .. } => {
+            Step::Balances { shares, .. } => {
                 let report = AuditFolder::of_custodian(&folder).report(&venue)?;
                 let mut books = Books::open(&folder.0, &venue)?;
                 check_against_custodian(&ledger, &books, &report)?;
-                if let Some(archive) = archive.as_ref().filter(|_| books.lacking(&ledger) > 0) {
+                let disks = self.copies.disks(&venue)?;
+                for archive in &disks.archives {
                     books = books.filled_from(archive, &ledger).await?;
                 }
-                balances(&ledger, &secrets, &books, &report, shares, archive.as_deref())?;
+                balances(&ledger, &secrets, &books, &report, shares, &disks)?;
                 say_whether_verified(&ledger, &report);
                 Ok(())
             }
@@ -150,7 +144,8 @@ fn share(ledger: &Ledger, folder: &Folder, operator: &Secrets, request: &Path, o
     let request = signed.verify(&venue.id, &venue.genesis.custodian).context("the request is not the custodian's")?;
     ensure!(
         request.state == state,
-        "the request is for other balances than the last on this ledger. If the venue is still trading, give no share"
+        "the request is for other balances than the last on this ledger. If the venue is still trading, give no share. \
+         Otherwise, use the same copies of the ledger as the custodian"
     );
     let share = BalanceShare::new(ledger, operator, &FolderDisk::inspect(&folder.data())?)?;
     check_not_older(ledger, share.last_result, "this node")?;
@@ -166,22 +161,27 @@ fn read_share(ledger: &Ledger, custodian: &Secrets, path: &Path) -> Result<Balan
     let Answer { state, seat, share } = &signed.body;
     let mut operators = ledger.epochs().iter().map(|record| &record.nodes[seat.index()].endpoint.key);
     ensure!(operators.any(|key| signed.verify(&ledger.venue().id, key).is_ok()), "it is not signed by {seat}");
-    ensure!(*state == ledger.hidden_state().digest, "{seat} gave it for other balances than the last on this ledger");
+    ensure!(
+        *state == ledger.hidden_state().digest,
+        "{seat} gave it for other balances than the last on this ledger. {LATER_COPY}"
+    );
     let share = borsh::from_slice::<BalanceShare>(&share.open(&custodian.exchange)?).ok();
     share.filter(|share| share.seat == *seat).with_context(|| format!("{seat} signed something that is not its share"))
 }
 
-/// If no share has the masked state, the archive may.
-fn put_together(ledger: &Ledger, shares: &[BalanceShare], archive: Option<&str>) -> Result<FinalBalances> {
-    let hidden = ledger.hidden_state();
-    match (FinalBalances::from_shares(ledger, shares, None), archive.zip(hidden.slot.zip(hidden.tape))) {
-        (Err(BalancesError::NoState), Some((archive, (slot, (_, tape))))) => {
-            let copy = Record::open(archive)?.state(slot, tape.0)?;
-            FinalBalances::from_shares(ledger, shares, copy.as_ref())
-                .context("get a share from another operator, or name another archive")
+/// If no share has the masked state, a copy of the ledger may.
+fn put_together(ledger: &Ledger, shares: &[BalanceShare], disks: &Disks) -> Result<FinalBalances> {
+    let (hidden, mut read) = (ledger.hidden_state(), FinalBalances::from_shares(ledger, shares, None));
+    if let (Err(BalancesError::NoState), Some(slot), Some((_, tape))) = (&read, hidden.slot, hidden.tape) {
+        let mut tries =
+            disks.states(slot, tape.0).map(|state| FinalBalances::from_shares(ledger, shares, Some(&state)));
+        read = tries.find(|read| !matches!(read, Err(BalancesError::NoState))).unwrap_or(read);
+    }
+    match read {
+        Err(BalancesError::NoState) => {
+            read.context("get a share from another operator, or add --ledger for an archive")
         }
-        (read @ Err(BalancesError::NoState), _) => read.context("get a share from another operator, or add --archive"),
-        (read, _) => read.context("get a share from another operator"),
+        read => read.context("get a share from another operator"),
     }
 }
 
@@ -191,7 +191,7 @@ fn balances(
     books: &Books,
     report: &Report,
     paths: &[PathBuf],
-    archive: Option<&str>,
+    disks: &Disks,
 ) -> Result<()> {
     let mut shares = Vec::new();
     for path in paths {
@@ -203,7 +203,7 @@ fn balances(
     for share in &shares {
         check_not_older(ledger, share.last_result, &share.seat.to_string())?;
     }
-    let read = put_together(ledger, &shares, archive)?;
+    let read = put_together(ledger, &shares, disks)?;
     read.wrong.iter().for_each(|seat| remark!("WARNING: the share of {seat} is wrong, and is left out."));
 
     let wound_up = WindingUp::new(ledger, &read, books, report);

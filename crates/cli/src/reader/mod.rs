@@ -1,10 +1,9 @@
 //! The ledger as it stands now, for a command that acts on it. Every block is checked from the genesis file.
 
+mod copies;
 mod pace;
 mod search;
 
-use std::collections::BTreeMap;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,9 +12,10 @@ use qm_ledger::{Ledger, Rejection};
 use qm_market::Account;
 use qm_net::{Meter, Shell};
 use qm_primitives::{Digest, VerifyingKey};
-use qm_protocol::{Transaction, ValidatorId, Venue};
+use qm_protocol::{Transaction, Venue};
 use tokio::time::Instant;
 
+pub use self::copies::Disks;
 use self::search::End;
 pub use self::search::Search;
 use crate::folder::Via;
@@ -32,8 +32,6 @@ pub struct Reader {
     pub ledger: Ledger,
     /// The validators had no new block, or it was read from a copy.
     pub is_stalled: bool,
-    /// How many different validators' copies were read that had signed no block beyond this ledger.
-    pub whole_copies: usize,
     /// `None` for a copy, or one that is idle.
     observer: Option<Shell<Note>>,
 }
@@ -41,33 +39,22 @@ pub struct Reader {
 impl Reader {
     /// Has read nothing, and calls nobody.
     pub fn idle_at_genesis(venue: &Arc<Venue>) -> Self {
-        Self { ledger: Ledger::new(venue.clone()), is_stalled: true, whole_copies: 0, observer: None }
+        Self { ledger: Ledger::new(venue.clone()), is_stalled: true, observer: None }
     }
 
     /// Goes on from where a search has ended.
     pub fn after(End { ledger, is_stalled }: End, via: Via, meter: &Meter) -> Result<Self> {
         let observer = Some(start_observer_after(ledger.clone(), via, meter)?);
-        Ok(Self { ledger, is_stalled, whole_copies: 0, observer })
+        Ok(Self { ledger, is_stalled, observer })
     }
 
-    /// Reads the copy of a validator's data folder that is furthest on. With none, it asks the validators, who may have
-    /// stalled.
-    pub async fn open(venue: &Arc<Venue>, via: Via, copies: &[PathBuf]) -> Result<Self> {
-        let (mut on_disk, mut tips) = (Vec::new(), Vec::new());
-        for data in copies {
-            let read = qm_validator_process::read_copy(venue, data);
-            let (ledger, tip) = read.with_context(|| format!("cannot read {}", data.display()))?;
-            ensure!(ledger.height() > 0, "{} holds no block of this venue's ledger", data.display());
-            on_disk.push(ledger);
-            tips.extend(qm_validator_process::read_owner(data).map(|owner| (owner, tip)));
+    /// Reads these copies as far as any goes. With none, it asks the validators, who may have stalled.
+    pub async fn open(venue: &Arc<Venue>, via: Via, disks: &Disks) -> Result<Self> {
+        if disks.is_empty() {
+            return Self::connect_even_if_stalled(venue, via).await.context("without validators, give --ledger");
         }
-        match on_disk.into_iter().max_by_key(Ledger::height) {
-            Some(ledger) => {
-                let whole_copies = count_whole(&tips, ledger.height());
-                Ok(Self { ledger, is_stalled: true, whole_copies, observer: None })
-            }
-            None => Self::connect_even_if_stalled(venue, via).await.context("without validators, give --ledger"),
-        }
+        let (ledger, _) = disks.read(Ledger::new(venue.clone()))?;
+        Ok(Self { ledger, is_stalled: true, observer: None })
     }
 
     /// Reads up to the blocks that are being made now.
@@ -169,29 +156,5 @@ impl Reader {
             "the ledger has stalled at block {height}: it needs {quorum} validators to be running"
         );
         Ok(())
-    }
-}
-
-/// Takes each copy's validator, and how far that may have signed. A validator counts once, and only if all its copies
-/// are whole: one that is whole beside one that is not may be a backup.
-fn count_whole(tips: &[(ValidatorId, Option<u64>)], height: u64) -> usize {
-    let mut are_whole = BTreeMap::new();
-    for &(owner, tip) in tips {
-        *are_whole.entry(owner).or_insert(true) &= tip.is_some_and(|tip| tip <= height);
-    }
-    are_whole.into_values().filter(|&is_whole| is_whole).count()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn copies_of_one_validator_count_as_one() {
-        let count = |tips: [(u8, Option<u64>); 3]| count_whole(&tips.map(|(id, tip)| (ValidatorId(id), tip)), 9);
-        assert_eq!(count([(0, Some(7)), (1, Some(8)), (3, Some(9))]), 3);
-        assert_eq!(count([(3, Some(7)), (3, Some(8)), (3, Some(9))]), 1);
-        assert_eq!(count([(0, Some(9)), (3, Some(10)), (3, Some(7))]), 1);
-        assert_eq!(count([(0, Some(9)), (3, None), (3, Some(7))]), 1);
     }
 }

@@ -1,0 +1,29 @@
+# M16: the last resort could not read the ledger from an archive
+
+**How it showed.** In two runs on real processes, each twice out of two.
+
+- Three nodes and a validator stopped. The rest filled 500 lots, and were then lost, but for the archive. `balances --no-other-copy --ledger validator0/data --archive archive0` gave 2,000,001 lots where the trader had been told of 2,000,501, said that all added up, and exited with 0.
+- Every validator's disk was wiped. All seven nodes were whole, and the archive's audit passed. No flag gave the balances.
+
+**Cause.** One for both. The ledger was read only from validators' folders. An archive holds the same certified blocks, and was opened only for old verdicts or a missing state.
+[M4](M4-a-ledger-that-is-too-old.md) had argued that the first case had no fix, but that holds only if no archive is left either.
+
+**Options.**
+
+| option | why, or why not |
+| --- | --- |
+| `balances` refuses if the archive's headers have a later result | mends the first run, and loses the balances in both |
+| a command that turns an archive into a validator's folder | one more step, which a person can leave out, and then the first run stands |
+| **`--ledger` takes an archive too, and `--archive` implies that** | chosen. Everything that is named is read, and the furthest wins |
+
+**Fix.** `reader/copies.rs` reads folders and archives, and `Record::advance` takes a ledger through an archive's last sound checkpoint and the certified blocks after it.
+An archive goes on from wherever another copy has got to, so one fills another's hole. If an archive names a later block than can be reached, the command refuses, and no flag overrides that.
+It goes by the names there, which nobody has signed: a damaged segment has nothing else to go by, and all that a false name can do is get its own archive left out.
+
+An archive counts for no validator. It stores blocks up to two seconds late, and signs nothing, so it cannot show that no later result came. Alone it takes `--no-other-copy`.
+
+**Tests.** `the_ledger_is_no_older_than_an_archive_that_was_given_by_either_flag`, `an_archive_gives_the_ledger_and_counts_for_no_validator`, `an_archive_with_blocks_beyond_a_hole_is_refused_until_another_copy_fills_it`
+and `the_ledger_is_read_from_the_last_sound_checkpoint_and_never_from_a_forged_block`.
+
+**Cost.** An archive that is ahead of the other copies is executed from its last checkpoint, which is at most 300 slots. One that is behind costs a few listings.
+An `--archive` that cannot be read fails the command, where it once mattered only if it was needed.
