@@ -192,7 +192,8 @@ class Run:
         faults, planned = self.workload / "faults.csv", self.dir / "planned-faults.csv"
         if not planned.exists():
             shutil.copy(faults, planned)
-        first_close_us, slot_ms = struct.unpack("<QI", (self.folder / "part" / "schedule").read_bytes())
+        first_close_us, slot_ms, set_back_us = struct.unpack("<QIQ", (self.folder / "part" / "schedule").read_bytes())
+        first_close_us -= set_back_us
         rows = ""
         for fault in self.args.struck:
             start, end, action, target = fault.split(",")
