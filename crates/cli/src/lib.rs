@@ -5,6 +5,7 @@
 
 mod archive;
 mod audit;
+mod build_info;
 mod daemon;
 mod folder;
 mod gauges;
@@ -24,7 +25,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Result, bail};
-use clap::Parser;
+use clap::{CommandFactory, FromArgMatches};
 use qm_selftest::Extent;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
@@ -34,7 +35,7 @@ use crate::server::Server;
 
 /// A private request-for-quote venue
 #[derive(clap::Parser)]
-#[command(name = "quillmark", version)]
+#[command(name = "quillmark")]
 struct Cli {
     #[command(subcommand)]
     command: Command,
@@ -104,11 +105,12 @@ struct Home {
     folder: PathBuf,
 }
 
-/// Runs the command that the program was given.
-pub fn main() -> ExitCode {
+/// Runs the command that the program was given. It was built from `commit`.
+pub fn main(commit: &str) -> ExitCode {
     // A script that asks for JSON gets it even if the rest of its command line is wrong.
     let in_json = std::env::args_os().any(|word| word == "--json");
-    let cli = match Cli::try_parse() {
+    let matches = Cli::command().version(&*build_info::version(commit).leak()).try_get_matches();
+    let cli = match matches.and_then(|matches| Cli::from_arg_matches(&matches)) {
         Ok(cli) => cli,
         Err(error) if in_json && error.use_stderr() => {
             output::fail_usage_in_json(&error);
@@ -167,6 +169,9 @@ impl Command {
     }
 
     async fn run(self) -> Result<()> {
+        if let Self::Node { .. } = self {
+            build_info::warn_if_narrow();
+        }
         match self {
             #[cfg(feature = "lab")]
             Self::Lab(lab) => lab.run().await,

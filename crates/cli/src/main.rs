@@ -5,6 +5,12 @@ use std::time::Duration;
 #[global_allocator]
 static ALLOCATOR: qm_alloc::Reusing = qm_alloc::Reusing::new();
 
+/// It is here, and not in the library or a build script, so that a new commit compiles only this file again.
+const COMMIT: &str = git_version::git_version!(
+    args = ["--always", "--exclude=*", "--abbrev=8", "--dirty=-modified"],
+    fallback = "unknown"
+);
+
 /// Long enough for every kind of job to come round.
 const RELEASE_EVERY: Duration = Duration::from_secs(30);
 
@@ -19,5 +25,5 @@ fn release_idle_memory() {
 fn main() -> std::process::ExitCode {
     // Without it the program is only larger.
     let _ = std::thread::Builder::new().name("allocator".into()).spawn(release_idle_memory);
-    quillmark::main()
+    quillmark::main(COMMIT)
 }

@@ -25,3 +25,14 @@ fn a_command_outlasts_a_closed_pipe_and_a_full_disk() {
         assert_eq!(run(), Some(1), "keys are never overwritten");
     }
 }
+
+#[test]
+fn the_version_gives_the_commit_and_the_width_of_the_vectors() {
+    let version = Command::new(env!("CARGO_BIN_EXE_quillmark")).arg("--version").output().unwrap();
+    let version = String::from_utf8(version.stdout).unwrap();
+    let details = version.strip_prefix(concat!("quillmark ", env!("CARGO_PKG_VERSION"), " (commit ")).unwrap();
+    let (commit, vectors) = details.split_once(", ").unwrap();
+    let is_a_hash = commit.len() >= 8 && commit[..8].bytes().all(|digit| digit.is_ascii_hexdigit());
+    assert!(is_a_hash || commit == "unknown", "{version}");
+    assert_eq!(vectors == "512-bit vectors)\n", cfg!(target_feature = "avx512f"), "{version}");
+}
