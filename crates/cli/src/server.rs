@@ -302,8 +302,8 @@ mod tests {
     /// The missing validator came back before this one had been restarted.
     #[tokio::test]
     async fn a_word_that_was_not_needed_does_not_outlast_the_outage() {
-        let port = 10_000 + std::process::id() % 400 * 2;
-        let stage = Stage::new(|it| it.validators = (0..4).map(|nth| format!("127.0.78.{}:{port}", 1 + nth)).collect());
+        let ports = qm_net::Ports::claim().unwrap();
+        let stage = Stage::new(|it| it.validators = (0..4).map(|nth| ports.address(2 * nth)).collect());
         let place = tempfile::tempdir().unwrap();
         let folder = |index: usize| Folder(place.path().join(index.to_string()));
         let run = |index| {
@@ -336,8 +336,8 @@ mod tests {
     /// No colleague is up, so it never votes.
     #[tokio::test]
     async fn nor_does_one_that_was_of_no_use_outlast_its_start() {
-        let port = 10_000 + std::process::id() % 400 * 2;
-        let stage = Stage::new(|it| it.validators = (0..4).map(|nth| format!("127.0.78.{}:{port}", 5 + nth)).collect());
+        let ports = qm_net::Ports::claim().unwrap();
+        let stage = Stage::new(|it| it.validators = (0..4).map(|nth| ports.address(2 * nth)).collect());
         let place = tempfile::tempdir().unwrap();
         let (folder, secrets) = (Folder(place.path().into()), stage.keyring.validator(0));
         folder.configure(&Config::default()).unwrap();

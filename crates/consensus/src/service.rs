@@ -40,7 +40,7 @@ impl Service {
         Self::start_with_any_payload(config, folder, desk, stopped)
     }
 
-    /// The same, for a test or a benchmark of consensus alone. The caller compiles all of consensus again.
+    /// The same, for a benchmark of consensus alone. The caller compiles all of consensus again.
     pub fn start_with_any_payload<B: Payload>(
         config: Config,
         folder: PathBuf,

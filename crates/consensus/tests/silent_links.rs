@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qm_consensus::{Config, Desk, Service};
-use qm_primitives::Digest;
-use qm_protocol::Secrets;
+use qm_net::Ports;
+use qm_primitives::{Digest, Time};
 use qm_protocol::ordering::{Reply, Request};
+use qm_protocol::{Block, Secrets};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
@@ -31,12 +32,12 @@ async fn proxy(listener: TcpListener, to: SocketAddr, partitions: watch::Sender<
 }
 
 /// A core that finds every block sound, and notes the height.
-async fn core(desk: Desk<u64>, mut requests: mpsc::UnboundedReceiver<Request<u64>>, highest: watch::Sender<u64>) {
+async fn core(desk: Desk<Block>, mut requests: mpsc::UnboundedReceiver<Request<Block>>, highest: watch::Sender<u64>) {
     while let Some(request) = requests.recv().await {
         desk.reply(match request {
             Request::Propose { ticket, .. } => {
                 sleep(Duration::from_millis(20)).await;
-                Reply::Proposed { ticket, block: Arc::new(ticket) }
+                Reply::Proposed { ticket, block: Arc::new(Block { time: Time(ticket), transactions: Vec::new() }) }
             }
             Request::Vet { ticket, .. } => Reply::Vetted { ticket, sound: true },
             Request::Allow(_) => continue,
@@ -52,9 +53,8 @@ async fn core(desk: Desk<u64>, mut requests: mpsc::UnboundedReceiver<Request<u64
 async fn links_that_have_gone_silent_are_ended_and_dialled_again() {
     let (folder, partitions, highest) = (tempfile::tempdir().unwrap(), watch::Sender::new(()), watch::Sender::new(0));
     let secrets = [0, 1, 2, 3].map(|index| Secrets::from_seed(&[index; 32]));
-    // Below the ports that the kernel hands to callers, so nothing takes one before consensus does.
-    let ports = (10_000 + std::process::id() as u16 % 100 * 16..).map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
-    let listens = Vec::from_iter(ports.filter(|address| std::net::TcpListener::bind(address).is_ok()).take(4));
+    let ports = Ports::claim().unwrap();
+    let listens = [0, 1, 2, 3].map(|nth| SocketAddr::from(([127, 0, 0, 1], ports.port(nth))));
     let mut validators = Vec::new();
     for (secrets, &listen) in secrets.iter().zip(&listens) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -78,10 +78,8 @@ async fn links_that_have_gone_silent_are_ended_and_dialled_again() {
         let (ask, requests) = mpsc::unbounded_channel();
         let desk = Desk::new(move |request| drop(ask.send(request)));
         tokio::spawn(core(desk.clone(), requests, highest.clone()));
-        Service::start_with_any_payload(config, folder.path().join(listen.port().to_string()), desk, |why| {
-            panic!("{why}")
-        })
-        .unwrap()
+        Service::start(config, folder.path().join(listen.port().to_string()), desk, Box::new(|why| panic!("{why}")))
+            .unwrap()
     };
     let _services = Vec::from_iter(secrets.into_iter().zip(listens).map(start));
 

@@ -26,6 +26,7 @@ mod links;
 mod meter;
 mod monitor;
 mod pass;
+mod ports;
 mod shell;
 mod task;
 #[cfg(test)]
@@ -38,4 +39,5 @@ pub use disk::{FolderDisk, make_private_file, make_private_folder, write_atomica
 pub use meter::{Meter, SlotTraffic};
 pub use monitor::{Health, serve_monitor};
 pub use pass::{PASS_BYTES, Pass, PassKey};
+pub use ports::Ports;
 pub use shell::{Bounds, Halted, Notes, Settings, Shell};

@@ -4,7 +4,6 @@ mod hostile;
 
 use std::net::TcpListener;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use qm_market::Slot;
@@ -50,12 +49,16 @@ impl Core for Puppet {
     }
 }
 
-/// Its port is below those that the kernel hands out, so no other test's call takes it before it is listened on.
+/// No other test is given it, for as long as this process lives.
 pub(crate) fn free_address() -> String {
-    static GIVEN: AtomicU32 = AtomicU32::new(0);
-    let port = || 20_000 + (std::process::id() % 48 * 250 + GIVEN.fetch_add(1, Relaxed)) % 12_000;
-    let addresses = std::iter::repeat_with(|| format!("127.0.0.1:{}", port()));
-    addresses.take(12_000).find(|address| TcpListener::bind(address).is_ok()).unwrap()
+    static GIVEN: std::sync::Mutex<(Vec<crate::Ports>, u16)> = std::sync::Mutex::new((Vec::new(), 0));
+    let (blocks, count) = &mut *GIVEN.lock().unwrap();
+    let nth = *count % crate::Ports::COUNT;
+    if nth == 0 {
+        blocks.push(crate::Ports::claim().unwrap());
+    }
+    *count += 1;
+    blocks.last().unwrap().address(nth)
 }
 
 struct Party {

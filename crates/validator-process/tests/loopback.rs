@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use qm_ledger::testing::Stage;
 use qm_market::{Asset, Price, Slot};
-use qm_net::{Cable, Settings, Shell};
+use qm_net::{Cable, Ports, Settings, Shell};
 use qm_primitives::{SigningKey, Time};
 use qm_protocol::Recipient;
 use qm_protocol::*;
@@ -29,6 +29,7 @@ struct Cluster {
     headers: Vec<Header>,
     prices: u8,
     recover: bool,
+    _ports: Ports,
 }
 
 /// Follows one validator from the first block, after handing it a transaction.
@@ -56,12 +57,9 @@ impl Core for Reader {
 }
 
 impl Cluster {
-    /// Tests that run at once take different `lane`s, so that they look for free ports in different places.
-    fn new(lane: u16) -> Self {
-        let is_free = |port: u16| TcpListener::bind(("127.0.0.1", port)).is_ok();
-        let bases = (0..200).map(|step| 11_000 + (std::process::id() as u16 % 120 + step) % 100 * 48 + lane * 8);
-        let base = bases.into_iter().find(|&base| (base..base + 8).all(is_free)).unwrap();
-        let addresses = (0..4).map(|index| format!("127.0.0.1:{}", base + 2 * index)).collect();
+    fn new() -> Self {
+        let ports = Ports::claim().unwrap();
+        let addresses = (0..4).map(|index| ports.address(2 * index)).collect();
         let Stage { venue, keyring, .. } = Stage::new(|blueprint| {
             blueprint.validators = addresses;
             (blueprint.limits.assets, blueprint.ladder) = (16, qm_market::Ladder::usual(16));
@@ -76,6 +74,7 @@ impl Cluster {
             headers: Vec::new(),
             prices: 0,
             recover: false,
+            _ports: ports,
         }
     }
 
@@ -147,7 +146,7 @@ fn damage(path: &Path) {
 
 #[tokio::test]
 async fn the_chain_survives_validators_that_are_killed_wiped_damaged_and_cut_off() {
-    let mut cluster = Cluster::new(0);
+    let mut cluster = Cluster::new();
     (0..4).for_each(|index| cluster.start(index));
     cluster.transact_through(3).await;
 
@@ -178,7 +177,7 @@ async fn the_chain_survives_validators_that_are_killed_wiped_damaged_and_cut_off
 
 #[tokio::test]
 async fn the_chain_is_recovered_when_two_of_four_disks_are_lost() {
-    let mut cluster = Cluster::new(2);
+    let mut cluster = Cluster::new();
     (0..4).for_each(|index| cluster.start(index));
     cluster.transact_through(0).await;
     for index in 0..4 {
@@ -198,7 +197,7 @@ async fn the_chain_is_recovered_when_two_of_four_disks_are_lost() {
 /// Whoever put the certificate together, its honest signers have the block.
 #[tokio::test]
 async fn a_block_that_anybody_has_been_shown_is_on_the_disk_of_each_of_its_signers() {
-    let mut cluster = Cluster::new(3);
+    let mut cluster = Cluster::new();
     (0..4).for_each(|index| cluster.start(index));
     let shown = cluster.transact_through(0).await;
     for index in 0..4 {
@@ -238,7 +237,7 @@ async fn a_block_that_anybody_has_been_shown_is_on_the_disk_of_each_of_its_signe
 /// Its `ledger/` is lost, and so is one early block in `consensus/`, which is otherwise whole.
 #[tokio::test]
 async fn a_copy_with_a_gap_does_not_pass_for_one_that_ends_there() {
-    let mut cluster = Cluster::new(4);
+    let mut cluster = Cluster::new();
     (0..4).for_each(|index| cluster.start(index));
     for _ in 0..2 {
         cluster.transact_through(0).await;
@@ -267,7 +266,7 @@ async fn a_copy_with_a_gap_does_not_pass_for_one_that_ends_there() {
 /// Its `ledger/` is lost, and so is the end of its final blocks, or of the votes for them.
 #[tokio::test]
 async fn nor_does_one_that_lacks_only_its_last_block_or_the_votes_for_that() {
-    let mut cluster = Cluster::new(5);
+    let mut cluster = Cluster::new();
     (0..4).for_each(|index| cluster.start(index));
     for index in 0..4 {
         cluster.transact_through(index).await;
@@ -303,7 +302,7 @@ async fn nor_does_one_that_lacks_only_its_last_block_or_the_votes_for_that() {
 
 #[tokio::test]
 async fn a_consensus_port_that_is_taken_is_named() {
-    let mut cluster = Cluster::new(1);
+    let mut cluster = Cluster::new();
     let address = consensus_address(&cluster.venue.genesis.validators[0].address).unwrap();
     let _taken = TcpListener::bind(address.clone()).unwrap();
     cluster.start(0);

@@ -11,7 +11,7 @@ use std::time::Duration;
 use qm_consensus::{Desk, Service, hostile};
 use qm_ledger::testing::Stage;
 use qm_market::{Asset, Price, Slot};
-use qm_net::{FolderDisk, Settings, Shell};
+use qm_net::{FolderDisk, Ports, Settings, Shell};
 use qm_primitives::Time;
 use qm_protocol::Recipient;
 use qm_protocol::*;
@@ -100,6 +100,11 @@ fn start_hostile(
     })
 }
 
+/// Whether both of a validator's ports are free.
+fn has_let_go(ports: &Ports, index: u16) -> bool {
+    [0, 1].iter().all(|nth| TcpListener::bind(ports.address(2 * index + nth)).is_ok())
+}
+
 async fn until(holds: impl Fn() -> bool) {
     let wait = async {
         while !holds() {
@@ -114,9 +119,8 @@ async fn until(holds: impl Fn() -> bool) {
 /// falls silent for good.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn three_honest_validators_go_on_after_one_has_restarted_beside_a_hostile_one() {
-    let is_free = |port: u16| TcpListener::bind(("127.0.0.1", port)).is_ok();
-    let base = (16_000..17_000).step_by(8).find(|&base| (base..base + 8).all(is_free)).unwrap();
-    let stage = Stage::new(|it| it.validators = (0..4).map(|nth| format!("127.0.0.1:{}", base + 2 * nth)).collect());
+    let ports = Ports::claim().unwrap();
+    let stage = Stage::new(|it| it.validators = (0..4).map(|nth| ports.address(2 * nth)).collect());
     let folder = tempfile::tempdir().unwrap();
     let [certified, executed, last] = [0, 0, u64::MAX].map(|height| Arc::new(AtomicU64::new(height)));
     let start_with = |index: usize, vouched: bool| {
@@ -135,7 +139,7 @@ async fn three_honest_validators_go_on_after_one_has_restarted_beside_a_hostile_
     let kill = async |index: usize, task: JoinHandle<()>| {
         task.abort();
         assert!(task.await.unwrap_err().is_cancelled());
-        until(|| is_free(base + 2 * index as u16) && is_free(base + 2 * index as u16 + 1)).await;
+        until(|| has_let_go(&ports, index as u16)).await;
     };
     let blocks_in_half_a_minute = async || {
         sleep(10_000 * MS).await;
@@ -178,9 +182,8 @@ async fn three_honest_validators_go_on_after_one_has_restarted_beside_a_hostile_
 /// 3 restarts. Once that is back it falls silent for good.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn blocks_that_are_full_of_junk_keep_no_validator_from_coming_back() {
-    let is_free = |port: u16| TcpListener::bind(("127.0.0.1", port)).is_ok();
-    let base = (17_000..18_000).step_by(8).find(|&base| (base..base + 8).all(is_free)).unwrap();
-    let stage = Stage::new(|it| it.validators = (0..4).map(|nth| format!("127.0.0.1:{}", base + 2 * nth)).collect());
+    let ports = Ports::claim().unwrap();
+    let stage = Stage::new(|it| it.validators = (0..4).map(|nth| ports.address(2 * nth)).collect());
     let (folder, junk) = (tempfile::tempdir().unwrap(), Arc::<Mutex<Vec<_>>>::default());
     let spoil_blocks = async |count: usize| {
         let references = References { from: Slot(0), prices: vec![(Asset(0), Price(1)); 700] };
@@ -214,7 +217,7 @@ async fn blocks_that_are_full_of_junk_keep_no_validator_from_coming_back() {
     spoil_blocks(2).await;
     third.abort();
     assert!(third.await.unwrap_err().is_cancelled());
-    until(|| is_free(base + 6) && is_free(base + 7)).await;
+    until(|| has_let_go(&ports, 3)).await;
     spoil_blocks(2).await;
     let third = start(3);
     spoil_blocks(4).await;

@@ -21,6 +21,8 @@ use crate::output::tell;
 use crate::pass::Pass;
 use crate::status_line::StatusLine;
 
+/// Held by the one trial that may use the usual addresses. Two that start at once would both find those free.
+const CLAIM_TO_THE_USUAL_ADDRESSES: &str = "127.0.0.1:7699";
 /// From the folder of any other process.
 const ARCHIVE_CARD: &str = "../../archive/public.json";
 /// How often a trial's disk is measured, and the share of its limit that is left for what it writes in between.
@@ -106,6 +108,8 @@ impl Up {
         archive.spawn(run_archive(Folder(archive_folder.clone())));
 
         self.make_homes(&folder, &keyring)?;
+        let claim = std::net::TcpListener::bind(CLAIM_TO_THE_USUAL_ADDRESSES);
+        let free_or_any = |usual| free_or_any(usual, claim.is_ok());
         let premises = |name, usual| Premises::at(folder.join(name), free_or_any(usual));
         let console = RunConsole {
             genesis: folder.join("genesis.json"),
@@ -236,8 +240,8 @@ fn bytes_on_disk(path: &Path) -> u64 {
 }
 
 /// The usual address, or any free port if another venue has it.
-fn free_or_any(usual: &str) -> String {
-    if std::net::TcpListener::bind(usual).is_ok() { usual } else { "127.0.0.1:0" }.to_owned()
+fn free_or_any(usual: &str, has_claim: bool) -> String {
+    if has_claim && std::net::TcpListener::bind(usual).is_ok() { usual } else { "127.0.0.1:0" }.to_owned()
 }
 
 fn parse_fault(row: &str) -> Result<Fault> {

@@ -14,7 +14,7 @@ mod site;
 #[path = "../../../net/src/tls.rs"]
 mod tls;
 
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -35,12 +35,6 @@ const SECOND: Duration = Duration::from_secs(1);
 const MB: usize = 1 << 20;
 /// All that `docs/performance.md` allows a node at full size.
 const NODE_MEMORY: u64 = 12 << 30;
-
-/// A flood would reach the venue beside it through the processors that they share, so these tests take turns.
-fn take_turn() -> MutexGuard<'static, ()> {
-    static TURN: Mutex<()> = Mutex::new(());
-    TURN.lock().unwrap_or_else(PoisonError::into_inner)
-}
 
 /// Makes links, and writes anything on them. Dropping it ends them all.
 struct Caller {
@@ -185,7 +179,6 @@ fn limit_memory(site: &Site, name: &str, bytes: u64) {
 #[test]
 #[ignore = "floods a whole venue"]
 fn one_false_certificate_from_a_validator_does_not_hang_a_node_or_cost_it_its_bond() {
-    let _turn = take_turn();
     let mut site = open();
     let (caller, key) = (Caller::new(&site), corrupt(&mut site, "validator3"));
     outcomes(&site, "before", 10);
@@ -202,7 +195,6 @@ fn one_false_certificate_from_a_validator_does_not_hang_a_node_or_cost_it_its_bo
 #[test]
 #[ignore = "floods a whole venue"]
 fn one_false_certificate_for_each_node_does_not_stop_the_venue() {
-    let _turn = take_turn();
     let mut site = open();
     let (caller, key) = (Caller::new(&site), corrupt(&mut site, "validator3"));
     outcomes(&site, "before", 10);
@@ -225,7 +217,6 @@ fn assert_none_dies(site: &mut Site, names: &[String]) {
 
 #[test]
 fn one_frame_from_a_relay_does_not_kill_a_node() {
-    let _turn = take_turn();
     let mut site = open();
     let (caller, key) = (Caller::new(&site), corrupt(&mut site, "relay1"));
     limit_memory(&site, "node0", NODE_MEMORY);
@@ -237,7 +228,6 @@ fn one_frame_from_a_relay_does_not_kill_a_node() {
 #[test]
 #[ignore = "floods a whole venue"]
 fn one_frame_from_an_archive_does_not_kill_a_server_that_names_it() {
-    let _turn = take_turn();
     let mut site = open();
     let (caller, key, names) = (Caller::new(&site), corrupt(&mut site, "archive"), site.names());
     names.iter().for_each(|name| limit_memory(&site, name, NODE_MEMORY));
@@ -255,7 +245,6 @@ fn one_frame_from_an_archive_does_not_kill_a_server_that_names_it() {
 #[test]
 #[ignore = "floods a whole venue"]
 fn a_strangers_frame_costs_a_server_little_more_memory_than_its_length() {
-    let _turn = take_turn();
     let site = open();
     let caller = Caller::new(&site);
     let ratios = [("relay0", 4), ("archive", 4), ("node0", 4), ("validator0", 16)].map(|(name, length)| {
@@ -292,7 +281,6 @@ fn some_proof(caller: &Caller, port: u16) -> Digest {
 #[ignore = "floods a whole venue"]
 fn a_stranger_who_asks_for_proofs_and_never_reads_does_not_fill_a_relays_memory() {
     const LINKS: usize = 32;
-    let _turn = take_turn();
     let site = open();
     let (caller, port) = (Caller::new(&site), site.port("relay0"));
     outcomes(&site, "before", 5);
@@ -354,7 +342,6 @@ fn under_flood(site: &Site, callers: &[(SigningKey, String)], message: &Message)
 }
 
 fn assert_a_flood_at_two_validators_stops_nothing(message: LedgerMessage) {
-    let _turn = take_turn();
     let site = open();
     let callers = Vec::from_iter((0..2 * 240).map(|nth| (stranger(), format!("validator{}", nth % 2))));
     assert!(all_served(&under_flood(&site, &callers, &Message::Ledger(message))));
@@ -386,7 +373,6 @@ fn a_stranger_who_floods_two_validators_with_a_false_time_does_not_stop_the_ledg
 /// All those floods at once. It waits for what must happen and times nothing, so it can run anywhere.
 #[test]
 fn orders_are_served_and_a_node_restarts_unfined_while_strangers_flood_two_validators() {
-    let _turn = take_turn();
     let mut site = open();
     let notice = Notice { epoch: Epoch(0), node: NodeId::new(0).unwrap(), says: Says::Ready };
     let notice = LedgerMessage::Submit(Transaction::Notice(stranger().sign(&Digest::default(), notice)));
@@ -418,7 +404,6 @@ fn orders_are_served_and_a_node_restarts_unfined_while_strangers_flood_two_valid
 #[test]
 #[ignore = "floods a whole venue"]
 fn idle_connections_to_the_validators_do_not_get_a_node_fined_for_a_restart() {
-    let _turn = take_turn();
     let mut site = open();
     let limit = rustix::process::getrlimit(Resource::Nofile);
     rustix::process::setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();

@@ -2,9 +2,10 @@
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
+
+use qm_net::Ports;
 
 use super::{PROGRAM, rows, wait_until, write_workload};
 
@@ -47,12 +48,8 @@ fn machines_that_lose_power_or_are_replaced_rejoin_and_the_servers_wait_for_the_
     let (home, record) = (scratch.path(), scratch.path().join("record"));
     write_workload(home);
     fs::write(home.join("faults.csv"), "slot,action,target,slots\n").unwrap();
-    // Above the ports that `replay` chooses from. The first is held, to keep another run of this test away.
-    let is_free = |port: u16| TcpListener::bind(("127.0.0.1", port)).ok();
-    let claim = |first: u16| is_free(first).filter(|_| (1..250).all(|port| is_free(first + port).is_some()));
-    let claim = (15_000..16_250).step_by(250).find_map(claim).unwrap();
-    let ports = (claim.local_addr().unwrap().port() + 1..).step_by(40);
-    let hosts = MACHINES.iter().zip(ports).map(|(members, port)| format!("127.0.0.1:{port} {members}\n"));
+    let ports = MACHINES.map(|_| Ports::claim().unwrap());
+    let hosts = MACHINES.iter().zip(&ports).map(|(members, ports)| format!("{} {members}\n", ports.address(0)));
     fs::write(home.join("hosts"), String::from_iter(hosts)).unwrap();
 
     let mut folders = prepare(home, "first");

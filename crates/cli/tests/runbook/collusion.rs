@@ -4,7 +4,7 @@ use qm_sim::adversary::{Colluder, CoverUp};
 use serde_json::{Value, json};
 
 use crate::last_resort::read_balances_from_the_dead;
-use crate::site::{Site, servers, take_turn};
+use crate::site::{Site, servers};
 use crate::withdraw;
 
 /// Bob has 500.00 of his own. This is covered only by what is minted, and is less than the venue holds.
@@ -89,7 +89,6 @@ fn until_found(site: &Site, kind: &str) -> u64 {
 
 #[test]
 fn nobody_is_paid_after_a_result_that_is_never_proved_until_a_person_accepts_the_gap() {
-    let _turn = take_turn();
     let mut site = colluding_venue();
     mint(&site, CoverUp::NeverProve);
     site.write("consent", &site.ok(&format!("consent bob withdraw {LOOT}")));
@@ -128,7 +127,6 @@ fn nobody_is_paid_after_a_result_that_is_never_proved_until_a_person_accepts_the
 
 #[test]
 fn a_false_proof_is_found_before_a_withdrawal_is_paid_and_halts_the_venue() {
-    let _turn = take_turn();
     let mut site = colluding_venue();
     // An audit of the archive tells the ledger nothing, so that covers the theft. The custodian's command is the first to tell.
     site.stop("auditor");
@@ -147,7 +145,6 @@ fn a_false_proof_is_found_before_a_withdrawal_is_paid_and_halts_the_venue() {
 
 #[test]
 fn a_false_proof_halts_the_venue_though_its_nonces_are_kept_back() {
-    let _turn = take_turn();
     let site = colluding_venue();
     mint(&site, CoverUp::KeepNoncesBack);
     site.until("the venue to halt", || site.status()["void_from"].is_u64());

@@ -3,7 +3,7 @@
 use std::fs;
 use std::process::Command;
 
-use crate::site::{Site, take_turn};
+use crate::site::Site;
 
 const BALANCES: &str = "last-resort balances custodian node0.share node3.share node6.share";
 const DEPOSIT: &str = "deposit bob.json 1000.00 cash";
@@ -12,7 +12,6 @@ const UNPAID: &str = "custodian custodian withdraw alice.json 60000.00 cash --co
 
 #[test]
 fn all_that_was_credited_is_in_a_balance_or_owed_or_paid() {
-    let _turn = take_turn();
     let mut site = Site::founded();
     copy(&site, "custodian", "branch");
     site.open();
@@ -56,7 +55,6 @@ fn all_that_was_credited_is_in_a_balance_or_owed_or_paid() {
 
 #[test]
 fn a_payment_that_the_ledger_has_taken_is_made_though_the_books_cannot_be_written() {
-    let _turn = take_turn();
     let mut site = Site::founded();
     site.open();
     site.write("alice.consent", &site.ok("consent alice withdraw 60000.00 cash"));

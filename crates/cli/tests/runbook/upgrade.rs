@@ -9,11 +9,10 @@ use std::time::{Duration, Instant};
 
 use serde_json::Value;
 
-use crate::site::{PATIENCE, PROGRAM, Site, servers, take_turn};
+use crate::site::{PATIENCE, PROGRAM, Site, servers};
 
 #[test]
 fn a_venue_is_upgraded_and_changes_its_keys_and_a_node_under_load_and_loses_no_order_or_bond() {
-    let _turn = take_turn();
     let mut site = Site::founded();
     // The variable makes this a true upgrade. In one, 115 of 117 orders filled, 2 were in a refused slot, and no bond
     // was touched. Off by default, as it needs a second build. Set it to the running build before you roll out a

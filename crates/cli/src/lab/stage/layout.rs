@@ -1,8 +1,7 @@
 //! Which process runs on which machine, and on which port.
 
-use std::net::TcpListener;
-
 use anyhow::{Context, Result, bail, ensure};
+use qm_net::Ports;
 use qm_primitives::NODES;
 
 use super::curtain::Company;
@@ -30,7 +29,7 @@ pub struct Layout {
     /// In the order of the hosts file.
     pub machines: Vec<Machine>,
     /// Keeps another local venue from choosing the same ports.
-    _claim: Option<TcpListener>,
+    _claim: Option<Ports>,
 }
 
 impl Machine {
@@ -74,13 +73,8 @@ impl Layout {
         let trader_processes = traders.div_ceil(2_500).clamp(2, 16) as usize;
         let counts = [4, NODES, 2, trader_processes, 1, 1, recorded.into()];
         let members: Vec<_> = Role::ALL.into_iter().zip(counts).flat_map(|(role, count)| role.members(count)).collect();
-        // Below the range that the kernel hands to callers, so that a server finds its port still free. That starts at
-        // 32,768 as a rule, but at 16,384 on some machines.
-        const BLOCK: u16 = 50;
-        let bind = |port| TcpListener::bind(("127.0.0.1", port)).ok();
-        let free = |first: u16| bind(first).filter(|_| (first + 1..first + BLOCK).all(|port| bind(port).is_some()));
-        let claim = (10_000..14_000).step_by(BLOCK.into()).find_map(free).context("no free ports on loopback")?;
-        let first_port = claim.local_addr()?.port() + 1;
+        let claim = Ports::claim()?;
+        let first_port = claim.port(0);
         let machine = Machine { name: "local".into(), address: "127.0.0.1".into(), first_port, members };
         Ok(Self { machines: vec![machine], _claim: Some(claim) })
     }
