@@ -17,7 +17,7 @@ const BATCH_WORDS: usize = 4096;
 const GROWTH: usize = 16;
 
 /// A list of words that is cheap to clone, and is encoded in four bytes a word.
-#[derive(Clone, Default, PartialEq, Eq)]
+#[derive(Clone, Default, PartialEq, Eq, Hash)]
 pub struct Words(Arc<Vec<Word>>);
 
 impl Words {

@@ -13,6 +13,7 @@
 use std::ops::Range;
 
 use p3_field::PrimeCharacteristicRing;
+use qm_mpc::Memo;
 use qm_primitives::{Digest, Words};
 
 use crate::rules::{Functional, Point, RuleWeights, Rules, Side};
@@ -24,6 +25,9 @@ use crate::{Params, Rejected};
 
 /// The rows of words in the kit of a proof with rules: the blinder's four planes, and then the pad row's.
 pub const KIT_ROWS: usize = 2 * DEGREE;
+
+/// Every member of a crew works out the same one.
+const FUNCTIONALS: Memo = Memo { name: "functionals", keeps: 6 };
 
 /// A claim, as far as the proof has got.
 pub struct Claim {
@@ -133,7 +137,9 @@ impl Claim {
             right: Side { tiles: right, within_tile: Vector(folded.0.map(<[_]>::to_vec)) },
         };
         // Thousands of short parallel steps are much cheaper to start from inside the pool.
-        let Functional { blocks, constant } = rayon::scope(|_| rules.functional(&self.weights, &point));
+        let work = || rayon::scope(|_| rules.functional(&self.weights, &point));
+        let (circuit, inputs) = rules.inputs();
+        let Functional { blocks, constant } = FUNCTIONALS.on(circuit, &(inputs, &self.weights, &point), work);
         self.sum -= constant;
         blocks
     }

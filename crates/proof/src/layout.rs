@@ -18,7 +18,7 @@ use qm_circuit::{Circuit, Role, Source};
 use crate::vector::DEGREE;
 
 /// Where one tensor is.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Hash)]
 pub struct Places {
     /// Its masks, in the block of masks.
     pub mask: Option<Range<usize>>,
@@ -35,7 +35,7 @@ pub struct Places {
 }
 
 /// Where every tensor is, and how long each list is.
-#[derive(Default)]
+#[derive(Default, Hash)]
 pub struct Layout {
     pub places: Vec<Places>,
     /// In the block of masks: four words for each party.
@@ -51,6 +51,7 @@ pub struct Layout {
 impl Layout {
     pub fn of(circuit: &Circuit) -> Self {
         let mut all = Self { pads: circuit.input_len(), ..Self::default() };
+        all.places.reserve_exact(circuit.tensors.len());
         for tensor in &circuit.tensors {
             let take = |list: &mut usize| {
                 *list += tensor.len;

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qm_primitives::{Digest, NODES, NodeId, NodeSet};
 
 /// Each maker's commitment to one tape or sheet.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Roots {
     /// The hash of the making and of its first makers' roots. A join leaves it as it is.
     pub(crate) origin: Digest,
@@ -41,7 +41,7 @@ impl Roots {
 }
 
 /// The part of a slot proof that goes on the ledger, and to clients.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct SlotCommitments {
     /// The root of the state words that the run started from, or `None` if it started from the opening balances.
     /// It must be the parent's [`Self::state`].

@@ -2,14 +2,16 @@
 
 use borsh::BorshSerialize;
 use qm_circuit::{Circuit, Role, Source};
-use qm_mpc::{JobId, hash_words};
-use qm_primitives::{Digest, FULL_CREW, NODES, NodeSet, SMALL_CREW, Word, Words};
+use qm_mpc::{JobId, Memo, hash_words};
+use qm_primitives::{Digest, FULL_CREW, NODES, NodeSet, SMALL_CREW, Word, Words, encode};
 
 use crate::commitment::{Block, Shape};
 use crate::layout::Layout;
 use crate::rules::SlotBlocks;
 use crate::transcript::Transcript;
 use crate::{Params, Rejected, Roots, SlotCommitments, need};
+
+const DIGESTS: Memo = Memo { name: "statements", keeps: 100 };
 
 /// What all of a venue's proofs share.
 #[derive(Clone, Copy, Debug)]
@@ -33,7 +35,7 @@ pub enum Stock {
 
 /// What a slot proof shows: that these outcomes, and a new state, follow from these packets and the parent's state.
 /// All of it comes from the ledger.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Hash)]
 pub struct SlotStatement<'a> {
     /// The job that makes the proof.
     pub job: JobId,
@@ -56,7 +58,7 @@ pub struct SlotStatement<'a> {
 }
 
 /// Where a run's state came from.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Hash)]
 pub enum Parent<'a> {
     /// These public words, under no mask.
     Opening(&'a [Word]),
@@ -199,8 +201,9 @@ impl Setting<'_> {
         blocks: Vec<Held>,
         rest: &impl BorshSerialize,
     ) -> Instance {
-        let statement = (kind, self.venue, self.params, outline(self.circuit), job, crew, &blocks, rest);
-        let digest = Digest::of("proof statement", &statement);
+        let (before, after) = ((kind, self.venue, self.params), (job, crew, &blocks, rest));
+        let digest = || Digest::of("proof statement", &(before, outline(self.circuit), after));
+        let digest = DIGESTS.on(self.circuit, &encode(&(before, after)), digest);
         Instance { params: self.params, crew, blocks, digest, transcript: Transcript::new(&self.venue, job, &digest) }
     }
 }

@@ -31,7 +31,7 @@ pub struct View<'a>(pub [&'a [Word]; DEGREE]);
 pub type ViewMut<'a> = [&'a mut [Word]; DEGREE];
 
 /// An owned vector.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Hash)]
 pub struct Vector(pub [Vec<Word>; DEGREE]);
 
 /// The coordinates of `x`.

@@ -8,6 +8,10 @@ use std::process::ExitCode;
 use clap::Parser;
 use qm_sim::{Costs, Plan, explore, simulate};
 
+/// A run allocates millions of short lists. See journal/simulator.md.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[derive(Parser)]
 struct Args {
     /// A seed. Alone, its plan and timeline are shown. `RUST_LOG` adds every process's log.

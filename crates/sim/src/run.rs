@@ -11,6 +11,7 @@ use qm_circuit::Circuit;
 use qm_client::{Command, Label};
 use qm_ledger::Ledger;
 use qm_market::Slot;
+use qm_mpc::Memo;
 use qm_primitives::{Time, remembering_checks};
 use qm_protocol::{LedgerMessage, Message, Schedule, Venue};
 
@@ -113,7 +114,12 @@ impl Run {
         }
     }
 
-    pub fn play(mut self) -> Record {
+    pub fn play(self) -> Record {
+        let circuit = self.cast.venue.circuit().clone();
+        Memo::during(&circuit, || self.play_to_the_end())
+    }
+
+    fn play_to_the_end(mut self) -> Record {
         for role in self.cast.roles().to_vec() {
             if role.is_node() {
                 self.world.set_clique(self.cast.machine(role), 0);

@@ -14,7 +14,9 @@ use super::party::{agreed, public_party_key};
 use super::{BLINDER_WORDS, KeyError, NodeKeys, PAIRS, PairSet, Point, Purpose};
 use crate::random::{PartyKey, PartyPurpose, Seat, party_words};
 use crate::shares::split;
-use crate::{JobId, Shares};
+use crate::{JobId, Memo, Shares};
+
+const AGREED: Memo = Memo { name: "agreed", keeps: 1000 };
 
 /// One party's keys, in the order of the pairs that the node holds.
 type Held = Arc<[PartyKey]>;
@@ -59,8 +61,8 @@ impl Accounts {
             if party >= self.parties.len().saturating_sub(1) {
                 return Err(KeyError::Party);
             }
-            let exchange = exchange.decompress()?;
-            let shared = Vec::from_iter(self.keys.secrets().map(|(_, k)| exchange * k));
+            let point = exchange.decompress()?;
+            let shared = Vec::from_iter(self.keys.secrets().map(|(_, k)| AGREED.of(&(exchange, k), || point * k)));
             let pairs = PairSet::held_by(self.keys.node());
             Ok((party, agreed(&self.keys.public().scope, party, pairs, &shared).collect()))
         };

@@ -8,7 +8,7 @@ use super::{KeyError, PAIRS, Pair, PairSecret, PairSet, Point};
 use crate::random::Hook;
 
 /// One committee at one venue. Every key is bound to it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Scope {
     /// The hash of the genesis file.
     pub venue: Digest,

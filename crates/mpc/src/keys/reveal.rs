@@ -12,10 +12,14 @@ use zeroize::Zeroizing;
 
 use super::curve::{LogProof, batch_weights, hash_to_point, weigh};
 use super::{KeyError, NodeKeys, PAIRS, Pair, PairKeys, PairSet, Point};
-use crate::JobId;
+use crate::{JobId, Memo};
+
+const BASES: Memo = Memo { name: "bases", keeps: 1000 };
+/// Five nodes hold each key, and each needs a tape's values to make it, to run it and to prove with it.
+const VALUES: Memo = Memo { name: "values", keeps: 20_000 };
 
 /// What is revealed. When it is safe to do so is the ledger's to say.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Purpose {
     /// A slot's lottery: once its seal is final.
     Lottery(u64),
@@ -59,7 +63,8 @@ pub struct Collector {
 
 impl Purpose {
     fn base(self, keys: &PairKeys) -> RistrettoPoint {
-        hash_to_point("quillmark purpose", &(keys.scope, self))
+        let subject = (keys.scope, self);
+        BASES.of(&subject, || hash_to_point("quillmark purpose", &subject))
     }
 }
 
@@ -69,7 +74,7 @@ impl NodeKeys {
         let pairs = pairs & PairSet::held_by(self.node());
         let secrets = self.secrets().filter(|&(pair, _)| pairs.contains(pair)).map(|(_, k)| k);
         let base = purpose.base(self.public());
-        let values: Vec<Point> = secrets.clone().map(|k| (base * k).into()).collect();
+        let values = Vec::from_iter(self.values_of(purpose, pairs).map(|(_, value)| value));
         let claim = claim(self.public(), purpose, pairs, &values);
         let weights = batch_weights(&claim, values.len());
         let combined = Zeroizing::new(secrets.zip(weights).map(|(k, weight)| k * weight).sum::<Scalar>());
@@ -78,8 +83,13 @@ impl NodeKeys {
 
     /// This node's 15 values, for its own use.
     pub(crate) fn values(&self, purpose: Purpose) -> impl Iterator<Item = (Pair, Point)> {
-        let base = purpose.base(self.public());
-        self.secrets().map(move |(pair, k)| (pair, (base * k).into()))
+        self.values_of(purpose, PairSet::ALL)
+    }
+
+    fn values_of(&self, purpose: Purpose, pairs: PairSet) -> impl Iterator<Item = (Pair, Point)> {
+        let (scope, base) = (self.public().scope, purpose.base(self.public()));
+        let secrets = self.secrets().filter(move |&(pair, _)| pairs.contains(pair));
+        secrets.map(move |(pair, k)| (pair, VALUES.of(&(scope, purpose, k), || (base * k).into())))
     }
 }
 

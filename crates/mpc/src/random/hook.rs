@@ -36,6 +36,13 @@ pub type Tweak =
 pub(crate) struct Hook(#[cfg(feature = "testing")] pub Option<Tweak>);
 
 impl Hook {
+    pub fn is_set(&self) -> bool {
+        #[cfg(feature = "testing")]
+        return self.0.is_some();
+        #[cfg(not(feature = "testing"))]
+        false
+    }
+
     #[cfg(not(feature = "testing"))]
     pub fn apply(&self, _: PairSet, _: Stream, _start: usize, _draws: &mut [[u8; 4]]) {}
 

@@ -64,6 +64,12 @@ impl Prss {
         self.name
     }
 
+    /// All that its words follow from, unless a test is changing them.
+    pub(crate) fn inputs(&self) -> Option<impl std::hash::Hash> {
+        let Self { node, job, name, seat: _, seeds, hook } = self;
+        (!hook.is_set()).then(|| (node, job, name, Vec::from_iter(seeds.iter().map(|seed| &**seed))))
+    }
+
     /// Degree-2 shares of `len` uniform words. A longer list starts with the same words.
     pub fn random(&self, label: Label, len: usize) -> Shares {
         let mut shares = Shares::zeros(len);

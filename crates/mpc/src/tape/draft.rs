@@ -8,7 +8,10 @@ use rayon::prelude::*;
 use super::STATE;
 use super::field::inverse_roots;
 use crate::shares::{split, update};
-use crate::{Fault, Label, Prss, Shares};
+use crate::{Fault, Label, Memo, Prss, Shares};
+
+/// A node draws a tape's words to make it, and again to run it.
+const DRAWN: Memo = Memo { name: "drawn", keeps: 150 };
 
 /// The tensors that one round of a making corrects.
 pub(super) struct Stage {
@@ -87,7 +90,8 @@ impl<'a> Draft<'a> {
             };
             (mask, extra)
         };
-        let (masks, extras) = circuit.tensors.par_iter().enumerate().map(draw).unzip();
+        let draw_all = || circuit.tensors.par_iter().enumerate().map(draw).unzip();
+        let (masks, extras) = prss.inputs().map_or_else(draw_all, |inputs| DRAWN.on(circuit, &inputs, draw_all));
         let settled =
             circuit.tensors.iter().map(|tensor| matches!(tensor.source, Source::Words | Source::Gate(_))).collect();
         let mut draft = Self { circuit, masks, settled, extras };

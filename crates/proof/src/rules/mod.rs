@@ -17,11 +17,12 @@ mod slot;
 mod tape;
 mod wires;
 
+use std::hash::Hash;
 use std::ops::Range;
 
 use matrix::Outer;
 use p3_field::PrimeCharacteristicRing;
-use qm_circuit::TensorId;
+use qm_circuit::{Circuit, TensorId};
 use qm_primitives::Digest;
 pub use slot::{SlotBlocks, SlotRules};
 pub use tape::TapeRules;
@@ -33,6 +34,9 @@ use crate::vector::{Ext, Vector, View};
 pub trait Rules: Sync {
     /// Whether `X` is secret. The messages then have degree four, and `X` needs a pad before it is published.
     const SECRET_LEFT: bool;
+
+    /// All that the rules are made of, after a name for their kind.
+    fn inputs(&self) -> (&Circuit, impl Hash);
 
     /// The length of each segment.
     fn segments(&self) -> Vec<usize>;
@@ -55,12 +59,14 @@ impl Drop for Segment {
 }
 
 /// `sum(<blocks[i], the words of block i>) + constant`.
+#[derive(Clone)]
 pub struct Functional {
     pub blocks: Vec<Vector>,
     pub constant: Ext,
 }
 
 /// The random weights of the rules. Each is a product of at most three challenges, and no two are the same product.
+#[derive(Hash)]
 pub struct RuleWeights {
     seed: Digest,
     within_tile: Vector,
@@ -93,6 +99,7 @@ impl RuleWeights {
 }
 
 /// The weights that the sumcheck leaves on `X` and `Y`.
+#[derive(Hash)]
 pub struct Point {
     /// The tiles of each segment, and its length.
     pub segments: Vec<(Range<usize>, usize)>,
@@ -101,6 +108,7 @@ pub struct Point {
 }
 
 /// Entry `c` of tile `t` has the weight `tiles[t] * within_tile[c]`.
+#[derive(Hash)]
 pub struct Side {
     pub tiles: Vec<Ext>,
     pub within_tile: Vector,

@@ -143,6 +143,11 @@ impl SlotRules<'_> {
 impl Rules for SlotRules<'_> {
     const SECRET_LEFT: bool = false;
 
+    fn inputs(&self) -> (&Circuit, impl std::hash::Hash) {
+        let Self { circuit, layout, statement, commitments, opened, fingerprints } = self;
+        (circuit, ("slot", layout, statement, commitments, opened, fingerprints))
+    }
+
     fn segments(&self) -> Vec<usize> {
         let products = self.circuit.gates().flat_map(|(_, gate)| gate.products.iter().map(|p| gate.batch * p.inner));
         products.flat_map(|len| [len; 2]).collect()

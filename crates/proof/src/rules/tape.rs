@@ -62,6 +62,11 @@ impl TapeRules<'_> {
 impl Rules for TapeRules<'_> {
     const SECRET_LEFT: bool = true;
 
+    fn inputs(&self) -> (&Circuit, impl std::hash::Hash) {
+        let Self { circuit, layout } = self;
+        (circuit, ("tape", layout))
+    }
+
     fn segments(&self) -> Vec<usize> {
         let lengths = self.circuit.tensors.iter().flat_map(|tensor| match &tensor.source {
             Source::Bits | Source::Inverses(_) | Source::Monomials(..) => vec![tensor.len],
