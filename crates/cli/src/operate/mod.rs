@@ -12,6 +12,7 @@ mod estate;
 mod final_ledger;
 mod keygen;
 mod last_resort;
+mod price_lines;
 mod prices;
 mod roll_call;
 mod status;

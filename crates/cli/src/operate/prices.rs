@@ -4,33 +4,24 @@
 //! the feed behind this command stops. Nor is it made to look newer than it is: see [`super::unsigned`].
 
 use std::collections::BTreeMap;
-use std::fs;
-use std::os::fd::AsFd;
-use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, ensure};
 use qm_gateway::Listing;
-use qm_market::{Asset, Price, Slot};
+use qm_market::{Asset, Slot};
 use qm_net::Meter;
 use qm_primitives::{Digest, SigningKey};
 use qm_protocol::Transaction;
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::io::Errno;
-use tokio::sync::mpsc;
 use tracing::{info, warn};
 
+use super::price_lines::{LOOK_EVERY, parse, read_lines};
 use super::unsigned::{Moment, Unsigned};
-use crate::folder::{Folder, read_text};
+use crate::folder::Folder;
 use crate::gauges::Gauges;
 use crate::reader::{Reader, Search};
 
-const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// While the ledger is down, newer prices replace older ones here, and do not pile up behind it.
 const MAX_PENDING: usize = 4;
-const WAITING_LINES: usize = 1024;
-/// As much as a pipe can hold, so that one read leaves nothing behind.
-const READ_BYTES: usize = 1 << 20;
 
 #[derive(clap::Args)]
 pub struct Prices {
@@ -62,7 +53,6 @@ impl Prices {
         let (venue, key) = (folder.usual_venue()?, folder.secrets()?.identity);
         let is_source = key.public() == venue.genesis.price_source;
         ensure!(is_source, "{} does not hold this venue's price source key", folder.0.display());
-        self.file.as_deref().map(read_text).transpose()?;
         let meter = Meter::default();
         let gauges = Gauges::serve(&venue, &meter, folder.config()?.monitor.as_deref())?;
         let mut source = Source {
@@ -82,7 +72,7 @@ impl Prices {
         while !(has_ended && source.unsigned.is_empty() && source.pending.is_empty()) {
             tokio::select! {
                 line = lines.recv(), if !has_ended => match line {
-                    Some((line, read)) => source.read(&line, read),
+                    Some((line, read)) => source.read(line, read),
                     None => has_ended = true,
                 },
                 () = search.finish(), if !source.has_been_at_tip => {
@@ -108,13 +98,13 @@ impl Prices {
 }
 
 impl Source {
-    fn read(&mut self, line: &str, read: Moment) {
-        match parse(&self.listing, line) {
+    fn read(&mut self, line: Result<String>, read: Moment) {
+        match line.and_then(|line| parse(&self.listing, &line)) {
             Ok(Some((asset, price))) => self.unsigned.put(asset, price, read),
             Ok(None) => {}
             Err(why) => {
                 self.failures += 1;
-                warn!(line, "{why:#}");
+                warn!("{why:#}");
             }
         }
     }
@@ -162,137 +152,5 @@ impl Source {
         let is_ahead = ledger.schedule().is_some_and(|it| self.unsigned.is_ahead_of_ledger(it, Moment::now()));
         let ahead = is_ahead.then_some("nothing is signed, as the clock is ahead of the ledger's: check both");
         gauges.set(ledger.height(), ahead.or(trouble), &readings);
-    }
-}
-
-/// A symbol and a price, with a space or a comma between them. A line may be empty, or end in a comment.
-fn parse(listing: &Listing, line: &str) -> Result<Option<(Asset, Price)>> {
-    let words = line.split([' ', '\t', ',', '\r']).filter(|word| !word.is_empty());
-    match Vec::from_iter(words.take_while(|word| !word.starts_with('#')))[..] {
-        [] => Ok(None),
-        [symbol, price] => Ok(Some((listing.asset(symbol)?, listing.price(price)?))),
-        _ => bail!("write a symbol and a price on each line, such as \"{} 101.25\"", listing.symbol(Asset(0))),
-    }
-}
-
-/// Each line comes with the start of the look before the one that found it. It is no older than that, even if this
-/// process was stopped in between.
-fn read_lines(file: Option<PathBuf>) -> Result<mpsc::Receiver<(String, Moment)>> {
-    let (sender, lines) = mpsc::channel(WAITING_LINES);
-    let send = move |line: &str, read| sender.blocking_send((line.to_owned(), read)).ok();
-    let read = move || match file {
-        Some(file) => watch(&file, send),
-        None => follow(std::io::stdin(), send),
-    };
-    std::thread::Builder::new().name("prices".into()).spawn(read).context("cannot start a thread")?;
-    Ok(lines)
-}
-
-/// Sends a stream's lines until it ends. A line is as old as its first byte.
-fn follow(input: impl AsFd, send: impl Fn(&str, Moment) -> Option<()>) -> Option<()> {
-    let patience = Timespec::try_from(LOOK_EVERY).ok()?;
-    let (mut bytes, mut unsent, mut looked) = (vec![0; READ_BYTES], Vec::new(), Moment::now());
-    let mut begun = looked;
-    loop {
-        let look = Moment::now();
-        if unsent.is_empty() {
-            begun = looked;
-        }
-        let ready = poll(&mut [PollFd::new(&input, PollFlags::IN)], Some(&patience));
-        let read = ready.and_then(|ready| (ready > 0).then(|| rustix::io::read(&input, &mut bytes[..])).transpose());
-        match read {
-            Ok(None) => {}
-            Ok(Some(0)) => return send(&String::from_utf8_lossy(&unsent), begun),
-            Ok(Some(count)) => {
-                unsent.extend(&bytes[..count]);
-                let whole = unsent.iter().rposition(|&byte| byte == b'\n').map_or(0, |last| last + 1);
-                for line in String::from_utf8_lossy(&unsent[..whole]).lines() {
-                    send(line, std::mem::replace(&mut begun, looked))?;
-                }
-                unsent.drain(..whole);
-            }
-            Err(Errno::INTR) => continue,
-            Err(_) => return None,
-        }
-        looked = look;
-    }
-}
-
-/// Sends the file's lines each time that it changes. What it held at the start is of unknown age, and is skipped.
-fn watch(file: &Path, send: impl Fn(&str, Moment) -> Option<()>) -> Option<()> {
-    let modified = || -> Option<SystemTime> { fs::metadata(file).ok()?.modified().ok() };
-    let (mut looked, mut seen) = (Moment::now(), modified());
-    loop {
-        std::thread::sleep(LOOK_EVERY);
-        let before = std::mem::replace(&mut looked, Moment::now());
-        if std::mem::replace(&mut seen, modified()) != seen {
-            // A line without its end may be half written, and half a price is another price.
-            let text = fs::read_to_string(file).unwrap_or_default();
-            let mut lines = text.split_inclusive('\n').filter_map(|line| line.strip_suffix('\n'));
-            lines.try_for_each(|line| send(line, before))?;
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use qm_market::Limits;
-
-    use super::*;
-
-    #[test]
-    fn a_line_that_waited_in_the_pipe_is_dated_before_it_was_written() {
-        let (input, feed) = std::io::pipe().unwrap();
-        let (feed, dates) = (std::cell::RefCell::new(Some(feed)), std::cell::RefCell::new(Vec::new()));
-        let write = |feed: &mut std::io::PipeWriter, text| std::io::Write::write_all(feed, text).unwrap();
-        write(feed.borrow_mut().as_mut().unwrap(), &b"first\nsec"[..]);
-        let written = std::cell::Cell::new(None);
-        follow(input, |line, read| {
-            // The feed writes its last line and ends, while the reader is held up.
-            if let Some(mut feed) = feed.take() {
-                written.set(Some(Moment::now().time));
-                write(&mut feed, b"ond");
-                std::thread::sleep(5 * LOOK_EVERY);
-                write(&mut feed, b"\n");
-            }
-            dates.borrow_mut().push((line.to_owned(), Some(read.time) <= written.get()));
-            Some(())
-        });
-        assert_eq!(dates.take()[..2], [("first".into(), true), ("second".into(), true)]);
-    }
-
-    /// The feed hangs in the middle of a line, and dies long after.
-    #[test]
-    fn a_line_is_as_old_as_its_first_byte() {
-        let (input, mut feed) = std::io::pipe().unwrap();
-        std::io::Write::write_all(&mut feed, b"first\nlast").unwrap();
-        let (feed, dates) = (std::cell::RefCell::new(Some(feed)), std::cell::RefCell::new(Vec::new()));
-        follow(input, |_, read| {
-            if let Some(feed) = feed.take() {
-                std::thread::spawn(move || (std::thread::sleep(10 * LOOK_EVERY), drop(feed)));
-            }
-            dates.borrow_mut().push(read.time);
-            Some(())
-        });
-        assert!(matches!(dates.take()[..], [first, last] if first == last));
-    }
-
-    #[test]
-    fn a_line_is_a_symbol_and_a_price_or_says_what_is_wrong() {
-        let listing = Listing {
-            ladder: qm_market::Ladder::usual(2),
-            symbols: vec!["ACME".into()],
-            decimals: 2,
-            limits: Limits { assets: 1, ..Limits::default() },
-        };
-        for line in ["ACME 101.25", "ACME,101.25\r", "  ACME\t101.25 # noon"] {
-            assert_eq!(parse(&listing, line).unwrap(), Some((Asset(0), Price(10_125))));
-        }
-        assert_eq!(parse(&listing, "# nothing").unwrap(), None);
-        for (line, advice) in
-            [("ACME 1,012.50", "a symbol and a price"), ("AMCE 1", "ACME"), ("ACME 1.234", "at most 2")]
-        {
-            assert!(parse(&listing, line).unwrap_err().to_string().contains(advice), "{line}");
-        }
     }
 }

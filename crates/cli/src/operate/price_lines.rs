@@ -1,0 +1,231 @@
+//! Reads a price feed. Whatever comes is either a whole line with a price, a blank or a comment, or is an error that says why.
+
+use std::os::fd::AsFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::{fs, io};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use qm_gateway::Listing;
+use qm_market::{Asset, Price};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::Errno;
+use tokio::sync::mpsc;
+
+use super::unsigned::Moment;
+
+pub const LOOK_EVERY: Duration = Duration::from_millis(20);
+const WAITING_LINES: usize = 1024;
+/// As much as a pipe can hold, so that one read leaves nothing behind.
+const READ_BYTES: usize = 1 << 20;
+/// A stream that has no line break in this many bytes is not waited for in silence.
+const LONGEST_LINE: usize = 4096;
+
+/// A line with its line break, if it has one.
+type Line = Result<String>;
+
+/// A symbol and a price, with a space or a comma between them, and a line break. A line may be empty, or end in a comment.
+pub fn parse(listing: &Listing, line: &str) -> Result<Option<(Asset, Price)>> {
+    let read = || {
+        let text = line.trim_start_matches('\u{feff}').trim_end();
+        let words = text.split([' ', '\t', ',']).filter(|word| !word.is_empty());
+        let words = Vec::from_iter(words.take_while(|word| !word.starts_with('#')));
+        let is_garbled = text.contains('\0') || words.iter().any(|word| word.contains(char::REPLACEMENT_CHARACTER));
+        ensure!(!is_garbled, "it is not UTF-8 text: have the feed write UTF-8");
+        ensure!(!text.contains('\r'), "a carriage return alone ends no line: have the feed write LF or CRLF");
+        ensure!(words.is_empty() || line.ends_with('\n'), "it has no line break, so it may be only half written");
+        match words[..] {
+            [] => Ok(None),
+            [symbol, price] => Ok(Some((listing.asset(symbol)?, listing.price(price)?))),
+            _ => bail!("write a symbol and a price on each line, such as \"{} 101.25\"", listing.symbol(Asset(0))),
+        }
+    };
+    read().with_context(|| format!("{:?} was not signed", String::from_iter(line.trim_end().chars().take(80))))
+}
+
+/// Each line comes with the start of the look before the one that found it. It is no older than that, even if this
+/// process was stopped in between.
+pub fn read_lines(file: Option<PathBuf>) -> Result<mpsc::Receiver<(Line, Moment)>> {
+    file.as_deref().map(read_file).transpose()?;
+    let (sender, lines) = mpsc::channel(WAITING_LINES);
+    let send = move |line, read| sender.blocking_send((line, read)).ok();
+    let read = move || match file {
+        Some(file) => watch(&file, send),
+        None => follow(io::stdin(), send),
+    };
+    std::thread::Builder::new().name("prices".into()).spawn(read).context("cannot start a thread")?;
+    Ok(lines)
+}
+
+fn read_file(file: &Path) -> Result<Vec<u8>> {
+    fs::read(file).with_context(|| format!("cannot read {}", file.display()))
+}
+
+fn lines(bytes: &[u8]) -> impl Iterator<Item = Line> {
+    bytes.split_inclusive(|&byte| byte == b'\n').map(|line| Ok(String::from_utf8_lossy(line).into()))
+}
+
+/// Sends a stream's lines until it ends. A line is as old as its first byte.
+fn follow(input: impl AsFd, send: impl Fn(Line, Moment) -> Option<()>) -> Option<()> {
+    let patience = Timespec::try_from(LOOK_EVERY).ok()?;
+    let (mut bytes, mut unsent, mut looked) = (vec![0; READ_BYTES], Vec::new(), Moment::now());
+    let mut begun = looked;
+    loop {
+        let look = Moment::now();
+        if unsent.is_empty() {
+            begun = looked;
+        }
+        let ready = poll(&mut [PollFd::new(&input, PollFlags::IN)], Some(&patience));
+        let read = ready.and_then(|ready| (ready > 0).then(|| rustix::io::read(&input, &mut bytes[..])).transpose());
+        match read {
+            Ok(None) => {}
+            Ok(Some(0)) => return lines(&unsent).try_for_each(|line| send(line, begun)),
+            Ok(Some(count)) => {
+                unsent.extend(&bytes[..count]);
+                let whole = unsent.iter().rposition(|&byte| byte == b'\n').map_or(0, |last| last + 1);
+                lines(&unsent[..whole]).try_for_each(|line| send(line, std::mem::replace(&mut begun, looked)))?;
+                unsent.drain(..whole);
+                if unsent.len() > LONGEST_LINE {
+                    send(Err(anyhow!("{LONGEST_LINE} bytes came with no line break, and were not signed")), begun)?;
+                    // The rest of that line is no line of its own.
+                    unsent = b"# ".into();
+                }
+            }
+            Err(Errno::INTR) => continue,
+            Err(error) => return send(Err(anyhow!("cannot read standard input: {error}")), looked),
+        }
+        looked = look;
+    }
+}
+
+/// Sends the file's lines each time that it changes. What it held at the start is of unknown age, and is skipped.
+fn watch(file: &Path, send: impl Fn(Line, Moment) -> Option<()>) -> Option<()> {
+    // Two writes may well have one time.
+    let version = || fs::metadata(file).ok().map(|it| (it.modified().ok(), it.len(), it.ino()));
+    let (mut looked, mut seen) = (Moment::now(), version());
+    loop {
+        std::thread::sleep(LOOK_EVERY);
+        let before = std::mem::replace(&mut looked, Moment::now());
+        if std::mem::replace(&mut seen, version()) != seen {
+            match read_file(file) {
+                Ok(bytes) => lines(&bytes).try_for_each(|line| send(line, before))?,
+                Err(error) => send(Err(error), before)?,
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qm_market::Limits;
+
+    use super::*;
+
+    #[test]
+    fn a_line_that_waited_in_the_pipe_is_dated_before_it_was_written() {
+        let (input, feed) = std::io::pipe().unwrap();
+        let (feed, dates) = (std::cell::RefCell::new(Some(feed)), std::cell::RefCell::new(Vec::new()));
+        let write = |feed: &mut std::io::PipeWriter, text| std::io::Write::write_all(feed, text).unwrap();
+        write(feed.borrow_mut().as_mut().unwrap(), &b"first\nsec"[..]);
+        let written = std::cell::Cell::new(None);
+        follow(input, |line, read| {
+            // The feed writes its last line and ends, while the reader is held up.
+            if let Some(mut feed) = feed.take() {
+                written.set(Some(Moment::now().time));
+                write(&mut feed, b"ond");
+                std::thread::sleep(5 * LOOK_EVERY);
+                write(&mut feed, b"\n");
+            }
+            dates.borrow_mut().push((line.unwrap(), Some(read.time) <= written.get()));
+            Some(())
+        });
+        assert_eq!(dates.take()[..2], [("first\n".into(), true), ("second\n".into(), true)]);
+    }
+
+    /// The feed hangs in the middle of a line, and dies long after.
+    #[test]
+    fn a_line_is_as_old_as_its_first_byte() {
+        let (input, mut feed) = std::io::pipe().unwrap();
+        std::io::Write::write_all(&mut feed, b"first\nlast").unwrap();
+        let (feed, dates) = (std::cell::RefCell::new(Some(feed)), std::cell::RefCell::new(Vec::new()));
+        follow(input, |_, read| {
+            if let Some(feed) = feed.take() {
+                std::thread::spawn(move || (std::thread::sleep(10 * LOOK_EVERY), drop(feed)));
+            }
+            dates.borrow_mut().push(read.time);
+            Some(())
+        });
+        assert!(matches!(dates.take()[..], [first, last] if first == last));
+    }
+
+    /// What becomes of all that a feed writes before it ends: each price, and each error.
+    fn outcomes(feed: &[u8]) -> Vec<Result<u32, String>> {
+        let listing = Listing {
+            ladder: qm_market::Ladder::usual(2),
+            symbols: vec!["ACME".into()],
+            decimals: 2,
+            limits: Limits { assets: 1, ..Limits::default() },
+        };
+        let ((input, mut output), all) = (io::pipe().unwrap(), std::cell::RefCell::new(Vec::new()));
+        io::Write::write_all(&mut output, feed).unwrap();
+        drop(output);
+        follow(input, |line, _| {
+            let read = line.and_then(|line| parse(&listing, &line)).transpose();
+            all.borrow_mut().extend(read.map(|it| it.map(|(_, price)| price.0).map_err(|why| format!("{why:#}"))));
+            Some(())
+        });
+        all.take()
+    }
+
+    #[test]
+    fn a_line_is_a_symbol_and_a_price_however_it_was_saved() {
+        let feeds: [&[u8]; _] = [
+            b"ACME 101.25\n",
+            b"ACME,101.25\r\n\r\n",
+            b"  ACME\t101.25 # noon\n# nothing",
+            b"\xef\xbb\xbfACME 101.25\n",
+            b"# Z\xfcrich\nACME 101.25 # caf\xe9\n",
+        ];
+        feeds.into_iter().for_each(|feed| assert_eq!(outcomes(feed), [Ok(10_125)], "{}", feed.escape_ascii()));
+    }
+
+    #[test]
+    fn an_unfinished_or_unreadable_line_is_no_price_and_says_what_is_wrong() {
+        let utf16 = |text: &str| Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes));
+        let feeds: [(&[u8], _); _] = [
+            (b"ACME 10", "half written"),
+            (b"ACME 101.25\r", "half written"),
+            (b"ACME 1,012.50\n", "a symbol and a price"),
+            (b"AMCE 1\n", "use one of ACME"),
+            (b"ACME 1.234\n", "at most 2"),
+            (b"ACME\xa0101.25\n", "UTF-8"),
+            (&utf16("\u{feff}ACME 101.25\r\n"), "UTF-8"),
+            (&utf16("# prices\nACME 101.25\n"), "UTF-8"),
+            (b"# prices\rACME 101.25\r", "carriage return"),
+            (&b"ACME 101.25\r".repeat(400), "no line break"),
+        ];
+        for (feed, advice) in feeds {
+            let all = outcomes(feed);
+            let are_advised = all.iter().all(|it| it.as_ref().is_err_and(|why| why.contains(advice)));
+            assert!(are_advised && !all.is_empty(), "{}: {all:?}", feed.escape_ascii());
+        }
+    }
+
+    #[test]
+    fn a_file_that_is_not_utf8_or_has_gone_is_not_passed_over() {
+        let folder = tempfile::tempdir().unwrap();
+        let (file, draft) = (folder.path().join("prices"), folder.path().join("draft"));
+        fs::write(&file, "").unwrap();
+        let mut lines = read_lines(Some(file.clone())).unwrap();
+        // What the file holds at the watcher's first look is skipped.
+        while lines.is_empty() {
+            fs::write(&draft, b"ACME 1 # caf\xe9\n").and_then(|()| fs::rename(&draft, &file)).unwrap();
+            std::thread::sleep(LOOK_EVERY);
+        }
+        assert!(lines.blocking_recv().unwrap().0.unwrap().starts_with("ACME 1 #"));
+        fs::remove_file(&file).unwrap();
+        let error = std::iter::from_fn(|| lines.blocking_recv()).find_map(|(line, _)| line.err()).unwrap();
+        assert!(error.to_string().contains("cannot read"));
+    }
+}
