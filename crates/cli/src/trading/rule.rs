@@ -1,9 +1,9 @@
 //! `quillmark rule`.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use qm_gateway::{Code, Holdings, Listing, Offer, Problem, Quotes, RuleSet};
 use qm_market::{Asset, Holding, Price};
 use serde::Serialize;
@@ -72,6 +72,7 @@ impl Rule {
             Self::Send { file, target } => {
                 let rules =
                     RuleSet::from_toml(&read_text(&file)?).with_context(|| format!("{} is wrong", file.display()))?;
+                check_not_empty(&rules, &file)?;
                 target.print_done(&target.maker()?.post("/v1/rules", &rules)?, show::quoting)
             }
             Self::Show(target) => target.print(&target.maker()?.get("/v1/rules")?, show::quoting),
@@ -99,6 +100,7 @@ impl Check {
         let venue = self.genesis.as_deref().map_or_else(own, read_venue)?;
         let listing = Listing::of(&venue.genesis);
         let rules = read_rules(&self.file, &listing)?;
+        check_not_empty(&rules, &self.file)?;
 
         // A daemon that is not running only leaves the references and balances unknown.
         let remote = self.target.maker().ok().filter(|_| self.genesis.is_none());
@@ -132,6 +134,11 @@ impl Check {
         let read = |(symbol, price): (String, String)| Ok((listing.asset(&symbol)?, listing.price(&price)?));
         current.chain(given).map(|pair| pair.and_then(read)).collect()
     }
+}
+
+fn check_not_empty(rules: &RuleSet, file: &Path) -> Result<()> {
+    ensure!(!rules.rule.is_empty(), "{} has no rules: add a [[rule]] for each asset", file.display());
+    Ok(())
 }
 
 fn in_words(Checked { prices, needs }: &Checked) -> String {

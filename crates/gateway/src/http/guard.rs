@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use axum::extract::{Request, State};
-use axum::http::{HeaderMap, HeaderName, header, uri::Authority};
+use axum::http::{HeaderMap, HeaderName, Method, header, uri::Authority};
 use axum::{middleware::Next, response::Response};
 use subtle::ConstantTimeEq;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -105,6 +105,15 @@ impl Guard {
     }
 }
 
+/// Whether it is a pull, a stop, or a look at what there is to stop. Those are needed when the owner's own program has run
+/// away, so no bound that such a program can reach applies to them.
+pub(super) fn is_brake(request: &Request) -> bool {
+    matches!(
+        (request.method(), &Vec::from_iter(request.uri().path().split('/'))[..]),
+        (&Method::POST, ["", "v1", "pull"] | ["", "v1", "orders", _, "stop"]) | (&Method::GET, ["", "v1", "working"])
+    )
+}
+
 fn text(headers: &HeaderMap, name: HeaderName) -> Option<&str> {
     headers.get(name).map(|value| value.to_str().unwrap_or_default())
 }
@@ -152,7 +161,7 @@ pub(super) async fn check_token(
     if !bool::from(is(&guard.access.token) | is(&guard.access.pass)) {
         return Err(Code::Unauthorized.because(format!("the token is wrong: {advice}")));
     }
-    if !super::maker::is_pull(&request) {
+    if !is_brake(&request) {
         guard.pace()?;
     }
     request.extensions_mut().insert(guard);

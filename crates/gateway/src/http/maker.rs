@@ -1,8 +1,7 @@
 //! A maker's own paths.
 
 use axum::body::Bytes;
-use axum::extract::{Request, State};
-use axum::http::Method;
+use axum::extract::State;
 use axum::{Json, Router, routing::get, routing::post};
 use serde::Deserialize;
 use utoipa::{IntoParams, OpenApi};
@@ -20,17 +19,10 @@ use crate::{Code, Fill, Maker, Problem, Quoting, RuleSet};
 )]
 pub struct Api;
 
-const PULL: &str = "/v1/pull";
-
-/// A maker pulls when its own program has run away, so no bound that such a program can reach applies to a pull.
-pub fn is_pull(request: &Request) -> bool {
-    request.method() == Method::POST && request.uri().path() == PULL
-}
-
 pub fn routes() -> Router<Maker> {
     Router::new()
         .route("/v1/rules", get(quoting).post(replace))
-        .route(PULL, post(pull))
+        .route("/v1/pull", post(pull))
         .route("/v1/reset", post(reset))
         .route("/v1/fills", get(fills))
 }
@@ -45,6 +37,8 @@ async fn quoting(State(maker): State<Maker>) -> Result<Json<Quoting>, Problem> {
 }
 
 /// Replaces the rules for some assets, from the next packet. They lapse after `life_slots`, and the file's come back.
+///
+/// The file's floor, ceiling, guards and cap hold all along. A rule with no fills stops its asset until another is sent.
 #[utoipa::path(post, path = "/v1/rules", request_body = RuleSet, responses(
     (status = 200, body = Quoting, description = "OK"),
     (status = "default", body = Problem, description = "What to change"),

@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 use tracing::warn;
 
 use super::extract::read_first;
-use super::maker::is_pull;
+use super::guard::is_brake;
 use crate::{Code, Problem};
 
 const MAX_CONNECTIONS: usize = 512;
@@ -27,7 +27,7 @@ const MAX_CONNECTIONS: usize = 512;
 pub(super) const PATIENCE: Duration = Duration::from_secs(5);
 /// A connection is then asked to end, and has as long again. That frees those whose callers never read.
 const LIFE: Duration = Duration::from_secs(60);
-/// Connections beyond the bound get one request each. A new one takes the place of the oldest, so that a pull gets in.
+/// Connections beyond the bound get one request each. A new one takes the place of the oldest, so that a pull or a stop gets in.
 pub(super) const TURNING_AWAY: usize = 64;
 
 /// Listens, or says what to change.
@@ -52,7 +52,7 @@ pub async fn serve(listener: TcpListener, routes: Router) -> Infallible {
 }
 
 pub(super) async fn serve_up_to(connections: usize, listener: TcpListener, routes: Router) -> Infallible {
-    let crowded = routes.clone().layer(from_fn(only_pulls)).layer(from_fn(read_first));
+    let crowded = routes.clone().layer(from_fn(only_brakes)).layer(from_fn(read_first));
     let (routes, room) = (routes.layer(from_fn(read_first)), Arc::new(Semaphore::new(connections)));
     let mut turning_away = VecDeque::<JoinHandle<()>>::new();
     loop {
@@ -83,8 +83,8 @@ pub(super) async fn serve_up_to(connections: usize, listener: TcpListener, route
     }
 }
 
-async fn only_pulls(request: Request, next: Next) -> Result<Response, Problem> {
-    if !is_pull(&request) {
+async fn only_brakes(request: Request, next: Next) -> Result<Response, Problem> {
+    if !is_brake(&request) {
         return Err(Code::TooMany.because(format!("{MAX_CONNECTIONS} connections are open: close some")));
     }
     Ok(next.run(request).await)

@@ -36,7 +36,7 @@ impl Maker {
     }
 
     /// Replaces the rules for some assets, from the next packet. They lapse if whatever sends them dies, and the
-    /// daemon's own rules then come back.
+    /// daemon's own rules then come back. The bounds of those hold all along, and a rule with no fills never lapses.
     pub async fn stream(&self, rules: RuleSet) -> Result<Quoting, Problem> {
         self.command(move |quoter, line| quoter.stream(line, Time::now(), &rules).map(drop), Quoter::view).await
     }

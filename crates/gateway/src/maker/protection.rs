@@ -111,10 +111,15 @@ impl ReferenceWindow {
 
     /// An earlier reference from which the latest has moved by more than this many millionths, and the latest.
     pub fn jump(&self, most: i64) -> Option<[u32; 2]> {
-        let &(_, Price(latest)) = self.0.back()?;
-        let is_far = |&earlier: &u32| 1_000_000 * i64::from(earlier.abs_diff(latest)) > most * i64::from(earlier);
-        self.0.iter().rev().map(|(_, price)| price.0).find(is_far).map(|earlier| [earlier, latest])
+        let &(_, latest) = self.0.back()?;
+        let &(_, earlier) = self.0.iter().rev().find(|&&(_, earlier)| is_far(earlier, latest, most))?;
+        Some([earlier.0, latest.0])
     }
+}
+
+/// Whether `to` is more than this many millionths away.
+pub(super) fn is_far(Price(from): Price, Price(to): Price, most: i64) -> bool {
+    1_000_000 * i64::from(from.abs_diff(to)) > most * i64::from(from)
 }
 
 /// What a maker has traded in one asset, and what it may have.

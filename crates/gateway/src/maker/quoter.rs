@@ -23,6 +23,9 @@ use crate::{Event, Keeper, Offer, Problem, RuleSet, RuleSpec, StoreError};
 const FILLS_IN_A_READ: usize = 1000;
 /// A crash can leave one packet that the records do not know of, and a few crashes in a row a few.
 const STRAY_PACKETS: u32 = 2;
+/// When a streamed rule with no fills lapses.
+const NEVER: Slot = Slot(u64::MAX);
+const STOPPED: &str = "a streamed rule with no fills has stopped it: send another rule to quote it again";
 const OLD_RECORDS: &str = "its records may not be its latest";
 const CHECK_STOPS: &str = "so they may lack a pull, a cap or a stop. Check the rules, and run `quillmark rule reset`";
 
@@ -66,8 +69,10 @@ pub struct Quoting {
 pub struct Standing {
     /// As it was written.
     pub rule: RuleSpec,
-    /// For a streamed rule, the first slot without it.
+    /// For a streamed rule that has fills, the first slot without it.
     pub lapses: Option<u64>,
+    /// Whether a streamed rule with no fills has stopped the asset. That lasts until another is streamed for it.
+    pub stopped: bool,
     /// What the next packet holds, so far.
     pub offer: Offer,
     /// Why that is nothing.
@@ -186,11 +191,16 @@ impl Quoter {
     }
 
     pub(crate) fn stream(&mut self, line: &mut Line, now: Time, rules: &RuleSet) -> Result<Quoting, Problem> {
-        let (checked, slot) = (rules.checked(&line.listing)?, line.next_to_send(now)?);
-        let slot = line.next_to_quote(now).unwrap_or(slot);
-        let lapses = Slot(slot.0 + u64::from(rules.life_slots));
+        let checked = rules.checked(&line.listing)?;
+        // A stop is taken however the daemon stands.
+        if checked.is_empty() || checked.values().any(Rule::has_fills) {
+            line.next_to_send(now)?;
+        }
+        let slot = line.next_to_quote(now).unwrap_or_default();
         for (asset, rule) in checked {
-            self.positions[asset.index()].set_streamed(Some((rule, lapses)), slot);
+            let position = &mut self.positions[asset.index()];
+            let lapses = if rule.has_fills() { Slot(slot.0 + u64::from(rules.life_slots)) } else { NEVER };
+            position.set_streamed(Some((position.own.iter().fold(rule, Rule::bounded_by), lapses)), slot);
             line.mark.stops.streamed_until.insert(asset.0, lapses);
         }
         Ok(self.requote(line, now))
@@ -269,8 +279,9 @@ impl Quoter {
     /// Writes one asset's quotes, or says why it has none.
     fn quote(&self, line: &Line, asset: Asset, slot: Slot, quotes: &mut [Quote]) -> Result<(), String> {
         let (position, listing) = (&self.positions[asset.index()], &line.listing);
-        let Some(rule) = position.rule().filter(|rule| rule.has_fills()) else { return Ok(()) };
         let require = |holds: bool, otherwise: &str| if holds { Ok(()) } else { Err(otherwise.to_owned()) };
+        require(!is_stopped(line, asset), STOPPED)?;
+        let Some(rule) = position.rule().filter(|rule| rule.has_fills()) else { return Ok(()) };
         if let Some(jump) = line.mark.stops.jumps.get(&asset.0) {
             let ([from, to], symbol) = (jump.map(|price| listing.cash(price)), listing.symbol(asset));
             return Err(format!(
@@ -299,15 +310,20 @@ impl Quoter {
         line.too_soon(slot).map_or(Ok(()), Err)?;
         let announced = self.announced.get(&slot).ok_or("the slot's references have not come")?;
         require(announced.prices.get(asset).is_some(), "the venue has no reference for it")?;
-        let is_fresh = announced.ages[asset.index()] <= rule.spec.max_reference_age_slots;
+        let is_fresh = announced.ages[asset.index()] <= rule.max_age;
         require(is_fresh || rule.fair.is_some(), "its reference is older than max_reference_age_slots")?;
+        rule.check_fair(listing, &announced.prices)?;
         let held = line.tally.get(Holding::Lots(asset));
         require(held.is_some() || rule.spec.inventory.is_none(), "the venue has not yet stated its inventory")?;
 
         rule.quote(listing, &announced.prices, held, quotes);
         require(is_quoted(line, asset, quotes), "all its prices are wider than the ladder")?;
+        let mut whole = position.caps().map(|(cap, _)| Room::whole(cap)).fold(Room::default(), Room::least);
+        let mut at_best = quotes.to_vec();
+        whole.trim(&listing.limits, asset, &mut at_best);
         let rooms = position.caps().map(|(cap, _)| position.exposure.room(cap, slot));
         rooms.fold(Room::default(), Room::least).trim(&listing.limits, asset, quotes);
+        require(is_quoted(line, asset, &at_best), "its cap is smaller than one fill of any band that it quotes")?;
         require(is_quoted(line, asset, quotes), "its cap is taken up by quotes whose reports have not come")
     }
 
@@ -319,7 +335,8 @@ impl Quoter {
             let rule = position.rule()?;
             Some(Standing {
                 rule: rule.spec.clone(),
-                lapses: position.streamed.as_ref().map(|(_, lapses)| lapses.0),
+                lapses: position.streamed.as_ref().filter(|(_, lapses)| *lapses != NEVER).map(|(_, lapses)| lapses.0),
+                stopped: is_stopped(line, rule.asset),
                 offer: Offer::new(&line.listing, rule.asset, references, quotes.unwrap_or_default()),
                 withheld: position.withheld.clone(),
                 in_force: position.in_force,
@@ -448,6 +465,10 @@ impl Keeper for Quoter {
         }
         Ok(())
     }
+}
+
+fn is_stopped(line: &Line, asset: Asset) -> bool {
+    line.mark.stops.streamed_until.get(&asset.0) == Some(&NEVER)
 }
 
 fn is_quoted(line: &Line, asset: Asset, quotes: &[Quote]) -> bool {

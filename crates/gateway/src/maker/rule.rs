@@ -10,6 +10,7 @@ use qm_market::{Asset, BANDS, Book, Holding, Price, Quote, ReferencePrices, Side
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::protection::{Room, is_far};
 use crate::{Code, Listing, Problem};
 
 const MILLION: i64 = 1_000_000;
@@ -23,7 +24,7 @@ const REFERENCE_AGES: RangeInclusive<u32> = 2..=3600;
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct RuleSet {
-    /// For how many packets they stand, if they are streamed. A daemon's own file stands for as long as it runs.
+    /// For how many packets they stand, if they are streamed, but one with no fills stands until it is replaced. A daemon's own file stands for as long as it runs.
     #[serde(default = "usual_life")]
     #[schema(default = 20, minimum = 1, maximum = 3600)]
     pub life_slots: u32,
@@ -83,8 +84,8 @@ pub struct RuleSpec {
     pub floor: Option<String>,
     /// The maker never buys above this.
     pub ceiling: Option<String>,
-    /// If the reference moves by more than this within 60 slots, the asset is not quoted until it is reset. Zero turns
-    /// that guard off.
+    /// If the reference moves by more than this within 60 slots, the asset is not quoted until it is reset. Nor is it
+    /// while `fair` is further than this from the reference. Zero turns both guards off.
     #[serde(default = "usual_jump")]
     #[schema(default = 500)]
     pub max_jump_bps: f64,
@@ -184,6 +185,7 @@ pub(crate) struct Rule {
     pub spec: RuleSpec,
     pub asset: Asset,
     pub max_jump: Option<i64>,
+    pub max_age: u32,
     pub fair: Option<Price>,
     /// The books in which it quotes: each with its distance against the trader, and its fills.
     books: Vec<(Book, i64, u8)>,
@@ -217,8 +219,10 @@ impl RuleSet {
         let (rules, limits) = (self.checked(listing)?, &listing.limits);
         let mut quotes = vec![Quote::default(); limits.book_count()];
         for rule in rules.values() {
+            let wrong = |advice| Code::BadRule.because(format!("{}: {advice}", rule.spec.symbol));
+            rule.check_fair(listing, references).map_err(wrong)?;
             rule.quote(listing, references, None, &mut quotes);
-            let mut room = rule.spec.cap.map(super::protection::Room::whole).unwrap_or_default();
+            let mut room = rule.spec.cap.map(Room::whole).unwrap_or_default();
             room.trim(limits, rule.asset, &mut quotes);
         }
         let prices = rules.keys().map(|&asset| Offer::new(listing, asset, references, &quotes)).collect();
@@ -244,6 +248,7 @@ impl Rule {
             spec: spec.clone(),
             asset,
             max_jump: Some(distance("max_jump_bps", spec.max_jump_bps)?).filter(|&jump| jump > 0),
+            max_age: spec.max_reference_age_slots,
             fair: price("fair", &spec.fair)?,
             books: books(spec, asset, listing)?,
             floor: price("floor", &spec.floor)?,
@@ -269,6 +274,29 @@ impl Rule {
             }
         }
         Ok(rule)
+    }
+
+    /// The same rule, with each of `file`'s bounds that is tighter than its own.
+    pub fn bounded_by(self, file: &Self) -> Self {
+        Self {
+            floor: self.floor.max(file.floor),
+            ceiling: self.ceiling.into_iter().chain(file.ceiling).min(),
+            max_jump: self.max_jump.into_iter().chain(file.max_jump).min(),
+            max_age: self.max_age.min(file.max_age),
+            ..self
+        }
+    }
+
+    /// Fails if its fair price is as far from the reference as a jump. One of them is then wrong, and the quotes would go at
+    /// the ladder's very end.
+    pub fn check_fair(&self, listing: &Listing, references: &ReferencePrices) -> Result<(), String> {
+        match (self.fair, references.get(self.asset), self.max_jump) {
+            (Some(fair), Some(reference), Some(most)) if is_far(reference, fair, most) => {
+                let [fair, reference] = [fair, reference].map(|price| listing.cash(price.0));
+                Err(format!("its fair price of {fair} is further than max_jump_bps from the reference of {reference}"))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// The top of the smallest band that it quotes: the least room in which it can quote at all.
