@@ -116,6 +116,31 @@ fn a_pull_needs_no_other_call() {
     assert!(output.status.success(), "{output:?}");
 }
 
+#[test]
+fn working_orders_are_listed_with_no_other_call() {
+    let (folder, _pass) =
+        stand_in(move |line| if line.starts_with("GET /v1/working") { (200, json!([])) } else { too_many() });
+    let output = run(folder.path(), "working");
+    assert!(output.status.success(), "{output:?}");
+}
+
+#[test]
+fn a_stop_needs_no_other_call() {
+    let stopped = json!({
+        "number": 1, "id": "a", "side": "buy", "size": 1, "symbol": "ACME", "limit": "1.00", "retry_slots": 0, "taken_ms": 0,
+        "state": "unfilled", "reason": "cancelled", "slot": 1, "try_slot": 1, "last_slot": 1, "tries": 1, "receipts": 0,
+        "revision": 2, "done": true,
+    });
+    let (folder, _pass) =
+        stand_in(
+            move |line| {
+                if line.starts_with("POST /v1/orders/a/stop") { (200, stopped.clone()) } else { too_many() }
+            },
+        );
+    let output = run(folder.path(), "stop-trying a");
+    assert!(String::from_utf8_lossy(&output.stdout).contains("it was cancelled"), "{output:?}");
+}
+
 struct Running(Child);
 
 impl Running {

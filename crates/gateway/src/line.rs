@@ -3,7 +3,7 @@
 //! Whoever keeps the account only leaves entries, commands and events here. [`Line::commit`] puts the entries on disk
 //! before it lets the events go, so nothing is ever told that a crash could make the daemon forget.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use qm_client::{
 };
 use qm_market::{Account, Holding, ReferencePrices, Slot};
 use qm_primitives::Time;
-use qm_protocol::{Halt, Refusal, RelayId, Venue, Verdict};
+use qm_protocol::{Announced, CURRENT_SLOTS, Halt, Refusal, RelayId, Venue, Verdict};
 use tracing::{error, info, warn};
 
 use crate::indication::Spreads;
@@ -20,8 +20,6 @@ use crate::maker::Anchor;
 use crate::store::{Entry, Mark, Store, disk};
 use crate::{Code, Event, Holdings, Keeper, Listing, Problem, Quotes, Status, StoreError};
 
-/// References that are more slots old than this are not shown.
-const QUOTES_LIFE_SLOTS: u64 = 10;
 /// A clock that is more slots than this past the last packet is not believed.
 const MOST_UNSENT_SLOTS: u64 = 12;
 const TROUBLE_SHOWN: Duration = Duration::from_secs(60);
@@ -84,8 +82,12 @@ pub struct Line {
     trouble_at: Time,
     /// The trouble is only that slots are missing.
     is_trouble_a_gap: bool,
-    /// Those of the last result.
+    /// Those of the last result, less any that were old by then.
     references: Option<(Slot, ReferencePrices)>,
+    /// The uptime at which they came.
+    references_at: Duration,
+    /// For the coming slots that have old ones.
+    old_references: BTreeMap<Slot, Announced>,
     stored: Mark,
     /// An outage's slots come a thousand at once, and hearing one again changes nothing. They get no write each.
     is_in_outage: bool,
@@ -143,6 +145,8 @@ impl Line {
             trouble_at: Time(0),
             is_trouble_a_gap: false,
             references: None,
+            references_at: Duration::ZERO,
+            old_references: BTreeMap::new(),
             stored: mark.clone(),
             is_in_outage: false,
             told: None,
@@ -277,10 +281,14 @@ impl Line {
                 self.status.settled = Some(settled.slot.0);
                 self.note_verdict(settled);
                 self.mark.unproved.extend(matches!(settled.verdict, Verdict::Result { .. }).then_some(settled.slot));
+                self.old_references = self.old_references.split_off(&settled.slot);
                 if let Some(references) = settled.verdict.references() {
-                    self.references = Some((settled.slot, references.clone()));
+                    let is_old = |asset| self.old_references.get(&settled.slot).is_some_and(|it| it.is_old(asset));
+                    let current = self.listing.assets().map(|asset| references.get(asset).filter(|_| !is_old(asset)));
+                    (self.references, self.references_at) = (Some((settled.slot, current.collect())), self.uptime);
                 }
             }
+            Report::OldReferences(announced) => _ = self.old_references.insert(announced.slot, announced.clone()),
             Report::Halted(halt) if self.mark.void_from.is_none_or(|from| halt.void_from < from) => {
                 let why = Refusal::Halted(*halt).to_string();
                 error!("{why}");
@@ -570,7 +578,9 @@ impl Line {
         if let (Account::Trader(_), Some(why)) = (self.account, why) {
             return Err(Code::NotReady.because(format!("{why}: try again in a moment")));
         }
-        if self.status.sent > Some(slot + QUOTES_LIFE_SLOTS) {
+        // A daemon that has fallen silent counts no slots.
+        let life = u64::from(CURRENT_SLOTS);
+        if self.status.sent > Some(slot + life) || self.uptime > self.references_at + self.span(life) {
             let advice = "the daemon has lost its relays, or the venue has stalled. See `quillmark status`";
             return Err(
                 Code::NotReady.because(format!("the last references are from slot {slot}, and too old: {advice}"))

@@ -23,6 +23,8 @@ pub enum Trading {
         #[command(flatten)]
         target: Target,
     },
+    /// Show every order whose outcome is still to come, however old
+    Working(Target),
     // An override: it gets a daemon taking undated ids again without an archive. The time that saves was not measured.
     // It is never automatic, as an id that traded in the missing slots would trade twice. Use it when the archives are
     // down or there are none, and send only new ids. See journal/bugs/X2-waiting-for-a-dead-archive.md.
@@ -67,8 +69,11 @@ impl Trading {
             Self::Order(order) => order.run(),
             Self::StopTrying { id, target } => {
                 OrderRequest::check_id(&id)?;
-                let ticket: Ticket = target.trader()?.post(&format!("/v1/orders/{id}/stop"), &())?;
+                let ticket: Ticket = target.brake(|remote| remote.post(&format!("/v1/orders/{id}/stop"), &()))?;
                 target.print_done(&ticket, |it| show::orders(std::slice::from_ref(it)))
+            }
+            Self::Working(target) => {
+                target.print(&target.brake(|remote| remote.get::<Vec<Ticket>>("/v1/working"))?, |it| show::orders(it))
             }
             Self::Resume(target) => {
                 let status: Status = target.trader()?.post("/v1/resume", &())?;

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use qm_gateway::{Problem, Status};
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -11,6 +11,7 @@ use crate::pass::Pass;
 
 /// Longer than the daemon's longest wait.
 const PATIENCE: Duration = Duration::from_secs(30);
+const NOT_A_TRADER: &str = "that is a maker's daemon: name a trader's folder with --daemon";
 pub const NOT_A_MAKER: &str = "that is a trader's daemon: name a maker's folder with --daemon";
 
 #[derive(clap::Args)]
@@ -49,8 +50,17 @@ impl Target {
 
     pub fn trader(&self) -> Result<Remote> {
         let remote = self.connect()?;
-        ensure!(!remote.is_maker()?, "that is a maker's daemon: name a trader's folder with --daemon");
+        ensure!(!remote.is_maker()?, NOT_A_TRADER);
         Ok(remote)
+    }
+
+    /// Makes one of a trader's calls that are never turned away. It asks for nothing else first, as any other call may be.
+    pub fn brake<T>(&self, call: impl FnOnce(&Remote) -> Result<T>) -> Result<T> {
+        let remote = self.connect()?;
+        call(&remote).map_err(|error| {
+            let is_maker = error.is::<Problem>() && remote.is_maker().unwrap_or(false);
+            if is_maker { anyhow!(NOT_A_TRADER) } else { error }
+        })
     }
 
     pub fn maker(&self) -> Result<Remote> {

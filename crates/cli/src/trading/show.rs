@@ -79,16 +79,25 @@ pub fn offers<'a>(offers: impl Iterator<Item = &'a Offer>) -> String {
     table(["<symbol", "reference", "lots up to", "bid", "fills", "ask", "fills"], rows)
 }
 
+/// Records of format 1 have only the reason.
+pub fn why_unfilled(ticket: &Ticket) -> Option<String> {
+    ticket.reason.map(|reason| ticket.why.clone().unwrap_or(reason.to_string()))
+}
+
 /// An order's state, and what it means.
 pub fn outcome(ticket: &Ticket) -> (&'static str, String) {
     let Ticket { size, symbol, side, .. } = ticket;
     match ticket.state {
-        OrderState::Queued => ("queued", String::new()),
-        OrderState::Placed => ("placed", String::new()),
+        OrderState::Queued | OrderState::Placed => {
+            let too_late =
+                ticket.stopped.then(|| "the stop came too late for its last try, which may still fill".into());
+            let state = if ticket.state == OrderState::Queued { "queued" } else { "placed" };
+            (state, too_late.or(ticket.why.clone().filter(|_| ticket.reason.is_none())).unwrap_or_default())
+        }
         OrderState::Unknown => ("unknown", "no word yet. It may have filled, so do not replace it".into()),
         OrderState::Lost => ("lost", "its outcome cannot be read: three or more nodes are corrupt".into()),
         OrderState::Void => ("void", "its fill was undone when the venue was halted".into()),
-        OrderState::Unfilled => ("unfilled", ticket.reason.map(|reason| reason.to_string()).unwrap_or_default()),
+        OrderState::Unfilled => ("unfilled", why_unfilled(ticket).unwrap_or_default()),
         OrderState::Filled => {
             let price = or_dash(&ticket.price);
             ("filled", format!("{} {size} {symbol} at {price}", traded(*side)))
@@ -122,7 +131,7 @@ pub fn fills(fills: &[Fill]) -> String {
 }
 
 pub fn quoting(quoting: &Quoting) -> String {
-    let row = |Standing { rule, lapses, in_force, .. }: &Standing| {
+    let row = |Standing { rule, lapses, stopped, in_force, .. }: &Standing| {
         let [spread, widen, skew] = [rule.spread_bps, rule.widen_bps, rule.skew_bps].map(|bps| bps.to_string());
         let sides = match rule.sides {
             Sides::Both => "both",
@@ -131,6 +140,7 @@ pub fn quoting(quoting: &Quoting) -> String {
         };
         let life = lapses.map_or("from the file".into(), |slot| format!("lapses in slot {slot}"));
         let state = format!("{}, {life}", if *in_force { "in force" } else { "not in force" });
+        let state = if *stopped { "stopped".into() } else { state };
         [rule.symbol.clone(), spread, widen, skew, format!("{:?}", rule.fills), sides.into(), state]
     };
     let mut text =

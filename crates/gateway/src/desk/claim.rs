@@ -5,9 +5,12 @@
 //! claims the slot too. A claim never grows, and shrinks only by certified facts, taken in order of slot. So every copy
 //! of the records that has the order, however old, comes to the same ending.
 //!
+//! An order that tries again claims room for the turns of other orders, and has a [`Window`] in which it does try.
+//!
 //! A life that starts on other records knows nothing of the claim, and may have an order with the same terms and label. But
 //! it sends none until a result has shown its [`Life`], and that ends the claim ahead of them.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use qm_client::{Label, Life, Settled, TraderOutcome};
@@ -89,8 +92,8 @@ impl Fact {
     }
 
     /// Whether the sealed slot itself shows the order, to whoever has the account's keys.
-    fn is_served(&self) -> bool {
-        !matches!(self.reason, Some(Reason::Missed | Reason::Expired | Reason::Refused))
+    pub fn is_served(&self) -> bool {
+        self.reason.is_none_or(Reason::is_served)
     }
 
     /// The state of an order that ends so.
@@ -101,6 +104,15 @@ impl Fact {
             (_, Some(_)) => OrderState::Unfilled,
         }
     }
+}
+
+/// The part of a claim that its order may be sent in. Each slot of it that is shown to have served an order with other terms
+/// makes it a slot longer. Once all its slots have been heard of, the claim ends with it.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Window {
+    end: Slot,
+    /// Such slots, until they are counted.
+    yielded: BTreeSet<Slot>,
 }
 
 /// See the module.
@@ -119,6 +131,9 @@ pub struct Claim {
     end: Slot,
     /// Its next try to be served, if it has one, is before this slot.
     lapse: Slot,
+    /// `None` if it is the whole claim, as in all records of format 1.
+    #[serde(default)]
+    window: Option<Window>,
     /// How many tries have had their verdicts.
     pub tries: u32,
     /// How it ends, if no other slot holds it.
@@ -137,13 +152,20 @@ impl Claim {
         slot: Slot,
     ) -> Self {
         let (ending, lapse) = (Fact::missed(slot, Some(order)), Slot(slot.0 + LAPSE_SLOTS));
-        Self { number, order, label, retry_slots, taken, next: slots.start, end: slots.end, lapse, tries: 0, ending }
+        let Range { start: next, end } = slots;
+        Self { number, order, label, retry_slots, taken, next, end, lapse, window: None, tries: 0, ending }
+    }
+
+    /// Makes the slots of a new claim its window, and claims those up to `end` for the window to grow into.
+    pub fn with_room_until(self, end: Slot) -> Self {
+        let window = (end > self.end).then(|| Window { end: self.end, yielded: BTreeSet::new() });
+        Self { end: end.max(self.end), window, ..self }
     }
 
     /// For an order that the records lacked.
     pub fn found(number: u64, order: Order, fact: Fact) -> Self {
         let (end, label) = (fact.slot.next(), fact.label.unwrap_or_default());
-        Self { number, order, label, retry_slots: 0, taken: end, next: end, end, lapse: end, tries: 1, ending: fact }
+        Self { lapse: end, tries: 1, ending: fact, ..Self::new(number, order, label, 0, end, end..end, end) }
     }
 
     /// Whether a slot's packet may be this order, by what it holds.
@@ -156,7 +178,36 @@ impl Claim {
         self.next..self.end
     }
 
-    /// Whether its next try can be in this slot.
+    /// The first slot that it may not be sent in, by what has been heard so far.
+    pub fn window_end(&self) -> Slot {
+        self.window.as_ref().map_or(self.end, |window| window.end.min(self.end))
+    }
+
+    /// Notes a slot that was another order's turn.
+    pub fn note_turn(&mut self, fact: &Fact) {
+        let is_anothers = fact.is_served() && fact.order.is_some_and(|held| held != self.order);
+        if let Some(window) = self.window.as_mut().filter(|_| (self.taken..self.end).contains(&fact.slot)) {
+            window.yielded.extend(is_anothers.then_some(fact.slot));
+        }
+    }
+
+    /// Counts the turns of others before `doubt`, which is the first slot that may still hold the order, and says by how many
+    /// slots the window grew. `is_heard` says whether all of some slots have been heard of.
+    pub fn count_turns(&mut self, doubt: Slot, is_heard: impl Fn(Range<Slot>) -> bool) -> u64 {
+        let Some(window) = &mut self.window else { return 0 };
+        let before = window.end;
+        while window.end < self.end && window.yielded.first().is_some_and(|&slot| slot < window.end.min(doubt)) {
+            window.yielded.pop_first();
+            window.end = window.end.next();
+        }
+        let end = window.end;
+        if end <= doubt && is_heard(self.taken..end.min(self.end)) {
+            (self.end, self.window) = (self.end.min(end), None);
+        }
+        end.0 - before.0
+    }
+
+    /// Whether its next try can be in this slot, if its window comes to have it.
     pub fn allows(&self, slot: Slot) -> bool {
         self.slots().contains(&slot) && slot < self.lapse
     }
@@ -193,7 +244,12 @@ impl Claim {
     pub fn take(&mut self, fact: Fact) {
         if fact.is_served() {
             let may_pass = matches!(fact.reason, Some(Reason::NoQuote | Reason::Busy));
-            self.end = self.end.min(if may_pass { self.tries_end(fact.slot) } else { fact.slot.next() });
+            let end = if may_pass { self.tries_end(fact.slot) } else { fact.slot.next() };
+            match self.window.as_mut().filter(|_| end > fact.slot.next()) {
+                Some(_) if self.ending.is_served() => {}
+                Some(window) => *window = Window { end, yielded: window.yielded.split_off(&fact.slot) },
+                None => (self.end, self.window) = (self.end.min(end), None),
+            }
             (self.ending, self.lapse) = (fact, Slot(fact.slot.0 + LAPSE_SLOTS));
         } else if self.ending.reason == Some(Reason::Missed) && fact.reason != Some(Reason::Missed) {
             self.ending = fact;

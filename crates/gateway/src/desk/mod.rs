@@ -58,7 +58,7 @@ impl Desk {
     /// Whether an earlier life may have seen this unfilled order fill. A halt ends an order without reading its void slots,
     /// and the records may be a backup.
     pub(crate) async fn may_be_void(&self, ticket: &Ticket) -> Result<bool, Problem> {
-        let is_unserved = matches!(ticket.reason, Some(Reason::Missed | Reason::Expired | Reason::Refused));
+        let is_unserved = ticket.reason.is_some_and(|reason| !reason.is_served());
         if ticket.state != OrderState::Unfilled || !is_unserved {
             return Ok(false);
         }
@@ -67,8 +67,16 @@ impl Desk {
     }
 
     /// Makes an order's present try its last. That try is called back, unless its slot is frozen, and then may still fill.
+    /// By the time of the answer an order that could be called back has ended.
     pub async fn stop_retrying(&self, id: String) -> Result<Ticket, Problem> {
-        self.call(move |blotter, line| blotter.stop_retrying(line, &id)).await
+        let stopped = id.clone();
+        self.command(move |blotter, line| blotter.stop_retrying(line, &stopped).map(drop), |_, _| ()).await?;
+        self.order(id).await
+    }
+
+    /// Every order whose outcome is still to come, newest first.
+    pub async fn working(&self) -> Result<Vec<Ticket>, Problem> {
+        self.call(|blotter, _| Ok(blotter.working())).await
     }
 
     /// Takes any id though slots from before the start are missing. The caller gives its word that no id which it has used

@@ -36,7 +36,8 @@ pub struct OrderRequest {
     // Gives an order that did not fill more tries, with no risk of a second fill. How many more orders fill was not
     // measured. Zero by default: no reason is recorded, but with it an order can trade later than it was meant to. Set
     // it if a later fill will do. See journal/the-order-desk.md.
-    /// For how many slots after its first it may try again. It still fills at most once.
+    /// For how many slots after its first it may try again, not counting up to 128 that go to the account's other orders. It
+    /// still fills at most once.
     #[serde(default)]
     pub retry_slots: u32,
 }
@@ -108,6 +109,12 @@ pub struct Ticket {
     pub receipts: u8,
     /// Why it did not fill. While it is trying again, why the try before did not.
     pub reason: Option<Reason>,
+    /// In words: why it did not fill, or what it waits for.
+    #[serde(default)]
+    pub why: Option<String>,
+    /// Whether a stop came while it was working. A try that could not be called back may fill all the same.
+    #[serde(default)]
+    pub stopped: bool,
     /// For each lot, if it filled.
     pub price: Option<String>,
     /// The asset's reference price in the slot of the latest try that has ended.
@@ -165,6 +172,15 @@ pub enum Reason {
     Expired,
     /// The ledger refused the whole slot.
     Refused,
+    /// It was stopped and called back, and no try had reached the market.
+    Cancelled,
+}
+
+impl Reason {
+    /// Whether it is the market's answer, which the sealed slot shows to whoever has the account's keys.
+    pub(crate) fn is_served(self) -> bool {
+        !matches!(self, Self::Missed | Self::Expired | Self::Refused | Self::Cancelled)
+    }
 }
 
 impl fmt::Display for Reason {
@@ -177,6 +193,7 @@ impl fmt::Display for Reason {
             Self::Missed => "it was not in the sealed slot",
             Self::Expired => "it expired, as too few of its receipts reached the ledger in time",
             Self::Refused => "the ledger refused the whole slot",
+            Self::Cancelled => "it was cancelled",
         })
     }
 }

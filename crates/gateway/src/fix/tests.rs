@@ -300,6 +300,8 @@ fn ticket(state: OrderState, receipts: u8, reason: Option<Reason>) -> Ticket {
         tries: 1,
         receipts,
         reason,
+        why: None,
+        stopped: false,
         price: (state == OrderState::Filled).then(|| "1.50".into()),
         reference: None,
         proof: None,

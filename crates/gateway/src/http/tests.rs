@@ -107,7 +107,7 @@ fn a_bad_order_is_told_what_to_change() {
 fn every_described_path_exists_and_needs_the_token() {
     let daemon = Daemon::start();
     let description = daemon.description();
-    assert_eq!(description["paths"].as_object().unwrap().len(), 10);
+    assert_eq!(description["paths"].as_object().unwrap().len(), 11);
     for (path, methods) in description["paths"].as_object().unwrap() {
         for method in methods.as_object().unwrap().keys() {
             let request = daemon.request(&format!("{} {}", method.to_uppercase(), path.replace("{id}", "a")), "");
@@ -254,6 +254,32 @@ fn a_pull_is_taken_though_every_connection_is() {
     let leak = |_| TcpStream::connect(daemon.address).unwrap();
     let _leaked = Vec::from_iter((0..CONNECTIONS + serve::TURNING_AWAY).map(leak));
     daemon.expect(&daemon.request("POST /v1/pull", ""), 200, "the quotes were pulled");
+}
+
+/// On a clock that stands still, so that the rate stays used up.
+#[tokio::test(start_paused = true)]
+async fn working_orders_are_listed_and_stopped_though_the_rate_is_used_up() {
+    use hyper::service::Service;
+    let token = Token::random();
+    let guard = guard::Guard::new(Access { token: token.clone(), pass: Token::random(), names: vec![] });
+    while guard.pace().is_ok() {}
+    let routes = Router::new().fallback(async || ()).layer(middleware::from_fn_with_state(guard, guard::check_token));
+    let service = hyper_util::service::TowerToHyperService::new(routes);
+    for (method, path, status) in
+        [("POST", "/v1/orders", 429), ("POST", "/v1/orders/a/stop", 200), ("GET", "/v1/working", 200)]
+    {
+        let request = axum::http::Request::builder().method(method).uri(path);
+        let request = request.header("authorization", format!("Bearer {}", token.expose()));
+        assert_eq!(service.call(request.body(axum::body::Body::empty()).unwrap()).await.unwrap().status(), status);
+    }
+}
+
+#[test]
+fn a_stop_reaches_the_desk_though_every_connection_is_taken() {
+    let daemon = Daemon::start();
+    let leak = |_| TcpStream::connect(daemon.address).unwrap();
+    let _leaked = Vec::from_iter((0..CONNECTIONS + serve::TURNING_AWAY).map(leak));
+    daemon.expect(&daemon.request("POST /v1/orders/a/stop", ""), 503, "the records have no order with that id");
 }
 
 #[test]

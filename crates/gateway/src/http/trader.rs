@@ -17,13 +17,14 @@ const LONGEST_WAIT: Duration = Duration::from_secs(20);
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Quillmark trader", description = "One trader's own daemon. Nothing leaves it unmasked."),
-    paths(submit, history, order, stop, resume)
+    paths(submit, history, working, order, stop, resume)
 )]
 pub struct Api;
 
 pub fn routes() -> Router<Desk> {
     Router::new()
         .route("/v1/orders", get(history).post(submit))
+        .route("/v1/working", get(working))
         .route("/v1/orders/{id}", get(order))
         .route("/v1/orders/{id}/stop", post(stop))
         .route("/v1/resume", post(resume))
@@ -50,6 +51,15 @@ async fn submit(
 ))]
 async fn history(State(desk): State<Desk>, Options(page): Options<Page>) -> Result<Json<Vec<Ticket>>, Problem> {
     desk.history(page.before, page.count()).await.map(Json)
+}
+
+/// Every order that is `queued`, `placed` or `unknown`, however old, newest first.
+#[utoipa::path(get, path = "/v1/working", responses(
+    (status = 200, body = [Ticket], description = "OK"),
+    (status = "default", body = Problem, description = "What to change"),
+))]
+async fn working(State(desk): State<Desk>) -> Result<Json<Vec<Ticket>>, Problem> {
+    desk.working().await.map(Json)
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -82,6 +92,8 @@ async fn order(
 }
 
 /// Makes an order's present try its last. That try is called back, unless its slot is frozen, and then may still fill.
+///
+/// If the answer's state is not `unfilled`, it came too late, or the order had ended. No bound on calls applies to it.
 #[utoipa::path(post, path = "/v1/orders/{id}/stop", params(("id" = String, Path)), responses(
     (status = 200, body = Ticket, description = "OK"),
     (status = "default", body = Problem, description = "What to change"),

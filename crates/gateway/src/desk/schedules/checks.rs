@@ -90,7 +90,8 @@ pub fn check(rig: &Rig, schedule: Schedule, daemon: &Daemon) -> Result<(), Strin
 /// An order ends as its last try did that was served, and no try comes after that.
 fn is_true(listing: &Listing, ticket: &Ticket, tries: &[(Slot, Outcome)]) -> bool {
     let Some(&(slot, outcome)) = tries.last() else {
-        let was_unserved = matches!(ticket.reason, Some(Reason::Missed | Reason::Refused));
+        let was_unserved = matches!(ticket.reason, Some(Reason::Missed | Reason::Refused))
+            || (ticket.reason == Some(Reason::Cancelled) && ticket.stopped);
         return ticket.state.is_working() || (ticket.state == OrderState::Unfilled && was_unserved);
     };
     let (state, reason) = match outcome.status {
