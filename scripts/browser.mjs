@@ -25,7 +25,7 @@ const banner = await new Promise((resolve, reject) => {
 });
 const [consoleUrl, traderUrl] = ["console", "trader"].map((name) => banner.match(new RegExp(`  ${name} +(\\S+)`))[1]);
 
-const browser = await chromium.launch({ executablePath: process.env.CHROMIUM ?? "/usr/bin/chromium" });
+const browser = await chromium.launch({ executablePath: process.env.CHROMIUM ?? "/usr/bin/chromium", args: ["--disable-background-networking"] });
 const faultsSeen = [];
 async function open(url) {
   const page = await browser.newPage({ viewport: { width: 1280, height: 900 } });
@@ -64,13 +64,35 @@ await row(/buy 250 ACME.*filled.*proved/).waitFor();
 await trader.locator("#balances tr", { hasText: "ACME10,250" }).waitFor();
 await order("Sell", "40", "200", "600");
 await row("sell 40").getByText(/try [2-9]/).waitFor();
-await trader.getByText("stop trying").click();
+await order("Buy", "1,5", "101.25", "0");
+await trader.getByText("in digits alone").waitFor();
+
+// Orders from another program push it out of the latest 50. Each is called back, unless its slot is frozen.
+const [api, pass] = traderUrl.split("#");
+const post = (path, body) => fetch(`${api}v1/${path}`, { method: "POST", headers: { authorization: `Bearer ${pass}` }, body: JSON.stringify(body) });
+for (let nth = 1; nth <= 55; nth++) {
+  await post("orders", { id: `other-${nth}`, side: "sell", size: 100 + nth, symbol: "ACME", limit: "300" });
+  await post(`orders/other-${nth}/stop`, {});
+}
+await row(/unfilled.*cancelled/).first().waitFor();
+await trader.reload();
+await trader.setViewportSize({ width: 390, height: 800 });
+const stop = (text) => trader.locator("#working li", { hasText: text }).getByRole("button");
+assert.ok((await stop("sell 40").boundingBox()).y < 750, "a phone does not show the working order");
+await trader.screenshot({ path: join(shots, "working-phone.png") });
+// The press lasts over several tries.
+await stop("sell 40").click({ delay: 2500 });
 await row(/sell 40 ACME.*unfilled/).waitFor();
+await trader.setViewportSize({ width: 1280, height: 900 });
+await order("Sell", "40", "200", "600");
+await trader.locator("#working li", { hasText: "same terms" }).waitFor();
+await stop("sell 40").click({ delay: 100 });
+await trader.locator("#answer", { hasText: "unfilled: it was cancelled" }).waitFor();
 await order("Sell", "1200", "98", "60");
 await row(/sell 1,200 ACME.*filled.*proved/).waitFor();
 assert.ok(!trader.url().includes("#"), "the token is still in the address bar");
 await trader.reload();
-await row(/buy 250 ACME.*filled/).waitFor();
+await row(/sell 1,200 ACME.*filled/).waitFor();
 await trader.locator("#traffic circle").first().waitFor();
 await shoot(trader, "trader");
 await trader.close();

@@ -99,7 +99,7 @@ function show(view) {
 }
 
 for (;;) {
-  const view = await fetch("v1/overview").then((answer) => answer.json()).catch(() => null);
+  const view = await fetch("v1/overview", { signal: AbortSignal.timeout(4000) }).then((answer) => answer.json()).catch(() => null);
   if (view?.slots) show(view);
   else showLink("bad", "the console does not answer");
   await new Promise((resume) => setTimeout(resume, 500));

@@ -2,17 +2,12 @@
 
 import { $, el, grouped, lines, pill, rows, showLink } from "./common.js";
 
-const REASONS = {
-  no_quote: "no live quote within the limit",
-  unfunded: "the balance does not cover it",
-  invalid: "the venue could not read it",
-  busy: "the slot had no lane left",
-  missed: "it was not in the sealed slot",
-  expired: "it expired, as too few of its receipts reached the ledger in time",
-  refused: "the ledger refused the slot",
-};
 const TONES = { filled: "good", proved: "good", placed: "other", unfilled: "warn", unknown: "bad", lost: "bad", void: "bad", mismatch: "bad" };
 const SHOWN_ORDERS = 50;
+const CURRENT_SLOTS = 10;
+const PATIENCE_MS = 4000;
+const NO_ANSWER = "The daemon did not answer.";
+const LARGEST_NUMBER = 2 ** 32 - 1;
 
 // The daemon's pass, which is worth nothing once that daemon has stopped, comes
 // after the "#", which is never sent. It is moved out of the address bar, and kept for this tab alone.
@@ -20,7 +15,12 @@ if (location.hash) sessionStorage.token = location.hash.slice(1);
 history.replaceState(null, "", location.pathname);
 addEventListener("hashchange", () => location.reload());
 
+// By number: the latest orders, and all that are working.
 const orders = new Map();
+// By id: the line of each working order. It lasts as long as the order works, so that its button keeps a press and the focus.
+const working = new Map();
+// The ids of those that were still working when they ceased to be among the latest.
+const outlasted = new Set();
 const form = $("ticket");
 // By an order's terms: its id, and how many of its sends have not been turned away. It is kept while any may have got through, so
 // sending the same again after a silence cannot trade twice. Otherwise it is dropped, as its date may be too old for good.
@@ -28,6 +28,16 @@ const form = $("ticket");
 const unanswered = new Map();
 let owner = null;
 let settled = null;
+let slotMs = 1000;
+// The id of the order that this page sent last.
+let lastSent = null;
+// The last indications, and the moment at which they are too old to show.
+let quotes = null;
+
+const isWorking = (order) => ["queued", "placed", "unknown"].includes(order.state);
+const withId = (id) => [...orders.values()].find((order) => order.id === id);
+const named = (order) => `${order.side} ${grouped(order.size)} ${order.symbol}`;
+const pause = (ms) => new Promise((resume) => setTimeout(resume, ms));
 
 function newId() {
   const date = settled === null ? "" : `after:${settled}:`;
@@ -36,7 +46,8 @@ function newId() {
 
 async function exchange(path, body) {
   const headers = { authorization: `Bearer ${sessionStorage.token ?? ""}` };
-  const answer = await fetch(`v1/${path}`, { headers, ...(body && { method: "POST", body: JSON.stringify(body) }) });
+  const signal = AbortSignal.timeout(PATIENCE_MS);
+  const answer = await fetch(`v1/${path}`, { headers, signal, ...(body && { method: "POST", body: JSON.stringify(body) }) });
   const value = await answer.json();
   if (!answer.ok) throw value;
   return { value, status: answer.status };
@@ -51,7 +62,7 @@ function say(id, text) {
 // Takes over the id that another load has stored, if any. Its send may have got through, whatever becomes of this load's.
 function recall(terms) {
   const id = localStorage[owner + terms];
-  if (id && !unanswered.has(terms)) unanswered.set(terms, { id, sends: 1 });
+  if (id && !unanswered.has(terms)) unanswered.set(terms, { id, sends: 1, isOverdue: true });
 }
 
 function forget(terms, own) {
@@ -66,7 +77,9 @@ function showUnanswered() {
       say("refusal");
       showUnanswered();
     };
-    const text = `“${terms}” has had no answer, and may have got through. Sending the same repeats that order. To place another like it, first `;
+    const order = withId(own.id);
+    const news = order ? `did get through, and is ${order.state}` : "has had no answer, and may have got through";
+    const text = `“${terms}” ${news}. Sending the same repeats that order. To place another like it, first `;
     return el("p", "note", text, Object.assign(el("button", "", "forget it"), { type: "button", onclick }));
   };
   $("unanswered").replaceChildren(...Array.from(unanswered, line));
@@ -74,6 +87,8 @@ function showUnanswered() {
 
 function showStatus(status) {
   settled = status.settled;
+  slotMs = status.slot_ms;
+  if (status.sent > quotes?.slot + CURRENT_SLOTS) quotes.lapses = 0;
   if (owner === null) {
     owner = JSON.stringify([status.venue, status.account]);
     for (const key of Object.keys(localStorage)) if (key.startsWith(owner)) recall(key.slice(owner.length));
@@ -98,22 +113,70 @@ function showBalances({ cash, lots }) {
   rows("balances", [["cash", cash], ...Object.entries(lots)].map(cells), "");
 }
 
-function showQuotes({ assets }) {
-  assets[0].bands.forEach((band, at) => ($("quotes").tHead.rows[0].cells[2 + at].textContent = `up to ${grouped(band.up_to)}`));
+function takeQuotes(latest) {
+  quotes = { ...latest, lapses: performance.now() + CURRENT_SLOTS * slotMs };
+  showQuotes();
+}
+
+function showQuotes() {
+  const assets = performance.now() < quotes?.lapses ? quotes.assets : [];
+  assets[0]?.bands.forEach((band, at) => ($("quotes").tHead.rows[0].cells[2 + at].textContent = `up to ${grouped(band.up_to)}`));
   const side = (price, bps) => (price ? `${price} (${bps.toFixed(1)} bp)` : "–");
   const prices = (it) => (it.bid || it.ask ? `${side(it.bid, it.bid_spread_bps)} / ${side(it.ask, it.ask_spread_bps)}` : "–");
-  rows("quotes", assets.map((it) => [el("b", "", it.symbol), it.reference ?? el("span", "faint", "stale"), ...it.bands.map(prices)]), "");
+  const cells = (it) => [el("b", "", it.symbol), it.reference ?? el("span", "faint", "stale"), ...it.bands.map(prices)];
+  rows("quotes", assets.map(cells), `No references have come in the last ${CURRENT_SLOTS} slots.`);
 }
 
 function outcome(order) {
-  if (order.state === "filled") return `at ${order.price}`;
-  if (order.state === "unfilled") return REASONS[order.reason];
+  if (order.state === "filled") return `at ${order.price}${order.stopped ? ": the stop came too late" : ""}`;
+  // Records of format 1 have only the reason.
+  if (order.state === "unfilled") return order.why ?? order.reason.replace("_", " ");
   if (order.state === "void") return "its fill was undone when the venue was halted";
-  if (order.state === "unknown" || order.state === "lost") return "it may have filled: do not replace it";
-  if (!order.retry_slots || order.slot >= order.last_slot) return order.receipts ? `${order.receipts} receipts` : "";
-  const stop = el("button", "", "stop trying");
-  stop.dataset.stop = order.id;
-  return el("span", "", `try ${order.tries} `, stop);
+  if (order.state === "unknown" || order.state === "lost") return `${order.stopped ? "stopped, but " : ""}it may have filled: do not replace it`;
+  if (order.stopped) return "stopped, but its last try may still fill";
+  if (order.tries > 1) return `try ${order.tries}, as ${order.why}`;
+  return order.why ?? (order.receipts ? `${order.receipts} receipts` : "");
+}
+
+// It goes on until the daemon has answered, or the order has ended.
+async function stop(id, line) {
+  const tell = (text) => Object.assign(line.trouble, { textContent: text ?? "", hidden: !text });
+  if (line.isStopping) return;
+  line.isStopping = true;
+  while (working.get(id) === line) {
+    const answer = await call(`orders/${id}/stop`, {}).catch((problem) => problem);
+    if (answer.state) showOrders(answer);
+    if (answer.state || answer.error) {
+      tell(answer.error ? `It was not stopped: ${answer.message}` : answer.stopped ? null : "It is from before the daemon started, and is not being sent.");
+      break;
+    }
+    tell("The daemon has not answered the stop, which is being sent again.");
+    await pause(500);
+  }
+  line.isStopping = false;
+}
+
+function addWorking(order) {
+  const [button, news, trouble] = [el("button", "", "stop trying"), el("p", "note"), Object.assign(el("p", "bad"), { hidden: true })];
+  const line = { news, trouble, row: el("li", "", el("b", "", `${named(order)}, limit ${order.limit}`), button, news, trouble) };
+  button.onclick = () => stop(order.id, line);
+  // The line may move while it is pressed.
+  button.onpointerdown = ({ pointerId }) => button.setPointerCapture(pointerId);
+  $("working").append(line.row);
+  working.set(order.id, line);
+}
+
+function showWorking(all) {
+  for (const [id, line] of working) {
+    if (all.some((order) => order.id === id)) continue;
+    line.row.remove();
+    working.delete(id);
+  }
+  for (const order of all) {
+    if (!working.has(order.id)) addWorking(order);
+    working.get(order.id).news.textContent = [`${order.state} for slot ${grouped(order.slot)}`, outcome(order)].filter(Boolean).join(": ");
+  }
+  $("none-working").hidden = all.length > 0;
 }
 
 function showOrders(...changed) {
@@ -121,19 +184,46 @@ function showOrders(...changed) {
     if (order.revision > (orders.get(order.number)?.revision ?? 0)) orders.set(order.number, order);
   }
   const latest = [...orders.values()].sort((a, b) => b.number - a.number);
-  latest.splice(SHOWN_ORDERS).forEach((order) => orders.delete(order.number));
+  // An old order that has just ended stays, so that its ending can be read.
+  for (const [at, order] of latest.entries()) {
+    if (at >= SHOWN_ORDERS && isWorking(order)) outlasted.add(order.id);
+    else if (at >= SHOWN_ORDERS && !outlasted.has(order.id)) orders.delete(order.number);
+  }
+  const shown = latest.filter((order) => orders.has(order.number));
   const cells = (it) => [
-    el("span", "faint", new Date(it.taken_ms).toLocaleTimeString("en-GB")), grouped(it.slot), `${it.side} ${grouped(it.size)} ${it.symbol}`,
+    el("span", "faint", new Date(it.taken_ms).toLocaleTimeString("en-GB")), grouped(it.slot), named(it),
     it.limit, pill(TONES[it.state] ?? "faint", it.state), outcome(it), it.proof ? pill(TONES[it.proof] ?? "faint", it.proof) : "",
   ];
-  rows("blotter", latest.map(cells), "No orders yet. Cover goes out in every slot all the same.");
+  rows("blotter", shown.map(cells), "No orders yet. Cover goes out in every slot all the same.");
+  showWorking(shown.filter(isWorking).reverse());
+  const last = withId(lastSent);
+  if (last) say("answer", [`${named(last)} is ${last.state}`, isWorking(last) ? "" : outcome(last)].filter(Boolean).join(last.state === "filled" ? " " : ": "));
+  if (changed.some((order) => [...unanswered.values()].some((own) => own.id === order.id && own.isOverdue))) {
+    if ($("refusal").textContent.startsWith(NO_ANSWER)) say("refusal");
+    showUnanswered();
+  }
+}
+
+// Digits alone. A browser's own reading of a number drops a comma, and takes an exponent.
+function whole(name, text) {
+  if (!/^[0-9]+$/.test(text.trim())) throw `${name} must be a whole number, in digits alone, and “${text}” is not. Nothing was sent.`;
+  if (Number(text) > LARGEST_NUMBER) throw `${name}: ${text} is too large. Nothing was sent.`;
+  return Number(text);
 }
 
 form.addEventListener("submit", async (event) => {
   event.preventDefault();
-  const { side, size, symbol, limit, retry_slots } = Object.fromEntries(new FormData(form));
+  const { side, symbol, limit, ...typed } = Object.fromEntries(new FormData(form));
+  let size, retry_slots;
+  lastSent = null;
+  say("answer");
+  try {
+    [size, retry_slots] = [whole("Lots", typed.size), whole("The slots to try again for", typed.retry_slots || "0")];
+  } catch (advice) {
+    return say("refusal", advice);
+  }
   // An order that is typed anew is the same, however its numbers are written and however long it may try.
-  const terms = `${side} ${Number(size)} ${symbol}, limit ${Number(limit)}`;
+  const terms = `${side} ${size} ${symbol}, limit ${Number(limit)}`;
   recall(terms);
   const own = unanswered.get(terms) ?? { id: newId(), sends: 0 };
   try {
@@ -143,8 +233,11 @@ form.addEventListener("submit", async (event) => {
   }
   unanswered.set(terms, own);
   own.sends++;
+  lastSent = own.id;
+  say("refusal");
+  say("answer", "Sending…");
   try {
-    const { value, status } = await exchange("orders", { id: own.id, side, size: Number(size), symbol, limit: limit.trim(), retry_slots: Number(retry_slots) });
+    const { value, status } = await exchange("orders", { id: own.id, side, size, symbol, limit: limit.trim(), retry_slots });
     showOrders(value);
     forget(terms, own);
     // The form cannot be sent without a size, so a double click places no second order.
@@ -156,6 +249,7 @@ form.addEventListener("submit", async (event) => {
       say("refusal", `That order did get through, on ${taken}, and is ${value.state}. Nothing new was sent. For a second order, enter it again.`);
     }
   } catch (problem) {
+    if (!withId(lastSent)) say("answer");
     // A browser sends again by itself if a connection ends unanswered, and the door refuses without looking at the id.
     const isInDoubt = [undefined, "stopped", "unauthorized", "too_many"].includes(problem.error);
     if (!isInDoubt && --own.sends === 0) forget(terms, own);
@@ -164,34 +258,44 @@ form.addEventListener("submit", async (event) => {
       form.size.value = "";
       say("refusal", "That order did get through: see the blotter. Nothing new was sent. For a second order, enter it again.");
     } else {
-      say("refusal", problem.error ? problem.message : `The daemon did not answer. It is safe to send the same order again from this browser, at ${location.host}.`);
+      own.isOverdue = true;
+      say("refusal", problem.error ? problem.message : `${NO_ANSWER} It is safe to send the same order again from this browser, at ${location.host}.`);
     }
   }
   showUnanswered();
 });
 
-$("blotter").addEventListener("click", ({ target }) => {
-  if (target.dataset.stop) call(`orders/${target.dataset.stop}/stop`, {}).then(showOrders, (problem) => say("notice", problem.message));
-});
-
+// Returns once the stream has closed, and fails once the daemon does not answer.
 async function follow() {
   showStatus(await call("status"));
   const socket = new WebSocket(new URL("v1/stream", location.href.replace(/^http/, "ws")), ["bearer", sessionStorage.token]);
-  const show = { status: showStatus, order: showOrders, balances: showBalances, quotes: showQuotes };
+  const show = { status: showStatus, order: showOrders, balances: showBalances, quotes: takeQuotes };
+  let heard = performance.now();
   socket.onmessage = ({ data }) => {
     const event = JSON.parse(data);
+    heard = performance.now();
     show[event.type]?.(event);
   };
   socket.onopen = () => {
     // A daemon that was given a backup counts its orders and their revisions anew.
     orders.clear();
-    call("quotes").then(showQuotes, () => {});
-    const loads = [call("balances").then(showBalances), call(`orders?count=${SHOWN_ORDERS}`).then((all) => showOrders(...all))];
-    Promise.all(loads).catch(() => socket.close());
+    call("quotes").then(takeQuotes, () => {});
+    const lists = Promise.all([call(`orders?count=${SHOWN_ORDERS}`), call("working")]).then((both) => showOrders(...both.flat()));
+    Promise.all([call("balances").then(showBalances), lists]).catch(() => socket.close());
   };
-  await new Promise((closed) => (socket.onclose = closed));
+  try {
+    while (socket.readyState <= WebSocket.OPEN) {
+      await pause(250);
+      if (performance.now() < heard + 2 * slotMs) continue;
+      showStatus(await call("status"));
+      heard = performance.now();
+    }
+  } finally {
+    socket.close();
+  }
 }
 
+setInterval(showQuotes, 500);
 for (;;) {
   const problem = await follow().catch((problem) => problem);
   $("send").disabled = true;
@@ -200,6 +304,12 @@ for (;;) {
     say("notice", "This page needs the daemon's token, which changes at each start. Run “quillmark page”, and open the address that it prints.");
     break;
   }
-  showLink("bad", "the daemon does not answer");
-  await new Promise((resume) => setTimeout(resume, 1000));
+  showLink("bad", problem?.error === "too_many" ? "the daemon has too many calls" : "the daemon does not answer");
+  if (problem?.error) say("notice", problem.message);
+  // No bound on calls applies to this one, nor to a stop.
+  await call("working").then((all) => {
+    for (const order of orders.values()) if (isWorking(order)) orders.delete(order.number);
+    showOrders(...all);
+  }, () => {});
+  await pause(1000);
 }

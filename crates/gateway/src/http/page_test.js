@@ -3,23 +3,24 @@
 const assert = require("node:assert/strict");
 
 // All but its import, and the loop that follows the daemon.
-const source = require("node:fs").readFileSync(0, "utf8").replace(/^import .*$/m, "").split("\nfor (;;) {")[0];
+const source = require("node:fs").readFileSync(0, "utf8").replace(/^import .*$/m, "").split("\nsetInterval(")[0];
 
 // Loads the page in a new tab of the browser that has this storage.
 function open(localStorage = {}, account = "trader0") {
   const [elements, calls, nothing] = [{}, [], () => {}];
   const $ = (id) => (elements[id] ??= {
     addEventListener: (_, handle) => (elements[id].handle = handle), replaceChildren: (...children) => (elements[id].children = children),
-    size: {}, symbol: [0],
+    size: {}, symbol: [0], rows: [], append: (row) => (row.remove = () => (row.isGone = true), elements[id].rows.push(row)),
   });
   let typed;
   const globals = {
-    $, el: (_, __, ...children) => ({ children }), grouped: nothing, lines: nothing, pill: nothing, rows: nothing, showLink: nothing, addEventListener: nothing,
+    $, el: (_, __, ...children) => ({ children }), grouped: nothing, lines: nothing, pill: nothing, rows: (id, cells) => ($(id).cells = cells), showLink: nothing, addEventListener: nothing,
     location: {}, localStorage, sessionStorage: {}, history: { replaceState: nothing }, crypto: require("node:crypto").webcrypto,
     FormData: function () { return Object.entries({ side: "buy", size: "1", symbol: "ACME", limit: "1", retry_slots: "0", ...typed }); },
-    fetch: (_, { body }) => new Promise((resolve, reject) => body && calls.push({ id: JSON.parse(body).id, resolve, reject })),
+    fetch: (path, { body }) => new Promise((resolve, reject) => body && calls.push({ ...JSON.parse(body), path, resolve, reject })),
   };
-  const showStatus = new Function(...Object.keys(globals), `${source}; return showStatus`)(...Object.values(globals));
+  const page = new Function(...Object.keys(globals), `${source}; return { showStatus, showOrders, takeQuotes, showQuotes }`)(...Object.values(globals));
+  const { showStatus } = page;
   let settled = 0;
   showStatus({ settled, account });
   // Sends an order in a later slot. Its answer is an error's name, "taken", "known" or "silence", and gives what the page then says.
@@ -27,7 +28,7 @@ function open(localStorage = {}, account = "trader0") {
     typed = changes;
     showStatus({ settled: ++settled, account });
     const handled = elements.ticket.handle({ preventDefault: nothing });
-    const { id, resolve, reject } = calls.pop() ?? {};
+    const { id, size, resolve, reject } = calls.pop() ?? {};
     const answer = async (error) => {
       const status = { taken: 201, known: 200 }[error];
       if (error === "silence") reject(new TypeError());
@@ -35,11 +36,11 @@ function open(localStorage = {}, account = "trader0") {
       await handled;
       return elements.refusal.textContent;
     };
-    return { id, answer };
+    return { id, size, answer };
   };
   // Each is a text and a button.
   const listed = () => $("unanswered").children.map((line) => line.children);
-  return Object.assign(send, { listed, size: $("ticket").size });
+  return Object.assign(send, { ...page, $, calls, listed, size: $("ticket").size });
 }
 
 // A browser whose page has sent one order, and had this answer, if any.
@@ -107,7 +108,46 @@ async function keepsIdAfter(...answers) {
   return id === last.id;
 }
 
+function checkNumbers() {
+  for (const text of ["1,5", "1.5", "1 500", "1e3", "0x10", "-5", "5000000000"]) {
+    for (const field of ["size", "retry_slots"]) {
+      const tab = open();
+      assert.equal(tab({ [field]: text }).id, undefined, `it sends ${text} as a ${field}`);
+      assert.match(tab.$("refusal").textContent, /Nothing was sent/);
+    }
+  }
+  assert.equal(open()({ size: " 15 " }).size, 15);
+}
+
+async function checkStops() {
+  const tab = open();
+  const order = (number, state, revision = 1) => ({ number, id: `o${number}`, state, revision, tries: revision, reason: "no_quote" });
+  tab.showOrders(order(1, "queued"), order(2, "unknown"));
+  for (let number = 3; number < 70; number++) tab.showOrders(order(number, "filled"));
+  tab.showOrders(order(1, "placed", 2), order(1, "queued", 3));
+  const lines = tab.$("working").rows;
+  assert.deepEqual(lines.map((line) => line.isGone), [undefined, undefined], "a working order has lost its button, or has a new one");
+  const stopped = lines[0].children[1].onclick();
+  tab.calls.pop().reject(new TypeError());
+  while (!tab.calls.length) await new Promise((resume) => setTimeout(resume, 20));
+  assert.equal(tab.calls[0].path, "v1/orders/o1/stop");
+  tab.calls.pop().resolve({ ok: true, json: async () => order(1, "unfilled", 4) });
+  await stopped;
+  assert.deepEqual([lines[0].isGone, tab.$("blotter").cells.length], [true, 52]);
+}
+
+function checkReferences() {
+  const tab = open();
+  const shownAt = (sent) => (tab.showStatus({ sent, slot_ms: 1e6 }), tab.showQuotes(), tab.$("quotes").cells.length);
+  shownAt(5);
+  tab.takeQuotes({ slot: 5, assets: [{ symbol: "ACME", reference: "1", bands: [] }] });
+  assert.deepEqual([15, 16].map(shownAt), [1, 0], "an old reference is shown");
+}
+
 (async () => {
+  checkNumbers();
+  checkReferences();
+  await checkStops();
   for (const answers of [["taken"], ["not_ready"], ["bad_price"], ["bad_price", "not_ready"], ["silence", "taken"], ["silence", "id_in_use"]]) {
     assert.equal(await keepsIdAfter(...answers), false, `it keeps a stale id after ${answers}`);
   }

@@ -1,0 +1,16 @@
+# G6: working orders that could not be seen or stopped
+
+**How it showed.** In Chromium, 7 of 124 presses of 100 ms on "stop trying" sent nothing. A queued or `unknown` order had no button. An order left the page after 50 newer ones. Each could then fill.
+
+**Causes.** The button was a cell of the blotter, which is drawn afresh at each try, so a press could begin on one button and end on another. The page decided from slots whether to draw one. No call listed the working orders.
+And a stop shared the bounds on calls and connections, as a pull once did ([M8](M8-pull-turned-away.md)), and the command asked for the status first.
+
+**Fix.** `GET /v1/working` lists them. It, a stop and a pull are held to no bound. The page has a list of its own for them, under the ticket, where a line is made once and only its text changes. The button captures the pointer,
+in case the line moves. A stop that gets no answer is sent again. A page that is refused all other calls still lists and stops. Each call has 4 s, so a daemon that hangs is said not to answer.
+
+We did not stop at the press's beginning, which a finger that scrolls would do too.
+
+**Cost.** A press cannot be given up by sliding off the button. A stop's answer waits for the client's thread. A daemon whose disk has failed answers `stopped`, and gives the client no more tries, but does not call back those that it has given.
+
+**Tests.** `working_orders_are_listed_and_stopped_though_the_rate_is_used_up`, `a_stop_reaches_the_desk_though_every_connection_is_taken` and `checkStops` in `gateway/src/http`; `a_stop_needs_no_other_call` in `cli/tests/doors.rs`;
+and `scripts/browser.mjs`, whose press lasts over two tries, at a phone's width, after 55 newer orders.
