@@ -15,7 +15,6 @@ use crate::expiry::Expiry;
 use crate::proofs::{Proofs, WRITERS};
 use crate::recall::Cache;
 use crate::serving::{Reader, SERVERS, Serving};
-use crate::states::States;
 use crate::{Config, Note, Out, Status};
 
 const EXPIRY: WorkerId = WorkerId(0);
@@ -43,7 +42,6 @@ pub struct Archive {
     config: Config,
     copier: Copier,
     proofs: Proofs,
-    states: States,
     serving: Serving,
     /// Whom it knows as the holder of each seat.
     seats: [Option<VerifyingKey>; NODES],
@@ -60,7 +58,6 @@ impl Archive {
         let copier = Copier::open(venue.clone(), record.clone(), config.clone(), (u64::MAX, u64::MAX), dissent)?;
         Ok(Self {
             proofs: Proofs::open(record.clone(), config.keep_proofs)?,
-            states: States::open(record.clone())?,
             serving: Serving::default(),
             seats: [None; NODES],
             status_at: Time(0),
@@ -110,16 +107,11 @@ impl Archive {
             }
             Event::ClockSet(step) => {
                 self.proofs.clock_set(*step);
-                self.states.clock_set(*step);
                 step.shift([&mut self.status_at]);
             }
-            Event::Connected { peer, .. } => {
-                self.proofs.connected(*peer);
-                self.states.set_link(*peer, true);
-            }
+            Event::Connected { peer, .. } => self.proofs.connected(*peer),
             Event::Disconnected(peer) => {
                 self.proofs.disconnected(*peer);
-                self.states.set_link(*peer, false);
                 self.serving.forget(*peer);
             }
             _ => {}
@@ -129,9 +121,6 @@ impl Archive {
                 out.push(Action::Send(vec![peer], Message::FromArchive(FromArchive::Progress(self.progress()))));
             }
             Event::Message(peer, message) if Serving::is_request(&message) => self.serving.ask(peer, message, out),
-            Event::Message(Peer::Node(node), Message::Fetched(alias, bytes)) if self.states.wants(&alias) => {
-                self.states.fetched(now, node, alias, bytes)?;
-            }
             Event::Message(peer, Message::Fetched(digest, bytes)) => self.proofs.fetched(peer, digest, bytes, out),
             Event::Note(Note::Internal(Errand::Stored(digest))) => self.proofs.stored(digest)?,
             Event::Note(Note::Internal(Errand::Served(worker))) => self.serving.served(worker, out),
@@ -143,12 +132,10 @@ impl Archive {
         self.proofs.follow(self.copier.ledger());
         self.copier.lists.drain(..).for_each(|list| self.proofs.want(now, list));
         self.know_nodes(out);
-        self.states.advance(now, self.copier.ledger(), out);
         self.proofs.advance(now, out)?;
         if self.status_at <= now {
             self.status_at = now + STATUS_EVERY;
             let (height, ledger) = (self.copier.stored.0, self.copier.ledger());
-            self.states.prune(ledger)?;
             let expire = Errand::Expire(self.proofs.through(height), ledger.steady_time(), ledger.seals());
             out.push(Action::Tell(EXPIRY, Note::Internal(expire)));
             let (proofs_wanted, proofs_missing) = self.proofs.counts();
@@ -169,8 +156,7 @@ impl Core for Archive {
     }
 
     fn wake_at(&self) -> Option<Time> {
-        let parts = [self.copier.wake_at(), self.proofs.wake_at(), self.states.wake_at()];
-        parts.into_iter().flatten().chain([self.status_at]).min()
+        [self.copier.wake_at(), self.proofs.wake_at()].into_iter().flatten().chain([self.status_at]).min()
     }
 }
 

@@ -8,7 +8,6 @@
 //! | `copier` | follows the ledger, and writes blocks, checkpoints and evidence |
 //! | [`Filler`] | a second copier, with links of its own, for a hole that the first had to jump |
 //! | `proofs` | fetches the proofs that stored blocks name, and `expiry` deletes them again |
-//! | `states` | keeps the latest masked states of a triple, which would be on only its three disks |
 //! | `serving` | answers guests, and `recall` works out what a relay would have sent a client |
 //!
 //! **It may be killed at any moment.** It keeps nothing but the record, and writes each thing before whatever would stop
@@ -25,7 +24,6 @@ mod filler;
 mod proofs;
 mod recall;
 mod serving;
-mod states;
 
 use std::time::Duration;
 

@@ -12,8 +12,7 @@ use qm_audit::Dossier;
 use qm_ledger::Ledger;
 use qm_ledger::testing::{Stage, node, nodes};
 use qm_market::Slot;
-use qm_mpc::{JobId, hash_words};
-use qm_primitives::{Digest, SigningKey, Time, Word, Words, encode};
+use qm_primitives::{Digest, SigningKey, Time, encode};
 use qm_protocol::*;
 use qm_record::{Record, proofs_of};
 use qm_sim::world::{Happening, MachineId, Weather, World};
@@ -429,58 +428,4 @@ fn a_leap_of_the_ledgers_time_deletes_no_proof() {
     scene.run_past_the_end();
     assert_eq!(record.manifest().unwrap().proofs_from_slot, 0, "proofs have been deleted");
     assert!(scene.results.values().flat_map(|(_, proofs)| proofs).all(|proof| record.has_proof(proof).unwrap()));
-}
-
-fn state_under(tape: JobId) -> Words {
-    vec![Word::new(tape.0 as u32); 3].into()
-}
-
-/// A venue in which nodes 0, 1 and 6 are alone for five slots, and all seven then run for `later` more. Node 6 has the
-/// triple's states.
-fn with_a_triple(later: u64) -> (Scene, BTreeSet<(Slot, u64)>) {
-    let mut stage = Stage::opened();
-    stage.state = |tape| hash_words(&state_under(tape));
-    stage.slots(3);
-    stage.up = nodes([0, 1, 6]);
-    stage.slots(5);
-    stage.up = nodes(0..7);
-    stage.slots(later);
-    let (mut ledger, scene, mut states) = (Ledger::new(stage.venue.clone()), Scene::of(stage), BTreeSet::new());
-    for block in &scene.stage.blocks {
-        ledger.apply(&block.block);
-        for state in ledger.scarce_states() {
-            assert_eq!(state.holders, nodes([0, 1, 6]));
-            scene.held.lock().unwrap().proofs.insert(state.alias(), encode(&state_under(state.tape)));
-            states.insert((state.slot, state.tape.0));
-        }
-    }
-    (scene, states)
-}
-
-/// R1. One of the three sends a false state, and one never answers.
-#[test]
-fn an_archive_keeps_the_last_state_of_a_triple_and_a_restart_does_not_lose_it() {
-    let (mut scene, _) = with_a_triple(0);
-    let ((machine, _), record) = (scene.machine(), scene.record());
-    let hidden = scene.stage.ledger.hidden_state().clone();
-    let (slot, (_, tape)) = hidden.slot.zip(hidden.tape).unwrap();
-    for _ in 0..2 {
-        scene.start(machine, &record, &scene.config());
-        scene.run_past_the_end();
-        assert_eq!(record.state(slot, tape.0).unwrap(), Some(state_under(tape)), "the archive lacks the last state");
-        scene.held.lock().unwrap().proofs.clear();
-    }
-}
-
-#[test]
-fn it_fetches_no_state_of_a_full_crew_and_deletes_those_that_no_halt_can_go_back_to() {
-    let (mut scene, of_the_triple) = with_a_triple(30);
-    let ((machine, _), record, mut seen) = (scene.machine(), scene.record(), BTreeSet::new());
-    scene.start(machine, &record, &scene.config());
-    for _ in 0..450 {
-        scene.run_for(100);
-        seen.extend(record.states().unwrap());
-    }
-    assert!(!seen.is_empty() && of_the_triple.iter().all(|(slot, _)| (3..10).contains(&slot.0)), "{of_the_triple:?}");
-    assert_eq!(record.states().unwrap(), BTreeSet::new());
 }

@@ -15,7 +15,7 @@ use crate::{
     Rejection, SettledTransfer, SlotRecord, StockItem, StockLevel,
 };
 
-/// A masked state that as few as three nodes may have, and that they so give to archives.
+/// A masked state that as few as three nodes may have, and that validators so keep too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ScarceState {
     /// The slot that left it.
@@ -26,13 +26,6 @@ pub struct ScarceState {
     pub digest: Digest,
     /// The triple, or every seat if the ledger no longer knows the crew.
     pub holders: NodeSet,
-}
-
-impl ScarceState {
-    /// What a guest fetches it by. A replaced operator is a guest too, and goes on asking for every state by its hash.
-    pub fn alias(&self) -> Digest {
-        Digest::of("quillmark scarce state", &self.digest)
-    }
 }
 
 /// From `registry`.

@@ -89,6 +89,7 @@ pub enum Kind {
     Recalled,
     Evidence,
     Progress,
+    Kept,
 }
 
 impl Kind {
@@ -134,6 +135,7 @@ impl Kind {
             [21, 0, ..] => Self::Recalled,
             [21, 1, ..] => Self::Evidence,
             [21, 2, ..] => Self::Progress,
+            [22, ..] => Self::Kept,
             _ => return None,
         })
     }
@@ -199,6 +201,7 @@ impl Message {
             Self::FromArchive(FromArchive::Recalled(_)) => Kind::Recalled,
             Self::FromArchive(FromArchive::Evidence(_)) => Kind::Evidence,
             Self::FromArchive(FromArchive::Progress(_)) => Kind::Progress,
+            Self::Kept(_) => Kind::Kept,
         }
     }
 }
@@ -213,16 +216,16 @@ impl Recipient {
         match (self, from) {
             (Self::Node, Peer::Node(_)) => matches!(kind, Work | ShortToNode | Proof | Fetch | Fetched),
             (Self::Node, Peer::Validator(_)) => {
-                is_for_followers || matches!(kind, Abridged | Missed | Wanted | PastNotice)
+                is_for_followers || matches!(kind, Abridged | Missed | Wanted | PastNotice | Fetch | Fetched | Kept)
             }
             (Self::Node, Peer::Relay(_)) => matches!(kind, Batch | Wanted | Fetch),
             (Self::Node, Peer::Guest(_)) => kind == Fetch,
 
             (Self::Validator, Peer::Node(_)) => {
-                is_for_validators || matches!(kind, Receipt | BareReceipt | Body | Vote)
+                is_for_validators || matches!(kind, Receipt | BareReceipt | Body | Vote | Fetch | Fetched)
             }
             (Self::Validator, Peer::Validator(_)) => {
-                is_for_validators || matches!(kind, Receipt | Attest | Block | Snapshot)
+                is_for_validators || matches!(kind, Receipt | Attest | Block | Snapshot | Fetch | Fetched)
             }
             (Self::Validator, Peer::Relay(_)) => is_for_validators,
             // An operator that has been replaced goes on as a guest.
@@ -274,6 +277,8 @@ struct Sizes {
     openings: usize,
     /// The ledger's state.
     state: usize,
+    /// The masked balances.
+    masked_state: usize,
     /// A state, a tape and a run's words together, twice over. It is 0 but at a node, as others do not build the circuit.
     job: usize,
 }
@@ -319,6 +324,7 @@ impl Admission {
             accounts: ACCOUNT_BYTES * parties,
             openings: openings.iter().sum(),
             state: state_bytes(venue, parties, table + outcomes),
+            masked_state: size_of::<Word>() * venue.matching.state_len(),
             job: if recipient == Recipient::Node { job_bytes(venue) } else { 0 },
         };
         Self(Some((recipient, sizes)))
@@ -332,7 +338,7 @@ impl Admission {
             return 0;
         }
         let growing_part = match kind {
-            Position | ShortToClient | BareReceipt | Release | Wanted | ShortToNode | Fetch => 0,
+            Position | ShortToClient | BareReceipt | Release | Wanted | ShortToNode | Fetch | Kept => 0,
             Follow | Rewind | Attest | Clock | PastNotice | HowFar | Reached | ShortToArchive | Progress => 0,
             Rejected => REASON_BYTES,
             Seen => crate::Certificate::SHORT_BYTES,
@@ -351,6 +357,7 @@ impl Admission {
             // The slot that takes an answer over its bound is still given whole.
             Recalled => RECALL_BYTES + sizes.openings + CERTIFICATE_BYTES,
             Proof => PROOF_BYTES,
+            Fetched if recipient == Recipient::Validator => sizes.masked_state,
             // A job's record is sent in pieces that are shorter than a proof may be.
             Fetched | Work => PROOF_BYTES + sizes.job,
             Snapshot => CERTIFICATE_BYTES + sizes.state,

@@ -58,6 +58,8 @@ pub enum Message {
     ToArchive(ToArchive),
     /// Its answer.
     FromArchive(FromArchive),
+    /// From a validator to a triple: the masked state with this hash, which their candidate left, is on its disk.
+    Kept(Digest),
 }
 
 /// A node's request for the keys that it was dealt.
@@ -154,6 +156,7 @@ impl Message {
             | Self::Ledger(_)
             | Self::Fetch(_)
             | Self::Fetched(..)
+            | Self::Kept(_)
             | Self::Wanted(_) => None,
             Self::KeysWanted(_) | Self::Handover(..) => None,
             Self::ToArchive(_) | Self::FromArchive(_) => None,

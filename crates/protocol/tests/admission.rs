@@ -89,6 +89,8 @@ fn longest_messages(venue: &Venue) -> Vec<(Recipient, Peer, Message)> {
     let how_far = Message::Ledger(LedgerMessage::HowFar(root));
     let reached = Reached { validator: ValidatorId(0), nonce: root, height: u64::MAX };
     let reached = Message::Ledger(LedgerMessage::Reached(Signed { body: reached, signature: Signature([0; 64]) }));
+    let masked_state = encode(&Words::from(vec![Word::new(0); circuit.state_len()]));
+    let masked_state = Message::Fetched(root, Some(masked_state.into()));
     let mut messages = vec![
         (Node, Peer::Node(node), Message::Fetched(root, Some(goods))),
         (Node, Peer::Node(node), Message::Work(slot, qm_mpc::Message::Ahead(JobId(1), 0, shares.into()))),
@@ -106,6 +108,10 @@ fn longest_messages(venue: &Venue) -> Vec<(Recipient, Peer, Message)> {
         (Relay, Peer::Node(node), Message::Body(slot, Body::Table(table))),
         (Validator, Peer::Node(node), Message::Body(slot, Body::Outcomes(outcomes))),
         (Validator, Peer::Node(node), Message::Vote(vote)),
+        (Validator, Peer::Node(node), masked_state.clone()),
+        (Validator, VALIDATOR, masked_state.clone()),
+        (Node, VALIDATOR, masked_state),
+        (Node, VALIDATOR, Message::Kept(root)),
         (Relay, Peer::Node(node), Message::Proof(slot, false_proof.proof.clone())),
         (Reader, RELAY, Message::Fetched(root, Some(false_proof.proof.clone()))),
         (Validator, GUEST, Message::Ledger(LedgerMessage::Accuse(false_proof.into()))),

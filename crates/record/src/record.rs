@@ -1,6 +1,5 @@
 //! Reading and writing each kind of object.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -264,28 +263,9 @@ impl Record {
         self.store.remove(&proof_name(digest))
     }
 
-    /// What is filed as the masked state that a slot left under a tape.
+    /// What is filed as the masked state that a slot left under a tape. Only an archive of format 1 has any.
     pub fn state(&self, slot: Slot, tape: u64) -> io::Result<Option<Words>> {
         self.read(&state_name(slot, tape))
-    }
-
-    /// The slot and the tape of every state.
-    pub fn states(&self) -> io::Result<BTreeSet<(Slot, u64)>> {
-        let parse = |name: &String| {
-            let (slot, tape) = name.split_once('-')?;
-            Some((Slot(slot.parse().ok()?), tape.parse().ok()?))
-        };
-        Ok(self.store.list("states")?.iter().filter_map(parse).collect())
-    }
-
-    /// Files the encoding of a state.
-    pub fn put_state(&self, slot: Slot, tape: u64, bytes: Vec<u8>) -> io::Result<()> {
-        self.store.put(&state_name(slot, tape), bytes)
-    }
-
-    /// Deletes a state, if it is there.
-    pub fn remove_state(&self, slot: Slot, tape: u64) -> io::Result<()> {
-        self.store.remove(&state_name(slot, tape))
     }
 
     /// Files a list of proofs to fetch.

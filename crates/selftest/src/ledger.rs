@@ -4,10 +4,9 @@ use std::sync::Arc;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use borsh::{BorshDeserialize, BorshSerialize};
-use qm_ledger::{Attempt, Ledger, ScarceState};
+use qm_ledger::{Attempt, Ledger};
 use qm_market::{MakerId, Slot, TraderId};
-use qm_mpc::JobId;
-use qm_primitives::{Digest, NodeId, NodeSet, SigningKey, Statement, encode};
+use qm_primitives::{Digest, NodeId, SigningKey, Statement, encode};
 use qm_protocol::{
     Block, Bulletin, Epoch, FullReceipt, Genesis, KeysWanted, LedgerMessage, Mandate, Message, PacketTable, Seal,
     SlotResult, TableLayout, Transaction, Venue,
@@ -68,8 +67,7 @@ impl LedgerRun {
         }
         answers.add("ledger", &tied_seal(&venue));
         answers.add("ledger", &Digest::of(qm_ledger::RULES_LABEL, &()));
-        let scarce = ScarceState { slot: Slot(0), tape: JobId(0), digest: Digest::default(), holders: NodeSet::ALL };
-        answers.add("messages", &scarce.alias());
+        answers.add("messages", &Message::Kept(Digest::default()));
         answers.add("messages", &(Mandate::DOMAIN, KeysWanted::DOMAIN, qm_protocol::ordering::LABELS));
         answers.add("messages", &(Message::Fetch(qm_protocol::proof_digest(&[])), Message::Wanted(Digest::default())));
         sample

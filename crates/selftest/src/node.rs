@@ -190,7 +190,12 @@ impl Rehearsal {
             Message::BareReceipt(receipt) => ask_for(receipt.body.root),
             Message::Receipt(full) => drop(self.receipts.insert(seat, full)),
             Message::Vote(vote) if vote.outcomes.is_empty() => ask_for(vote.claim.outcomes),
-            Message::Vote(vote) => drop(self.votes.insert(seat, vote)),
+            Message::Vote(vote) => {
+                let validators = (0..self.stage.venue.quorum()).map(|id| Peer::Validator(ValidatorId(id as u8)));
+                let kept = |validator| ((seat, None), Event::Message(validator, Message::Kept(vote.claim.state)));
+                self.events.extend(validators.map(kept));
+                self.votes.insert(seat, vote);
+            }
             _ => {}
         }
     }

@@ -8,10 +8,11 @@ use std::sync::Arc;
 use futures::channel::oneshot;
 use futures::future::{Either, select};
 use qm_consensus::{Desk, Service, Standing, Stopped};
-use qm_ledger::Ledger;
+use qm_ledger::{HiddenState, Ledger};
+use qm_primitives::Words;
 use qm_net::{FolderDisk, Halted, Settings, Shell, write_atomically};
 use qm_protocol::{Block, Secrets, ValidatorId, Venue};
-use qm_validator::{Config, Note, Reply, StartError, Validator, certified_ledger};
+use qm_validator::{Config, Note, Reply, StartError, Validator, certified_ledger, kept_state};
 
 /// In a validator's folder: the certified blocks, and the files of consensus, whose names start with the last.
 const LEDGER: &str = "ledger";
@@ -142,6 +143,12 @@ pub fn read_copy(venue: &Arc<Venue>, folder: &Path) -> io::Result<(Ledger, Optio
         ledger.apply(block);
     }
     Ok((ledger, last.map(|kept| kept.tip)))
+}
+
+/// What a validator's folder holds as the masked state that the ledger names. It has only those of triples, and the
+/// caller must check it.
+pub fn read_state(folder: &Path, state: &HiddenState) -> io::Result<Option<Words>> {
+    kept_state(&FolderDisk::inspect(&folder.join(LEDGER))?, state)
 }
 
 /// The validator that last ran in this folder, if it says. That tells copies apart, and is no proof.

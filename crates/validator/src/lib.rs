@@ -9,7 +9,8 @@
 //! 3. Once the block is final, `chain` executes it, and `attest` gathers the signatures on its header.
 //! 4. `history` sends it to followers, and `archive` puts it on disk. `trail` keeps its fingerprint for far longer.
 //!
-//! Beside these, `judging` checks the evidence that is too slow for a block.
+//! Beside these, `judging` checks the evidence that is too slow for a block, and `states` keeps the masked
+//! balances that would be on only three nodes' disks.
 //!
 //! `docs/ledger.md` says what this guarantees.
 
@@ -25,6 +26,7 @@ mod leading;
 mod pool;
 mod reading;
 mod sealing;
+mod states;
 mod tally;
 #[cfg(test)]
 mod tests;
@@ -35,6 +37,7 @@ pub use archive::ArchiveNote;
 use qm_protocol::ordering;
 pub use qm_protocol::ordering::{Reply, Request};
 pub use reading::certified_ledger;
+pub use states::{StateNote, kept_state};
 pub use validator::{Config, Note, StartError, Validator};
 
 type Out = Vec<qm_protocol::Action<Note>>;

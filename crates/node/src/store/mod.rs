@@ -17,7 +17,7 @@ pub(crate) use goods::{Goods, Kind, Label};
 use proofs::KeptProofs;
 use qm_mpc::{JobId, Part, RunWords};
 use qm_primitives::{ClockStep, Digest, NodeId};
-use qm_protocol::{Disk, Urgency};
+use qm_protocol::{Disk, Peer, Urgency, ValidatorId};
 use search::Search;
 
 use crate::chore::Later;
@@ -39,12 +39,14 @@ pub(crate) struct Store {
     wanted: BTreeSet<Digest>,
     /// The tapes whose goods this node's own workers are about to make, so that they are not fetched.
     expected: BTreeSet<JobId>,
+    /// The validators that have said that a state, which is in memory here, is on their disks.
+    kept_by: BTreeMap<Digest, BTreeSet<ValidatorId>>,
     serving: serve::Serving,
 }
 
 impl Store {
     pub fn clock_set(&mut self, step: ClockStep) {
-        step.shift(self.searches.values_mut().map(|search| &mut search.ask_at));
+        self.searches.values_mut().for_each(|search| search.fetching.clock_set(step));
     }
 
     /// Takes stock of the disk.
@@ -130,6 +132,18 @@ impl Store {
         self.filed(digest).is_some() || self.writing.get(digest).is_some_and(|(_, write)| write.get().is_some())
     }
 
+    /// Takes a validator's word that it has a state on its disk.
+    pub fn on_kept(&mut self, by: ValidatorId, digest: Digest) {
+        if self.in_memory.contains_key(&digest) {
+            self.kept_by.entry(digest).or_default().insert(by);
+        }
+    }
+
+    /// Whether a state would survive the loss of every node's disk: a quorum of validators has it.
+    pub fn is_with_validators(&self, cx: &Context, digest: &Digest) -> bool {
+        self.kept_by.get(digest).is_some_and(|validators| validators.len() >= cx.own.venue.quorum())
+    }
+
     /// Whether the goods are here, in memory or on disk.
     pub fn has(&self, digest: &Digest) -> bool {
         self.in_memory.contains_key(digest) || self.filed(digest).is_some()
@@ -142,11 +156,11 @@ impl Store {
 
     /// Whether every peer has been asked for the goods in vain.
     pub fn is_lost(&self, digest: &Digest) -> bool {
-        self.searches.get(digest).is_some_and(Search::has_asked_all)
+        self.searches.get(digest).is_some_and(|search| search.fetching.has_asked_all())
     }
 
     /// Takes a peer's answer to a fetch. One that was not asked for is dropped.
-    pub fn on_fetched(&mut self, cx: &mut Context, from: NodeId, digest: Digest, bytes: Option<Arc<Vec<u8>>>) {
+    pub fn on_fetched(&mut self, cx: &mut Context, from: Peer, digest: Digest, bytes: Option<Arc<Vec<u8>>>) {
         if let Some(search) = self.searches.get_mut(&digest) {
             search.on_answer(cx, from, bytes);
         }
@@ -154,7 +168,7 @@ impl Store {
 
     /// Takes what a peer has sent unasked, for goods that are not on the disk. They must then be [needed](Self::need).
     pub fn offer(&mut self, cx: &mut Context, label: Label, from: NodeId, bytes: Arc<Vec<u8>>) {
-        self.searches.entry(label.digest).or_insert_with(|| Search::new(cx, label, false)).check(cx, from, bytes);
+        self.searches.entry(label.digest).or_insert_with(|| Search::new(cx, label, false)).check(cx, Peer::Node(from), bytes);
     }
 
     /// Files again, one at a time, those of the `live` proofs that are more than `slots` old. A proof's age is in the
@@ -195,6 +209,7 @@ impl Store {
             !wanted.contains(digest) && !is_soon_needed && !self.writing.contains_key(digest)
         };
         let spare = Vec::from_iter(self.in_memory.extract_if(.., is_spare));
+        self.kept_by.retain(|digest, _| self.in_memory.contains_key(digest));
         let is_kept =
             |label: &Label| live(label) || (label.kind == Kind::State && cx.ledger.keeps_state(JobId(label.number)));
         let is_held =

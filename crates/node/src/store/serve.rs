@@ -1,4 +1,4 @@
-//! Answering fetches. Proofs go to anyone, a triple's latest states to guests, and everything else only to nodes.
+//! Answering fetches. Proofs go to anyone, states to validators too, and everything else only to nodes.
 
 use std::sync::Arc;
 
@@ -36,18 +36,18 @@ impl Serving {
 impl Store {
     /// Starts to answer a fetch. A peer that has too many under way gets no answer, and will ask again.
     pub fn on_fetch(&mut self, cx: &mut Context, from: Peer, digest: Digest) {
-        let scarce = cx.ledger.scarce_states().find(|it| matches!(from, Peer::Guest(_)) && it.alias() == digest);
-        let (hash, is_node) = (scarce.map_or(digest, |state| state.digest), matches!(from, Peer::Node(_)));
-        let held = self.in_memory.get(&hash);
-        let label = held.map(|(label, _)| label).or(self.filed(&hash));
-        let is_public = |label: &Label| label.kind == Kind::Proof || (label.kind == Kind::State && scarce.is_some());
-        let Some(&label) = label.filter(|label| is_node || is_public(label)) else {
+        let held = self.in_memory.get(&digest);
+        let label = held.map(|(label, _)| label).or(self.filed(&digest));
+        let may_have = |label: &&Label| {
+            matches!((from, label.kind), (Peer::Node(_), _) | (Peer::Validator(_), Kind::State) | (_, Kind::Proof))
+        };
+        let Some(&label) = label.filter(may_have) else {
             return cx.send([from], Message::Fetched(digest, None));
         };
         if self.serving.has_room_for(from) {
             let (goods, disk) = (held.map(|(_, goods)| goods.clone()), cx.own.disk.clone());
-            // Without the state a node is out of the crew, so that cannot wait for spare time.
-            let urgency = if label.kind == Kind::State && is_node { Urgency::Now } else { Urgency::Background };
+            // Without the state a node is out of the crew, and a triple has no verdict, so that cannot wait for spare time.
+            let urgency = if label.kind == Kind::State { Urgency::Now } else { Urgency::Background };
             let bytes = cx.disk_chore(urgency, move || match goods {
                 Some(goods) => Ok(Some(goods.encode())),
                 // No caller can halt the node by what it asks for.

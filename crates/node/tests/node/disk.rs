@@ -6,7 +6,7 @@ use qm_node::{KEYS_PREFIX, STATE_PREFIX};
 use qm_primitives::{Digest, encode};
 use qm_protocol::{Disk, Event, MemoryDisk, Message, Peer, RelayId};
 
-use crate::bench::Bench;
+use crate::bench::{Bench, VALIDATOR};
 
 #[test]
 fn a_full_disk_halts_the_node_with_a_clear_error() {
@@ -51,9 +51,8 @@ fn a_guest_is_served_proofs_and_a_state_that_nobody_needs_is_withheld_and_pruned
     assert_eq!(files, [format!("{KEYS_PREFIX}0"), format!("proof-000000000000-{}", digests[1])]);
 }
 
-/// R1. A replaced operator asks by the hash, and a relay is not to pass states on.
 #[test]
-fn a_guest_is_served_the_last_state_of_a_triple_by_its_alias() {
+fn a_state_is_served_to_a_validator_and_to_no_guest_or_relay() {
     let (mut stage, disk) = (Stage::opened(), MemoryDisk::default());
     stage.up = nodes(4..7);
     stage.slots(3);
@@ -61,9 +60,8 @@ fn a_guest_is_served_the_last_state_of_a_triple_by_its_alias() {
     disk.write(&format!("{STATE_PREFIX}{:012}-{}", state.tape.0, state.digest), b"state").unwrap();
     let mut bench = Bench::on(stage, disk);
     bench.wake();
-    let (guest, relay) = (Peer::Guest(1), Peer::Relay(RelayId(0)));
-    for (peer, name) in [(guest, state.digest), (relay, state.alias()), (guest, state.alias())] {
-        bench.give(Event::Message(peer, Message::Fetch(name)));
+    for peer in [Peer::Guest(1), Peer::Relay(RelayId(0)), VALIDATOR] {
+        bench.give(Event::Message(peer, Message::Fetch(state.digest)));
     }
     let answers = bench
         .sent

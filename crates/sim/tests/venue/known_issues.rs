@@ -16,16 +16,6 @@ fn assert_three_finish(record: &Record) {
     assert!(record.refused().len() <= 2, "three nodes do not finish: {}", record.strip());
 }
 
-/// R1. Four nodes are down while three trade. They come back with their keys, just as the three lose their disks.
-#[test]
-#[should_panic(expected = "the balances are lost")]
-fn the_balances_outlast_the_disks_of_a_triple_that_has_traded_alone() {
-    let alone = Plan { stock_slots: 12, ..Plan::calm(1, 6) }.with(1500..6000, Role::nodes(0..4), KILL);
-    let wiped = |seats| simulate(&alone.clone().with(5500..6000, Role::nodes(seats), Harm::Kill(Leftovers::Nothing)));
-    assert!(wiped(4..6).balances.is_some(), "one of the three is not enough");
-    assert!(wiped(4..7).balances.is_some(), "the balances are lost");
-}
-
 /// R2. Node 0 is down over a rotation. Four others then lose their disks, so that it must be one of the three.
 #[test]
 #[should_panic(expected = "it has no share to give")]

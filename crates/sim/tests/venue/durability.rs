@@ -1,0 +1,62 @@
+//! The balances outlast lost disks, and any three operators can give them.
+
+use qm_market::Slot;
+use qm_primitives::NodeSet;
+use qm_sim::adversary::Misbehaviour;
+use qm_sim::{Costs, Harm, Leftovers, Plan, Role, simulate};
+
+use crate::privacy::every_demand_looks_idle;
+use crate::{KILL, keeps_its_promises};
+
+const WIPE: Harm = Harm::Kill(Leftovers::Nothing);
+const HOARD: Harm = Harm::Misbehave(Misbehaviour::Hoard);
+
+/// Nodes 4 to 6 trade alone until 6 s.
+fn three_alone(slots: u64) -> Plan {
+    Plan { stock_slots: 12, ..Plan::calm(1, slots) }.with(1500..6000, Role::nodes(0..4), KILL)
+}
+
+/// R1. Four nodes are down while three trade. They come back with their keys, just as the three lose their disks.
+#[test]
+fn the_balances_outlast_the_disks_of_a_triple_that_has_traded_alone() {
+    let wiped = |seats| simulate(&three_alone(6).with(5500..6000, Role::nodes(seats), WIPE));
+    assert!(wiped(4..6).balances.is_some(), "one of the three is not enough");
+    assert!(wiped(4..7).balances.is_some(), "the balances are lost");
+}
+
+/// The disks go in the very millisecond after a verdict, and one validator's with them.
+#[test]
+fn the_venue_trades_again_after_a_triple_loses_its_disks_at_its_verdict() {
+    let (_, final_ms) = simulate(&three_alone(12)).results_ms().find(|&(slot, _)| slot == Slot(4)).expect("three trade");
+    for validator in [0, 3] {
+        let lost = Role::nodes(4..7).chain([Role::Validator(validator)]);
+        let record = simulate(&three_alone(12).with(final_ms + 1..6000, lost, WIPE));
+        let served = Vec::from_iter(record.results_ms().map(|(slot, _)| slot.0));
+        assert!([4, 9, 10, 11].iter().all(|slot| served.contains(slot)), "{}", record.strip());
+        record.assert_promises_kept();
+    }
+}
+
+#[test]
+fn a_triple_has_no_final_result_while_only_half_of_the_validators_keep_its_state() {
+    let record = simulate(&three_alone(6).with(0..6000, (0..2).map(Role::Validator), HOARD));
+    let by_three = record.runs.values().filter(|(attempt, _)| attempt.crew.members.len() == 3);
+    assert_eq!(by_three.count(), 0, "{}", record.strip());
+    assert!(record.attempts.values().any(|attempt| attempt.crew.members.len() == 3), "no triple has tried");
+}
+
+#[test]
+fn a_dead_validator_and_members_that_withhold_the_state_cost_a_triple_no_slot() {
+    for (costs, hoarders) in [(None, 4..6), (Some(Costs::MAIN_JOB), 5..6)] {
+        let plan = Plan { stock_slots: 24, costs, ..Plan::calm(2, 10) }
+            .with(1500..10_000, Role::nodes(0..4).chain([Role::Validator(1)]), KILL)
+            .with(0..10_000, Role::nodes(hoarders), HOARD);
+        let record = keeps_its_promises(&plan);
+        assert_eq!(record.refused(), [], "{}", record.strip());
+    }
+}
+
+#[test]
+fn the_traffic_is_the_same_with_orders_and_without_when_a_triple_loses_its_disks() {
+    every_demand_looks_idle(&three_alone(8).with(5500..6000, Role::nodes(4..7), WIPE));
+}

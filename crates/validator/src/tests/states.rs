@@ -1,0 +1,113 @@
+//! The states of a triple that trades alone.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use qm_ledger::ScarceState;
+use qm_ledger::testing::{Stage, node, nodes};
+use qm_mpc::{JobId, hash_words};
+use qm_primitives::{Word, Words, encode};
+use qm_protocol::{Disk, MemoryDisk, Message, Peer, Task};
+
+use super::bench::{Bench, MS};
+use crate::{Config, kept_state};
+
+fn state_under(tape: JobId) -> Words {
+    vec![Word::new(tape.0 as u32); 3].into()
+}
+
+fn stage_of_a_triple() -> Stage {
+    let mut stage = Stage::opened();
+    stage.state = |tape| hash_words(&state_under(tape));
+    stage.slots(3);
+    stage.up = nodes([0, 1, 6]);
+    stage.slots(3);
+    stage
+}
+
+/// Node 0 never answers, node 1 sends a false state, and node 6 the true one. The others have none.
+fn answer_fetches(bench: &mut Bench, states: &[ScarceState], millis: u32) {
+    for _ in 0..millis / 10 {
+        bench.run(10 * MS);
+        let asked = Vec::from_iter(bench.about_states.extract_if(.., |it| matches!(it.2, Message::Fetch(_))));
+        for (validator, peer, message) in asked.into_iter().filter(|it| it.1 != Peer::Node(node(0))) {
+            let Message::Fetch(digest) = message else { continue };
+            let tape = states.iter().find(|it| it.digest == digest).map(|it| it.tape);
+            let tape = if peer == Peer::Node(node(1)) { Some(JobId(0)) } else { tape.filter(|_| peer == Peer::Node(node(6))) };
+            bench.send(peer, [validator], Message::Fetched(digest, tape.map(|it| Arc::new(encode(&state_under(it))))));
+        }
+    }
+}
+
+/// Four validators that have fetched the last state of a triple.
+fn with_the_last_state() -> (Stage, Bench) {
+    let stage = stage_of_a_triple();
+    let mut bench = Bench::new(&stage, Config::default());
+    answer_fetches(&mut bench, &Vec::from_iter(stage.ledger.scarce_states()), 500);
+    (0..4).for_each(|validator| assert!(has_last_state(&bench, &stage, validator)));
+    (stage, bench)
+}
+
+fn has_last_state(bench: &Bench, stage: &Stage, validator: usize) -> bool {
+    let hidden = stage.ledger.hidden_state();
+    kept_state(&bench.seats[validator].disk, hidden).unwrap() == hidden.tape.map(|(_, tape)| state_under(tape))
+}
+
+#[test]
+fn a_triple_is_told_that_its_candidates_state_is_kept_only_once_the_true_one_is_on_disk() {
+    let mut stage = stage_of_a_triple();
+    stage.hold = |job| matches!(job.task, Task::Prove(_));
+    stage.until(|ledger| ledger.chain().any(|(record, _)| record.result.is_some()));
+    let (states, mut bench) = (Vec::from_iter(stage.ledger.scarce_states()), Bench::new(&stage, Config::default()));
+    let told = |bench: &Bench| {
+        let kept = bench.about_states.iter().filter(|it| it.2 == Message::Kept(states[1].digest));
+        BTreeSet::from_iter(kept.map(|it| (it.0, it.1)))
+    };
+    answer_fetches(&mut bench, &[], 100);
+    assert_eq!(told(&bench), BTreeSet::new());
+    answer_fetches(&mut bench, &states, 1500);
+    assert_eq!(told(&bench).len(), 4 * 3);
+    assert_eq!(bench.failed, 0, "a block waited for it");
+}
+
+#[test]
+fn a_validator_whose_copy_of_a_state_is_lost_or_damaged_gets_it_from_a_colleague() {
+    let (stage, mut bench) = with_the_last_state();
+    (0..2).for_each(|validator| bench.kill(validator));
+    (bench.seats[0].disk, bench.seats[0].stored) = (MemoryDisk::default(), 0);
+    let damaged = &bench.seats[1].disk;
+    damaged.list("state-").unwrap().iter().for_each(|name| damaged.write(name, &encode(&state_under(JobId(0)))).unwrap());
+    (0..2).for_each(|validator| bench.start(validator));
+    answer_fetches(&mut bench, &[], 2000);
+    assert!(has_last_state(&bench, &stage, 0) && has_last_state(&bench, &stage, 1));
+}
+
+#[test]
+fn a_node_is_sent_a_state_once_a_second_at_most_and_a_guest_never() {
+    let (stage, mut bench) = with_the_last_state();
+    let (digest, asker) = (stage.ledger.hidden_state().digest, Peer::Node(node(3)));
+    let mut is_sent = |peer, after| {
+        bench.run(after * MS);
+        bench.about_states.clear();
+        bench.send(peer, [2], Message::Fetch(digest));
+        bench.about_states.iter().any(|it| it.1 == peer && matches!(it.2, Message::Fetched(_, Some(_))))
+    };
+    assert_eq!([is_sent(asker, 0), is_sent(asker, 900), is_sent(asker, 100)], [true, false, true]);
+    assert!(!is_sent(Peer::Guest(1), 0));
+}
+
+#[test]
+fn a_validator_deletes_the_states_that_no_halt_can_go_back_to_and_fetches_none_of_a_full_crew() {
+    let (mut stage, earlier) = with_the_last_state();
+    stage.up = nodes(0..7);
+    for (slots, files) in [(2, 1), (30, 0)] {
+        stage.slots(slots);
+        let mut bench = Bench::new(&stage, Config::default());
+        bench.kill(0);
+        (bench.seats[0].disk, bench.seats[0].stored) = (earlier.seats[0].disk.copy(), 0);
+        bench.start(0);
+        bench.about_states.clear();
+        bench.run(1000 * MS);
+        assert_eq!((bench.seats[0].disk.list("state-").unwrap().len(), bench.about_states.len()), (files, 0));
+    }
+}
