@@ -12,6 +12,7 @@ use qm_audit::Dossier;
 use qm_ledger::Ledger;
 use qm_ledger::testing::{Stage, node, nodes};
 use qm_market::Slot;
+use qm_mpc::JobId;
 use qm_primitives::{Digest, SigningKey, Time, encode};
 use qm_protocol::*;
 use qm_record::{Record, proofs_of};

@@ -28,6 +28,8 @@ impl Ledger {
             Says::EpochKey(_) | Says::Deal(..) | Says::Accept(..) | Says::Complain(..) | Says::Ready => {
                 registry.check_ceremony(cx.venue, epoch, node, says)
             }
+            Says::SpareKey(number, spare) => registry.spares.check_key(key, *number, spare),
+            Says::Leave(seat, _) => registry.spares.check_handover(record, node, *seat),
             Says::AskPermit(job, _) => safety.check_ask(epoch, node, *job),
             Says::Done(job, product) => safety.check_done(epoch, node, *job, product),
             Says::Failed(job, failure) => safety.check_failure(epoch, node, *job, failure),
@@ -47,6 +49,12 @@ impl Ledger {
             Says::EpochKey(_) | Says::Deal(..) | Says::Accept(..) | Says::Complain(..) | Says::Ready => {
                 self.state.registry.record_ceremony(self.state.time, epoch, node, says);
             }
+            Says::SpareKey(number, spare) => {
+                let operator =
+                    cx.registry.epoch(epoch).expect("the notice was checked").nodes[node.index()].endpoint.key;
+                self.state.registry.spares.record_key(operator, *number, *spare);
+            }
+            Says::Leave(seat, handover) => self.state.registry.spares.record_handover(epoch, node, *seat, handover),
             Says::AskPermit(job, transcript) => safety.record_ask(node, *job, *transcript),
             Says::Done(job, product) => safety.record_done(cx, node, *job, product, out),
             Says::Failed(job, failure) => safety.record_failure(cx, node, *job, *failure),

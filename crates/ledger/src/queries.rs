@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::collections::BTreeMap;
 
 use qm_market::{Account, Holding, Slot};
-use qm_mpc::{JobId, Mode, Revealed, Scope};
+use qm_mpc::{JobId, Mode, Point, Revealed, Scope};
 use qm_primitives::{Digest, NodeId, NodeSet, Signed, VerifyingKey};
 use qm_protocol::{AccountKeys, Epoch, Receipt, Roster, Schedule, Slashing, SlotResult};
 
 use crate::registry::scope;
 use crate::{
-    Attempt, Bond, Demandable, EpochRecord, FailedJob, HiddenState, Instructed, Ledger, OpenAccusation, OpenJob,
-    Rejection, SettledTransfer, SlotRecord, StockItem, StockLevel,
+    Attempt, Bond, Demandable, EpochRecord, FailedJob, HiddenState, Instructed, Ledger, LeftKeys, OpenAccusation,
+    OpenJob, Rejection, SettledTransfer, SlotRecord, StockItem, StockLevel,
 };
 
 /// A masked state that as few as three nodes may have, and that validators so keep too.
@@ -48,6 +48,21 @@ impl Ledger {
     /// The operator that may have a seat's keys for an epoch: the one that sits on it, or else its successor.
     pub fn key_holder(&self, epoch: Epoch, seat: NodeId) -> Option<&VerifyingKey> {
         self.state.registry.key_holder(epoch, seat)
+    }
+
+    /// How many spare keys an operator has posted, and the last.
+    pub fn spare_key(&self, operator: &VerifyingKey) -> Option<(u64, Point)> {
+        self.state.registry.spares.key_of(operator)
+    }
+
+    /// What is left for a seat that missed the making of an epoch's keys, while those are in use.
+    pub fn left_keys(&self, epoch: Epoch, seat: NodeId) -> Option<&LeftKeys> {
+        self.state.registry.spares.left_for(epoch, seat)
+    }
+
+    /// Whether a member has yet to leave an epoch's keys for a seat.
+    pub fn owes_keys(&self, record: &EpochRecord, giver: NodeId, seat: NodeId) -> bool {
+        self.state.registry.spares.check_handover(record, giver, seat).is_ok()
     }
 
     /// The seats of an epoch whose operators are still taken as witnesses.

@@ -40,7 +40,8 @@ impl Fetching {
     pub fn ask<N>(&mut self, now: Time, sources: &[Vec<Peer>], turn: usize, out: &mut Vec<Action<N>>) -> Time {
         if now >= self.ask_at {
             self.ask_at = now + self.patience;
-            let unasked = |group: &Vec<Peer>| Vec::from_iter(group.iter().copied().filter(|it| !self.asked.contains(it)));
+            let unasked =
+                |group: &Vec<Peer>| Vec::from_iter(group.iter().copied().filter(|it| !self.asked.contains(it)));
             match sources.iter().map(unasked).find(|group| !group.is_empty()) {
                 Some(group) => {
                     let peer = group[turn % group.len()];

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::{Account, Asset, Price, Slot, Transfer};
-use qm_mpc::{Complaint, Dealing, Demand, JobId, Pair, Point, Reveal};
+use qm_mpc::{Complaint, Dealing, Demand, Handover, JobId, Pair, Point, Reveal};
 use qm_primitives::{Digest, NodeId, NodeSet, Signature, Signed, Statement, Time};
 
 use crate::{
@@ -207,6 +207,10 @@ pub enum Says {
     Accuse(Evidence),
     /// Since its receipt for this slot, it has come to hear only these peers, who are too few to finish a run.
     Hears(Slot, NodeSet),
+    /// Its next spare key, numbered from 1. If it misses the making of an epoch's keys, they are left for it under this.
+    SpareKey(u64, Point),
+    /// The epoch's keys that it has in common with this seat, under that one's spare key.
+    Leave(NodeId, Handover),
 }
 
 impl Statement for References {

@@ -9,8 +9,8 @@ use futures::channel::oneshot;
 use futures::future::{Either, select};
 use qm_consensus::{Desk, Service, Standing, Stopped};
 use qm_ledger::{HiddenState, Ledger};
-use qm_primitives::Words;
 use qm_net::{FolderDisk, Halted, Settings, Shell, write_atomically};
+use qm_primitives::Words;
 use qm_protocol::{Block, Secrets, ValidatorId, Venue};
 use qm_validator::{Config, Note, Reply, StartError, Validator, certified_ledger, kept_state};
 

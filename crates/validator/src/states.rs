@@ -139,7 +139,9 @@ impl States {
                 self.supplier = supplier.filter(|peer| matches!(peer, Peer::Node(_))).or(self.supplier);
                 self.wanted.entry(key).and_modify(|wanted| wanted.fetching = None);
             }
-            Errand::Wrong(key) => _ = self.wanted.entry(key).and_modify(|it| it.checking = it.checking.saturating_sub(1)),
+            Errand::Wrong(key) => {
+                _ = self.wanted.entry(key).and_modify(|it| it.checking = it.checking.saturating_sub(1))
+            }
             _ => {}
         }
     }
@@ -211,7 +213,9 @@ impl Keeper {
             Errand::Serve(key, digest, to) => {
                 Some(Action::Send(vec![to], Message::Fetched(digest, read(key).map(Arc::new))))
             }
-            Errand::Remove(keys) => keys.into_iter().try_for_each(|key| self.0.remove(&file_name(key))).map(|()| None)?,
+            Errand::Remove(keys) => {
+                keys.into_iter().try_for_each(|key| self.0.remove(&file_name(key))).map(|()| None)?
+            }
             Errand::Kept(..) | Errand::Wrong(_) => None,
         })
     }

@@ -1,6 +1,6 @@
 //! Making an epoch's 21 keys.
 //!
-//! 1. Each node posts a fresh key, for this epoch's dealings to be encrypted to. Nothing is ever dealt under any other
+//! 1. Each node posts a fresh key, for this epoch's dealings to be encrypted to. No dealing is ever under any other
 //!    key, so a node that is ejected, or whose notice is held back, is simply dealt nothing. Dealing starts when all
 //!    have posted, or five have and the rest have had their time.
 //! 2. For each pair, the holders take turns to deal. A dealing must have a part for each that had posted when the turn
@@ -8,6 +8,7 @@
 //!    A key is settled when three holders accept it, so one of them is honest,
 //!    and the other recipients have accepted too or have had their time.
 //! 3. A holder that was left out or cheated asks the other holders for what it lacks, as it would after losing its disk.
+//!    In case it is down, they also leave that on the ledger, under its spare key (`spares.rs`).
 //!    Each node says that it is **ready** once it has its 15 keys, and has agreed keys with every account. The ceremony
 //!    is complete when five are, so that three honest nodes hold all 21, and the rest are too or have had their time.
 //!
@@ -59,6 +60,11 @@ impl Ceremony {
     /// The nodes that have posted a key for this epoch.
     pub fn posted(&self) -> NodeSet {
         NodeId::all().filter(|node| self.exchange[node.index()].is_some()).collect()
+    }
+
+    /// The nodes that have accepted the dealing of every key that they hold.
+    pub(super) fn fully_dealt(&self) -> NodeSet {
+        Pair::all().zip(&self.pairs).fold(self.posted(), |dealt, (pair, turn)| dealt - (pair.holders() - turn.accepted))
     }
 
     /// Where the current dealing for `pair` is bound to, once dealing has started.

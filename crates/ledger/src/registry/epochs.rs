@@ -304,6 +304,9 @@ impl Registry {
         if record.keys.is_none() {
             let points = record.ceremony.advance_dealing(record.members(), now, patience);
             record.keys = points.map(|points| PairKeys { scope: scope(venue, record.epoch), points });
+            if record.keys.is_some() {
+                self.spares.open(record);
+            }
         }
         record.ceremony.advance_readiness(record.members(), now, patience);
     }
@@ -314,6 +317,7 @@ impl Registry {
         let latest = self.latest_epoch().epoch;
         let is_kept = |epoch| in_use.contains(&epoch) || named.contains(&epoch) || latest.0 - epoch.0 <= KEPT_EPOCHS;
         self.epochs.retain(|record| is_kept(record.epoch));
+        self.spares.prune(in_use);
         for record in self.epochs.iter_mut().filter(|record| !in_use.contains(&record.epoch)) {
             record.ceremony.pairs = Vec::new();
         }

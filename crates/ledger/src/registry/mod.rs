@@ -7,6 +7,7 @@ mod ceremony;
 mod epochs;
 mod floor;
 mod references;
+mod spares;
 
 use std::collections::BTreeSet;
 
@@ -21,6 +22,8 @@ use qm_market::Slot;
 use qm_primitives::VerifyingKey;
 use qm_protocol::{Epoch, Floor, Genesis, Schedule};
 use references::ReferenceBook;
+pub use spares::LeftKeys;
+use spares::Spares;
 
 use crate::context::Effect;
 
@@ -38,6 +41,7 @@ pub(crate) struct Registry {
     operators: BTreeSet<VerifyingKey>,
     accounts: Accounts,
     pub references: ReferenceBook,
+    pub spares: Spares,
 }
 
 impl Registry {
@@ -51,6 +55,7 @@ impl Registry {
             operators: genesis.nodes.iter().map(|node| node.endpoint.key).collect(),
             accounts: Accounts::new(genesis),
             references: ReferenceBook::default(),
+            spares: Spares::default(),
         }
     }
 

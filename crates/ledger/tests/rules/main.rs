@@ -21,6 +21,7 @@ mod references;
 mod scheduling;
 mod set_back;
 mod silence;
+mod spares;
 mod statements;
 mod stock;
 mod trials;

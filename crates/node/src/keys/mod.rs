@@ -1,11 +1,12 @@
 //! A node's keys, for every epoch that is in use.
 //!
 //! All of them follow from the ledger and one file for each epoch. A node that lacks any gets them from their other
-//! holders.
+//! holders, or from what those have left on the ledger under its spare key.
 
 mod ceremony;
 mod epoch_key;
 mod handover;
+mod spare;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -15,11 +16,12 @@ use qm_ledger::{EpochRecord, Ledger};
 use qm_market::{Account, MakerId, TraderId};
 use qm_mpc::{Accounts, Handover, MacKey, NodeKeys, Point};
 use qm_primitives::{NodeId, Signed};
-use qm_protocol::{Disk, Epoch, KeysWanted, Roster, Says, Urgency, Venue};
+use qm_protocol::{Disk, Epoch, KeysWanted, Roster, Says, Secrets, Urgency, Venue};
 use rayon::prelude::*;
 
 use self::epoch_key::KeyFile;
 use self::handover::{Asking, Giving};
+use self::spare::{Leaving, Spare};
 use crate::chore::Later;
 use crate::context::Context;
 
@@ -32,6 +34,9 @@ pub(crate) struct Keys {
     more_macs: Option<Later<Arc<MacKeys>>>,
     /// The epochs that were in use when keys were last erased.
     in_use: BTreeSet<Epoch>,
+    /// Whether it keeps keys for a ledger that may yet turn out to be the true one.
+    is_in_doubt: bool,
+    spare: Spare,
 }
 
 /// The keys that accounts tag their packets with, in the order of their numbers.
@@ -46,7 +51,10 @@ struct EpochKeys {
     node: Option<NodeKeys>,
     /// While the keys are made, and this node lacks some.
     asking: Option<Box<Asking>>,
+    /// The filing of keys that it has been given. Without that, one lost disk after another would leave nobody to ask.
+    filing: Option<Later<()>>,
     giving: Giving,
+    leaving: Leaving,
     agreed: Option<Agreed>,
     agreeing: Option<Later<Agreed>>,
 }
@@ -86,6 +94,7 @@ impl Keys {
     pub fn erase_unused(&mut self, cx: &mut Context, spared: &[Epoch]) {
         let in_use =
             BTreeSet::from_iter(cx.ledger.epochs_in_use().map(|record| record.epoch).chain(spared.iter().copied()));
+        self.is_in_doubt = !spared.is_empty();
         if in_use != self.in_use {
             self.epochs.retain(|epoch, _| in_use.contains(epoch));
             self.in_use.clone_from(&in_use);
@@ -100,6 +109,12 @@ impl Keys {
             if cx.ledger.key_holder(record.epoch, cx.seat) == Some(&own_key) {
                 self.epochs.entry(record.epoch).or_insert_with(|| EpochKeys::new(cx, record)).advance(cx, record);
             }
+        }
+        self.spare.renew(cx);
+        if !self.is_in_doubt {
+            let (ledger, seat) = (cx.ledger, cx.seat);
+            let unfiled = self.epochs.iter().filter(|(_, keys)| !keys.is_filed());
+            self.spare.erase_earlier(cx, unfiled.filter_map(|(&epoch, _)| ledger.left_keys(epoch, seat)));
         }
         self.agree_macs(cx);
     }
@@ -159,7 +174,13 @@ impl EpochKeys {
             (None, Some(seed)) => KeyFile::create(&*disk, epoch, &seed).map(Some),
             (on_disk, _) => Ok(on_disk),
         });
-        Self { file, node: None, asking: None, giving: Giving::default(), agreed: None, agreeing: None }
+        let (giving, leaving) = Default::default();
+        Self { file, node: None, asking: None, filing: None, giving, leaving, agreed: None, agreeing: None }
+    }
+
+    /// Whether the epoch's own file gives all 15.
+    fn is_filed(&self) -> bool {
+        self.node.is_some() && self.filing.as_ref().is_none_or(|filing| filing.get().is_some())
     }
 
     fn advance(&mut self, cx: &mut Context, record: &EpochRecord) {
@@ -175,18 +196,25 @@ impl EpochKeys {
             }
         }
         if let Some(given) = self.asking.as_mut().and_then(|asking| asking.pass(cx, record)) {
+            let (disk, filed, seed) = (cx.own.disk.clone(), given.clone(), cx.random());
+            self.filing = Some(cx.disk_chore(Urgency::Now, move || KeyFile::keep(&*disk, &filed, &seed)));
             (self.node, self.asking) = (Some(given), None);
         }
         self.agree_with_accounts(cx, record);
+        // Five that are ready let the balances pass to this epoch, and by then the absent must have been left their keys.
+        if let Some(keys) = self.node.as_ref().filter(|_| cx.serves(record))
+            && self.leaving.pass(cx, record, keys)
+            && self.agreed.is_some()
+            && !record.ceremony.ready.contains(cx.seat)
+        {
+            cx.say(record.epoch, Says::Ready);
+        }
     }
 
     fn agree_with_accounts(&mut self, cx: &mut Context, record: &EpochRecord) {
         if let Some(agreed) = self.agreeing.as_ref().and_then(Later::get) {
             tracing::info!(epoch = record.epoch.0, traders = agreed.roster.traders, "keys agreed with all accounts");
             (self.agreed, self.agreeing) = (Some(agreed.clone()), None);
-        }
-        if self.agreed.is_some() && cx.serves(record) && !record.ceremony.ready.contains(cx.seat) {
-            cx.say(record.epoch, Says::Ready);
         }
         let is_behind = self.agreed.as_ref().is_none_or(|agreed| agreed.roster != cx.ledger.roster());
         if let Some(keys) = self.node.as_ref().filter(|_| is_behind && self.agreeing.is_none()) {
@@ -196,9 +224,22 @@ impl EpochKeys {
 }
 
 /// A seat's keys for an epoch, if its disk and the ledger give them all.
-pub(crate) fn keys_on_disk(record: &EpochRecord, seat: NodeId, disk: &dyn Disk) -> std::io::Result<Option<NodeKeys>> {
-    let (Some(file), Some(public)) = (KeyFile::read(disk, record.epoch)?, &record.keys) else { return Ok(None) };
-    Ok(NodeKeys::new(seat, public.clone(), file.secrets(record, seat)).ok())
+pub(crate) fn keys_on_disk(
+    ledger: &Ledger,
+    epoch: Epoch,
+    (seat, operator): (NodeId, &Secrets),
+    disk: &dyn Disk,
+) -> std::io::Result<Option<NodeKeys>> {
+    let Some((record, public)) = ledger.epoch(epoch).and_then(|it| Some((it, it.keys.as_ref()?))) else {
+        return Ok(None);
+    };
+    let mut held = KeyFile::read(disk, epoch)?.map(|file| file.secrets(record, seat)).unwrap_or_default();
+    if let Some(left) = ledger.left_keys(epoch, seat)
+        && let Some(secret) = spare::read(disk, operator, &left.spare)?
+    {
+        held.extend(left.handovers.values().flat_map(|handover| handover.open(public, seat, &secret)));
+    }
+    Ok(NodeKeys::new(seat, public.clone(), held).ok())
 }
 
 /// Agrees keys with the accounts that `earlier` lacks. That is 15 multiplications on the curve for each.

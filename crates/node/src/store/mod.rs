@@ -168,7 +168,11 @@ impl Store {
 
     /// Takes what a peer has sent unasked, for goods that are not on the disk. They must then be [needed](Self::need).
     pub fn offer(&mut self, cx: &mut Context, label: Label, from: NodeId, bytes: Arc<Vec<u8>>) {
-        self.searches.entry(label.digest).or_insert_with(|| Search::new(cx, label, false)).check(cx, Peer::Node(from), bytes);
+        self.searches.entry(label.digest).or_insert_with(|| Search::new(cx, label, false)).check(
+            cx,
+            Peer::Node(from),
+            bytes,
+        );
     }
 
     /// Files again, one at a time, those of the `live` proofs that are more than `slots` old. A proof's age is in the

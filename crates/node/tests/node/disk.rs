@@ -47,7 +47,14 @@ fn a_guest_is_served_proofs_and_a_state_that_nobody_needs_is_withheld_and_pruned
         .filter_map(|(_, it)| if let Message::Fetched(_, it) = it { Some(it.as_deref().cloned()) } else { None });
     assert_eq!(Vec::from_iter(answers), [None, Some(b"proof".to_vec())]);
     bench.run(500);
-    let files = Vec::from_iter(bench.disk.list("").unwrap().into_iter().filter(|name| !name.starts_with("seen-")));
+    let files = Vec::from_iter(
+        bench
+            .disk
+            .list("")
+            .unwrap()
+            .into_iter()
+            .filter(|name| !name.starts_with("seen-") && !name.starts_with("spare-")),
+    );
     assert_eq!(files, [format!("{KEYS_PREFIX}0"), format!("proof-000000000000-{}", digests[1])]);
 }
 

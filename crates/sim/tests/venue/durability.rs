@@ -27,7 +27,8 @@ fn the_balances_outlast_the_disks_of_a_triple_that_has_traded_alone() {
 /// The disks go in the very millisecond after a verdict, and one validator's with them.
 #[test]
 fn the_venue_trades_again_after_a_triple_loses_its_disks_at_its_verdict() {
-    let (_, final_ms) = simulate(&three_alone(12)).results_ms().find(|&(slot, _)| slot == Slot(4)).expect("three trade");
+    let (_, final_ms) =
+        simulate(&three_alone(12)).results_ms().find(|&(slot, _)| slot == Slot(4)).expect("three trade");
     for validator in [0, 3] {
         let lost = Role::nodes(4..7).chain([Role::Validator(validator)]);
         let record = simulate(&three_alone(12).with(final_ms + 1..6000, lost, WIPE));
@@ -59,4 +60,28 @@ fn a_dead_validator_and_members_that_withhold_the_state_cost_a_triple_no_slot() 
 #[test]
 fn the_traffic_is_the_same_with_orders_and_without_when_a_triple_loses_its_disks() {
     every_demand_looks_idle(&three_alone(8).with(5500..6000, Role::nodes(4..7), WIPE));
+}
+
+/// R2. Node 0 is down over a rotation. Four others then lose their disks, so that it must be one of the three.
+#[test]
+fn any_three_operators_give_the_balances_though_one_was_down_over_a_rotation() {
+    let plan = Plan { new_epoch: Some((2, NodeSet::EMPTY)), ..Plan::calm(1, 30) };
+    let plan = plan.with(29_500..30_000, Role::nodes(3..7), WIPE);
+    let back_at = |ms| simulate(&plan.clone().with(1500..ms, Role::nodes([0]), KILL));
+    assert!(back_at(25_000).balances.is_some(), "it is no help that it was back first");
+    let record = back_at(30_000);
+    assert!(record.ledger.hidden_state().tape.is_some_and(|(epoch, _)| epoch.0 > 0), "the keys were not rotated");
+    assert!(record.balances.is_some(), "it has no share to give");
+}
+
+/// Node 2 is the only one left that saw the last keys made, and it lacks those of its own pairs.
+#[test]
+fn the_venue_trades_again_on_the_disks_of_two_nodes_that_missed_several_rotations_and_one_that_did_not() {
+    let plan = Plan { rotation_slots: Some(4), tolerance_slots: Some(4), ..Plan::calm(2, 60) }
+        .with(1500..50_000, Role::nodes(0..2), KILL)
+        .with(49_500..50_000, Role::nodes(3..7), WIPE);
+    let record = simulate(&plan);
+    let (last, _) = record.runs.range(..Slot(50)).next_back().expect("five trade").1;
+    assert!(last.epoch.0 >= 2, "the balances were under the keys of {:?}", last.epoch);
+    assert!(record.balances.is_some() && record.runs.contains_key(&Slot(59)), "{}", record.strip());
 }

@@ -4,9 +4,8 @@
 use std::time::Duration;
 
 use qm_market::Slot;
-use qm_primitives::NodeSet;
 use qm_sim::adversary::Misbehaviour;
-use qm_sim::{Costs, Harm, Leftovers, Plan, Record, Role, simulate};
+use qm_sim::{Costs, Harm, Plan, Record, Role, simulate};
 
 use crate::keeping_up::assert_recovers_from_no_stock;
 use crate::{KILL, keeps_its_promises, offences};
@@ -14,19 +13,6 @@ use crate::{KILL, keeps_its_promises, offences};
 #[track_caller]
 fn assert_three_finish(record: &Record) {
     assert!(record.refused().len() <= 2, "three nodes do not finish: {}", record.strip());
-}
-
-/// R2. Node 0 is down over a rotation. Four others then lose their disks, so that it must be one of the three.
-#[test]
-#[should_panic(expected = "it has no share to give")]
-fn any_three_operators_give_the_balances_though_one_was_down_over_a_rotation() {
-    let plan = Plan { new_epoch: Some((2, NodeSet::EMPTY)), ..Plan::calm(1, 30) };
-    let plan = plan.with(29_500..30_000, Role::nodes(3..7), Harm::Kill(Leftovers::Nothing));
-    let back_at = |ms| simulate(&plan.clone().with(1500..ms, Role::nodes([0]), KILL));
-    assert!(back_at(25_000).balances.is_some(), "it is no help that it was back first");
-    let record = back_at(30_000);
-    assert!(record.ledger.hidden_state().tape.is_some_and(|(epoch, _)| epoch.0 > 0), "the keys were not rotated");
-    assert!(record.balances.is_some(), "it has no share to give");
 }
 
 /// O4, K12. Nodes 0 and 1 are away while the whole stock is made anew. Soon after they are back, four others die.

@@ -33,7 +33,8 @@ fn answer_fetches(bench: &mut Bench, states: &[ScarceState], millis: u32) {
         for (validator, peer, message) in asked.into_iter().filter(|it| it.1 != Peer::Node(node(0))) {
             let Message::Fetch(digest) = message else { continue };
             let tape = states.iter().find(|it| it.digest == digest).map(|it| it.tape);
-            let tape = if peer == Peer::Node(node(1)) { Some(JobId(0)) } else { tape.filter(|_| peer == Peer::Node(node(6))) };
+            let tape =
+                if peer == Peer::Node(node(1)) { Some(JobId(0)) } else { tape.filter(|_| peer == Peer::Node(node(6))) };
             bench.send(peer, [validator], Message::Fetched(digest, tape.map(|it| Arc::new(encode(&state_under(it))))));
         }
     }
@@ -76,7 +77,11 @@ fn a_validator_whose_copy_of_a_state_is_lost_or_damaged_gets_it_from_a_colleague
     (0..2).for_each(|validator| bench.kill(validator));
     (bench.seats[0].disk, bench.seats[0].stored) = (MemoryDisk::default(), 0);
     let damaged = &bench.seats[1].disk;
-    damaged.list("state-").unwrap().iter().for_each(|name| damaged.write(name, &encode(&state_under(JobId(0)))).unwrap());
+    damaged
+        .list("state-")
+        .unwrap()
+        .iter()
+        .for_each(|name| damaged.write(name, &encode(&state_under(JobId(0)))).unwrap());
     (0..2).for_each(|validator| bench.start(validator));
     answer_fetches(&mut bench, &[], 2000);
     assert!(has_last_state(&bench, &stage, 0) && has_last_state(&bench, &stage, 1));
