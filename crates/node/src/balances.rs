@@ -32,7 +32,7 @@ pub struct BalanceShare {
     pub masks: Option<MaskShare>,
     /// The last result that its node saw as final. A ledger that lacks it is too old to give the final balances.
     pub last_result: Option<Slot>,
-    /// The masked state, which is no secret. Five nodes, or a triple, had it on disk before its result was final.
+    /// The masked state, which is no secret. Five nodes, or a triple and the validators, had it before it was final.
     state: Option<Words>,
     /// The release keys of final results whose transfers still have no verdict.
     releases: BTreeMap<Slot, Reveal>,

@@ -9,7 +9,7 @@
 //! | `snapshots/<shard>/<height>-<height>-<slot>` | a certified checkpoint |
 //! | `committees/<epoch>` | a certificate that announces that epoch's committee |
 //! | `proofs/<hash>` | a proof, named by the hash that the ledger has for it |
-//! | `states/<slot>-<tape>` | a recent masked state that few nodes may have, for the last resort |
+//! | `states/<slot>-<tape>` | only in format 1: a triple's recent masked state, for the last resort |
 //! | `evidence/<node>-<offence>-<height>` | the evidence file of one slashing |
 //! | `wanted/<height>`, `missing/<height>` | proofs that an archive has [yet to fetch](Wanted), and those that it gave up |
 //!

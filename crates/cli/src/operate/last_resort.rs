@@ -171,15 +171,15 @@ fn read_share(ledger: &Ledger, custodian: &Secrets, path: &Path) -> Result<Balan
 
 /// If no share has the masked state, a copy of the ledger may.
 fn put_together(ledger: &Ledger, shares: &[BalanceShare], disks: &Disks) -> Result<FinalBalances> {
-    let (hidden, mut read) = (ledger.hidden_state(), FinalBalances::from_shares(ledger, shares, None));
-    if let (Err(BalancesError::NoState), Some(slot), Some((_, tape))) = (&read, hidden.slot, hidden.tape) {
-        let mut tries =
-            disks.states(slot, tape.0).map(|state| FinalBalances::from_shares(ledger, shares, Some(&state)));
+    let mut read = FinalBalances::from_shares(ledger, shares, None);
+    if let Err(BalancesError::NoState) = read {
+        let with = |state| FinalBalances::from_shares(ledger, shares, Some(&state));
+        let mut tries = disks.states(ledger.hidden_state()).map(with);
         read = tries.find(|read| !matches!(read, Err(BalancesError::NoState))).unwrap_or(read);
     }
     match read {
         Err(BalancesError::NoState) => {
-            read.context("get a share from another operator, or add --ledger for an archive")
+            read.context("get a share from another operator, or add --ledger for another validator's data")
         }
         read => read.context("get a share from another operator"),
     }

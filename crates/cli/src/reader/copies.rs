@@ -8,8 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use qm_ledger::Ledger;
-use qm_market::Slot;
+use qm_ledger::{HiddenState, Ledger};
 use qm_primitives::Words;
 use qm_protocol::{ValidatorId, Venue};
 use qm_record::Record;
@@ -53,9 +52,11 @@ impl Disks {
         meanwhile("reading the copies of the ledger", || self.read_quietly(ledger))
     }
 
-    /// What each has filed as the masked state that a slot left under a tape, unchecked.
-    pub fn states(&self, slot: Slot, tape: u64) -> impl Iterator<Item = Words> {
-        let filed = self.archives.iter().map(move |archive| archive.state(slot, tape));
+    /// What each has filed as this masked state, unchecked.
+    pub fn states(&self, state: &HiddenState) -> impl Iterator<Item = Words> {
+        let archived = |archive: &Record| Some(archive.state(state.slot?, state.tape?.1.0));
+        let filed = self.folders.iter().map(|data| qm_validator_process::read_state(data, state));
+        let filed = filed.chain(self.archives.iter().filter_map(archived));
         filed.filter_map(|state| state.inspect_err(|error| remark!("WARNING: {error}.")).ok()?)
     }
 
@@ -111,6 +112,7 @@ fn count_whole(tips: &[(ValidatorId, Option<u64>)], height: u64) -> usize {
 #[cfg(test)]
 mod tests {
     use qm_ledger::testing::Stage;
+    use qm_market::Slot;
     use qm_record::Segment;
     use tempfile::TempDir;
 

@@ -28,6 +28,7 @@ fn keys_are_left_only_for_a_member_that_missed_their_making_and_only_while_they_
     stage.up = nodes(2..7);
     stage.block(vec![stage.instruct(Command::NewEpoch(Vec::new()), &[])]);
     stage.until(|ledger| ledger.latest_epoch().keys.is_some());
+    stage.step();
     let leave = |stage: &Stage, seat| {
         let handover = Handover::new(stage.keys(next, node(3)), node(seat), &spare(1), &[7; 32]).unwrap();
         stage.says(next, node(3), Says::Leave(node(seat), handover))

@@ -23,6 +23,7 @@ fn rotate_without_the_node(stage: &mut Stage) {
     start_rotation(stage);
     for epoch in [Epoch(last.0 - 1), last] {
         stage.until(|ledger| ledger.left_keys(epoch, seat()).is_some());
+        stage.step();
         let spare = stage.ledger.left_keys(epoch, seat()).unwrap().spare;
         let leave = |giver| {
             let key = if giver == node(0) { ExchangeSecret::from_seed(&[9; 32]).public() } else { spare };
@@ -47,7 +48,6 @@ fn running() -> Bench {
     bench
 }
 
-/// R2.
 #[test]
 fn the_disk_of_a_node_that_is_down_over_a_rotation_gives_a_share_and_an_older_copy_of_it_does_not() {
     let mut bench = running();

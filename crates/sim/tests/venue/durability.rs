@@ -16,7 +16,7 @@ fn three_alone(slots: u64) -> Plan {
     Plan { stock_slots: 12, ..Plan::calm(1, slots) }.with(1500..6000, Role::nodes(0..4), KILL)
 }
 
-/// R1. Four nodes are down while three trade. They come back with their keys, just as the three lose their disks.
+/// Four nodes are down while three trade. They come back with their keys, just as the three lose their disks.
 #[test]
 fn the_balances_outlast_the_disks_of_a_triple_that_has_traded_alone() {
     let wiped = |seats| simulate(&three_alone(6).with(5500..6000, Role::nodes(seats), WIPE));
@@ -41,8 +41,7 @@ fn the_venue_trades_again_after_a_triple_loses_its_disks_at_its_verdict() {
 #[test]
 fn a_triple_has_no_final_result_while_only_half_of_the_validators_keep_its_state() {
     let record = simulate(&three_alone(6).with(0..6000, (0..2).map(Role::Validator), HOARD));
-    let by_three = record.runs.values().filter(|(attempt, _)| attempt.crew.members.len() == 3);
-    assert_eq!(by_three.count(), 0, "{}", record.strip());
+    assert_eq!(record.results_ms().find(|(_, ms)| (1500..6000).contains(ms)), None);
     assert!(record.attempts.values().any(|attempt| attempt.crew.members.len() == 3), "no triple has tried");
 }
 
@@ -62,7 +61,7 @@ fn the_traffic_is_the_same_with_orders_and_without_when_a_triple_loses_its_disks
     every_demand_looks_idle(&three_alone(8).with(5500..6000, Role::nodes(4..7), WIPE));
 }
 
-/// R2. Node 0 is down over a rotation. Four others then lose their disks, so that it must be one of the three.
+/// Node 0 is down over a rotation. Four others then lose their disks, so that it must be one of the three.
 #[test]
 fn any_three_operators_give_the_balances_though_one_was_down_over_a_rotation() {
     let plan = Plan { new_epoch: Some((2, NodeSet::EMPTY)), ..Plan::calm(1, 30) };

@@ -105,14 +105,17 @@ fn a_node_is_sent_a_state_once_a_second_at_most_and_a_guest_never() {
 fn a_validator_deletes_the_states_that_no_halt_can_go_back_to_and_fetches_none_of_a_full_crew() {
     let (mut stage, earlier) = with_the_last_state();
     stage.up = nodes(0..7);
-    for (slots, files) in [(2, 1), (30, 0)] {
+    stage.until(|ledger| ledger.scarce_states().next().is_none());
+    for (slots, files) in [(0, 1), (30, 0)] {
         stage.slots(slots);
         let mut bench = Bench::new(&stage, Config::default());
         bench.kill(0);
-        (bench.seats[0].disk, bench.seats[0].stored) = (earlier.seats[0].disk.copy(), 0);
+        for name in earlier.seats[0].disk.list("state-").unwrap() {
+            bench.seats[0].disk.write(&name, &earlier.seats[0].disk.read(&name).unwrap().unwrap()).unwrap();
+        }
         bench.start(0);
         bench.about_states.clear();
-        bench.run(1000 * MS);
+        bench.run(500 * MS);
         assert_eq!((bench.seats[0].disk.list("state-").unwrap().len(), bench.about_states.len()), (files, 0));
     }
 }
