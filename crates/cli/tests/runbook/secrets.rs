@@ -62,7 +62,9 @@ fn keys(site: &Site) -> Vec<String> {
         tokens.extend(read("token").into_iter().chain(read("pass")));
         seeds.extend(read("key").map(|key| hex::decode(key).unwrap()));
         let data = fs::read_dir(site.path(&name).join("data")).into_iter().flatten().flatten();
-        let epochs = data.filter(|file| file.file_name().to_string_lossy().starts_with(qm_node::KEYS_PREFIX));
+        let epochs = data.filter(|file| {
+            [qm_node::KEYS_PREFIX, "spare-"].iter().any(|it| file.file_name().to_string_lossy().starts_with(it))
+        });
         seeds.extend(epochs.filter_map(|file| fs::read(file.path()).ok()));
     }
     let pieces = seeds.iter().flat_map(|seed| seed.chunks_exact(16)).filter(|it| BTreeSet::from_iter(*it).len() > 8);
