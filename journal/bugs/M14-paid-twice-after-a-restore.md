@@ -19,5 +19,17 @@ last resort count it as paid. A payment is no numbered instruction, as it would 
 **Cost.** A new kind of transaction, and a checkpoint's format. A withdrawal waits for one more block. The ledger keeps 8 bytes for each withdrawal that is never paid. A command that is killed between
 the payment and its last line leaves the withdrawal listed as paid, with the advice to check. A repeat still says to pay it once.
 
-**What is left.** A stalled ledger takes nothing, so a payment made on one is only in the books, and the command says so (`nor_one_that_was_paid_while_the_ledger_was_stalled`, expected to fail). No fix is possible
-while such a payment is allowed: the ledger and the backup are the same, byte for byte, whether it was made or not. To refuse it would leave a debit unpayable for as long as the ledger stands, which was M3.
+**What that left.** A stalled ledger takes nothing, so a payment made on one was only in the books, and the command warned of that. With a backup of the books the last resort listed it as owed.
+The ledger and the backup are the same, byte for byte, whether it was made or not, so no fix is possible while such a payment is allowed.
+
+**A wrong argument.** We held that to refuse it would leave a debit unpayable for as long as the ledger stands, which was M3. But if the stall ends, the command is repeated, and if it never does, the last resort lists the withdrawal as owed.
+Either way it is paid once.
+
+**The second fix.** `Review::may_pay` (`custody/src/review.rs`) holds every payment on a stalled ledger, and `withdraw` says "Pay" only after it has read the payment in a certified block. A repeat of one that was paid is refused too, and says that it was.
+The other option was to go on paying with a louder warning, which is no fix.
+
+**Tests.** `nothing_is_paid_on_a_stalled_ledger_until_the_venue_is_wound_up`, and the runbook's test, which is refused on a dead ledger, loses the books, and finds the same sum owed.
+They take the place of `nor_one_that_was_paid_while_the_ledger_was_stalled`, which was expected to fail.
+
+**Its cost.** A withdrawal waits out a stall. If the ledger stalls just as a payment is sent, and takes it later, the repeat says to check with the bank.
+Books of format 1 may hold a payment that was made on a stalled ledger. They still count it as paid, so `THESE BOOKS MAY BE BEHIND` stays, for that and for a last resort on too few copies.

@@ -6,6 +6,7 @@
 //! | `report.json` | all that it has covered and found. It is replaced whole, and always before `place` |
 //! | `place` | the checkpoint that it goes on from, and the earlier headers that evidence may need |
 //! | `accepted.jsonl` | each gap that a person has accepted. It is only ever added to |
+//! | `unaccepted.json` | in a custodian's: the deposits on its ledger that were not given from the books |
 //! | `evidence/` | a file for each slashing |
 //! | `lock` | held by the one auditor that may write the rest |
 
@@ -17,6 +18,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use qm_audit::{Acceptance, Auditor, Event, Place, Report, Scope, Unverified};
+use qm_custody::Numbers;
 use qm_ledger::Ledger;
 use qm_market::Slot;
 use qm_net::{Meter, write_atomically};
@@ -26,10 +28,12 @@ use qm_record::Record;
 
 use super::running::{STALL, live_source, run_to_end};
 use crate::folder::{Folder, Via, read_venue};
+use crate::operate::{books, wording};
 use crate::status_line::StatusLine;
 
 /// A crash loses no more work than this, and no finding.
 const SAVE_EVERY: Duration = Duration::from_millis(500);
+const UNACCEPTED: &str = "unaccepted.json";
 
 #[derive(Clone, Debug)]
 pub struct AuditFolder(pub PathBuf);
@@ -38,6 +42,8 @@ pub struct AuditFolder(pub PathBuf);
 pub struct Tenancy {
     folder: AuditFolder,
     saved: Instant,
+    /// The deposits that the custodian's books lack, and the ledger's next instruction when it last looked.
+    unaccepted: Option<(Numbers, u64)>,
     _lock: File,
 }
 
@@ -61,12 +67,23 @@ impl AuditFolder {
         Ok(Report { accepted: self.accepted()?, ..report })
     }
 
-    /// The `[via]` of the custodian in whose folder this is, if it is in one.
-    pub fn via(&self) -> Result<Via> {
+    /// The custodian in whose folder this is, if it is in one.
+    fn custodian(&self) -> Result<Option<Folder>> {
         let custodian = Folder(self.0.join(".."));
         let is_custodians = Self::of_custodian(&custodian).0.canonicalize().ok() == Some(self.0.canonicalize()?);
-        let has_config = is_custodians && custodian.0.join("config.toml").exists();
-        Ok(if has_config { custodian.config()?.via } else { Via::new() })
+        Ok((is_custodians && custodian.0.join("config.toml").exists()).then_some(custodian))
+    }
+
+    /// That custodian's `[via]`.
+    pub fn via(&self) -> Result<Via> {
+        self.custodian()?.map_or(Ok(Via::new()), |custodian| Ok(custodian.config()?.via))
+    }
+
+    /// The deposits that its auditor found that custodian's books to lack, and that no person has accepted since.
+    pub fn unaccepted(&self, venue: &Venue) -> Result<Numbers> {
+        let Some((custodian, found)) = self.custodian()?.zip(self.read(UNACCEPTED)?) else { return Ok(Numbers::new()) };
+        let found = serde_json::from_slice(&found).with_context(|| self.damaged(UNACCEPTED))?;
+        Ok(books::open(&custodian.0, venue)?.without_accepted(found))
     }
 
     /// Records a person's decision. An auditor that is running takes it up within a second.
@@ -84,7 +101,7 @@ impl AuditFolder {
         let lock = fs::create_dir_all(self.0.join("evidence")).and_then(|()| File::create(self.0.join("lock")));
         let lock = lock.with_context(|| format!("cannot write in {}", self.0.display()))?;
         match lock.try_lock() {
-            Ok(()) => Ok(Some(Tenancy { folder: self.clone(), saved: Instant::now(), _lock: lock })),
+            Ok(()) => Ok(Some(Tenancy { folder: self.clone(), saved: Instant::now(), unaccepted: None, _lock: lock })),
             Err(TryLockError::WouldBlock) => Ok(None),
             Err(TryLockError::Error(error)) => Err(error.into()),
         }
@@ -174,6 +191,28 @@ impl Tenancy {
         let saved = (auditor.ledger().venue().id.to_string(), auditor.report());
         write_atomically(&self.folder.0.join("report.json"), &[&serde_json::to_vec_pretty(&saved)?])?;
         self.saved = Instant::now();
+        self.compare_with_books(auditor.ledger())
+    }
+
+    /// Whether the custodian's books lack a deposit that no person has accepted.
+    pub fn has_unaccepted(&self) -> bool {
+        self.unaccepted.as_ref().is_some_and(|(numbers, _)| !numbers.is_empty())
+    }
+
+    /// Minted money can be traded away at once, so the alarm does not wait for a withdrawal.
+    fn compare_with_books(&mut self, ledger: &Ledger) -> Result<()> {
+        let next = ledger.next_instruction();
+        let is_known = self.unaccepted.as_ref().is_some_and(|(numbers, at)| numbers.is_empty() && *at == next);
+        let Some(custodian) = self.folder.custodian()?.filter(|_| !is_known) else { return Ok(()) };
+        // Books that cannot be read vouch for no deposit, and must not stop the audit.
+        let found = books::open(&custodian.0, ledger.venue()).unwrap_or_default().unaccepted(ledger);
+        if self.unaccepted.as_ref().is_none_or(|(known, _)| *known != found) {
+            write_atomically(&self.folder.0.join(UNACCEPTED), &[&serde_json::to_vec(&found)?])?;
+            if !found.is_empty() {
+                tracing::error!("{}", wording::unaccepted(&found));
+            }
+        }
+        self.unaccepted = Some((found, next));
         Ok(())
     }
 

@@ -64,7 +64,7 @@ fn run(mut auditor: Auditor, mut source: BoxedSource, mut tenancy: Option<Tenanc
         let events = auditor.take_events();
         tenancy.iter_mut().try_for_each(|tenancy| tenancy.keep(&mut auditor, &events))?;
         events.iter().for_each(|event| log(auditor.ledger().venue(), event));
-        show(&auditor, gauges);
+        show(&auditor, tenancy.as_ref().is_some_and(Tenancy::has_unaccepted), gauges);
         match step? {
             Step::Worked => {}
             Step::Waiting => std::thread::sleep(NAP),
@@ -89,7 +89,7 @@ fn log(venue: &Venue, event: &Event) {
     }
 }
 
-fn show(auditor: &Auditor, gauges: &Gauges) {
+fn show(auditor: &Auditor, has_unaccepted: bool, gauges: &Gauges) {
     let (report, ledger) = (auditor.report(), auditor.ledger());
     let (terms, lag) = (&ledger.venue().genesis.terms, Time::now().since(ledger.time()));
     let alarms = Vec::from_iter(report.alarms().map(|finding| finding.kind));
@@ -101,9 +101,16 @@ fn show(auditor: &Auditor, gauges: &Gauges) {
         ("first_unverified", "The first slot that is not refused, verified or accepted", report.first_unverified().0),
         ("audit_gaps", "Findings of something unchecked, which no person has cleared", (alarms.len() - wrong) as u64),
         ("audit_falsehoods", "Findings of something that was checked, and is false", wrong as u64),
+        (
+            "unknown_deposit",
+            "1 if the custodian's books lack a deposit that no person has accepted",
+            has_unaccepted.into(),
+        ),
     ];
     let trouble = if wrong > 0 {
         Some("the venue's record is false: pay nothing, and see `quillmark audit show`")
+    } else if has_unaccepted {
+        Some("the ledger has a deposit that the custodian's books lack: pay nothing, and see `quillmark audit show`")
     } else if !alarms.is_empty() {
         Some("some slots were not verified in time: see `quillmark audit show`, and then `quillmark audit accept`")
     } else {

@@ -29,6 +29,7 @@ pub use self::running::{Watch, live_source};
 use self::tip::Tip;
 pub use self::viewing_key::MakeViewingKey;
 use crate::folder::read_venue_for;
+use crate::operate::wording;
 use crate::output::{self, tell};
 
 #[derive(clap::Args)]
@@ -95,12 +96,8 @@ enum Task {
         /// One slot, or the first and the last, such as 120-185
         #[arg(long, value_parser = parse_range)]
         slots: RangeInclusive<u64>,
-        /// Who decides this
-        #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
-        by: String,
-        /// Why it is safe
-        #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
-        reason: String,
+        #[command(flatten)]
+        decision: Decision,
     },
     /// Show what an auditor that follows the venue has covered and found. It fails while there is an alarm
     Show {
@@ -110,6 +107,17 @@ enum Task {
         #[arg(long)]
         json: bool,
     },
+}
+
+// Who answers for an override.
+#[derive(clap::Args)]
+pub struct Decision {
+    /// Who decides this
+    #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    pub by: String,
+    /// Why it is safe
+    #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    pub reason: String,
 }
 
 #[derive(clap::Args)]
@@ -205,7 +213,7 @@ fn read_venue(path: &Path) -> Result<Arc<Venue>> {
 impl Task {
     fn run(self) -> Result<()> {
         match self {
-            Self::Accept { folder, slots, by, reason } => {
+            Self::Accept { folder, slots, decision: Decision { by, reason } } => {
                 let (first, last) = (Slot(*slots.start()), Slot(*slots.end()));
                 let acceptance = Acceptance { first, last, by, reason, at: timestamp(Time::now()) };
                 AuditFolder(folder).accept(&acceptance)?;
@@ -217,6 +225,8 @@ impl Task {
                 let report = folder.report(&venue)?;
                 summary::print_so_far(&venue, &report, json)?;
                 ensure!(report.alarms().next().is_none(), "the auditor has findings that no person has cleared");
+                let unaccepted = folder.unaccepted(&venue)?;
+                ensure!(unaccepted.is_empty(), "{}", wording::unaccepted(&unaccepted));
             }
         }
         Ok(())
@@ -239,14 +249,14 @@ pub fn explain_evidence(file: &Path, genesis: &Path) -> Result<String> {
 }
 
 /// Reads `7` or `7-12`.
-fn parse_range(text: &str) -> Result<RangeInclusive<u64>> {
+pub fn parse_range(text: &str) -> Result<RangeInclusive<u64>> {
     let (first, last) = text.split_once('-').unwrap_or((text, text));
     let range = first.parse().ok().zip(last.parse().ok()).map(|(first, last)| first..=last);
     range.filter(|range| !range.is_empty()).context("write one number, or the first and the last, such as 7-12")
 }
 
 /// In UTC, as in RFC 3339.
-fn timestamp(time: Time) -> String {
+pub fn timestamp(time: Time) -> String {
     let time = i64::try_from(time.0).ok().and_then(DateTime::from_timestamp_micros);
     time.unwrap_or(DateTime::<chrono::Utc>::MAX_UTC).to_rfc3339_opts(SecondsFormat::Millis, true)
 }

@@ -4,24 +4,28 @@
 //! number is applied once, so a command that was cut short is safe to repeat under the same number. Commands
 //! in one folder take turns, and each signs a random reference, so equal deposits are never taken for one.
 //!
-//! The ledger takes a withdrawal's verdict on the nodes' word. So the custodian is told to pay only once its own
-//! auditor, which keeps its place in `audit/`, has verified every result up to that slot. The ledger is told first,
-//! and takes that once, so only one command is the first to say it, whichever copy of the books each has.
+//! It says to pay a withdrawal only if [`Review::may_pay`] allows that, by its own auditor, which keeps its place in
+//! `audit/`. The ledger is told first, and takes that once, so only one command is the first to say it, whichever copy
+//! of the books each has.
 
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
+use qm_audit::{Report, list_slots};
+use qm_custody::{Acceptance, Books, Course, Fate, Hold, Item, Review, Told};
 use qm_ledger::{Instructed, Ledger};
 use qm_market::{Account, Direction, MakerId, Slot, TraderId, Transfer};
-use qm_primitives::{NodeId, SigningKey, VerifyingKey};
+use qm_primitives::{NodeId, SigningKey, Time, VerifyingKey};
 use qm_protocol::{Command, Epoch, Floor, Instruction, Memo, Operator, Payment, Transaction, Venue};
 use qm_record::Record;
 
-use super::books::{Books, Fate, MAY_BE_BEHIND, PAID_ELSEWHERE, Turn};
+use super::books::{self, Turn};
 use super::card::Card;
 use super::consent::{Amount, Consent, Seats, describe, describe_transfer};
-use crate::audit::AuditFolder;
+use super::wording::{self, MAY_BE_BEHIND, PAID_AND_VOID, PAID_ELSEWHERE, how_to_repeat};
+use crate::audit::{AuditFolder, Decision, parse_range, timestamp};
 use crate::folder::Folder;
 use crate::output::{self, remark, tell};
 use crate::reader::{Disks, Reader};
@@ -47,7 +51,7 @@ pub struct Custodian {
     #[arg(long, global = true)]
     archive: Option<String>,
     // Gives verdicts while no validator runs. There is no gain to measure. Off by default, as nothing can be sent with
-    // it. Use it for `transfers` or a repeat when the validators are down. See journal/bugs/M2-old-verdicts.md.
+    // it. Use it for `transfers` or `accept` when the validators are down. See journal/bugs/M2-old-verdicts.md.
     /// Read verdicts from a copy of a validator's data folder or from an archive, and send nothing. Give several,
     /// and the one that is furthest on is used [default: ask the validators]
     #[arg(long, global = true, value_name = "DATA")]
@@ -83,6 +87,17 @@ enum Task {
     },
     /// List every transfer, and what has become of it
     Transfers,
+    // An override: it lets withdrawals be paid beside a deposit that these books did not give. There is no gain to
+    // measure. It is never automatic, as a thief's deposit looks the same. Use it once the bank shows the money, as
+    // after a restore of the books. See journal/bugs/B1-a-minted-deposit.md.
+    /// State that you hold the money for deposits that were not given from these books. It is recorded for good
+    Accept {
+        /// One instruction's number, or the first and the last, such as 12-57
+        #[arg(value_parser = parse_range)]
+        numbers: RangeInclusive<u64>,
+        #[command(flatten)]
+        decision: Decision,
+    },
     /// Change the fewest traders among whom orders are served. It takes effect after the notice in the genesis file
     Floor { traders: u32 },
     /// Have the nodes make new keys now, and seat any new operators
@@ -94,9 +109,6 @@ enum Task {
         consents: Vec<PathBuf>,
     },
 }
-
-const PAID_AND_VOID: &str =
-    "you were told to pay it, and a halt has since voided it. The last resort takes it off the final balances";
 
 /// A custodian that has read the ledger.
 struct Session {
@@ -124,14 +136,18 @@ impl Custodian {
         let mut reader = Reader::open(&venue, folder.config()?.via, &Disks::open(&venue, &self.ledger)?).await?;
         let turn =
             if matches!(self.task, Task::Transfers) { None } else { Some(take_turn(&folder, &mut reader).await?) };
-        let mut books = Books::open(&folder.0, &venue)?;
+        let mut books = books::open(&folder.0, &venue)?;
         if !reader.is_stalled {
             let is_seen = |ledger: &Ledger| ledger.next_instruction() >= books.next_instruction();
             reader.until(|it| is_seen(it).then_some(()).ok_or("reading up to your last instruction".into())).await?;
         }
         if let Some(archive) = self.archive.as_ref().filter(|_| books.lacking(&reader.ledger) > 0) {
-            books = books.filled_from(&Record::open(archive)?, &reader.ledger).await?;
-            books.write()?;
+            books = books::filled_from(books, &Record::open(archive)?, &reader.ledger).await?;
+            books::write(&folder.0, &mut books)?;
+        }
+        let unaccepted = books.unaccepted(&reader.ledger);
+        if !unaccepted.is_empty() && !matches!(self.task, Task::Accept { .. } | Task::Withdraw { .. }) {
+            remark!("WARNING: {}.", wording::unaccepted(&unaccepted));
         }
         let (audit, waits) = (AuditFolder::of_custodian(&folder), !self.no_wait);
         let mut session = Session { folder, venue, key, reader, books, turn, waits, audit, archive: self.archive };
@@ -147,6 +163,7 @@ impl Custodian {
                 session.transfer(Some(consent.number), transfer, &[consent]).await
             }
             Task::Transfers => session.list_transfers(),
+            Task::Accept { numbers, decision } => session.accept(&numbers, decision),
             Task::Floor { traders } => session.set_floor(traders).await,
             Task::NewEpoch { seats, consents } => {
                 let consents = consents.iter().map(|path| Consent::read(path)).collect::<Result<Vec<_>>>()?;
@@ -215,7 +232,7 @@ impl Session {
             Fate::NotCovered(slot) => {
                 bail!("NOT COVERED: in slot {slot} the balance was too small, and nothing moved. Pay nothing")
             }
-            Fate::Void if self.books.is_paid(&self.reader.ledger, number) => {
+            Fate::Void if self.item(number).is_some_and(|item| item.told != Told::Nobody) => {
                 bail!("NOT APPLIED: {PAID_AND_VOID}. Pay nothing more")
             }
             Fate::Void => bail!("NOT APPLIED: the venue has halted, and its final balances lack this. Pay nothing"),
@@ -235,7 +252,7 @@ impl Session {
     fn check_repeat(&self, number: u64, transfer: Transfer) -> Result<()> {
         let Some((taken, _)) = self.books.fate(&self.reader.ledger, number) else {
             let unknown = || format!("instruction {number} may be this transfer, so do not give it another number");
-            self.books.check_whole(&self.reader.ledger).with_context(unknown)?;
+            books::check_whole(&self.books, &self.reader.ledger).with_context(unknown)?;
             bail!("nothing was sent: the ledger's instruction {number} is no transfer")
         };
         let in_words = describe_transfer(&self.venue, &taken);
@@ -268,114 +285,108 @@ impl Session {
 
     /// For entries that the ledger can give again. A command whose deed is done must not fail for them.
     fn write_books_if_possible(&mut self) {
-        if let Err(error) = self.books.write() {
+        if let Err(error) = books::write(&self.folder.0, &mut self.books) {
             remark!("WARNING: {error:#}");
         }
     }
 
-    /// Says to pay a withdrawal that the ledger has as covered, if the custodian's own auditor agrees.
+    fn review<'a>(&'a self, report: &'a Report) -> Review<'a> {
+        let course = if self.reader.is_stalled { Course::Stalled } else { Course::Moving };
+        Review::new(&self.reader.ledger, &self.books, report, course)
+    }
+
+    fn item(&self, number: u64) -> Option<Item> {
+        self.review(&Report::default()).item(number)
+    }
+
+    /// Says to pay a withdrawal that the ledger has as covered, if nothing holds that up.
     async fn clear_payment(&mut self, number: u64, slot: Slot) -> Result<()> {
-        let not_verified = || {
-            format!(
-                "NOT VERIFIED: pay nothing. The ledger has instruction {number} as debited in slot {slot}, and your \
-                 auditor has not verified every result up to there. It is safe to repeat this command"
-            )
-        };
-        let report = self.audit.verify_through(&self.reader.ledger, slot, self.archive.as_deref()).await;
-        let report = report.with_context(not_verified)?;
-        report.vouches_for(slot).with_context(not_verified)?;
+        let mut report = self.audit.report(&self.venue)?;
+        // An auditor cannot catch up with a ledger that it cannot reach, and nothing would be paid on its word.
+        if !self.reader.is_stalled && matches!(self.review(&report).may_pay(Some(slot)), Err(Hold::Unverified(_))) {
+            let verified = self.audit.verify_through(&self.reader.ledger, slot, self.archive.as_deref()).await;
+            report = verified.with_context(|| format!("NOT VERIFIED: pay nothing. {}", self.debited(number, slot)))?;
+        }
+        let doubt = self.book_payment(number, slot, &report).await;
+        let doubt = doubt.inspect_err(|_| remark!("{}.", self.debited(number, slot)))?;
         for accepted in report.accepted.iter().filter(|it| it.first <= slot) {
             tell!("This rests on a gap that was accepted: {accepted}");
         }
-        let doubt = self.book_payment(number).await.context("pay nothing yet. It is safe to repeat this command")?;
         doubt.iter().for_each(|doubt| tell!("{doubt}"));
         tell!("Covered, debited in slot {slot}, and verified by your auditor. Pay instruction {number} once.");
         Ok(())
     }
 
-    /// Says why it may have been paid already. Another command may have booked it since this one read the books.
-    async fn book_payment(&mut self, number: u64) -> Result<Option<String>> {
+    /// How a withdrawal stands that this command does not say to pay.
+    fn debited(&self, number: u64, slot: Slot) -> String {
+        let told = match self.item(number).map(|item| item.told) {
+            Some(Told::Here) => "An earlier command said to pay it. ".into(),
+            Some(Told::Elsewhere) => format!("{PAID_ELSEWHERE}. "),
+            _ => String::new(),
+        };
+        format!(
+            "The ledger has instruction {number} as debited in slot {slot}. {told}It is safe to repeat this command"
+        )
+    }
+
+    /// Records a payment on the ledger, and then in the books. It says why that may have been made already.
+    async fn book_payment(&mut self, number: u64, slot: Slot, report: &Report) -> Result<Option<String>> {
+        // Another command may have added to the books since this one read them.
         let _turn = take_turn(&self.folder, &mut self.reader).await?;
-        self.books = Books::open(&self.folder.0, &self.venue)?;
-        let is_first = self.post_payment(number).await;
+        self.books = books::open(&self.folder.0, &self.venue)?;
+        self.review(report).may_pay(Some(slot)).map_err(|hold| wording::refusal(&hold))?;
+        let is_first = self.post_payment(number).await.context(wording::refusal(&Hold::Stalled))?;
         if self.books.has_paid(number) {
             return Ok(Some("You have been told this before. If you paid then, do not pay again.".into()));
         }
         self.books.note_verdicts(&self.reader.ledger);
         self.books.note_paid(number);
-        if self.reader.ledger.is_unpaid(number) {
-            self.books.write()?;
-        } else {
-            // To fail now would leave it unpaid, and listed as paid.
-            self.write_books_if_possible();
-        }
+        // To fail now would leave it unpaid, and listed as paid.
+        self.write_books_if_possible();
         if !is_first {
             return Ok(Some(format!("You may have been told this before. {PAID_ELSEWHERE}. If so, do not pay again.")));
         }
-        Ok((self.books.last_given_elsewhere(&self.reader.ledger) >= Some(number)).then(|| format!("{MAY_BE_BEHIND}.")))
+        Ok(self.item(number).filter(|item| item.books_may_be_behind).map(|_| format!("{MAY_BE_BEHIND}.")))
     }
 
-    /// Says whether the ledger knows of no earlier payment. A stalled one takes none, and the owner must still be paid.
-    async fn post_payment(&mut self, sequence: u64) -> bool {
+    /// Returns once the ledger has a payment of this withdrawal, and says whether that is this command's.
+    async fn post_payment(&mut self, sequence: u64) -> Result<bool> {
         if !self.reader.ledger.is_unpaid(sequence) {
-            return false;
+            return Ok(false);
         }
         let payment = self.key.sign(&self.venue.id, Payment { sequence, reference: rand::random() });
-        if !self.reader.is_stalled
-            && let Ok(rejection) = self.reader.submit(Transaction::Payment(payment)).await
-        {
-            return rejection.is_none();
-        }
-        remark!("WARNING: the ledger is not moving, so only your books will have this payment. Back them up now.");
-        true
+        let rejection = self.reader.submit(Transaction::Payment(payment)).await?;
+        let is_posted = |it: &Ledger| (!it.is_unpaid(sequence)).then_some(()).ok_or("reading up to the payment".into());
+        self.reader.until(is_posted).await.map(|()| rejection.is_none())
     }
 
     fn list_transfers(&self) -> Result<()> {
-        let (ledger, report, mut list) = (&self.reader.ledger, self.audit.report(&self.venue)?, String::new());
-        let elsewhere = self.books.last_given_elsewhere(ledger);
-        let mut last_verified = None;
-        for (number, (instructed, fate)) in self.books.fates(ledger) {
-            if let (Fate::Done(slot), Direction::Withdrawal) = (&fate, instructed.transfer.direction)
-                && report.vouches_for(*slot).is_ok()
-            {
-                last_verified = last_verified.max(Some(*slot));
-            }
-            let is_paid = self.books.is_paid(ledger, number);
-            let fate = match (fate, instructed.transfer.direction) {
-                (Fate::Waiting, _) => "waiting".into(),
-                (Fate::Unreleased(slot), _) => format!("waiting for the verdict from slot {slot}"),
-                (Fate::NotCovered(slot), _) => format!("NOT COVERED in slot {slot}"),
-                (Fate::Void, _) if is_paid => format!("NOT APPLIED: {PAID_AND_VOID}"),
-                (Fate::Void, _) => "NOT APPLIED, as the venue has halted".into(),
-                (Fate::Done(slot), Direction::Deposit) => format!("credited in slot {slot}"),
-                (Fate::Done(slot), Direction::Withdrawal) => match report.vouches_for(slot) {
-                    _ if self.books.has_paid(number) => {
-                        format!("covered in slot {slot}, and verified. You were told to pay it")
-                    }
-                    _ if is_paid => format!("covered in slot {slot}. {PAID_ELSEWHERE}"),
-                    Ok(()) if elsewhere >= Some(number) => {
-                        format!("covered in slot {slot}, and verified. {MAY_BE_BEHIND}")
-                    }
-                    Ok(()) => format!("covered in slot {slot}, and verified. No command here has said to pay it"),
-                    Err(why) => format!("NOT VERIFIED, so do not pay. Debited in slot {slot}, but {why}"),
-                },
-            };
-            list += &format!("{}: {fate}\n", describe_transfer(&self.venue, &instructed));
-        }
-        for accepted in report.accepted.iter().filter(|it| Some(it.first) <= last_verified) {
-            let first = accepted.first;
-            list += &format!("What is verified from slot {first} on rests on a gap that was accepted: {accepted}\n");
-        }
-        for signed in self.books.displaced(ledger) {
-            list += &(self.books.describe_displaced(ledger, &signed) + "\n");
-        }
-        for instructed in self.books.unsent(ledger) {
-            let (in_words, advice) = (describe_transfer(&self.venue, &instructed), how_to_repeat(instructed.sequence));
-            list += &format!("{in_words}: signed, and not on the ledger yet. {advice}\n");
-        }
+        let (ledger, report) = (&self.reader.ledger, self.audit.report(&self.venue)?);
+        let list = String::from_iter(wording::transfers(&self.review(&report)).iter().map(|line| format!("{line}\n")));
         output::print(&format!("{list}The next instruction is number {}.\n", ledger.next_instruction()))?;
         self.say_if_stalled();
-        self.books.check_whole(ledger)
+        books::check_whole(&self.books, ledger)
+    }
+
+    fn accept(&mut self, numbers: &RangeInclusive<u64>, Decision { by, reason }: Decision) -> Result<()> {
+        let (ledger, first, last) = (&self.reader.ledger, *numbers.start(), *numbers.end());
+        let acceptance = Acceptance { first, last, by, reason, at: timestamp(Time::now()) };
+        let mut unseen = self.books.accept(ledger, acceptance).context("nothing was accepted")?;
+        books::write(&self.folder.0, &mut self.books)?;
+        for (number, (deposit, _)) in self.books.fates(ledger) {
+            if unseen.contains(&number) {
+                unseen.remove(number..=number);
+                tell!("Accepted, and recorded: {}", describe_transfer(&self.venue, &deposit));
+            }
+        }
+        if !unseen.is_empty() {
+            tell!("Accepted UNSEEN, as the ledger has forgotten them: instructions {}", list_slots(&unseen));
+        }
+        match self.books.unaccepted(ledger) {
+            left if left.is_empty() => tell!("No unknown deposit is left."),
+            left => remark!("WARNING: {}.", wording::unaccepted(&left)),
+        }
+        Ok(())
     }
 
     fn say_if_stalled(&self) {
@@ -444,7 +455,7 @@ impl Session {
         let transaction = Transaction::Instruction { instruction, consents };
         self.reader.ledger.check(&transaction).with_context(|| format!("the ledger would not take {in_words}"))?;
         instructed.into_iter().for_each(|instructed| self.books.note_signed(instructed));
-        self.books.write().context("nothing was sent")?;
+        books::write(&self.folder.0, &mut self.books).context("nothing was sent")?;
 
         tell!("Sending {in_words}");
         let answer = self.reader.submit(transaction).await;
@@ -462,7 +473,7 @@ impl Session {
         for signed in self.books.displaced(&self.reader.ledger).iter().filter(|it| it.sequence == sequence) {
             remark!(
                 "WARNING: an earlier command was cut short. {}",
-                self.books.describe_displaced(&self.reader.ledger, signed)
+                wording::displaced(&self.books, &self.reader.ledger, signed)
             );
         }
         Ok(())
@@ -480,10 +491,6 @@ impl Session {
         };
         self.reader.account_of(&keys.identity).with_context(|| format!("{name} has no account: admit it first"))
     }
-}
-
-fn how_to_repeat(number: u64) -> String {
-    format!("It is safe to repeat the command under that number only: for a deposit, give --number {number}")
 }
 
 /// Whether the latest epoch holds the balances, and if not, how far it has got.

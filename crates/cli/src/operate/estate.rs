@@ -7,7 +7,7 @@ use qm_ledger::Ledger;
 use qm_net::{FolderDisk, write_atomically};
 use qm_protocol::estate::{Estate, LastBalances};
 
-use super::books::Books;
+use super::books;
 use super::final_ledger::{Copies, check_against_custodian, check_not_older};
 use crate::audit::AuditFolder;
 use crate::folder::{Folder, Via, read_venue};
@@ -50,7 +50,7 @@ fn check_against_owner(ledger: &Ledger, folder: &Folder) -> Result<()> {
     let (venue, own) = (ledger.venue(), folder.secrets()?.identity.public());
     if own == venue.genesis.custodian {
         let report = AuditFolder::of_custodian(folder).report(venue)?;
-        check_against_custodian(ledger, &Books::open(&folder.0, venue)?, &report)?;
+        check_against_custodian(ledger, &books::open(&folder.0, venue)?, &report)?;
         if let Some(Err(why)) = ledger.hidden_state().slot.map(|slot| report.vouches_for(slot)) {
             remark!("WARNING: NOT VERIFIED. These balances rest on the nodes' word: {why}.");
         }

@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
 use qm_audit::{Kind, Report};
+use qm_custody::{Books, is_void};
 use qm_ledger::Ledger;
 use qm_market::Slot;
 use qm_protocol::Venue;
 
-use super::books::{Books, is_void};
 use crate::folder::Via;
 use crate::reader::{Disks, Reader};
 
@@ -173,7 +173,7 @@ mod tests {
 
     #[test]
     fn a_ledger_that_lacks_a_result_which_the_custodians_auditor_has_seen_is_refused() {
-        let (mut stage, folder) = (Stage::opened(), TempDir::new().unwrap());
+        let mut stage = Stage::opened();
         stage.slots(2);
         let copy = stage.ledger.clone();
         stage.slots(3);
@@ -186,8 +186,7 @@ mod tests {
             while auditor.step(&mut source, stage.now).unwrap() != qm_audit::Step::Finished {}
             auditor.report().clone()
         };
-        let (books, early) =
-            (Books::open(folder.path(), &stage.venue).unwrap(), &stage.blocks[..copy.height() as usize]);
+        let (books, early) = (Books::default(), &stage.blocks[..copy.height() as usize]);
         assert!(check_against_custodian(&copy, &books, &audit(Report::default(), None, early)).is_ok());
 
         // A later life that has not got as far forgets nothing.
@@ -204,12 +203,12 @@ mod tests {
     #[test]
     #[should_panic(expected = "the last result is lost")]
     fn the_only_copy_that_is_left_is_refused_if_it_lacks_the_last_result() {
-        let (mut stage, folder) = (Stage::opened(), TempDir::new().unwrap());
+        let mut stage = Stage::opened();
         stage.slots(2);
         let (copy, noted) = (stage.ledger.clone(), stage.ledger.hidden_state().slot);
         stage.slots(1);
         assert!(check_not_older(&copy, stage.ledger.hidden_state().slot, "a trader").is_err());
-        let books = Books::open(folder.path(), &stage.venue).unwrap();
+        let books = Books::default();
         let checked =
             check_against_custodian(&copy, &books, &Report::default()).and(check_not_older(&copy, noted, "a node"));
         assert!(checked.is_err(), "the last result is lost");

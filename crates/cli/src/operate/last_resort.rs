@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use qm_audit::Report;
+use qm_custody::{Course, Hold, Review, WindingUp};
 use qm_gateway::Listing;
 use qm_ledger::Ledger;
 use qm_market::{Direction, Holding, Transfer};
@@ -21,9 +21,8 @@ use qm_primitives::{Digest, NodeId, Signed, Statement, encode};
 use qm_protocol::Secrets;
 use zeroize::Zeroizing;
 
-use super::books::Books;
 use super::final_ledger::{Copies, LATER_COPY, check_against_custodian, check_not_older};
-use super::winding_up::WindingUp;
+use super::{books, wording};
 use crate::audit::AuditFolder;
 use crate::folder::{Folder, read_text};
 use crate::output::remark;
@@ -105,21 +104,20 @@ impl LastResort {
         match &self.step {
             Step::Request { .. } => {
                 let report = AuditFolder::of_custodian(&folder).report(&venue)?;
-                check_against_custodian(&ledger, &Books::open(&folder.0, &venue)?, &report)?;
+                check_against_custodian(&ledger, &books::open(&folder.0, &venue)?, &report)?;
                 request(&ledger, &secrets)
             }
             Step::Share { request, out, .. } => share(&ledger, &folder, &secrets, request, out),
             Step::Balances { shares, .. } => {
                 let report = AuditFolder::of_custodian(&folder).report(&venue)?;
-                let mut books = Books::open(&folder.0, &venue)?;
+                let mut books = books::open(&folder.0, &venue)?;
                 check_against_custodian(&ledger, &books, &report)?;
                 let disks = self.copies.disks(&venue)?;
                 for archive in &disks.archives {
-                    books = books.filled_from(archive, &ledger).await?;
+                    books = books::filled_from(books, archive, &ledger).await?;
                 }
-                balances(&ledger, &secrets, &books, &report, shares, &disks)?;
-                say_whether_verified(&ledger, &report);
-                Ok(())
+                let review = Review::new(&ledger, &books, &report, Course::Over);
+                balances(&review, &secrets, shares, &disks)
             }
         }
     }
@@ -185,14 +183,8 @@ fn put_together(ledger: &Ledger, shares: &[BalanceShare], disks: &Disks) -> Resu
     }
 }
 
-fn balances(
-    ledger: &Ledger,
-    custodian: &Secrets,
-    books: &Books,
-    report: &Report,
-    paths: &[PathBuf],
-    disks: &Disks,
-) -> Result<()> {
+fn balances(review: &Review<'_>, custodian: &Secrets, paths: &[PathBuf], disks: &Disks) -> Result<()> {
+    let Review { ledger, books, .. } = *review;
     let mut shares = Vec::new();
     for path in paths {
         match read_share(ledger, custodian, path) {
@@ -206,7 +198,7 @@ fn balances(
     let read = put_together(ledger, &shares, disks)?;
     read.wrong.iter().for_each(|seat| remark!("WARNING: the share of {seat} is wrong, and is left out."));
 
-    let wound_up = WindingUp::new(ledger, &read, books, report);
+    let wound_up = WindingUp::new(review, &read.balances, &read.late_verdicts);
     let (venue, listing) = (ledger.venue(), Listing::of(&ledger.venue().genesis));
     let holdings = || Holding::all(venue.genesis.limits.assets);
     let mut csv = String::from("account,holding,amount\n");
@@ -218,25 +210,26 @@ fn balances(
     }
     crate::output::print(&csv)?;
 
-    crate::output::print_beside(&String::from_iter(wound_up.lines.iter().map(|line| format!("{line}\n"))))?;
+    let lines = wording::final_transfers(review, &wound_up);
+    crate::output::print_beside(&String::from_iter(lines.iter().map(|line| format!("{line}\n"))))?;
     if books.lacking(ledger) > 0 {
         check_totals(ledger, &read)?;
         remark!("The balances add up to the ledger's totals.");
     }
-    books.check_whole(ledger).context("not all that is owed or was paid is listed")?;
-    wound_up.add_up(ledger)?.iter().for_each(|sum| remark!("{sum}"));
+    books::check_whole(books, ledger).context("not all that is owed or was paid is listed")?;
+    wording::final_sums(ledger, &wound_up)?.iter().for_each(|sum| remark!("{sum}"));
     remark!("The shares fit the commitments on the ledger, and the balances add up with what is owed and was paid.");
-    Ok(())
-}
-
-/// Balances that add up can still have been moved between accounts. Only the proofs rule that out.
-fn say_whether_verified(ledger: &Ledger, report: &Report) {
-    match ledger.hidden_state().slot.map_or(Ok(()), |slot| report.vouches_for(slot)) {
+    // Balances that add up can still have been minted, or moved between accounts.
+    match review.may_pay(ledger.hidden_state().slot) {
         Ok(()) => {
             remark!("Your auditor has verified every result that led to them, but for any gap that was accepted.")
         }
-        Err(why) => remark!("WARNING: NOT VERIFIED. From here on, these balances rest on the nodes' word: {why}."),
+        Err(Hold::Unverified(why)) => {
+            remark!("WARNING: NOT VERIFIED. From here on, these balances rest on the nodes' word: {why}.");
+        }
+        Err(hold) => return Err(wording::refusal(&hold)),
     }
+    Ok(())
 }
 
 /// The ledger counts a deposit from when it is queued, and a withdrawal from when its verdict is out.

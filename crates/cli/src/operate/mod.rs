@@ -3,7 +3,7 @@
 //! Each party has a folder of its own, and no command reads two parties' secrets. What passes between them is public:
 //! a [`Card`](card::Card), the genesis file, and a [`Consent`](consent::Consent).
 
-mod books;
+pub mod books;
 mod card;
 mod consent;
 mod custodian;
@@ -17,7 +17,7 @@ mod prices;
 mod roll_call;
 mod status;
 mod unsigned;
-mod winding_up;
+pub mod wording;
 
 pub use card::{Card, read_archive};
 pub use consent::GiveConsent;

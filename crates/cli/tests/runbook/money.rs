@@ -8,6 +8,7 @@ use crate::site::Site;
 const BALANCES: &str = "last-resort balances custodian node0.share node3.share node6.share";
 const DEPOSIT: &str = "deposit bob.json 1000.00 cash";
 const LEDGER: &str = "--ledger validator1/data --ledger validator2/data --ledger validator3/data";
+const SUM: &str = "owed 60000.00 + paid 100.00";
 const UNPAID: &str = "custodian custodian withdraw alice.json 60000.00 cash --consent alice.consent";
 
 #[test]
@@ -25,17 +26,19 @@ fn all_that_was_credited_is_in_a_balance_or_owed_or_paid() {
     site.write("bob.consent", &site.ok("consent bob withdraw 60000.00 cash"));
     let uncovered = "custodian custodian withdraw bob.json 60000.00 cash --consent bob.consent --no-wait";
     site.ok(uncovered);
+    a_deposit_from_a_copy_of_the_key_holds_payments_until_it_is_accepted(&site, deposits);
     of_two_commands_for_one_withdrawal_only_one_is_the_first_to_say_pay(&mut site);
     site.refuses(uncovered, "NOT COVERED");
     a_validator_with_no_room_for_history_says_so(&mut site);
 
-    site.names().iter().for_each(|name| site.stop(name));
+    stop_once_the_archive_has_all_that_was_seen(&mut site);
     a_ledger_that_is_too_old_is_refused(&site);
-    let said = wind_up(&site);
+    assert!(wind_up(&site, "--ledger archive --no-other-copy").contains(SUM));
+    let said = wind_up(&site, LEDGER);
     for fate in ["60000.00 cash from trader 0: OWED", "100.00 cash from trader 1: PAID", "trader 1: NOT COVERED"] {
         assert!(said.contains(fate), "{said}");
     }
-    assert!(said.contains(&format!("deposits {deposits}000.00 = ")) && said.contains("owed 60000.00 + paid 100.00"));
+    assert!(said.contains(&format!("deposits {deposits}000.00 = ")) && said.contains(SUM));
 
     let mut unheard = Command::new(site.path("quillmark"));
     unheard.args(BALANCES.split(' ').chain(LEDGER.split(' '))).current_dir(site.path(""));
@@ -44,13 +47,16 @@ fn all_that_was_credited_is_in_a_balance_or_owed_or_paid() {
 
     assert!(site.ok(&format!("custodian custodian transfers {LEDGER}")).contains("No command here has said to pay it"));
     site.refuses(&format!("custodian custodian {DEPOSIT} {LEDGER}"), "nothing was sent");
-    assert!(site.ok(&format!("{UNPAID} {LEDGER}")).contains("Pay instruction"));
-    assert!(wind_up(&site).contains("owed 0.00 + paid 60100.00"));
+    site.refuses(&format!("{UNPAID} {LEDGER}"), "LEDGER STALLED");
+    assert!(!site.read("out").contains("Pay instruction") && wind_up(&site, LEDGER).contains(SUM));
 
+    // With the books lost, the same is owed, once a person has answered for the deposits.
     fs::remove_file(site.path("custodian/books.jsonl")).unwrap();
-    for command in ["custodian custodian transfers", UNPAID] {
-        assert!(site.ok(&format!("{command} {LEDGER}")).contains("THESE BOOKS MAY BE BEHIND"));
-    }
+    site.refuses(&format!("{BALANCES} {LEDGER}"), "UNKNOWN DEPOSIT: pay nothing");
+    assert!(!site.read("errors").contains("OWED"));
+    site.ok(&format!("custodian custodian accept 0-{} --by dana --reason banked {LEDGER}", deposits - 1));
+    assert!(site.ok(&format!("custodian custodian transfers {LEDGER}")).contains("THESE BOOKS MAY BE BEHIND"));
+    assert!(wind_up(&site, LEDGER).contains(SUM));
 }
 
 #[test]
@@ -107,6 +113,29 @@ fn deposit_at_once(site: &mut Site, folders: &[&str]) -> usize {
     clerks.iter().filter(has_credited).count()
 }
 
+/// Some of the first instructions are deposits that the branch gave.
+fn a_deposit_from_a_copy_of_the_key_holds_payments_until_it_is_accepted(site: &Site, deposits: usize) {
+    site.refuses(UNPAID, "UNKNOWN DEPOSIT: pay nothing");
+    assert!(!site.read("out").contains("Pay instruction"));
+    let listed = site.ok("custodian custodian transfers");
+    assert!(listed.contains("UNKNOWN DEPOSIT") && listed.contains("from trader 0: HELD"), "{listed}");
+    site.until("the auditor's alarm", || site.gauge("auditor", "unknown_deposit") == 1);
+    site.refuses("audit show custodian/audit", "UNKNOWN DEPOSIT");
+
+    let accept = |last| format!("custodian custodian accept 0-{last} --by dana --reason banked");
+    site.refuses(&accept(1000), "no instruction 1000 yet");
+    assert!(site.ok(&accept(deposits - 1)).contains("No unknown deposit is left"));
+    site.until("the auditor's alarm to end", || site.gauge("auditor", "unknown_deposit") == 0);
+}
+
+fn stop_once_the_archive_has_all_that_was_seen(site: &mut Site) {
+    let is_keeper = |name: &String| name == "archive" || name.starts_with("validator");
+    site.names().iter().filter(|name| !is_keeper(name)).for_each(|name| site.stop(name));
+    let height = site.status()["height"].as_u64().unwrap();
+    site.until("the archive to store that block", || site.gauge("archive", "height") >= height);
+    site.names().iter().for_each(|name| site.stop(name));
+}
+
 fn of_two_commands_for_one_withdrawal_only_one_is_the_first_to_say_pay(site: &mut Site) {
     site.write("consent", &site.ok("consent bob withdraw 100.00 cash"));
     let (clerks, pay) = (["payer0", "payer1"], "withdraw bob.json 100.00 cash --consent consent");
@@ -150,12 +179,12 @@ fn a_ledger_that_is_too_old_is_refused(site: &Site) {
 }
 
 /// Gives what the last resort says beside its table.
-fn wind_up(site: &Site) -> String {
-    site.write("request", &site.ok(&format!("last-resort request custodian {LEDGER}")));
+fn wind_up(site: &Site, ledger: &str) -> String {
+    site.write("request", &site.ok(&format!("last-resort request custodian {ledger}")));
     for node in ["node0", "node3", "node6"] {
-        site.ok(&format!("last-resort share {node} request --out {node}.share {LEDGER}"));
+        site.ok(&format!("last-resort share {node} request --out {node}.share {ledger}"));
     }
-    let table = site.ok(&format!("{BALANCES} {LEDGER}"));
+    let table = site.ok(&format!("{BALANCES} {ledger}"));
     assert!(table.contains("trader0,cash,40000.00\n"), "{table}");
     site.read("errors")
 }

@@ -1,0 +1,376 @@
+//! What the custodian is told of its transfers. `qm_custody` decides, and this puts it into words.
+
+use anyhow::{Error, Result, anyhow, ensure};
+use qm_audit::list_slots as list;
+use qm_custody::{Books, Fate, Hold, Item, Numbers, Review, Settlement, Sums, Told, WindingUp};
+use qm_gateway::Listing;
+use qm_ledger::{Instructed, Ledger};
+use qm_market::{Direction, Holding, Transfer};
+
+use super::consent::describe_transfer;
+
+pub const MAY_BE_BEHIND: &str = "THESE BOOKS MAY BE BEHIND, as the ledger has an instruction that was not given from \
+                                 them. Make sure that this was not paid from other ones";
+pub const PAID_ELSEWHERE: &str = "The ledger has its payment, and these books do not: they are behind, or that command \
+                                  was cut short. Check with your bank whether it was paid";
+pub const PAID_AND_VOID: &str =
+    "you were told to pay it, and a halt has since voided it. The last resort takes it off the final balances";
+
+/// Why nothing may be paid, and what to do about it.
+pub fn unaccepted(numbers: &Numbers) -> String {
+    format!(
+        "UNKNOWN DEPOSIT: pay nothing. The ledger has deposits that were not given from these books (instructions: {}), \
+         so the custodian's key may have been copied. `quillmark custodian FOLDER transfers` lists them. If you hold \
+         the money for one, as after a restore of the books, run `quillmark custodian FOLDER accept NUMBER --by NAME \
+         --reason WHY`",
+        list(numbers)
+    )
+}
+
+/// The error of a command that would have said to pay.
+pub fn refusal(hold: &Hold) -> Error {
+    match hold {
+        Hold::Unaccepted(numbers) => anyhow!(unaccepted(numbers)),
+        Hold::Unverified(why) => {
+            anyhow!("NOT VERIFIED: pay nothing. Your auditor has not verified every result up to there: {why}")
+        }
+        Hold::Stalled => anyhow!(
+            "LEDGER STALLED: pay nothing yet, as the ledger cannot record a payment. If it never moves again, the last \
+             resort lists what is owed"
+        ),
+    }
+}
+
+pub fn how_to_repeat(number: u64) -> String {
+    format!("It is safe to repeat the command under that number only: for a deposit, give --number {number}")
+}
+
+/// The lines of `custodian transfers`.
+pub fn transfers(review: &Review<'_>) -> Vec<String> {
+    let (Review { ledger, books, report, .. }, mut lines, mut last_verified) = (review, Vec::new(), None);
+    for item in review.items() {
+        let fate = match (item.fate, item.instructed.transfer.direction) {
+            (Fate::Waiting, _) => "waiting".into(),
+            (Fate::Unreleased(slot), _) => format!("waiting for the verdict from slot {slot}"),
+            (Fate::NotCovered(slot), _) => format!("NOT COVERED in slot {slot}"),
+            (Fate::Void, _) if item.told != Told::Nobody => format!("NOT APPLIED: {PAID_AND_VOID}"),
+            (Fate::Void, _) => "NOT APPLIED, as the venue has halted".into(),
+            (Fate::Done(slot), Direction::Deposit) => format!("credited in slot {slot}"),
+            (Fate::Done(slot), Direction::Withdrawal) => {
+                last_verified = last_verified.max(report.vouches_for(slot).ok().map(|()| slot));
+                let verified = format!("covered in slot {slot}, and verified");
+                match (item.told, review.may_pay(Some(slot))) {
+                    (Told::Here, _) => format!("{verified}. You were told to pay it"),
+                    (Told::Elsewhere, _) => format!("covered in slot {slot}. {PAID_ELSEWHERE}"),
+                    (_, Err(Hold::Unaccepted(_))) => format!("HELD by an unknown deposit. Debited in slot {slot}"),
+                    (_, Err(Hold::Unverified(why))) => {
+                        format!("NOT VERIFIED, so do not pay. Debited in slot {slot}, but {why}")
+                    }
+                    _ if item.books_may_be_behind => format!("{verified}. {MAY_BE_BEHIND}"),
+                    _ => format!("{verified}. No command here has said to pay it"),
+                }
+            }
+        };
+        let origin = origin(review, &item).map(|origin| format!(". {origin}")).unwrap_or_default();
+        lines.push(format!("{}: {fate}{origin}", describe_transfer(ledger.venue(), &item.instructed)));
+    }
+    for accepted in report.accepted.iter().filter(|it| Some(it.first) <= last_verified) {
+        let first = accepted.first;
+        lines.push(format!("What is verified from slot {first} on rests on a gap that was accepted: {accepted}"));
+    }
+    lines.extend(books.displaced(ledger).iter().map(|signed| displaced(books, ledger, signed)));
+    for instructed in books.unsent(ledger) {
+        let (what, advice) = (describe_transfer(ledger.venue(), &instructed), how_to_repeat(instructed.sequence));
+        lines.push(format!("{what}: signed, and not on the ledger yet. {advice}"));
+    }
+    lines
+}
+
+/// For a deposit that was not given from these books.
+fn origin(review: &Review<'_>, item: &Item) -> Option<String> {
+    let Item { instructed, .. } = item;
+    if review.unaccepted().contains(&instructed.sequence) {
+        return Some("UNKNOWN DEPOSIT: it was not given from these books".into());
+    }
+    let is_foreign_deposit = instructed.transfer.direction == Direction::Deposit
+        && !review.books.signed(instructed.sequence).contains(instructed);
+    let accepted = review.books.acceptance(instructed.sequence).filter(|_| is_foreign_deposit)?;
+    Some(format!(
+        "Not given from these books, and accepted by {:?} at {}: {:?}",
+        accepted.by, accepted.at, accepted.reason
+    ))
+}
+
+/// For a transfer whose number went to another. To old books, a repeat of their own deposit looks like another's equal one.
+pub fn displaced(books: &Books, ledger: &Ledger, signed: &Instructed) -> String {
+    let what = describe_transfer(ledger.venue(), signed);
+    if books.fate(ledger, signed.sequence).is_some_and(|(taken, _)| taken.transfer == signed.transfer) {
+        return format!(
+            "TAKEN ONCE, from other books: {what}. If that was a repeat of the one that was signed here, nothing more \
+             is owed. Find out whether the two were for the same money."
+        );
+    }
+    let advice = match signed.transfer.direction {
+        Direction::Deposit => {
+            "Unless it was credited as another instruction, any money that you took for it is in no balance"
+        }
+        Direction::Withdrawal => "Pay nothing for it",
+    };
+    format!("NEVER TAKEN, as its number went to another: {what}. {advice}.")
+}
+
+/// The lines beside the last resort's table: every transfer, but for the books' own deposits that were credited.
+pub fn final_transfers(review: &Review<'_>, wound_up: &WindingUp) -> Vec<String> {
+    let (Review { ledger, books, .. }, mut lines) = (review, Vec::new());
+    let listing = Listing::of(&ledger.venue().genesis);
+    for (item, settlement) in &wound_up.transfers {
+        let (Transfer { account, holding, .. }, origin) = (item.instructed.transfer, origin(review, item));
+        let mut words = vec![match *settlement {
+            Settlement::Credited if origin.is_none() => continue,
+            Settlement::Credited => "credited".into(),
+            Settlement::Owed(debited) => {
+                let hold = review.may_pay(debited).err();
+                let owed =
+                    if matches!(hold, Some(Hold::Unaccepted(_))) { "HELD by an unknown deposit" } else { "OWED" };
+                let mut words = debited.map_or(format!("{owed}. It was never applied"), |slot| {
+                    format!("{owed}. It was debited in slot {slot}, and no command here has said to pay it")
+                });
+                if debited.is_some() && item.books_may_be_behind {
+                    words += &format!(". {MAY_BE_BEHIND}");
+                }
+                if let Some(Hold::Unverified(why)) = hold {
+                    words += &format!(". NOT VERIFIED: {why}");
+                }
+                words
+            }
+            Settlement::Paid(slot) => {
+                let told = if item.told == Told::Here { ", and you were told to pay it" } else { "" };
+                format!("PAID. It was debited in slot {slot}{told}")
+            }
+            Settlement::Recovered { taken, short } => {
+                let [taken, owes] = [taken, short].map(|it| listing.amount(holding, it));
+                let words = format!("PAID, and then voided. So {taken} is taken off its balance in this table");
+                if short == 0 { words } else { format!("{words}, and {account} OWES YOU {owes}") }
+            }
+            Settlement::Nothing => match item.fate {
+                Fate::NotCovered(_) => "NOT COVERED".into(),
+                Fate::Void if item.books_may_be_behind => format!("never applied, or voided. {MAY_BE_BEHIND}"),
+                _ => "never applied".into(),
+            },
+        }];
+        words.extend(origin.into_iter().chain((item.told == Told::Elsewhere).then(|| PAID_ELSEWHERE.into())));
+        lines.push(format!("{}: {}.", describe_transfer(ledger.venue(), &item.instructed), words.join(". ")));
+    }
+    lines.extend(books.displaced(ledger).iter().map(|signed| displaced(books, ledger, signed)));
+    for instructed in books.unsent(ledger) {
+        let advice = match instructed.transfer.direction {
+            Direction::Deposit => "If you have the money, give it back",
+            Direction::Withdrawal => "Pay nothing for it",
+        };
+        let what = describe_transfer(ledger.venue(), &instructed);
+        lines.push(format!("{what}: NOT ON THE LEDGER, and in none of these sums. {advice}."));
+    }
+    lines
+}
+
+/// The sum for each holding. It fails if one does not add up.
+pub fn final_sums(ledger: &Ledger, wound_up: &WindingUp) -> Result<Vec<String>> {
+    let listing = Listing::of(&ledger.venue().genesis);
+    let in_words = |(&holding, sums): (&Holding, &Sums)| {
+        let Sums { opening, deposits, balances, owed, paid, overpaid } = *sums;
+        let [opening, deposits, balances, owed, paid, overpaid] =
+            [opening, deposits, balances, owed, paid, overpaid].map(|amount| listing.amount(holding, amount));
+        let name = listing.holding(holding);
+        let came = format!("opening {opening} + deposits {deposits}");
+        let went = format!("balances {balances} + owed {owed} + paid {paid} - overpaid {overpaid}");
+        ensure!(sums.add_up(), "{name} does not add up: {came} is not {went}");
+        Ok(format!("{name}: {came} = {went}"))
+    };
+    wound_up.sums.iter().map(in_words).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use qm_audit::Report;
+    use qm_custody::{Acceptance, Course};
+    use qm_ledger::testing::Stage;
+    use qm_market::{Account, Balances, Slot, TraderId};
+    use qm_protocol::{Accusation, Command};
+
+    use super::*;
+
+    const TRADER: Account = Account::Trader(TraderId(0));
+
+    fn transfer(stage: &mut Stage, direction: Direction, amount: u64) {
+        let owner = Vec::from_iter((direction == Direction::Withdrawal).then(|| stage.keyring.trader(0)));
+        let transfer = Transfer { account: TRADER, holding: Holding::Cash, amount, direction };
+        stage.block(vec![stage.instruct(Command::Transfer(transfer), &owner)]);
+        stage.slots(2);
+    }
+
+    /// Every account has its opening 1,000, but for the trader. Gives the trader's balance, and all that is said.
+    fn wind_up_as_they_are(stage: &Stage, books: &Books, cash: u64) -> Result<(u64, String)> {
+        let opening = |account| Balances { cash: if account == TRADER { cash } else { 1000 }, ..Balances::default() };
+        let balances = Vec::from_iter(stage.ledger.accounts().map(|(account, _)| (account, opening(account))));
+        let report = Report::default();
+        let review = Review::new(&stage.ledger, books, &report, Course::Over);
+        let wound = WindingUp::new(&review, &balances, &[]);
+        let said = [final_transfers(&review, &wound), final_sums(&stage.ledger, &wound)?];
+        Ok((wound.balances[&TRADER].cash, said.concat().join("\n")))
+    }
+
+    /// The same, once a person has accepted every deposit.
+    fn wind_up(stage: &Stage, books: &Books, cash: u64) -> Result<(u64, String)> {
+        wind_up_as_they_are(stage, &accepting_all(stage, books), cash)
+    }
+
+    fn accepting_all(stage: &Stage, books: &Books) -> Books {
+        let mut accepting = books.clone();
+        for (first, last) in books.unaccepted(&stage.ledger).into_iter().map(|numbers| numbers.into_inner()) {
+            let acceptance =
+                Acceptance { first, last, by: "dana".into(), reason: "in the bank".into(), at: "noon".into() };
+            accepting.accept(&stage.ledger, acceptance).unwrap();
+        }
+        accepting
+    }
+
+    #[test]
+    fn nothing_is_listed_as_owed_or_payable_beside_an_unknown_deposit() {
+        let (mut stage, books) = (Stage::opened(), Books::default());
+        transfer(&mut stage, Direction::Deposit, 5000);
+        transfer(&mut stage, Direction::Withdrawal, 100);
+        let queued = Transfer { account: TRADER, holding: Holding::Cash, amount: 7, direction: Direction::Deposit };
+        stage.block(vec![stage.instruct(Command::Transfer(queued), &[])]);
+        let report = Report { covered: [0..=99].into(), ..Report::default() };
+        let listed = |books| transfers(&Review::new(&stage.ledger, books, &report, Course::Moving)).join("\n");
+
+        let (_, said) = wind_up_as_they_are(&stage, &books, 5900).unwrap();
+        for said in [said, listed(&books)] {
+            assert_eq!(said.matches("UNKNOWN DEPOSIT").count(), 2, "{said}");
+            assert!(
+                said.contains("from trader 0: HELD") && !said.contains("OWED") && !said.contains("and verified"),
+                "{said}"
+            );
+        }
+        let accepted = accepting_all(&stage, &books);
+        let (_, said) = wind_up_as_they_are(&stage, &accepted, 5900).unwrap();
+        assert_eq!(said.matches("OWED").count(), 2, "{said}");
+        for said in [said, listed(&accepted)] {
+            assert!(said.matches("accepted by \"dana\"").count() == 2 && !said.contains("HELD"), "{said}");
+        }
+    }
+
+    #[test]
+    fn a_withdrawal_that_is_debited_is_paid_or_owed_and_the_sums_fit_no_other_balance() {
+        let mut stage = Stage::opened();
+        let mut books = Books::default();
+        transfer(&mut stage, Direction::Withdrawal, 100);
+        transfer(&mut stage, Direction::Withdrawal, 200);
+        transfer(&mut stage, Direction::Deposit, 50);
+        books.note_paid(0);
+        let (cash, said) = wind_up(&stage, &books, 750).unwrap();
+        assert!(cash == 750 && said.contains("1.00 cash from trader 0: PAID"), "{said}");
+        assert!(said.contains("2.00 cash from trader 0: OWED") && said.contains("NOT VERIFIED"), "{said}");
+        assert!(said.contains("opening 80.00 + deposits 0.50 = balances 77.50 + owed 2.00 + paid 1.00"), "{said}");
+        assert!(wind_up(&stage, &books, 751).is_err());
+    }
+
+    #[test]
+    fn a_deposit_that_was_cut_short_stays_listed_when_another_instruction_takes_its_number() {
+        let mut stage = Stage::opened();
+        let mut books = Books::default();
+        let mut sign = |sequence, amount, reference| {
+            let transfer = Transfer { account: TRADER, holding: Holding::Cash, amount, direction: Direction::Deposit };
+            books.note_signed(Instructed { sequence, transfer, reference });
+        };
+        // Number 0 goes to another deposit, 1 to no transfer, 2 to a rival's equal deposit, and 3 to a repeat.
+        for (sequence, amount) in [(0, 7000), (0, 7000), (1, 8000), (2, 200), (3, 300)] {
+            sign(sequence, amount, 77);
+        }
+        transfer(&mut stage, Direction::Deposit, 100);
+        stage.block(vec![stage.instruct(Command::SetFloor(3), &[])]);
+        transfer(&mut stage, Direction::Deposit, 200);
+        transfer(&mut stage, Direction::Deposit, 300);
+        for number in [0, 3] {
+            books.note_signed(books.fate(&stage.ledger, number).unwrap().0);
+        }
+        let (_, said) = wind_up(&stage, &books, 1600).unwrap();
+        let listed = Vec::from_iter(said.lines().filter(|line| line.contains("TAKEN")));
+        assert_eq!(listed.len(), 3, "{said}");
+        let expected = [("NEVER TAKEN", " 70.00 cash"), ("NEVER TAKEN", " 80.00 cash"), ("TAKEN ONCE", " 2.00 cash")];
+        for (line, (fate, amount)) in listed.iter().zip(expected) {
+            assert!(line.starts_with(fate) && line.contains(amount), "{said}");
+        }
+    }
+
+    /// They were copied after it was cut short, and lack the reference of its repeat.
+    #[test]
+    fn old_books_do_not_say_of_a_deposit_that_was_repeated_and_credited_that_it_was_never_taken() {
+        let mut stage = Stage::opened();
+        let mut backup = Books::default();
+        transfer(&mut stage, Direction::Deposit, 50);
+        let repeat = backup.fate(&stage.ledger, 0).unwrap().0;
+        backup.note_signed(Instructed { reference: !repeat.reference, ..repeat });
+        let (_, said) = wind_up(&stage, &backup, 1050).unwrap();
+        assert!(!said.contains("NEVER TAKEN") && said.contains("nothing more is owed"), "{said}");
+    }
+
+    /// Gives books that were copied just after the ledger took a withdrawal. The real ones went on to say "pay".
+    fn backup_before_a_payment(stage: &mut Stage) -> Books {
+        let mut backup = Books::default();
+        transfer(stage, Direction::Withdrawal, 100);
+        backup.note_signed(stage.ledger.settled_transfers().next().unwrap().instructed);
+        backup
+    }
+
+    #[test]
+    fn books_that_lack_a_later_instruction_are_said_to_be_behind() {
+        let mut stage = Stage::opened();
+        let mut backup = backup_before_a_payment(&mut stage);
+        assert!(!wind_up(&stage, &backup, 900).unwrap().1.contains("BEHIND"));
+        transfer(&mut stage, Direction::Deposit, 50);
+        assert!(wind_up(&stage, &backup, 950).unwrap().1.contains("BEHIND"));
+
+        // They are put back and used, and only what came before the hole stays in doubt.
+        transfer(&mut stage, Direction::Withdrawal, 200);
+        backup.note_taken(2);
+        let (_, said) = wind_up(&stage, &backup, 750).unwrap();
+        assert!(said.matches("BEHIND").count() == 1 && said.lines().next().unwrap().contains("BEHIND"), "{said}");
+    }
+
+    #[test]
+    fn a_withdrawal_that_was_paid_after_the_last_backup_of_the_books_is_not_owed() {
+        let mut stage = Stage::opened();
+        let backup = backup_before_a_payment(&mut stage);
+        stage.block(vec![stage.payment(0)]);
+        let (_, said) = wind_up(&stage, &backup, 900).unwrap();
+        assert!(!said.contains("OWED") && said.contains("owed 0.00 + paid 1.00"), "it would be paid twice: {said}");
+    }
+
+    #[test]
+    fn a_withdrawal_that_was_paid_and_then_voided_is_not_given_back() {
+        let mut stage = Stage::opened();
+        let mut books = Books::default();
+        let accusation = Arc::new(Accusation::FalseProof(stage.false_proofs(Slot(1)).remove(0)));
+        transfer(&mut stage, Direction::Withdrawal, 600);
+        transfer(&mut stage, Direction::Deposit, 900);
+        transfer(&mut stage, Direction::Withdrawal, 700);
+        books.note_verdicts(&stage.ledger);
+        for validator in [0, 1] {
+            stage.block(vec![stage.finding(validator, &accusation, true)]);
+        }
+        books.note_paid(0);
+        let (cash, said) = wind_up(&stage, &books, 1000).unwrap();
+        assert!(cash == 400 && said.contains("7.00 cash from trader 0: never applied"), "{said}");
+        books.note_paid(2);
+        let (cash, said) = wind_up(&stage, &books, 1000).unwrap();
+        assert!(cash == 0 && said.contains("trader 0 OWES YOU 3.00"), "{said}");
+        assert!(said.contains("balances 70.00 + owed 9.00 + paid 13.00 - overpaid 3.00"), "{said}");
+
+        // A halted ledger still takes a payment, which books that are lost then lack.
+        stage.block(vec![stage.payment(0)]);
+        assert_eq!(wind_up(&stage, &Books::default(), 1000).unwrap().0, 400);
+    }
+}

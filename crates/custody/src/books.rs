@@ -1,0 +1,275 @@
+//! The custodian's books: lines of JSON, which are only ever added to.
+//!
+//! They hold what the ledger cannot. Each entry must be on disk before the step that rests on it:
+//!
+//! | entry | is written before | so that |
+//! | --- | --- | --- |
+//! | `signed` | a transfer is sent | no other is taken for it, be that a thief's or a repeat |
+//! | `taken` | the next command has its turn | that one reads the ledger at least so far, whatever its clock says |
+//! | `verdict` | an instruction lets the ledger forget it | every verdict is on the ledger or here |
+//! | `accepted` | anything is paid beside a deposit that has no `signed` | a person answers for that deposit |
+//! | `pay` | a command says to pay | a repeat knows that it was said here |
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use qm_ledger::{Instructed, Ledger, SettledTransfer};
+use qm_market::{Direction, Slot};
+use qm_primitives::Digest;
+use rangemap::RangeInclusiveSet;
+use serde::{Deserialize, Serialize};
+
+use crate::fate::{Fate, on_ledger, standing};
+
+/// Instructions' numbers, as ranges that include both ends.
+pub type Numbers = RangeInclusiveSet<u64>;
+
+/// As they were when they were read, with what has been noted since.
+#[derive(Clone, Debug, Default)]
+pub struct Books {
+    /// The transfers that were signed in this folder, by number. At most one of each number is on the ledger.
+    signed: BTreeMap<u64, Vec<Instructed>>,
+    taken: BTreeSet<u64>,
+    verdicts: BTreeMap<u64, SettledTransfer>,
+    accepted: Vec<Acceptance>,
+    paid: BTreeSet<u64>,
+    unwritten: Vec<Entry>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Entry {
+    Venue(String),
+    Signed(Instructed),
+    Taken(u64),
+    Verdict(SettledTransfer),
+    Accepted(Acceptance),
+    Pay(u64),
+}
+
+/// A person's word that the custodian holds the money for each deposit among some instructions.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Acceptance {
+    /// The first instruction's number.
+    pub first: u64,
+    /// The last one's.
+    pub last: u64,
+    /// Who decided.
+    pub by: String,
+    /// Why.
+    pub reason: String,
+    /// When, as in RFC 3339.
+    pub at: String,
+}
+
+/// Why books cannot be read, or an entry cannot be made.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum BooksError {
+    #[error("it holds another venue's books")]
+    OtherVenue,
+    #[error("line {0} is damaged. Mend it from a backup")]
+    Damaged(usize),
+    #[error("the ledger has no instruction {0} yet")]
+    NotGiven(u64),
+    #[error("none of those instructions is a deposit that waits to be accepted")]
+    NothingToAccept,
+}
+
+impl Acceptance {
+    fn numbers(&self) -> Numbers {
+        (self.first <= self.last).then_some(self.first..=self.last).into_iter().collect()
+    }
+}
+
+impl Books {
+    /// Reads the books of the venue with this id. No bytes give new books.
+    pub fn parse(bytes: &[u8], venue: Digest) -> Result<Self, BooksError> {
+        let (mut books, venue) = (Self::default(), venue.to_string());
+        if bytes.is_empty() {
+            books.add(Entry::Venue(venue.clone()));
+        }
+        // A power cut leaves the start of a write, perhaps with zeros after it. Nothing was done on such an entry.
+        let bytes = Vec::from_iter(bytes.iter().copied().filter(|&byte| byte != 0));
+        for (line, number) in bytes.split(|&byte| byte == b'\n').zip(1..) {
+            match serde_json::from_slice(line) {
+                Ok(Entry::Venue(id)) if id != venue => return Err(BooksError::OtherVenue),
+                Ok(entry) => books.take_in(entry),
+                Err(error) if error.is_eof() => {}
+                Err(_) => return Err(BooksError::Damaged(number)),
+            }
+        }
+        Ok(books)
+    }
+
+    /// Hands `append` the text of all that has been noted, if anything has. If that fails, it is offered again.
+    pub fn write_with<E>(&mut self, append: impl FnOnce(&str) -> Result<(), E>) -> Result<(), E> {
+        if self.unwritten.is_empty() {
+            return Ok(());
+        }
+        let line = |entry| serde_json::to_string(entry).expect("an entry is plain data") + "\n";
+        // The first line break ends a line that a crash has torn.
+        append(&format!("\n{}", String::from_iter(self.unwritten.iter().map(line))))?;
+        self.unwritten.clear();
+        Ok(())
+    }
+
+    fn take_in(&mut self, entry: Entry) {
+        match entry {
+            Entry::Venue(_) => {}
+            Entry::Signed(instructed) => self.signed.entry(instructed.sequence).or_default().push(instructed),
+            Entry::Taken(number) => _ = self.taken.insert(number),
+            Entry::Verdict(settled) => _ = self.verdicts.insert(settled.instructed.sequence, settled),
+            Entry::Accepted(acceptance) => self.accepted.push(acceptance),
+            Entry::Pay(number) => _ = self.paid.insert(number),
+        }
+    }
+
+    fn add(&mut self, entry: Entry) {
+        self.unwritten.push(entry.clone());
+        self.take_in(entry);
+    }
+
+    /// Before a transfer is sent.
+    pub fn note_signed(&mut self, instructed: Instructed) {
+        self.add(Entry::Signed(instructed));
+    }
+
+    /// Once the ledger has taken an instruction that was given from them.
+    pub fn note_taken(&mut self, number: u64) {
+        self.add(Entry::Taken(number));
+    }
+
+    /// Before a command says to pay.
+    pub fn note_paid(&mut self, number: u64) {
+        self.add(Entry::Pay(number));
+    }
+
+    /// Records a person's decision, and gives the instructions that it frees. It refuses one that frees none, or that
+    /// reaches ahead of the ledger: nobody accepts a deposit that has yet to be made.
+    pub fn accept(&mut self, ledger: &Ledger, acceptance: Acceptance) -> Result<Numbers, BooksError> {
+        if acceptance.last >= ledger.next_instruction() {
+            return Err(BooksError::NotGiven(acceptance.last));
+        }
+        let freed = &self.unaccepted(ledger) & &acceptance.numbers();
+        if freed.is_empty() {
+            return Err(BooksError::NothingToAccept);
+        }
+        self.add(Entry::Accepted(acceptance));
+        Ok(freed)
+    }
+
+    /// Copies the verdicts that the ledger has, and says how many it has ever given.
+    pub fn note_verdicts(&mut self, ledger: &Ledger) -> u64 {
+        for settled in ledger.settled_transfers() {
+            if !self.verdicts.contains_key(&settled.instructed.sequence) {
+                self.add(Entry::Verdict(*settled));
+            }
+        }
+        ledger.forgotten_transfers() + ledger.settled_transfers().count() as u64
+    }
+
+    /// The ledger's next instruction has at least this number.
+    pub fn next_instruction(&self) -> u64 {
+        self.taken.last().map_or(0, |number| number + 1)
+    }
+
+    /// The transfers that were signed in this folder under a number.
+    pub fn signed(&self, number: u64) -> &[Instructed] {
+        self.signed.get(&number).map_or(&[], Vec::as_slice)
+    }
+
+    /// Those that were signed in this folder, and whose number this ledger has not reached.
+    pub fn unsent(&self, ledger: &Ledger) -> Vec<Instructed> {
+        self.signed.range(ledger.next_instruction()..).flat_map(|(_, signed)| distinct(signed)).collect()
+    }
+
+    /// Those that were signed in this folder, and whose number went to another instruction.
+    pub fn displaced(&self, ledger: &Ledger) -> Vec<Instructed> {
+        let (fates, is_whole) = (self.fates(ledger), self.lacking(ledger) == 0);
+        let is_displaced = |it: &Instructed| match fates.get(&it.sequence) {
+            Some((taken, _)) => taken.transfer != it.transfer || self.is_rival_deposit(taken),
+            None => is_whole,
+        };
+        let passed = self.signed.range(..ledger.next_instruction());
+        passed.flat_map(|(_, signed)| distinct(signed)).filter(is_displaced).collect()
+    }
+
+    /// Whether another copy of this folder gave it, while an equal deposit was signed here under its number. A
+    /// withdrawal is the one that its owner consented to, whoever sent it.
+    pub fn is_rival_deposit(&self, taken: &Instructed) -> bool {
+        let own = self.signed(taken.sequence);
+        taken.transfer.direction == Direction::Deposit
+            && own.iter().any(|signed| signed.transfer == taken.transfer)
+            && !own.contains(taken)
+    }
+
+    /// Whether a command in this folder has said to pay it.
+    pub fn has_paid(&self, number: u64) -> bool {
+        self.paid.contains(&number)
+    }
+
+    /// The acceptance that covers an instruction.
+    pub fn acceptance(&self, number: u64) -> Option<&Acceptance> {
+        self.accepted.iter().find(|it| (it.first..=it.last).contains(&number))
+    }
+
+    /// The instructions on the ledger that were not given from them, each with its transfer if they know of one.
+    fn given_elsewhere(&self, ledger: &Ledger) -> impl DoubleEndedIterator<Item = (u64, Option<Instructed>)> {
+        let fates = self.fates(ledger);
+        let untaken = (0..ledger.next_instruction()).filter(|number| !self.taken.contains(number));
+        let transfers = untaken.map(move |number| (number, fates.get(&number).map(|(taken, _)| *taken)));
+        transfers.filter(|(number, taken)| !taken.is_some_and(|it| self.signed(*number).contains(&it)))
+    }
+
+    /// The last of those. If there is one, they are an old copy or not the only ones.
+    pub fn last_given_elsewhere(&self, ledger: &Ledger) -> Option<u64> {
+        self.given_elsewhere(ledger).next_back().map(|(number, _)| number)
+    }
+
+    /// The deposits that were not given from them, and that no person has accepted. Whoever has the custodian's key
+    /// can also make the ledger forget a verdict, so while any is lacking, an instruction that they know nothing of
+    /// counts as a deposit.
+    pub fn unaccepted(&self, ledger: &Ledger) -> Numbers {
+        let is_whole = self.lacking(ledger) == 0;
+        let may_credit =
+            |taken: Option<Instructed>| taken.map_or(!is_whole, |it| it.transfer.direction == Direction::Deposit);
+        let deposits = self.given_elsewhere(ledger).filter(|&(_, taken)| may_credit(taken));
+        self.without_accepted(deposits.map(|(number, _)| number..=number).collect())
+    }
+
+    /// Those of these instructions that no person has accepted.
+    pub fn without_accepted(&self, mut numbers: Numbers) -> Numbers {
+        self.accepted.iter().flat_map(Acceptance::numbers).for_each(|accepted| numbers.remove(accepted));
+        numbers
+    }
+
+    /// The last slot in which they know of a verdict.
+    pub fn last_slot(&self) -> Option<Slot> {
+        self.verdicts.values().map(|settled| settled.slot).max()
+    }
+
+    /// Every transfer that they or the ledger know to have been taken, by number.
+    pub fn fates(&self, ledger: &Ledger) -> BTreeMap<u64, (Instructed, Fate)> {
+        let booked = self.verdicts.values().map(|settled| (settled.instructed, standing(ledger, settled)));
+        on_ledger(ledger).chain(booked).map(|(instructed, fate)| (instructed.sequence, (instructed, fate))).collect()
+    }
+
+    /// One of those.
+    pub fn fate(&self, ledger: &Ledger, number: u64) -> Option<(Instructed, Fate)> {
+        let booked = self.verdicts.get(&number).map(|settled| (settled.instructed, standing(ledger, settled)));
+        booked.or_else(|| on_ledger(ledger).find(|(instructed, _)| instructed.sequence == number))
+    }
+
+    /// How many verdicts are neither on the ledger nor here: these books are an old copy, or not the only ones.
+    pub fn lacking(&self, ledger: &Ledger) -> u64 {
+        let kept = BTreeSet::from_iter(on_ledger(ledger).map(|(instructed, _)| instructed.sequence));
+        let only_here = self.verdicts.range(..ledger.next_instruction()).filter(|(number, _)| !kept.contains(number));
+        ledger.forgotten_transfers().saturating_sub(only_here.count() as u64)
+    }
+}
+
+/// Those of one number, without the repeats.
+fn distinct(signed: &[Instructed]) -> impl Iterator<Item = Instructed> {
+    let is_first = |&(at, it): &(usize, &Instructed)| signed[..at].iter().all(|before| before.transfer != it.transfer);
+    signed.iter().enumerate().filter(is_first).map(|(_, it)| *it)
+}

@@ -1,0 +1,15 @@
+//! The custodian's rules for real money. Nothing here reads a disk, a clock or a socket.
+//!
+//! The custodian has three sources: the ledger, its own [`Books`], and its auditor's report. A [`Review`] holds them
+//! together, and [`Review::may_pay`] is the one place that says whether money may go out. [`WindingUp`] lists what is
+//! left to pay when the venue is over.
+
+mod books;
+mod fate;
+mod review;
+mod winding_up;
+
+pub use books::{Acceptance, Books, BooksError, Numbers};
+pub use fate::{Fate, is_void};
+pub use review::{Course, Hold, Item, Review, Told};
+pub use winding_up::{Settlement, Sums, WindingUp};
