@@ -47,3 +47,30 @@ A full crew names such a node all the same, so without the second exemption two 
 Three drawn sieges (640, 1262 and 2654) fined a node twice for one partition. A validator had been on its side for a few seconds, and brought back an old receipt. That
 left no overdue debt, so the silence ended, and the rest of the same outage was a new one. To be heard a little cost more than not to be heard at all. Now a silence
 ends only at a beat at which the node owes no receipt. One fine in any six minutes would have been simpler, but would make a second, separate gap free.
+
+## Five tolerances, always
+Fines at twelve beats needed three kinds of break, a grace that each of them gave, a bit in every receipt, and a node that stayed out of the seals so as not to lose that grace. Honest nodes were still fined
+in three ways: [a late link](bugs/K2b-a-link-that-is-seven-seconds-late.md), [a slow disk](bugs/O6d-a-start-on-a-slow-disk.md) and [a slow call](bugs/K2-a-slow-link-after-an-outage.md). All have one cause. The ledger
+counts the gap that *it* sees, which is the node's own and then a back-off, a start or a handshake, and it allowed two beats for those.
+
+| option | mends | costs |
+| --- | --- | --- |
+| the node sends notices by its own clock | nothing. On a bare TCP link that turned 7 s late, words written every 100 ms were up to 13.9 s old on arrival | |
+| two tolerances and two beats | the late link only. With the threshold doubled, the real program took 9.5 s of delay unfined | all the special cases stay |
+| **five tolerances and two beats, always** (taken) | all three: a gap of one tolerance, and four trips of one each | a dead node pays after 52 s, and not 12. A shirker gains nothing that away notices did not give it |
+
+**One case is kept:** skipped slots start the count of a gap again. Without it an honest node whose call is cut short by one outage after another would be fined, which it was not before. An outage does not end a silence that is
+overdue already, or a dead operator that is replaced within a minute of one would keep its bond. Seals with under three receipts still only pause the count, for the reason in the table above.
+
+**What else hung on the twelve beats.**
+
+| | now | why |
+| --- | --- | --- |
+| an unanswered call | falls due at 52 too | One rule. A shirker must now miss one seal in 52, and not in 12, to have its calls lapse, and they are absences all the same. One that shirks a rotation too drops out of the seals before its call is due, which a test of ours had relied on not happening |
+| an operator that is replaced | loses the rest only if it is 52 beats silent | A late node would otherwise lose everything |
+| an evidence file | needs 51 seals over 50 s | It must show what the rule asks |
+| resting, and the lock on a bond | sixty tolerances, as before | Neither measures a delay. A late node is in no seal, so it cannot be fined for not resting |
+| away notices every half tolerance, and the alarm at a third | as before | They are the node's own margin |
+
+**Tests that would have become empty.** The node's bench asked only for no fine, and its runs are shorter than 52 beats. It now also asks that no debt is twelve slots old. Drawn schedules with a long silence take a tolerance of
+two, so they are fined at the twelfth beat as before and run no longer. The model of silence keeps its four beats, as seven would be too many states: the rules now take the number of beats, and not the terms.

@@ -57,3 +57,10 @@ The beats that it missed outside those 40 add up, however many outages come betw
   and two others lie, but away notices [buy as much](O6a-gaps-that-recur.md).
 - The simulator's `redialling` is looser by just the new rule, and the old one would now be wrong: it asked for the fine that an honest node must be spared. It takes the receipts' word, so it would not notice nodes that always gave it.
   `a_nodes_receipts_say_for_a_moment_that_it_has_called_two_validators_again` would.
+
+## In the end, the 40 beats always
+The breaks, the bit in receipts and `reach.rs` are gone, with their tests: [silence is fined after 52 beats](../silence.md#five-tolerances-always), and skipped slots start the count again. That mends both cases that were left for honest nodes
+(`a_node_that_restarts_on_a_slow_disk_or_a_slow_link_is_not_fined`, `one_validator_cannot_shorten_a_nodes_time_to_call_the_others_again`), and a node with one validator is in the seals again.
+
+It gives up one thing. Its peers' word used to renew a slow node's 40 beats for as long as validators kept restarting with no slot skipped. Now it has 52 in all: three restarts 14 s apart cost it nothing, and four in a row cost a tenth, if its link
+takes 3.5 s a trip and no call gets through between them. Those are the blocks of a dead node. `a_node_on_a_slow_link_is_not_fined_however_often_restarts_of_the_validators_cut_its_calls_short` is expected to fail.

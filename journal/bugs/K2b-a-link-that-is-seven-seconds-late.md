@@ -1,6 +1,6 @@
-# K2b: an honest node whose packets are 6 to 9 s late is fined
+# K2b: an honest node whose packets are 6 to 9 s late was fined
 
-**Open. No fix was tried.** P65 promises that a node that is up to ten seconds late loses nothing, and it had been checked from outside only up to 2 s.
+P65 promises that a node that is up to ten seconds late loses nothing, and it had been checked from outside only up to 2 s.
 
 **How it showed.** A tester of the core delayed every IP packet that one node sent, and dropped none. About 12 s later it had lost a tenth of its bond.
 
@@ -14,8 +14,9 @@
 **Cause.** A node signs a receipt only once it has read the seal before. Its TCP acknowledgements are late too, so the validators' side of each link backs off, and the node reads nothing for about one delay.
 Its receipt then takes another. So the gap is twice the delay. The simulator's links have no acknowledgements, and there 9.5 s costs nothing.
 
-**A fix that might do.** A node that has read no seal for a few slots could send away notices by its own clock. But it cannot tell that from a stall of the ledger, after which the notices must cost no slots. It changes what every node does in an outage.
+**A wrong guess.** We thought that a node which has read no seal for a few slots could send away notices by its own clock. But the sender is held up too. On a bare TCP link that turned 7 s late, words written every 100 ms were up to
+13.9 s old on arrival (13.8 in a second run), and over UDP 7.1 s.
 
-**Until then,** choose a tolerance of more than twice the longest delay that must cost nothing.
+**Fix.** Silence is fined after [five tolerances and two beats](../silence.md#five-tolerances-always), which has the options and the cost.
 
-**Test.** `a_node_that_is_seven_seconds_late_loses_nothing_though_its_links_back_off` is expected to fail. A pause of one delay stands in for the back-off.
+**Test.** `a_node_that_is_seven_seconds_late_loses_nothing_though_its_links_back_off`, which was expected to fail until then. A pause of one delay stands in for the back-off.

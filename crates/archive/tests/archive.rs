@@ -395,7 +395,7 @@ fn the_evidence_of_a_silence_that_began_in_a_hole_is_filed_once_the_hole_is_fill
     let mut stage = Stage::opened();
     stage.slots(24);
     stage.up = nodes(0..6);
-    stage.slots(18);
+    stage.slots(58);
     let mut scene = Scene::of(stage);
     scene.run_past_the_end();
     scene.held.lock().unwrap().pruned = [scene.checkpoint(0); 4];

@@ -54,7 +54,7 @@ pub enum DossierError {
     Baseless(#[from] qm_ledger::Rejection),
     #[error("the proof in it is true")]
     TrueProof,
-    #[error("its headers do not show a silence longer than the tolerance")]
+    #[error("its headers do not show a silence that is long enough to be fined")]
     NoSilence,
 }
 
@@ -129,11 +129,11 @@ impl Dossier {
         });
         let terms = &venue.genesis.terms;
         let needed = match self.slashing.ground {
-            Ground::Gap(_) => terms.tolerance_slots + 1,
+            Ground::Gap(_) => terms.silence_slots() - 1,
             Ground::Absences(_) => terms.tolerance_slots * WINDOW_TOLERANCES / 2 + 1,
             _ => 1,
         };
-        let long_enough = self.shown() >= needed as usize && self.span() >= terms.span(terms.tolerance_slots);
+        let long_enough = self.shown() >= needed as usize && self.span() >= terms.span(terms.silence_slots() - 2);
         let is_at_fault = !matches!(self.slashing.ground, Ground::Absences(_)) || self.is_in_seal();
         (in_order && all_shown && long_enough && is_at_fault).then_some(()).ok_or(DossierError::NoSilence)
     }
@@ -170,7 +170,8 @@ impl Dossier {
     pub fn explain(&self, venue: &Venue) -> String {
         let Slashing { slot, epoch, node, offence, amount, ground } = self.slashing;
         let (terms, seconds, shown) = (&venue.genesis.terms, self.span().as_secs_f64(), self.shown());
-        let tolerance = terms.tolerance_slots;
+        let (tolerance, silence) = (terms.tolerance_slots, terms.silence_slots());
+        let rule = format!("The tolerance is {tolerance} slots, and silence is fined after {silence}.");
         let mut what = match (&self.evidence, ground) {
             (Some(evidence), _) => {
                 let stand_ins = self.bench().into_iter().flat_map(|bench| &bench.stand_ins);
@@ -184,20 +185,20 @@ impl Dossier {
             (None, Ground::Gap(from)) => format!(
                 "It gave no receipt from slot {from} to slot {slot} that reached the ledger. {shown} certified seals, \
                  over {seconds:.1} seconds, lack it, and have three or more other nodes. \
-                 The tolerance is {tolerance} slots."
+                 {rule}"
             ),
             (None, Ground::Unanswered(Call::Account(job))) => format!(
                 "Job {} failed with no word from it, and the ledger called on it to speak. {seconds:.1} seconds later it \
-                 had said nothing. The tolerance is {tolerance} slots.",
+                 had said nothing. {rule}",
                 job.0
             ),
             (None, Ground::Unanswered(Call::Nonces(slot))) => format!(
                 "The result of slot {slot} was final, and the ledger called on it for its nonces. {seconds:.1} seconds \
-                 later it had neither released them nor said that it had lost its keys. The tolerance is {tolerance} slots."
+                 later it had neither released them nor said that it had lost its keys. {rule}"
             ),
             (None, Ground::Unanswered(Call::Header(owed))) => format!(
                 "Its message for round {} of job {} was demanded on the ledger, and {seconds:.1} seconds later it had \
-                 not answered. The tolerance is {tolerance} slots.",
+                 not answered. {rule}",
                 owed.round, owed.job.0
             ),
             (None, _) => format!(
@@ -224,8 +225,8 @@ impl Dossier {
             Offence::FalseProof => "signed a false proof",
             Offence::Silence => match ground {
                 Ground::Absences(_) => "kept taking a place in runs, and left over half of them undone",
-                Ground::Unanswered(_) => "left a call unanswered for longer than the tolerance",
-                _ => "was silent for longer than the tolerance",
+                Ground::Unanswered(_) => "left a call unanswered for longer than five tolerances",
+                _ => "was silent for longer than five tolerances",
             },
         };
         // No fine is over a tenth.

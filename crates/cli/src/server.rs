@@ -7,10 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use qm_net::{FolderDisk, Notes, Settings, Shell};
+use qm_net::{FolderDisk, Settings, Shell};
 use qm_node::{Herald, Node};
 use qm_primitives::{SMALL_CREW, Time};
-use qm_protocol::{Admission, Core, Endpoint, Peer, Progress, Recipient, Secrets, ValidatorId, Venue};
+use qm_protocol::{Admission, Core, Endpoint, Progress, Recipient, Secrets, Venue};
 use qm_relay::Relay;
 use qm_selftest::Extent;
 use rand::TryRng;
@@ -28,8 +28,6 @@ const KEEP_MINUTES: u32 = 60;
 const RELAY_LAG: Duration = Duration::from_secs(3);
 /// A validator whose timeouts are this many times their shortest cannot keep to slots of a second.
 const TOO_SLOW: u32 = 8;
-/// A node may be waiting for this news with its receipt, so it is well within the time that a seal waits for that.
-const DOUBTS_EVERY: Duration = Duration::from_millis(50);
 /// A node that was killed may hold its port for a moment longer. It is tried this often, and so many times.
 const PORT_EVERY: Duration = Duration::from_millis(100);
 const PORT_TRIES: u32 = 50;
@@ -71,20 +69,6 @@ async fn await_free_port(address: &str) -> Result<()> {
     bail!("cannot listen on {address}: is this node running already? Stop what is using that port, or choose another")
 }
 
-/// Tells a node which of its links to the validators have fallen silent, whenever that changes.
-async fn tell_doubts(is_doubted: impl Fn(Peer) -> bool, node: Notes<qm_node::Note>, validators: usize) {
-    let mut told = Vec::new();
-    loop {
-        tokio::time::sleep(DOUBTS_EVERY).await;
-        let all = (0..=u8::MAX).take(validators).map(|id| Peer::Validator(ValidatorId(id)));
-        let doubted = Vec::from_iter(all.filter(|&peer| is_doubted(peer)));
-        if doubted != told && node.send(qm_node::Note::Doubted(doubted.clone())).await.is_err() {
-            return;
-        }
-        told = doubted;
-    }
-}
-
 impl Server {
     pub fn open(folder: Folder, extent: Extent) -> Result<Self> {
         let config = folder.config()?;
@@ -123,7 +107,6 @@ impl Server {
         let entropy = |seed: &mut [u8; 32]| SysRng.try_fill_bytes(seed).expect("the system gives random bytes");
         let node = Node::new(venue.clone(), self.secrets, disk, config, Box::new(entropy))?;
         let mut shell = Shell::start(wrap(node), self.settings)?;
-        tokio::spawn(tell_doubts(shell.doubts(), shell.notes(), venue.genesis.validators.len()));
         let terms = &venue.genesis.terms;
         loop {
             if let qm_node::Note::Status(status) = shell.report().await? {

@@ -106,15 +106,15 @@ fn roots_that_do_not_parse() {
 
 #[test]
 fn a_gap_in_its_receipts() {
-    after(Harm::Pause, 5, ["was silent for longer than the tolerance", "It gave no receipt from slot"]);
+    after(Harm::Pause, 13, ["was silent for longer than five tolerances", "It gave no receipt from slot"]);
 }
 
 #[test]
 fn an_unanswered_demand() {
     after(
         Harm::Misbehave(Misbehaviour::Shirk),
-        7,
-        ["left a call unanswered for longer than the tolerance", "seconds later it had"],
+        15,
+        ["left a call unanswered for longer than five tolerances", "seconds later it had"],
     );
 }
 
@@ -133,11 +133,11 @@ fn nonces_that_it_kept_back() {
         stage.slots(3);
         let lost = |seat| stage.says(Epoch(0), node(seat), Says::Answer(Call::Nonces(Slot(0)), None));
         stage.block([0, 2, 3, 4, 5, 6].map(lost).into());
-        stage.slots(4);
+        stage.slots(12);
     };
     staged(
         play,
-        ["left a call unanswered for longer than the tolerance", "neither released them nor said that it had lost"],
+        ["left a call unanswered for longer than five tolerances", "neither released them nor said that it had lost"],
     );
 }
 

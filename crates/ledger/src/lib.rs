@@ -33,7 +33,7 @@ mod scheduling;
 pub mod testing;
 
 pub use accountability::{
-    AwayMark, Bond, Charge, Demandable, FINED_AGAIN_MS, OpenAccusation, OpenCall, REDIAL_TOLERANCES, WINDOW_TOLERANCES,
+    AwayMark, Bond, Charge, Demandable, FINED_AGAIN_MS, OpenAccusation, OpenCall, WINDOW_TOLERANCES,
 };
 pub use estate::ForgottenState;
 pub use follower::{Followed, Follower, TimeTeller};
@@ -48,4 +48,4 @@ pub use safety::{
 };
 
 /// Change it with any rule. It is in the known answers, whose recorded run does not reach every rule.
-pub const RULES_LABEL: &str = "quillmark ledger rules 2";
+pub const RULES_LABEL: &str = "quillmark ledger rules 3";

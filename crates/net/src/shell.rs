@@ -5,7 +5,7 @@ use std::io;
 use std::sync::{Arc, mpsc::channel};
 
 use qm_primitives::{Digest, SigningKey};
-use qm_protocol::{Admission, Core, Event, FalseProof, LONGEST_MESSAGE_BYTES, Peer, Recipient, Venue};
+use qm_protocol::{Admission, Core, Event, FalseProof, LONGEST_MESSAGE_BYTES, Recipient, Venue};
 use rustix::process::{Resource, getrlimit};
 use tokio::sync::{Semaphore, mpsc};
 use tokio_util::sync::CancellationToken;
@@ -183,13 +183,6 @@ impl<Note: Send + 'static> Shell<Note> {
     /// The way to send the core notes.
     pub fn notes(&self) -> Notes<Note> {
         self.notes.clone()
-    }
-
-    /// Says whether a peer's link is up and has fallen silent. The core is told only when a link is given up, which is
-    /// many seconds later.
-    pub fn doubts(&self) -> impl Fn(Peer) -> bool + Send + use<Note> {
-        let links = self.driver.links.clone();
-        move |peer| links.link_to(peer).is_some_and(|link| link.is_doubtful())
     }
 
     /// The core's next report. Call it all the time: a core whose reports pile up is made to wait. It is safe to

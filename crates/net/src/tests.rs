@@ -150,21 +150,6 @@ async fn one_that_is_listed_shows_a_pass_though_it_takes_no_calls() {
     assert!(key.check(&pass).is_some());
 }
 
-#[tokio::test]
-async fn a_link_is_doubted_for_as_long_as_it_is_silent() {
-    let ([_, b], [caller, _listener]) = pair_with_both_lanes().await;
-    let is_doubted = caller.doubts();
-    for is_silent in [true, false] {
-        b.settings.cable.set_plugged(!is_silent);
-        let wait = async {
-            while is_doubted(b.peer) != is_silent {
-                tokio::time::sleep(Duration::from_millis(10)).await;
-            }
-        };
-        tokio::time::timeout(Duration::from_secs(60), wait).await.unwrap();
-    }
-}
-
 fn small(number: u8) -> Message {
     Message::Fetch(Digest([number; 32]))
 }

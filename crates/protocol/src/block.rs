@@ -122,7 +122,7 @@ pub enum Bulletin {
         /// The hash of all that it and the proofs under it are about, and of who signed each.
         statement: Digest,
     },
-    /// These nodes are called on, and must answer within the tolerance.
+    /// These nodes are called on, and must answer before that is overdue.
     Demanded(Epoch, NodeSet, Call),
     /// This node has given an excuse in place of its work in this slot.
     Absent(Slot, NodeId, Absence),

@@ -199,7 +199,7 @@ pub enum Offence {
     WrongTape,
     /// Two different statements for one place.
     Equivocation,
-    /// A gap or an unanswered call that outlasts the tolerance, or half of all runs left undone.
+    /// A gap or an unanswered call that outlasts five tolerances, or half of all runs left undone.
     Silence,
     /// Its signature on the hash of a proof that does not verify.
     FalseProof,

@@ -75,7 +75,7 @@ pub struct Terms {
     pub slot_ms: u32,
     /// A slot with no result this long after its close is refused.
     pub deadline_slots: u32,
-    /// How long a node may be silent at no cost.
+    /// How long a node may be away, or late, at no cost. See [`Self::silence_slots`] for when it is fined.
     pub tolerance_slots: u32,
     /// A reference older than this is stale.
     pub reference_life_slots: u32,
@@ -128,6 +128,14 @@ impl Terms {
     /// control. But the venue stops when fewer are connected.
     pub fn usual_floor(traders: u32) -> u32 {
         (traders / 4).max(2).min(traders)
+    }
+
+    /// The beat at which a node that has not been heard is fined: five tolerances and two.
+    ///
+    /// The ledger sees the node's own gap, and then the four trips of a new link, each of which may take a tolerance.
+    /// The first and last beats may each be anywhere in their slots, so it takes two more to be sure of spanning that.
+    pub fn silence_slots(&self) -> u32 {
+        self.tolerance_slots.saturating_mul(5).saturating_add(2)
     }
 
     /// The length of this many slots.

@@ -94,12 +94,10 @@ pub struct Receipt {
     pub node: NodeId,
     /// The Merkle root of its [`PacketTable`].
     pub root: Digest,
-    /// The peers that it has lately heard from. It steers the choice of crews, and can only spare a peer a fine.
+    /// The peers that it has lately heard from. It steers the choice of crews, and of whom a header may be demanded.
     pub heard: NodeSet,
     /// The peers that have lately held up its runs. In this slot's it takes its shares from the others.
     pub slow: NodeSet,
-    /// Whether it has just had to call several validators again. A peer on a slow link may still be doing so.
-    pub has_redialled: bool,
 }
 
 impl Statement for Receipt {
@@ -128,15 +126,7 @@ impl FullReceipt {
         Self {
             receipt: key.sign(
                 venue,
-                Receipt {
-                    epoch,
-                    slot,
-                    node,
-                    root: table.root(),
-                    heard: NodeSet::ALL,
-                    slow: NodeSet::EMPTY,
-                    has_redialled: false,
-                },
+                Receipt { epoch, slot, node, root: table.root(), heard: NodeSet::ALL, slow: NodeSet::EMPTY },
             ),
             table,
         }

@@ -27,7 +27,7 @@ fn staged() -> Stage {
     let mut stage = Stage::new(|blueprint| {
         let terms = &mut blueprint.terms;
         (terms.opening_stock_slots, terms.stock_slots) = (4, 4);
-        (terms.tolerance_slots, terms.reference_life_slots) = (3, 4);
+        (terms.tolerance_slots, terms.reference_life_slots) = (1, 4);
         terms.floor_notice_slots = 2;
     });
     stage.step();
@@ -101,7 +101,7 @@ fn fail(stage: &mut Stage) {
     stage.slots(1);
     let late = Transaction::LateReceipt(stage.receipt(slot, node(5)).receipt);
     stage.block(vec![late, stage.away(node(6), 1)]);
-    for (up, spoilers, slots) in [(0..7, 0..0, 2), (0..4, 0..1, 2), (0..6, 0..0, 4), (0..2, 0..0, 1), (0..7, 0..0, 2)] {
+    for (up, spoilers, slots) in [(0..7, 0..0, 2), (0..4, 0..1, 2), (0..6, 0..0, 5), (0..2, 0..0, 1), (0..7, 0..0, 2)] {
         (stage.up, stage.spoilers) = (nodes(up), nodes(spoilers));
         stage.slots(slots);
     }

@@ -37,7 +37,7 @@ pub struct Plan {
     pub slots: u64,
     /// The tapes and sheets that the nodes keep.
     pub stock_slots: u32,
-    /// How long a node may be silent at no cost, if not as long as usual.
+    /// The tolerance, if it is not the usual one. Silence is fined after five times that, and two beats.
     pub tolerance_slots: Option<u32>,
     /// The network.
     pub weather: Weather,
@@ -226,6 +226,10 @@ impl Plan {
             let misbehaviour = Misbehaviour::of_nodes(victim).choose(rng).copied().filter(|_| rng.random_ratio(3, 5));
             let harm = misbehaviour.map_or_else(|| any_accident(rng), Harm::Misbehave);
             let is_long = harm.silences() && harm != Harm::Misbehave(Misbehaviour::Garble) && rng.random_ratio(1, 8);
+            if is_long {
+                // So that it is fined after twelve beats, and the run stays short.
+                plan.tolerance_slots = Some(2);
+            }
             plan = plan.with(span(rng, if is_long { 16_000..18_000 } else { 200..6000 }), [Role::Node(node)], harm);
         }
 

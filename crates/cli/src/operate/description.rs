@@ -101,7 +101,12 @@ impl MakeGenesis {
             shape.lanes(),
             terms.floor_traders
         );
-        tell!("  bonds     {}, and silence costs nothing for {} slots", terms.bond, terms.tolerance_slots);
+        tell!(
+            "  bonds     {}. The tolerance is {} slots, and silence is fined after {}",
+            terms.bond,
+            terms.tolerance_slots,
+            terms.silence_slots()
+        );
         tell!("  version   {}", venue.genesis.build.version);
         tell!("  hash      {}", hex::encode(venue.id.0));
         tell!("Compare the hash with every other party, by a channel that you trust.");

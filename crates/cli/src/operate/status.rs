@@ -67,6 +67,9 @@ struct Status {
     stock_wanted: u32,
     backlog: usize,
     backlog_limit: u32,
+    /// How long a node may be away or late, and the silence that is fined.
+    tolerance_slots: u32,
+    silence_slots: u32,
     nodes: Vec<Seat>,
     slashings: Vec<Penalty>,
     alarms: Vec<Alarm>,
@@ -161,6 +164,8 @@ impl Status {
             stock_wanted: venue.genesis.terms.stock_slots,
             backlog: ledger.backlog(),
             backlog_limit: venue.genesis.terms.backlog_slots,
+            tolerance_slots: venue.genesis.terms.tolerance_slots,
+            silence_slots: venue.genesis.terms.silence_slots(),
             nodes: NodeId::all().map(|seat| Seat::of(ledger, seat)).collect(),
             slashings: ledger.slashings().iter().map(penalty).collect(),
             alarms: Vec::new(),
@@ -257,6 +262,8 @@ impl fmt::Display for Status {
         writeln!(f, "crews     last run by {run}; proof by {proof}; tape by {stock}. {} jobs open", self.open_jobs)?;
         writeln!(f, "stock     {tapes} tapes and {sheets} sheets for any three, of {}", self.stock_wanted)?;
         writeln!(f, "proofs    {} results await theirs. Slots are refused above {}", self.backlog, self.backlog_limit)?;
+        let Self { tolerance_slots, silence_slots, .. } = self;
+        writeln!(f, "silence   the tolerance is {tolerance_slots} slots. A node is fined after {silence_slots}")?;
         writeln!(f, "\n{:<10}{:<11}{:>12}{:>10}  address", "seat", "state", "bond", "absences")?;
         for Seat { seat, address, state, bond, absences } in &self.nodes {
             writeln!(f, "node{seat:<6}{state:<11}{bond:>12}{absences:>10}  {address}")?;

@@ -390,11 +390,11 @@ fn orders_are_served_and_a_node_restarts_unfined_while_strangers_flood_two_valid
         site.until("the flood", || read().into_iter().zip(before).all(|(now, before)| now > before + 64 * MB as u64));
     };
     await_flood(&site);
-    let fined_by = site.gauge("node1", "next_seal") + 14;
+    let fined_by = site.gauge("node1", "next_seal") + 54;
     site.start_unit("node", "node0");
     site.until_healthy("node0");
     site.until("five orders in a row to be served", || (0..5).all(|_| outcome(&site) == "no_quote"));
-    site.until("a tolerance to pass", || site.gauge("node1", "next_seal") >= fined_by);
+    site.until("a silence to be overdue", || site.gauge("node1", "next_seal") >= fined_by);
     await_flood(&site);
     drop(caller);
     assert_eq!(site.status()["slashings"], serde_json::json!([]));
@@ -411,7 +411,7 @@ fn idle_connections_to_the_validators_do_not_get_a_node_fined_for_a_restart() {
     let ports = (0..4).flat_map(|id| [site.port(&format!("validator{id}")); 1024]);
     let idle = Vec::from_iter(ports.map(|port| std::net::TcpStream::connect(("127.0.0.1", port)).unwrap()));
     site.start_unit("node", "node0");
-    sleep(20 * SECOND);
+    sleep(60 * SECOND);
     drop(idle);
     site.until_healthy("node0");
     assert_eq!(site.status()["slashings"], serde_json::json!([]));

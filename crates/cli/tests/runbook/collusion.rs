@@ -163,7 +163,7 @@ fn has_ended_before_the_false_proof(mut site: Site, cover_up: CoverUp) {
     let status = site.status();
     let broke = status["nodes"].as_array().unwrap().iter().filter(|node| node["bond"] == 0);
     assert_eq!(broke.count(), 3, "the three who signed the proof lose their bonds: {status}");
-    // If the halt takes longer than the tolerance, those who keep the slot's nonces back are rightly fined for that first.
+    // If the halt takes over five tolerances, those who keep the slot's nonces back are rightly fined for that first.
     let kept_back = format!("The result of slot {slot} was final, and the ledger called on it for its nonces");
     let mut signers = 0;
     for file in std::fs::read_dir(site.path("custodian/audit/evidence")).unwrap() {

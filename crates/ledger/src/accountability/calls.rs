@@ -121,7 +121,7 @@ impl Accountability {
         let (beat, mut called) = (self.metronome.beats, NodeSet::EMPTY);
         for node in nodes.iter() {
             let attendance = &mut self.seated(cx, epoch, node).attendance;
-            if attendance.silence(beat, cx.terms()).is_none() {
+            if attendance.silence(beat, cx.terms().into()).is_none() {
                 attendance.calls.push(OpenCall { epoch, call, slot: safety.last_sealed(), beat });
                 called.insert(node);
             }

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 pub use accusations::OpenAccusation;
 use attendance::Metronome;
-pub use attendance::{FINED_AGAIN_MS, OpenCall, REDIAL_TOLERANCES, WINDOW_TOLERANCES};
+pub use attendance::{FINED_AGAIN_MS, OpenCall, WINDOW_TOLERANCES};
 pub use bonds::Bond;
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use calls::Demandable;

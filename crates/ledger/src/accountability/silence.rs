@@ -8,7 +8,7 @@ use qm_market::Slot;
 use qm_primitives::{FULL_CREW, NodeId, SMALL_CREW, Signed, Time, VerifyingKey};
 use qm_protocol::{Absence, Bulletin, Epoch, Ground, Notice, Offence, Receipt, Seal, Slashing};
 
-use super::attendance::Break;
+use super::attendance::Patience;
 use super::{Accountability, Bond};
 use crate::context::{Context, Effect};
 use crate::rejection::{Checked, obsolete_if};
@@ -36,7 +36,7 @@ impl Accountability {
     }
 
     pub fn record_late_receipt(&mut self, cx: Context, &Receipt { slot, node, .. }: &Receipt) {
-        self.seated(cx, cx.registry.epoch_of(slot).epoch, node).attendance.hear(slot, false);
+        self.seated(cx, cx.registry.epoch_of(slot).epoch, node).attendance.hear(slot);
     }
 
     pub fn check_away(&self, key: &VerifyingKey, nonce: [u8; 16], date: Time) -> Checked {
@@ -93,22 +93,16 @@ impl Accountability {
     pub fn take_attendance(&mut self, cx: Context, safety: &Safety, seal: &Seal, out: &mut Vec<Effect>) {
         let (slot, receipts) = (seal.slot, seal.nodes());
         let epoch = cx.registry.epoch_of(slot).epoch;
-        let (terms, pause) = (cx.terms(), self.metronome.note_seal(slot, cx.time, cx.terms()));
+        let (terms, patience) = (cx.terms(), Patience::from(cx.terms()));
+        let is_after_an_outage = self.metronome.note_seal(slot);
         self.note_links(seal);
-        let break_for = |node| if is_vouched_for(seal, node) { Some(Break::Redial) } else { pause };
-        // One whose epoch has yet to begin owes nothing, but its links break with the others'.
-        let latest = cx.registry.latest_epoch().epoch;
-        let is_new = |&node: &NodeId| cx.key_of(latest, node) != cx.key_of(epoch, node);
-        let successors = Vec::from_iter(cx.members(latest).iter().filter(is_new));
-        for &node in &successors {
-            let attendance = &mut self.seated(cx, latest, node).attendance;
-            break_for(node).into_iter().for_each(|pause| attendance.allow_for(pause, terms));
-        }
         for node in cx.members(epoch).iter() {
             let (attendance, is_in_seal) = (&mut self.seated(cx, epoch, node).attendance, receipts.contains(node));
-            break_for(node).into_iter().for_each(|pause| attendance.allow_for(pause, terms));
+            if is_after_an_outage {
+                attendance.count_afresh(patience);
+            }
             if is_in_seal {
-                attendance.hear(slot, true);
+                attendance.hear(slot);
             }
             let can_be_spared = (receipts - node.into()).len() >= FULL_CREW;
             if let Some(ground) = attendance.review(slot, is_in_seal, can_be_spared, terms) {
@@ -120,14 +114,13 @@ impl Accountability {
             return;
         }
         let beat = self.metronome.beats;
-        successors.into_iter().for_each(|node| _ = self.seated(cx, latest, node).attendance.spend_grace());
         for node in cx.members(epoch).iter() {
-            let lapsed = self.seated(cx, epoch, node).attendance.lapse(beat, receipts.contains(node), terms);
+            let lapsed = self.seated(cx, epoch, node).attendance.lapse(beat, receipts.contains(node), patience);
             self.count_absences(cx, safety, (epoch, node), lapsed, out);
         }
         self.call_for_nonces(cx, safety, out);
         for node in cx.members(epoch).iter() {
-            if let Some(ground) = self.seated(cx, epoch, node).attendance.beat(beat, slot, terms) {
+            if let Some(ground) = self.seated(cx, epoch, node).attendance.beat(beat, slot, patience) {
                 self.take_a_tenth(cx, safety, (epoch, node), ground, out);
             }
         }
@@ -156,7 +149,7 @@ impl Accountability {
         out: &mut Vec<Effect>,
     ) {
         let (beat, bond) = (self.metronome.beats, self.seated(cx, epoch, node));
-        if let Some(ground) = bond.attendance.silence(beat, cx.terms()) {
+        if let Some(ground) = bond.attendance.silence(beat, cx.terms().into()) {
             let amount = bond.left;
             self.fine(cx, safety, (epoch, node), ground, amount, out);
         }
@@ -185,11 +178,4 @@ impl Accountability {
             self.record_slashing(cx, slashing, out);
         }
     }
-}
-
-/// Whether three nodes, of which one is honest, say both that they have had to call the validators again and that they hear
-/// this one. No one validator can bring that about, and nobody hears a dead node.
-fn is_vouched_for(seal: &Seal, node: NodeId) -> bool {
-    let receipts = seal.receipts.iter().map(|sealed| &sealed.receipt.body);
-    receipts.filter(|receipt| receipt.has_redialled && receipt.heard.contains(node)).count() >= SMALL_CREW
 }

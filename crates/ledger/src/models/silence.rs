@@ -1,24 +1,24 @@
 //! One node, against a ledger that seals whenever it likes: late, in bursts, or not at all.
 
 use qm_market::Slot;
-use qm_protocol::Terms;
 use stateright::{Checker, Model, Property};
 
-use crate::accountability::attendance::{Attendance, Metronome};
+use crate::accountability::attendance::{Attendance, Metronome, Patience};
 
-const TOLERANCE: u64 = 2;
+/// How long a gap costs nothing. A venue's is five tolerances, which would be too many states.
+const FREE_SLOTS: u64 = 2;
 /// Time moves in thirds of a slot. Slot `s` closes at `3 * s`.
 const TICKS_PER_SLOT: u64 = 3;
 const SLOTS: u64 = 7;
 
 struct Silence {
-    terms: Terms,
+    patience: Patience,
 }
 
 impl Silence {
-    /// Rules that are told of this tolerance.
-    fn new(tolerance: u64) -> Self {
-        Self { terms: Terms { tolerance_slots: tolerance as u32, ..Terms::new(1000) } }
+    /// Rules under which a gap of so many slots costs nothing.
+    fn new(free_slots: u64) -> Self {
+        Self { patience: Patience { overdue: free_slots + 2, fined_again: SLOTS } }
     }
 }
 
@@ -50,11 +50,11 @@ impl World {
         self.unheard.clear();
     }
 
-    fn seal(&mut self, with_receipt: bool, terms: &Terms) {
+    fn seal(&mut self, with_receipt: bool, patience: Patience) {
         let (slot, window) = (self.next_seal, self.now / TICKS_PER_SLOT);
         self.next_seal += 1;
         if with_receipt {
-            self.attendance.hear(Slot(slot), true);
+            self.attendance.hear(Slot(slot));
             self.heard(slot);
         } else if Slot(slot) >= self.attendance.owes_from {
             self.owed.push((slot, self.now));
@@ -64,12 +64,12 @@ impl World {
         if !self.metronome.strikes(Slot(window + 1)) {
             return;
         }
-        if self.attendance.beat(self.metronome.beats, Slot(slot), terms).is_some() {
+        if self.attendance.beat(self.metronome.beats, Slot(slot), patience).is_some() {
             // Only time in which the ledger was sealing counts, as the node could not have been heard in a stall.
             let mut running: Vec<_> = self.owed.iter().map(|&(_, at)| at / TICKS_PER_SLOT).collect();
             running.dedup();
-            let overdue = self.owed.first().is_some_and(|&(_, at)| self.now - at > TOLERANCE * TICKS_PER_SLOT);
-            self.wronged |= !overdue || running.len() as u64 <= TOLERANCE;
+            let overdue = self.owed.first().is_some_and(|&(_, at)| self.now - at > FREE_SLOTS * TICKS_PER_SLOT);
+            self.wronged |= !overdue || running.len() as u64 <= FREE_SLOTS;
             self.slashed = true;
             self.unheard.clear();
         }
@@ -99,9 +99,9 @@ impl Model for Silence {
         let mut world = world.clone();
         match event {
             Event::Tick => world.now += 1,
-            Event::Seal { with_receipt } => world.seal(with_receipt, &self.terms),
+            Event::Seal { with_receipt } => world.seal(with_receipt, self.patience),
             Event::LateReceipt(slot) => {
-                world.attendance.hear(Slot(slot), false);
+                world.attendance.hear(Slot(slot));
                 world.heard(slot);
             }
             Event::Away => {
@@ -114,22 +114,24 @@ impl Model for Silence {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always("only a gap over the tolerance is slashed", |_, world: &World| !world.wronged),
-            Property::always("no gap goes far past it", |_, world: &World| world.unheard.len() as u64 <= TOLERANCE + 2),
+            Property::always("only an overdue gap is slashed", |_, world: &World| !world.wronged),
+            Property::always("no gap goes far past it", |_, world: &World| {
+                world.unheard.len() as u64 <= FREE_SLOTS + 2
+            }),
             Property::sometimes("a node is slashed", |_, world: &World| world.slashed),
         ]
     }
 }
 
 #[test]
-fn however_the_ledger_stalls_a_node_is_slashed_just_for_a_gap_over_the_tolerance() {
-    let checker = Silence::new(TOLERANCE).checker().spawn_dfs().join();
+fn however_the_ledger_stalls_a_node_is_slashed_just_for_an_overdue_gap() {
+    let checker = Silence::new(FREE_SLOTS).checker().spawn_dfs().join();
     println!("{} states", checker.unique_state_count());
     checker.assert_properties();
 }
 
 #[test]
 fn the_model_catches_a_rule_that_is_one_beat_too_strict() {
-    let checker = Silence::new(TOLERANCE - 1).checker().spawn_dfs().join();
-    checker.assert_any_discovery("only a gap over the tolerance is slashed");
+    let checker = Silence::new(FREE_SLOTS - 1).checker().spawn_dfs().join();
+    checker.assert_any_discovery("only an overdue gap is slashed");
 }

@@ -76,7 +76,7 @@ fn a_demand_that_goes_unanswered_is_one_silence_until_it_is_answered() {
     assert!(is_invalid(&stage, &answer(&stage, 6, 5)) && is_obsolete(&stage, &answer(&stage, 4, 4)));
     let [prompt, late] = [5, 6].map(|seat| answer(&stage, seat, seat));
     accept(&mut stage, prompt);
-    stage.slots(11);
+    stage.slots(51);
     assert_eq!(fined(&stage), []);
     stage.slots(1);
     assert_eq!(fined(&stage), [(6, Ground::Unanswered(call))]);
@@ -85,7 +85,7 @@ fn a_demand_that_goes_unanswered_is_one_silence_until_it_is_answered() {
 
     stage.block(vec![late, stage.says(FIRST, node(5), Says::Answer(second, None))]);
     let third = demanded(&mut stage);
-    stage.slots(30);
+    stage.slots(70);
     assert_eq!(fined(&stage)[1..], [5, 6].map(|seat| (seat, Ground::Unanswered(third))));
 }
 
@@ -96,6 +96,7 @@ fn an_unanswered_demand_is_charged_to_its_own_epoch_though_a_new_one_has_begun()
     accept(&mut stage, rotate);
     stage.until(|ledger| ledger.epoch_of(Slot(ledger.next_seal().0 + 4)).epoch != FIRST);
     demanded(&mut stage);
+    stage.slots(40);
     stage.until(|ledger| !ledger.slashings().is_empty());
     let slashing = &stage.ledger.slashings()[0];
     assert_ne!(stage.ledger.epoch_of(slashing.slot).epoch, FIRST);
@@ -108,7 +109,7 @@ fn a_node_that_no_longer_has_a_demanded_message_can_say_so_for_one_absence() {
     let call = demanded(&mut stage);
     let forgot = stage.says(FIRST, node(5), Says::Answer(call, None));
     stage.block(vec![forgot, stage.away(node(6), 0)]);
-    stage.slots(15);
+    stage.slots(55);
     assert_eq!(
         (fined(&stage), [4, 5, 6].map(|seat| absences(&stage, seat))),
         (vec![], [0, 1, 2]),
@@ -181,7 +182,7 @@ fn only_a_member_may_demand_and_only_a_header_that_was_asked_for_is_an_answer() 
 fn an_operator_that_ignores_a_call_until_it_is_replaced_loses_the_rest() {
     let mut stage = Stage::opened();
     let call = demanded(&mut stage);
-    stage.slots(12);
+    stage.slots(52);
     let newcomer = stage.keyring.node(7);
     let replace = stage.instruct(Command::NewEpoch(vec![(node(6), newcomer.operator("127.0.0.1:9"))]), &[newcomer]);
     accept(&mut stage, replace);
@@ -207,7 +208,7 @@ fn those_who_said_nothing_of_a_failed_job_are_called_to_account_and_any_answer_i
     let ready =
         Demand { accused: nodes([5]), headers: (0..7).map(|seat| header(&stage, job, seat, Kind::Ready, 7)).collect() };
     assert_eq!(stage.ledger.check(&demanding(&stage, 0, &ready)), Ok(()));
-    stage.slots(11);
+    stage.slots(51);
     assert_eq!(fined(&stage), []);
     stage.slots(15);
     assert_eq!((fined(&stage), absences(&stage, 5)), (vec![(6, Ground::Unanswered(Call::Account(job)))], 0));
@@ -253,7 +254,7 @@ fn nonces_that_are_kept_back_are_called_for_and_having_lost_the_keys_is_an_answe
 
     let lost = stage.says(FIRST, node(5), Says::Answer(call, None));
     accept(&mut stage, lost);
-    stage.slots(12);
+    stage.slots(52);
     assert_eq!(fined(&stage), [2, 3, 4, 6].map(|seat| (seat, Ground::Unanswered(call))));
     assert_eq!(absences(&stage, 5), 1);
 
@@ -278,7 +279,7 @@ fn the_nonces_of_a_candidate_or_a_refused_slot_are_never_called_for() {
 fn a_call_is_announced_and_nothing_is_when_nobody_is_called() {
     let mut stage = Stage::opened();
     let first = demanded(&mut stage);
-    stage.slots(12);
+    stage.slots(52);
     // Both are silent by now, and so are not called again.
     let second = demanded(&mut stage);
     let announced = |call| {
@@ -329,18 +330,18 @@ fn only_members_of_the_failed_job_that_were_in_the_last_seal_are_called_to_accou
     assert_eq!(called(&stage, Call::Account(job.id)), nodes(0..5));
 }
 
-/// It was at work on the answer for four slots, and was then paused for nine.
+/// It was at work on the answer for four slots, and was then paused for 49.
 #[test]
 fn a_call_on_a_node_that_misses_a_seal_before_it_falls_due_ends_as_an_absence() {
     let mut stage = Stage::opened();
     let call = demanded(&mut stage);
     stage.slots(4);
     stage.up = nodes(0..6);
-    stage.slots(7);
+    stage.slots(47);
     assert_eq!((called(&stage, call), absences(&stage, 6)), (nodes([5, 6]), 0), "it can still pay");
     stage.slots(2);
     stage.up = NodeSet::ALL;
-    stage.slots(15);
+    stage.slots(55);
     assert_eq!(fined(&stage), [(5, Ground::Unanswered(call))]);
     assert_eq!((called(&stage, call), absences(&stage, 6)), (nodes([5]), 1));
 }
@@ -392,7 +393,7 @@ fn a_demand_that_lapses_or_that_an_away_notice_excuses_is_a_run_left_undone_too(
     stage.up = nodes(0..6);
     stage.slots(1);
     stage.up = NodeSet::ALL;
-    stage.slots(11);
+    stage.slots(51);
     assert_eq!(called(&stage, call), NodeSet::EMPTY);
     for seat in [5, 6] {
         assert!(stage.bulletins().any(|it| *it == Bulletin::Absent(slot, node(seat), Absence::NoHeader)));

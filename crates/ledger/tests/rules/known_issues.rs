@@ -132,31 +132,11 @@ fn a_node_that_is_dead_for_longer_than_the_tolerance_pays_though_an_outage_came_
     assert_is_fined(&silence::unheard_after_an_outage());
 }
 
-/// K2, what is left. Node 6 is down for a second. Its link takes 3.5 s, and a new one carries its notice after four such trips.
+/// K2, what is left. Node 6's link takes 3.5 s, and the validators restart six times, 14 s apart, with no slot skipped.
 #[test]
 #[should_panic(expected = "an honest node is fined")]
-fn a_node_that_restarts_on_a_slow_link_is_not_fined_while_it_calls_again() {
-    let mut stage = Stage::opened();
-    stage.slots(2);
-    (stage.senders, stage.up) = (0, nodes(0..6));
-    stage.slots(1 + 14);
-    stage.block(vec![stage.away(node(6), 1)]);
-    assert_eq!(stage.ledger.slashings(), [], "an honest node is fined");
-}
-
-/// K2, what is left. Three validators restart, and the nodes' word of it is over before node 6 hears that its links have
-/// broken. The fourth is corrupt, and takes its receipts for just that long.
-#[test]
-#[should_panic(expected = "an honest node is fined")]
-fn one_validator_cannot_end_a_nodes_time_to_call_before_it_knows_that_it_must() {
-    let mut stage = Stage::opened();
-    stage.slots(2);
-    stage.senders = 0;
-    silence::seal_after_a_restart(&mut stage, nodes(0..6), nodes(0..6));
-    stage.slots(1);
-    stage.up = nodes(0..6);
-    stage.slots(13);
-    assert_eq!(stage.ledger.slashings(), [], "an honest node is fined");
+fn a_node_on_a_slow_link_is_not_fined_however_often_restarts_of_the_validators_cut_its_calls_short() {
+    assert_eq!(silence::unheard_between_restarts(6).ledger.slashings(), [], "an honest node is fined");
 }
 
 /// H2c, what is left. A member that gives up ends its triple's job at once, before the others have waited long enough to speak.

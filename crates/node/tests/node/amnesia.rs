@@ -1,11 +1,11 @@
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use qm_ledger::testing::Stage;
 use qm_market::Slot;
 use qm_node::Herald;
-use qm_protocol::{Action, Bulletin, Command, Core, Epoch, Event, LedgerMessage, MemoryDisk, Message, Says};
-use qm_protocol::{Peer, Transaction, ValidatorId};
+use qm_protocol::{
+    Action, Bulletin, Command, Core, Epoch, Event, LedgerMessage, MemoryDisk, Message, Says, Transaction,
+};
 
 use crate::bench::{Bench, VALIDATOR, seat};
 use crate::packets::{forward, tagged};
@@ -73,33 +73,12 @@ fn a_pause_of_nearly_the_tolerance_costs_nothing() {
 }
 
 #[test]
-fn a_longer_pause_is_silence() {
+fn a_pause_of_over_five_tolerances_is_silence() {
     let mut bench = Bench::idle();
     bench.run(4300);
     bench.is_paused = true;
-    bench.run(15_000);
+    bench.run(55_000);
     assert!(!bench.stage.ledger.slashings().is_empty());
-}
-
-/// A peer on a slow link is spared on this word, so no one validator may be able to draw it.
-#[test]
-fn a_nodes_receipts_say_for_a_moment_that_it_has_called_two_validators_again() {
-    let mut bench = Bench::idle();
-    bench.run(2500);
-    let mut receipts_that_say_so_after = |validators: &[u8], millis| {
-        bench.sent.clear();
-        for &id in validators {
-            let key = bench.stage.venue.genesis.validators[usize::from(id)].key;
-            bench.give(Event::Connected { peer: Peer::Validator(ValidatorId(id)), key });
-        }
-        bench.run(millis);
-        let said = bench.all_receipts().into_iter().filter(|receipt| receipt.has_redialled);
-        BTreeSet::from_iter(said.map(|receipt| receipt.slot)).len()
-    };
-    assert_eq!(receipts_that_say_so_after(&[1, 2, 3], 5000), 0, "those are its first calls");
-    assert_eq!(receipts_that_say_so_after(&[3, 3], 20_000), 0);
-    assert_eq!(receipts_that_say_so_after(&[1], 45_000), 3);
-    assert_eq!(receipts_that_say_so_after(&[2], 5000), 0);
 }
 
 #[test]
@@ -183,7 +162,7 @@ fn nor_is_a_successor_though_it_has_yet_to_read_of_its_seat() {
 fn a_node_whose_clock_was_once_ahead_is_not_silent_while_it_catches_up() {
     let mut bench = once_ahead();
     restart_and_catch_up_slowly(&mut bench);
-    assert_eq!(bench.stage.ledger.slashings(), [], "an honest node is fined");
+    bench.assert_heard_in_time();
 }
 
 #[test]
@@ -217,7 +196,7 @@ fn nor_is_one_whose_clock_was_put_back_while_it_last_caught_up() {
     }
     bench.assert_clean_record();
     restart_and_catch_up_slowly(&mut bench);
-    assert_eq!(bench.stage.ledger.slashings(), [], "an honest node is fined");
+    bench.assert_heard_in_time();
 }
 
 /// A node all of whose last notices are dated an hour ahead, and whose clock is now right.
@@ -239,7 +218,7 @@ fn a_node_whose_clock_was_once_ahead_is_not_silent_though_it_reaches_only_one_va
     bench.restart();
     bench.advise_as(0, bench.past_notice().unwrap());
     catch_up_slowly(&mut bench);
-    assert_eq!(bench.stage.ledger.slashings(), [], "an honest node is fined");
+    bench.assert_heard_in_time();
 }
 
 /// It calls as a guest, and is shown the notice once its own has been refused.

@@ -25,6 +25,8 @@ pub struct Bench {
     pub clock: fn(Time) -> Time,
     pub is_paused: bool,
     node: Node,
+    /// The age of the oldest debt that it has had, in slots.
+    longest_debt: u64,
     lives: u8,
     blocks_read: usize,
     submitted: Vec<Transaction>,
@@ -63,6 +65,7 @@ impl Bench {
             clock,
             is_paused: false,
             node,
+            longest_debt: 0,
             lives: 0,
             blocks_read: 0,
             submitted,
@@ -182,6 +185,7 @@ impl Bench {
             transactions.push(Transaction::Seal(Seal::new(slot, stage.venue.table_layout(), &receipts)));
         }
         self.stage.block(transactions);
+        self.note_debts();
     }
 
     /// One block of only what the node has submitted.
@@ -232,8 +236,23 @@ impl Bench {
         self.sent.iter().filter_map(body).collect()
     }
 
+    fn note_debts(&mut self) {
+        let ledger = &self.stage.ledger;
+        let Some(bond) = ledger.bond_of(ledger.latest_epoch().epoch, seat()) else { return };
+        let calls = bond.calls().iter().map(|open| ledger.next_seal().0.saturating_sub(open.slot.next().0));
+        self.longest_debt = calls.fold(self.longest_debt.max(bond.missed_beats() as u64), u64::max);
+    }
+
+    /// The bench's links take no time, so the node must need none of the four tolerances that are there for them.
+    #[track_caller]
+    pub fn assert_heard_in_time(&self) {
+        assert_eq!(self.stage.ledger.slashings(), [], "an honest node is fined");
+        let tolerance = u64::from(self.stage.venue.genesis.terms.tolerance_slots);
+        assert!(self.longest_debt < tolerance + 2, "it had a debt for {} slots", self.longest_debt);
+    }
+
     pub fn assert_clean_record(&self) {
-        assert_eq!(self.stage.ledger.slashings(), []);
+        self.assert_heard_in_time();
         let receipts = self.all_receipts();
         assert!(receipts.iter().all(|a| receipts.iter().all(|b| a.slot != b.slot || a == b)), "it signed twice");
     }

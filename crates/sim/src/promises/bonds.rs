@@ -1,5 +1,5 @@
 //! A node that lies or equivocates loses its bond, and one that goes silent loses some. No honest node is slashed for a
-//! slow link, or for gaps under the tolerance. Silence never ends the venue.
+//! slow link, or for gaps under five tolerances. Silence never ends the venue.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -7,7 +7,7 @@ use std::ops::Range;
 use qm_market::Slot;
 use qm_mpc::{Crew, JobId, Mode};
 use qm_primitives::{FULL_CREW, NodeId, NodeSet, SMALL_CREW};
-use qm_protocol::{Bulletin, Epoch, Offence, Says, Slashing, Transaction, WrongResult};
+use qm_protocol::{Bulletin, Epoch, Offence, Slashing, WrongResult};
 
 use super::promise;
 use crate::adversary::Misbehaviour;
@@ -22,10 +22,6 @@ const WINDOW_TOLERANCES: u64 = 60;
 const ANSWERED_SLOTS: u64 = 4;
 /// A node that is still running has a debt this soon after it has left work undone.
 const OWED_WITHIN_SLOTS: u64 = 3;
-/// After a break in the seals a node has this many tolerances in which to call the validators again.
-const REDIAL_TOLERANCES: u64 = 4;
-/// Two seals that are further apart than this have a hitch between them.
-const HITCH_MS: u64 = SLOT_MS + 1000;
 
 fn offender(record: &Record, slashing: &Slashing) -> Role {
     let is_new =
@@ -42,6 +38,11 @@ fn tolerance(record: &Record) -> u64 {
     record.ledger.venue().genesis.terms.tolerance_slots.into()
 }
 
+/// A gap that is shorter than this costs nothing, and one of two beats more is fined.
+fn free_slots(record: &Record) -> u64 {
+    5 * tolerance(record)
+}
+
 /// When each beat among these slots was sealed, in milliseconds from the close of slot 0. A beat is a seal with three
 /// receipts, and the first such in its slot's length of time: a ledger that catches up was not there to be heard meanwhile.
 fn beats(record: &Record, slots: Range<u64>) -> Vec<u64> {
@@ -51,43 +52,13 @@ fn beats(record: &Record, slots: Range<u64>) -> Vec<u64> {
     seals.into_iter().filter(|(slot, _)| slots.contains(slot)).map(|(_, ms)| ms).collect()
 }
 
-/// The moments of the beats that do not count against a node, as it may be calling the validators again. Those follow an
-/// outage, a hitch if its last word was in no seal, or the word of three who hear it that they have called again. They end
-/// when it is in a seal.
-fn redialling(record: &Record, seat: NodeId) -> BTreeSet<u64> {
-    let all = BTreeSet::from_iter(beats(record, 0..u64::MAX));
-    let (mut spared, mut left, mut is_slow, mut was_down, mut last_ms) = (BTreeSet::new(), 0, false, false, None);
-    for (block, header) in &record.blocks {
-        let ms = record.ms(header.time);
-        let has_spoken = block.transactions.iter().any(|transaction| match transaction {
-            Transaction::LateReceipt(receipt) => receipt.body.node == seat,
-            Transaction::Notice(it) => it.body.node == seat && matches!(it.body.says, Says::Away(..)),
-            _ => false,
-        });
-        is_slow |= has_spoken && last_ms.is_some();
-        let is_vouched_for = |slot| {
-            let seals =
-                block.transactions.iter().filter_map(|it| if let Transaction::Seal(it) = it { Some(it) } else { None });
-            let receipts = seals.filter(|seal| seal.slot == slot).flat_map(|seal| &seal.receipts);
-            receipts.map(|it| &it.receipt.body).filter(|it| it.has_redialled && it.heard.contains(seat)).count()
-                >= SMALL_CREW
-        };
-        for bulletin in &header.bulletins {
-            was_down |= matches!(bulletin, Bulletin::Skipped(_));
-            let Bulletin::Sealed { slot, receipts, .. } = bulletin else { continue };
-            let is_hitch = last_ms.replace(ms).is_some_and(|last| ms - last >= HITCH_MS);
-            if receipts.contains(seat) {
-                (left, is_slow) = (0, has_spoken);
-            } else if was_down || is_hitch && is_slow || is_vouched_for(*slot) {
-                (left, is_slow) = (REDIAL_TOLERANCES * tolerance(record), has_spoken);
-            }
-            was_down = false;
-            if left > 0 && all.contains(&ms) && spared.insert(ms) {
-                left -= 1;
-            }
-        }
-    }
-    spared
+/// The stretches of these slots that have no outage of the ledger in them. The count of a gap starts again in each.
+fn between_outages(record: &Record, slots: Range<u64>) -> Vec<Range<u64>> {
+    let bulletins = record.blocks.iter().flat_map(|(_, header)| &header.bulletins);
+    let outages = bulletins.filter_map(|it| if let Bulletin::Skipped(slots) = it { Some(slots.end.0) } else { None });
+    let inner = outages.filter(|end| slots.contains(end));
+    let bounds = Vec::from_iter([slots.start].into_iter().chain(inner).chain([slots.end]));
+    bounds.windows(2).map(|pair| pair[0]..pair[1]).collect()
 }
 
 /// The slots in which full crews finished runs without this member, which had quit and was still at it when asked why.
@@ -106,17 +77,16 @@ fn runs_quit(record: &Record, fault: &Fault) -> BTreeSet<u64> {
 /// answers every call is only absent, and pays once that is so of more than half of a window's slots, and it has not rested.
 fn is_plain_silence(record: &Record, fault: &Fault) -> bool {
     let (first, end) = (fault.ms.start / SLOT_MS, fault.ms.end / SLOT_MS);
-    let spared = if let Role::Node(seat) = fault.role { redialling(record, seat) } else { BTreeSet::new() };
     let is_overdue = |owed_from: u64| {
-        let meanwhile =
-            beats(record, owed_from..end).into_iter().filter(|ms| *ms < fault.ms.end && !spared.contains(ms));
-        meanwhile.count() as u64 >= tolerance(record) + 2
+        between_outages(record, owed_from..end).into_iter().any(|slots| {
+            beats(record, slots).into_iter().filter(|ms| *ms < fault.ms.end).count() as u64 >= free_slots(record) + 2
+        })
     };
     let is_long = |from: u64| is_overdue(from + OWED_WITHIN_SLOTS);
     match (fault.harm, fault.role) {
         (Harm::Misbehave(Misbehaviour::Shirk), Role::Node(seat)) => {
             let is_long = |from: u64| {
-                let due = beats(record, from + OWED_WITHIN_SLOTS..end).get(tolerance(record) as usize + 1).copied();
+                let due = beats(record, from + OWED_WITHIN_SLOTS..end).get(free_slots(record) as usize + 1).copied();
                 let heard = record.slots.range(Slot(from)..).filter(|(_, it)| it.receipts.len() >= SMALL_CREW);
                 let mut meanwhile = heard.filter(|(_, it)| Some(record.ms(it.sealed)) <= due);
                 is_long(from) && meanwhile.all(|(_, it)| it.receipts.contains(seat))
@@ -235,7 +205,7 @@ pub fn only_offenders_are_slashed(record: &Record, broken: &mut Vec<Broken>) {
             harm => matches!((harm, slashing.offence), (Harm::Tamper(_), Offence::WrongShare | Offence::WrongResult)),
         };
         let is_guilty = record.plan.faults_of(role).any(|fault| did_it(fault.harm))
-            || slashing.offence == Offence::Silence && longest_gap_slots(record, role) >= tolerance(record);
+            || slashing.offence == Offence::Silence && longest_gap_slots(record, role) >= free_slots(record);
         promise!(broken, "no honest node is slashed", is_guilty, "{slashing:?}");
     }
 }
@@ -261,7 +231,7 @@ pub fn silence_never_ends_the_venue(record: &Record, broken: &mut Vec<Broken>) {
             );
         }
         let is_counted = |gap: &&Fault| {
-            beats(record, gap.ms.start / SLOT_MS..gap.ms.end / SLOT_MS + 1).len() as u64 + 1 >= tolerance(record)
+            beats(record, gap.ms.start / SLOT_MS..gap.ms.end / SLOT_MS + 1).len() as u64 + 1 >= free_slots(record)
         };
         let tenths: u64 = gaps.filter(is_counted).map(|gap| 1 + (gap.ms.end - gap.ms.start) / ANOTHER_TENTH_MS).sum();
         let lost: u64 = fines.iter().map(|slashing| slashing.amount).sum();

@@ -24,6 +24,11 @@ fn stocked(seed: u64, slots: u64) -> Plan {
     Plan { stock_slots: 14, ..Plan::calm(seed, slots) }
 }
 
+/// With a tolerance of two slots, silence is fined after twelve beats.
+fn impatient(plan: Plan) -> Plan {
+    Plan { tolerance_slots: Some(2), ..plan }
+}
+
 fn statuses(record: &Record, client: Role) -> Vec<Status> {
     record.settled(client).flat_map(|(_, slot)| &slot.traders).map(|told| told.outcome.status).collect()
 }
@@ -73,14 +78,15 @@ fn a_node_that_signs_two_results_loses_its_bond_and_costs_no_slot() {
 
 #[test]
 fn nodes_that_give_only_receipts_are_slashed_for_unanswered_demands_and_cost_no_slot() {
-    let record = costs_no_slot(&attack(stocked(5, 24), Role::nodes([0, 4]), Misbehaviour::Shirk));
+    let record = costs_no_slot(&attack(stocked(5, 64), Role::nodes([0, 4]), Misbehaviour::Shirk));
     assert_eq!(offences(&record), [(0, Offence::Silence), (4, Offence::Silence)]);
     assert!(record.slashings.iter().all(|slashing| matches!(slashing.ground, Ground::Unanswered(_))));
 }
 
+/// The stock puts the second rotation off until the call is due. A shirker gets no keys in that, and so leaves the seals.
 #[test]
 fn a_shirker_that_is_slashed_after_a_change_of_epoch_has_an_evidence_file_too() {
-    let plan = Plan { new_epoch: Some((2, NodeSet::EMPTY)), ..Plan::calm(8633, 12) };
+    let plan = Plan { new_epoch: Some((2, NodeSet::EMPTY)), ..impatient(stocked(8633, 12)) };
     let record = keeps_its_promises(&plan.with(5587..22_327, Role::nodes([0]), Harm::Misbehave(Misbehaviour::Shirk)));
     let slashing = &record.slashings[0];
     assert!(slashing.epoch < record.ledger.epoch_of(slashing.slot).epoch, "{slashing:?}");
@@ -88,7 +94,7 @@ fn a_shirker_that_is_slashed_after_a_change_of_epoch_has_an_evidence_file_too() 
 
 #[test]
 fn a_shirker_is_slashed_for_a_run_that_finishes_slots_late() {
-    let plan = Plan { stock_slots: 5, ..Plan::calm(2668, 12) }
+    let plan = Plan { stock_slots: 5, ..impatient(Plan::calm(2668, 12)) }
         .with(1072..4751, Role::nodes([1, 2, 3, 5]), Harm::Pause)
         .with(1125..21_000, Role::nodes([4]), Harm::Misbehave(Misbehaviour::Shirk));
     assert_eq!(offences(&keeps_its_promises(&plan)), [(4, Offence::Silence)]);
@@ -97,7 +103,7 @@ fn a_shirker_is_slashed_for_a_run_that_finishes_slots_late() {
 /// No run has five signers, and the shirker lets none begin, so there is no round to demand.
 #[test]
 fn so_it_is_among_three_where_it_is_called_to_account() {
-    let plan = attack(stocked(23, 18), Role::nodes([0]), Misbehaviour::Shirk);
+    let plan = attack(impatient(stocked(23, 18)), Role::nodes([0]), Misbehaviour::Shirk);
     let record = keeps_its_promises(&plan.with(0..18_000, Role::nodes(3..7), Harm::Pause));
     let ground = record.slashings.iter().find(|slashing| slashing.node == node(0)).map(|slashing| slashing.ground);
     assert!(matches!(ground, Some(Ground::Unanswered(Call::Account(_)))), "{ground:?}");
@@ -106,7 +112,7 @@ fn so_it_is_among_three_where_it_is_called_to_account() {
 /// It is absent from more than half of sixty tolerances, which here are short.
 #[test]
 fn a_node_that_gives_up_on_every_job_is_slashed_for_its_absences_and_costs_no_slot() {
-    let plan = Plan { tolerance_slots: Some(2), ..stocked(24, 75) };
+    let plan = impatient(stocked(24, 75));
     let record = costs_no_slot(&attack(plan, Role::nodes([3]), Misbehaviour::Quit));
     assert_eq!(offences(&record), [(3, Offence::Silence)]);
     assert!(matches!(record.slashings[0].ground, Ground::Absences(_)));
@@ -115,7 +121,7 @@ fn a_node_that_gives_up_on_every_job_is_slashed_for_its_absences_and_costs_no_sl
 #[test]
 fn so_it_is_beside_an_accomplice() {
     for accomplice in [Misbehaviour::Quit, Misbehaviour::Snub] {
-        let plan = attack(Plan { tolerance_slots: Some(2), ..stocked(24, 75) }, Role::nodes([3]), Misbehaviour::Quit);
+        let plan = attack(impatient(stocked(24, 75)), Role::nodes([3]), Misbehaviour::Quit);
         let record = keeps_its_promises(&attack(plan, Role::nodes([5]), accomplice));
         assert!(record.slashings.iter().any(|it| it.node == node(3) && matches!(it.ground, Ground::Absences(_))));
     }
@@ -285,7 +291,7 @@ fn a_makers_mad_rules_are_turned_away_or_followed_to_the_letter() {
 fn a_node_that_says_nothing_is_slashed_for_its_gap_and_a_mute_relay_and_validator_cost_no_slot() {
     let mute = [Role::Node(node(4)), Role::Relay(0), Role::Validator(0)];
     assert_eq!(
-        offences(&costs_no_slot(&attack(Plan::calm(18, 15), mute, Misbehaviour::Withhold))),
+        offences(&costs_no_slot(&attack(impatient(Plan::calm(18, 15)), mute, Misbehaviour::Withhold))),
         [(4, Offence::Silence)]
     );
 }

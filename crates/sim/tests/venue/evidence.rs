@@ -131,10 +131,10 @@ fn enlarge(evidence: &mut Evidence) {
 /// at most a header for each of 600 slots.
 #[test]
 fn so_is_one_for_silence() {
-    let record = simulate(&Plan::calm(53, 4).with(0..13_000, Role::nodes([1]), Harm::Pause));
+    let record = simulate(&Plan::calm(53, 4).with(0..53_000, Role::nodes([1]), Harm::Pause));
     let (dossier, terms) = (&record.dossiers[0], &record.ledger.venue().genesis.terms);
     let longest = dossier.exhibits.iter().chain([&dossier.certificate]).map(|it| encode(it).len()).max().unwrap_or(0);
     let most = (terms.tolerance_slots * WINDOW_TOLERANCES) as usize + 1;
     println!("{} bytes for a gap, and at most {} for absences", dossier.to_bytes().len(), most * longest);
-    assert!(dossier.exhibits.len() > 10 && most * longest < 1_000_000);
+    assert!(dossier.exhibits.len() > 50 && most * longest < 1_000_000);
 }

@@ -41,7 +41,7 @@ fn a_three_second_pause_every_ten_seconds_costs_nothing() {
 
 #[test]
 fn two_dead_nodes_cost_no_slot_and_are_slashed_for_silence() {
-    let record = costs_no_slot(&Plan::calm(4, 20).with(2040..19_000, Role::nodes([1, 5]), KILL));
+    let record = costs_no_slot(&Plan::calm(4, 60).with(2040..59_000, Role::nodes([1, 5]), KILL));
     assert!(offences(&record).contains(&(1, Offence::Silence)) && offences(&record).contains(&(5, Offence::Silence)));
 }
 
@@ -271,8 +271,8 @@ fn schedules_of_mixed_faults_keep_every_promise() {
 /// Some of them still refuse slots that they should not: see `docs/testing.md`.
 #[test]
 fn schedules_of_mixed_faults_keep_every_promise_when_slots_overlap() {
-    let once = [129, 194, 259, 314, 379, 424, 449].map(|seed| (seed, 1));
-    let known = [&once[..], &[(134, 2), (169, 2), (364, 6), (374, 2), (463, 5)]].concat();
+    let once = [129, 194, 259, 314, 364, 379, 424, 449, 463].map(|seed| (seed, 1));
+    let known = [&once[..], &[(134, 2), (169, 2), (374, 2)]].concat();
     schedules_keep_every_promise(Plan::drawn_with_costs, "--costs ", &known);
 }
 

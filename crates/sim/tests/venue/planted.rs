@@ -174,15 +174,19 @@ fn refusals_for_want_of_nodes_that_started_late_and_could_have_had_their_keys() 
 
 #[test]
 fn a_gap_that_costs_more_than_a_tenth() {
-    let gap = Plan { stock_slots: 12, ..plan() }.with(500..16_500, Role::nodes([2]), crate::KILL);
+    let gap =
+        Plan { stock_slots: 12, tolerance_slots: Some(2), ..plan() }.with(500..16_500, Role::nodes([2]), crate::KILL);
     is_caught_by("silence costs only so much", &gap, |record| record.slashings[0].amount += 1);
 }
 
-/// The node misses twelve beats, or eleven. The ledger's stall takes three from a gap of fifteen slots. A node that wakes
-/// at the very close of the twelfth races with that seal, and pays only if it loses.
+/// The tolerance is two slots, and the node misses twelve beats, or eleven. The ledger's stall takes three from a gap of
+/// fifteen slots. A node that wakes at the very close of the twelfth races with that seal, and pays only
+/// if it loses.
 #[test]
 fn a_gap_of_just_twelve_beats_that_is_not_fined() {
-    let gap = |end_ms| Plan { stock_slots: 12, ..plan() }.with(500..end_ms, Role::nodes([2]), Harm::Pause);
+    let gap = |end_ms| {
+        Plan { stock_slots: 12, tolerance_slots: Some(2), ..plan() }.with(500..end_ms, Role::nodes([2]), Harm::Pause)
+    };
     let stalled = |end_ms| gap(end_ms).with(4500..8100, [0, 1].map(Role::Validator), Harm::Pause);
     for (until, twelfth) in [(&gap as &dyn Fn(u64) -> Plan, Slot(12)), (&stalled, Slot(15))] {
         let close_ms = twelfth.0 * 1000;

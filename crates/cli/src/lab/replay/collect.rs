@@ -37,6 +37,7 @@ pub fn collect(parts: &[Part], record: &Path) -> Result<()> {
         "lanes": venue.genesis.shape.lanes(),
         "deadline_slots": terms.deadline_slots,
         "tolerance_slots": terms.tolerance_slots,
+        "silence_slots": terms.silence_slots(),
         "bond": terms.bond,
         "sealed_rules": true,
         "send_lead_ms": schedule.close(Slot(0)).since(schedule.send_time(Slot(0))).as_millis() as u64,

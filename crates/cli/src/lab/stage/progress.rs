@@ -11,8 +11,8 @@ use qm_protocol::{Bulletin, Schedule, Slashing, Terms, Verdict};
 use super::faults::harms;
 use super::{Fault, Harm, Member, Role};
 
-/// A gap this much longer than the tolerance is sure to be slashed.
-const SURELY_SILENT_SLOTS: u64 = 5;
+/// A gap this much longer than the silence that is fined is sure to be slashed.
+const SURELY_SILENT_SLOTS: u64 = 3;
 
 /// What the ledger has said so far.
 #[derive(Clone, Debug, Default)]
@@ -77,7 +77,7 @@ impl Progress {
             let counts = |&slot: &u64| Role::Node.members(NODES).filter(|&it| !is_away(it, slot)).count() >= SMALL_CREW;
             let gap = |from: Slot| (from.0..).take_while(|&slot| is_away(node, slot)).filter(counts).count();
             let silent =
-                |fault: &Fault| gap(fault.slot) as u64 >= u64::from(terms.tolerance_slots) + SURELY_SILENT_SLOTS;
+                |fault: &Fault| gap(fault.slot) as u64 >= u64::from(terms.silence_slots()) + SURELY_SILENT_SLOTS;
             if own().any(|fault| fault.action.is_crime()) {
                 taken < terms.bond
             } else {
