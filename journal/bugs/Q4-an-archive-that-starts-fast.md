@@ -10,6 +10,6 @@
 
 **A false alarm that the fix caused.** A tester of the operator's fixes filled an empty archive from a whole one, at a venue older than proofs are kept. It was soon whole, but `proofs_missing` stayed above a hundred. An empty record knows no number of seals, so the archive wanted every proof of the first blocks that it took before it jumped, and counted each when nobody had it. Now a proof that has expired by the time that it is given up is neither counted nor set aside. The test is `a_proof_that_has_expired_since_it_was_wanted_is_not_missing`.
 
-**Still open.** A list is as young as its segment's last block. If the line of expiry falls inside a segment that an archive catches up on, the expired proofs in it still count as missing: 9 and 20 in two of four new archives, at a venue that kept proofs for 60 slots. A restart clears the count once the whole list has expired. A number of seals for each proof would mend it, and was not tried. `nor_is_one_that_shares_its_list_with_proofs_that_are_still_kept` is expected to fail.
+**Left open, and mended with [X5](X5-expired-proofs-called-missing.md).** A list was as young as its segment's last block. If the line of expiry falls inside a segment that an archive catches up on, the expired proofs in it still count as missing: 9 and 20 in two of four new archives, at a venue that kept proofs for 60 slots. A restart clears the count once the whole list has expired. A number of seals for each proof would mend it, and was not tried. Each block now has a list of its own: `an_expired_proof_is_not_missing_though_its_segment_has_proofs_that_are_still_kept`.
 
 **Cost.** The format of the lists in `wanted/` and `missing/`: an archive cannot read older ones. One that reaches too few validators, and follows another archive through history that is older than proofs are kept, asks for those proofs in vain. So does an empty one, for its first blocks.

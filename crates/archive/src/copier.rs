@@ -3,7 +3,7 @@
 //! Every block is verified and executed before it is stored, so a record holds only what the validators certified and
 //! the rules bear out.
 
-use std::collections::VecDeque;
+use std::collections::btree_map::{BTreeMap, Entry};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,9 +13,8 @@ use qm_ledger::{Followed, Follower, Ledger, WINDOW_TOLERANCES};
 use qm_market::Slot;
 use qm_primitives::{Digest, Time};
 use qm_protocol::{Action, ArchiveId, Bulletin, Event, FinalBlock, Message, Peer, Snapshot, ValidatorId, Venue};
-use qm_record::{Record, Wanted, Writer, proofs_of};
+use qm_record::{Expired, Record, Wanted, Writer, proofs_of};
 
-use crate::proofs::Expired;
 use crate::{Config, Note, Out};
 
 /// Blocks wait this long for more to join their segment.
@@ -25,8 +24,9 @@ const SNAPSHOT_SLOTS: u64 = 300;
 /// The evidence of a silence is drawn from earlier headers, which are read again after a restart. They are counted in
 /// blocks, as an outage takes slots and makes none. Blocks come about half as often as this.
 const BLOCK_EVERY: Duration = Duration::from_millis(25);
-/// Neighbouring results stand on the same tape, whose proofs are asked for once.
-const RECENT_PROOFS: usize = 64;
+/// Neighbouring results stand on the same tape, whose proofs are asked for once. A result that comes more slots later
+/// than this asks again, as the first may expire long before it.
+const RECENT_SEALS: u64 = 4;
 
 pub(crate) struct Copier {
     record: Record,
@@ -38,9 +38,10 @@ pub(crate) struct Copier {
     until: u64,
     /// The next slot to be sealed, at the last checkpoint that was stored.
     snapshot_slot: Slot,
-    /// What the blocks in the writer name.
-    wanted: Option<Wanted>,
-    recent_proofs: VecDeque<Digest>,
+    /// What the blocks in the writer name. Each has its own list, as each expires in its own time.
+    wanted: Vec<Wanted>,
+    /// Each with the seals of the block that asked for it.
+    recent_proofs: BTreeMap<Digest, u64>,
     flush_at: Option<Time>,
     /// By the last block that the record had at its start. Only a hole can have blocks that old.
     expired: Expired,
@@ -91,8 +92,8 @@ impl Copier {
             writer,
             until,
             snapshot_slot,
-            wanted: None,
-            recent_proofs: VecDeque::new(),
+            wanted: Vec::new(),
+            recent_proofs: BTreeMap::new(),
             flush_at: None,
             expired,
             taken: reached,
@@ -173,19 +174,18 @@ impl Copier {
                 file_evidence(venue, &self.record, &mut clerk, &later)?;
             }
         }
-        let wanted = self.wanted.get_or_insert(Wanted { height, time: header.time, seals: 0, proofs: Vec::new() });
-        wanted.seals = header.seals;
-        for bulletin in &header.bulletins {
-            if let Bulletin::Proved { slot, .. } = *bulletin
-                && !self.expired.has(header.seals)
-            {
-                let mut proofs = proofs_of(ledger, slot);
-                proofs.retain(|proof| !self.recent_proofs.contains(proof));
-                self.recent_proofs.extend(&proofs);
-                self.recent_proofs.drain(..self.recent_proofs.len().saturating_sub(RECENT_PROOFS));
-                wanted.proofs.extend(proofs);
+        let (time, seals, mut proofs) = (header.time, header.seals, Vec::new());
+        self.recent_proofs.retain(|_, asked| *asked + RECENT_SEALS >= seals);
+        for bulletin in header.bulletins.iter().filter(|_| !self.expired.has(seals)) {
+            let Bulletin::Proved { slot, .. } = *bulletin else { continue };
+            for proof in proofs_of(ledger, slot) {
+                if let Entry::Vacant(unasked) = self.recent_proofs.entry(proof) {
+                    unasked.insert(seals);
+                    proofs.push(proof);
+                }
             }
         }
+        self.wanted.extend((!proofs.is_empty()).then_some(Wanted { height, time, seals, proofs }));
         let is_snapshot_due =
             header.checkpoint.is_some() && ledger.next_seal().0 >= self.snapshot_slot.0 + SNAPSHOT_SLOTS;
         self.taken = (header.height, header.time);
@@ -255,7 +255,7 @@ impl Copier {
     }
 
     pub fn flush(&mut self) -> io::Result<()> {
-        if let Some(wanted) = self.wanted.take().filter(|wanted| !wanted.proofs.is_empty()) {
+        for wanted in self.wanted.drain(..) {
             self.record.put_wanted(&wanted)?;
             self.lists.push(wanted);
         }
@@ -275,7 +275,7 @@ fn look_back(venue: &Venue) -> u64 {
 fn file_evidence(venue: &Venue, record: &Record, clerk: &mut Clerk, block: &FinalBlock) -> io::Result<bool> {
     let (whole, partial): (Vec<_>, Vec<_>) = clerk.observe(block).into_iter().partition(|it| it.is_whole(venue));
     for dossier in whole {
-        let name = Record::evidence_name(block.certificate.header.height, &dossier.slashing);
+        let name = Record::evidence_name(&block.certificate.header, &dossier.slashing);
         record.put_evidence(&name, dossier.to_bytes())?;
     }
     Ok(partial.is_empty())

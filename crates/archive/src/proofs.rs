@@ -5,7 +5,8 @@
 //!
 //! In a **round** a proof is asked of each node, then of each other archive, and last of the relays, which would only ask
 //! the nodes. A source has one request open at a time, and one that does not answer is left out for a while. The wait
-//! between rounds doubles. A proof that stays missing is set aside, and tried again at the next start.
+//! between rounds doubles. A proof that stays missing is set aside, and tried again at the next start. One that
+//! has expired gets no further round, and is not missing.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -14,8 +15,8 @@ use std::time::Duration;
 
 use qm_ledger::Ledger;
 use qm_primitives::{ClockStep, Digest, NODES, Time};
-use qm_protocol::{Action, Message, Peer, Venue, WorkerId, proof_digest};
-use qm_record::{Record, Wanted};
+use qm_protocol::{Action, Message, Peer, WorkerId, proof_digest};
+use qm_record::{Expired, Record, Wanted};
 
 use crate::archive::Errand;
 use crate::{Note, Out};
@@ -37,24 +38,6 @@ const LOOK_EVERY: Duration = Duration::from_secs(10);
 /// Servers are not told of a list that is older than this. They have pruned its proofs long since.
 const STALE: Duration = Duration::from_secs(2 * 3600);
 
-/// Which proofs are too old to fetch. That goes by the ledger's seals, as any clock may be wrong.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Expired {
-    before_seals: u64,
-}
-
-impl Expired {
-    /// On a ledger with so many seals.
-    pub fn at(seals: u64, keep: Duration, venue: &Venue) -> Self {
-        Self { before_seals: seals.saturating_sub(keep.div_duration_f64(venue.genesis.terms.span(1)) as u64) }
-    }
-
-    /// Whether those of a block with so many seals are.
-    pub fn has(self, seals: u64) -> bool {
-        seals < self.before_seals
-    }
-}
-
 pub(crate) struct Proofs {
     record: Record,
     keep: Duration,
@@ -69,7 +52,8 @@ pub(crate) struct Proofs {
     active: Vec<Fetch>,
     /// Those that are linked, and until when each is left out.
     sources: BTreeMap<Peer, Time>,
-    missing: u64,
+    /// How many proofs it has given up, by the seals of their list.
+    missing: BTreeMap<u64, u64>,
 }
 
 struct Fetch {
@@ -97,13 +81,13 @@ impl Proofs {
             waiting: BTreeMap::new(),
             active: Vec::new(),
             sources: BTreeMap::new(),
-            missing: 0,
+            missing: BTreeMap::new(),
         })
     }
 
-    /// How many proofs it awaits, and how many it has given up.
+    /// How many proofs it awaits, and how many it has given up that are still to be kept.
     pub fn counts(&self) -> (usize, u64) {
-        (self.waiting.len() + self.active.len(), self.missing)
+        (self.waiting.len() + self.active.len(), self.missing.values().sum())
     }
 
     /// The height up to which no proof is awaited, in a record that ends at `tip`.
@@ -119,6 +103,10 @@ impl Proofs {
     /// Takes the age of stored lists from this ledger.
     pub fn follow(&mut self, ledger: &Ledger) {
         self.expired = Expired::at(ledger.seals(), self.keep, ledger.venue());
+        // An archive that is catching up gives proofs up before it knows how old they are.
+        while self.missing.first_key_value().is_some_and(|(&seals, _)| self.expired.has(seals)) {
+            self.missing.pop_first();
+        }
     }
 
     pub fn clock_set(&mut self, step: ClockStep) {
@@ -197,7 +185,8 @@ impl Proofs {
         let is_over = |fetch: &mut Fetch| fetch.is_idle() && sources.is_subset(&fetch.asked);
         for fetch in Vec::from_iter(self.active.extract_if(.., is_over)) {
             let rounds = fetch.rounds + 1;
-            if rounds >= if fetch.denials == NODES { DENIED_ROUNDS } else { MOST_ROUNDS } {
+            let has_expired = self.lists.get(&fetch.height).is_some_and(|(list, _)| self.expired.has(list.seals));
+            if has_expired || rounds >= if fetch.denials == NODES { DENIED_ROUNDS } else { MOST_ROUNDS } {
                 self.conclude(&fetch, false)?;
             } else {
                 let wait = (FIRST_WAIT * (1 << fetch.rounds)).min(LONGEST_WAIT);
@@ -258,11 +247,10 @@ impl Proofs {
     fn conclude(&mut self, fetch: &Fetch, is_stored: bool) -> io::Result<()> {
         let Some((list, missing)) = self.lists.get_mut(&fetch.height) else { return Ok(()) };
         list.proofs.retain(|digest| *digest != fetch.digest);
-        // An empty archive takes its first blocks before it knows how old they are.
         if !is_stored && !self.expired.has(list.seals) {
             tracing::warn!(proof = %fetch.digest, height = fetch.height, "nobody supplies this proof");
             missing.push(fetch.digest);
-            self.missing += 1;
+            *self.missing.entry(list.seals).or_default() += 1;
         }
         if list.proofs.is_empty() {
             self.record.close_wanted(&Wanted { proofs: std::mem::take(missing), ..*list })?;

@@ -285,10 +285,25 @@ fn a_proof_that_has_expired_since_it_was_wanted_is_not_missing() {
     assert_eq!((status.proofs_wanted, status.proofs_missing), (0, 1));
 }
 
-/// Q4. It catches up in one segment, whose list is as young as its last block.
+/// One node never answers, so no round ends with seven denials.
 #[test]
-#[should_panic(expected = "an expired proof counts as missing")]
-fn nor_is_one_that_shares_its_list_with_proofs_that_are_still_kept() {
+fn an_empty_archive_soon_stops_waiting_for_proofs_that_have_expired() {
+    let mut scene = Scene::new();
+    scene.run_past_the_end();
+    for slot in 0..30 {
+        scene.held.lock().unwrap().proofs.remove(&scene.results[&Slot(slot)].1[0]).unwrap();
+    }
+    let ((machine, _), record) = (scene.machine(), scene.record());
+    scene.start(machine, &record, &Config { keep_proofs: Duration::from_secs(40), ..scene.config() });
+    scene.run_for(60_000);
+    assert!(record.manifest().unwrap().proofs_from_slot > 0, "the manifest still promises them");
+    let Some(Note::Status(status)) = scene.notes.last() else { panic!("no status") };
+    assert_eq!((status.proofs_wanted, status.proofs_missing), (0, 0));
+}
+
+/// It catches up in one segment.
+#[test]
+fn an_expired_proof_is_not_missing_though_its_segment_has_proofs_that_are_still_kept() {
     let mut scene = Scene::new();
     scene.run_past_the_end();
     scene.held.lock().unwrap().proofs.remove(&scene.results[&Slot(50)].1[0]).unwrap();

@@ -526,7 +526,7 @@ impl Auditor {
 
     fn take_slashing(&mut self, dossier: Dossier, source: &mut dyn Source) {
         let Slashing { slot, node, offence, amount, .. } = dossier.slashing;
-        let evidence = Record::evidence_name(dossier.certificate.header.height, &dossier.slashing);
+        let evidence = Record::evidence_name(&dossier.certificate.header, &dossier.slashing);
         if let Some(Err(why)) = source.evidence(&evidence).map(|file| self.check_file(file, &dossier.slashing)) {
             self.find(Kind::Evidence, slot..slot.next(), format!("{evidence}: {why}"));
         }
@@ -616,7 +616,9 @@ impl Auditor {
         let outcome = check.proofs.verify(self.ledger.venue(), body);
         let schedule = self.ledger.schedule().expect("a slot has a result");
         let closed = schedule.set_back.steady(schedule.close(slot));
-        let may_lack = outcome.is_err() && !self.scope.needs_every_proof && source.has_expired(slot, closed)?;
+        let proved = self.pending.get(&slot).and_then(|pending| pending.proved.as_ref());
+        let excusable = proved.filter(|_| outcome.is_err() && !self.scope.needs_every_proof);
+        let may_lack = excusable.map_or(Ok(false), |proved| source.has_expired(slot, closed, &proved.header))?;
         match outcome {
             Ok(()) => {
                 self.verified_makings.extend(check.proofs.makings());

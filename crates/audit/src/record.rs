@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use qm_market::Slot;
 use qm_primitives::{Digest, Time};
-use qm_protocol::{FinalBlock, SetBack, Snapshot, Venue};
-use qm_record::{Manifest, Record};
+use qm_protocol::{FinalBlock, Header, SetBack, Snapshot, Venue};
+use qm_record::{Expired, Manifest, Record};
 
 use crate::source::is_damage;
 use crate::{Fetched, Next, Source};
@@ -27,6 +27,7 @@ pub struct RecordSource {
     /// The certified time of its last block.
     tip: Time,
     set_back: SetBack,
+    seals: u64,
     /// When it read those.
     refreshed: Time,
     /// The blocks from some height on.
@@ -39,8 +40,8 @@ impl RecordSource {
     /// Fails unless it says that it is a record of `venue`.
     pub fn new(venue: Arc<Venue>, record: Record) -> io::Result<Self> {
         let manifest = record.manifest_of(&venue)?;
-        let (tip, set_back, refreshed, ran_out) = Default::default();
-        Ok(Self { venue, record, manifest, tip, set_back, refreshed, blocks: None, ran_out })
+        let (tip, set_back, seals, refreshed, ran_out) = Default::default();
+        Ok(Self { venue, record, manifest, tip, set_back, seals, refreshed, blocks: None, ran_out })
     }
 
     fn refresh(&mut self) -> io::Result<()> {
@@ -48,7 +49,7 @@ impl RecordSource {
             self.manifest = self.record.manifest()?;
             let tip = self.record.tip()?;
             if let Some(header) = tip.as_ref().and_then(|block| block.verify(&self.venue).ok()) {
-                (self.tip, self.set_back) = (header.time, header.set_back);
+                (self.tip, self.set_back, self.seals) = (header.time, header.set_back, header.seals);
             }
             self.refreshed = Time::now();
         }
@@ -115,11 +116,16 @@ impl Source for RecordSource {
     }
 
     /// The keeper's word is not enough: the genesis file says how long proofs are kept, and the validators how late it is.
-    fn has_expired(&mut self, slot: Slot, closed: Time) -> io::Result<bool> {
+    /// An archive need not have said so, as it may never have had the proof to delete.
+    fn has_expired(&mut self, slot: Slot, closed: Time, proved: &Header) -> io::Result<bool> {
         let terms = &self.venue.genesis.terms;
         let kept_until = closed + terms.span(terms.keep_proofs_slots);
         let has_expired = |source: &Self| {
-            slot.0 < source.manifest.proofs_from_slot && kept_until < source.set_back.steady(source.tip)
+            let Manifest { proofs_from_slot, keep_proofs_seconds, .. } = source.manifest;
+            let expired = |keep| Expired::at(source.seals, Duration::from_secs(keep), &source.venue);
+            let is_unpromised =
+                slot.0 < proofs_from_slot || keep_proofs_seconds.is_some_and(|keep| expired(keep).has(proved.seals));
+            is_unpromised && kept_until < source.set_back.steady(source.tip)
         };
         if !has_expired(self) {
             self.refresh()?;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use qm_market::Slot;
 use qm_primitives::{Digest, Time};
-use qm_protocol::{FalseProof, FinalBlock, Snapshot, proof_digest};
+use qm_protocol::{FalseProof, FinalBlock, Header, Snapshot, proof_digest};
 
 /// A venue's history. No call waits for the venue: what is not at hand is asked for again.
 pub trait Source {
@@ -23,8 +23,9 @@ pub trait Source {
         Ok(None)
     }
 
-    /// Whether the time for which proofs are kept has passed, for the result of a slot that closed at that steady time.
-    fn has_expired(&mut self, _slot: Slot, _closed: Time) -> io::Result<bool> {
+    /// Whether the time for which proofs are kept has passed, for the result of a slot that closed at that steady time,
+    /// and was announced as proved in that header.
+    fn has_expired(&mut self, _slot: Slot, _closed: Time, _proved: &Header) -> io::Result<bool> {
         Ok(false)
     }
 
@@ -129,8 +130,8 @@ impl<L: Source, A: Source> Source for Backed<L, A> {
         self.archive.checkpoint_before(slot)
     }
 
-    fn has_expired(&mut self, slot: Slot, closed: Time) -> io::Result<bool> {
-        self.archive.has_expired(slot, closed)
+    fn has_expired(&mut self, slot: Slot, closed: Time, proved: &Header) -> io::Result<bool> {
+        self.archive.has_expired(slot, closed, proved)
     }
 
     fn accuse(&mut self, false_proof: FalseProof) {

@@ -10,7 +10,7 @@
 //! | `committees/<epoch>` | a certificate that announces that epoch's committee |
 //! | `proofs/<hash>` | a proof, named by the hash that the ledger has for it |
 //! | `states/<slot>-<tape>` | only in format 1: a triple's recent masked state, for the last resort |
-//! | `evidence/<node>-<offence>-<height>` | the evidence file of one slashing |
+//! | `evidence/<node>-<offence>-<height>` | the evidence file of one slashing. A node's second for that offence in that block has `<offence>.2` |
 //! | `wanted/<height>`, `missing/<height>` | proofs that an archive has [yet to fetch](Wanted), and those that it gave up |
 //!
 //! Every object is written whole or not at all. So a writer may be killed at any
@@ -19,12 +19,14 @@
 //! **Only [`Record::advance`] checks what it reads.** Names only say where to look. A reader that holds the genesis file
 //! verifies certificates and hashes itself, so whoever keeps a record can withhold history and cannot alter it.
 
+mod expired;
 mod index;
 mod record;
 mod replay;
 mod store;
 mod writer;
 
+pub use expired::Expired;
 pub use index::Entry;
 pub use record::{Manifest, Record, Segment, Wanted};
 pub use writer::{Writer, proofs_of};

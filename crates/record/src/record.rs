@@ -8,7 +8,7 @@ use std::{fmt, fs, io};
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;
 use qm_primitives::{Digest, Time, Words, encode};
-use qm_protocol::{Certificate, Epoch, FinalBlock, Slashing, Snapshot, Venue};
+use qm_protocol::{Certificate, Epoch, FinalBlock, Header, Slashing, Snapshot, Venue};
 use serde::{Deserialize, Serialize};
 
 use crate::index::{Entry, Index};
@@ -56,11 +56,11 @@ pub struct Segment {
 /// Proofs that an archive has yet to fetch.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Wanted {
-    /// The first block of the segment that names them.
+    /// The block that announces their result as proved.
     pub height: u64,
     /// That block's time.
     pub time: Time,
-    /// How many slots had been sealed at the segment's last block.
+    /// How many slots had been sealed by then.
     pub seals: u64,
     /// Their hashes.
     pub proofs: Vec<Digest>,
@@ -300,9 +300,9 @@ impl Record {
         Ok(())
     }
 
-    /// Where within a record the evidence file is, for a slashing in the block at this height.
-    pub fn evidence_name(height: u64, slashing: &Slashing) -> String {
-        format!("evidence/{}-{}-{height}", slashing.node, slashing.offence.name())
+    /// Where within a record the evidence file is, for a slashing in this header.
+    pub fn evidence_name(header: &Header, slashing: &Slashing) -> String {
+        format!("evidence/{}", slashing.name_in(header))
     }
 
     /// The name of every evidence file, each after the height of its slashing, oldest first.

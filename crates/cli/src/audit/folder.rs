@@ -170,7 +170,7 @@ impl Tenancy {
     pub fn keep(&mut self, auditor: &mut Auditor, events: &[Event]) -> Result<()> {
         for event in events {
             if let Event::Slashed(dossier) = event {
-                let name = Record::evidence_name(dossier.certificate.header.height, &dossier.slashing);
+                let name = Record::evidence_name(&dossier.certificate.header, &dossier.slashing);
                 write_atomically(&self.folder.0.join(name), &[&dossier.to_bytes()])?;
             }
         }

@@ -182,7 +182,7 @@ impl Chronicle {
     /// Keeps a dossier that has been verified.
     pub fn file(&mut self, dossier: &Dossier, explanation: String) {
         let slashing = dossier.slashing.clone();
-        let name = format!("{}-{}-{}", slashing.node, slashing.offence.name(), dossier.certificate.header.height);
+        let name = slashing.name_in(&dossier.certificate.header);
         self.dossiers.push(Filed { slashing, name, explanation, bytes: dossier.to_bytes().into() });
         self.dossiers.drain(..self.dossiers.len().saturating_sub(KEPT_DOSSIERS));
     }

@@ -40,7 +40,7 @@ impl History {
             ensure!(header == block.certificate.header, "block {} is not the one that was certified", header.height);
             blocks.push(block.clone(), &ledger)?;
             for dossier in clerk.observe(&block) {
-                let (it, file) = (&dossier.slashing, Record::evidence_name(header.height, &dossier.slashing));
+                let (it, file) = (&dossier.slashing, Record::evidence_name(&header, &dossier.slashing));
                 copy.put_evidence(&file, dossier.to_bytes())?;
                 slashings.serialize((it.slot, it.node.to_string(), it.offence.name(), it.amount, file))?;
             }
