@@ -12,7 +12,8 @@ groups:
       - alert: BondAtRisk
         expr: quillmark_receipts_owed > 3 or quillmark_absences > 150
       - alert: Slashed
-        expr: delta(quillmark_bond[10m]) < 0
+        # Against its last reading of ten minutes ago or more, as a node is often fined while it is down.
+        expr: quillmark_bond < last_over_time(quillmark_bond[30d] offset 10m)
       - alert: AuditGap
         expr: quillmark_audit_gaps > 0
       - alert: AuditFalsehood

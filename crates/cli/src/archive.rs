@@ -27,6 +27,7 @@ const GUESTS: usize = 16_384;
 const FILL_EVERY: Duration = Duration::from_secs(300);
 /// An archive that is further behind than this is unhealthy.
 const MOST_LAG: Duration = Duration::from_secs(60);
+const SHOW_EVERY: Duration = Duration::from_secs(1);
 const ASK_EVERY: Duration = Duration::from_secs(5);
 const REMEMBER_EVERY: Duration = Duration::from_secs(60);
 
@@ -65,12 +66,15 @@ pub async fn run_archive(folder: Folder) -> Result<()> {
     let (jumped, via) = (Notify::new(), settings.via.clone());
     let mut shell = Shell::start(archive, settings)?;
     let tend = async {
+        // A store that hangs holds the core up, and its lag must grow all the same.
+        let mut last = None;
         loop {
-            match shell.report().await? {
-                Note::Status(status) => show(&gauges, status),
-                Note::Jumped => jumped.notify_one(),
-                Note::Finished | Note::Internal(_) => {}
+            match tokio::time::timeout(SHOW_EVERY, shell.report()).await.ok().transpose()? {
+                Some(Note::Status(status)) => last = Some(status),
+                Some(Note::Jumped) => jumped.notify_one(),
+                Some(Note::Finished | Note::Internal(_)) | None => {}
             }
+            last.into_iter().for_each(|status| show(&gauges, status));
         }
     };
     let guest = || Settings {
@@ -121,7 +125,7 @@ fn show(gauges: &Gauges, status: Status) {
         ("proofs_wanted", "Proofs that are being fetched", status.proofs_wanted as u64),
         ("proofs_missing", "Proofs that nobody would supply, since it started", status.proofs_missing),
     ];
-    let catching_up = (blocks > MOST_LAG).then_some("this archive is more than a minute behind the ledger");
+    let catching_up = (blocks > MOST_LAG).then_some("this archive is more than a minute behind the ledger: check its links and its store");
     let unsupplied = (proofs > MOST_LAG).then_some("a proof has not come for a minute: check the links to the nodes");
     gauges.set(status.height, catching_up.or(unsupplied), &readings);
 }

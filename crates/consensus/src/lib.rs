@@ -55,6 +55,7 @@ use entry::Entry;
 pub use entry::{MAX_BLOCK_BYTES, Payload};
 pub use kept::{Kept, final_blocks_after};
 use links::Links;
+pub use links::is_host;
 use pace::Pace;
 use patience::Patience;
 use rejoin::{Entrance, Rejoin, Word};

@@ -116,6 +116,11 @@ impl<E: Runtime> Links<Steady<E, Arc<Passes>>> {
     }
 }
 
+/// Whether a validator can be called at this host.
+pub fn is_host(host: &str) -> bool {
+    address(host, 0).is_ok()
+}
+
 fn address(host: &str, port: u16) -> Result<Address, Stopped> {
     if let Ok(ip) = host.trim_matches(['[', ']']).parse() {
         return Ok(Address::Symmetric(SocketAddr::new(ip, port)));

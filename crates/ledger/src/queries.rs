@@ -290,6 +290,11 @@ impl Ledger {
         self.state.accountability.bond(key)
     }
 
+    /// The bond of every operator that there has been, by its identity key.
+    pub fn bonds(&self) -> impl Iterator<Item = (&VerifyingKey, &Bond)> {
+        self.state.accountability.bonds()
+    }
+
     /// The bond of whoever holds a seat in an epoch.
     pub fn bond_of(&self, epoch: Epoch, node: NodeId) -> Option<&Bond> {
         self.state.accountability.bond_of(self.cx(), epoch, node)

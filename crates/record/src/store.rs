@@ -4,12 +4,12 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::{Arc, LazyLock};
 
-use object_store::aws::AmazonS3Builder;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ListResult, ObjectStore, ObjectStoreExt};
+use object_store::{ClientConfigKey, ListResult, ObjectStore, ObjectStoreExt};
 use tokio::runtime::Runtime;
 
 /// Requests run here, so that a caller may be inside any other runtime, or none.
@@ -23,8 +23,17 @@ pub(crate) struct Store(Arc<dyn ObjectStore>);
 impl Store {
     /// Credentials, the region and the endpoint come from the usual `AWS_` variables.
     pub fn s3(bucket: &str, prefix: &str) -> io::Result<Self> {
-        let bucket = AmazonS3Builder::from_env().with_bucket_name(bucket).build()?;
-        Ok(Self(Arc::new(PrefixStore::new(bucket, prefix))))
+        Self::bucket(AmazonS3Builder::from_env().with_bucket_name(bucket), prefix)
+    }
+
+    fn bucket(settings: AmazonS3Builder, prefix: &str) -> io::Result<Self> {
+        let setting = |key| settings.get_config_value(&key).unwrap_or_default();
+        // The library would fail each request, and say only "builder error".
+        let endpoint = setting(AmazonS3ConfigKey::Endpoint);
+        if endpoint.starts_with("http://") && setting(AmazonS3ConfigKey::Client(ClientConfigKey::AllowHttp)) == "false" {
+            return Err(io::Error::other(format!("{endpoint} is not encrypted: use https, or set AWS_ALLOW_HTTP=true")));
+        }
+        Ok(Self(Arc::new(PrefixStore::new(settings.build()?, prefix))))
     }
 
     pub fn folder(folder: PathBuf) -> io::Result<Self> {
@@ -82,5 +91,18 @@ fn if_found<T>(answer: io::Result<T>) -> io::Result<Option<T>> {
     match answer {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         answer => answer.map(Some),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_plain_endpoint_is_refused_with_the_setting_that_allows_it() {
+        let settings = AmazonS3Builder::new().with_bucket_name("bucket").with_endpoint("http://127.0.0.1:1");
+        let settings = settings.with_access_key_id("dummy").with_secret_access_key("dummy");
+        assert!(Store::bucket(settings.clone(), "").unwrap_err().to_string().contains("AWS_ALLOW_HTTP=true"));
+        assert!(Store::bucket(settings.with_allow_http(true), "").is_ok());
     }
 }

@@ -29,6 +29,8 @@ pub enum ProcessError {
     Start(#[from] StartError),
     #[error("{0} is not a host and a port below 65535 (consensus uses the port after it)")]
     Address(String),
+    #[error("validators cannot call {0}: give an IP address, or a name of letters, digits, hyphens and inner dots")]
+    Host(String),
     #[error(transparent)]
     Io(#[from] io::Error),
     #[error(transparent)]
@@ -42,6 +44,12 @@ pub fn consensus_address(address: &str) -> Result<(String, u16), ProcessError> {
     let parsed =
         address.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse::<u16>().ok()?.checked_add(1)?)));
     parsed.map(|(host, port)| (host.to_owned(), port)).ok_or_else(|| ProcessError::Address(address.into()))
+}
+
+/// The same for an address at which the other validators are to call it. Consensus takes fewer names than a resolver.
+pub fn callable_address(address: &str) -> Result<(String, u16), ProcessError> {
+    let (host, port) = consensus_address(address)?;
+    if qm_consensus::is_host(&host) { Ok((host, port)) } else { Err(ProcessError::Host(host)) }
 }
 
 /// A validator that has started. Dropping this stops it.

@@ -258,7 +258,7 @@ fn check_ports(genesis: &Genesis) -> Result<()> {
     let servers = genesis.nodes.iter().map(|node| &node.endpoint).chain(&genesis.validators).chain(&genesis.relays);
     let mut addresses = Vec::from_iter(servers.map(|it| it.address.clone()));
     for validator in &genesis.validators {
-        let (host, port) = qm_validator_process::consensus_address(&validator.address)?;
+        let (host, port) = qm_validator_process::callable_address(&validator.address)?;
         addresses.push(format!("{host}:{port}"));
     }
     let mut taken = BTreeSet::new();

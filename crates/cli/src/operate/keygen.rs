@@ -39,6 +39,9 @@ impl Keygen {
                 "{address:?} must be a host and a port, such as 10.0.0.5:7400"
             );
         }
+        if let (Party::Validator, Some(address)) = (self.role, &self.address) {
+            qm_validator_process::callable_address(address)?;
+        }
         let card = serde_json::to_string_pretty(&Card::new(self.role, &secrets, self.address.as_deref())?)? + "\n";
         let shown = self.folder.display();
         let is_unused = fs::read_dir(&self.folder).map_or(true, |mut entries| entries.next().is_none());

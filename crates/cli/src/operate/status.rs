@@ -71,6 +71,7 @@ struct Status {
     tolerance_slots: u32,
     silence_slots: u32,
     nodes: Vec<Seat>,
+    former_operators: Vec<FormerOperator>,
     slashings: Vec<Penalty>,
     alarms: Vec<Alarm>,
 }
@@ -84,6 +85,16 @@ struct Seat {
     state: &'static str,
     bond: u64,
     absences: usize,
+}
+
+/// One that has no seat in the latest epoch.
+#[derive(Serialize)]
+struct FormerOperator {
+    /// Its identity key, as in its `public.json`.
+    key: String,
+    bond: u64,
+    /// Nothing more can be taken from it, so the custodian may pay it back.
+    released: bool,
 }
 
 #[derive(Serialize)]
@@ -167,6 +178,7 @@ impl Status {
             tolerance_slots: venue.genesis.terms.tolerance_slots,
             silence_slots: venue.genesis.terms.silence_slots(),
             nodes: NodeId::all().map(|seat| Seat::of(ledger, seat)).collect(),
+            former_operators: FormerOperator::all(ledger),
             slashings: ledger.slashings().iter().map(penalty).collect(),
             alarms: Vec::new(),
         };
@@ -215,6 +227,14 @@ impl Status {
         let stale = Vec::from_iter(stale.map(|asset| listing.symbol(asset))).join(", ");
         raise("ReferenceStale", !stale.is_empty(), format!("there is no fresh price for {stale}"));
         alarms
+    }
+}
+
+impl FormerOperator {
+    fn all(ledger: &Ledger) -> Vec<Self> {
+        let is_seated = |key| ledger.latest_epoch().nodes.iter().any(|node| node.endpoint.key == key);
+        let former = ledger.bonds().filter(|&(&key, _)| !is_seated(key));
+        former.map(|(key, bond)| Self { key: hex::encode(key.0), bond: bond.left, released: bond.released }).collect()
     }
 }
 
@@ -269,6 +289,10 @@ impl fmt::Display for Status {
             writeln!(f, "node{seat:<6}{state:<11}{bond:>12}{absences:>10}  {address}")?;
         }
         writeln!(f)?;
+        for FormerOperator { key, bond, released } in &self.former_operators {
+            let standing = if *released { "released" } else { "still at stake" };
+            writeln!(f, "replaced  the operator with key {key} has a bond of {bond}, which is {standing}")?;
+        }
         for Penalty { slot, epoch, seat, offence, amount } in &self.slashings {
             writeln!(f, "slashed   node{seat} of epoch {epoch} lost {amount} in slot {slot}: {offence}")?;
         }
@@ -308,6 +332,22 @@ mod tests {
         stage.slots(4);
         stage.block(vec![stage.instruct(Command::SetFloor(2), &[])]);
         assert!(!raises(&stage, "FloorLow") && raises(&stage, "FloorFalling"));
+    }
+
+    #[test]
+    fn a_replaced_operators_bond_is_shown_until_and_after_it_is_released() {
+        let mut stage = Stage::new(|blueprint| blueprint.terms.tolerance_slots = 2).open();
+        let shown = |stage: &Stage| Status::of(&stage.ledger, false).to_string();
+        assert!(!shown(&stage).contains("replaced"));
+        let (newcomer, leaver) = (stage.keyring.node(7), stage.venue.genesis.nodes[6].endpoint.key);
+        let seats = vec![(qm_ledger::testing::node(6), newcomer.operator("new:1"))];
+        stage.block(vec![stage.instruct(Command::NewEpoch(seats), &[newcomer])]);
+        let (key, bond) = (serde_json::to_value(leaver).unwrap(), stage.venue.genesis.terms.bond);
+        for (slots, standing) in [(30, "still at stake"), (250, "released")] {
+            stage.slots(slots);
+            let line = format!("key {} has a bond of {bond}, which is {standing}", key.as_str().unwrap());
+            assert!(shown(&stage).contains(&line) && shown(&stage).matches("replaced").count() == 1, "{}", shown(&stage));
+        }
     }
 
     /// Q8. No relay of this venue has ever run.

@@ -21,6 +21,18 @@ fn a_secret_key_stays_in_its_own_file_and_is_never_overwritten() {
 }
 
 #[test]
+fn a_name_that_validators_cannot_call_never_gets_into_a_genesis_file() {
+    let site = Site::founded();
+    let card = site.read("validator3.json");
+    for host in ["stack_validator3.localhost", "validator3.localhost."] {
+        site.refuses(&format!("keygen validator other --address {host}:7400"), "validators cannot call");
+        site.write("validator3.json", &card.replace("127.0.0.1", host));
+        site.refuses("genesis venue.toml --out wrong.json", "validators cannot call");
+    }
+    assert!(!site.path("other").exists() && !site.path("wrong.json").exists());
+}
+
+#[test]
 fn each_party_makes_the_same_genesis_file_and_notices_another() {
     let site = Site::founded();
     site.ok("genesis venue.toml --out mine.json");
