@@ -20,6 +20,9 @@
 An archive goes on from wherever another copy has got to, so one fills another's hole. If an archive names a later block than can be reached, the command refuses, and no flag overrides that.
 It goes by the names there, which nobody has signed: a damaged segment has nothing else to go by, and all that a false name can do is get its own archive left out.
 
+A validator's folder had the same fault: with `--no-other-copy`, one with a damaged file of blocks was read up to there, though its later files showed more. It is refused by the same rule
+(`a_validators_copy_with_blocks_beyond_a_damaged_one_is_refused_until_an_archive_fills_it`). Only certified blocks count for that. Votes in `consensus/` for a block that no copy has do not, as a power cut can leave those.
+
 An archive counts for no validator. It stores blocks up to two seconds late, and signs nothing, so it cannot show that no later result came. Alone it takes `--no-other-copy`.
 
 **Tests.** `the_ledger_is_no_older_than_an_archive_that_was_given_by_either_flag`, `an_archive_gives_the_ledger_and_counts_for_no_validator`, `an_archive_with_blocks_beyond_a_hole_is_refused_until_another_copy_fills_it`

@@ -125,7 +125,8 @@ fn show(gauges: &Gauges, status: Status) {
         ("proofs_wanted", "Proofs that are being fetched", status.proofs_wanted as u64),
         ("proofs_missing", "Proofs that nobody would supply, since it started", status.proofs_missing),
     ];
-    let catching_up = (blocks > MOST_LAG).then_some("this archive is more than a minute behind the ledger: check its links and its store");
+    let catching_up = (blocks > MOST_LAG)
+        .then_some("this archive is more than a minute behind the ledger: check its links and its store");
     let unsupplied = (proofs > MOST_LAG).then_some("a proof has not come for a minute: check the links to the nodes");
     gauges.set(status.height, catching_up.or(unsupplied), &readings);
 }

@@ -232,7 +232,8 @@ impl Slashing {
     /// A name for its evidence file that no other slashing has, such as `node3-silence-572`. It ends with the height.
     pub fn name_in(&self, header: &Header) -> String {
         let Self { node, offence, .. } = *self;
-        let slashings = header.bulletins.iter().filter_map(|it| if let Bulletin::Slashed(it) = it { Some(it) } else { None });
+        let slashings =
+            header.bulletins.iter().filter_map(|it| if let Bulletin::Slashed(it) = it { Some(it) } else { None });
         let alike = slashings.take_while(|&it| it != self).filter(|it| (it.node, it.offence) == (node, offence));
         match alike.count() {
             0 => format!("{node}-{}-{}", offence.name(), header.height),

@@ -30,8 +30,11 @@ impl Store {
         let setting = |key| settings.get_config_value(&key).unwrap_or_default();
         // The library would fail each request, and say only "builder error".
         let endpoint = setting(AmazonS3ConfigKey::Endpoint);
-        if endpoint.starts_with("http://") && setting(AmazonS3ConfigKey::Client(ClientConfigKey::AllowHttp)) == "false" {
-            return Err(io::Error::other(format!("{endpoint} is not encrypted: use https, or set AWS_ALLOW_HTTP=true")));
+        if endpoint.starts_with("http://") && setting(AmazonS3ConfigKey::Client(ClientConfigKey::AllowHttp)) == "false"
+        {
+            return Err(io::Error::other(format!(
+                "{endpoint} is not encrypted: use https, or set AWS_ALLOW_HTTP=true"
+            )));
         }
         Ok(Self(Arc::new(PrefixStore::new(settings.build()?, prefix))))
     }

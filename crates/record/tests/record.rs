@@ -74,10 +74,18 @@ fn the_ledger_is_read_from_the_last_sound_checkpoint_and_never_from_a_forged_blo
 fn two_fines_of_one_node_in_one_block_have_a_file_each() {
     let stage = Stage::opened();
     let (slot, epoch, offence, ground) = (Slot(0), Epoch(0), Offence::Silence, Ground::Gap(Slot(0)));
-    let fines = [(5, 1), (6, 1), (5, 9)].map(|(seat, amount)| Slashing { slot, epoch, node: node(seat), offence, amount, ground });
+    let fines = [(5, 1), (6, 1), (5, 9)].map(|(seat, amount)| Slashing {
+        slot,
+        epoch,
+        node: node(seat),
+        offence,
+        amount,
+        ground,
+    });
     let bulletins = fines.iter().cloned().map(Bulletin::Slashed).collect();
     let header = Header { height: 572, bulletins, ..stage.blocks[0].certificate.header.clone() };
-    let (record, names) = (Record::in_memory(&stage.venue).unwrap(), fines.map(|it| Record::evidence_name(&header, &it)));
+    let (record, names) =
+        (Record::in_memory(&stage.venue).unwrap(), fines.map(|it| Record::evidence_name(&header, &it)));
     // The first two are as format 1 names them.
     assert_eq!(names, ["evidence/node5-silence-572", "evidence/node6-silence-572", "evidence/node5-silence.2-572"]);
     names.iter().for_each(|name| record.put_evidence(name, Vec::new()).unwrap());

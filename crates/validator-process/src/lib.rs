@@ -12,7 +12,7 @@ use qm_ledger::{HiddenState, Ledger};
 use qm_net::{FolderDisk, Halted, Settings, Shell, write_atomically};
 use qm_primitives::Words;
 use qm_protocol::{Block, Secrets, ValidatorId, Venue};
-use qm_validator::{Config, Note, Reply, StartError, Validator, certified_ledger, kept_state};
+use qm_validator::{Config, Note, Reply, StartError, Validator, certified_height, certified_ledger, kept_state};
 
 /// In a validator's folder: the certified blocks, and the files of consensus, whose names start with the last.
 const LEDGER: &str = "ledger";
@@ -151,6 +151,11 @@ pub fn read_copy(venue: &Arc<Venue>, folder: &Path) -> io::Result<(Ledger, Optio
         ledger.apply(block);
     }
     Ok((ledger, last.map(|kept| kept.tip)))
+}
+
+/// A height up to which the validator in this folder had certified blocks, whether or not they can still be read.
+pub fn read_certified_height(folder: &Path) -> io::Result<u64> {
+    certified_height(Arc::new(FolderDisk::inspect(&folder.join(LEDGER))?))
 }
 
 /// What a validator's folder holds as the masked state that the ledger names. It has only those of triples, and the

@@ -91,6 +91,11 @@ impl Archive {
         Ok(Self { blocks: list(&*disk, BLOCKS)?, snapshots: list(&*disk, SNAPSHOT)?, disk, config })
     }
 
+    /// The latest height that a file is named by.
+    pub fn last_named(&self) -> u64 {
+        self.blocks.keys().chain(self.snapshots.keys()).copied().max().unwrap_or(0)
+    }
+
     /// The snapshots at `height` and after, oldest first, and not yet checked.
     pub fn snapshots_from(&self, height: u64) -> impl DoubleEndedIterator<Item = Snapshot> {
         self.snapshots.range(height..).filter_map(|(&height, &file)| self.read(&name(SNAPSHOT, height, file)))

@@ -36,7 +36,7 @@ mod validator;
 pub use archive::ArchiveNote;
 use qm_protocol::ordering;
 pub use qm_protocol::ordering::{Reply, Request};
-pub use reading::certified_ledger;
+pub use reading::{certified_height, certified_ledger};
 pub use states::{StateNote, kept_state};
 pub use validator::{Config, Note, StartError, Validator};
 

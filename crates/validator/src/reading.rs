@@ -14,3 +14,8 @@ use crate::chain::reload;
 pub fn certified_ledger(venue: &Arc<Venue>, disk: Arc<dyn Disk>) -> io::Result<Ledger> {
     reload(venue, &Archive::open(disk, Config::default())?, |_| {}).map(|(ledger, _)| ledger)
 }
+
+/// A height up to which that validator had certified blocks, by its files' names. A damaged disk's ledger ends before it.
+pub fn certified_height(disk: Arc<dyn Disk>) -> io::Result<u64> {
+    Archive::open(disk, Config::default()).map(|archive| archive.last_named())
+}

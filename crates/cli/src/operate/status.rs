@@ -339,14 +339,18 @@ mod tests {
         let mut stage = Stage::new(|blueprint| blueprint.terms.tolerance_slots = 2).open();
         let shown = |stage: &Stage| Status::of(&stage.ledger, false).to_string();
         assert!(!shown(&stage).contains("replaced"));
-        let (newcomer, leaver) = (stage.keyring.node(7), stage.venue.genesis.nodes[6].endpoint.key);
+        let (newcomer, leaver) = (stage.keyring.node(7), stage.venue.genesis.nodes[6].endpoint.clone());
         let seats = vec![(qm_ledger::testing::node(6), newcomer.operator("new:1"))];
         stage.block(vec![stage.instruct(Command::NewEpoch(seats), &[newcomer])]);
-        let (key, bond) = (serde_json::to_value(leaver).unwrap(), stage.venue.genesis.terms.bond);
+        let (card, bond) = (serde_json::to_value(leaver).unwrap(), stage.venue.genesis.terms.bond);
         for (slots, standing) in [(30, "still at stake"), (250, "released")] {
             stage.slots(slots);
-            let line = format!("key {} has a bond of {bond}, which is {standing}", key.as_str().unwrap());
-            assert!(shown(&stage).contains(&line) && shown(&stage).matches("replaced").count() == 1, "{}", shown(&stage));
+            let line = format!("key {} has a bond of {bond}, which is {standing}", card["key"].as_str().unwrap());
+            assert!(
+                shown(&stage).contains(&line) && shown(&stage).matches("replaced").count() == 1,
+                "{}",
+                shown(&stage)
+            );
         }
     }
 

@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use qm_ledger::{HiddenState, Ledger};
@@ -47,7 +46,7 @@ impl Disks {
     }
 
     /// Takes `ledger` as far as any of them goes. Also gives how many different validators' copies had signed no block
-    /// beyond that. It fails if an archive holds a later block, which none of them leads up to.
+    /// beyond that. It fails if a copy holds a later block, which none of them leads up to.
     pub fn read(&self, ledger: Ledger) -> Result<(Ledger, usize)> {
         meanwhile("reading the copies of the ledger", || self.read_quietly(ledger))
     }
@@ -61,16 +60,15 @@ impl Disks {
     }
 
     fn read_quietly(&self, mut ledger: Ledger) -> Result<(Ledger, usize)> {
+        // This comes first, as a copy may still be growing.
+        let (furthest, name) = self.furthest()?;
         let (venue, mut tips) = (ledger.venue().clone(), Vec::new());
         for data in &self.folders {
-            let (read, tip) = read_folder(&venue, data)?;
+            let (read, tip) = qm_validator_process::read_copy(&venue, data).with_context(|| unreadable(data))?;
+            ensure!(read.height() > 0, "{} holds no block of this venue's ledger", data.display());
             tips.extend(qm_validator_process::read_owner(data).map(|owner| (owner, tip)));
             ledger = std::cmp::max_by_key(ledger, read, Ledger::height);
         }
-        // The ends are taken first, as an archive may still be growing.
-        let ends = self.archives.iter().map(|it| it.last_height().with_context(|| format!("cannot read {it}")));
-        let ends = ends.collect::<Result<Vec<_>>>()?;
-        let furthest = ends.iter().copied().max().unwrap_or(0);
         // One archive may have what another lacks, so they take turns until none gets further.
         let mut reached = None;
         while reached.replace(ledger.height()) != Some(ledger.height()) && ledger.height() < furthest {
@@ -78,25 +76,33 @@ impl Disks {
                 archive.advance(&mut ledger).with_context(|| format!("cannot read {archive}"))?;
             }
         }
-        for (archive, end) in self.archives.iter().zip(ends) {
-            ensure!(
-                end <= ledger.height(),
-                "this ledger is too old: {archive} goes on to block {end}, but block {} is missing or damaged there. \
-                 Add a copy that has it",
-                ledger.height() + 1
-            );
-        }
+        ensure!(
+            furthest <= ledger.height(),
+            "this ledger is too old: {name} goes on to block {furthest}, but block {} is missing or damaged there. Add a \
+             copy that has it",
+            ledger.height() + 1
+        );
         ensure!(ledger.height() > 0, "no archive holds a block of this venue's ledger");
         let whole_copies = count_whole(&tips, ledger.height());
         Ok((ledger, whole_copies))
     }
+
+    /// The latest height that any copy's files are named by, and that copy.
+    fn furthest(&self) -> Result<(u64, String)> {
+        let mut ends = Vec::new();
+        for data in &self.folders {
+            let end = qm_validator_process::read_certified_height(data).with_context(|| unreadable(data))?;
+            ends.push((end, data.display().to_string()));
+        }
+        for archive in &self.archives {
+            ends.push((archive.last_height().with_context(|| format!("cannot read {archive}"))?, archive.to_string()));
+        }
+        Ok(ends.into_iter().max().unwrap_or_default())
+    }
 }
 
-fn read_folder(venue: &Arc<Venue>, data: &Path) -> Result<(Ledger, Option<u64>)> {
-    let read = qm_validator_process::read_copy(venue, data);
-    let (ledger, tip) = read.with_context(|| format!("cannot read {} as a validator's data", data.display()))?;
-    ensure!(ledger.height() > 0, "{} holds no block of this venue's ledger", data.display());
-    Ok((ledger, tip))
+fn unreadable(data: &Path) -> String {
+    format!("cannot read {} as a validator's data", data.display())
 }
 
 /// Takes each copy's validator, and how far that may have signed. A validator counts once, and only if all its copies
@@ -113,6 +119,8 @@ fn count_whole(tips: &[(ValidatorId, Option<u64>)], height: u64) -> usize {
 mod tests {
     use qm_ledger::testing::Stage;
     use qm_market::Slot;
+    use qm_primitives::encode;
+    use qm_protocol::Disk;
     use qm_record::Segment;
     use tempfile::TempDir;
 
@@ -144,6 +152,19 @@ mod tests {
         }
         let refusal = read(&Stage::new(|it| it.terms.bond += 1), &[&new]).unwrap_err();
         assert!(format!("{refusal:#}").contains("another venue"), "{refusal:#}");
+    }
+
+    #[test]
+    fn a_validators_copy_with_blocks_beyond_a_damaged_one_is_refused_until_an_archive_fills_it() {
+        let (mut stage, data) = (Stage::opened(), TempDir::new().unwrap());
+        stage.slots(2);
+        let disk = qm_net::FolderDisk::open(data.path().join("ledger")).unwrap();
+        for (first, bytes) in [(1, encode(&stage.blocks[..4].to_vec())), (5, b"damaged".to_vec())] {
+            disk.write(&format!("blocks-{first:020}-{}-0", bytes.len()), &bytes).unwrap();
+        }
+        let refusal = read(&stage, &[&data]).unwrap_err().to_string();
+        assert!(refusal.contains("too old") && refusal.contains("block 5 is missing or damaged"), "{refusal}");
+        assert_eq!(read(&stage, &[&data, &archive(&stage, &[2])]).unwrap().0, stage.ledger.height());
     }
 
     #[test]
