@@ -131,7 +131,7 @@ pub fn fills(fills: &[Fill]) -> String {
 }
 
 pub fn quoting(quoting: &Quoting) -> String {
-    let row = |Standing { rule, lapses, stopped, in_force, .. }: &Standing| {
+    let row = |Standing { rule, lapses, stopped, withheld, in_force, .. }: &Standing| {
         let [spread, widen, skew] = [rule.spread_bps, rule.widen_bps, rule.skew_bps].map(|bps| bps.to_string());
         let sides = match rule.sides {
             Sides::Both => "both",
@@ -139,7 +139,7 @@ pub fn quoting(quoting: &Quoting) -> String {
             Sides::Ask => "ask",
         };
         let life = lapses.map_or("from the file".into(), |slot| format!("lapses in slot {slot}"));
-        let state = format!("{}, {life}", if *in_force { "in force" } else { "not in force" });
+        let state = format!("{}, {life}", if *in_force && withheld.is_none() { "in force" } else { "not in force" });
         let state = if *stopped { "stopped".into() } else { state };
         [rule.symbol.clone(), spread, widen, skew, format!("{:?}", rule.fills), sides.into(), state]
     };

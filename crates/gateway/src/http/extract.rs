@@ -41,6 +41,11 @@ async fn read(body: axum::body::Body) -> Result<Bytes, Problem> {
 /// Reads a body, or a message on a stream.
 pub fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Problem> {
     let not_json = |error| Code::Malformed.because(format!("that is not JSON: {error}"));
+    let bytes = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes);
+    // The reader would take a list for the fields in their order.
+    if bytes.trim_ascii_start().starts_with(b"[") {
+        return Err(Code::Malformed.because("send one JSON object at a time, and not a list"));
+    }
     let mut reader = serde_json::Deserializer::from_slice(bytes);
     let value = serde_path_to_error::deserialize(&mut reader).map_err(|error| match error.inner().is_data() {
         true => Code::Malformed.because(format!("{error}. /openapi.json describes each field")),

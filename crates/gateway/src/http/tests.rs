@@ -93,6 +93,8 @@ fn a_bad_order_is_told_what_to_change() {
         ("}", "", 400, "not JSON: EOF while parsing an object at line 1"),
         ("}", "} {}", 400, "not JSON: trailing characters"),
         ("\"a\"", "\"a/b\"", 400, "letters, digits"),
+        ("{", "[{", 400, "not a list"),
+        ("{", "\u{feff}{", 503, "Nothing was sent"),
         ("", "", 503, "Nothing was sent"),
     ];
     for (from, to, status, advice) in cases {
