@@ -1,27 +1,48 @@
 # R1: what a triple had traded was only on its three disks
 
+**Fixed.** No triple's result is final until a quorum of validators has its state on disk.
+
 **How it showed.** A tester of the nodes and the ledger found it, with real processes. Four nodes were killed, and the other three filled an order.
 - Everything then stopped. The last resort refused the shares of the four, though no disk was lost: "none of these operators has the last state on its disk".
 - Or the three lost their `data/`, and all seven were started. Four had kept their keys, which the runbook said was enough. Every slot was refused, and the last resort failed with all seven shares.
 
 **Cause.** A full crew's result takes five votes, so that any three nodes include one with the new state. A triple's takes three, and its masked state went nowhere else. The ledger has only the hash.
 
-**What can be had.** Three nodes must be able to finish alone, so no fourth node can be waited for. Only the validators are sure to be up when a result becomes final, so only they could give a guarantee.
-They would have to take 6.4 MB a slot, and put it on disk, before they vote for the verdict. That adds to a triple's wait, and redraws every simulated schedule with a triple in it. It was not tried.
+**What can be had.** Three nodes must be able to finish alone, so no fourth node can be waited for. Only the validators are sure to be up when a result becomes final, so only they can give a guarantee.
+A masked state is no secret: two corrupt nodes have it anyway. It is 8.7 MB at 40,000 traders.
 
-**Fix, in part.** An archive fetches each state that a triple leaves (`archive/src/states.rs`), from when the result is a candidate, so that the proof gives it a start on the verdict.
-`last-resort balances --archive` reads it there if no share has it, and checks it as it does a share's. A masked state is no secret: two corrupt nodes have it anyway. Its length and the choice of whom to ask depend on no order.
-A guest asks by an alias of the hash. A replaced operator is a guest too, and by the hash it would be sent a state in every slot. So no node's own fetch has another answer than before, and the simulator, which has no archive, plays the same schedules.
+## Options
+| option | what came of it |
+| --- | --- |
+| An archive fetches each state, and nothing waits | Built first, and in 5c40f285. A tester got the right balances from its copy three times of three. But with no archive, or a slow one, they were still lost. Nodes did not fetch from it, so the venue never traded again. Guests had to ask by an alias of the hash, as a replaced operator is a guest too, and they shared eight answers with any flood. Deleted. A format-1 archive's copies are still read |
+| A validator votes for a block with a triple's proof reports only once it has the state | The design that we started from. Not built, for two reasons found by reading. A voter must then wait inside consensus, so two members that give the state to the leader alone cost the whole ledger a view of 500 ms in each such turn. And the first report starts a timer of two thirds of a slot for the others, which a fetch from a mute member (750 ms at full size) outlasts |
+| Validators sign on the ledger that they have it, and the verdict needs a quorum of those | Not built. It takes a new transaction, a block more, and a rule for a proved candidate whose state never comes |
+| Each member sends the state to every validator unasked | Not built. No fetch can be held up, but by reckoning a member sends 35 MB a slot, against 12 MB on average |
+| **Validators fetch it and say so, and a member asks for the proof's permit only after a quorum has** | Built |
 
-**Tests.** `an_archive_keeps_the_last_state_of_a_triple_and_a_restart_does_not_lose_it` and `a_guest_is_served_the_last_state_of_a_triple_by_its_alias` fail without the fix.
-`it_fetches_no_state_of_a_full_crew_and_deletes_those_that_no_halt_can_go_back_to` bounds it. The command's part is shown only on real processes, by `scripts/money/state_of_a_triple.py`, which CI does not run.
+The last rests on what right answers already rest on: one of any three nodes is honest, and a permit needs all three. Three colluders can skip it, but they could also have claimed a hash that is not their state's, which no other option catches.
+Consensus and the ledger's rules do not change, so the simulator runs the real rule, with no model of it.
 
-**Cost.** Nothing while full crews trade. While a triple does, its members send each archive one state a slot between them, or more if they take over a second to answer. The archive waits for each write, and keeps as many as a node does, about 770 MB.
-Those sizes are reckoned from f2952bd's. It has not been run at 40,000 traders.
+The wait is at the permit, and not at the last report, for two reasons. No opening is spent on a result that cannot be kept. And no member can report before the permit, so none can start the timer against the others.
 
-**What is left.** `the_balances_outlast_the_disks_of_a_triple_that_has_traded_alone` has no archive, and is expected to fail.
-- Nothing waits for the copy. If no archive has it when the three disks are lost, the balances are lost too.
-- Nodes do not fetch from an archive. So with the copy the balances can be read and paid out, but the venue does not trade again.
-- By a tester's reading, and not run: guests that flood a node share its eight answers with the archive, and an archive whose link carries less than a state a slot may keep none.
+A quorum is asked for, where two of four would leave one honest copy. The last resort takes any three validators' folders, and with a quorum those always include an honest one that has it.
 
-A tester of the fix got the right balances from the archive's copy three times of three: with a kill at the moment of a fill, a restart of the archive, a rotation, and an archive that came back late.
+**Fetching** is `protocol/src/fetching.rs`, for nodes and validators alike. A validator first asks whoever sent the last state, so a mute member is waited for once. One whose ledger is over ten seconds old asks nobody, or a restart would fetch every state that it passes.
+
+## Tests
+- `the_balances_outlast_the_disks_of_a_triple_that_has_traded_alone` was expected to fail, and passes unchanged.
+- `the_venue_trades_again_after_a_triple_loses_its_disks_at_its_verdict` wipes the three and a validator a millisecond after a verdict.
+- `a_triple_has_no_final_result_while_only_half_of_the_validators_keep_its_state` is the one that needs the wait itself. Its first version counted results over the whole run, and found five: they became final, rightly, once the validators behaved again.
+- `a_dead_validator_and_members_that_withhold_the_state_cost_a_triple_no_slot`, and `the_traffic_is_the_same_with_orders_and_without_when_a_triple_loses_its_disks`.
+- `validator/src/tests/states.rs` has false and damaged copies, the limit on answers, and the bound on the disk.
+- On real processes, `scripts/money/state_of_a_triple.py` gets the balances and then trades again. With 5c40f285 it fails. CI does not run it.
+
+## Cost
+Nothing while full crews trade. While a triple does, each validator takes a state a slot: 70 Mbit/s at full size, and 280 from one member if all four have settled on it. A validator keeps up to about 1 GB of them.
+Those are reckoned. It has not been run at 40,000 traders.
+
+## What is left
+- Each member must reach a quorum of validators, where one was enough. With one validator dead and a member's link to another down, that triple finishes nothing. Signed words, passed on by validators, would mend it.
+- A triple's *proofs* are on its disks, in the relays' memory, and in an archive once that has fetched them. If all are lost, auditors report a gap, which a person must accept.
+- If the three nodes and three validators all lose their disks, the state is gone. An archive's copy would have survived that.
+- A state of over 256 MB fits in no message, and a triple then finishes nothing. A tape of that venue would not fit either.

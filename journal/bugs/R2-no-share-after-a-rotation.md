@@ -1,19 +1,46 @@
-# R2: a node that was down over a rotation has no share for the last resort
+# R2: a node that was down over a rotation had no share for the last resort
 
-**Open. No fix was tried.** P53 promises that any three operators can give every final balance.
+**Fixed.** The others leave it the new keys on the ledger, under a spare key. P53 promises that any three operators can give every final balance.
 
-**How it showed.** A tester of the nodes and the ledger killed a node, rotated the keys, and ended the venue. `last-resort share` then failed for that node, in the one run that was made. With the node started again first, it passed.
+**How it showed.** A tester of the nodes and the ledger killed a node, rotated the keys, and ended the venue. `last-resort share` then failed for that node. With the node started again first, it passed.
 
-**Cause.** An epoch's keys are dealt only under keys that nodes draw for that epoch (`node/src/keys/epoch_key.rs`). A node that is down draws none. It gets its keys from running peers when it is back, and in the last resort none is running.
-Two others cannot make up for it, as both lack the key of their own pair. Five nodes take part in a rotation, so up to two can be in this state. Four lost disks beside one such node then lose the balances, and by reading so do three beside two.
+**Cause.** An epoch's keys are dealt only under keys that nodes draw for that epoch (`node/src/keys/epoch_key.rs`). A node that is down draws none. It got its keys from running peers when it was back, and in the last resort none is running.
+Two others cannot make up for it, as both lack the key of their own pair. Five nodes take part in a rotation, so up to two can be in this state. Four lost disks beside one such node then lost the balances, and so did three beside two.
 
-**Is a fix possible?** Yes, but each that we see gives up part of another promise. The absent node has only what it had before the rotation, so a thief who copied that would get the new keys too, from the ledger and unnoticed.
-- Dealing under its `key` would let a later theft of that open every epoch that it missed, for ever.
-- Dealing under a secret in its `data/` would mean that a rotation no longer shuts out a copy of `data/`.
-- Dealing under both together costs least, as a stolen `key` already calls for a new operator. The node's disk would still open every epoch that it missed, erased or not. It changes the ceremony and the ledger's rules.
-- Waiting for all seven would let one node stop every rotation, against P76.
+## Options
+Every fix gives up something. The absent node has only what it had before the rotation, so a thief who copied all of that gets the new keys too, from the ledger and unnoticed.
 
-**Until then,** the runbook says that such a node counts as one without keys until it is back and healthy.
+| option | why not |
+| --- | --- |
+| Wait for all seven | One node could stop every rotation, against P76 |
+| Put off a scheduled rotation while a seat is absent | It only moves the moment, and keeps old keys longer |
+| Deal under the operator's `key` | A later theft of that alone would open every epoch that it had missed, for ever |
+| Deal under a secret in `data/` | A rotation would not shut out a copy of `data/`, which is what it is for |
+| Deal under both, in the ceremony | It changes dealings and complaints, and nobody is there to check the absent node's part, so one corrupt dealer spoils it |
+| Hand over under both, with the spare key posted beside each epoch's key and derived from that epoch's seed | The design that we started from. The old `keys-N` would have to outlive its epoch. And a node that had lost its disk would have a dead spare key on the ledger until the next rotation, which is just when it is needed |
+| **Hand over under both, with a spare key that has its own file and notice** | Built |
 
-**Test.** `any_three_operators_give_the_balances_though_one_was_down_over_a_rotation` is expected to fail. A simulated run ends with every node up, so the other four lose their disks there, which leaves nobody to hand over the last key.
-Its control has the node back five seconds before.
+We had guessed that any fix must change the ceremony. It need not: the handovers are the ones that a node which asks already gets, and dealings and `keys-N` files are as they were.
+
+## The fix
+- A node draws a spare key at each start and for each epoch. So it never has to trust an old or damaged file, and a copy soon goes stale. The notices are numbered, or a corrupt validator could bring back one that was erased or stolen.
+- When an epoch's keys are made, the ledger fixes the spare key of each member that has not accepted all 15 dealings. That also covers one that posted late, or was cheated, and then went down.
+- Each other member posts a handover to it, and says that it is ready only afterwards. Five must be ready, so three honest ones have posted, and any three nodes hold all 21 keys. The ledger need not check a handover, and cannot.
+- A running node opens them too, as it may come back to too few peers. It files them as `keys-N`, and only then erases the old spare file.
+
+## What is given up
+A thief with both the `key` and the spare file opens that seat's keys for every epoch that the node then misses in a row. The folder of a node that is still down is such a pair. `docs/security.md` has the exact terms.
+Whoever has the `key` could already pose as the node. What is new is that this needs no act, leaves no warning, and works after the event.
+
+## Tests
+- `any_three_operators_give_the_balances_though_one_was_down_over_a_rotation` was expected to fail, and passes unchanged.
+- `the_venue_trades_again_on_the_disks_of_two_nodes_that_missed_several_rotations_and_one_that_did_not`.
+- `node/tests/node/spare.rs` has a giver that leaves rubbish, an older copy of the disk, the erasing, and the order of leaving and being ready. `ledger/tests/rules/spares.rs` has the rules.
+- On real processes, `scripts/money/down_over_a_rotation.py` has two nodes down over two rotations, and four disks lost. With 5c40f285 it fails with "this node does not have the keys of epoch 3". CI does not run it.
+
+## Cost
+A short notice and a 32-byte file for each start and each epoch. With two nodes down, ten handovers of 366 bytes for each epoch, and one more trip to the ledger, beside the agreeing of keys with accounts.
+
+## What is left
+- A node that has never run has no spare key, and a successor is left nothing of the epochs before its own. Each counts as a lost disk until it has been healthy.
+- `runbook/erasure.rs` does not search a node's memory for an erased spare key.
