@@ -229,7 +229,7 @@ impl Recipient {
             }
             (Self::Validator, Peer::Relay(_)) => is_for_validators,
             // An operator that has been replaced goes on as a guest.
-            (Self::Validator, Peer::Guest(_)) => is_for_validators || matches!(kind, Receipt | Vote),
+            (Self::Validator, Peer::Guest(_)) => is_for_validators || matches!(kind, Receipt | Vote | Fetch),
 
             (Self::Relay, Peer::Node(_)) => {
                 matches!(kind, Receipt | BareReceipt | Body | Vote | Release | Proof | Fetched)
