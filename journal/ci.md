@@ -1,0 +1,65 @@
+# How the tests are run, and what the operators' program holds
+
+## The problem
+At 5c40f285 CI took 39 to 58 minutes on 32 cores. `cargo test` ran 50 programs one after another, each waiting for its slowest test, and the first that failed hid the rest. Four builds ran in a row, and `blackbox.py` came last and alone.
+The tests on virtual time alone were 7.5 processor-hours, which is 14 minutes of 32 cores, and the README's command ran nearly all of them. The program that operators installed held the simulator's liars and a command that makes a node mint cash,
+and after `cargo test --release` it held the tests' hooks too.
+
+Unless it says otherwise, each time below is from four cores of a machine whose other 28 were busy, with no debug information.
+
+## Consensus in a crate of its own
+`qm-validator` held the pure core and 2,782 lines around commonware's generics, so each edit to the ledger generated that code again, and the simulator waited for it.
+
+| crate | seconds to build, side by side |
+| --- | ---: |
+| `qm-consensus`, which does not depend on the ledger | 122 |
+| `qm-validator` | 30 |
+| `qm-validator-process`, which joins them | 13 |
+
+A new crate alone would have gained nothing, as a generic function's code is made by its caller. `Service::start` and `final_blocks_after` therefore take `Block`. The proof was an accident: `silent_links.rs` still ordered `u64`s, and took 111 s to build,
+where `loopback.rs` took 11. It orders blocks now. Only the example `block_latency` pays that price, and CI only checks it.
+
+- **Opaque bytes** would also have cut the tie to `qm-protocol`, whose edits still build consensus again. But consensus refuses a malformed block as it decodes it, and the core would have had to decode each block a second time. Not tried.
+- **The process in `cli`** would have made its eight tests wait for that crate, and made its library public.
+- **The hostile validator** was `cfg(test)`, and `restart.rs` needs it beside a real core. As a unit test of `qm-consensus`, with the process as a dev-dependency, it would have built consensus twice in a row. It is the feature `testing` instead.
+
+## The harness behind a feature
+`cli/src/lab` has the staged venues, and is the only user of `qm-sim`. A crate of its own would have needed most of `cli` to be public, and a third crate for the program and its tests. The feature is on by default, so the README's first command is unchanged.
+`.ci/check-dist` looks at the dependencies and features, and for four strings in each program. It also requires each string in the tests' build, so that a rename cannot make it pass for nothing.
+Still compiled for operators, and not reachable from a command: `net`'s cable, and the client's `has_no_secrets` and `send_invalid_orders`.
+
+`scripts/dist` names its target, since otherwise build scripts are compiled for v4 too, and die on a processor without AVX-512.
+
+## Groups
+nextest gives each test a process, so nothing waits for a program's slowest test. That broke two things that one process at a time had hidden.
+- **Ports.** Eight places chose their own, from ranges that overlapped. All use `Ports::claim`. `up` also took its four usual ports after finding them free, which two that start together both do: it first claims port 7699. That race was found by reading.
+- **Turns.** The runbook's venues took turns through a mutex. A venue now counts as ten of the runner's threads, as it was allowed [ten cores](bugs/S4-the-runbook-on-a-crowded-machine.md) before, and a flood as all of them.
+
+A test's group is the first whose filter it matches, and the last filter matches all, so no test can be in two or in none. The step `groups` checks that all the same. Lanes that were each other's complement would have needed every filter written twice.
+What no filter names is taken to need the real clock, and a new program in `cli/tests` to be a venue: a wrong guess that way costs seconds, and the other way a flaky test.
+
+| way to share the machine | why not, or why |
+| --- | --- |
+| venues beside the rest, protected by priority | fastest. But nodes make stock at nice 10, cores are slower while all are busy, and every flake on record (S3 to S7) came on crowded cores. Not tried |
+| venues on 20 cores, by `taskset`, and the rest on 12 | no gain in core-minutes over taking turns, as a venue's cores are set aside either way. Builds would also share the venues' disk. Not tried |
+| **venues last, with the machine to themselves** | what they had before. It costs the cores that they leave idle |
+
+Before the venues, everything runs at once, in three priorities. The build and the everyday tests come first. The slow tests and the other builds are at nice 19, and the sweeps in the idle class. A sweep starts a thread on every core, so at equal priority
+a long test on one core would get a third of it, and end last.
+
+| group, at f7c4691d | tests | time |
+| --- | ---: | --- |
+| building them all, from nothing | | 12.6 minutes, 48 of processor time. Consensus and its tests are 13% |
+| `sockets`, beside a build at nice 19 | 245 | 87 s, of which one test waits for 80 |
+| `quick`, as first drawn: all on virtual time but the simulator and the statistics of matching | 1,020 | 1,270 s in all, with eight cut off at 15 s |
+| the simulator's `planted` and `traps`, which had been guessed to be cheap | 25 | 288 s in all |
+
+On two cores the build leaves some five minutes for tests, so the dearest modules of `quick` went to `slow`: the node's forks (121 s), the client's archives, pads, recovery and replays (219 s), consensus (103 s), and a few more. Four traps stay, for a whole venue.
+Less optimisation in the tests' build would shorten it, but the venues would then run another program than the one whose limits they test.
+
+The 21 statistical tests of `matching` were first among the sweeps, which run three at a time. Only some of them use more than one core, so they are slow tests that start early.
+
+`other_builds.rs` tries eight labels at once, on eight copies of the program. All are written while none runs, because a file that any child holds open for writing cannot be run.
+
+## The commit in `--version`
+A build script would compile the whole of `cli` and its tests after each commit. The macro of `git-version` is in `main.rs`, which is all that is compiled again. Its look at the tree may write git's index, which it also depends on, so `.ci/run` refreshes that first.
