@@ -29,6 +29,7 @@ where `loopback.rs` took 11. It orders blocks now. Only the example `block_laten
 Still compiled for operators, and not reachable from a command: `net`'s cable, and the client's `has_no_secrets` and `send_invalid_orders`.
 
 `scripts/dist` names its target, since otherwise build scripts are compiled for v4 too, and die on a processor without AVX-512.
+It strips with `install`. The profile's `strip = true` left the symbols in, which the check noticed. The likely cause is an override for the package in a local Cargo configuration.
 
 ## Groups
 nextest gives each test a process, so nothing waits for a program's slowest test. That broke two things that one process at a time had hidden.

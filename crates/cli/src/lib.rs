@@ -2,6 +2,7 @@
 
 // They panic on a closed pipe or a full disk: see `output`.
 #![deny(clippy::print_stdout, clippy::print_stderr)]
+#![cfg_attr(not(feature = "lab"), allow(dead_code, unused_imports, reason = "the default build checks for these"))]
 
 mod archive;
 mod audit;
