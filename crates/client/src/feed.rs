@@ -26,7 +26,7 @@ impl Feed {
     }
 
     /// Publishes an instruction. `consents` are signatures on the same instruction: the owner's for a withdrawal, or
-    /// each newcomer's for a new epoch.
+    /// each newcomer's for a new epoch and then those of three operators who stay.
     pub fn instruction(&self, instruction: Instruction, consents: Vec<Signature>) -> Command {
         let instruction = self.key.sign(&self.venue, instruction);
         Command::Submit(Box::new(Transaction::Instruction { instruction, consents }))

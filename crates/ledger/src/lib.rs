@@ -40,7 +40,7 @@ pub use follower::{Followed, Follower, TimeTeller};
 pub use ledger::{Applied, CHECKPOINT_SLOTS, Ledger, RestoreError};
 pub use lineage::Lineage;
 pub use queries::ScarceState;
-pub use registry::{Ceremony, EpochRecord, Instructed, LeftKeys, PairKey, SettledTransfer};
+pub use registry::{Ceremony, Consenters, EpochRecord, Instructed, LeftKeys, PairKey, SettledTransfer};
 pub use rejection::Rejection;
 pub use safety::{
     Attempt, FailedJob, HiddenState, Making, OpenJob, ProofError, ProofInputs, ProofRecord, ProofRoots, Proposal,

@@ -148,6 +148,11 @@ impl Ledger {
 
 /// From `safety`.
 impl Ledger {
+    /// Who must consent to one of the custodian's commands.
+    pub fn consenters(&self, command: &qm_protocol::Command) -> crate::Consenters {
+        self.state.registry.consenters(self.venue(), command)
+    }
+
     /// The epochs whose keys are still needed, oldest first.
     pub fn epochs_in_use(&self) -> impl Iterator<Item = &EpochRecord> {
         self.state.safety.epochs_in_use(self.cx())

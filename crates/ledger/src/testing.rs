@@ -87,7 +87,7 @@ impl Stage {
         let venue = Arc::new(Venue::new(blueprint.found(&keyring)).unwrap());
         Self {
             ledger: Ledger::new(Arc::clone(&venue)),
-            operators: (0..10).map(|i| keyring.node(i)).collect(),
+            operators: (0..11).map(|i| keyring.node(i)).collect(),
             senders: venue.genesis.traders.len() as u32,
             venue,
             keyring,
@@ -240,14 +240,27 @@ impl Stage {
     }
 
     /// The custodian's next instruction.
+    /// For a change of seats, three operators who stay consent too.
     pub fn instruct(&self, command: Command, consenting: &[Secrets]) -> Transaction {
-        self.instruct_with(command, consenting, Memo::default())
+        let crate::Consenters { operators, operators_needed, .. } = self.ledger.consenters(&command);
+        let operators = operators.iter().take(operators_needed);
+        let staying = operators.map(|&(seat, _)| self.operator(self.ledger.latest_epoch().epoch, seat));
+        self.instruct_by(command, consenting.iter().chain(staying), Memo::default())
     }
 
-    /// The same, with a memo.
+    /// The same, with a memo, and with no other consent.
     pub fn instruct_with(&self, command: Command, consenting: &[Secrets], memo: Memo) -> Transaction {
+        self.instruct_by(command, consenting.iter(), memo)
+    }
+
+    fn instruct_by<'a>(
+        &self,
+        command: Command,
+        consenting: impl Iterator<Item = &'a Secrets>,
+        memo: Memo,
+    ) -> Transaction {
         let instruction = Instruction::new(self.ledger.next_instruction(), command);
-        let consents = consenting.iter().map(|it| it.identity.signature(&self.venue.id, &instruction)).collect();
+        let consents = consenting.map(|it| it.identity.signature(&self.venue.id, &instruction)).collect();
         Transaction::Instruction {
             instruction: self.keyring.custodian().identity.sign(&self.venue.id, Instruction { memo, ..instruction }),
             consents,

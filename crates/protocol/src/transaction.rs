@@ -29,7 +29,7 @@ pub enum Transaction {
         /// What to do.
         instruction: Signed<Instruction>,
         /// On the same instruction, with a blank memo: the owner's signature for a withdrawal, or each newcomer's for a
-        /// new epoch.
+        /// new epoch and then those of three operators who stay, in order of seat.
         consents: Vec<Signature>,
     },
     /// Against a member of this epoch's committee. Anyone may submit it, unless it [needs a

@@ -3,6 +3,7 @@
 use qm_client::{Command, Feed, Report};
 use qm_market::{Account, Asset, Direction, Holding, Lots, MakerId, Order, Price, Quote, Side, Slot};
 use qm_market::{BOOKS_PER_ASSET, Book, TraderId, Transfer};
+use qm_primitives::{NodeSet, SMALL_CREW};
 use qm_protocol::{ANNOUNCED_AHEAD, Command as Custody, Instruction};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -121,14 +122,22 @@ impl Flow {
             _ if self.instructions.is_empty() => Custody::Admit(newcomer, cast.secrets_of(newcomer).account_keys()),
             _ => Custody::Transfer(transfer(&mut self.market)),
         };
-        commands.push((Role::Feed, self.instruct(cast, order)));
+        commands.push((Role::Feed, self.instruct(cast, plan, order)));
         commands
     }
 
-    fn instruct(&mut self, cast: &Cast, command: Custody) -> Command {
+    fn instruct(&mut self, cast: &Cast, plan: &Plan, command: Custody) -> Command {
         let consenting = match &command {
             Custody::Transfer(out) if out.direction == Direction::Withdrawal => vec![cast.secrets_of(out.account)],
-            Custody::NewEpoch(seats) => seats.iter().map(|&(seat, _)| cast.secrets(Role::Newcomer(seat))).collect(),
+            Custody::NewEpoch(seats) if !seats.is_empty() => {
+                let seats = NodeSet::from_iter(seats.iter().map(|&(seat, _)| seat));
+                // A corrupt one may have been ejected by then.
+                let mut staying = Vec::from_iter((NodeSet::ALL - seats).iter());
+                staying.sort_by_key(|&seat| plan.is_corrupt(Role::Node(seat)));
+                let three = NodeSet::from_iter(staying.into_iter().take(SMALL_CREW));
+                let roles = seats.iter().map(Role::Newcomer).chain(three.iter().map(Role::Node));
+                roles.map(|role| cast.secrets(role)).collect()
+            }
             _ => Vec::new(),
         };
         let instruction = Instruction::new(self.instructions.len() as u64, command);

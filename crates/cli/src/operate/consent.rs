@@ -1,4 +1,4 @@
-//! `quillmark consent`: the second signature that a withdrawal or a new operator needs.
+//! `quillmark consent`: the signatures besides the custodian's that a withdrawal or a change of seats needs.
 //!
 //! It is a signature on one instruction, number and all, so it can be used once. The file does not hold the
 //! instruction: the custodian states that for itself, and so never signs what another party wrote.
@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use qm_gateway::Listing;
-use qm_ledger::Instructed;
+use qm_ledger::{Consenters, Instructed, Ledger};
 use qm_market::{Account, Direction, Transfer};
 use qm_primitives::{NodeId, Signature, VerifyingKey};
 use qm_protocol::{Command, Instruction, Operator, Venue};
@@ -20,7 +20,7 @@ use crate::reader::Reader;
 
 #[derive(clap::Args)]
 pub struct GiveConsent {
-    /// The folder of the trader, maker or new node that consents
+    /// The folder of the trader, maker or node that consents
     folder: PathBuf,
     #[command(subcommand)]
     to: Subject,
@@ -35,6 +35,8 @@ enum Subject {
     Withdraw(Amount),
     /// To taking a seat, and posting a bond, in a new epoch
     Join(Seats),
+    /// As an operator who stays, to these seats and their keys going to new operators
+    Replace(Seats),
 }
 
 /// So much of one holding.
@@ -79,6 +81,18 @@ impl GiveConsent {
                 ensure!(is_named, "give --seat with this folder's own public.json");
                 Command::NewEpoch(newcomers)
             }
+            Subject::Replace(seats) => {
+                let newcomers = seats.read()?;
+                ensure!(!newcomers.is_empty(), "give --seat for each seat that changes");
+                let command = Command::NewEpoch(newcomers);
+                let staying = reader.ledger.consenters(&command).operators;
+                ensure!(
+                    staying.iter().any(|(_, operator)| *operator == key),
+                    "only an operator that holds the balances and keeps its seat can consent to this: {}",
+                    names(&staying)
+                );
+                command
+            }
         };
         let instruction = Instruction::new(self.number.unwrap_or(reader.ledger.next_instruction()), command);
         let signature = hex::encode(identity.signature(&venue.id, &instruction).0);
@@ -118,10 +132,33 @@ impl Consent {
     }
 
     /// Its signature, if that is by `key` and on this very instruction.
-    pub fn signature(&self, venue: &Venue, instruction: &Instruction, key: &VerifyingKey) -> Option<Signature> {
+    fn signature(&self, venue: &Venue, instruction: &Instruction, key: &VerifyingKey) -> Option<Signature> {
         let signature = Signature(hex::decode(&self.signature).ok()?.try_into().ok()?);
         key.verify(&venue.id, instruction, &signature).is_ok().then_some(signature)
     }
+}
+
+/// The signatures that the ledger wants with an instruction, in its order, from among those that were `given`.
+pub fn gather(ledger: &Ledger, instruction: &Instruction, given: &[Consent]) -> Result<Vec<Signature>> {
+    let (venue, in_words) = (ledger.venue(), describe(ledger.venue(), instruction));
+    let Consenters { parties, operators, operators_needed } = ledger.consenters(&instruction.command);
+    let consent_of = |key| given.iter().find_map(|consent| consent.signature(venue, instruction, key));
+    let of_parties = parties.iter().map(consent_of).collect::<Option<Vec<_>>>().with_context(|| {
+        format!("the owner, or each new operator, must consent to exactly this: {in_words}. Give --consent for each")
+    })?;
+    let of_operators = Vec::from_iter(operators.iter().filter_map(|(_, key)| consent_of(key)).take(operators_needed));
+    ensure!(
+        of_operators.len() == operators_needed,
+        "three operators who stay must consent to exactly this, and you have {}: {in_words}. Any of these can, with \
+         `quillmark consent FOLDER replace`: {}",
+        of_operators.len(),
+        names(&operators)
+    );
+    Ok([of_parties, of_operators].concat())
+}
+
+fn names(operators: &[(NodeId, VerifyingKey)]) -> String {
+    Vec::from_iter(operators.iter().map(|(seat, _)| seat.to_string())).join(", ")
 }
 
 /// A transfer's instruction in words.

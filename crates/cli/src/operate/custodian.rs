@@ -17,13 +17,13 @@ use qm_audit::{Report, list_slots};
 use qm_custody::{Acceptance, Books, Course, Fate, Hold, Item, Review, Told};
 use qm_ledger::{Instructed, Ledger};
 use qm_market::{Account, Direction, MakerId, Slot, TraderId, Transfer};
-use qm_primitives::{NodeId, SigningKey, Time, VerifyingKey};
+use qm_primitives::{NodeId, SigningKey, Time};
 use qm_protocol::{Command, Epoch, Floor, Instruction, Memo, Operator, Payment, Transaction, Venue};
 use qm_record::Record;
 
 use super::books::{self, Turn};
 use super::card::Card;
-use super::consent::{Amount, Consent, Seats, describe, describe_transfer};
+use super::consent::{Amount, Consent, Seats, describe, describe_transfer, gather};
 use super::wording::{self, MAY_BE_BEHIND, PAID_AND_VOID, PAID_ELSEWHERE, how_to_repeat};
 use crate::audit::{AuditFolder, Decision, parse_range, timestamp};
 use crate::folder::Folder;
@@ -104,7 +104,7 @@ enum Task {
     NewEpoch {
         #[command(flatten)]
         seats: Seats,
-        /// What each new operator's `quillmark consent FOLDER join` printed
+        /// What each new operator's `quillmark consent FOLDER join` printed, and `consent FOLDER replace` for three who stay
         #[arg(long = "consent")]
         consents: Vec<PathBuf>,
     },
@@ -197,7 +197,7 @@ impl Session {
             tell!("Those keys are {account} already.");
             return Ok(());
         }
-        self.instruct(None, Command::Admit(account, keys), &[], &[]).await?;
+        self.instruct(None, Command::Admit(account, keys), &[]).await?;
         let stock = self.venue.genesis.terms.stock_slots;
         tell!("Those keys are now {account}. It takes part once the stock has turned over, in about {stock} slots.");
         Ok(())
@@ -218,9 +218,7 @@ impl Session {
             self.turn = None;
             tell!("The ledger has instruction {number} already, so it is not sent again.");
         } else {
-            let owner = self.reader.ledger.account(transfer.account);
-            let signers = owner.filter(|_| transfer.direction == Direction::Withdrawal).map(|keys| keys.identity);
-            self.instruct(Some(number), Command::Transfer(transfer), signers.as_slice(), consents).await?;
+            self.instruct(Some(number), Command::Transfer(transfer), consents).await?;
         }
 
         let slot = match self.await_verdict(number, transfer).await? {
@@ -396,7 +394,7 @@ impl Session {
     }
 
     async fn set_floor(&mut self, traders: u32) -> Result<()> {
-        self.instruct(None, Command::SetFloor(traders), &[], &[]).await?;
+        self.instruct(None, Command::SetFloor(traders), &[]).await?;
         if let Some(Floor { from, traders }) = self.reader.ledger.coming_floor() {
             tell!("The floor will be {traders} traders from slot {from}.");
         }
@@ -404,9 +402,8 @@ impl Session {
     }
 
     async fn new_epoch(&mut self, newcomers: Vec<(NodeId, Operator)>, consents: &[Consent]) -> Result<()> {
-        let signers = Vec::from_iter(newcomers.iter().map(|(_, operator)| operator.endpoint.key));
         let number = consents.first().map(|consent| consent.number);
-        self.instruct(number, Command::NewEpoch(newcomers), &signers, consents).await?;
+        self.instruct(number, Command::NewEpoch(newcomers), consents).await?;
         let epoch = self.reader.ledger.latest_epoch().epoch;
         if self.waits {
             // A later epoch may get there first, with the same operators.
@@ -424,14 +421,8 @@ impl Session {
         Ok(())
     }
 
-    /// Sees an instruction onto the ledger. Each of `signers` must have given one of `consents`.
-    async fn instruct(
-        &mut self,
-        number: Option<u64>,
-        command: Command,
-        signers: &[VerifyingKey],
-        consents: &[Consent],
-    ) -> Result<()> {
+    /// Sees an instruction onto the ledger.
+    async fn instruct(&mut self, number: Option<u64>, command: Command, consents: &[Consent]) -> Result<()> {
         self.reader.check_moving().context("nothing was sent")?;
         let next = self.reader.ledger.next_instruction();
         let instruction = Instruction::new(number.unwrap_or(next), command);
@@ -440,12 +431,7 @@ impl Session {
             sequence == next,
             "nothing was sent: the ledger's next instruction is number {next}, and not {sequence}"
         );
-        let consent_of = |key| consents.iter().find_map(|consent| consent.signature(&self.venue, &instruction, key));
-        let consents = signers.iter().map(consent_of).collect::<Option<_>>().with_context(|| {
-            format!(
-                "the owner, or each new operator, must consent to exactly this: {in_words}. Give --consent for each"
-            )
-        })?;
+        let consents = gather(&self.reader.ledger, &instruction, consents)?;
         let memo = Memo { reference: rand::random(), booked: self.books.note_verdicts(&self.reader.ledger) };
         let instructed = match instruction.command {
             Command::Transfer(transfer) => Some(Instructed { sequence, transfer, reference: memo.reference }),

@@ -198,6 +198,9 @@ impl Status {
             raise("NodeEjected", *state == "ejected", format!("node{seat} has no bond left, and must be replaced"));
             raise("NodeSilent", *state == "silent", format!("node{seat} is not answering"));
         }
+        for (seat, address) in changing_seats(ledger) {
+            raise("SeatChanging", true, format!("{seat} and its keys are going to a new operator, at {address}"));
+        }
         let Some(last) = ledger.slots().rev().find(|record| record.verdict.is_some()) else { return alarms };
         if let Some(why) = last.verdict.as_ref().and_then(Verdict::refusal) {
             raise("SlotsRefused", true, format!("slot {} served no order, as {why}", last.slot));
@@ -236,6 +239,14 @@ impl FormerOperator {
         let former = ledger.bonds().filter(|&(&key, _)| !is_seated(key));
         former.map(|(key, bond)| Self { key: hex::encode(key.0), bond: bond.left, released: bond.released }).collect()
     }
+}
+
+/// The seats whose new operators do not hold the balances yet, and their addresses.
+fn changing_seats(ledger: &Ledger) -> impl Iterator<Item = (NodeId, &str)> {
+    let holders = ledger.epoch(ledger.hidden_state().tape.map(|(epoch, _)| epoch).unwrap_or_default());
+    let operators = NodeId::all().zip(&ledger.latest_epoch().nodes);
+    let new = operators.filter(move |&(seat, operator)| holders.is_some_and(|it| it.nodes[seat.index()] != *operator));
+    new.map(|(seat, operator)| (seat, operator.endpoint.address.as_str()))
 }
 
 impl Seat {
@@ -312,6 +323,21 @@ mod tests {
 
     fn raises(stage: &Stage, name: &str) -> bool {
         Status::of(&stage.ledger, false).alarms.iter().any(|alarm| alarm.name == name)
+    }
+
+    #[test]
+    fn a_change_of_seats_is_an_alarm_until_its_epoch_has_taken_over_and_a_rotation_is_none() {
+        let mut stage = Stage::opened();
+        stage.slots(2);
+        stage.block(vec![stage.instruct(Command::NewEpoch(Vec::new()), &[])]);
+        assert!(!raises(&stage, "SeatChanging"));
+        let newcomer = stage.keyring.node(7);
+        let seats = vec![(qm_ledger::testing::node(3), newcomer.operator("new:1"))];
+        stage.block(vec![stage.instruct(Command::NewEpoch(seats), &[newcomer])]);
+        stage.slots(5);
+        assert!(raises(&stage, "SeatChanging"));
+        stage.slots(20);
+        assert!(!raises(&stage, "SeatChanging"));
     }
 
     #[test]

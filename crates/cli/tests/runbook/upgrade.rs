@@ -84,7 +84,9 @@ fn retire_node3(site: &mut Site) {
     site.start_unit("node", "newcomer");
     site.until("the newcomer to follow the ledger", || site.monitor("newcomer", "/health").contains("no seat"));
     site.write("consent", &site.ok("consent newcomer join --seat node3=newcomer.json"));
-    let done = site.ok("custodian custodian new-epoch --seat node3=newcomer.json --consent consent");
+    let operators = crate::operators_consent(site, &["node0", "node1", "node2"]);
+    let done =
+        site.ok(&format!("custodian custodian new-epoch --seat node3=newcomer.json --consent consent {operators}"));
     assert!(done.contains("has taken over, with 7 nodes"));
     site.terminate("node3");
     site.until_healthy("newcomer");

@@ -18,7 +18,6 @@ use qm_protocol::{AccountKeys, Command, Genesis, Instruction, Payment, Roster, V
 pub use qm_protocol::{Instructed, SettledTransfer};
 
 use super::Registry;
-use crate::Rejection;
 use crate::context::Effect;
 use crate::rejection::{Checked, early_if, obsolete_if, valid_if};
 
@@ -225,21 +224,13 @@ impl Registry {
         let by_custodian = signed.verify(&venue.id, &venue.genesis.custodian).is_ok();
         valid_if(by_custodian, "the instruction is not signed by the custodian")?;
         early_if(instruction.sequence > self.next_instruction(), "an instruction with a lower number is missing")?;
-        let must_consent = match &instruction.command {
-            Command::Admit(account, keys) => self.check_admission(venue, *account, keys).map(|()| Vec::new())?,
-            Command::Transfer(transfer) => self.check_transfer(venue, transfer)?.into_iter().collect(),
-            Command::SetFloor(traders) => self.check_floor(venue, *traders).map(|()| Vec::new())?,
-            Command::NewEpoch(newcomers) => {
-                self.check_new_epoch(venue, newcomers)?;
-                newcomers.iter().map(|(_, operator)| operator.endpoint.key).collect()
-            }
-        };
-        let terms = Instruction::new(instruction.sequence, instruction.command.clone());
-        let consented = |(key, signature): (&VerifyingKey, _)| key.verify(&venue.id, &terms, signature).is_ok();
-        valid_if(
-            consents.len() == must_consent.len() && must_consent.iter().zip(consents).all(consented),
-            "a withdrawal needs its owner's signature, a new epoch each newcomer's, and nothing else any",
-        )
+        match &instruction.command {
+            Command::Admit(account, keys) => self.check_admission(venue, *account, keys),
+            Command::Transfer(transfer) => self.check_transfer(venue, transfer),
+            Command::SetFloor(traders) => self.check_floor(venue, *traders),
+            Command::NewEpoch(newcomers) => self.check_new_epoch(venue, newcomers),
+        }?;
+        self.check_consents(venue, instruction, consents)
     }
 
     fn check_admission(&self, venue: &Venue, account: Account, keys: &AccountKeys) -> Checked {
@@ -256,15 +247,13 @@ impl Registry {
         valid_if(!shared, "those keys are registered already")
     }
 
-    /// Gives the key of the owner, if it must consent.
-    fn check_transfer(&self, venue: &Venue, transfer: &Transfer) -> Checked<Option<VerifyingKey>> {
+    fn check_transfer(&self, venue: &Venue, transfer: &Transfer) -> Checked {
         let Transfer { account, holding, amount, direction } = *transfer;
-        let owner = self.account(venue, account).ok_or_else(|| Rejection::Invalid(format!("there is no {account}")))?;
+        valid_if(self.account(venue, account).is_some(), &format!("there is no {account}"))?;
         valid_if(self.accounts.totals.contains_key(&holding), &format!("{holding} is not listed"))?;
         let most = holding.bound() - 1 - if direction == Direction::Deposit { self.total(holding) } else { 0 };
         valid_if((1..=most).contains(&amount), &format!("the amount of {holding} must be from 1 to {most}"))?;
-        early_if(self.queued_transfers().len() >= MAX_QUEUED_TRANSFERS, "too many transfers are waiting")?;
-        Ok((direction == Direction::Withdrawal).then_some(owner.identity))
+        early_if(self.queued_transfers().len() >= MAX_QUEUED_TRANSFERS, "too many transfers are waiting")
     }
 
     pub fn record_instruction(&mut self, venue: &Venue, now: Time, instruction: &Instruction, out: &mut Vec<Effect>) {

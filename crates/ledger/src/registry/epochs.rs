@@ -190,9 +190,7 @@ impl Registry {
             valid_if(operator.exchange.is_usable(), "a new operator's exchange key is not a point")?;
             valid_if(operator.endpoint.has_port(), "a new operator's address is not host:port")?;
         }
-        let replaced: NodeSet = newcomers.iter().map(|&(seat, _)| seat).collect();
-        let staying = self.members(self.holding) - replaced;
-        valid_if(staying.len() >= SMALL_CREW, "three operators must stay, to carry the balances over")
+        valid_if(self.staying(newcomers).len() >= SMALL_CREW, "three operators must stay, to carry the balances over")
     }
 
     /// The custodian's new epoch starts the schedule again, so it must not be a long one either.

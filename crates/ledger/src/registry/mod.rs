@@ -4,6 +4,7 @@
 
 mod accounts;
 mod ceremony;
+mod consents;
 mod epochs;
 mod floor;
 mod references;
@@ -15,6 +16,7 @@ use accounts::Accounts;
 pub use accounts::{Instructed, SettledTransfer};
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use ceremony::{Ceremony, PairKey};
+pub use consents::Consenters;
 use epochs::Departure;
 pub use epochs::EpochRecord;
 pub(crate) use epochs::scope;
