@@ -14,3 +14,5 @@ We did not stop at the press's beginning, which a finger that scrolls would do t
 
 **Tests.** `working_orders_are_listed_and_stopped_though_the_rate_is_used_up`, `a_stop_reaches_the_desk_though_every_connection_is_taken` and `checkStops` in `gateway/src/http`; `a_stop_needs_no_other_call` in `cli/tests/doors.rs`;
 and `scripts/browser.mjs`, whose press lasts over two tries, at a phone's width, after 55 newer orders.
+
+**In Chromium at 390 px,** none of 25 presses of 100 ms at random moments was lost. That is too few to show much against 7 in 124: the long press is the better test. An `unknown` order was stopped while two validators were paused, and another while eight callers used up the rate.

@@ -39,3 +39,6 @@ A daemon that had fallen silent counted no slots, and so showed its last referen
 **Tests.** In `gateway/src/desk/tests.rs`: `other_orders_do_not_use_up_an_orders_retries`, `each_order_of_a_full_desk_has_all_its_tries`, `a_backup_gives_an_order_the_slots_that_it_got_back_and_no_more`,
 `an_open_order_in_records_of_format_1_keeps_the_slots_that_it_had`, `an_order_that_is_called_back_is_recorded_as_cancelled`, `an_unfilled_order_names_a_stale_reference_or_the_cause_of_a_refusal`,
 `a_reference_that_was_signed_over_ten_slots_before_is_not_shown`, `references_grow_old_while_the_daemon_sends_nothing`. The client's: `a_trader_is_told_once_of_each_slot_whose_references_are_old`.
+
+**On real processes,** 5c40f285 against the fix: 1 try against 6; `queued` and then `missed` against `cancelled` in the stop's own answer; and, 15 s after the feed was paused, four references against none.
+A daemon of 5c40f285 was killed with an order resting, and the new one opened its records and ended that order. 28 venues of the desk's drawn schedules pass.
