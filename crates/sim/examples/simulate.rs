@@ -74,7 +74,11 @@ fn main() -> ExitCode {
         Plan { costs, stock_slots, ..plan }
     };
     let failures = match args.end {
-        Some(end) => explore(args.first..end, draw),
+        Some(end) => {
+            let mut broken = explore(args.first..end, draw);
+            broken.dedup_by_key(|(seed, _)| *seed);
+            broken
+        }
         None => {
             let record = simulate(&draw(args.first));
             println!("{:?}\n{}longest wait {} ms", record.plan, record.timeline(), record.longest_wait_ms());

@@ -63,6 +63,11 @@ impl Costs {
         hop_ms: 10,
     };
 
+    /// Machines whose runs take this long, and whose makings are cheap enough to keep up beside them.
+    pub const fn with_runs_of(run_ms: u64) -> Self {
+        Self { run_ms, tape_ms: 400, sheet_ms: 50, ..Self::FULL_SIZE }
+    }
+
     /// The least mean time from one run to the next in which this many `nodes` can serve every slot for good, under any
     /// scheduler. It counts no wasted work, and no lost or overtaken message.
     ///

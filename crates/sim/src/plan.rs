@@ -80,6 +80,10 @@ pub struct Plan {
     pub coins: bool,
     /// Whether secret keys break ties, as in a real venue. Without them a slot has one right answer, which is demanded.
     pub keys: bool,
+    // Tests the wait that keeps two lives of a client from one pad. Off by default, as the first slots after each start
+    // then have no orders. Turn it on to test clients that crash. See journal/simulator.md.
+    /// Whether clients hold their orders and quotes back until they are cleared, as real ones do.
+    pub client_secrets: bool,
     /// The shortest round that nodes send in stripes. The tiny market has none of the usual length.
     pub striped_from_words: usize,
     /// How many times a commitment may be opened. With few, proofs are soon guarded.
@@ -186,6 +190,7 @@ impl Plan {
             sliced_tapes: false,
             coins: false,
             keys: true,
+            client_secrets: false,
             striped_from_words: STRIPED_FROM_WORDS,
             openings: Params::toy().openings,
             secure_proofs: false,
@@ -277,8 +282,7 @@ impl Plan {
     /// The same faults, in a venue whose runs and proofs are slow enough for each slot to begin before the last is
     /// over.
     pub fn drawn_with_costs(seed: u64) -> Self {
-        let run_ms = 400 + seed % 5 * 100;
-        let costs = Costs { run_ms, tape_ms: 400, sheet_ms: 50, ..Costs::FULL_SIZE };
+        let costs = Costs::with_runs_of(400 + seed % 5 * 100);
         Self { costs: Some(costs), stock_slots: 12, ..Self::drawn(seed) }
     }
 

@@ -226,7 +226,7 @@ impl Record {
     }
 
     /// Milliseconds from the close of slot 0.
-    pub(crate) fn ms(&self, time: Time) -> u64 {
+    pub fn ms(&self, time: Time) -> u64 {
         self.ledger.schedule().map_or(0, |schedule| time.since(schedule.first_close).as_millis() as u64)
     }
 

@@ -74,18 +74,18 @@ pub fn simulate(plan: &Plan) -> Record {
     record
 }
 
-/// Runs the plan that `draw` gives for each seed, on every core, and returns the first broken promise of each run that
-/// has one.
+/// Runs the plan that `draw` gives for each seed, on every core, and returns every broken promise, in the order of the
+/// seeds and then the gravest first.
 pub fn explore(seeds: Range<u64>, draw: impl Fn(u64) -> Plan + Sync) -> Vec<(u64, Broken)> {
     let next = AtomicU64::new(seeds.start);
     let attempt = |seed| match catch_unwind(AssertUnwindSafe(|| simulate(&draw(seed)).broken_promises())) {
-        Ok(broken) => broken.into_iter().next().map(|first| (seed, first)),
-        Err(_) => Some((seed, Broken { promise: "no process stops", how: "one panicked".to_owned() })),
+        Ok(broken) => Vec::from_iter(broken.into_iter().map(|broken| (seed, broken))),
+        Err(_) => vec![(seed, Broken { promise: "no process stops", how: "one panicked".to_owned() })],
     };
     let work = || -> Vec<_> {
         let seeds =
             std::iter::repeat_with(|| next.fetch_add(1, atomic::Ordering::Relaxed)).take_while(|s| *s < seeds.end);
-        seeds.filter_map(attempt).collect()
+        seeds.flat_map(attempt).collect()
     };
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let mut failures: Vec<_> = std::thread::scope(|scope| {
@@ -98,7 +98,10 @@ pub fn explore(seeds: Range<u64>, draw: impl Fn(u64) -> Plan + Sync) -> Vec<(u64
 
 impl Run {
     pub fn new(plan: &Plan) -> Self {
-        let mut world = World::new(plan.seed, START, plan.weather);
+        // `REDRAW=n` draws other delays and losses for the same plan, which shows whether a test hangs on its draw. It is
+        // off by default, so that runs repeat. Try a few when writing a test. See journal/simulator.md.
+        let redraw = std::env::var("REDRAW").map_or(0, |text| text.parse::<u64>().expect("REDRAW is a number"));
+        let mut world = World::new(plan.seed ^ redraw.reverse_bits(), START, plan.weather);
         if plan.tapped {
             world.tap();
         }

@@ -25,7 +25,7 @@ impl Plan {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed ^ 0x73_6965_6765);
         let mut nodes = Vec::from_iter(NodeId::all());
         nodes.shuffle(rng);
-        let weather = Weather { jitter_us: [1000, 8000][rng.random_range(0..2)], ..Weather::FAIR };
+        let weather = [Weather::FAIR, Weather::JITTERY][rng.random_range(0..2)];
         let calm = Self { weather, ..Self::calm(seed, 0) };
         let mut plan = match seed % 8 {
             0..3 => two_attack(calm, rng, &nodes),

@@ -3,6 +3,7 @@
 //! Everything that happens is an entry in one queue, ordered by time and then by when it was entered, and every delay
 //! and loss is drawn from one seed. So a run repeats exactly.
 
+mod chance;
 mod load;
 mod network;
 mod process;
@@ -14,9 +15,9 @@ use std::time::Duration;
 use borsh::BorshSerialize;
 use qm_primitives::{ClockStep, Time, VerifyingKey};
 use qm_protocol::{Admission, Core, Kind, Message, Peer, WorkerId};
-use rand::{RngExt, SeedableRng};
-use rand_chacha::ChaCha8Rng;
+use rand::RngExt;
 
+use chance::Chance;
 pub(crate) use load::{Load, drag};
 use network::{LinkId, Network};
 pub use network::{Transmission, Weather};
@@ -106,7 +107,7 @@ enum Entry {
 /// The simulated world.
 pub struct World {
     now: Time,
-    rng: ChaCha8Rng,
+    chance: Chance,
     queue: BTreeMap<(Time, u64), Entry>,
     entered: u64,
     machines: Vec<Machine>,
@@ -139,7 +140,7 @@ impl World {
     pub fn new(seed: u64, start: Time, weather: Weather) -> Self {
         let mut world = Self {
             now: start,
-            rng: ChaCha8Rng::seed_from_u64(seed),
+            chance: Chance::new(seed),
             queue: BTreeMap::new(),
             entered: 0,
             machines: Vec::new(),
@@ -353,7 +354,7 @@ impl World {
                 Effect::Know { peer, key, dial } => self.network.know(id, peer, key, dial),
                 Effect::Hangup(peer) => self.network.hang_up(id, peer),
                 Effect::Give(core, input) => {
-                    let lag = Duration::from_micros(self.rng.random_range(0..WORKER_LAG_US));
+                    let lag = Duration::from_micros(self.chance.within(self.now, id).random_range(0..WORKER_LAG_US));
                     self.give(id, core, input, lag);
                 }
                 Effect::Report(note) => self.happenings.push(Happening::Report(id, note)),
@@ -367,7 +368,7 @@ impl World {
 
     fn send(&mut self, from: MachineId, peers: &[Peer], message: &Message) {
         for &peer in peers {
-            for (at, to, link) in self.network.carry(self.now, from, peer, message, &mut self.rng) {
+            for (at, to, link) in self.network.carry(self.now, from, peer, message, &mut self.chance) {
                 self.enter(at, Entry::Arrival { from, to, link, message: message.clone() });
             }
         }

@@ -6,9 +6,9 @@ use std::time::Duration;
 use qm_primitives::{Time, VerifyingKey};
 use qm_protocol::{Message, Peer};
 use rand::RngExt;
-use rand_chacha::ChaCha8Rng;
 
 use super::MachineId;
+use super::chance::Chance;
 use super::process::Input;
 
 /// How long a link that a partition has cut still looks alive.
@@ -32,6 +32,8 @@ pub struct Weather {
 impl Weather {
     /// A data centre on a good day.
     pub const FAIR: Self = Self { delay_us: 500, jitter_us: 1000, loss: 0.0, doubling: 0.0, reordering: 0.0 };
+    /// The same, with delays that differ far more.
+    pub const JITTERY: Self = Self { jitter_us: 8000, ..Self::FAIR };
     /// Worse than any real link, which loses messages only when it breaks.
     pub const FOUL: Self = Self { delay_us: 500, jitter_us: 3000, loss: 0.003, doubling: 0.01, reordering: 0.02 };
 }
@@ -121,14 +123,14 @@ impl Network {
         self.names.get(&(link, to)).copied()
     }
 
-    /// When and where a message arrives: once, twice or never. The draws never depend on what is in it.
+    /// When and where a message arrives: once, twice or never. The draws depend on nothing in it but its kind.
     pub fn carry(
         &mut self,
         now: Time,
         from: MachineId,
         peer: Peer,
         message: &Message,
-        rng: &mut ChaCha8Rng,
+        chance: &mut Chance,
     ) -> Vec<(Time, MachineId, LinkId)> {
         let Some(&End { link, other: to, .. }) = self.ends.get(&(from, peer)) else { return Vec::new() };
         if let Some(trace) = &mut self.trace {
@@ -139,6 +141,7 @@ impl Network {
         if apart {
             end.cut_since.get_or_insert(now);
         }
+        let rng = chance.on_link(now, from, to, message.kind());
         if end.cut_since.is_some() || rng.random_bool(weather.loss) {
             return Vec::new();
         }

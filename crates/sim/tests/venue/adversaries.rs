@@ -4,10 +4,11 @@ use qm_client::{Report, Trouble};
 use qm_market::{Slot, Status};
 use qm_primitives::{NodeId, NodeSet};
 use qm_protocol::{Call, Epoch, Ground, Offence};
-use qm_sim::adversary::Misbehaviour;
-use qm_sim::{Demand, Harm, Plan, Record, Role};
+use qm_sim::adversary::{Misbehaviour, Tactic};
+use qm_sim::world::Weather;
+use qm_sim::{Costs, Demand, Harm, Plan, Record, Role};
 
-use crate::{KILL, costs_no_slot, keeps_its_promises, offences};
+use crate::{KILL, assert_arose, costs_no_slot, keeps_its_promises, offences};
 
 fn node(seat: usize) -> NodeId {
     NodeId::new(seat).expect("there are seven seats")
@@ -129,13 +130,23 @@ fn so_it_is_beside_an_accomplice() {
 
 #[test]
 fn its_runs_are_absences_during_a_handover_too() {
-    keeps_its_promises(&Plan::siege(1095));
+    let plan = Plan { stock_slots: 12, weather: Weather::JITTERY, ..Plan::calm(1095, 16) }
+        .with(2329..14_716, Role::nodes([3]), Harm::Misbehave(Misbehaviour::Squander))
+        .with(1061..12_982, Role::nodes([1]), Harm::Misbehave(Misbehaviour::Quit));
+    let record = keeps_its_promises(&Plan { new_epoch: Some((0, NodeSet::EMPTY)), ..plan });
+    let first = record.ledger.epoch(Epoch(1)).and_then(|it| it.first_slot());
+    assert_arose(&record, first.is_some_and(|slot| slot > Slot(12)), "it quits while the new epoch is prepared");
+    assert!(record.absences.iter().any(|&(seat, _)| seat == node(1)), "{:?}", record.absences);
 }
 
 #[test]
 fn one_that_gives_up_for_less_than_half_of_the_window_is_absent_and_not_yet_fined() {
-    let record = keeps_its_promises(&Plan::siege(106));
-    let quitter = record.plan.faults.iter().find(|fault| fault.harm == Harm::Misbehave(Misbehaviour::Quit)).unwrap();
+    let drags = Harm::Misbehave(Misbehaviour::Drag(Tactic::InProofs, 4000));
+    let plan = Plan { stock_slots: 12, weather: Weather::JITTERY, ..Plan::calm(106, 33) }
+        .with(1216..32_152, Role::nodes([6]), Harm::Misbehave(Misbehaviour::Quit))
+        .with(2152..32_152, Role::nodes([1]), drags)
+        .with(3981..6045, [Role::Validator(3)], Harm::Partition(1));
+    let (record, quitter) = (keeps_its_promises(&plan), &plan.faults[0]);
     let absent = record.absences.iter().filter(|(seat, _)| Role::Node(*seat) == quitter.role).count();
     assert!(absent as u64 + 3 >= quitter.ms.end / 1000 - quitter.ms.start / 1000, "{absent} in {:?}", quitter.ms);
     assert!(record.slashings.iter().all(|it| Role::Node(it.node) != quitter.role));
@@ -143,7 +154,11 @@ fn one_that_gives_up_for_less_than_half_of_the_window_is_absent_and_not_yet_fine
 
 #[test]
 fn a_liar_on_tapes_is_caught_though_its_accomplice_gives_up_its_own_bond_first() {
-    let plan = Plan::drawn_with_costs(2994);
+    let plan = Plan { stock_slots: 12, costs: Some(Costs::with_runs_of(800)), ..Plan::calm(2994, 12) }
+        .with(3231..6998, Role::nodes([4]), Harm::Misbehave(Misbehaviour::VoteTwice))
+        .with(3195..6486, Role::nodes([0]), Harm::Misbehave(Misbehaviour::LieOnTape))
+        .with(5034..10_426, [Role::Relay(1)], KILL)
+        .with(3229..7661, [Role::Traders(1)], Harm::Misbehave(Misbehaviour::Flood));
     assert_eq!(offences(&keeps_its_promises(&plan)), [(4, Offence::Equivocation), (0, Offence::WrongTape)]);
 }
 

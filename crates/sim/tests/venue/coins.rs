@@ -31,16 +31,14 @@ fn every_link_carries_the_same_trace_with_coins_too() {
 
 #[test]
 fn schedules_of_mixed_faults_keep_every_promise_with_coins() {
-    let count = std::env::var("QUILLMARK_SCHEDULES").map_or(8, |text| text.parse().expect("a number"));
-    let broken = explore(0..u64::max(count / 10, 8), |seed| with_coins(Plan::drawn(seed)));
+    let broken = explore(0..u64::max(schedules() / 10, 8), |seed| with_coins(Plan::drawn(seed)));
     assert!(broken.is_empty(), "{broken:?}");
 }
 
 /// The keys are secret, so the other schedules accept any order among ties. These accept one.
 #[test]
 fn schedules_of_mixed_faults_give_the_one_right_answer_if_ties_have_no_keys() {
-    let count = std::env::var("QUILLMARK_SCHEDULES").map_or(8, |text| text.parse().expect("a number"));
-    let broken = explore(0..u64::max(count / 10, 8), |seed| Plan { keys: false, ..Plan::drawn(seed) });
+    let broken = explore(0..u64::max(schedules() / 10, 8), |seed| Plan { keys: false, ..Plan::drawn(seed) });
     assert!(broken.is_empty(), "{broken:?}");
     costs_no_slot(&Plan { keys: false, demand: Demand::Flood, ..Plan::calm(1, 30) });
 }

@@ -1,14 +1,14 @@
-//! Named faults, each on the whole venue, and schedules drawn at random.
+//! Named faults, each on the whole venue.
 
-use qm_client::Report;
+use qm_client::{Report, Settled};
 use qm_market::{Slot, Status};
 use qm_primitives::NodeSet;
 use qm_protocol::{Offence, Refusal, Verdict};
-use qm_sim::adversary::Misbehaviour;
+use qm_sim::adversary::{Misbehaviour, Tampering};
 use qm_sim::world::Weather;
-use qm_sim::{Demand, Harm, Leftovers, Plan, Role, explore, simulate};
+use qm_sim::{Demand, Harm, Leftovers, Plan, Role, simulate};
 
-use crate::{KILL, costs_no_slot, keeps_its_promises, offences, seats};
+use crate::{KILL, assert_arose, costs_no_slot, keeps_its_promises, offences, seats};
 
 #[test]
 fn a_calm_venue_gives_every_kind_of_answer() {
@@ -197,14 +197,23 @@ fn keys_are_made_with_two_nodes_away() {
 /// Three nodes pause just after two others have started without keys, which the last two cannot give them.
 #[test]
 fn nodes_that_start_late_join_in_as_soon_as_three_others_can_give_them_their_keys() {
-    let record = keeps_its_promises(&Plan::drawn(245));
-    assert_eq!(record.slots[&qm_market::Slot(7)].receipts.len(), 7);
+    let plan = Plan { stock_slots: 3, latecomers: seats(&[1, 3]), ..Plan::calm(245, 12) };
+    let record = keeps_its_promises(&plan.with(1065..6742, Role::nodes([6, 5, 4]), Harm::Pause));
+    assert_arose(&record, record.slots[&Slot(6)].receipts == seats(&[0, 2]), "the latecomers wait for their keys");
+    assert_eq!(record.slots[&Slot(7)].receipts.len(), 7);
 }
 
 /// One node is ejected, and three are killed 1.3 s after node 3 came back with an empty disk. It has yet to join the stock.
 #[test]
 fn a_node_that_has_just_come_back_with_an_empty_disk_can_be_one_of_the_last_three() {
-    let record = keeps_its_promises(&Plan::drawn(5).tampered());
+    let plan = Plan { weather: Weather::FOUL, ..Plan::calm(5, 12) }
+        .with(1229..5046, Role::nodes([5]), Harm::Tamper(Tampering::Everybody))
+        .with(1355..2894, Role::nodes([3]), Harm::Kill(Leftovers::Nothing))
+        .with(4212..8685, Role::nodes([4, 0, 2]), KILL)
+        .with(1144..7029, [Role::Validator(2)], Harm::Misbehave(Misbehaviour::Smuggle))
+        .with(206..1288, [Role::Traders(1)], Harm::Misbehave(Misbehaviour::Flood));
+    let record = keeps_its_promises(&plan);
+    assert_arose(&record, offences(&record) == [(5, Offence::WrongShare)], "node 5 is ejected");
     assert_eq!(record.slots[&Slot(5)].receipts, seats(&[1, 3, 6]));
 }
 
@@ -228,6 +237,18 @@ fn a_trader_that_crashes_learns_what_became_of_its_orders() {
 }
 
 #[test]
+fn a_trader_with_secrets_that_crashes_holds_its_orders_back_until_it_is_cleared_and_then_trades() {
+    for (seed, leftovers) in (17..).zip([Leftovers::Everything, Leftovers::Old, Leftovers::Nothing]) {
+        let plan = Plan { client_secrets: true, demand: Demand::Flood, ..Plan::calm(seed, 20) };
+        let record = costs_no_slot(&plan.with(8600..8700, [Role::Traders(0)], Harm::Kill(leftovers)));
+        let has_order = |slot: &&Settled| slot.traders.iter().any(|told| told.order.is_some());
+        let settled = record.settled(Role::Traders(0)).map(|(_, slot)| slot);
+        let slots = Vec::from_iter(settled.filter(has_order).map(|it| it.slot.0));
+        assert!(slots.contains(&8) && !slots.contains(&10) && slots.contains(&19), "{leftovers:?}: {slots:?}");
+    }
+}
+
+#[test]
 fn a_trader_whose_clock_is_slow_is_told_with_each_slot_that_its_order_missed() {
     costs_no_slot(&Plan { demand: Demand::Flood, ..Plan::calm(20, 6) }.with(
         2044..4449,
@@ -245,45 +266,6 @@ fn disks_stay_flat() {
         let [earlier, later] = [earlier, later].map(|slots| slots.iter().map(|disks| disks[role]).max().unwrap_or(0));
         assert!(later <= earlier + earlier / 20, "the disk of {role:?} grew from {earlier} bytes to {later}");
     }
-}
-
-/// `QUILLMARK_SCHEDULES` says how many. Each seed that is `known_to_refuse` must break that promise just so many times.
-fn schedules_keep_every_promise(draw: fn(u64) -> Plan, flags: &str, known_to_refuse: &[(u64, usize)]) {
-    let count = std::env::var("QUILLMARK_SCHEDULES").map_or(8, |text| text.parse().expect("a number"));
-    let is_new = |(seed, _): &(u64, _)| known_to_refuse.iter().all(|(known, _)| known != seed);
-    let new = explore(0..count, draw).into_iter().filter(is_new);
-    let mut failures = Vec::from_iter(new.map(|(seed, broken)| format!("seed {seed}: {broken}")));
-    for &(seed, times) in known_to_refuse.iter().filter(|&&(seed, _)| seed < count) {
-        let broken = Vec::from_iter(simulate(&draw(seed)).broken_promises().iter().map(|broken| broken.promise));
-        if broken != vec!["no slot is refused needlessly"; times] {
-            failures.push(format!("seed {seed} is known to refuse {times} times, but breaks {broken:?}"));
-        }
-    }
-    let repeat = format!("to repeat one: cargo run --release -p qm-sim --example simulate -- {flags}SEED");
-    assert!(failures.is_empty(), "{}\n{repeat}", failures.join("\n"));
-}
-
-#[test]
-fn schedules_of_mixed_faults_keep_every_promise() {
-    schedules_keep_every_promise(Plan::drawn, "", &[]);
-}
-
-/// Some of them still refuse slots that they should not: see `docs/testing.md`.
-#[test]
-fn schedules_of_mixed_faults_keep_every_promise_when_slots_overlap() {
-    let once = [129, 194, 259, 314, 364, 379, 424, 449, 463].map(|seed| (seed, 1));
-    let known = [&once[..], &[(134, 2), (169, 2), (374, 2)]].concat();
-    schedules_keep_every_promise(Plan::drawn_with_costs, "--costs ", &known);
-}
-
-#[test]
-fn schedules_of_mixed_faults_keep_every_promise_when_a_nodes_program_is_tampered_with() {
-    schedules_keep_every_promise(|seed| Plan::drawn(seed).tampered(), "--tampered ", &[]);
-}
-
-#[test]
-fn schedules_of_mixed_faults_keep_every_promise_when_a_node_signs_false_results_roots_or_headers() {
-    schedules_keep_every_promise(|seed| Plan::drawn(seed).forging(), "--forging ", &[]);
 }
 
 #[test]

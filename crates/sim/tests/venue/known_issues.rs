@@ -1,14 +1,29 @@
 //! Open bugs, and the places where the brief promises more than the design gives. Each test asks for what is promised, and
 //! is expected to fail. The README lists them.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use qm_market::Slot;
-use qm_sim::adversary::Misbehaviour;
+use qm_sim::adversary::Misbehaviour::{Drag, Snub, Squander};
+use qm_sim::adversary::Tactic::{Ambush, InMakings, InRuns, InTurns};
+use qm_sim::world::Weather;
 use qm_sim::{Costs, Harm, Plan, Record, Role, simulate};
 
-use crate::keeping_up::assert_recovers_from_no_stock;
-use crate::{KILL, keeps_its_promises, offences};
+use crate::keeping_up::runs_out_of_stock;
+use crate::{KILL, NEEDLESS, keeps_its_promises, offences, seats};
+
+/// Runs a plan that is known to refuse `most` of these `slots` at most. Anything else that goes wrong panics in words
+/// that no test expects, so that it cannot hide behind the known failure.
+#[track_caller]
+fn may_refuse(plan: &Plan, slots: Range<u64>, most: usize) -> Record {
+    let record = simulate(plan);
+    let others = Vec::from_iter(record.broken_promises().into_iter().filter(|broken| broken.promise != NEEDLESS));
+    let refused = record.refused();
+    let is_known = others.is_empty() && refused.len() <= most && refused.iter().all(|slot| slots.contains(&slot.0));
+    assert!(is_known, "this is not the known failure: {others:?}\n{}", record.timeline());
+    record
+}
 
 #[track_caller]
 fn assert_three_finish(record: &Record) {
@@ -21,48 +36,90 @@ fn assert_three_finish(record: &Record) {
 fn three_nodes_can_use_the_whole_stock_soon_after_two_of_them_were_away() {
     let plan = Plan { stock_slots: 24, costs: Some(Costs::MAIN_JOB), ..Plan::calm(1, 48) };
     let plan = plan.with(1500..28_500, Role::nodes(0..2), KILL).with(33_500..48_000, Role::nodes(3..7), KILL);
-    let record = simulate(&plan);
+    let record = may_refuse(&plan, 34..48, 14);
     assert!(record.levels[..48].iter().all(|&(tapes, _)| tapes > 0), "{:?}", record.levels);
     assert_three_finish(&record);
 }
 
 /// H2, what is left. A triple needs over half a deadline here, and its saboteur shows itself only at the end of that.
+/// Only some moments of a slot are so bad, so it tries many.
 #[test]
 #[should_panic(expected = "though three nodes could finish")]
 fn a_saboteur_among_three_costs_two_slots_at_most_on_the_slowest_machines_too() {
-    for at_ms in [2781, 2700, 2850] {
+    for at_ms in [2781, 2700, 2850].into_iter().chain((2025..3000).step_by(50)) {
         let plan = Plan { costs: Some(Costs::FULL_SIZE), stock_slots: 20, ..Plan::calm(13, 10) }
             .with(at_ms..9500, Role::nodes(4..7), Harm::Pause)
-            .with(1000..9000, Role::nodes([1]), Harm::Misbehave(Misbehaviour::Squander));
-        keeps_its_promises(&plan);
+            .with(1000..9000, Role::nodes([1]), Harm::Misbehave(Squander));
+        may_refuse(&plan, 2..9, 4).assert_promises_kept();
     }
 }
 
-/// K5, with five nodes on machines that need over a slot for each run.
+/// H2, what is left. Two operators are being replaced. A third holds up runs, and a fourth is late towards one member of
+/// each triple, and has that one suspected with it. About three draws in ten cost more than two slots.
 #[test]
-#[should_panic(expected = "no slot is refused needlessly")]
-fn five_nodes_on_the_slowest_machines_lose_no_more_slots_than_they_must() {
-    (750_008..=750_009).for_each(|seed| _ = keeps_its_promises(&Plan::siege_with_costs(seed)));
+#[should_panic(expected = "though three nodes could finish")]
+fn the_one_sound_triple_among_five_is_found_within_two_slots() {
+    for seed in 2695..2720 {
+        let plan = Plan { stock_slots: 24, weather: Weather::JITTERY, ..Plan::calm(seed, 20) }
+            .with(3581..17_226, Role::nodes([6]), Harm::Misbehave(Drag(Ambush, 40)))
+            .with(1140..19_703, Role::nodes([2]), Harm::Misbehave(Drag(InRuns, 3000)));
+        may_refuse(&Plan { new_epoch: Some((2, seats(&[1, 5]))), ..plan }, 3..18, 12).assert_promises_kept();
+    }
 }
 
-/// P56, what is left. These machines refuse no slot while they have stock. Four nodes are away until it is used up.
+/// K5, with five nodes on machines that need over a slot for each run. They start on time, and fall behind.
+#[test]
+#[should_panic(expected = "though five nodes were sound: there was no result by the deadline")]
+fn five_nodes_on_the_slowest_machines_lose_no_more_slots_than_they_must() {
+    let slow = |seed, slots| Plan {
+        stock_slots: 24,
+        weather: Weather::JITTERY,
+        costs: Some(Costs::FULL_SIZE),
+        ..Plan::calm(seed, slots)
+    };
+    let plans = [
+        Plan { rotation_slots: Some(39), ..slow(750_008, 72) }
+            .with(3005..71_102, Role::nodes([2]), Harm::Misbehave(Drag(InMakings, 3000)))
+            .with(11_102..71_102, Role::nodes([5]), Harm::Misbehave(Snub))
+            .with(24_115..27_272, [Role::Validator(0)], KILL),
+        slow(750_009, 63).with(2498..62_498, Role::nodes([3]), Harm::Misbehave(Drag(InTurns, 8000))).with(
+            1703..62_498,
+            Role::nodes([1]),
+            Harm::Misbehave(Drag(InTurns, 8000)),
+        ),
+    ];
+    plans.iter().for_each(|plan| may_refuse(plan, 15..72, 20).assert_promises_kept());
+}
+
+/// P56, what is left. These machines refuse no slot while they have stock. Four nodes are away until it is used up. A
+/// slot is then lost only now and again, so it tries several such machines.
 #[test]
 #[should_panic(expected = "30 s after the last fault")]
 fn machines_whose_runs_are_slow_too_refuse_no_slot_half_a_minute_after_the_stock_ran_out() {
-    assert_recovers_from_no_stock(Costs { tape_ms: 2200, run_ms: 400, ..Costs::MAIN_JOB }, 66);
+    for tape_ms in (2200..2600).step_by(50) {
+        let plan = runs_out_of_stock(Costs { tape_ms, run_ms: 400, ..Costs::MAIN_JOB }, 66);
+        let record = may_refuse(&plan, 10..66, 16);
+        if record.refused().iter().any(|slot| slot.0 > 14 + 30) {
+            assert_eq!(simulate(&Plan { faults: Vec::new(), ..plan }).refused(), [], "{tape_ms} ms is too slow anyway");
+            panic!("slots are refused 30 s after the last fault, at {tape_ms} ms: {}", record.strip());
+        }
+    }
 }
 
-/// K28. The run would end about 4.8 s after the close. It is cut short at 4.6, for the sake of the next slot.
+/// K28. The run would end just before its deadline, 5 s after the close. It is cut short at 4.6, for the sake of the next
+/// slot.
 #[test]
-#[should_panic(expected = "no slot is refused needlessly")]
+#[should_panic(expected = "slot 4, though five nodes were sound: there was no result by the deadline")]
 fn a_run_that_would_end_just_before_its_deadline_keeps_its_slot() {
-    let costs = Some(Costs { slow_run: Some((Slot(4), 3600)), ..Costs::FULL_SIZE });
-    keeps_its_promises(&Plan { stock_slots: 24, costs, ..Plan::calm(34, 16) });
+    for run_ms in [3600, 3700, 3800] {
+        let costs = Some(Costs { slow_run: Some((Slot(4), run_ms)), ..Costs::FULL_SIZE });
+        may_refuse(&Plan { stock_slots: 24, costs, ..Plan::calm(34, 16) }, 4..5, 1).assert_promises_kept();
+    }
 }
 
 /// K28. Five nodes stop just as slot 1's result becomes final, and two must not be able to release it.
 #[test]
-#[should_panic(expected = "neither a result nor a refusal")]
+#[should_panic(expected = "slot 1 has neither a result nor a refusal")]
 fn a_result_or_a_refusal_comes_within_the_bound_though_five_nodes_stop_at_the_verdict() {
     let (_, final_ms) = simulate(&Plan::calm(1, 4)).results_ms().nth(1).expect("a calm venue trades");
     let record = keeps_its_promises(&Plan::calm(1, 4).with(final_ms + 1..10_000, Role::nodes(0..5), Harm::Pause));
@@ -73,12 +130,12 @@ fn a_result_or_a_refusal_comes_within_the_bound_though_five_nodes_stop_at_the_ve
 fn assert_is_answered_in_time(record: &Record, slot: Slot) {
     let (at, _) = record.settled(Role::Traders(0)).find(|(_, settled)| settled.slot == slot).expect("an answer");
     let waited = at.since(record.ledger.schedule().expect("it has opened").close(slot));
-    assert!(waited <= Duration::from_secs(7), "neither a result nor a refusal for {waited:?}");
+    assert!(waited <= Duration::from_secs(7), "slot {slot} has neither a result nor a refusal for {waited:?}");
 }
 
 /// O9. The slot may have been decided, so a refusal could be a wrong answer.
 #[test]
-#[should_panic(expected = "neither a result nor a refusal")]
+#[should_panic(expected = "slot 2 has neither a result nor a refusal")]
 fn a_result_or_a_refusal_comes_within_the_bound_while_the_ledger_is_down() {
     let record = keeps_its_promises(&Plan::calm(1, 4).with(1500..20_000, (0..2).map(Role::Validator), KILL));
     assert_is_answered_in_time(&record, Slot(2));
@@ -88,14 +145,16 @@ fn a_result_or_a_refusal_comes_within_the_bound_while_the_ledger_is_down() {
 #[test]
 #[should_panic(expected = "three nodes do not finish")]
 fn any_three_nodes_finish_every_slot_however_long_they_are_alone() {
-    assert_three_finish(&keeps_its_promises(&Plan::calm(1, 11).with(1500..11_000, Role::nodes(3..7), KILL)));
+    let record = may_refuse(&Plan::calm(1, 11).with(1500..11_000, Role::nodes(3..7), KILL), 5..11, 6);
+    record.assert_promises_kept();
+    assert_three_finish(&record);
 }
 
 /// "It never sent them" and "I did, and it lies" look alike to everybody else.
 #[test]
 #[should_panic(expected = "it keeps its bond")]
 fn a_node_that_keeps_its_part_in_every_job_from_a_peer_pays() {
-    let snub = Harm::Misbehave(Misbehaviour::Snub);
+    let snub = Harm::Misbehave(Snub);
     let plan = Plan { stock_slots: 24, ..Plan::calm(7, 20) }.with(0..20_000, Role::nodes([1]), snub);
-    assert!(!offences(&simulate(&plan)).is_empty(), "it keeps its bond");
+    assert!(!offences(&keeps_its_promises(&plan)).is_empty(), "it keeps its bond");
 }
