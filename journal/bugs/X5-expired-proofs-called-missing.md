@@ -14,14 +14,18 @@ After a restart of the archive the audit passed. Two earlier sightings with all 
 | option | why, or why not |
 | --- | --- |
 | the auditor goes by the genesis file's time alone | an outage or a set-back would then excuse proofs that the archive still owes, and so would a longer `keep_proofs_hours` |
-| the archive drops a list the moment that it expires | leaves a race of seconds with the auditor, and loses a tape's proof that a later result shares, without asking once |
+| the archive drops a list as it expires, and the auditor stays as it is | leaves a race of seconds between the two |
 | a number of seals for each proof in a list | a new format for `wanted/`, and a reader for the old one |
 | **one rule for both, by seals, and a list for each block** | chosen |
 
 **Fix.** `Expired` (`record/src/expired.rs`) is that rule. The auditor applies it to the archive's certified last block and the time that it promises, and the genesis file's time must have passed too.
-The archive gives an expired proof no further round, and `proofs_missing` forgets one when it expires. A tape's proof is asked for again by a result that comes over four slots after the first to stand on it.
+The archive drops an expired proof unasked, and `proofs_missing` forgets one when it expires. Both wait four slots more, for the results that share its tape. A tape's proof is asked for again by a result that comes over four slots after the first to stand on it.
 
-**Tests.** `an_archive_need_not_say_that_a_proof_has_expired`, `an_empty_archive_soon_stops_waiting_for_proofs_that_have_expired`, and `an_expired_proof_is_not_missing_though_its_segment_has_proofs_that_are_still_kept`, which was expected to fail.
+**A first fix that failed.** It gave each expired proof one round, in case a later result shared it. Its tests on virtual time passed, and the run on real processes did not: slots 0 to 112 were excused, but 113 to 118 were missing, and 336 proofs were still wanted.
+A round ends with the relays, which take one request at a time. By reading, they are slow to deny a proof while a node is down, and the expired proofs held all 16 places while those that the nodes still had waited behind them.
+The tests had no relay. With a slow one they show the same: `proofs_that_have_expired_do_not_hold_up_those_that_are_kept`.
+
+**Tests.** That one, `an_archive_need_not_say_that_a_proof_has_expired`, `an_empty_archive_soon_stops_waiting_for_proofs_that_have_expired`, and `an_expired_proof_is_not_missing_though_its_segment_has_proofs_that_are_still_kept`, which was expected to fail.
 
 **Cost.** A list is written and deleted for each result, where it was for each two seconds: by reckoning, one more request to the store in a slot. The lists' encoding is unchanged.
 

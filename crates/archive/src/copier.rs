@@ -26,7 +26,7 @@ const SNAPSHOT_SLOTS: u64 = 300;
 const BLOCK_EVERY: Duration = Duration::from_millis(25);
 /// Neighbouring results stand on the same tape, whose proofs are asked for once. A result that comes more slots later
 /// than this asks again, as the first may expire long before it.
-const RECENT_SEALS: u64 = 4;
+pub(crate) const RECENT_SEALS: u64 = 4;
 
 pub(crate) struct Copier {
     record: Record,

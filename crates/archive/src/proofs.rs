@@ -6,7 +6,7 @@
 //! In a **round** a proof is asked of each node, then of each other archive, and last of the relays, which would only ask
 //! the nodes. A source has one request open at a time, and one that does not answer is left out for a while. The wait
 //! between rounds doubles. A proof that stays missing is set aside, and tried again at the next start. One that
-//! has expired gets no further round, and is not missing.
+//! has expired is asked for no more, and is not missing.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -19,6 +19,7 @@ use qm_protocol::{Action, Message, Peer, WorkerId, proof_digest};
 use qm_record::{Expired, Record, Wanted};
 
 use crate::archive::Errand;
+use crate::copier::RECENT_SEALS;
 use crate::{Note, Out};
 
 pub(crate) const WRITERS: [WorkerId; 4] = [WorkerId(1), WorkerId(2), WorkerId(3), WorkerId(4)];
@@ -102,7 +103,8 @@ impl Proofs {
 
     /// Takes the age of stored lists from this ledger.
     pub fn follow(&mut self, ledger: &Ledger) {
-        self.expired = Expired::at(ledger.seals(), self.keep, ledger.venue());
+        // A list also stands for the results just after it that share its tape.
+        self.expired = Expired::at(ledger.seals().saturating_sub(RECENT_SEALS), self.keep, ledger.venue());
         // An archive that is catching up gives proofs up before it knows how old they are.
         while self.missing.first_key_value().is_some_and(|(&seals, _)| self.expired.has(seals)) {
             self.missing.pop_first();
@@ -168,12 +170,14 @@ impl Proofs {
             self.look_at = now + LOOK_EVERY;
             self.look_for_lists(now)?;
         }
+        self.drop_expired()?;
         while self.has_room()
             && let Some(next) = self.waiting.first_entry().filter(|next| next.key().0 <= now)
         {
             let ((_, height, digest), rounds) = next.remove_entry();
             let asked = BTreeSet::new();
             self.active.push(Fetch { digest, height, rounds, asked, denials: 0, open: None, is_being_stored: false });
+            self.drop_expired()?;
         }
         for (silent, _) in self.active.iter_mut().filter_map(|fetch| fetch.open.take_if(|(_, until)| *until <= now)) {
             self.sources.entry(silent).and_modify(|left_out_until| *left_out_until = now + LEFT_OUT_FOR);
@@ -185,8 +189,7 @@ impl Proofs {
         let is_over = |fetch: &mut Fetch| fetch.is_idle() && sources.is_subset(&fetch.asked);
         for fetch in Vec::from_iter(self.active.extract_if(.., is_over)) {
             let rounds = fetch.rounds + 1;
-            let has_expired = self.lists.get(&fetch.height).is_some_and(|(list, _)| self.expired.has(list.seals));
-            if has_expired || rounds >= if fetch.denials == NODES { DENIED_ROUNDS } else { MOST_ROUNDS } {
+            if rounds >= if fetch.denials == NODES { DENIED_ROUNDS } else { MOST_ROUNDS } {
                 self.conclude(&fetch, false)?;
             } else {
                 let wait = (FIRST_WAIT * (1 << fetch.rounds)).min(LONGEST_WAIT);
@@ -194,6 +197,13 @@ impl Proofs {
             }
         }
         Ok(())
+    }
+
+    /// Nobody has those, and a relay takes seconds to say so. They would take the turns of the proofs that are kept.
+    fn drop_expired(&mut self) -> io::Result<()> {
+        let has_expired = |height| self.lists.get(&height).is_some_and(|(list, _)| self.expired.has(list.seals));
+        let dropped = Vec::from_iter(self.active.extract_if(.., |it| it.is_idle() && has_expired(it.height)));
+        dropped.iter().try_for_each(|fetch| self.conclude(fetch, false))
     }
 
     fn has_room(&self) -> bool {

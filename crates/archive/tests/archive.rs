@@ -285,6 +285,43 @@ fn a_proof_that_has_expired_since_it_was_wanted_is_not_missing() {
     assert_eq!((status.proofs_wanted, status.proofs_missing), (0, 1));
 }
 
+/// Denies each proof after four seconds, as a relay does that waits for a node that is down.
+#[derive(Default)]
+struct SlowRelay(Vec<(Time, Peer, Digest)>);
+
+impl Core for SlowRelay {
+    type Note = ();
+
+    fn handle(&mut self, now: Time, event: Event<()>, out: &mut Vec<Action<()>>) {
+        if let Event::Message(peer, Message::Fetch(digest)) = event {
+            self.0.push((now + Duration::from_secs(4), peer, digest));
+        }
+        let due = self.0.extract_if(.., |(at, ..)| *at <= now);
+        out.extend(due.map(|(_, peer, digest)| Action::Send(vec![peer], Message::Fetched(digest, None))));
+    }
+
+    fn wake_at(&self) -> Option<Time> {
+        self.0.first().map(|&(at, ..)| at)
+    }
+}
+
+#[test]
+fn proofs_that_have_expired_do_not_hold_up_those_that_are_kept() {
+    let mut scene = Scene::new();
+    scene.run_past_the_end();
+    for slot in 0..50 {
+        scene.held.lock().unwrap().proofs.remove(&scene.results[&Slot(slot)].1[0]).unwrap();
+    }
+    let relay = scene.world.add_machine(scene.stage.venue.genesis.relays[0].key);
+    scene.world.start(relay, SlowRelay::default());
+    let ((machine, _), record) = (scene.machine(), scene.record());
+    scene.start(machine, &record, &Config { keep_proofs: Duration::from_secs(40), ..scene.config() });
+    scene.run_for(30_000);
+    assert_eq!(record.wanted_heights().unwrap(), [0; 0]);
+    let mut kept = scene.results.range(Slot(scene.stage.ledger.seals() - 41)..).flat_map(|(_, (_, proofs))| proofs);
+    assert!(kept.all(|proof| record.has_proof(proof).unwrap()));
+}
+
 /// One node never answers, so no round ends with seven denials.
 #[test]
 fn an_empty_archive_soon_stops_waiting_for_proofs_that_have_expired() {
