@@ -30,8 +30,12 @@ pub enum Code {
     BadRule,
     /// The client order id names a different order, or may be that of one which the records had lost.
     IdInUse,
-    /// There is no such order or path.
+    /// There is no such order, and none with that id has traded. From the console: there is no such evidence.
     NotFound,
+    /// The daemon has no such path. That says nothing of any order.
+    UnknownPath,
+    /// The path takes other methods. That says nothing of any order.
+    WrongMethod,
     /// The token is missing or wrong.
     Unauthorized,
     /// The request came from another site, or under another name.

@@ -79,7 +79,7 @@ impl Rule {
             Self::Pull(target) => {
                 // It asks for nothing else first, as any other call may be turned away.
                 let pulled = target.connect()?.post("/v1/pull", &()).map_err(|error| {
-                    let is_trader = error.downcast_ref::<Problem>().is_some_and(|it| it.code == Code::NotFound);
+                    let is_trader = error.downcast_ref::<Problem>().is_some_and(|it| it.code == Code::UnknownPath);
                     if is_trader { anyhow!(NOT_A_MAKER) } else { error }
                 });
                 target.print_done(&pulled?, show::quoting)

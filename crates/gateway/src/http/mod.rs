@@ -51,13 +51,12 @@ fn assemble(private: Router, pages: Router, mut api: utoipa::openapi::OpenApi, a
     api.security = Some(vec![SecurityRequirement::new("token", [""; 0])]);
 
     let guard = guard::Guard::new(access);
-    let unknown = async || Code::NotFound.because("this daemon has no such path and method: see /openapi.json");
     private
         .route_layer(middleware::from_fn_with_state(guard.clone(), guard::check_token))
         .merge(pages)
         .route("/openapi.json", get(async || Json(api)))
-        .fallback(unknown)
-        .method_not_allowed_fallback(unknown)
+        .fallback(async || Code::UnknownPath.because("this daemon has no such path: see /openapi.json"))
+        .method_not_allowed_fallback(async || Code::WrongMethod.because("that path takes other methods: see /openapi.json"))
         .layer(middleware::from_fn_with_state(guard, guard::check_site))
         .layer(middleware::map_response(pages::confine))
 }
@@ -65,7 +64,9 @@ fn assemble(private: Router, pages: Router, mut api: utoipa::openapi::OpenApi, a
 impl IntoResponse for Problem {
     fn into_response(self) -> Response {
         let status = match self.code {
-            Code::Malformed => StatusCode::BAD_REQUEST,
+            // A caller may take any 404 to mean that its order never traded.
+            Code::Malformed | Code::UnknownPath => StatusCode::BAD_REQUEST,
+            Code::WrongMethod => StatusCode::METHOD_NOT_ALLOWED,
             Code::UnknownSymbol | Code::BadPrice | Code::BadSize | Code::BadRule => StatusCode::UNPROCESSABLE_ENTITY,
             Code::IdInUse => StatusCode::CONFLICT,
             Code::NotFound => StatusCode::NOT_FOUND,

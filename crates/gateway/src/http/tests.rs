@@ -102,7 +102,17 @@ fn a_bad_order_is_told_what_to_change() {
     }
     daemon.expect(&daemon.request("GET /v1/orders", ""), 200, "\r\n[]");
     daemon.expect(&daemon.request("GET /v1/orders?count=many", ""), 400, "count");
-    daemon.expect(&daemon.request("DELETE /v1/orders", ""), 404, "see /openapi.json");
+}
+
+#[test]
+fn a_wrong_method_or_path_is_never_answered_as_an_order_that_is_not_found() {
+    let daemon = Daemon::start();
+    for call in ["DELETE /v1/orders", "DELETE /v1/orders/a", "PUT /v1/orders/a", "GET /v1/orders/a/stop"] {
+        daemon.expect(&daemon.request(call, ""), 405, "wrong_method");
+    }
+    for call in ["GET /v1/orders/a/", "GET /v1/order/a", "GET /orders/a", "POST /v1/orders/a/undo"] {
+        daemon.expect(&daemon.request(call, ""), 400, "unknown_path");
+    }
 }
 
 #[test]
@@ -113,7 +123,7 @@ fn every_described_path_exists_and_needs_the_token() {
     for (path, methods) in description["paths"].as_object().unwrap() {
         for method in methods.as_object().unwrap().keys() {
             let request = daemon.request(&format!("{} {}", method.to_uppercase(), path.replace("{id}", "a")), "");
-            assert!(!daemon.send(&request).contains("no such path"), "{path}");
+            assert!(!daemon.send(&request).contains("see /openapi.json"), "{path}");
             daemon.expect(&request.replace("Authorization", "Cookie"), 401, "there is no token");
             daemon.expect(&request.replace(&daemon.token, &daemon.token[1..]), 401, "the token is wrong");
         }
