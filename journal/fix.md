@@ -17,6 +17,7 @@ ResetSeqNumFlag throws away all that it stored. So reports are instead the diffe
 journal's mark, taken only while a client is logged on. Events only say when to look.
 
 What is left: a report that was written, lost in flight, and followed by a reset. FIX itself gives that one up.
+([F9](bugs/F9-a-counted-logout.md) mended that later, and the journal [moved into the records](fix-as-a-core.md).)
 
 The journal is written on the office's thread. It shares a disk with the client's journal, so a write just before the
 moment of sending could move a packet by an amount that depends on an order. The office already keeps still then.

@@ -11,3 +11,6 @@ Opening the file again at the next Logon was passed over, as the daemon would st
 **Test.** `a_daemon_that_cannot_write_its_fix_journal_says_that_it_has_stopped`.
 
 **What it cost.** After such a failure HTTP takes no orders either, until the daemon is restarted.
+
+**Later.** FIX's tables [moved into the records](../fix-as-a-core.md), so there is no second file to fail. The Logout went with [F9](F9-a-counted-logout.md), and the log says why a Logon is closed.
+The test is the end of `the_acceptor_sends_nothing_to_a_logon_that_it_refuses_nor_once_the_records_have_failed`.

@@ -27,3 +27,9 @@ and so was changing the ending afterwards, as the desk takes no ending back. Nei
 
 **Nor does it hold if `data/fix` is newer than `data/records`.** A tester of the second fix put such a backup together by hand. Whenever the halt was heard of first, 5 times of 10, no Trade Cancel came, and the client kept its void fills.
 Whole backups had every one, 11 times of 11. A fill in the journal is undone only if its order is `void`. No fix was tried. `a_fill_that_only_the_fix_journal_knows_of_gets_a_trade_cancel` is expected to fail.
+
+## One store
+FIX's tables are now in the records' own file, so no backup has two ages. See [FIX as a core](../fix-as-a-core.md). A fill's report is kept by its slot, and a halt undoes it without asking the desk.
+That also mends a folder of format 1 whose journal is the newer: `a_journal_of_format_1_keeps_its_numbers_its_reports_its_rejections_and_its_exec_ids` has such a fill, and replaces the test that was expected to fail.
+
+A fill is now named by its slot. So an order that a halt ends unread gets a Trade Cancel for each void slot from its planned one to its last, which is usually two. The desk still calls it `unfilled`.

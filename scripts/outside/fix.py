@@ -59,7 +59,6 @@ class Session:
 
     def take(self, message):
         kind, number = message[MSG_TYPE], int(message[NUMBER])
-        # A Logon that is turned down uses up no number.
         if not self.is_on and kind != LOGON:
             self.history["calls"].append([now(), now(), self.trader, "logon", None, 0, message.get(TEXT)])
             return
@@ -81,7 +80,9 @@ class Session:
             self.answers[message[CL_ORD_ID]] = message
 
     def order(self, request):
-        """Whether the daemon has the order, or None if it did not answer. The same request is always safe to send again."""
+        """Whether the daemon has the order, or None if it did not answer. The same request is always safe to send again.
+
+        A rejection is the ending of its ClOrdID, so the request is then given a new one."""
         if not self.is_on:
             return None, "Refused: not logged on"
         self.answers.pop(request["id"], None)
@@ -95,4 +96,6 @@ class Session:
             if now() > give_up or not self.is_on:
                 return None, "no answer"
             time.sleep(0.02)
+        if answer[ORDER_ID] == "NONE" and answer[EXEC_TYPE] == "8":
+            request["id"] = f"{request['id'].split('.')[0]}.{self.next_number}"
         return answer[ORDER_ID] != "NONE", answer.get(TEXT)

@@ -233,13 +233,12 @@ impl RunTrader {
         let Opened { account, setup, access, listener } = self.premises.open(TRADER_ADDRESS).await?;
         let Account::Trader(trader) = account else { bail!("that is the key of {account}: run `quillmark maker`") };
         let (venue, meter) = (setup.venue.clone(), setup.meter.clone());
-        let fix =
-            FixSettings { name: self.fix_name.clone(), token: access.token.clone(), journal: setup.folder.join("fix") };
+        let fix = FixSettings { name: self.fix_name.clone(), token: access.token.clone() };
         let desk = Desk::start(setup, trader)?;
         let mut serving = self.premises.serve(desk.clone(), (&venue, &meter), (listener, access), http::trader)?;
         if let Some(address) = &self.fix {
             let listener = self.premises.listen("--fix", address).await?;
-            let acceptor = Acceptor::open(desk.clone(), fix).context("cannot open the FIX journal")?;
+            let acceptor = Acceptor::new(desk.clone(), fix);
             std::fs::write(self.premises.folder.join("fix-address"), format!("{}\n", listener.local_addr()?))?;
             info!(address = %listener.local_addr()?, name = self.fix_name, "accepting FIX 4.4");
             serving.tasks.spawn(async { match acceptor.serve(listener).await {} });

@@ -68,7 +68,8 @@ async fn start_venue(folder: &Path) -> Child {
 fn start_daemon(home: &Path) -> Child {
     let mut trader = Command::new(PROGRAM);
     trader.arg("trader").arg(home).args("--listen 127.0.0.1:0 --fix 127.0.0.1:0".split(' '));
-    trader.kill_on_drop(true).spawn().unwrap()
+    let log = std::fs::File::options().create(true).append(true).open(home.join("log")).unwrap();
+    trader.stderr(log).kill_on_drop(true).spawn().unwrap()
 }
 
 fn order(id: &str, terms: &str) -> String {
@@ -81,7 +82,7 @@ const FILLS: &str = "55=ACME|54=1|38=10|44=500";
 async fn first_quote(engine: &mut Engine) -> Seen {
     loop {
         let answer = engine.ask("R|131=q|146=1|55=ACME|38=10").await;
-        if answer.has("35=S") {
+        if answer.has("35=S") || answer.get("58").contains("orders are taken") {
             return answer;
         }
         answer.is("35=AG|131=q", "");
@@ -137,20 +138,20 @@ async fn another_engine_trades_through_cuts_and_restarts_and_gets_each_report_on
     let mut daemon = start_daemon(home);
     let engine = &mut Engine::start(home).await;
 
-    let quote = first_quote(engine).await;
-    quote.is("131=q|537=0|55=ACME|134=10|135=10", "indicative");
-    quote.is(&format!("132={0}|133={0}", quote.get("631")), "no recent fill");
+    first_quote(engine).await.is("35=AG|131=q|658=8", "no recent fill");
     engine.ask("R|131=r|146=1|55=NOPE").await.is("35=AG|131=r|658=1", "use one of ACME");
     engine.ask(&order("x", "55=NOPE|54=1|38=1|44=1")).await.is("11=x|39=8|103=1", "use one of ACME");
-    engine.ask(&order("x", "55=ACME|54=1|38=1|44=1.001")).await.is("11=x|39=8", "too many decimals");
-    engine.ask("H|11=x|55=ACME|54=1").await.is("150=I|39=8|103=5", "no order");
+    engine.ask(&order("x", FILLS)).await.is("11=x|39=8|103=1", "rejected for good");
+    engine.ask(&order("y", "55=ACME|54=1|38=1|44=1.001")).await.is("11=y|39=8", "too many decimals");
+    engine.ask("H|11=z|55=ACME|54=1").await.is("150=I|39=8|103=5", "no order");
     engine.ask("F|41=x|11=y|55=ACME|54=1|60=20270104-12:00:00").await.is("35=j|380=3", "cannot be called back");
     unruly::each_is_told_what_to_change(home).await;
 
     let filled = "150=F|39=2|32=10|14=10|151=0";
     trade(engine, home, "plain", FILLS, Upset::Nothing).await.is(filled, "filled");
     let quote = first_quote(engine).await;
-    quote.is("55=ACME", "as your recent fills were");
+    quote.is("131=q|537=0|55=ACME|135=10", "as your recent fills were");
+    assert_eq!([quote.get("132"), quote.get("134")], [""; 2]);
     assert!(quote.get("631").parse::<f64>().unwrap() < quote.get("133").parse().unwrap());
     trade(engine, home, "low", "55=ACME|54=1|38=10|44=0.01", Upset::Nothing).await.is("39=4|14=0", "no live quote");
     trade(engine, home, "short", "55=ACME|54=2|38=60000|44=1", Upset::Nothing).await.is("39=8", "does not cover");

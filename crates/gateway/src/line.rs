@@ -17,7 +17,7 @@ use tracing::{error, info, warn};
 
 use crate::indication::Spreads;
 use crate::maker::Anchor;
-use crate::store::{Entry, Mark, Store, disk};
+use crate::store::{Change, Entry, Mark, Store, disk};
 use crate::{Code, Event, Holdings, Keeper, Listing, Problem, Quotes, Status, StoreError};
 
 /// A clock that is more slots than this past the last packet is not believed.
@@ -32,6 +32,8 @@ pub(crate) const IN_DOUBT: &str = "the daemon lacks slots from before its start,
 pub struct Line {
     pub(crate) listing: Listing,
     pub(crate) store: Store,
+    /// A word that tells this account from every other, on any venue.
+    pub(crate) alias: String,
     /// Where the records are.
     pub(crate) folder: PathBuf,
     /// Only a maker has one.
@@ -41,8 +43,7 @@ pub struct Line {
     pub(crate) send_lead: Option<Duration>,
     pub(crate) timetable: Option<Timetable>,
     pub(crate) entries: Vec<Entry>,
-    /// A door could not write its own file. The next commit fails with this, which stops the office.
-    pub(crate) failure: Option<StoreError>,
+    pub(crate) changes: Vec<Change>,
     /// These go before the disk is written, as a crash that forgets them does no harm.
     pub(crate) prompt_commands: Vec<Command>,
     pub(crate) spreads: Spreads,
@@ -117,12 +118,13 @@ impl Line {
         };
         Ok(Self {
             tally: Tally::new(&listing.limits, mark.balances.as_ref()),
+            alias: format!("{:.8}-{}", venue.id.to_string(), account.to_string().replace(' ', "")),
             folder: file.with_file_name("."),
             anchor: None,
             send_lead: None,
             timetable: None,
             entries: Vec::new(),
-            failure: None,
+            changes: Vec::new(),
             prompt_commands: Vec::new(),
             spreads: Spreads::default(),
             events: Vec::new(),
@@ -426,6 +428,11 @@ impl Line {
         Duration::from_millis(slots * u64::from(self.status.slot_ms))
     }
 
+    /// When a slot closed, which is the time of its trades. It is known from the first time that the venue is reached.
+    pub(crate) fn close(&self, slot: Slot) -> Option<Time> {
+        Some(Time(self.mark.first_close_us?) + self.span(slot.0))
+    }
+
     /// Whether a slot that has been entered is the latest. Only then does it bear on the balances.
     pub(crate) fn is_latest(&self, slot: Slot) -> bool {
         self.mark.next == Some(slot.next())
@@ -437,15 +444,19 @@ impl Line {
         self.mark.entries
     }
 
+    pub(crate) fn has_rows_to_write(&self) -> bool {
+        !self.entries.is_empty() || !self.changes.is_empty()
+    }
+
     /// Writes what has changed, and then gives what may go to subscribers.
     pub(crate) fn commit(&mut self) -> Result<Vec<Event>, StoreError> {
-        self.failure.take().map_or(Ok(()), Err)?;
+        self.mark.first_close_us = self.timetable.map(|it| it.schedule.close(Slot(0)).0).or(self.mark.first_close_us);
         self.mark.balances = self.tally.balances();
         let (new, old) = (&self.mark, &self.stored);
         let can_wait =
             self.is_in_outage && (&new.stops, &new.alarm, new.outage_from) == (&old.stops, &old.alarm, old.outage_from);
-        if (self.mark != self.stored && !can_wait) || !self.entries.is_empty() {
-            self.store.commit(&self.mark, &std::mem::take(&mut self.entries))?;
+        if (self.mark != self.stored && !can_wait) || self.has_rows_to_write() {
+            self.store.commit(&self.mark, &std::mem::take(&mut self.entries), &std::mem::take(&mut self.changes))?;
             self.stored = self.mark.clone();
             self.anchor.iter_mut().try_for_each(|anchor| anchor.follow(&self.stored.stops)).map_err(disk)?;
             let holdings = self.holdings();

@@ -1,13 +1,15 @@
-//! A daemon's records: numbered entries, which may have names, and a mark that says how far they go.
+//! A daemon's records: numbered entries, which may have names, a mark that says how far they go, and the doors' shelves.
 //!
-//! Entries and the mark change in one transaction. So after a crash each slot is either wholly in the records or is
-//! reported again. The file is locked, which keeps a second daemon off the same folder, and so off the same pads.
+//! All of them change in one transaction. So after a crash each slot is either wholly in the records or is reported
+//! again, and no copy has a door's word without the order that it is about. The file is locked, which keeps a second daemon off the same folder, and so off the same pads.
 
 use std::collections::BTreeSet;
+use std::marker::PhantomData;
+use std::ops::{Range, RangeInclusive};
 use std::path::Path;
 
 use qm_market::{Balances, Slot};
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+use redb::{Database, ReadableDatabase, ReadableTable, ReadableTableMetadata, TableDefinition};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +34,8 @@ pub enum StoreError {
     // The decoder's own error might quote an order.
     #[error("a record is damaged: restore the folder from a backup, or move it aside")]
     Damaged,
+    #[error("the FIX journal `data/fix` cannot be moved into the records: {0}")]
+    Journal(Box<StoreError>),
     #[error("the disk failed: {0}")]
     Disk(String),
 }
@@ -87,6 +91,8 @@ pub struct Mark {
     pub alarm: Option<String>,
     /// What keeps a maker from quoting.
     pub stops: Stops,
+    /// When slot 0 closed by the venue's schedule, in microseconds since 1970.
+    pub first_close_us: Option<u64>,
 }
 
 /// An entry to be written.
@@ -102,24 +108,97 @@ impl Entry {
     }
 }
 
+/// A table of rows of one type, each under a name and a number.
+pub struct Shelf<T>(&'static str, PhantomData<T>);
+
+/// A change to a [`Shelf`], which waits for the next commit.
+pub struct Change {
+    shelf: &'static str,
+    name: String,
+    edit: Edit,
+}
+
+enum Edit {
+    Put(u64, Vec<u8>),
+    Clear(Range<u64>),
+}
+
+fn rows(shelf: &'static str) -> TableDefinition<'static, (&'static str, u64), &'static [u8]> {
+    TableDefinition::new(shelf)
+}
+
+impl<T: Serialize + DeserializeOwned> Shelf<T> {
+    pub const fn new(name: &'static str) -> Self {
+        Self(name, PhantomData)
+    }
+
+    pub fn put(&self, name: &str, number: u64, row: &T) -> Change {
+        Change {
+            shelf: self.0,
+            name: name.into(),
+            edit: Edit::Put(number, serde_json::to_vec(row).unwrap_or_default()),
+        }
+    }
+
+    pub fn clear(&self, name: &str, numbers: Range<u64>) -> Change {
+        Change { shelf: self.0, name: name.into(), edit: Edit::Clear(numbers) }
+    }
+
+    pub fn get(&self, store: &Store, name: &str, number: u64) -> Result<Option<T>, StoreError> {
+        Ok(self.range(store, name, number..=number, 1)?.pop().map(|(_, row)| row))
+    }
+
+    /// The first `most` rows with this name and these numbers.
+    pub fn range(
+        &self,
+        store: &Store,
+        name: &str,
+        numbers: RangeInclusive<u64>,
+        most: usize,
+    ) -> Result<Vec<(u64, T)>, StoreError> {
+        let Some(table) = read_table(&store.0, rows(self.0))? else { return Ok(Vec::new()) };
+        let range = table.range((name, *numbers.start())..=(name, *numbers.end())).map_err(disk)?;
+        let read = range.take(most).map(|row| {
+            let (key, json) = row.map_err(disk)?;
+            Ok((key.value().1, decode(json.value())?))
+        });
+        read.collect()
+    }
+
+    pub fn count(&self, store: &Store) -> Result<u64, StoreError> {
+        read_table(&store.0, rows(self.0))?.map_or(Ok(0), |table| table.len().map_err(disk))
+    }
+}
+
+/// Nothing, if the table has never been written.
+pub fn read_table<K: redb::Key, V: redb::Value>(
+    database: &Database,
+    table: TableDefinition<K, V>,
+) -> Result<Option<redb::ReadOnlyTable<K, V>>, StoreError> {
+    match database.begin_read().map_err(disk)?.open_table(table) {
+        Err(redb::TableError::TableDoesNotExist(_)) => Ok(None),
+        table => table.map(Some).map_err(disk),
+    }
+}
+
 pub struct Store(Database);
 
 impl Store {
     pub fn open(file: &Path, owner: String) -> Result<(Self, Mark), StoreError> {
         let store = Self(open_database(file, CACHE_BYTES)?);
-        let found = match store.0.begin_read().map_err(disk)?.open_table(MARK) {
-            Err(redb::TableError::TableDoesNotExist(_)) => None,
-            table => table.map_err(disk)?.get(()).map_err(disk)?.map(|json| decode(json.value())).transpose()?,
+        let found = match read_table(&store.0, MARK)? {
+            Some(table) => table.get(()).map_err(disk)?.map(|json| decode(json.value())).transpose()?,
+            None => None,
         };
         let mark = found.unwrap_or_else(|| Mark { owner: owner.clone(), ..Mark::default() });
         if mark.owner != owner {
             return Err(StoreError::Foreign);
         }
-        store.commit(&mark, &[]).map(|()| (store, mark))
+        store.commit(&mark, &[], &[]).map(|()| (store, mark))
     }
 
     /// Once this returns, the change survives a power cut.
-    pub fn commit(&self, mark: &Mark, changed: &[Entry]) -> Result<(), StoreError> {
+    pub fn commit(&self, mark: &Mark, changed: &[Entry], shelved: &[Change]) -> Result<(), StoreError> {
         let transaction = self.0.begin_write().map_err(disk)?;
         {
             let mut entries = transaction.open_table(ENTRIES).map_err(disk)?;
@@ -130,9 +209,26 @@ impl Store {
                     names.insert(name.as_str(), entry.number).map_err(disk)?;
                 }
             }
+            for Change { shelf, name, edit } in shelved {
+                let (mut table, name) = (transaction.open_table(rows(shelf)).map_err(disk)?, name.as_str());
+                match edit {
+                    Edit::Put(number, json) => table.insert((name, *number), json.as_slice()).map(drop),
+                    Edit::Clear(numbers) => table.retain_in((name, numbers.start)..(name, numbers.end), |_, _| false),
+                }
+                .map_err(disk)?;
+            }
             let json = serde_json::to_vec(mark).map_err(|_| StoreError::Damaged)?;
             transaction.open_table(MARK).map_err(disk)?.insert((), json.as_slice()).map_err(disk)?;
         }
+        transaction.commit().map_err(disk)
+    }
+
+    /// Makes every later commit that changes this shelf fail.
+    #[cfg(test)]
+    pub fn spoil<T>(&self, shelf: &Shelf<T>) -> Result<(), StoreError> {
+        let transaction = self.0.begin_write().unwrap();
+        transaction.delete_table(rows(shelf.0)).unwrap();
+        transaction.open_table(TableDefinition::<(), ()>::new(shelf.0)).unwrap();
         transaction.commit().map_err(disk)
     }
 
@@ -144,6 +240,18 @@ impl Store {
     pub fn named<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>, StoreError> {
         let names = self.0.begin_read().map_err(disk)?.open_table(NAMES).map_err(disk)?;
         names.get(name).map_err(disk)?.map(|number| self.entry(number.value())).transpose()
+    }
+
+    /// The entries whose names begin so, each with its name. They are read as they are asked for.
+    pub fn prefixed<T: DeserializeOwned>(
+        &self,
+        prefix: &str,
+    ) -> Result<impl Iterator<Item = Result<(String, T), StoreError>>, StoreError> {
+        let names = self.0.begin_read().map_err(disk)?.open_table(NAMES).map_err(disk)?;
+        let range = names.range(prefix..format!("{prefix}{}", char::MAX).as_str()).map_err(disk)?;
+        let numbers = range.map(|row| row.map(|(name, number)| (name.value().to_owned(), number.value())));
+        let numbers: Vec<_> = numbers.collect::<Result<_, _>>().map_err(disk)?;
+        Ok(numbers.into_iter().map(|(name, number)| Ok((name, self.entry(number)?))))
     }
 
     /// The last `most` entries with numbers below `before`, newest first.

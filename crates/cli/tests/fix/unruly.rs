@@ -42,6 +42,12 @@ impl Caller {
         soon(self.socket.write_all(&bytes)).await.is_ok()
     }
 
+    /// It gets not a byte, and the daemon's log says why.
+    async fn is_refused(&mut self, home: &Path, advice: &str) {
+        assert_eq!(soon(self.socket.read(&mut [0])).await.unwrap(), 0);
+        assert!(read(home, "log").contains(advice), "no {advice:?} in {}", read(home, "log"));
+    }
+
     async fn hears(&mut self, field: &str) {
         while !self.seen.iter().any(|it| it.0.contains(field)) {
             let mut bytes = [0; 4096];
@@ -59,12 +65,12 @@ pub async fn each_is_told_what_to_change(home: &Path) {
 async fn strangers(home: &Path) {
     let mut guesser = Caller::connect(home, "FUND").await;
     guesser.send("A", "98=0|108=30|141=Y|554=guess|").await;
-    guesser.hears("|58=Password (554) must be the contents of the file `token`").await;
-    Caller::log_on(home, "FUND", 1).await.hears("|58=that SenderCompID (49) is logged on").await;
+    guesser.is_refused(home, "Password (554) must be the contents of the file `token`").await;
+    Caller::log_on(home, "FUND", 1).await.is_refused(home, "that SenderCompID (49) is logged on").await;
     for (bytes, advice) in [("GET / HTTP/1.1\r\n", "must start with 8=FIX.4.4"), ("8=FIX.4", "send a whole Logon")] {
         let mut caller = Caller::connect(home, "STRANGER").await;
         caller.socket.write_all(bytes.as_bytes()).await.unwrap();
-        caller.hears(advice).await;
+        caller.is_refused(home, advice).await;
     }
 }
 

@@ -7,8 +7,9 @@ mod schedules;
 #[cfg(test)]
 mod tests;
 mod ticket;
+pub(crate) mod unlisted;
 
-use qm_market::{Account, Order, Slot, TraderId};
+use qm_market::{Account, TraderId};
 use qm_primitives::Time;
 
 pub use blotter::Blotter;
@@ -25,7 +26,10 @@ pub type Desk = Office<Blotter>;
 impl Desk {
     /// Starts the trader's client, and finds out what became of the orders that an earlier life left open.
     pub fn start(setup: Setup, trader: TraderId) -> Result<Self, SetupError> {
-        Self::open(setup, Account::Trader(trader), |line| Blotter::load(trader, line))
+        Self::open(setup, Account::Trader(trader), |line| {
+            crate::fix::take_over_journal(line)?;
+            Blotter::load(trader, line)
+        })
     }
 
     /// Takes an order, and answers once it is on disk. Asking again with the same id and terms, even after a crash,
@@ -37,33 +41,6 @@ impl Desk {
     /// The order with this id. It is `NotFound` only if none can have traded, whatever records have been put back.
     pub async fn order(&self, id: String) -> Result<Ticket, Problem> {
         self.call(move |_, line| Blotter::find(line, &id)).await
-    }
-
-    /// The same, but an order that the records have lost counts only if it had these terms.
-    pub(crate) async fn look_for(&self, id: String, terms: Option<Order>, is_sent: bool) -> Result<Ticket, Problem> {
-        self.call(move |_, line| Blotter::look_for(line, &id, terms, is_sent)).await
-    }
-
-    /// Those of these orders that the records have, as they stand at one moment, in the order of their slots.
-    pub(crate) async fn orders(&self, ids: Vec<String>) -> Result<Vec<Ticket>, Problem> {
-        self.call(move |_, line| {
-            let found = ids.iter().filter_map(|id| line.store.named(id).transpose());
-            let mut tickets: Vec<Ticket> = found.collect::<Result<_, _>>()?;
-            tickets.sort_by_key(|ticket| (ticket.slot, ticket.number));
-            Ok(tickets)
-        })
-        .await
-    }
-
-    /// Whether an earlier life may have seen this unfilled order fill. A halt ends an order without reading its void slots,
-    /// and the records may be a backup.
-    pub(crate) async fn may_be_void(&self, ticket: &Ticket) -> Result<bool, Problem> {
-        let is_unserved = ticket.reason.is_some_and(|reason| !reason.is_served());
-        if ticket.state != OrderState::Unfilled || !is_unserved {
-            return Ok(false);
-        }
-        let (first, last) = (Slot(ticket.try_slot), Slot(ticket.last_slot));
-        self.call(move |_, line| Ok(line.precedes_this_life(first) && line.is_void(last))).await
     }
 
     /// Makes an order's present try its last. That try is called back, unless its slot is frozen, and then may still fill.

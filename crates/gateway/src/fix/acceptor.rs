@@ -1,46 +1,32 @@
-//! Takes connections, and lets in those that log on with the token.
+//! Takes connections, and carries bytes between each socket and its [`Conversation`].
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
-use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use qm_primitives::Time;
-use subtle::ConstantTimeEq;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 
-use super::conversation::{self, PATIENCE, READ_BYTES};
-use super::journal::{Journal, MAX_SESSIONS, Mark};
-use super::session::{Logon, refusal};
-use super::tag;
+use super::conversation::{Conversation, FixSettings, Next};
 use super::wire::{Decoder, Message};
-use crate::http::Token;
-use crate::{Desk, StoreError};
+use crate::{Desk, Problem};
 
 /// More wait to be accepted. Those that do not log on make room within seconds.
 const MAX_CONNECTIONS: usize = 256;
+/// For a Logon to come, and for a client to take what is written.
+const PATIENCE: Duration = Duration::from_secs(5);
+const READ_BYTES: usize = 4096;
+/// The longest between two turns.
+const TICK: Duration = Duration::from_millis(200);
 
-/// What an acceptor needs besides a desk.
-pub struct FixSettings {
-    /// Its own CompID.
-    pub name: String,
-    /// What a Logon's Password must be.
-    pub token: Token,
-    /// Where it keeps sequence numbers and sent reports. They show orders, so put it in the desk's folder.
-    pub journal: PathBuf,
-}
-
-/// The FIX door of a desk. Each SenderCompID is a session, which hears of its own orders only.
+/// The FIX door of a desk. Each SenderCompID is a session, which hears of its own orders.
 pub struct Acceptor {
-    pub(super) desk: Desk,
-    pub(super) journal: Arc<Journal>,
-    /// No earlier life of the daemon has answered anything since.
-    pub(super) opened: Instant,
+    desk: Desk,
     settings: FixSettings,
     logged_on: Mutex<BTreeSet<String>>,
 }
@@ -55,10 +41,9 @@ impl Drop for Seat<'_> {
 }
 
 impl Acceptor {
-    /// Opens the journal.
-    pub fn open(desk: Desk, settings: FixSettings) -> Result<Self, StoreError> {
-        let journal = Journal::open(&settings.journal)?.into();
-        Ok(Self { desk, journal, opened: Instant::now(), settings, logged_on: Mutex::default() })
+    /// With no session logged on.
+    pub fn new(desk: Desk, settings: FixSettings) -> Self {
+        Self { desk, settings, logged_on: Mutex::default() }
     }
 
     /// Serves until it is dropped.
@@ -80,44 +65,64 @@ impl Acceptor {
 
     async fn attend(self: Arc<Self>, mut socket: TcpStream) {
         _ = socket.set_nodelay(true);
-        let mut decoder = Decoder::default();
-        let late = |_| Err(format!("send a whole Logon (35=A) within {} s of connecting", PATIENCE.as_secs()));
-        let first = timeout(PATIENCE, first_message(&mut socket, &mut decoder)).await.unwrap_or_else(late);
-        let mut admitted = first.as_ref().map_err(String::clone).and_then(|message| self.admit(message));
-        if admitted.is_ok()
-            && let Err(stopped) = self.desk.status().await
-        {
-            admitted = Err(stopped.message);
-        }
-        let farewell = match admitted {
-            Ok((_seat, logon, mark)) => {
-                conversation::hold(&self, &mut socket, decoder, logon, mark).await;
-                Vec::new()
+        match self.admit(&mut socket).await {
+            Ok((_seat, conversation)) => {
+                if let Err(problem) = self.hold(&mut socket, conversation).await {
+                    warn!(%problem, "a FIX connection is dropped");
+                }
             }
-            Err(advice) => refusal(first.as_ref().ok(), &self.settings.name, &advice, Time::now()),
-        };
-        // Closing with bytes unread would reset the connection, and the Logout might be lost.
+            // Nothing is sent. An engine would count even a Logout as one of its session's messages, and skip another.
+            Err(advice) => warn!(advice, "a FIX Logon is refused"),
+        }
+        // Closing with bytes unread would reset the connection, and a Logout might be lost.
         let close = async {
-            socket.write_all(&farewell).await?;
             socket.shutdown().await?;
             tokio::io::copy(&mut socket, &mut tokio::io::sink()).await
         };
         _ = timeout(PATIENCE, close).await;
     }
 
-    fn admit(&self, message: &Message) -> Result<(Seat<'_>, Logon, Mark), String> {
-        let logon = Logon::read(message, &self.settings.name, Time::now())?;
-        let shown = message.get(tag::PASSWORD).unwrap_or_default();
-        if !bool::from(shown.as_bytes().ct_eq(self.settings.token.expose().as_bytes())) {
-            return Err("Password (554) must be the contents of the file `token` in the daemon's folder".into());
-        }
+    async fn admit(&self, socket: &mut TcpStream) -> Result<(Seat<'_>, Conversation), String> {
+        let mut decoder = Decoder::default();
+        let late = |_| Err(format!("send a whole Logon (35=A) within {} s of connecting", PATIENCE.as_secs()));
+        let first = timeout(PATIENCE, first_message(socket, &mut decoder)).await.unwrap_or_else(late)?;
+        let logon = self.settings.admit(&first, Time::now())?;
         if !self.logged_on().insert(logon.client.clone()) {
             return Err("that SenderCompID (49) is logged on: close its other connection, or use another name".into());
         }
         let seat = Seat(self, logon.client.clone());
-        let full = || format!("the daemon keeps {MAX_SESSIONS} sessions: use a SenderCompID (49) that it knows");
-        let mark = self.journal.mark(&logon.client).map_err(|error| error.to_string())?.ok_or_else(full)?;
-        Ok((seat, logon, mark))
+        let opened = self.desk.call(|_, line| Conversation::open(line, logon, decoder, Time::now()));
+        Ok((seat, opened.await.map_err(|problem| problem.message)?))
+    }
+
+    /// Returns when the connection should be closed. The client misses nothing that it cannot ask for again.
+    async fn hold(&self, socket: &mut TcpStream, mut conversation: Conversation) -> Result<(), Problem> {
+        let mut bytes = [0; READ_BYTES];
+        loop {
+            let mut events = self.desk.subscribe();
+            let turn =
+                self.desk.call(|blotter, line| Ok((conversation.turn(blotter, line, Time::now())?, conversation)));
+            let (written, next);
+            ((written, next), conversation) = turn.await?;
+            match timeout(PATIENCE, socket.write_all(&written)).await {
+                Ok(Ok(())) => {}
+                Ok(Err(_)) => return Ok(()),
+                Err(_) => return self.desk.call(|_, line| conversation.cut_off(line)).await,
+            }
+            match next {
+                Next::Turn => {}
+                Next::Close => return Ok(()),
+                Next::Read | Next::Pause => tokio::select! {
+                    biased;
+                    read = socket.read(&mut bytes), if next == Next::Read => match read {
+                        Ok(0) | Err(_) => return Ok(()),
+                        Ok(count) => conversation.feed(&bytes[..count]),
+                    },
+                    _ = events.recv() => {}
+                    () = sleep(TICK) => {}
+                },
+            }
+        }
     }
 
     fn logged_on(&self) -> MutexGuard<'_, BTreeSet<String>> {

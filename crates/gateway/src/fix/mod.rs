@@ -1,27 +1,42 @@
 //! FIX 4.4, as an acceptor in front of a trader's [`Desk`](crate::Desk).
 //!
-//! The [`Decoder`] finds messages in a stream, a [`Session`] numbers them, and a [`Request`] is what one asks of the
-//! desk. None of those does any I/O. [`Acceptor`] drives them, and keeps a journal.
+//! | part | job |
+//! | --- | --- |
+//! | `wire` | finds messages in a stream |
+//! | `session` | numbers them, and keeps the heartbeat |
+//! | `request`, `reports` | read what a client asks, and word the answers |
+//! | `dealer` | carries requests out at the desk, and works out which reports are due |
+//! | `conversation` | joins those into turns, for one connection |
+//! | `tables` | what they keep, in the desk's own records |
+//! | `acceptor` | the only part with a socket or a clock |
 //!
-//! **Why each report is delivered once.** The desk keeps what has become of an order, and the journal how much of that
-//! the client has been told. A report is the difference between the two. It gets its sequence number in the same
-//! transaction that records it as told, and only then goes on the wire. So whenever the daemon or the client stops,
-//! a report either has one number, under which it can be asked for again, or has none, and is made after the next
-//! Logon. An order is watched in the journal before the desk gets it, and its message counts as received only
-//! afterwards. If that makes the client send it again, the desk knows it by its ClOrdID.
+//! **Why no report is lost, and none contradicts another.** The desk keeps what has become of an order, and a session how
+//! much of that its client has been told. A report is the difference between the two. A turn runs on the office's thread,
+//! and all that it does is one transaction: the message counts as received, the order is taken or its ClOrdID is
+//! rejected, and the reports get their numbers. Only then is a byte written. So whenever the daemon or the client stops,
+//! and whatever copy of the records is put back, a report either has a number, under which it can be asked for again, or
+//! has none, and is made after the next Logon.
 
 mod acceptor;
 mod conversation;
-mod journal;
+mod dealer;
+#[cfg(test)]
+pub(crate) mod engine;
+mod format1;
 mod reports;
 mod request;
 mod session;
+mod tables;
 mod tag;
 #[cfg(test)]
 mod tests;
 mod wire;
 
-pub use acceptor::{Acceptor, FixSettings};
+pub use acceptor::Acceptor;
+pub use conversation::FixSettings;
+#[cfg(test)]
+pub(crate) use conversation::{Conversation, Next};
+pub(crate) use format1::take_over_journal;
 pub use reports::Refusal;
 pub use request::Request;
 pub use session::{Logon, Numbers, Output, Sent, Session};

@@ -1,12 +1,15 @@
 //! The application messages that the acceptor sends.
 
-use qm_market::Side;
+use qm_market::{Side, Slot};
 use qm_primitives::Time;
 use serde::{Deserialize, Serialize};
 
+use super::tables::FORMAT_1_ORDERS;
 use super::tag::{self, kind};
 use super::wire::{Message, timestamp};
-use crate::{Code, OrderState, Problem, Proof, Quotes, Reason, Ticket};
+use crate::desk::unlisted::FOUND;
+use crate::line::Line;
+use crate::{Code, OrderState, Problem, Proof, Quotes, Reason, StoreError, Ticket};
 
 // OrdStatus (39) and ExecType (150) share most of their values.
 const NEW: char = '0';
@@ -18,6 +21,8 @@ const PENDING_NEW: char = 'A';
 const TRADE: char = 'F';
 const TRADE_CANCEL: char = 'H';
 const ORDER_STATUS: char = 'I';
+
+const VOID: &str = "void: its fill was undone when the venue was halted";
 
 /// How much a client has been told of an order. It only moves on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -69,65 +74,121 @@ impl From<Code> for Refusal {
     }
 }
 
-/// The reports that take a client from what it has been told to how the order stands.
-pub fn due(told: Told, ticket: &Ticket, now: Time) -> Vec<Message> {
-    let stage = Told::all_of(ticket);
-    let exec_id = |name: &str| format!("{}-{name}", order_id(ticket));
-    let event = |name: &str, what, status| report(ticket, exec_id(name), what, status, now);
-    let mut reports = Vec::new();
-    if told < Told::Taken {
-        reports.push(event("taken", PENDING_NEW, PENDING_NEW));
+/// An order, with what names and dates its fill.
+pub struct Subject<'a> {
+    pub ticket: &'a Ticket,
+    /// The account's alias. `None` for an order of format 1, which named a fill after its order.
+    pub account: Option<String>,
+    /// When its slot closed.
+    pub traded: Time,
+}
+
+impl<'a> Subject<'a> {
+    pub fn of(line: &Line, ticket: &'a Ticket) -> Result<Self, StoreError> {
+        let is_format_1 = Some(ticket.number) <= FORMAT_1_ORDERS.get(&line.store, "", 0)?;
+        let account = (!is_format_1 || ticket.id.starts_with(FOUND)).then(|| line.alias.clone());
+        Ok(Self { ticket, account, traded: line.close(Slot(ticket.slot)).unwrap_or(Time(1000 * ticket.taken_ms)) })
     }
+
+    /// An account has one order in each slot. So records that have lost an order give its fill the same name.
+    fn fill_id(&self, slot: u64) -> String {
+        self.account.as_ref().map_or_else(|| exec_id(self.ticket, "end"), |account| format!("{account}-{slot}-end"))
+    }
+}
+
+fn exec_id(ticket: &Ticket, event: &str) -> String {
+    format!("{}-{event}", order_id(ticket))
+}
+
+/// An order's first report.
+pub fn taken(ticket: &Ticket, now: Time) -> Message {
+    report(ticket, exec_id(ticket, "taken"), PENDING_NEW, PENDING_NEW, now)
+}
+
+/// The reports that take a client from what it has been told to how the order stands, but for a [`trade_cancel`].
+pub fn due(told: Told, subject: &Subject, now: Time) -> Vec<Message> {
+    let (ticket, stage) = (subject.ticket, Told::all_of(subject.ticket));
+    let event = |name: &str, status| report(ticket, exec_id(ticket, name), status, status, now);
+    let mut reports = Vec::from_iter((told < Told::Taken).then(|| taken(ticket, now)));
     let was_placed = stage == Told::Placed || ticket.state == OrderState::Filled || ticket.receipts >= 3;
-    if told < Told::Placed && was_placed {
-        reports.push(event("placed", NEW, NEW));
+    if told < Told::Placed && was_placed && stage != Told::Void {
+        reports.push(event("placed", NEW));
     }
-    if told < stage && ticket.state == OrderState::Filled {
-        let price = ticket.price.as_ref();
-        reports.push(event("end", TRADE, FILLED).with(tag::LAST_QTY, ticket.size).with_any(tag::LAST_PX, price));
-    } else if told < stage && stage == Told::Void {
-        // The journal may be a backup, so the client may have had the fill whatever it says.
-        let undone = event("void", TRADE_CANCEL, CANCELED).with(tag::EXEC_REF_ID, exec_id("end"));
-        reports.push(undone.with(tag::LAST_QTY, ticket.size).with_any(tag::LAST_PX, ticket.price.as_ref()));
-        reports.extend((told < Told::Outcome).then(|| event("canceled", CANCELED, CANCELED)));
-    } else if told < stage && stage >= Told::Outcome {
+    if told < Told::Outcome && ticket.state == OrderState::Filled {
+        reports.push(fill(subject, ticket.slot));
+    } else if told < Told::Outcome && stage == Told::Void {
+        reports.push(event("canceled", CANCELED));
+    } else if told < Told::Outcome && stage == Told::Outcome {
         let why = if ticket.reason == Some(Reason::Unfunded) { Refusal::ExceedsLimit } else { Refusal::Other };
-        let end = event("end", standing(ticket), standing(ticket));
+        let end = event("end", standing(ticket));
         reports.push(end.with_any(tag::ORD_REJ_REASON, (standing(ticket) == REJECTED).then_some(why as u8)));
     }
     if (told < stage && stage == Told::Late) || ticket.proof == Some(Proof::Mismatch) {
-        reports.push(status(ticket, now));
+        reports.push(status(subject, now));
     }
     reports
 }
 
-/// The same for an unfilled order whose void fill an earlier life may have reported.
-pub fn due_if_void(told: Told, ticket: &Ticket, now: Time) -> Vec<Message> {
-    let text = format!("slot {}: the venue was halted, and any fill of this order is undone", ticket.try_slot);
-    let reword = |mut report: Message| {
-        report.fields.retain(|field| field.0 != tag::TEXT);
-        report.with(tag::TEXT, &text)
-    };
-    due(told, &Ticket { state: OrderState::Void, ..ticket.clone() }, now).into_iter().map(reword).collect()
+/// The report of an order's fill in a slot.
+pub fn fill(subject: &Subject, slot: u64) -> Message {
+    let Subject { ticket, traded, .. } = *subject;
+    let report = report(ticket, subject.fill_id(slot), TRADE, FILLED, traded);
+    report.with(tag::LAST_QTY, ticket.size).with_any(tag::LAST_PX, ticket.price.as_ref())
 }
 
-/// The order that a message tells of a fill of, and whether that fill stands.
-pub fn trade(message: &Message) -> Option<(&str, bool)> {
-    let what = message.get(tag::EXEC_TYPE)?.parse().ok().filter(|what| [TRADE, TRADE_CANCEL].contains(what))?;
-    Some((message.get(tag::CL_ORD_ID)?, what == TRADE))
+/// Undoes the fill that a report told of.
+pub fn trade_cancel(fill: &Message, slot: u64, now: Time) -> Message {
+    let fill_id = fill.get(tag::EXEC_ID).unwrap_or_default();
+    fill.clone()
+        .set(tag::EXEC_ID, format!("{}void", fill_id.trim_end_matches("end")))
+        .set(tag::EXEC_REF_ID, fill_id)
+        .set(tag::EXEC_TYPE, TRADE_CANCEL)
+        .set(tag::ORD_STATUS, CANCELED)
+        .set(tag::CUM_QTY, 0)
+        .set(tag::AVG_PX, 0)
+        .set(tag::TRANSACT_TIME, timestamp(now))
+        .set(tag::TEXT, format!("slot {slot}: {VOID}"))
+}
+
+/// Ends an unfilled order that an earlier life may have reported as filled in any of these void slots.
+pub fn cancels_of_any_fill(subject: &Subject, slots: &[u64], now: Time) -> Vec<Message> {
+    let ticket = subject.ticket;
+    let undo = |&slot: &u64| {
+        trade_cancel(&fill(subject, slot), slot, now).set(tag::EXEC_ID, exec_id(ticket, &format!("void-{slot}")))
+    };
+    let mut reports = Vec::from_iter(slots.iter().map(undo));
+    reports.dedup_by_key(|report| report.get(tag::EXEC_REF_ID).map(str::to_owned));
+    reports.push(report(ticket, exec_id(ticket, "canceled"), CANCELED, CANCELED, now));
+    let text = format!("slot {}: the venue was halted, and any fill of this order is undone", ticket.try_slot);
+    reports.into_iter().map(|report| report.set(tag::TEXT, &text)).collect()
+}
+
+/// Whether a message says how an order has ended, or that its fill is undone. A client must not miss one.
+pub fn is_ending(message: &Message) -> bool {
+    let what = message.get(tag::EXEC_TYPE).and_then(|what| what.parse().ok());
+    what.is_some_and(|what| [TRADE, TRADE_CANCEL, CANCELED, REJECTED, SUSPENDED].contains(&what))
+}
+
+/// Has the client look whether it has had this ExecID. The flag belongs to the header, so it goes first.
+pub fn perhaps_again(mut report: Message) -> Message {
+    if !report.flag(tag::POSS_RESEND) {
+        report.fields.insert(0, (tag::POSS_RESEND, "Y".into()));
+    }
+    report
 }
 
 /// How an order stands. It is not an event, so the standard gives it ExecID 0.
-pub fn status(ticket: &Ticket, now: Time) -> Message {
-    report(ticket, "0".into(), ORDER_STATUS, standing(ticket), now)
+pub fn status(subject: &Subject, now: Time) -> Message {
+    let Subject { ticket, traded, .. } = *subject;
+    let time = if ticket.state == OrderState::Filled { traded } else { now };
+    report(ticket, "0".into(), ORDER_STATUS, standing(ticket), time)
 }
 
 /// Refuses other terms under an order's ClOrdID. The rest of it describes that order, which is unharmed.
 pub fn duplicate(message: &Message, ticket: &Ticket, now: Time) -> Message {
-    let advice = "that ClOrdID (11) names an order with other terms: give this one a new id";
-    let mut report = report(ticket, refusal_id(message, now), REJECTED, standing(ticket), now);
-    report.fields.retain(|field| field.0 != tag::TEXT);
-    report.with(tag::ORD_REJ_REASON, Refusal::Duplicate as u8).with(tag::TEXT, advice)
+    report(ticket, refusal_id(message, now), REJECTED, standing(ticket), now)
+        .with(tag::ORD_REJ_REASON, Refusal::Duplicate as u8)
+        .set(tag::TEXT, "that ClOrdID (11) names an order with other terms: give this one a new id")
 }
 
 /// The number alone would not do, as records that were put back or lost give it to another order.
@@ -177,7 +238,7 @@ fn explain(ticket: &Ticket, status: char) -> String {
     };
     match (status, ticket.reason) {
         _ if ticket.state == OrderState::Unknown => "the answer is late. It may have filled: do not replace it".into(),
-        _ if ticket.state == OrderState::Void => "void: its fill was undone when the venue was halted".into(),
+        _ if ticket.state == OrderState::Void => VOID.into(),
         (PENDING_NEW, _) => "queued".into(),
         (NEW, _) => "placed".into(),
         (SUSPENDED, _) => "its outcome cannot be read: three or more nodes are corrupt. It may have filled".into(),
@@ -207,9 +268,15 @@ pub fn rejection(message: &Message, why: Refusal, advice: &str, now: Time) -> Me
         .with(tag::TEXT, advice)
 }
 
-/// Whether a rejection answers an order, and not a request for its status.
-pub fn rejects_an_order(rejection: &Message) -> bool {
-    rejection.get(tag::EXEC_TYPE) == Some(&REJECTED.to_string())
+/// A rejection as the ending of its ClOrdID, which every later message with that id gets too.
+pub fn final_rejection(rejection: Message, reason: u8, advice: &str) -> Message {
+    let text = format!("{advice}. This ClOrdID is rejected for good: a new try takes a new one");
+    rejection.set(tag::ORD_REJ_REASON, reason).set(tag::TEXT, text)
+}
+
+/// Whether a message asks for an order's status or gives it, and so is neither an order nor its rejection.
+pub fn is_about_status(message: &Message) -> bool {
+    message.kind == kind::ORDER_STATUS_REQUEST || message.get(tag::EXEC_TYPE) == Some(&ORDER_STATUS.to_string())
 }
 
 /// What is said in place of a rejection, of an order that records which were put back may have lost. It is pending while the
@@ -227,8 +294,8 @@ pub fn doubt(rejection: &Message, size: Option<u32>, problem: &Problem) -> Messa
         .with(tag::TEXT, &problem.message)
 }
 
-/// An indication for a size, or for the smallest sizes if none is given. FIX requires a bid or an offer, so a side on
-/// which the trader has no recent fill shows the reference itself, and the text says so.
+/// An indication for a size, or for the smallest sizes if none is given. A side on which the trader has no recent
+/// fill is left out, as a router would take any price there for one that can be had.
 pub fn quote(
     message: &Message,
     quotes: &Quotes,
@@ -251,10 +318,14 @@ pub fn quote(
         }
         text += &match spread {
             Some(spread) => format!("; the {name} is {spread} bps out, as your recent fills were"),
-            None => format!("; the {name} has no spread, as you have no recent fill there"),
+            None => format!("; there is no {name}, as you have no recent fill there"),
         };
-        Some(price.as_ref().unwrap_or(reference))
+        price.as_ref()
     });
+    if bid.or(offer).is_none() {
+        let why = "makers' quotes are sealed, and you have no recent fill of that side and size to judge by";
+        return Err(Code::NotFound.because(format!("{why}. The reference is {reference}, and orders are taken")));
+    }
     let (size, number) = (size.unwrap_or(band.up_to), message.get(tag::MSG_SEQ_NUM).unwrap_or_default());
     Ok(echo(Message::new(kind::QUOTE), message, &[tag::QUOTE_REQ_ID])
         .with(tag::QUOTE_ID, format!("{}-{number}", quotes.slot))

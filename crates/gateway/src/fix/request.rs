@@ -55,7 +55,7 @@ impl Request {
             kind::QUOTE_REQUEST => quote(message, listing),
             kind::ORDER_STATUS_REQUEST => {
                 message.required(tag::SYMBOL)?;
-                side(message.required(tag::SIDE)?)?;
+                _ = side(message.required(tag::SIDE)?)?;
                 Ok(Self::Status(message.required(tag::CL_ORD_ID)?.into()))
             }
             _ => Ok(Self::Refused(reports::unsupported(message))),
@@ -66,6 +66,10 @@ impl Request {
 fn order(message: &Message, listing: &Listing) -> Result<Request, Flaw> {
     let (id, symbol) = (message.required(tag::CL_ORD_ID)?.to_owned(), message.required(tag::SYMBOL)?.into());
     let (side, size) = (side(message.required(tag::SIDE)?)?, message.required(tag::ORDER_QTY)?);
+    let side = match side {
+        Ok(side) => side,
+        Err(problem) => return Ok(Request::BadOrder { id, why: Refusal::Unsupported, advice: problem.message }),
+    };
     if (message.required(tag::ORD_TYPE)?, message.optional(tag::TIME_IN_FORCE)?) != ("2", Some("4")) {
         let advice = "only fill-or-kill limit orders are taken: send OrdType (40=2) and TimeInForce (59=4)";
         return Ok(Request::BadOrder { id, why: Refusal::Unsupported, advice: advice.into() });
@@ -88,8 +92,11 @@ fn quote(message: &Message, listing: &Listing) -> Result<Request, Flaw> {
     }
     let (symbol, side) = (message.required(tag::SYMBOL)?, message.optional(tag::SIDE)?.map(side).transpose()?);
     let size = message.optional(tag::ORDER_QTY)?;
-    Ok(match check_honoured(message).and(listing.asset(symbol)).and_then(|_| size.map(lots).transpose()) {
-        Ok(size) => Request::Quote { symbol: symbol.into(), side, size },
+    let terms = check_honoured(message)
+        .and(listing.asset(symbol))
+        .and_then(|_| Ok((side.transpose()?, size.map(lots).transpose()?)));
+    Ok(match terms {
+        Ok((side, size)) => Request::Quote { symbol: symbol.into(), side, size },
         Err(problem) => Request::Refused(reports::no_quote(message, &problem)),
     })
 }
@@ -116,11 +123,14 @@ fn first_sent(message: &Message) -> Result<Time, Flaw> {
     Ok(first)
 }
 
-fn side(text: &str) -> Result<Side, Flaw> {
-    match text {
-        "1" => Ok(Side::Buy),
-        "2" => Ok(Side::Sell),
-        _ => Err(Why::OutOfRange.at(tag::SIDE, "must be 1 to buy, or 2 to sell")),
+/// A side that FIX knows and the venue does not take, such as a short sale, is no flaw of the message.
+fn side(text: &str) -> Result<Result<Side, Problem>, Flaw> {
+    const ADVICE: &str = "must be 1 to buy, or 2 to sell";
+    match text.as_bytes() {
+        b"1" => Ok(Ok(Side::Buy)),
+        b"2" => Ok(Ok(Side::Sell)),
+        [b'3'..=b'9' | b'A'..=b'G'] => Ok(Err(Code::Malformed.because(format!("{} {ADVICE}", tag::name(tag::SIDE))))),
+        _ => Err(Why::OutOfRange.at(tag::SIDE, ADVICE)),
     }
 }
 

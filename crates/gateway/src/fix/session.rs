@@ -10,7 +10,7 @@ use qm_primitives::Time;
 use serde::{Deserialize, Serialize};
 
 use super::tag::{self, kind};
-use super::wire::{Flaw, Garbled, Message, Why, timestamp};
+use super::wire::{Flaw, Garbled, Message, Why, digits, timestamp};
 
 /// How far a client's clock may be from the daemon's.
 const CLOCK_TOLERANCE: Duration = Duration::from_secs(120);
@@ -69,6 +69,8 @@ pub struct Logon {
     pub(super) sent: Time,
     own_name: String,
     number: u64,
+    /// The next of our numbers that it awaits, if it says. It then asks for no resend.
+    expects: Option<u64>,
     heartbeat: Duration,
 }
 
@@ -98,19 +100,13 @@ impl Logon {
             if resets && number != 1 {
                 return Err(Why::OutOfRange.at(tag::MSG_SEQ_NUM, "must be 1 with ResetSeqNumFlag (141)"));
             }
+            let expects = message.optional(tag::NEXT_EXPECTED_MSG_SEQ_NUM)?.filter(|_| !resets);
+            let expects = expects.map(|_| message.number(tag::NEXT_EXPECTED_MSG_SEQ_NUM)).transpose()?;
             let (heartbeat, sent) = (Duration::from_secs(seconds), message.time(tag::SENDING_TIME)?);
-            Ok(Self { client: client.into(), resets, sent, own_name: own_name.into(), number, heartbeat })
+            Ok(Self { client: client.into(), resets, sent, own_name: own_name.into(), number, expects, heartbeat })
         };
         read().map_err(|flaw: Flaw| flaw.advice)
     }
-}
-
-/// The Logout for a caller that has no session. It uses up no session's numbers.
-pub(super) fn refusal(first: Option<&Message>, own_name: &str, advice: &str, now: Time) -> Vec<u8> {
-    let named = |tag| first.and_then(|message| message.get(tag));
-    // An engine ignores what is not from the name that it called, and so would not show the advice.
-    let (from, to) = (named(tag::TARGET_COMP_ID).unwrap_or(own_name), named(tag::SENDER_COMP_ID).unwrap_or("UNKNOWN"));
-    header(kind::LOGOUT, from, to, 1, now).with(tag::TEXT, advice).encode()
 }
 
 /// One connection's part of a session.
@@ -123,6 +119,10 @@ pub struct Session {
     is_testing: bool,
     /// The number that showed a gap, and when the gap was last asked for.
     gap: Option<(u64, Time)>,
+    /// The number of the TestRequest whose answer is awaited.
+    asked: Option<u64>,
+    /// That of the last one that was answered.
+    read_before: u64,
     garbled: u32,
     is_confirmed: bool,
     is_over: bool,
@@ -144,6 +144,8 @@ impl Session {
             spoke: now,
             is_testing: false,
             gap: None,
+            asked: None,
+            read_before: 0,
             garbled: 0,
             is_confirmed: false,
             is_over: false,
@@ -152,7 +154,13 @@ impl Session {
             session.too_low(number, now);
             return session;
         }
+        let expects = session.logon.expects.map(|expects| expects.max(1));
+        expects.into_iter().for_each(|expects| session.skip_to(expects));
+        let own_number = session.numbers.next_out;
         session.send(answer, now);
+        session
+            .outputs
+            .extend(expects.filter(|&first| first < own_number).map(|first| Output::Again(first..=own_number)));
         if number == numbers.next_in {
             session.numbers.next_in += 1;
             session.test(now);
@@ -160,6 +168,44 @@ impl Session {
             session.ask_again(number, now);
         }
         session
+    }
+
+    /// The Logon in a message that starts both directions again from 1, on a line that stays open.
+    pub(super) fn reset_in(&self, message: &Message, now: Time) -> Option<Logon> {
+        let is_reset = message.kind == kind::LOGON && message.flag(tag::RESET_SEQ_NUM_FLAG);
+        let logon = is_reset.then(|| Logon::read(message, &self.logon.own_name, now).ok())??;
+        (logon.client == self.logon.client).then_some(logon)
+    }
+
+    /// Its SenderCompID.
+    pub(super) fn client(&self) -> &str {
+        &self.logon.client
+    }
+
+    /// The client has read every message with a lower number that it knows it was sent.
+    pub(super) fn read_before(&self) -> u64 {
+        self.read_before
+    }
+
+    /// Has the client show how far it has read, unless it has been asked.
+    pub(super) fn ask_if_read(&mut self, now: Time) {
+        if self.asked.is_none() && !self.is_over {
+            self.test(now);
+        }
+    }
+
+    /// Records that were put back are behind the client's count. It has had the numbers between, so they are left out.
+    fn skip_to(&mut self, expected: u64) {
+        self.numbers.next_out = self.numbers.next_out.max(expected);
+    }
+
+    /// Takes note of a message that is about to be heard.
+    pub(super) fn confirm(&mut self, message: &Message) {
+        self.is_confirmed |= message.kind != kind::LOGOUT;
+    }
+
+    pub(super) fn has_outputs(&self) -> bool {
+        !self.outputs.is_empty()
     }
 
     /// How far it has got.
@@ -219,7 +265,8 @@ impl Session {
         }
         let message = found.map_err(|garbled| self.ignore(garbled, now)).ok()?;
         let number = message.number(tag::MSG_SEQ_NUM).map_err(|flaw| self.log_out(&flaw.advice, now)).ok()?;
-        (self.heard, self.is_testing, self.garbled, self.is_confirmed) = (now, false, 0, true);
+        (self.heard, self.is_testing, self.garbled) = (now, false, 0);
+        self.confirm(&message);
         let is_ours = self.sequence(&message, number, now).map_err(|flaw| self.reject(&message, &flaw, now));
         self.gap = self.gap.filter(|&(end, _)| self.numbers.next_in <= end);
         is_ours.unwrap_or(false).then_some(message)
@@ -262,7 +309,11 @@ impl Session {
 
     fn act(&mut self, message: &Message, now: Time) -> Result<bool, Flaw> {
         match &*message.kind {
-            kind::HEARTBEAT | kind::REJECT | kind::BUSINESS_MESSAGE_REJECT => {}
+            kind::REJECT | kind::BUSINESS_MESSAGE_REJECT => {}
+            kind::HEARTBEAT => {
+                let answered = self.asked.take_if(|asked| message.number(tag::TEST_REQ_ID).ok() == Some(*asked));
+                self.read_before = answered.unwrap_or(self.read_before);
+            }
             kind::TEST_REQUEST => {
                 let id = message.required(tag::TEST_REQ_ID)?;
                 self.send(Message::new(kind::HEARTBEAT).with(tag::TEST_REQ_ID, id), now);
@@ -275,15 +326,21 @@ impl Session {
                     return Err(Why::OutOfRange.at(tag::BEGIN_SEQ_NO, format!("must be from 1 to {last}")));
                 }
                 self.outputs.push(Output::Again(first..=last));
+                // A gap fill may take the place of the TestRequest.
+                self.asked = None;
             }
             kind::SEQUENCE_RESET => {
                 let (next, least) = (message.number(tag::NEW_SEQ_NO)?, self.numbers.next_in);
                 if next < least {
                     return Err(Why::OutOfRange.at(tag::NEW_SEQ_NO, format!("cannot go back: send {least} or more")));
                 }
-                self.numbers.next_in = next;
+                // It may take the place of the answer to the TestRequest.
+                (self.numbers.next_in, self.asked) = (next, None);
             }
-            kind::LOGOUT => self.log_out("goodbye", now),
+            kind::LOGOUT => {
+                expected_in(message).into_iter().for_each(|expected| self.skip_to(expected));
+                self.log_out("goodbye", now);
+            }
             kind::LOGON => self.log_out("this connection has logged on already: open a new one to do so again", now),
             _ => return Ok(true),
         }
@@ -303,6 +360,7 @@ impl Session {
     }
 
     fn test(&mut self, now: Time) {
+        self.asked = Some(self.numbers.next_out);
         self.send(Message::new(kind::TEST_REQUEST).with(tag::TEST_REQ_ID, self.numbers.next_out), now);
     }
 
@@ -357,6 +415,12 @@ impl Session {
         message.fields.extend_from_slice(&sent.body.fields);
         message.encode()
     }
+}
+
+/// The number that a Logout says its sender awaits, in the words that the standard gives for one that is too low.
+fn expected_in(logout: &Message) -> Option<u64> {
+    let (number, _) = logout.get(tag::TEXT)?.strip_prefix("MsgSeqNum too low, expecting ")?.split_once(' ')?;
+    digits(number.as_bytes()).filter(|&number| number < 10u64.pow(18))
 }
 
 fn header(kind: &str, from: &str, to: &str, number: u64, now: Time) -> Message {

@@ -69,6 +69,7 @@ tags! {
     PASSWORD Password 554,
     MID_PX MidPx 631,
     QUOTE_REQUEST_REJECT_REASON QuoteRequestRejectReason 658,
+    NEXT_EXPECTED_MSG_SEQ_NUM NextExpectedMsgSeqNum 789,
     ORD_STATUS_REQ_ID OrdStatusReqID 790,
 }
 

@@ -63,6 +63,12 @@ impl Message {
         self
     }
 
+    /// Gives a field another value, or adds it.
+    pub(super) fn set(mut self, tag: u32, value: impl Display) -> Self {
+        self.fields.retain(|field| field.0 != tag);
+        self.with(tag, value)
+    }
+
     pub(super) fn with_any(self, tag: u32, value: Option<impl Display>) -> Self {
         value.into_iter().fold(self, |message, value| message.with(tag, value))
     }

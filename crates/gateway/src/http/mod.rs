@@ -56,7 +56,9 @@ fn assemble(private: Router, pages: Router, mut api: utoipa::openapi::OpenApi, a
         .merge(pages)
         .route("/openapi.json", get(async || Json(api)))
         .fallback(async || Code::UnknownPath.because("this daemon has no such path: see /openapi.json"))
-        .method_not_allowed_fallback(async || Code::WrongMethod.because("that path takes other methods: see /openapi.json"))
+        .method_not_allowed_fallback(async || {
+            Code::WrongMethod.because("that path takes other methods: see /openapi.json")
+        })
         .layer(middleware::from_fn_with_state(guard, guard::check_site))
         .layer(middleware::map_response(pages::confine))
 }

@@ -10,6 +10,7 @@ use qm_protocol::{Endpoint, MemoryDisk};
 use qm_sim::world::MachineId;
 use tempfile::TempDir;
 
+use super::fix::Connection;
 use super::rig::Rig;
 use crate::line::Line;
 use crate::office::ROUNDS;
@@ -21,6 +22,8 @@ pub enum Input {
     /// A request whose order has reached the market.
     Repeat(OrderRequest),
     Stop(String),
+    /// A turn for the FIX session of this name.
+    Turn(String),
 }
 
 /// All that a daemon keeps.
@@ -64,6 +67,8 @@ pub struct Office {
     pub line: Line,
     pub inputs: VecDeque<Input>,
     pub is_frozen: bool,
+    /// By SenderCompID.
+    pub connections: BTreeMap<String, Connection>,
     blotter: Blotter,
     started: Time,
     /// When the write under way ends, and how many rounds of this turn follow it.
@@ -116,6 +121,7 @@ impl Daemon {
             line,
             inputs,
             is_frozen,
+            connections: BTreeMap::new(),
             blotter,
             started,
             writing,
@@ -175,6 +181,7 @@ impl Daemon {
                         office.note_ending(&ticket, &mut self.words);
                         self.words.tickets.push((now, ticket));
                     }
+                    office.connections.values_mut().for_each(Connection::write);
                     self.words.stops.extend(office.stop.take());
                     rounds
                 }
@@ -195,7 +202,7 @@ impl Daemon {
                 }
                 rig.tell(self.machine, command);
             }
-            let delay = if office.line.entries.is_empty() { Some(Duration::ZERO) } else { self.write_time };
+            let delay = if office.line.has_rows_to_write() { self.write_time } else { Some(Duration::ZERO) };
             // An office whose disk has failed does no more, and its client goes on.
             office.writing = Some((delay.map_or(Time(u64::MAX), |delay| now + delay), rounds - 1));
         }
@@ -229,6 +236,7 @@ impl Office {
                     .extend(blotter.submit(line, clock, request).is_ok_and(|(_, is_new)| is_new).then_some(id));
             }
             Some(Input::Stop(id)) => self.stop = blotter.stop_retrying(line, &id).ok(),
+            Some(Input::Turn(name)) => self.connections.get_mut(&name).unwrap().turn(blotter, line, clock),
             None => {}
         }
     }

@@ -5,8 +5,10 @@
 //! clocks, freezes, absences, and lives with no archive. The venue adds stalls of the ledger and of the nodes, rotations,
 //! and relays and archives that are away, withhold or lie. `QUILLMARK_DESK_VENUES=FIRST..END` runs other venues.
 
+#[macro_use]
 mod checks;
 mod daemon;
+mod fix;
 #[allow(dead_code, unused_imports, reason = "the client's own tests use the rest")]
 #[path = "../../../../client/tests/client/rig/mod.rs"]
 mod rig;

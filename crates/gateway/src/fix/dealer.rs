@@ -1,0 +1,342 @@
+//! A session's business at the desk: it carries out requests, and tells what has become of them.
+//!
+//! A new kind of request is a [`Request`] and an arm of [`Dealer::answer`]. A new kind of report is a difference that
+//! [`Dealer::catch_up`] finds between the records and what the session has been told. Neither needs to think of crashes,
+//! resends or other sessions: a [`Turn`] has the desk to itself, and all that it does and says is one transaction.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use qm_market::{Order, Slot};
+use qm_primitives::Time;
+
+use super::reports::{self, Refusal, Subject, Told};
+use super::request::Request;
+use super::session::{Logon, Session};
+use super::tables::{FILLS, Fill, Owed};
+use super::tag;
+use super::wire::Message;
+use crate::desk::unlisted::{self, REJECTIONS, Rejection};
+use crate::line::Line;
+use crate::store::Change;
+use crate::{Blotter, Code, OrderRequest, OrderState, Problem, StoreError, Ticket};
+
+/// For any more the client must ask again.
+const MAX_PUT_OFF: usize = 64;
+/// An engine sends again what it could not send while the daemon was down. By this age the trader has moved on.
+const OLDEST_ORDER: Duration = Duration::from_secs(120);
+/// An engine may give its times in whole seconds.
+const COARSEST_TIME: Duration = Duration::from_secs(1);
+
+/// What a dealer has to hand in one turn.
+pub struct Turn<'a> {
+    pub session: &'a mut Session,
+    pub line: &'a mut Line,
+    blotter: &'a mut Blotter,
+    changes: &'a mut Vec<Change>,
+    /// The rows of [`FILLS`] among those changes.
+    fills: BTreeMap<u64, Fill>,
+    now: Time,
+}
+
+impl<'a> Turn<'a> {
+    pub fn new(
+        blotter: &'a mut Blotter,
+        line: &'a mut Line,
+        session: &'a mut Session,
+        changes: &'a mut Vec<Change>,
+        now: Time,
+    ) -> Self {
+        Self { session, line, blotter, changes, fills: BTreeMap::new(), now }
+    }
+
+    /// Whether the records are behind what this turn has done, so that it must answer nothing more.
+    pub fn has_written(&self) -> bool {
+        self.line.has_rows_to_write() || !self.changes.is_empty()
+    }
+
+    fn send(&mut self, message: Message) {
+        self.session.send(message, self.now);
+    }
+
+    /// What the session knows of a fill in this slot.
+    fn fill(&self, slot: u64) -> Result<Option<Fill>, StoreError> {
+        match self.fills.get(&slot) {
+            Some(fill) => Ok(Some(fill.clone())),
+            None => FILLS.get(&self.line.store, self.session.client(), slot),
+        }
+    }
+
+    fn note(&mut self, slot: u64, fill: Fill) {
+        self.changes.push(FILLS.put(self.session.client(), slot, &fill));
+        self.fills.insert(slot, fill);
+    }
+
+    /// Keeps the fill of an order that the session is told of, or sends its Trade Cancel if it is void and has had none.
+    /// The records may be a backup, so the client may have had the fill whatever they say.
+    fn follow_fill(&mut self, subject: &Subject) -> Result<(), StoreError> {
+        let slot = subject.ticket.slot;
+        match subject.ticket.state {
+            OrderState::Filled if self.fill(slot)?.is_none() => {
+                self.note(slot, Fill::Stands(reports::fill(subject, slot)))
+            }
+            OrderState::Void => match self.fill(slot)? {
+                Some(Fill::Undone) => {}
+                Some(Fill::Stands(report)) => self.undo(slot, &report),
+                None => self.undo(slot, &reports::fill(subject, slot)),
+            },
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn undo(&mut self, slot: u64, fill: &Message) {
+        let cancel = reports::trade_cancel(fill, slot, self.now);
+        self.send(if self.line.precedes_this_life(Slot(slot)) { reports::perhaps_again(cancel) } else { cancel });
+        self.note(slot, Fill::Undone);
+    }
+}
+
+/// See the module.
+pub struct Dealer {
+    owed: Owed,
+    /// The first void slot that this connection has been told of, and the first order that may yet turn out void.
+    halt: Option<(Slot, u64)>,
+    /// An order that is sent again within this long of its first sending was first sent in this life of the daemon. It is
+    /// fixed at the Logon, as a later message may have waited in the socket for any time.
+    lived: Duration,
+    /// So was one that was first sent from this time on, by the client's clock.
+    logged_on: Time,
+}
+
+impl Dealer {
+    pub fn new(logon: &Logon, uptime: Duration, owed: Owed) -> Self {
+        Self { owed, halt: None, lived: uptime.saturating_sub(COARSEST_TIME), logged_on: logon.sent }
+    }
+
+    pub fn owed(&self) -> &Owed {
+        &self.owed
+    }
+
+    /// Sends every report that is due, in the order of their slots.
+    pub fn catch_up(&mut self, turn: &mut Turn) -> Result<(), Problem> {
+        if let Some(void_from) = turn.line.mark.void_from {
+            undo_known_fills(turn, void_from)?;
+        }
+        let mut tickets = Vec::new();
+        for id in self.owed.watched.keys() {
+            tickets.extend(turn.line.store.named::<Ticket>(id)?);
+        }
+        tickets.sort_by_key(|ticket| (ticket.slot, ticket.number));
+        self.owed.watched.retain(|id, _| tickets.iter().any(|ticket| ticket.id == *id));
+        for ticket in &tickets {
+            self.tell(turn, &Subject::of(turn.line, ticket)?)?;
+        }
+        self.tell_of_a_halt(turn)?;
+        for (id, (terms, rejection)) in std::mem::take(&mut self.owed.put_off) {
+            match turn.line.store.named(&id)? {
+                Some(ticket) => self.show(turn, &ticket, &rejection)?,
+                None => {
+                    let answer = self.deny(turn, &id, terms, rejection)?;
+                    if !self.owed.put_off.contains_key(&id) {
+                        turn.send(answer);
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Call it only when nothing is due, and the turn has written nothing.
+    pub fn answer(&mut self, turn: &mut Turn, message: &Message) -> Result<(), Problem> {
+        let now = turn.now;
+        match Request::read(message, &turn.line.listing) {
+            Err(flaw) => turn.session.reject(message, &flaw, now),
+            Ok(Request::Refused(answer)) => turn.send(answer),
+            Ok(Request::Order { request, first_sent }) => self.order(turn, message, request, first_sent)?,
+            Ok(Request::BadOrder { id, why, advice }) => match turn.line.store.named(&id)? {
+                Some(other) => turn.send(reports::duplicate(message, &other, now)),
+                None => self.refuse(turn, &id, None, reports::rejection(message, why, &advice, now))?,
+            },
+            Ok(Request::Status(id)) => {
+                let unknown = reports::rejection(message, Refusal::UnknownOrder, "no order has that ClOrdID", now);
+                match turn.line.store.named(&id)? {
+                    Some(ticket) => self.show(turn, &ticket, message)?,
+                    None => self.refuse(turn, &id, None, reports::echo(unknown, message, &[tag::ORD_STATUS_REQ_ID]))?,
+                }
+            }
+            Ok(Request::Quote { symbol, side, size }) => {
+                let quote = turn.line.quotes().and_then(|all| reports::quote(message, &all, (&symbol, side, size)));
+                turn.send(quote.unwrap_or_else(|problem| reports::no_quote(message, &problem)));
+            }
+        }
+        Ok(())
+    }
+
+    fn order(
+        &mut self,
+        turn: &mut Turn,
+        message: &Message,
+        request: OrderRequest,
+        first_sent: Time,
+    ) -> Result<(), Problem> {
+        let (id, terms, now) = (request.id.clone(), request.order(&turn.line.listing).ok(), turn.now);
+        let known = turn.line.store.named::<Ticket>(&id)?;
+        // This message gets an answer in its place.
+        self.owed.put_off.remove(&id);
+        if let (None, Some(why)) = (&known, self.staleness(message, first_sent, now)) {
+            return self.refuse(turn, &id, terms, reports::rejection(message, Refusal::Stale, &why, now));
+        }
+        match (turn.blotter.submit(turn.line, now, request), known) {
+            // The order is on the line, so nothing after this may fail.
+            (Ok((ticket, true)), _) => {
+                turn.send(reports::taken(&ticket, now));
+                self.owed.watched.insert(id, Told::Taken);
+            }
+            (Ok((ticket, false)), _) => self.show(turn, &ticket, message)?,
+            (Err(problem), _) if problem.code == Code::Stopped => return Err(problem),
+            // The client must not think the other order rejected.
+            (Err(_), Some(other)) => turn.send(reports::duplicate(message, &other, now)),
+            (Err(Problem { code, message: advice }), None) => {
+                self.refuse(turn, &id, terms, reports::rejection(message, code.into(), &advice, now))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Why an order that the records lack must not be taken. They may be a backup, which lacks one that an earlier life
+    /// called canceled or rejected. The client's clock need not agree with the daemon's, so only spans are compared.
+    fn staleness(&self, message: &Message, first_sent: Time, now: Time) -> Option<String> {
+        let waited = message.time(tag::SENDING_TIME).map_or(Duration::MAX, |sent| sent.since(first_sent));
+        let age = now.since(first_sent);
+        if age > OLDEST_ORDER {
+            return Some(format!("it was first sent {} s ago", age.as_secs()));
+        }
+        let may_be_earlier = first_sent < self.logged_on && waited > self.lived;
+        may_be_earlier.then(|| "it was first sent before the daemon started, or may have been".into())
+    }
+
+    /// Gives an order's status. From then on the session hears what becomes of it, whoever sent it.
+    fn show(&mut self, turn: &mut Turn, ticket: &Ticket, asked: &Message) -> Result<(), StoreError> {
+        let subject = Subject::of(turn.line, ticket)?;
+        // A request for the status names an order without making it the session's own.
+        if !ticket.done && !reports::is_about_status(asked) {
+            self.owed.watched.entry(ticket.id.clone()).or_insert(Told::all_of(ticket));
+        }
+        turn.follow_fill(&subject)?;
+        turn.send(reports::echo(reports::status(&subject, turn.now), asked, &[tag::ORD_STATUS_REQ_ID]));
+        Ok(())
+    }
+
+    fn refuse(&mut self, turn: &mut Turn, id: &str, terms: Option<Order>, rejection: Message) -> Result<(), Problem> {
+        let answer = self.deny(turn, id, terms, rejection)?;
+        turn.send(answer);
+        Ok(())
+    }
+
+    /// The answer for an id that the records lack. It is the `rejection` only if no such order can have traded, and that of
+    /// an order is then the ending of its id. If the desk cannot tell yet, it is put off.
+    fn deny(
+        &mut self,
+        turn: &mut Turn,
+        id: &str,
+        terms: Option<Order>,
+        rejection: Message,
+    ) -> Result<Message, Problem> {
+        let is_order = !reports::is_about_status(&rejection);
+        if let Some(Rejection { reason, advice }) = REJECTIONS.get(&turn.line.store, id, 0)? {
+            return Ok(reports::final_rejection(rejection, reason, &advice));
+        }
+        let suspects = unlisted::suspects(turn.line, id, terms)?;
+        // Whoever resumes a daemon vouches for the ids that are sent afresh. An engine resends old ones by itself.
+        let reason = rejection.number(tag::ORD_REJ_REASON).map_or(Refusal::Other as u8, |reason| reason as u8);
+        let is_fresh = is_order && reason != Refusal::Stale as u8;
+        let problem = match Blotter::look_for(turn.line, id, terms, is_fresh) {
+            Err(problem) if problem.code == Code::Stopped => return Err(problem),
+            Err(problem) if problem.code == Code::NotReady || suspects.may_have_filled() => problem,
+            _ if is_order && OrderRequest::check_id(id).is_ok() => {
+                let advice = rejection.get(tag::TEXT).unwrap_or_default().to_owned();
+                let answer = reports::final_rejection(rejection, reason, &advice);
+                turn.changes.push(REJECTIONS.put(id, 0, &Rejection { reason, advice }));
+                return Ok(answer);
+            }
+            _ => return Ok(rejection),
+        };
+        // A packet holds only a label of its ClOrdID. So a fill that may be this order's is told under the id it was found by.
+        for ticket in suspects.tickets {
+            if ticket.state == OrderState::Filled && turn.fill(ticket.slot)?.is_none() {
+                let report = reports::fill(&Subject::of(turn.line, &ticket)?, ticket.slot);
+                turn.send(reports::perhaps_again(report.clone()));
+                turn.note(ticket.slot, Fill::Stands(report));
+            }
+        }
+        let doubt = reports::doubt(&rejection, terms.map(|order| order.size.0), &problem);
+        let may_find_more = turn.line.may_lack_an_order(OrderRequest::earliest_slot(id), &turn.line.mark.gaps);
+        if (problem.code == Code::NotReady || may_find_more) && self.owed.put_off.len() < MAX_PUT_OFF {
+            self.owed.put_off.entry(id.into()).or_insert((terms, rejection));
+        }
+        Ok(doubt)
+    }
+
+    /// Sends whatever reports are due on a watched order.
+    fn tell(&mut self, turn: &mut Turn, subject: &Subject) -> Result<(), StoreError> {
+        let ticket = subject.ticket;
+        let told = self.owed.watched.remove(&ticket.id).unwrap_or(Told::Nothing);
+        if !ticket.done {
+            self.owed.watched.insert(ticket.id.clone(), told.max(Told::all_of(ticket)));
+        }
+        turn.follow_fill(subject)?;
+        let is_old = turn.line.precedes_this_life(Slot(ticket.try_slot));
+        // A halt ends an order without reading its void slots, and an earlier life may have seen it fill in one.
+        let is_unread = ticket.reason.is_some_and(|reason| !reason.is_served())
+            && !ticket.state.is_working()
+            && told < Told::Outcome;
+        let due = if is_old && is_unread && turn.line.is_void(Slot(ticket.last_slot)) {
+            let slots = Vec::from_iter((ticket.try_slot..=ticket.last_slot).filter(|&it| turn.line.is_void(Slot(it))));
+            slots.iter().for_each(|&slot| turn.note(slot, Fill::Undone));
+            reports::cancels_of_any_fill(subject, &slots, turn.now)
+        } else {
+            reports::due(told, subject, turn.now)
+        };
+        for report in due {
+            turn.send(if is_old && reports::is_ending(&report) { reports::perhaps_again(report) } else { report });
+        }
+        Ok(())
+    }
+
+    /// Records that were put back do not know who was told of an earlier life's fill, so every session gets its Trade Cancel.
+    /// One that is never read can only be told of by its slot.
+    fn tell_of_a_halt(&mut self, turn: &mut Turn) -> Result<(), StoreError> {
+        let Some(void_from) = turn.line.mark.void_from else { return Ok(()) };
+        let looked_until = self.halt.filter(|&(from, _)| from == void_from).map(|(_, number)| number);
+        let (mut void, mut unended) = (Vec::new(), turn.line.mark.entries + 1);
+        for number in looked_until.unwrap_or(1)..=turn.line.mark.entries {
+            let ticket: Ticket = turn.line.store.entry(number)?;
+            if ticket.state.is_working() {
+                unended = unended.min(number);
+            } else if ticket.state == OrderState::Void && turn.line.precedes_this_life(Slot(ticket.slot)) {
+                void.push(ticket);
+            }
+        }
+        self.halt = Some((void_from, unended));
+        void.sort_by_key(|ticket| ticket.slot);
+        for ticket in &void {
+            turn.follow_fill(&Subject::of(turn.line, ticket)?)?;
+        }
+        if looked_until.is_none() {
+            let news = format!("the venue is halted, and every fill of slot {void_from} or later is void");
+            turn.session.notify(&news, turn.now);
+        }
+        Ok(())
+    }
+}
+
+/// It asks nothing of the desk, as a fill's being void follows from its slot.
+fn undo_known_fills(turn: &mut Turn, void_from: Slot) -> Result<(), StoreError> {
+    for (slot, fill) in FILLS.range(&turn.line.store, turn.session.client(), void_from.0..=u64::MAX, usize::MAX)? {
+        if let Fill::Stands(report) = fill {
+            turn.undo(slot, &report);
+        }
+    }
+    Ok(())
+}

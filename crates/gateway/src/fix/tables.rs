@@ -1,0 +1,53 @@
+//! What FIX keeps in the desk's records. A row's name is its session's SenderCompID, unless it says otherwise.
+
+use std::collections::BTreeMap;
+
+use qm_market::Order;
+use serde::{Deserialize, Serialize};
+
+use super::reports::Told;
+use super::session::{Numbers, Sent};
+use super::wire::Message;
+use crate::store::Shelf;
+
+/// Under the number 0.
+pub const SESSIONS: Shelf<Progress> = Shelf::new("fix sessions");
+/// By MsgSeqNum, the messages that may be asked for again.
+pub const SENT: Shelf<Sent> = Shelf::new("fix sent");
+/// By slot, as an account has one order in each.
+pub const FILLS: Shelf<Fill> = Shelf::new("fix fills");
+/// With no name, and under the number 0: how many orders format 1 took. Their fills keep the ExecIDs that it gave.
+pub const FORMAT_1_ORDERS: Shelf<u64> = Shelf::new("fix format 1");
+
+pub const MAX_SESSIONS: u64 = 64;
+/// Numbers are used only while the client is connected and reading, so it misses at most what a socket holds.
+pub const KEPT_NUMBERS: u64 = 200_000;
+
+/// Where a session has got to.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Progress {
+    pub numbers: Numbers,
+    /// Every ending that was sent under a lower number has been read, or has been sent again under a higher one.
+    pub unread_from: u64,
+    pub owed: Owed,
+    /// The last connection was dropped because the client did not read, so it could not be told why.
+    pub was_slow: bool,
+}
+
+/// What a session has yet to be told.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Owed {
+    /// The orders that may yet need a report, by ClOrdID.
+    pub watched: BTreeMap<String, Told>,
+    /// By ClOrdID, the rejections that wait until the desk knows that no such order has traded, each with the terms asked for.
+    pub put_off: BTreeMap<String, (Option<Order>, Message)>,
+}
+
+/// A fill that a session knows of.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Fill {
+    /// With its report, from which a Trade Cancel can be made.
+    Stands(Message),
+    /// It has had its Trade Cancel.
+    Undone,
+}

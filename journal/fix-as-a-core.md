@@ -1,0 +1,31 @@
+# FIX as a core, in the desk's own store
+
+## The problem
+FIX had had twelve faults (F1 to F12), all found on real processes. Its conversation was async code on the wall clock, which called the desk several times for one message and wrote a file of its own.
+So another session could act between two calls (F8), a report could be made and not yet be where the next step looked for it (F5), the two files could be of two ages (F6), one could fail alone (F4), and no drawn schedule ran any of it.
+
+## What was chosen
+- **A turn is one call of the office, and one transaction.** The conversation is moved onto the office's thread and back. Its rows wait in the conversation until the turn has succeeded, so a failed read leaves nothing half done.
+- **A turn answers no message after it has changed a row,** as reads do not see what is waiting. Heartbeats, quotes and statuses still share a write.
+- **Every turn works out what is due from the records.** The desk's events only wake the driver, so none can be missed, and the flags for "behind" went.
+- **A fill is named by its slot,** and its report is kept under that. See [F7](bugs/F7-a-lost-fill-and-a-halt.md).
+- **A rejection is an ending,** which the desk keeps. See [F8](bugs/F8-rejected-then-resent.md).
+- **Endings are acknowledged** by TestRequest. See [F9](bugs/F9-a-counted-logout.md).
+
+## What was passed over
+None of these was built.
+- *All sessions inside the desk's keeper.* A report would share its fill's write, and come one write sooner. But the keeper would have to know sockets' states, and HTTP and the maker gain nothing.
+- *Reads that see waiting rows.* A flood of rejections would share a write. It needs an overlay on every read of the desk, to speed up what is limited to 200 a second anyway.
+- *Giving a found fill to the ClOrdID whose label and terms it has.* That is wrong for one id in 4,096, and would tell of a fill for an order that never traded. It is told under its `found:` id.
+- *Sending found fills to every session.* A daemon with an empty folder finds its whole history. So a session gets one only when it names an id that the fill may be.
+- *Taking an order whose TransactTime is after the Logon as dated,* so that FIX need not wait for an archive (X2). The manual lets a client send an id again with a fresh TransactTime, and our own checker does.
+  After a restore that would fill twice. A refusal is the lesser harm.
+
+## Format 1
+`data/fix` is moved a session at a time, each in one transaction, and is deleted last. The records note how many orders they had at the first start, and those keep the ExecIDs that format 1 gave.
+What format 1 sent counts as read, so an upgrade repeats nothing.
+
+## What the schedules found
+Their first run, of 160 traders, had three orders that were told Rejected and had filled. Each daemon had been resumed without the slots that it lacked, which is a person's word that no old id will be sent.
+But an engine resends old ids by itself, and the stale resend was rejected unread. The fault was older than the core. A stale resend now waits for those slots, as a request for its status does:
+`a_daemon_that_was_resumed_rejects_no_resend_that_may_have_filled_in_the_slots_it_lacks`.
