@@ -29,3 +29,9 @@ What format 1 sent counts as read, so an upgrade repeats nothing.
 Their first run, of 160 traders, had three orders that were told Rejected and had filled. Each daemon had been resumed without the slots that it lacked, which is a person's word that no old id will be sent.
 But an engine resends old ids by itself, and the stale resend was rejected unread. The fault was older than the core. A stale resend now waits for those slots, as a request for its status does:
 `a_daemon_that_was_resumed_rejects_no_resend_that_may_have_filled_in_the_slots_it_lacks`.
+
+## What other engines showed
+- **hotfix 0.13 ends a resend with a gap fill that is one short,** whose NewSeqNo is its own number. The answers to the new TestRequests made that common, and the test against it failed on our Reject.
+  The standard asks for that Reject, but nothing is lost by taking such a gap fill for its one number, so we do.
+- **QuickFIX 1.15.1,** with its dictionary, sent no Reject through a `kill -9`, a restore, and half-open lines with 17 refused Logons. It got each lost fill once, with and without ResetOnLogon,
+  and the fill that the backup lacked under the ExecID that it had had.

@@ -331,6 +331,8 @@ impl Session {
             }
             kind::SEQUENCE_RESET => {
                 let (next, least) = (message.number(tag::NEW_SEQ_NO)?, self.numbers.next_in);
+                // Some engines end a resend with a gap fill that names its own number. It stands for that one.
+                let next = if message.flag(tag::GAP_FILL_FLAG) && next + 1 == least { least } else { next };
                 if next < least {
                     return Err(Why::OutOfRange.at(tag::NEW_SEQ_NO, format!("cannot go back: send {least} or more")));
                 }

@@ -200,6 +200,13 @@ fn a_sequence_reset_may_skip_ahead_and_never_back() {
 }
 
 #[test]
+fn a_gap_fill_that_names_its_own_number_stands_for_that_one() {
+    let mut rig = Rig::logged_on();
+    assert!(rig.answers("4|34=2|43=Y|123=Y|36=2").is_empty() && rig.passes("D|34=3"));
+    assert_eq!(rig.answers("4|34=4|43=Y|123=Y|36=3"), ["3|34=3|371=36|373=5"]);
+}
+
+#[test]
 fn a_silent_client_gets_a_heartbeat_then_a_test_request_then_a_logout() {
     let mut rig = Rig::logged_on();
     assert_eq!(rig.answers("1|34=2|112=hello"), ["0|34=3|112=hello"]);
