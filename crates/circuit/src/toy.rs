@@ -9,7 +9,7 @@
 use p3_field::{Field, PrimeCharacteristicRing};
 use qm_primitives::Word;
 
-use crate::gadgets::{non_squares_in_runs, not_negative};
+use crate::gadgets::{non_squares, not_negative};
 use crate::maps::Matrix;
 use crate::{Builder, Circuit, Quadratic, Secret, kernel};
 
@@ -19,7 +19,7 @@ pub fn circuit(senders: usize) -> Circuit {
     builder.stage("toy");
     let (packets, balances) = (builder.input(senders, 2).wire(), builder.carry(senders));
     let amounts = packets.at(1, 1);
-    let asks = non_squares_in_runs(&packets.slice(1, 0..1)).ranked.reshape(&[senders]);
+    let asks = non_squares(&packets.at(1, 0)).wire();
     let pays = asks.times(&not_negative(&balances - &amounts, 10).wire()).wire();
     let balances = (Quadratic::from(balances) - pays.times(&amounts)).state();
     Quadratic::from(Secret::stack(1, &[pays.clone(), balances])).outcome(0);

@@ -1,5 +1,7 @@
 //! Maps whose coefficients are polynomials in an opened word.
 
+use std::borrow::Cow;
+
 use p3_field::PrimeCharacteristicRing;
 use qm_primitives::Word;
 use rayon::prelude::*;
@@ -21,12 +23,24 @@ pub(crate) struct Row {
 pub(crate) struct Expansion {
     pub gate: TensorId,
     pub columns: usize,
+    /// The gate's words are read as running totals, which start again after this many. With one they are as they were.
+    pub run: usize,
     pub rows: Vec<Row>,
 }
 
 impl Expansion {
     fn row<'a>(&self, words: &'a [Word], row: usize) -> &'a [Word] {
         &words[row * self.columns..][..self.columns]
+    }
+
+    fn points<'a>(&self, known: &'a dyn Known) -> Cow<'a, [Word]> {
+        let mut points = Cow::from(known.opened(self.gate));
+        if self.run > 1 {
+            for run in points.to_mut().chunks_exact_mut(self.run) {
+                (1..run.len()).for_each(|at| run[at] += run[at - 1]);
+            }
+        }
+        points
     }
 }
 
@@ -36,8 +50,9 @@ impl Map for Expansion {
     }
 
     fn add_image(&self, known: &dyn Known, x: &[Word], out: &mut [Word]) {
+        let points = self.points(known);
         let add_row = |(out, Row { opened, terms }): (&mut [Word], &Row)| {
-            let points = self.row(known.opened(self.gate), *opened);
+            let points = self.row(&points, *opened);
             terms.iter().for_each(|(row, factor)| kernel::add_evaluated(factor, points, self.row(x, *row), out));
         };
         let steps: usize = self.rows.iter().flat_map(|row| &row.terms).map(|(_, factor)| factor.len()).sum();
@@ -49,8 +64,9 @@ impl Map for Expansion {
     }
 
     fn add_transposed(&self, known: &dyn Known, weights: &[Word], out: &mut [Word]) {
+        let points = self.points(known);
         for (weights, Row { opened, terms }) in weights.chunks_exact(self.columns).zip(&self.rows) {
-            let points = self.row(known.opened(self.gate), *opened);
+            let points = self.row(&points, *opened);
             for (row, factor) in terms {
                 kernel::add_evaluated(factor, points, weights, &mut out[row * self.columns..][..self.columns]);
             }

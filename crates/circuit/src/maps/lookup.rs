@@ -35,12 +35,8 @@ impl Constant for Piece {
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Key {
     Piece(Piece),
-    /// For an opened gate `[columns, run]`, a number in base 3 with one digit for each word of the run, the first
-    /// lowest: 0 for a square, 1 for a non-square and 2 for zero.
-    Characters {
-        gate: TensorId,
-        run: usize,
-    },
+    /// For each word of an opened gate: 0 for a square, 1 for a non-square and 2 for zero.
+    Character(TensorId),
 }
 
 impl Key {
@@ -48,17 +44,16 @@ impl Key {
     pub fn bound(self) -> usize {
         match self {
             Self::Piece(piece) => 1 << piece.width,
-            Self::Characters { run, .. } => 3usize.pow(run as u32),
+            Self::Character(_) => 3,
         }
     }
 
     fn read(self, known: &dyn Known) -> Vec<u32> {
         match self {
             Self::Piece(piece) => piece.read(known).collect(),
-            Self::Characters { gate, run } => {
-                let digit = |&word: &Word| u32::from(word == Word::NEG_ONE) + 2 * u32::from(word == Word::ZERO);
-                let key = |words: &[Word]| words.iter().rev().fold(0, |key, word| 3 * key + digit(word));
-                kernel::quadratic_characters(known.opened(gate)).chunks_exact(run).map(key).collect()
+            Self::Character(gate) => {
+                let key = |&word: &Word| u32::from(word == Word::NEG_ONE) + 2 * u32::from(word == Word::ZERO);
+                kernel::quadratic_characters(known.opened(gate)).iter().map(key).collect()
             }
         }
     }

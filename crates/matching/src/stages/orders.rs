@@ -55,7 +55,8 @@ pub fn decode<'b>(matching: &Matching, lanes: &Lanes<'b>, packets: &Secret<'b>) 
     let size_bits = bits_of(matching.limits.bands[BANDS - 1].0 as usize);
     let is_near = Split::new(&size - least).at_most((1 << size_bits) - 1).wire();
     let in_band = is_near.times(&not_negative(most - &size, size_bits + 1).wire()).wire();
-    let valid_kind = in_band.times_each(&bound.at_most(PRICE_BOUND - 1).wire().times_each(&kind).wire()).wire();
+    let is_key = bound.at_most(PRICE_BOUND - 1).wire();
+    let valid_kind = in_band.times_each(&is_key.times(&lanes.sound).wire().times_each(&kind).wire()).wire();
 
     let (book, valid) = (asset.outer(&valid_kind).wire(), valid_kind.sum(1).shared());
     let sells = kind.slice(1, BANDS..BOOKS_PER_ASSET).sum(1).shared();

@@ -43,7 +43,7 @@ enum Defence {
     /// The same, on the circuit in place of the plain matcher.
     Circuit,
     NoKeys,
-    /// Everybody is admitted, to about as many seats as the peak fills.
+    /// Everybody is admitted, to about as many seats as the peak fills. A single block runs out of lanes instead.
     NoCoins,
 }
 
@@ -72,6 +72,7 @@ impl Venue {
         let few = shape.admits.div_ceil(shape.blocks * shape.groups);
         let shape = match case.defence {
             Defence::NoKeys => Shape { key_bits: 0, ..shape },
+            Defence::NoCoins if shape.blocks == 1 => Shape { admits: shape.traders, seats: shape.block, ..shape },
             Defence::NoCoins => Shape { admits: shape.traders, seats: few.min(shape.seats), ..shape },
             Defence::Whole | Defence::Circuit => shape,
         };

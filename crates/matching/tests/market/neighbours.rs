@@ -143,7 +143,7 @@ fn they_do_without_keys_or_with_short_ones() {
     }
 }
 
-/// The owner asks for just all the seats of some blocks. Its last there is `busy` if the target sits before it.
+/// The owner asks for just all the seats of some blocks. It is `busy` there if the target sits there too.
 fn by_seats(suspects: usize, spies: usize, knows_lottery: bool) -> (f64, usize) {
     let (mut venue, mut last) = (Venue::new(suspects, spies, None, 1), Digest::default());
     let (shape, mut scores) = (*venue.matching.shape(), vec![0.0; deal(&venue.seating).len()]);
@@ -158,8 +158,8 @@ fn by_seats(suspects: usize, spies: usize, knows_lottery: bool) -> (f64, usize) 
         blocks.concat().into_iter().take(shape.admits as usize - 1).for_each(|spy| asks[spy] = true);
         let outcomes = venue.play(lottery, 1, |trader| asks[trader]).outcomes;
         for block in deal(&venue.seating).chunks(block) {
-            let busy = block.iter().position(|&it| it < spies && outcomes[it].status == Status::Busy);
-            block[..busy.unwrap_or(0)].iter().for_each(|&trader| scores[trader] += 1.0);
+            let is_busy = block.iter().any(|&it| it < spies && outcomes[it].status == Status::Busy);
+            block.iter().for_each(|&trader| scores[trader] += f64::from(is_busy));
         }
         last = lottery;
     }
