@@ -29,7 +29,7 @@ fn sizes_up_to_200_do_not_take_in_256() {
         facts.packets[0] = [largest[0], largest[1] + one_lot * Word::from_u32(256 - LARGEST), largest[2]];
     });
     let venue = Venue::seal(&too_large);
-    let run = venue.forged_run(&too_large.but(|wish| wish.packets[0] = largest), Gates::LastTwo("decode"));
+    let run = venue.forged_run(&too_large.but(|wish| wish.packets[0] = largest), Gates::First("validity"));
     assert_eq!(venue.prove(&run).1, Err(Rejected::Response));
     assert_eq!(venue.prove(&venue.true_run()).1, Ok(()));
     assert_eq!(venue.read(&venue.true_run()).outcomes[0].status, Status::Invalid);

@@ -137,7 +137,6 @@ impl Seen {
 enum Gates {
     First(&'static str),
     Last(&'static str),
-    LastTwo(&'static str),
     All(&'static str),
 }
 
@@ -187,7 +186,7 @@ impl Venue {
     }
 
     fn forged_run(&self, wish: &Facts, gates: Gates) -> RunWords {
-        let (Gates::First(stage) | Gates::Last(stage) | Gates::LastTwo(stage) | Gates::All(stage)) = gates;
+        let (Gates::First(stage) | Gates::Last(stage) | Gates::All(stage)) = gates;
         let mut wished = BTreeMap::<TensorId, Vec<Word>>::new();
         self.world.forge(&self.wished(wish), &mut |gate, values| {
             wished.extend(self.world.circuit[gate].stage.starts_with(stage).then(|| (gate, values.to_vec())));
@@ -195,7 +194,6 @@ impl Venue {
         let wished = match gates {
             Gates::First(_) => wished.pop_first().into_iter().collect(),
             Gates::Last(_) => wished.pop_last().into_iter().collect(),
-            Gates::LastTwo(_) => wished.into_iter().rev().take(2).collect(),
             Gates::All(_) => wished,
         };
         self.world.forge(&self.play, &mut |gate, values| {
