@@ -21,8 +21,19 @@ pub(super) fn schedule(entries: &mut [Entry]) -> usize {
     }
     let words: usize = entries.iter().filter(|entry| entry.is_gate()).map(|entry| entry.tensor.len).sum();
     let idle_words = words.div_ceil(rounds.max(1) * IDLE_SHARE).max(1);
-    let wanted = Vec::from_iter(entries.iter().map(|entry| entry.tensor.len / idle_words));
-    place(entries, |t, ready| wanted[t].min(due[t] - 1 - ready))
+    let wanted = entries
+        .iter()
+        .zip(&due)
+        .map(|(it, due)| (it.tensor.len / idle_words).min(due.saturating_sub(it.tensor.ready + 1)));
+    let wanted = Vec::from_iter(wanted);
+    // By tensor, the most that a gate which reads it wants. The two share their slack, or the first could take it all.
+    let mut behind = vec![0; entries.len()];
+    for (t, entry) in entries.iter().enumerate().rev() {
+        let own = if entry.is_gate() { wanted[t] } else { behind[t] };
+        entry.reads.iter().for_each(|read| behind[read.0] = behind[read.0].max(own));
+    }
+    let share = |t: usize, slack: usize| (slack * wanted[t]).div_ceil((wanted[t] + behind[t]).max(1));
+    place(entries, |t, ready| wanted[t].min(share(t, due[t] - 1 - ready)))
 }
 
 /// Opens each gate `delay(tensor, ready)` rounds after it is ready.

@@ -138,6 +138,18 @@ fn a_monomial_of_a_wire_is_refused() {
 }
 
 #[test]
+fn two_large_gates_in_a_row_share_their_slack() {
+    let builder = Builder::default();
+    let (small, first) = (builder.input(1, 1).wire(), builder.carry(1_000).wire());
+    let second = first.times(&first).wire();
+    let chain = (0..7).fold(small, |x, _| x.times(&x).wire());
+    chain.reshape(&[1]).times_each(&second.reshape(&[1, 1_000])).state();
+    let circuit = builder.finish(1);
+    let rounds = Vec::from_iter(circuit.gates().map(|(id, gate)| (circuit[id].ready, gate.round)));
+    assert_eq!(rounds[1..3], [(0, 3), (4, 7)]);
+}
+
+#[test]
 fn a_large_gate_beside_the_longest_chain_is_put_off_until_it_is_needed() {
     let builder = Builder::default();
     let (small, large) = (builder.input(1, 1).wire(), builder.carry(1_000).wire());
