@@ -23,12 +23,14 @@ impl Cost {
     fn count(mut self, tensor: &Tensor) -> Self {
         self.tensors += 1;
         match &tensor.source {
-            Source::Bits | Source::Inverses(_) | Source::Monomials(..) => self.tape_words += tensor.len,
+            Source::Bits | Source::Inverses(_) | Source::Monomials(..) | Source::MaskProducts(_) => {
+                self.tape_words += tensor.len;
+            }
             Source::Words | Source::Units | Source::Input | Source::Carry => {}
             Source::Sum(_) => self.sum_words += tensor.len,
             Source::Gate(gate) => {
                 self.run_words += tensor.len;
-                self.tape_words += if gate.products.is_empty() { 0 } else { tensor.len };
+                self.tape_words += if gate.multiplies_masks() { tensor.len } else { 0 };
                 self.terms += gate.products.iter().map(|product| product.inner * tensor.len).sum::<usize>();
                 self.rounds = self.rounds.max(gate.round + 1);
             }

@@ -3,7 +3,8 @@
 //! A circuit is a list of tensors: flat lists of words, each defined from earlier ones. Every tensor has a masked
 //! word and a mask for each entry, and the entry's value is `word - mask`.
 //!
-//! A tensor is **early** if its masks are known when the tape is made. Only early tensors may be factors.
+//! A tensor is **early** if its masks are known when the tape is made. Only early tensors may be factors, but for
+//! [carried](Gate::carried) products, whose masks the previous run's tape knew.
 //!
 //! Every product is a batch of matrix products. With weights `u[batch, row] * v[col]` on a gate's outputs, the sum of
 //! its products is one inner product of length `batch * inner`, so a proof's cost follows the wires, and not the
@@ -21,7 +22,7 @@ pub struct TensorId(pub usize);
 /// A fixed computation on secret words.
 #[derive(Debug)]
 pub struct Circuit {
-    /// Each refers only to earlier ones.
+    /// Each refers only to earlier ones, but for [`Source::MaskProducts`].
     pub tensors: Vec<Tensor>,
     /// The number of parties that may have inputs and outcomes.
     pub parties: usize,
@@ -71,6 +72,11 @@ pub enum Source {
     ///
     /// It is made and proved with the tape. So it costs a run nothing, and no liar in a run can add an error to it.
     Monomials(TensorId, TensorId),
+    /// What the next run needs to multiply two of this run's state gates: its mask is `sum(mask_left * mask_right)`, and
+    /// its word is zero. Only this gate's shape and product count, and its factors may come later in the list.
+    ///
+    /// It is added to the words of the state that the next run will add that product to, and is no part of their values.
+    MaskProducts(Gate),
     /// Every sender's input, in order. The word is the packet, and the mask is its pad. Not early.
     Input,
     /// The state that the previous run left: its [`Role::State`] gates, one after another. Not early.
@@ -108,6 +114,9 @@ pub struct Gate {
     /// A relayed wire is not early, and its readers do not wait for it. They are opened as if its words were zero, in
     /// its own round or later, and then everybody adds what its words would have. That changes no word of a run.
     pub relayed: bool,
+    /// Whether its factors are linear in the carry, under any maps. The tape then makes no product of their masks: the
+    /// previous tape's [`Source::MaskProducts`] must be among the words of the carry that `linear` reads.
+    pub carried: bool,
     /// The round that opens it, from 0. All that it reads is opened in earlier rounds, unless that is relayed.
     pub round: usize,
 }

@@ -1,5 +1,6 @@
 //! What every reader of a description needs: its tensors by kind, and the meaning of sums and products.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::Index;
 
@@ -49,6 +50,51 @@ impl Circuit {
         self.gates().filter(|(_, gate)| gate.role == Role::State).map(|(id, _)| self[id].len).sum()
     }
 
+    /// The words, or the masks, of a factor of a [carried](Gate::carried) product, from those of the carry.
+    pub fn of_carry<'a>(&self, factor: TensorId, known: &dyn Known, carry: &'a [Word]) -> Cow<'a, [Word]> {
+        let Source::Sum(sum) = &self[factor].source else { return carry.into() };
+        let terms = BTreeMap::from_iter(sum.terms.iter().map(|&(term, _)| (term, self.of_carry(term, known, carry))));
+        sum.linear(self[factor].len, known, |term| &terms[&term]).into()
+    }
+
+    /// By word of a state with these masks, what [`Source::MaskProducts`] have added to it.
+    pub fn state_excess(&self, masks: &[Word]) -> Vec<Word> {
+        let (mut rest, gates) = (masks, || self.gates().filter(|(_, gate)| gate.role == Role::State));
+        let masks = BTreeMap::from_iter(gates().filter_map(|(id, _)| Some((id, rest.split_off(..self[id].len)?))));
+        let excess = |(id, gate): (TensorId, &Gate)| {
+            gate.linear.and_then(|linear| self.excess(linear, &masks)).unwrap_or_else(|| Word::zero_vec(self[id].len))
+        };
+        gates().flat_map(excess).collect()
+    }
+
+    fn excess(&self, id: TensorId, masks: &BTreeMap<TensorId, &[Word]>) -> Option<Vec<Word>> {
+        let zeros = || Word::zero_vec(self[id].len);
+        match &self[id].source {
+            Source::MaskProducts(gate) => {
+                let mut out = zeros();
+                gate.products.iter().for_each(|it| gate.add_product(it, masks[&it.left], masks[&it.right], &mut out));
+                Some(out.into_iter().map(|mask| -mask).collect())
+            }
+            Source::Sum(sum) => sum.terms.iter().fold(None, |out, (term, map)| {
+                let Some(excess) = self.excess(*term, masks) else { return out };
+                let mut out = out.unwrap_or_else(zeros);
+                map.add_image(&Facts::default(), &excess, &mut out);
+                Some(out)
+            }),
+            _ => None,
+        }
+    }
+
+    /// The values of a state, from its words and their masks.
+    pub fn state_values(&self, words: &[Word], masks: &[Word]) -> Vec<Word> {
+        words
+            .iter()
+            .zip(masks)
+            .zip(self.state_excess(masks))
+            .map(|((&word, &mask), excess)| word - mask - excess)
+            .collect()
+    }
+
     /// The [`Source::Monomials`] in the order in which they can be made: each layer reads only earlier layers.
     pub fn monomial_layers(&self) -> Vec<Vec<TensorId>> {
         let (mut depths, mut layers) = (Vec::<usize>::new(), Vec::new());
@@ -89,6 +135,11 @@ impl Sum {
 }
 
 impl Gate {
+    /// Whether the tape makes the product of its factors' masks.
+    pub fn multiplies_masks(&self) -> bool {
+        !self.products.is_empty() && !self.carried
+    }
+
     /// `out += left * right`, for any vectors that are laid out like the factors of `product`.
     pub fn add_product(&self, product: &Product, left: &[Word], right: &[Word], out: &mut [Word]) {
         let dims = Dims { batch: self.batch, rows: self.rows, inner: product.inner, cols: self.cols };

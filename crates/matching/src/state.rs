@@ -13,6 +13,9 @@
 //!
 //! So a trader's balance is its row of the table, plus its transfers' moves, plus the change in its seat if it has one.
 //!
+//! The table's masked words also have the product of the seats' and the changes' masks in them. `Circuit::state_values`
+//! takes it out.
+//!
 //! The table and the changes are each two **halves**, one after the other: all the lots, and then all the cash.
 
 use p3_field::{PrimeCharacteristicRing, PrimeField32};

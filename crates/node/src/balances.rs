@@ -143,7 +143,7 @@ fn unmask(
         None => qm_mpc::hash_words(words) == hidden.digest,
     };
     let state = states.find(is_true).ok_or(BalancesError::NoState)?;
-    Ok((state.iter().zip(opened.masks.iter()).map(|(&word, &mask)| word - mask).collect(), opened.wrong))
+    Ok((venue.circuit().state_values(state, &opened.masks), opened.wrong))
 }
 
 /// The final results that applied transfers, and whose release keys are not all on the ledger.

@@ -59,9 +59,12 @@ impl Layout {
             };
             let mut at = Places::default();
             match &tensor.source {
-                Source::Bits | Source::Words | Source::Units | Source::Inverses(_) | Source::Monomials(..) => {
-                    at.mask = take(&mut all.masks)
-                }
+                Source::Bits
+                | Source::Words
+                | Source::Units
+                | Source::Inverses(_)
+                | Source::Monomials(..)
+                | Source::MaskProducts(_) => at.mask = take(&mut all.masks),
                 Source::Input | Source::Carry | Source::Sum(_) => {}
                 Source::Gate(gate) => {
                     match gate.role {
@@ -70,7 +73,7 @@ impl Layout {
                         Role::Open => at.opened = take(&mut all.opened),
                         Role::Outcome { .. } => (at.mask, at.outcome) = (take(&mut all.masks), take(&mut all.outcomes)),
                     }
-                    if !gate.products.is_empty() {
+                    if gate.multiplies_masks() {
                         at.product = take(&mut all.masks);
                     }
                 }

@@ -1,7 +1,7 @@
 //! What each kind of proof is about. All of it is hashed into the first challenge.
 
 use borsh::BorshSerialize;
-use qm_circuit::{Circuit, Role, Source};
+use qm_circuit::{Circuit, Gate, Role, Source};
 use qm_mpc::{JobId, Memo, hash_words};
 use qm_primitives::{Digest, FULL_CREW, NODES, NodeSet, SMALL_CREW, Word, Words, encode};
 
@@ -217,6 +217,7 @@ impl SlotStatement<'_> {
 
 /// The circuit's tensors and wiring, as numbers. Its maps' coefficients are fixed by the genesis file.
 fn outline(circuit: &Circuit) -> Vec<Vec<u64>> {
+    let factors = |gate: &Gate| Vec::from_iter(gate.products.iter().flat_map(|it| [it.left.0, it.right.0, it.inner]));
     let tensors = circuit.tensors.iter().map(|tensor| {
         let source = match &tensor.source {
             Source::Bits => vec![0],
@@ -224,6 +225,9 @@ fn outline(circuit: &Circuit) -> Vec<Vec<u64>> {
             Source::Words => vec![11],
             Source::Inverses(units) => vec![2, units.0],
             Source::Monomials(a, b) => vec![3, a.0, b.0],
+            Source::MaskProducts(gate) => {
+                [12, gate.batch, gate.rows, gate.cols].into_iter().chain(factors(gate)).collect()
+            }
             Source::Input => vec![4],
             Source::Carry => vec![5],
             Source::Sum(sum) => {
@@ -237,9 +241,7 @@ fn outline(circuit: &Circuit) -> Vec<Vec<u64>> {
                     Role::Outcome { first_party, words_each } => [10, first_party, words_each],
                 };
                 let shape = [gate.batch, gate.rows, gate.cols, gate.linear.map_or(0, |linear| linear.0 + 1)];
-                let products =
-                    gate.products.iter().flat_map(|product| [product.left.0, product.right.0, product.inner]);
-                role.into_iter().chain(shape).chain(products).collect()
+                role.into_iter().chain(shape).chain(factors(gate)).chain(gate.carried.then_some(13)).collect()
             }
         };
         [vec![tensor.len], source].concat()

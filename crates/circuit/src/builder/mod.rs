@@ -16,7 +16,7 @@ use std::mem::discriminant;
 pub use quadratic::Quadratic;
 pub use secret::Secret;
 
-use crate::{Circuit, Role, Senders, Source, Tensor, TensorId};
+use crate::{Circuit, Gate, Product, Role, Senders, Source, Tensor, TensorId};
 
 /// A circuit that is being written.
 #[derive(Debug, Default)]
@@ -24,6 +24,8 @@ pub struct Builder {
     entries: RefCell<Vec<Entry>>,
     stage: Cell<&'static str>,
     senders: RefCell<Vec<Senders>>,
+    /// Each [`Source::MaskProducts`], with its inner length and where its factors start in the state.
+    promised: RefCell<Vec<(TensorId, usize, [usize; 2])>>,
 }
 
 #[derive(Debug)]
@@ -81,9 +83,20 @@ impl Builder {
         self.source(&[len], Source::Carry)
     }
 
+    /// What lets the next run multiply the two state gates that start at these words of the state, as `[batch, rows, cols]`.
+    /// Add it to the state gate that the next run will add their product to, and take it off wherever this run reads that.
+    pub fn mask_products(&self, [batch, rows, inner, cols]: [usize; 4], factors: [usize; 2]) -> Secret<'_> {
+        let (products, linear, role) = (Vec::new(), None, Role::Wire);
+        let gate = Gate { batch, rows, cols, products, linear, role, relayed: false, carried: false, round: 0 };
+        let minus_products = self.source(&[batch, rows, cols], Source::MaskProducts(gate));
+        self.promised.borrow_mut().push((minus_products.tensor(), inner, factors));
+        -minus_products
+    }
+
     /// The finished description. The senders are the first of the `parties`.
     pub fn finish(self, parties: usize) -> Circuit {
         let mut entries = self.entries.into_inner();
+        self.promised.into_inner().into_iter().for_each(|promise| keep(&mut entries, promise));
         let rounds = schedule::schedule(&mut entries);
         let tensors: Vec<_> = entries.into_iter().map(|entry| entry.tensor).collect();
         let circuit = Circuit { tensors, parties, senders: self.senders.into_inner(), rounds };
@@ -102,6 +115,13 @@ impl Builder {
         self.entries.borrow()[id.0].tensor.early
     }
 
+    fn is_of_carry(entries: &[Entry], id: TensorId) -> bool {
+        match &entries[id.0].tensor.source {
+            Source::Sum(sum) => sum.constants.is_empty() && sum.terms.iter().all(|it| Self::is_of_carry(entries, it.0)),
+            source => matches!(source, Source::Carry),
+        }
+    }
+
     /// Adds a tensor. Its maps may read the values of the `opened` gates.
     fn push(&self, len: usize, source: Source, opened: &[TensorId]) -> TensorId {
         let mut entries = self.entries.borrow_mut();
@@ -113,7 +133,9 @@ impl Builder {
             entry
         };
         let (early, word_is_zero, reads) = match &source {
-            Source::Bits | Source::Words | Source::Units | Source::Inverses(_) => (true, true, Vec::new()),
+            Source::Bits | Source::Words | Source::Units | Source::Inverses(_) | Source::MaskProducts(_) => {
+                (true, true, Vec::new())
+            }
             Source::Monomials(left, right) => {
                 assert!(read(*left).word_is_zero && read(*right).word_is_zero, "a monomial's factors are the tape's");
                 (true, true, Vec::new())
@@ -131,7 +153,14 @@ impl Builder {
             }
             Source::Gate(gate) => {
                 let factors = gate.products.iter().flat_map(|product| [product.left, product.right]);
-                assert!(factors.clone().all(|id| read(id).tensor.early), "a factor must be early: make it a wire");
+                if gate.carried {
+                    assert!(
+                        factors.clone().all(|id| Self::is_of_carry(&entries, id)),
+                        "a carried factor is the carry's"
+                    );
+                } else {
+                    assert!(factors.clone().all(|id| read(id).tensor.early), "a factor must be early: make it a wire");
+                }
                 gate.linear.into_iter().for_each(|id| _ = read(id));
                 let early = !gate.relayed && !matches!(gate.role, Role::Outcome { .. });
                 (early, false, factors.chain(gate.linear).collect())
@@ -148,4 +177,19 @@ impl Builder {
         entries.push(Entry { tensor, reads, word_is_zero, has_relayed });
         TensorId(entries.len() - 1)
     }
+}
+
+/// Gives a [`Source::MaskProducts`] its factors, now that all the state's gates are there.
+fn keep(entries: &mut [Entry], (id, inner, starts): (TensorId, usize, [usize; 2])) {
+    let is_state = |tensor: &Tensor| matches!(&tensor.source, Source::Gate(gate) if gate.role == Role::State);
+    let gate_at = |start: usize| {
+        let gates = entries.iter().enumerate().filter(|(_, entry)| is_state(&entry.tensor));
+        let mut spans = gates.scan(0, |end, (t, entry)| Some((t, std::mem::replace(end, *end + entry.tensor.len))));
+        let (t, _) = spans.find(|&(_, at)| at == start).expect("a state gate must start there");
+        (TensorId(t), entries[t].tensor.len)
+    };
+    let [(left, left_len), (right, right_len)] = starts.map(gate_at);
+    let Source::MaskProducts(gate) = &mut entries[id.0].tensor.source else { unreachable!() };
+    assert_eq!([left_len, right_len], [gate.rows, gate.cols].map(|len| gate.batch * len * inner));
+    gate.products.push(Product { left, right, inner });
 }

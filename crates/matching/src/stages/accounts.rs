@@ -5,6 +5,9 @@
 //! seat's change to the trader who had the seat. That product needs the old blocks to be whole, and so the table is
 //! laid out as the old blocks, shuffled. The new blocks are its columns.
 //!
+//! The seats and the changes are not opened again for that product. Each tape multiplies the masks under which its own
+//! run leaves them, and that run adds the result to the words of its table. The rest of the product is linear in shares.
+//!
 //! The table reads nothing but the previous state and the deal, so its shares can travel while the orders are
 //! being read. Its lots are a gate of their own, as they are needed some rounds later than its cash.
 
@@ -20,18 +23,22 @@ use crate::{Matching, Sealed};
 /// By half of the table.
 const OLD_MOVES: [Input; 2] = [Input::OldLotsMoves, Input::OldCashMoves];
 
-/// The halves of the state's table, `[row, column]`: the traders' accounts as the previous slot left them.
+/// Writes the state's table, and gives its halves as `[place, column]`: the accounts as the previous slot left them.
 pub fn traders<'b>(matching: &Matching, carry: &Secret<'b>) -> [Secret<'b>; 2] {
     carry.builder().stage("accounts");
     let (shape, layout) = (&matching.shape, matching.layout());
     let (blocks, block, seats) = (shape.all_blocks(), shape.block as usize, shape.seats as usize);
-    let took = carry.map(&[blocks, block, seats], Input::OldPlaces.rows(0, seats)).wire();
+    let took = carry.map(&[blocks, block, seats], Input::OldPlaces.rows(0, seats));
     [0, 1].map(|half| {
         let Half { width, table, changes } = layout.halves[half];
-        let changes = carry.map(&[blocks, seats, width], Input::OldBlocks.rows(changes, seats * width)).wire();
-        let rows = [shape.places(), width];
+        // Swapping the first and third axes turns places into rows, and rows into places.
+        let rows = [block, shape.blocks as usize, shape.groups as usize, width];
+        let (places, turn) = ([rows[2], rows[1], rows[0], width], [2, 1, 0, 3]);
+        let for_next = carry.builder().mask_products([blocks, block, seats, width], [0, changes]).reshape(&places);
+        let changes = carry.map(&[blocks, seats, width], Input::OldBlocks.rows(changes, seats * width));
         let before = carry.map(&rows, Input::OldRows.rows(table, width)) + carry.map(&rows, OLD_MOVES[half].entries());
-        (took.matmul(&changes).reshape(&rows) + before).state()
+        let table = (took.matmul(&changes).carried().reshape(&rows) + before + for_next.permute(&turn)).state();
+        (table.permute(&turn) - for_next).shared().reshape(&[shape.places(), width])
     })
 }
 

@@ -128,13 +128,18 @@ impl<'a> Evaluation<'a> {
     }
 
     fn gate(&self, id: TensorId, gate: &Gate, out: &mut [Word]) {
-        let offset = if gate.products.is_empty() { self.tape.mask(id) } else { &self.offsets[id.0] };
+        let offset = if gate.multiplies_masks() { &self.offsets[id.0] } else { self.tape.mask(id) };
         match gate.linear {
             Some(linear) => update!(out, offset, &self.values[linear.0], |_, offset, linear| offset + linear),
             None => update!(out, offset, offset, |_, offset, _| offset),
         }
         for product in &gate.products {
             gate.add_product(product, &self.values[product.left.0], &self.values[product.right.0], out);
+            if gate.carried {
+                let masks = |id| Shares::from(self.circuit.of_carry(id, self, self.inputs.state_masks).into_owned());
+                let minus_right: Shares = masks(product.right).iter().map(|&mask| -mask).collect();
+                gate.add_product(product, &masks(product.left), &minus_right, out);
+            }
         }
     }
 }

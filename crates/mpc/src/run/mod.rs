@@ -16,6 +16,8 @@
 //!
 //! and the last term is known before the slot. So the tape comes with an **offset** for each gate,
 //! `M + product - sum(M_left * M_right)`, and the trader waits for one product only.
+//!
+//! A carried product has no `product`, as that comes with the carry, in `linear`. Its masks are multiplied in the run.
 
 mod evaluate;
 mod plan;

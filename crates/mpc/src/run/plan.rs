@@ -75,7 +75,12 @@ fn works(circuit: &Circuit) -> Vec<Work> {
         works.push(match &tensor.source {
             Source::Gate(gate) if gate.relayed => Work::Negate,
             Source::Input | Source::Carry | Source::Gate(_) => Work::Unmask,
-            Source::Bits | Source::Words | Source::Units | Source::Inverses(_) | Source::Monomials(..) => Work::Negate,
+            Source::Bits
+            | Source::Words
+            | Source::Units
+            | Source::Inverses(_)
+            | Source::Monomials(..)
+            | Source::MaskProducts(_) => Work::Negate,
             Source::Sum(sum) => {
                 let parts_are_zero = sum.terms.iter().all(|(part, _)| works[part.0] == Work::Negate);
                 if tensor.early && sum.constants.is_empty() && parts_are_zero { Work::Negate } else { Work::Sum }

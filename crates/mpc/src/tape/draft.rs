@@ -29,14 +29,15 @@ pub(super) struct Draft<'a> {
 }
 
 impl Stage {
-    /// Bits and units, then each layer of monomials, then all gates' products.
+    /// Bits, units and the products of the state's masks, then each layer of monomials, then all gates' products.
     pub fn all(circuit: &Circuit) -> Vec<Self> {
         let those = |test: fn(&Source) -> bool| {
             (0..circuit.tensors.len()).filter(|&t| test(&circuit.tensors[t].source)).map(TensorId).collect()
         };
-        let mut stages: Vec<Vec<_>> = vec![those(|source| matches!(source, Source::Bits | Source::Units))];
+        let mut stages: Vec<Vec<_>> =
+            vec![those(|source| matches!(source, Source::Bits | Source::Units | Source::MaskProducts(_)))];
         stages.extend(circuit.monomial_layers());
-        stages.push(those(|source| matches!(source, Source::Gate(gate) if !gate.products.is_empty())));
+        stages.push(those(|source| matches!(source, Source::Gate(gate) if gate.multiplies_masks())));
         let stage =
             |tensors: Vec<TensorId>| Self { len: tensors.iter().map(|t| circuit.tensors[t.0].len).sum(), tensors };
         stages.into_iter().map(stage).filter(|stage| stage.len > 0).collect()
@@ -67,7 +68,7 @@ impl<'a> Draft<'a> {
         let mut place = |t: usize| {
             let (tensor, mask) = (&circuit.tensors[t], Some((Label("mask", t as u64), 0)));
             match &tensor.source {
-                Source::Bits | Source::Words | Source::Units | Source::Monomials(..) => mask,
+                Source::Bits | Source::Words | Source::Units | Source::Monomials(..) | Source::MaskProducts(_) => mask,
                 Source::Gate(gate) if gate.role == Role::Wire => mask,
                 Source::Gate(gate) if gate.role == Role::State => {
                     state_len += tensor.len;
@@ -85,7 +86,7 @@ impl<'a> Draft<'a> {
             }
             let extra = match &tensor.source {
                 Source::Units => prss.random(Label("inverse", t as u64), tensor.len),
-                Source::Gate(gate) if !gate.products.is_empty() => prss.random(Label("product", t as u64), tensor.len),
+                Source::Gate(gate) if gate.multiplies_masks() => prss.random(Label("product", t as u64), tensor.len),
                 _ => Shares::default(),
             };
             (mask, extra)
@@ -110,11 +111,12 @@ impl<'a> Draft<'a> {
                     update!(out, &self.masks[a.0], &self.masks[b.0], |zero, a, b| zero - a * b);
                     update!(out, mask, mask, |sum, r, _| sum + r);
                 }
-                Source::Gate(gate) => {
+                source @ (Source::Gate(gate) | Source::MaskProducts(gate)) => {
                     for product in &gate.products {
                         gate.add_product(product, &self.masks[product.left.0], &self.masks[product.right.0], out);
                     }
-                    update!(out, extra, extra, |sum, r, _| sum + r);
+                    let random = if matches!(source, Source::Gate(_)) { extra } else { mask };
+                    update!(out, random, random, |sum, r, _| sum + r);
                 }
                 _ => {}
             }
@@ -129,7 +131,9 @@ impl<'a> Draft<'a> {
             match tensor.source {
                 Source::Bits => update!(mask, words, words, |r, over_root, _| -(r * over_root + Word::ONE).halve()),
                 Source::Units => update!(extra, words, words, |r, inverse, _| r * inverse),
-                Source::Monomials(..) => update!(mask, words, words, |r, opened, _| opened - r),
+                Source::Monomials(..) | Source::MaskProducts(_) => {
+                    update!(mask, words, words, |r, opened, _| opened - r)
+                }
                 _ => update!(extra, words, words, |r, opened, _| opened - r),
             }
             self.settled[t] = true;

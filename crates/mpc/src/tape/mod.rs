@@ -7,7 +7,7 @@
 //! | --- | --- | --- |
 //! | a bit | `r^2` | `-(r / sqrt(r^2) + 1) / 2` |
 //! | a unit `u`, and its inverse | `u * r` | `u`, and `r / (u * r)` |
-//! | a monomial, or a gate's product of masks `p` | `p + r` | `(p + r) - r` |
+//! | a monomial, or a product of masks `p` | `p + r` | `(p + r) - r` |
 //!
 //! The corrections are public and the same at every node, so they are all that has to be stored. A zero in either of
 //! the first two rows ends the making, and only its seeds show whether that was chance. A liar can also spoil a tape
@@ -96,7 +96,7 @@ pub fn state_masks(circuit: &Circuit, prss: &Prss) -> Shares {
 pub fn unmask_state(circuit: &Circuit, keys: [&NodeKeys; SMALL_CREW], tape: JobId, words: &[Word]) -> Shares {
     let shares = keys.map(|keys| (keys.node(), state_masks(circuit, &keys.prss(tape))));
     let masks = Shares::from(interpolate(&shares.each_ref().map(|(node, shares)| (*node, &**shares)), Word::ZERO));
-    words.iter().zip(masks.iter()).map(|(&word, &mask)| word - mask).collect()
+    circuit.state_values(words, &masks).into()
 }
 
 impl Tape {
@@ -143,7 +143,7 @@ impl TapeShares {
     /// By tensor, for gates with products: all of a share in a run that is known beforehand.
     fn offsets(&self, circuit: &Circuit) -> Vec<Shares> {
         let offset = |(id, tensor): (usize, &Tensor)| match &tensor.source {
-            Source::Gate(gate) if !gate.products.is_empty() => {
+            Source::Gate(gate) if gate.multiplies_masks() => {
                 let (id, mut offset) = (TensorId(id), Shares::zeros(tensor.len));
                 for product in &gate.products {
                     gate.add_product(product, self.mask(product.left), self.mask(product.right), &mut offset);
@@ -176,7 +176,7 @@ impl TapeShares {
         &self.0.masks[tensor.0]
     }
 
-    /// A gate's `sum(mask_left * mask_right)`. It is empty if the gate has no products.
+    /// A gate's `sum(mask_left * mask_right)`. It is empty if the gate has no products, or carried ones.
     pub fn product(&self, gate: TensorId) -> &[Word] {
         &self.0.products[gate.0]
     }

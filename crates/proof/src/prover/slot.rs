@@ -17,7 +17,7 @@ use crate::layout::Layout;
 use crate::rules::{SlotBlocks, SlotRules};
 use crate::statement::Held;
 use crate::verifier::{Proof, SlotProof};
-use crate::{Setting, SlotCommitments, SlotStatement, fingerprint};
+use crate::{Parent, Setting, SlotCommitments, SlotStatement, fingerprint};
 
 /// What one node knows of a run. Each [`Prss`] is its own, for the job that made the tape or sheet beside it.
 #[derive(Clone, Copy, Debug)]
@@ -152,7 +152,13 @@ impl Prover<'_> {
             fingerprints: &fingerprints,
         };
         let claim = Claim::new(&instance, &rules, &kits)?;
-        let segments = rules.factors(&claim.weights, witness.tape.0, witness.words);
+        let no_masks = Shares::zeros(if witness.parent.is_none() { layout.state } else { 0 });
+        let carry = match (witness.parent, statement.parent) {
+            (Some(parent), _) => [parent.words, parent.masks],
+            (None, Parent::Opening(balances)) => [balances, &no_masks],
+            (None, Parent::Run(_)) => return Err(unfit),
+        };
+        let segments = rules.factors(&claim.weights, witness.tape.0, witness.words, carry);
         let mut argument = Argument::new(claim, &blocks);
         let folded = argument.fold_products::<SlotRules>(self, segments).await?;
         let (messages, reduced) = argument.fold_rows(self, &rules, &folded, &blocks).await?;

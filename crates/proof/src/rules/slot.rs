@@ -82,15 +82,26 @@ impl Known for SlotRules<'_> {
 
 impl SlotRules<'_> {
     /// A node's shares of `X` and `Y`. Each product has two segments: `<w_left, v_right>`, and `<w_right, -m_left>`.
-    pub fn factors(&self, weights: &RuleWeights, tape: &TapeShares, run: &RunWords) -> Vec<Segment> {
-        let words = Wires::new(self.circuit, self, run);
+    pub fn factors(
+        &self,
+        weights: &RuleWeights,
+        tape: &TapeShares,
+        run: &RunWords,
+        [carry, carry_masks]: [&[Word]; 2],
+    ) -> Vec<Segment> {
+        let words = Wires::new(self.circuit, self, run, carry);
         let gates: Vec<_> = self.circuit.gates().filter(|(_, gate)| !gate.products.is_empty()).collect();
         let segments = gates.into_par_iter().flat_map_iter(|(id, gate)| {
             let on = GateWeights::new(weights, id, gate);
             let pair = |product: &Product| {
                 let (left, right) = (product.left, product.right);
-                let values = words.of(right).iter().zip(tape.mask(right)).map(|(&word, &mask)| word - mask);
-                let minus_masks: Shares = tape.mask(left).iter().map(|&mask| -mask).collect();
+                let of_carry = |id| Shares::from(self.circuit.of_carry(id, self, carry_masks).into_owned());
+                let carried = gate.carried.then(|| [left, right].map(of_carry));
+                let [left_masks, right_masks] = carried
+                    .as_ref()
+                    .map_or([left, right].map(|id| tape.mask(id)), |masks| masks.each_ref().map(|it| &**it));
+                let values = words.of(right).iter().zip(right_masks).map(|(&word, &mask)| word - mask);
+                let minus_masks: Shares = left_masks.iter().map(|&mask| -mask).collect();
                 let values: Shares = values.collect();
                 [
                     Segment { left: on.sum_left(product, words.of(left)), right: on.sum_right(&values) },
@@ -115,9 +126,15 @@ impl SlotRules<'_> {
                 (Source::Input, _) => (Home::Block(PADS, 0), Home::Apart),
                 (Source::Carry, _) if has_parent => (Home::Block(PARENT, 0), Home::Block(PARENT, 0)),
                 (Source::Sum(sum), _) if is_zero(sum) => (Home::Apart, Home::Nowhere),
-                (Source::Bits | Source::Words | Source::Units | Source::Inverses(_) | Source::Monomials(..), _) => {
-                    (wire(&at.mask), Home::Nowhere)
-                }
+                (
+                    Source::Bits
+                    | Source::Words
+                    | Source::Units
+                    | Source::Inverses(_)
+                    | Source::Monomials(..)
+                    | Source::MaskProducts(_),
+                    _,
+                ) => (wire(&at.mask), Home::Nowhere),
                 (Source::Gate(_) | Source::Carry | Source::Sum(_), _) => (wire(&at.mask), wire(&at.word)),
             };
             masks.push(mask);

@@ -1,11 +1,11 @@
 //! A tape's rules. With `m` for a mask:
-//! - a gate's committed product is `sum(m_left * m_right)`;
+//! - a gate's committed product is `sum(m_left * m_right)`, and so is the mask of a product that is left for the next run;
 //! - a random bit has `m * m + m = 0`, since the bit is `-m`;
 //! - a monomial has `m_a * m_b + m = 0`, for the same reason;
 //! - a unit and its inverse have `m * m' = 1`. Units that have no inverses are not shown to be other than zero.
 
 use p3_field::PrimeCharacteristicRing;
-use qm_circuit::{Circuit, Facts, Product, Source, TensorId};
+use qm_circuit::{Circuit, Facts, Gate, Product, Source, TensorId};
 use qm_mpc::TapeShares;
 use rayon::prelude::*;
 
@@ -34,17 +34,25 @@ fn pointwise_factors(id: TensorId, source: &Source) -> Option<[TensorId; 2]> {
     }
 }
 
+/// The shape and the factors of a tensor's product of masks, if the tape makes one.
+fn matrix_factors(source: &Source) -> Option<&Gate> {
+    match source {
+        Source::Gate(gate) | Source::MaskProducts(gate) => gate.multiplies_masks().then_some(gate),
+        _ => None,
+    }
+}
+
 impl TapeRules<'_> {
     /// A node's shares of `X` and `Y`.
     pub fn factors(&self, weights: &RuleWeights, tape: &TapeShares) -> Vec<Segment> {
         let segments = self.circuit.tensors.par_iter().enumerate().flat_map_iter(|(id, tensor)| {
             let id = TensorId(id);
-            match (&tensor.source, pointwise_factors(id, &tensor.source)) {
+            match (matrix_factors(&tensor.source), pointwise_factors(id, &tensor.source)) {
                 (_, Some([a, b])) => {
                     let left = weights.rows(id, tensor.len).times(tape.mask(a));
                     vec![Segment { left, right: tape.mask(b).to_vec().into() }]
                 }
-                (Source::Gate(gate), _) if !gate.products.is_empty() => {
+                (Some(gate), _) => {
                     let on = GateWeights::new(weights, id, gate);
                     let segment = |product: &Product| Segment {
                         left: on.sum_left(product, tape.mask(product.left)),
@@ -70,8 +78,8 @@ impl Rules for TapeRules<'_> {
     fn segments(&self) -> Vec<usize> {
         let lengths = self.circuit.tensors.iter().flat_map(|tensor| match &tensor.source {
             Source::Bits | Source::Inverses(_) | Source::Monomials(..) => vec![tensor.len],
-            Source::Gate(gate) => gate.products.iter().map(|product| gate.batch * product.inner).collect(),
-            _ => Vec::new(),
+            source => matrix_factors(source)
+                .map_or(Vec::new(), |gate| gate.products.iter().map(|product| gate.batch * product.inner).collect()),
         });
         lengths.collect()
     }
@@ -82,7 +90,7 @@ impl Rules for TapeRules<'_> {
                 (Source::Sum(_), ..) => Home::Apart,
                 (_, Some(at), _) => Home::Block(MASKS, at.start),
                 (_, _, Some(at)) => Home::Block(STATE_MASKS, at.start),
-                // An open gate's mask is zero, and the input and the carry are not factors.
+                // An open gate's mask is zero, and the input and the carry are no factors of the tape's.
                 _ => Home::Nowhere,
             }
         });
@@ -108,7 +116,9 @@ impl Rules for TapeRules<'_> {
                     adjoint.on(terms[0].0).into_iter().for_each(|out| add_outers(out, &outers));
                 }
             }
-            if let (Source::Gate(gate), Some(products)) = (&tensor.source, &at.product) {
+            if let (Some(gate), Some(products)) =
+                (matrix_factors(&tensor.source), at.product.as_ref().or(at.mask.as_ref()))
+            {
                 let on = GateWeights::new(weights, id, gate);
                 on.subtract_outputs(adjoint.blocks[MASKS].slice_mut(products.clone()));
                 for product in gate.products.iter().rev() {

@@ -11,14 +11,15 @@ use qm_primitives::Word;
 pub struct Wires<'a>(Vec<Cow<'a, [Word]>>);
 
 impl<'a> Wires<'a> {
-    pub fn new(circuit: &Circuit, known: &dyn Known, run: &'a RunWords) -> Self {
+    pub fn new(circuit: &Circuit, known: &dyn Known, run: &'a RunWords, carry: &'a [Word]) -> Self {
         let mut wires = Self(Vec::new());
         for (id, (tensor, needed)) in circuit.tensors.iter().zip(needed(circuit)).enumerate() {
             wires.0.push(match &tensor.source {
                 _ if !needed => Cow::default(),
                 Source::Sum(sum) => sum.affine(tensor.len, known, |term| wires.of(term)).into(),
                 Source::Gate(_) => run.of(TensorId(id)).into(),
-                // Factors are early, so what is left was made with the tape.
+                Source::Carry => carry.into(),
+                // Other factors are early, so what is left was made with the tape.
                 _ => Word::zero_vec(tensor.len).into(),
             });
         }

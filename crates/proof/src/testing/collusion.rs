@@ -2,7 +2,7 @@
 
 use p3_field::{Field, PrimeCharacteristicRing};
 use qm_circuit::clear::{Dice, evaluate};
-use qm_circuit::{Circuit, Source, TensorId};
+use qm_circuit::{Circuit, Role, Source, TensorId};
 use qm_mpc::{Fault, RunWords, lagrange};
 use qm_primitives::{SMALL_CREW, Word, Words};
 
@@ -48,7 +48,10 @@ pub(super) fn forge(
     let (bits, units) =
         (values(|source| matches!(source, Source::Bits)), values(|source| matches!(source, Source::Units)));
     let words = values(|source| matches!(source, Source::Words));
-    let run = evaluate(circuit, public, input, carry, &mut TapeDice { bits, words, units, tamper });
+    let mut run = evaluate(circuit, public, input, carry, &mut TapeDice { bits, words, units, tamper });
+    let state = || circuit.gates().filter(|(_, gate)| gate.role == Role::State).map(|(id, _)| id);
+    let mut excess = circuit.state_excess(&Vec::from_iter(state().flat_map(&masks))).into_iter();
+    state().for_each(|id| run.values[id.0].iter_mut().zip(&mut excess).for_each(|(value, excess)| *value += excess));
     let words = |id: TensorId| run.values[id.0].iter().zip(masks(id)).map(|(&value, mask)| value + mask);
     let rounds = circuit.gates_by_round().into_iter().map(|gates| Words::from_iter(gates.into_iter().flat_map(words)));
     RunWords::new(circuit, rounds.collect()).expect("the circuit's own lengths")

@@ -1,6 +1,8 @@
 //! Each of the market's promises, broken on purpose.
 
-use qm_mpc::{BLINDER_WORDS, Pair, Stream};
+use qm_circuit::Source;
+use qm_mpc::{BLINDER_WORDS, Pair, Stream, TapeWords};
+use qm_primitives::Words;
 
 use super::*;
 
@@ -134,4 +136,20 @@ fn a_proof_cannot_be_moved_to_another_slot_or_venue() {
     let mut elsewhere = world.clone();
     elsewhere.venue = Digest([7; 32]);
     assert_eq!(elsewhere.verify_slot(play, &outcomes, &proving), Err(Rejected::Commitments));
+}
+
+/// The next run trusts this product, so a wrong one would move a balance a slot later.
+#[test]
+fn a_tape_cannot_leave_the_next_run_a_wrong_product_of_masks() {
+    let Venue { world, play, .. } = Venue::seal(&Facts::usual());
+    let (tensors, mut words) = (&world.circuit.tensors, play.tape.words.clone());
+    let before = tensors.iter().take_while(|tensor| !matches!(tensor.source, Source::MaskProducts(_)));
+    let at: usize = before.filter(|it| matches!(it.source, Source::Bits | Source::Units)).map(|it| it.len).sum();
+    let verdict = |words: &TapeWords| {
+        let made = world.prove_tape(play.tape.job, NodeSet::ALL, words, Conduct::Persistent).unwrap();
+        world.setting().verify_making(Stock::Tape, made.job, &made.proved.roots, &made.proved.proof)
+    };
+    assert_eq!(verdict(&words), Ok(()));
+    words.0[0] = Words::from_iter((0..).zip(words.0[0].iter()).map(|(it, &word)| word + Word::from_bool(it == at)));
+    assert!(verdict(&words).is_err());
 }
