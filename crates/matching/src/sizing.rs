@@ -65,12 +65,11 @@ impl Shape {
     /// The part of the cost that depends on how orders reach lanes.
     fn seating_cost(&self, assets: u8) -> f64 {
         let (account, seats, lanes) = (f64::from(assets) + 2.0, f64::from(self.seats), f64::from(self.group_lanes));
-        let counting = if self.block > 8 { 2.5 * seats / 8.0 + f64::from(self.block - 8) / 32.0 } else { 0.0 };
-        let place = 1.5 * account + 16.0 + 2.5 * seats + counting;
-        let choosing = if self.blocks > 1 { 100.0 + lanes * (1.5 + seats * account / 100.0) } else { 0.0 };
-        let block = seats * (4.0 * account + 6.0) + choosing;
+        let place = 1.5 * account + 16.0 + 1.5 * seats + seats.powi(3) / 1000.0;
+        let choosing = if self.blocks > 1 { 130.0 + lanes * (1.5 + seats * account / 100.0) } else { 0.0 };
+        let block = seats * (3.0 * account + 6.0) + choosing;
         let lane = 2000.0 + 20.0 * account + 12.0 * f64::from(self.makers);
-        let rounds = if self.blocks > 1 || self.block > 8 { 2.0 } else { 0.0 };
+        let rounds = if self.blocks > 1 { 1.0 } else { 0.0 };
         self.places() as f64 * place
             + self.all_blocks() as f64 * block
             + self.lanes() as f64 * lane
