@@ -15,9 +15,11 @@ const ROUND_WORDS: f64 = 30_000.0;
 /// Three keys that are equal tell of the deal. With two digits of seven bits, any three are so once in 2^26 times.
 const KEY_BITS: u8 = 7;
 const STRETCH: u8 = 4;
-/// Every pair of lanes is compared. In a slot of a second, so many make a run as long as any that we have seen keep up.
+/// The peak times the root of the makers' turns, from which a step more in the search saves more than its rounds cost.
+const LARGE_SEARCH: f64 = 7_000.0;
+/// In a slot of a second, so many made a run as long as any that we have seen keep up, when every two were compared.
 const LANES_IN_A_SECOND: u64 = 1000;
-/// However long a slot is. A tape is then about half of the longest message.
+/// However long a slot is. A tape is then well within the longest message.
 const LANES_IN_ANY_SLOT: u64 = 2000;
 
 impl Shape {
@@ -28,8 +30,7 @@ impl Shape {
         }
         let transfers = (traders / 8).clamp(2, 32);
         let peak = peak.min(traders).max(1);
-        // A lane compares its rank with a pivot for each bench and rung of a stretch, and then reads one bench's quotes.
-        let benches = ((f64::from(makers) / 5.0).sqrt().round() as u16).max(1);
+        let benches = benches(makers, peak);
         let with_groups = |groups: u32| {
             let mut shapes = Vec::new();
             for block in (0..=MAX_BLOCK.ilog2()).map(|bits| 1 << bits).filter(|&block| block / 2 < traders) {
@@ -53,7 +54,7 @@ impl Shape {
         shape.validate().map(|()| shape)
     }
 
-    /// The highest peak that nodes can keep up with, in slots of this length. A run's cost grows with its square.
+    /// The highest peak that nodes can keep up with, in slots of this length. It is a cautious bound.
     pub fn highest_peak(traders: u32, makers: u16, assets: u8, slot_ms: u32) -> Result<u32, ShapeError> {
         Self::for_peak(traders, makers, assets, 1)?;
         let lanes = (LANES_IN_A_SECOND.pow(2) * u64::from(slot_ms) / 1000).isqrt().min(LANES_IN_ANY_SLOT);
@@ -75,6 +76,15 @@ impl Shape {
             + self.lanes() as f64 * lane
             + rounds * ROUND_WORDS
     }
+}
+
+/// A lane compares its rank with a pivot for each bench, and then reads one bench's quotes. Up to six benches are searched
+/// together with the rungs of a stretch. More take three more rounds, which are worth it where there is much to search.
+fn benches(makers: u16, peak: u32) -> u16 {
+    let turns = f64::from(u32::from(makers).next_power_of_two());
+    let is_large = f64::from(peak) * turns.sqrt() > LARGE_SEARCH;
+    let benches = if is_large { (turns / 2.0).sqrt() } else { (turns / 4.0).sqrt().min(6.0) };
+    (benches.round() as u16).clamp(1, makers.max(1))
 }
 
 /// The room that each of `count` bins needs, if each of `tries` falls in it with this chance. A deal is no worse.

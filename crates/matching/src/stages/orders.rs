@@ -29,8 +29,6 @@ pub struct Orders<'b> {
     pub asset: Secret<'b>,
     /// One-hot, `[lane, kind]`.
     pub kind: Secret<'b>,
-    /// One-hot, `[lane, book]`. An invalid order may have one too.
-    pub book: Secret<'b>,
     pub sells: Secret<'b>,
     pub size: Secret<'b>,
     /// The word that has the size, from bit [`SIZE_AT`] up.
@@ -52,9 +50,8 @@ pub fn decode<'b>(matching: &Matching, lanes: &Lanes<'b>, packets: &Secret<'b>) 
     let kind = head.digit(KIND_AT - 1, bits_of(BOOKS_PER_ASSET - 1), BOOKS_PER_ASSET).wire();
     let late_asset = head.digit(ASSET_AT - 1, bits_of(assets - 1), assets).shared();
     let asset = late_asset.wire();
-    let fields = kind.weigh(1, |kind| (kind as i64) << KIND_AT) + asset.weigh(1, |asset| (asset as i64) << ASSET_AT);
-    let size = (head.value() - fields).scale(Word::ONE.div_2exp_u64(SIZE_AT as u64)).shared();
-    let (book, sells) = (asset.outer(&kind).wire(), kind.slice(1, BANDS..BOOKS_PER_ASSET).sum(1).shared());
+    let size = (head.value() - fields(&asset, &kind)).scale(Word::ONE.div_2exp_u64(SIZE_AT as u64)).shared();
+    let sells = kind.slice(1, BANDS..BOOKS_PER_ASSET).sum(1).shared();
 
     // An asset that is not listed leaves its bits in the size, which is then in no band.
     builder.stage("validity");
@@ -66,5 +63,10 @@ pub fn decode<'b>(matching: &Matching, lanes: &Lanes<'b>, packets: &Secret<'b>) 
     let is_readable = bound.at_most(PRICE_BOUND - 1).wire().times(&lanes.sound).wire();
     let faults = (-is_within.sum(0) - is_readable + TESTS).shared();
     let valid = look_up(faults.repeat(0, 1), &[Functions::new(0..=TESTS, 1, |_, faults| (faults == 0).into())]);
-    Orders { late_asset, faults, asset, kind, book, sells, size, head, bound, valid: valid.reshape(&[count]).wire() }
+    Orders { late_asset, faults, asset, kind, sells, size, head, bound, valid: valid.reshape(&[count]).wire() }
+}
+
+/// From the one-hots to the part of a head that is not the size.
+pub fn fields<'b>(asset: &Secret<'b>, kind: &Secret<'b>) -> Secret<'b> {
+    kind.weigh(1, |kind| (kind as i64) << KIND_AT) + asset.weigh(1, |asset| (asset as i64) << ASSET_AT)
 }

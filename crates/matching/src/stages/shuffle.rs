@@ -30,7 +30,7 @@ impl Shape {
     }
 }
 
-/// By pass, `[book, hand, to, from]`.
+/// By pass, `[book, hand, to, from]`, without the last `to`. A hand keeps its sum, so that one gets what is left.
 pub struct Shuffle<'b>(Vec<Secret<'b>>);
 
 impl<'b> Shuffle<'b> {
@@ -38,21 +38,24 @@ impl<'b> Shuffle<'b> {
     pub fn draw(matching: &Matching, builder: &'b Builder) -> Self {
         let ((passes, layers), books) = (matching.shape.passes(), matching.limits.book_count());
         let (hand, hands) = (1 << layers, matching.shape.turns() >> layers);
-        let pass = |_| matrices(&builder.bits(&[layers, hand / 2, books * hands])).reshape(&[books, hands, hand, hand]);
+        let pass =
+            |_| matrices(&builder.bits(&[layers, hand / 2, books * hands])).reshape(&[books, hands, hand - 1, hand]);
         Self((0..passes).map(pass).collect())
     }
 
     /// For early `[book, turn, word]`.
     pub fn apply(&self, rows: &Secret<'b>) -> Secret<'b> {
         let pass = |rows: Secret<'b>, matrices: &Secret<'b>| {
-            let by_hand = rows.reshape(&[&matrices.shape()[..3], &rows.shape()[2..]].concat());
-            matrices.matmul(&by_hand).wire().permute(&[0, 2, 1, 3]).reshape(rows.shape())
+            let by_hand = rows.reshape(&[rows.shape()[0], matrices.shape()[1], matrices.shape()[3], rows.shape()[2]]);
+            let moved = matrices.matmul(&by_hand).wire();
+            let last = (by_hand.sum(2) - moved.sum(2)).repeat(2, 1);
+            Secret::concat(2, &[moved, last]).permute(&[0, 2, 1, 3]).reshape(rows.shape())
         };
         self.0.iter().fold(rows.clone(), pass)
     }
 }
 
-/// From bits `[layer, swap, hand]` to `[hand, to, from]`. Layer k may swap the places that differ just in bit k.
+/// From bits `[layer, swap, hand]` to `[hand, to, from]`, but for the last `to`. Layer k may swap the places that differ just in bit k.
 fn matrices<'b>(swaps: &Secret<'b>) -> Secret<'b> {
     let &[layers, half, hands] = swaps.shape() else { panic!("expected [layer, swap, hand]") };
     let (hand, in_halves) = (2 * half, |layer: usize| [half >> layer, 1 << layer]);
@@ -74,5 +77,5 @@ fn matrices<'b>(swaps: &Secret<'b>) -> Secret<'b> {
         0 => -moved.at(0, to).sum(0) + 1,
         d => moved.at(0, to).at(0, d - 1),
     };
-    Secret::stack(1, &Vec::from_iter((0..hand * hand).map(|at| entry(at / hand, at % hand)))).shared()
+    Secret::stack(1, &Vec::from_iter((0..(hand - 1) * hand).map(|at| entry(at / hand, at % hand)))).shared()
 }

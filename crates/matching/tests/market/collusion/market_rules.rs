@@ -34,7 +34,7 @@ fn a_quote_cannot_be_filled_past_its_cap() {
 #[test]
 fn an_order_cannot_be_filled_past_its_limit() {
     let too_low = Facts::usual().but(|facts| facts.packets[0] = order(Side::Buy, 5, 100));
-    let (truth, forged) = attempt(too_low, |wish| *wish = Facts::usual(), Gates::Last("reach"));
+    let (truth, forged) = attempt(too_low, |wish| *wish = Facts::usual(), Gates::All("reach"));
     assert_eq!((truth.outcomes[0].status, forged.outcomes[0]), (Status::NoQuote, filled(101)));
 }
 

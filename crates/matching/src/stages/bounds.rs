@@ -1,0 +1,72 @@
+//! Checking that every word of a maker's packet is in bounds.
+//!
+//! Each word has a polynomial that is zero just on its allowed values. That is written as `root^2 + rest`, and both have
+//! only half its degree, so the tape holds only half the powers. The root is multiplied by a random public weight on its
+//! way to a wire. Each check is then one gate for a whole packet: a sum of those wires' squares, and of the rests.
+//!
+//! Check k counts word i with the factor `(i + 1)^k`. So a few words that are out of bounds cannot cancel in all the checks,
+//! and more do that only if as many weights as there are checks have just the right squares.
+
+use p3_field::PrimeCharacteristicRing;
+use qm_circuit::Secret;
+use qm_circuit::gadgets::{Functions, Split, look_up_and_keep};
+use qm_circuit::maps::{Diagonal, Matrix};
+use qm_primitives::{Digest, MODULUS, Word};
+
+use super::polynomial::{root_and_rest, zero_below};
+use crate::sealed::{Input, Inputs};
+use crate::{Matching, QUOTE_WORDS, Sealed};
+
+/// The checks are the entries of one product of this size. A packet that is out of bounds passes each with chance 2^-30.
+const ROWS: usize = 2;
+const COLS: usize = 3;
+const CHECKS: usize = ROWS * COLS;
+
+/// For `[word of a quote, maker, book]`: the same words, early, and whether each maker's are all in bounds.
+pub fn check<'b>(matching: &Matching, words: &Secret<'b>) -> (Secret<'b>, Secret<'b>) {
+    let (builder, &[_, makers, books]) = (words.builder(), words.shape()) else { panic!("expected quotes") };
+    builder.stage("quote powers");
+    let bounds = [matching.stretches(), matching.stretch(), usize::from(matching.ladder.most_fills) + 1];
+    let functions = bounds.map(|bound| Functions::polynomials(root_and_rest(zero_below(bound))));
+    let (found, kept) = look_up_and_keep(words.reshape(&[QUOTE_WORDS, makers * books]), &functions);
+
+    builder.stage("quote checks");
+    let inner = QUOTE_WORDS * books;
+    let found = found.reshape(&[QUOTE_WORDS, 2, makers, books]).permute(&[1, 2, 0, 3]);
+    let roots = found.at(0, 0).map(&[makers, inner], Diagonal::Public(Input::CheckWeights as usize)).wire();
+    let scaled = |k: usize| roots.map(roots.shape(), Diagonal::Fixed((0..inner).map(|at| factor(at, k)).collect()));
+    let left = Secret::stack(1, &Vec::from_iter((0..ROWS).map(|row| scaled(row * COLS))));
+    let right = Secret::stack(2, &Vec::from_iter((0..COLS).map(scaled)));
+    let rests = Matrix { matrix: Input::RestWeights as usize, inner, cols: CHECKS };
+    let sums = left.matmul(&right) + found.at(0, 1).map(&[makers, ROWS, COLS], rests);
+    (kept.reshape(words.shape()), all_zero(sums.wire().reshape(&[makers, CHECKS])))
+}
+
+fn factor(word: usize, check: usize) -> Word {
+    Word::from_usize(word + 1).exp_u64(check as u64)
+}
+
+/// From `[maker, word]` to `[maker]`.
+fn all_zero(mut words: Secret) -> Secret {
+    // Minus one is no square, so a sum of two squares is zero only if both are.
+    while let &[makers, count] = words.shape()
+        && count > 2
+    {
+        let two = words.pad(1, 0, count % 2).reshape(&[makers, count.div_ceil(2), 2]);
+        words = two.dot(&two).wire();
+    }
+    Split::new(words.dot(&words)).at_most(0).wire()
+}
+
+pub fn publish(matching: &Matching, sealed: &Sealed, inputs: &mut Inputs) {
+    let mut bytes = vec![0; 8 * QUOTE_WORDS * matching.limits.book_count()];
+    blake3::Hasher::new_keyed(&Digest::of("quillmark quote check weights", &sealed.check_seed).0)
+        .finalize_xof()
+        .fill(&mut bytes);
+    for (at, &bytes) in bytes.as_chunks().0.iter().enumerate() {
+        // A weight of zero would pass its word unseen.
+        let weight = Word::from_u64(1 + u64::from_le_bytes(bytes) % u64::from(MODULUS - 1));
+        inputs.extend(Input::CheckWeights, [weight]);
+        inputs.extend(Input::RestWeights, (0..CHECKS).map(|check| weight.square() * factor(at, check)));
+    }
+}
