@@ -60,6 +60,25 @@ All of these but the zeros and the cross terms, against the commit before them (
   out. Copying stripes into the first-level cache first was slower, 109 to 128 ms against 81. Widening them to 64 bits there gave 59 to 70 against 68 to 82. Reading sixteen lists side by side
   in one plain loop won, and beat the same loop in the field library's vectors by 36 to 38 ms against 56 to 61, though in a later run the two were close. These were on a busy machine, so compare only within a sentence.
 
+## A second pass, at 6.8 million words
+The profile was as flat as before. These are milliseconds a slot for the mean node, at 40,000 traders and 500 orders, with each node on one thread of a busy Emerald Rapids.
+Each row is one run of two builds side by side. No word of any proof changed.
+
+| | what it touches, before and after |
+| --- | --- |
+| huge pages | the kernel: 170, 128 |
+| loops that name their 512-bit vectors | cross terms: 592, 416. The streams' sums: 305, 228. Hashing columns: 173, 116 |
+| matrix products that are reduced every 32 terms, with IFMA | 639, 419. Copies: 310, 210 |
+| all gates' weights on one factor in one pass | 765, 622 |
+| transposing squares of words | 425, 376 |
+| an expansion's powers once, and its coefficients once for four planes | 175, 83 |
+| Karatsuba's rule and IFMA in the cross terms | 402, 296 |
+
+Together they save about a fifth, and a tenth in a build for AVX2. What is left waits for memory as much as it computes: a weight is 16 bytes, and the early sums are 26 million words.
+
+Five things gained nothing that we could measure: turning off the compiler's preference for 256-bit vectors, starting large blocks at different places in their pages, encoding two layers at a time,
+subtracting a slot's masks after they are summed, and reading a run's negated terms straight from the tape. The field library does not unroll an inner product of sixteen terms, so that gave only two thirds of what IFMA did.
+
 ## Not built
 - **Five senders for each slice of degree four**, not seven. It saves a sixth of a making's bytes, but seven makers could no longer name a liar at once, and traffic is under its target without it.
 - **Running a tape without expanding it again**, about 150 ms a slot by our estimate. It needs over 40 MB for each tape in stock, or the newest tape to be used first, and then the reserve goes stale as accounts are admitted.

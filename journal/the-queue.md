@@ -43,7 +43,7 @@ These are counts on paper. Wherever we could trade one for the other, a round co
 | a table for each book, from a ticket's number to its maker | 9 rounds | about 230 words for each quote, or 6 million more |
 | search for as many tickets as a book has orders, before their ranks are known | 2 or 3 rounds | the makers' tables are not ready any sooner, and bringing each order its ticket costs 4 rounds and 750 words |
 | find the rung in one step | the traders' outcomes 3 rounds sooner | the makers' reports are no sooner, and the result waits for both |
-| leave the makers' search to the next run | 3 rounds, with the last | makers would hear of their fills a slot later |
+| leave the makers' search to the next run | 4 rounds, with the last | makers would hear of their fills a slot later |
 | two or three orders of makers for all books, with a fixed shuffle for each book between them | 0.6 to 0.9 million words | a slot has only about 2,000 secret bits then, and an owner of ten makers can see more than that |
 | a secret multiple and offset for each book | 0.7 million | any two makers are exactly independent, but an owner of two finds the third |
 | swaps that several books share, in other places | 0.4 million | we have no figure for how independent the books would be |

@@ -79,7 +79,16 @@ fn map(bytes: usize) -> *mut u8 {
     let (access, kind) = (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS);
     // SAFETY: a new anonymous mapping touches nothing that exists.
     let pages = unsafe { libc::mmap(null_mut(), bytes, access, kind, -1, 0) };
-    if pages == libc::MAP_FAILED { null_mut() } else { pages.cast() }
+    if pages == libc::MAP_FAILED {
+        return null_mut();
+    }
+    // Long lists are read many at a time from end to end, and the processor does not read ahead across pages.
+    #[cfg(target_os = "linux")]
+    // SAFETY: this is only advice, about the new mapping.
+    unsafe {
+        libc::madvise(pages, bytes, libc::MADV_HUGEPAGE)
+    };
+    pages.cast()
 }
 
 impl Reusing {

@@ -14,6 +14,7 @@ use std::fmt::Debug;
 use std::sync::Arc;
 
 use qm_primitives::Word;
+use rayon::prelude::*;
 
 /// A tensor's place in [`Circuit::tensors`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -168,6 +169,11 @@ pub trait Map: Debug + Send + Sync {
     fn add_image(&self, known: &dyn Known, x: &[Word], out: &mut [Word]);
     /// `out += transpose(M) * weights`.
     fn add_transposed(&self, known: &dyn Known, weights: &[Word], out: &mut [Word]);
+    /// The same for several lists of weights, of which a thread takes at least `least`. A map whose coefficients are
+    /// dear to work out does that once for all of them.
+    fn add_each_transposed(&self, known: &dyn Known, lists: &mut [(&[Word], &mut [Word])], least: usize) {
+        lists.par_iter_mut().with_min_len(least).for_each(|(weights, out)| self.add_transposed(known, weights, out));
+    }
 }
 
 /// A public vector.

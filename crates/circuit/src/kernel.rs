@@ -1,9 +1,13 @@
 //! The inner loops. None of them branches on a word, and the large ones run on the current rayon pool.
 
-use p3_field::{Field, PackedValue, PrimeCharacteristicRing, PrimeField32};
+use std::array;
+use std::ops::Range;
+
+use p3_field::{PackedValue, PrimeCharacteristicRing, PrimeField32};
 use qm_primitives::{MODULUS, Word};
 
-type Packed = <Word as Field>::Packing;
+use crate::lanes::{MAX_TERMS, Packed, WIDTH, Weight, at_least, columns_at, vector_at, weight, weighted_sums};
+
 /// Where each product waits for the one before, a few vectors are taken side by side.
 type Vectors = [Packed; VECTORS];
 const VECTORS: usize = 4;
@@ -12,10 +16,8 @@ const VECTORS: usize = 4;
 const PARALLEL_TERMS: usize = 1 << 18;
 /// This many rows are computed together, so that each vector of the right factor is loaded once for all of them.
 const TILE_ROWS: usize = 4;
-/// Small matrices are taken about this many words at a time.
-const BATCH_WORDS: usize = 2048;
-/// Four products of words fit in 64 bits, so they can be added before they are reduced.
-const TERMS_PER_STEP: usize = 4;
+/// This many rows of the right factor are read side by side, and their terms are summed before they are reduced.
+const TILE_TERMS: usize = 32;
 
 /// The sizes in `out[b, i, j] += sum(left[b, i, k] * right[b, k, j])`.
 #[derive(Clone, Copy, Debug)]
@@ -57,12 +59,14 @@ pub fn add_matmul(dims: Dims, left: &[Word], right: &[Word], out: &mut [Word]) {
         );
     } else if terms == batch {
         add_entrywise(left, right, out);
+    } else if 2 * cols <= WIDTH && cols < rows && 4 * rows >= WIDTH {
+        add_tall(dims, left, right, out);
     } else if cols == 1 {
         for (i, (out, left)) in out.iter_mut().zip(left.chunks_exact(inner)).enumerate() {
             *out += dot(left, &right[i / rows * inner..][..inner]);
         }
     } else {
-        add_tiled(dims, left, right, out);
+        add_wide(dims, left, right, out);
     }
 }
 
@@ -90,15 +94,34 @@ pub fn add_scaled(coefficient: Word, x: &[Word], out: &mut [Word]) {
     }
 }
 
-/// `out[i] += polynomial(points[i]) * x[i]`, with the lowest power first.
-pub fn add_evaluated(polynomial: &[Word], points: &[Word], x: &[Word], out: &mut [Word]) {
-    let (len, Some((&top, lower))) = (VECTORS * Packed::WIDTH, polynomial.split_last()) else { return };
-    for (points, (x, out)) in points.chunks(len).zip(x.chunks(len).zip(out.chunks_mut(len))) {
-        let (points, mut values) = (load(points), [Packed::from(top); VECTORS]);
-        for &coefficient in lower.iter().rev() {
-            values.iter_mut().zip(points).for_each(|(value, point)| *value = *value * point + coefficient);
+/// Evaluates each of the `polynomials`, whose lowest power is first, at all the `points`. `visit` is given a
+/// polynomial's index, the place of some points, and its values there.
+///
+/// The points' powers are worked out once, so a term costs a product that is not reduced.
+pub fn evaluate_each(polynomials: &[&[Word]], points: &[Word], mut visit: impl FnMut(usize, Range<usize>, &[Word])) {
+    let terms = polynomials.iter().map(|polynomial| polynomial.len()).max().unwrap_or(0);
+    let mut weights = vec![Weight::default(); polynomials.len() * terms];
+    for (weights, polynomial) in weights.chunks_mut(terms.max(1)).zip(polynomials) {
+        weights.iter_mut().zip(*polynomial).for_each(|(out, &word)| *out = weight(word));
+    }
+    let mut powers = vec![[Packed::ONE; VECTORS]; terms];
+    for (start, points) in (0..).step_by(VECTORS * WIDTH).zip(points.chunks(VECTORS * WIDTH)) {
+        let vectors = load(points);
+        (1..terms).for_each(|k| powers[k] = array::from_fn(|i| powers[k - 1][i] * vectors[i]));
+        for (first, group) in (0..).step_by(TILE_ROWS).zip(polynomials.chunks(TILE_ROWS)) {
+            let mut values = [[Packed::ZERO; VECTORS]; TILE_ROWS];
+            let used = &powers[..group.iter().map(|polynomial| polynomial.len()).max().unwrap_or(0)];
+            for (from, powers) in (0..).step_by(MAX_TERMS).zip(used.chunks(MAX_TERMS)) {
+                for vector in 0..points.len().div_ceil(WIDTH) {
+                    let weights = |i: usize| &weights[(first + i) * terms + from..][..powers.len()];
+                    let values = &mut values[..group.len()].as_flattened_mut()[vector..];
+                    add_sums(values, VECTORS, weights, |k| powers[k][vector]);
+                }
+            }
+            for (index, values) in (first..).zip(&values[..group.len()]) {
+                visit(index, start..start + points.len(), &Packed::unpack_slice(values)[..points.len()]);
+            }
         }
-        add_entrywise(&Packed::unpack_slice(&values)[..x.len()], x, out);
     }
 }
 
@@ -111,9 +134,9 @@ pub fn dot(left: &[Word], right: &[Word]) -> Word {
 /// `x[i]^((p - 1) / 2)`: one for a square, minus one for a non-square, and zero for zero.
 pub fn quadratic_characters(x: &[Word]) -> Vec<Word> {
     let mut out = x.to_vec();
-    for words in out.chunks_mut(VECTORS * Packed::WIDTH) {
+    for words in out.chunks_mut(VECTORS * WIDTH) {
         // The exponent is thirty ones, and `ones_n` is `x` to the power of n ones.
-        let times = |a: Vectors, b: Vectors| std::array::from_fn(|i| a[i] * b[i]);
+        let times = |a: Vectors, b: Vectors| array::from_fn(|i| a[i] * b[i]);
         let extend = |high, count: usize, low| times((0..count).fold(high, |x, _| times(x, x)), low);
         let x = load(words);
         let ones_3 = extend(extend(x, 1, x), 1, x);
@@ -128,10 +151,10 @@ pub fn quadratic_characters(x: &[Word]) -> Vec<Word> {
 #[inline(always)]
 fn load(words: &[Word]) -> Vectors {
     let mut vectors = [Packed::ZERO; VECTORS];
-    if words.len() == VECTORS * Packed::WIDTH {
-        return std::array::from_fn(|i| Packed::pack_slice(words)[i]);
+    if words.len() == VECTORS * WIDTH {
+        return array::from_fn(|i| Packed::pack_slice(words)[i]);
     }
-    for (vector, words) in vectors.iter_mut().zip(words.chunks(Packed::WIDTH)) {
+    for (vector, words) in vectors.iter_mut().zip(words.chunks(WIDTH)) {
         vector.as_slice_mut()[..words.len()].copy_from_slice(words);
     }
     vectors
@@ -155,49 +178,77 @@ pub(crate) fn reduce(x: u64) -> Word {
     Word::new_checked(((folded & MODULUS) + (folded >> 31)) & MODULUS).unwrap_or(Word::ZERO)
 }
 
-/// Works on padded copies, so that every step is on whole vectors. A row's last vector may run past the row's end. It
-/// then reads and writes the start of the next row, which is written properly afterwards.
-fn add_tiled(Dims { rows, inner, cols, .. }: Dims, left: &[Word], right: &[Word], out: &mut [Word]) {
-    let matrices = BATCH_WORDS.div_ceil(inner * cols + rows * cols);
-    let [mut padded, mut products] = [inner, rows].map(|len| Word::zero_vec(matrices * len * cols + Packed::WIDTH));
-    let factors = left.chunks(matrices * rows * inner).zip(right.chunks(matrices * inner * cols));
-    for (out, (left, right)) in out.chunks_mut(matrices * rows * cols).zip(factors) {
-        padded[..right.len()].copy_from_slice(right);
-        for (matrix, left) in left.chunks_exact(rows * inner).enumerate() {
-            let (right, mut row) = (&padded[matrix * inner * cols..], 0);
-            while row < rows {
-                let (left, products) = (&left[row * inner..], &mut products[(matrix * rows + row) * cols..]);
-                row += match rows - row {
-                    TILE_ROWS.. => multiply::<TILE_ROWS>(inner, cols, left, right, products),
-                    _ => multiply::<1>(inner, cols, left, right, products),
-                };
+/// For products with few columns. Each lane has a row.
+fn add_tall(Dims { rows, inner, cols, .. }: Dims, left: &[Word], right: &[Word], out: &mut [Word]) {
+    let (mut weights, mut sums) = (vec![Weight::default(); cols * inner], [Packed::ZERO; WIDTH]);
+    let matrices = out.chunks_exact_mut(rows * cols).zip(right.chunks_exact(inner * cols));
+    for (matrix, (out, right)) in matrices.enumerate() {
+        for (k, right) in right.chunks_exact(cols).enumerate() {
+            right.iter().enumerate().for_each(|(col, &word)| weights[col * inner + k] = weight(word));
+        }
+        for (row, out) in (matrix * rows..).step_by(WIDTH).zip(out.chunks_mut(WIDTH * cols)) {
+            sums[..cols].fill(Packed::ZERO);
+            for first in (0..inner).step_by(WIDTH) {
+                // Lanes past the last row, and columns past the last term, hold other words and are not used.
+                let (left, terms) = (columns_at(left, row * inner + first, inner), WIDTH.min(inner - first));
+                let weights = |col: usize| &weights[col * inner + first..][..terms];
+                add_sums(&mut sums[..cols], 1, weights, |k| left[k]);
+            }
+            for (lane, out) in out.chunks_exact_mut(cols).enumerate() {
+                out.iter_mut().zip(&sums).for_each(|(out, sum)| *out += sum.as_slice()[lane]);
             }
         }
-        add_scaled(Word::ONE, &products[..out.len()], out);
     }
 }
 
-/// Writes the first `ROWS` rows of a product, and returns that number.
-#[inline(always)]
-fn multiply<const ROWS: usize>(inner: usize, cols: usize, left: &[Word], right: &[Word], out: &mut [Word]) -> usize {
-    let left: [_; ROWS] = std::array::from_fn(|row| left[row * inner..][..inner].as_chunks::<TERMS_PER_STEP>());
-    let steps = inner / TERMS_PER_STEP;
-    for first in (0..cols.div_ceil(Packed::WIDTH)).rev().map(|vector| vector * Packed::WIDTH) {
-        let right = |k: usize| *Packed::from_slice(&right[k * cols + first..][..Packed::WIDTH]);
-        let mut sums = [Packed::ZERO; ROWS];
-        for step in 0..steps {
-            let right: [_; TERMS_PER_STEP] = std::array::from_fn(|k| right(step * TERMS_PER_STEP + k));
-            for (sum, (left, _)) in sums.iter_mut().zip(left) {
-                *sum += Packed::dot_product(&left[step].map(Packed::from), &right);
+/// For all other products. Each lane has a column. A row's last vector may run on into the next row, and those lanes
+/// are thrown away.
+fn add_wide(Dims { rows, inner, cols, .. }: Dims, left: &[Word], right: &[Word], out: &mut [Word]) {
+    let (vectors, mut weights) = (cols.div_ceil(WIDTH), [[Weight::default(); TILE_TERMS]; TILE_ROWS]);
+    let mut sums = Packed::zero_vec(TILE_ROWS.min(rows) * vectors);
+    for (matrix, (out, left)) in out.chunks_exact_mut(rows * cols).zip(left.chunks_exact(rows * inner)).enumerate() {
+        for (out, left) in out.chunks_mut(TILE_ROWS * cols).zip(left.chunks(TILE_ROWS * inner)) {
+            let sums = &mut sums[..out.len() / cols * vectors];
+            for first in (0..inner).step_by(TILE_TERMS) {
+                let terms = TILE_TERMS.min(inner - first);
+                let right = at_least(&right[(matrix * inner + first) * cols..], (terms - 1) * cols + vectors * WIDTH);
+                for (weights, left) in weights.iter_mut().zip(left.chunks(inner)) {
+                    match left[first..].first_chunk::<TILE_TERMS>() {
+                        Some(words) => *weights = array::from_fn(|k| weight(words[k])),
+                        None => weights.iter_mut().zip(&left[first..]).for_each(|(out, &word)| *out = weight(word)),
+                    }
+                }
+                for vector in 0..vectors {
+                    let right = |k: usize| vector_at(&right, k * cols + vector * WIDTH);
+                    add_sums(&mut sums[vector..], vectors, |row| &weights[row][..terms], right);
+                }
             }
-        }
-        for k in 0..inner % TERMS_PER_STEP {
-            let right = right(steps * TERMS_PER_STEP + k);
-            sums.iter_mut().zip(left).for_each(|(sum, (_, rest))| *sum += right * rest[k]);
-        }
-        for (row, sum) in sums.iter().enumerate() {
-            out[row * cols + first..][..Packed::WIDTH].copy_from_slice(sum.as_slice());
+            for (out, sums) in out.chunks_exact_mut(cols).zip(sums.chunks_exact(vectors)) {
+                add_scaled(Word::ONE, &Packed::unpack_slice(sums)[..cols], out);
+            }
+            sums.fill(Packed::ZERO);
         }
     }
-    ROWS
+}
+
+/// `sums[i * stride] += sum(weights(i)[k] * vector(k))`.
+#[inline(always)]
+fn add_sums<'a>(
+    sums: &mut [Packed],
+    stride: usize,
+    weights: impl Fn(usize) -> &'a [Weight],
+    vector: impl Fn(usize) -> Packed,
+) {
+    let mut done = 0;
+    while done * stride < sums.len() {
+        if (done + TILE_ROWS - 1) * stride < sums.len() {
+            for sum in weighted_sums::<TILE_ROWS>(array::from_fn(|i| weights(done + i)), &vector) {
+                sums[done * stride] += sum;
+                done += 1;
+            }
+        } else {
+            sums[done * stride] += weighted_sums([weights(done)], &vector)[0];
+            done += 1;
+        }
+    }
 }

@@ -11,6 +11,7 @@ mod cost;
 mod description;
 pub mod gadgets;
 pub mod kernel;
+pub mod lanes;
 pub mod maps;
 mod reading;
 pub mod toy;

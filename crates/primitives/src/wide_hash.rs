@@ -5,6 +5,8 @@
 
 use std::array;
 
+use wide::u32x16;
+
 use crate::Digest;
 
 /// The words in one block of input.
@@ -24,35 +26,37 @@ const KEYED: u32 = 16;
 const IV: [u32; 4] = [0x6A09_E667, 0xBB67_AE85, 0x3C6E_F372, 0xA54F_F53A];
 const PERMUTATION: [usize; BLOCK_WORDS] = [2, 6, 3, 10, 7, 0, 4, 13, 1, 11, 12, 5, 9, 14, 15, 8];
 const BLOCK_BYTES: usize = 4 * BLOCK_WORDS;
-/// The lanes of the widest vectors.
-const WIDEST: usize = 16;
+
+/// The inputs that are hashed at once.
+pub const LANES: usize = 16;
 
 /// The state between two blocks.
-pub type Chaining<const LANES: usize> = [[u32; LANES]; 8];
+pub type Chaining = [u32x16; 8];
 
 /// The state before a chunk's first block.
-pub fn start<const LANES: usize>(key: &[u8; 32]) -> Chaining<LANES> {
-    array::from_fn(|i| [u32::from_le_bytes(key.as_chunks().0[i]); LANES])
+pub fn start(key: &[u8; 32]) -> Chaining {
+    array::from_fn(|i| u32x16::splat(u32::from_le_bytes(key.as_chunks().0[i])))
 }
 
 /// One lane's hash, from the state after the last block.
-pub fn digest<const LANES: usize>(chaining: &Chaining<LANES>, lane: usize) -> Digest {
+pub fn digest(chaining: &Chaining, lane: usize) -> Digest {
     let mut bytes = [0; 32];
-    bytes.as_chunks_mut().0.iter_mut().zip(chaining).for_each(|(bytes, word)| *bytes = word[lane].to_le_bytes());
+    let words = bytes.as_chunks_mut().0.iter_mut().zip(chaining);
+    words.for_each(|(bytes, word)| *bytes = word.as_array()[lane].to_le_bytes());
     Digest(bytes)
 }
 
 /// Sets `out[i]` to the hash of `input(i)`. The inputs are all of one length.
 pub(crate) fn hash_each<T: AsRef<[u8]>>(key: &[u8; 32], input: impl Fn(usize) -> T, out: &mut [Digest]) {
-    for (first, out) in (0..).step_by(WIDEST).zip(out.chunks_mut(WIDEST)) {
+    for (first, out) in (0..).step_by(LANES).zip(out.chunks_mut(LANES)) {
         let len = input(first).as_ref().len();
-        if out.len() < WIDEST || !(1..=CHUNK_BLOCKS * BLOCK_BYTES).contains(&len) {
+        if out.len() < LANES || !(1..=CHUNK_BLOCKS * BLOCK_BYTES).contains(&len) {
             (first..).zip(out).for_each(|(i, out)| *out = Digest(blake3::keyed_hash(key, input(i).as_ref()).into()));
             continue;
         }
-        let (inputs, mut chaining) = (array::from_fn::<_, WIDEST, _>(|lane| input(first + lane)), start(key));
+        let (inputs, mut chaining) = (array::from_fn::<_, LANES, _>(|lane| input(first + lane)), start(key));
         for at in (0..len).step_by(BLOCK_BYTES) {
-            let (bytes, mut block) = (BLOCK_BYTES.min(len - at), [[0; WIDEST]; BLOCK_WORDS]);
+            let (bytes, mut block) = (BLOCK_BYTES.min(len - at), [[0; LANES]; BLOCK_WORDS]);
             for (lane, input) in inputs.iter().enumerate() {
                 let (rest, mut padded) = (&input.as_ref()[at..], [0; BLOCK_BYTES]);
                 let whole = rest.first_chunk().unwrap_or_else(|| {
@@ -68,35 +72,30 @@ pub(crate) fn hash_each<T: AsRef<[u8]>>(key: &[u8; 32], input: impl Fn(usize) ->
     }
 }
 
-/// Takes in one block of `bytes` bytes. The loop over the lanes is the one that the compiler turns into vector
-/// instructions.
-pub fn compress<const LANES: usize>(
-    chaining: &Chaining<LANES>,
+/// Takes in one block of `bytes` bytes.
+pub fn compress(
+    chaining: &Chaining,
     block: &[[u32; LANES]; BLOCK_WORDS],
     counter: u32,
     bytes: usize,
     flags: u32,
-) -> Chaining<LANES> {
-    let mut out = [[0; LANES]; 8];
+) -> Chaining {
     let rest = [IV[0], IV[1], IV[2], IV[3], counter, 0, bytes as u32, flags | KEYED];
-    for lane in 0..LANES {
-        let mut state = array::from_fn(|i| if i < 8 { chaining[i][lane] } else { rest[i - 8] });
-        let mut message = array::from_fn(|i| block[i][lane]);
-        // Seven rounds. The compiler would not unroll a loop this long.
-        round(&mut state, &mut message);
-        round(&mut state, &mut message);
-        round(&mut state, &mut message);
-        round(&mut state, &mut message);
-        round(&mut state, &mut message);
-        round(&mut state, &mut message);
-        round(&mut state, &mut message);
-        out.iter_mut().enumerate().for_each(|(i, out)| out[lane] = state[i] ^ state[i + 8]);
-    }
-    out
+    let mut state = array::from_fn(|i| if i < 8 { chaining[i] } else { u32x16::splat(rest[i - 8]) });
+    let mut message = array::from_fn(|i| u32x16::from(block[i]));
+    // Seven rounds. The compiler would not unroll a loop this long.
+    round(&mut state, &mut message);
+    round(&mut state, &mut message);
+    round(&mut state, &mut message);
+    round(&mut state, &mut message);
+    round(&mut state, &mut message);
+    round(&mut state, &mut message);
+    round(&mut state, &mut message);
+    array::from_fn(|i| state[i] ^ state[i + 8])
 }
 
 #[inline(always)]
-fn round(state: &mut [u32; 16], message: &mut [u32; BLOCK_WORDS]) {
+fn round(state: &mut [u32x16; 16], message: &mut [u32x16; BLOCK_WORDS]) {
     mix(state, [0, 4, 8, 12], [message[0], message[1]]);
     mix(state, [1, 5, 9, 13], [message[2], message[3]]);
     mix(state, [2, 6, 10, 14], [message[4], message[5]]);
@@ -109,12 +108,13 @@ fn round(state: &mut [u32; 16], message: &mut [u32; BLOCK_WORDS]) {
 }
 
 #[inline(always)]
-fn mix(state: &mut [u32; 16], [a, b, c, d]: [usize; 4], words: [u32; 2]) {
+fn mix(state: &mut [u32x16; 16], [a, b, c, d]: [usize; 4], words: [u32x16; 2]) {
+    let rotate = |word: u32x16, bits: u32| word >> bits | word << (32 - bits);
     for (word, [first, second]) in [(words[0], [16, 12]), (words[1], [8, 7])] {
-        state[a] = state[a].wrapping_add(state[b]).wrapping_add(word);
-        state[d] = (state[d] ^ state[a]).rotate_right(first);
-        state[c] = state[c].wrapping_add(state[d]);
-        state[b] = (state[b] ^ state[c]).rotate_right(second);
+        state[a] += state[b] + word;
+        state[d] = rotate(state[d] ^ state[a], first);
+        state[c] += state[d];
+        state[b] = rotate(state[b] ^ state[c], second);
     }
 }
 

@@ -17,7 +17,7 @@ use p3_field::integers::QuotientMap;
 use p3_field::{PackedValue, PrimeCharacteristicRing, PrimeField32};
 use qm_mpc::Shares;
 use qm_primitives::merkle::{self, Path, Tree};
-use qm_primitives::wide_hash::BLOCK_WORDS;
+use qm_primitives::wide_hash::{BLOCK_WORDS, LANES};
 use qm_primitives::{Digest, Word, Words};
 use rayon::prelude::*;
 
@@ -156,7 +156,7 @@ impl Block {
         let (code, shape) = (Code::of_length(params.columns()), self.shape(params));
         // A column is its rows and then its salt, so the salts are hashed as if they were more rows.
         let height = shape.rows() + shape.salt();
-        let mut hashers = vec![LeafHasher::new(height); code.run()];
+        let mut hashers = vec![LeafHasher::new(height); params.columns() / LANES];
         let mut rooms: Vec<_> = (0..BLOCK_WORDS.min(height)).map(|_| Room::new(params)).collect();
         for first in (0..height.max(1)).step_by(BLOCK_WORDS) {
             let rooms = &mut rooms[..BLOCK_WORDS.min(height - first)];
@@ -169,10 +169,14 @@ impl Block {
                     code.encode(&room.coefficients, &mut room.values);
                 }
             });
+            let rows = Vec::from_iter(rooms.iter().map(|room| Lanes::unpack_slice(&room.values).as_chunks().0));
             let hashers = hashers.par_iter_mut().enumerate().with_min_len(256);
-            hashers.for_each(|(at, hasher)| hasher.absorb(rooms.iter().map(|room| &room.values[at])));
+            hashers.for_each(|(at, hasher)| hasher.absorb(rows.iter().map(|row| &row[at])));
         }
-        let leaf = |column: usize| hashers[column % code.run()].digest(column / code.run());
+        let leaf = |column: usize| {
+            let at = column % code.run() * Lanes::WIDTH + column / code.run();
+            hashers[at / LANES].digest(at % LANES)
+        };
         let leaves: Vec<_> = (0..params.columns()).into_par_iter().with_min_len(4096).map(leaf).collect();
         self.under(params, &leaves)
     }

@@ -15,6 +15,8 @@ use p3_field::{Field, PrimeCharacteristicRing, PrimeField32};
 use qm_mpc::Shares;
 use qm_primitives::{MODULUS, Word};
 use rayon::prelude::*;
+use wide::bytemuck::cast;
+use wide::{u32x16, u64x8};
 
 use crate::vector::{DEGREE, Ext, STRIPE, Vector, View, add_combination, basis, par_chunks};
 
@@ -24,8 +26,12 @@ pub const MAX_ARITY: usize = 16;
 /// The most cross terms that two sumchecks send, if each starts from at most 2^32 tiles.
 pub const MAX_PADS: usize = 2 * 9 * (2 * MAX_ARITY - 2);
 
-/// This many tiles of each side are crossed at once. As many products of centred words just fit in 63 bits.
+/// This many tiles of each side are crossed at once.
 const CROSSED: usize = 8;
+const HALF: usize = CROSSED / 2;
+
+/// The words in one vector.
+const WIDE: usize = 16;
 
 static ZEROS: [Word; STRIPE] = [Word::ZERO; STRIPE];
 
@@ -53,7 +59,7 @@ pub fn cross_terms(arity: usize, left: &[View], right: &[View]) -> Vec<Ext> {
     let work = (0..left.len().div_ceil(arity) * stripes).into_par_iter().with_min_len(STRIPE.div_ceil(width.max(1)));
     let sums = work.fold(zero, |mut terms, task| {
         let (group, start) = (task / stripes * arity, task % stripes * STRIPE);
-        let len = STRIPE.min(width - start);
+        let len = STRIPE.min(width - start).next_multiple_of(WIDE);
         let [left, right] =
             [left, right].map(|tiles| Planes::of(tiles.iter().skip(group).take(arity), start..start + len));
         for (left, right) in left.iter().flat_map(|left| right.iter().map(move |right| (left, right))) {
@@ -110,36 +116,64 @@ impl<'a> Planes<'a> {
     }
 }
 
-/// `out[i + CROSSED - 1 - j] = sum(<left[i], right[j]>)`, for lists of one length that is at most a stripe.
+/// `out[i + CROSSED - 1 - j] = sum(<left[i], right[j]>)`, for lists of whole vectors, at most a stripe long.
 ///
-/// Reading all sixteen lists side by side keeps the memory busy while the products are worked out. The compiler turns
-/// the outer loop into vector instructions.
-#[inline(never)]
-fn convolve(left: [&[Word]; CROSSED], right: [&[Word]; CROSSED]) -> [Word; 2 * CROSSED - 1] {
-    let len = left[0].len();
-    let (left, right) = (left.map(|list| &list[..len]), right.map(|list| &list[..len]));
-    let centred = |word: Word| {
-        let value = word.as_canonical_u32() as i32;
-        i64::from(value - (MODULUS as i32 & -(value >> 30)))
+/// That is a product of two polynomials, and by Karatsuba's rule it takes three of half the length.
+fn convolve(left: [&[Word]; CROSSED], mut right: [&[Word]; CROSSED]) -> [Word; 2 * CROSSED - 1] {
+    right.reverse();
+    let (len, lists) = (left[0].len() / WIDE, [left, right]);
+    let lists = lists.map(|lists| lists.map(|list| &list.as_chunks::<WIDE>().0[..len]));
+    let load = |side: usize, i: usize, at: usize| {
+        u32x16::from(array::from_fn(|lane| lists[side][i][at][lane].as_canonical_u32()))
     };
-    let shorten = |sum: i64| (sum & i64::from(MODULUS)) + (sum >> 31);
-    let (mut up, mut down) = ([0; CROSSED], [0; CROSSED]);
-    for at in 0..len {
-        let a: [_; CROSSED] = array::from_fn(|i| centred(left[i][at]));
-        let b: [_; CROSSED] = array::from_fn(|j| centred(right[j][at]));
-        for gap in 0..CROSSED {
-            let (mut above, mut below) = (0, 0);
-            for i in 0..CROSSED {
-                if i + gap < CROSSED {
-                    (above, below) = (above + a[i + gap] * b[i], below + a[i] * b[i + gap]);
-                }
-            }
-            (up[gap], down[gap]) = (up[gap] + shorten(above), down[gap] + shorten(below));
-        }
+    let [low, high] = [0, HALF].map(|first| convolve_halves(len, |side, i, at| load(side, first + i, at)));
+    let both = convolve_halves(len, |side, i, at| {
+        let sum = load(side, i, at) + load(side, HALF + i, at);
+        sum.min(sum - u32x16::splat(MODULUS))
+    });
+    let mut out = [Word::ZERO; 2 * CROSSED - 1];
+    for k in 0..2 * HALF - 1 {
+        out[k] += low[k];
+        out[k + HALF] += both[k] - low[k] - high[k];
+        out[k + CROSSED] += high[k];
     }
-    // Made positive first, so that nothing branches on a sign.
-    let word = |sum: i64| Word::from_u64((sum + (i64::from(MODULUS) << 20)) as u64);
-    array::from_fn(|k| word(if k < CROSSED { down[CROSSED - 1 - k] } else { up[k + 1 - CROSSED] }))
+    out
+}
+
+/// `out[i + j] = sum(<load(0, i, at), load(1, j, at)>)`, over the first `len` vectors of words.
+#[inline(never)]
+fn convolve_halves(len: usize, load: impl Fn(usize, usize, usize) -> u32x16) -> [Word; 2 * HALF - 1] {
+    let modulus = u64x8::splat(MODULUS.into());
+    let fold = |sum: u64x8| (sum & modulus) + (sum >> 31u32);
+    // IFMA keeps the products' low 52 bits apart from the rest, and has room for 4,096 of them.
+    const { assert!(2 * HALF * STRIPE / WIDE <= 4096) };
+    let [mut low, mut high] = [[u64x8::ZERO; 2 * HALF - 1]; 2];
+    for at in 0..len {
+        let [mut left, mut right] = [[u64x8::ZERO; HALF]; 2];
+        for (i, (left, right)) in left.iter_mut().zip(&mut right).enumerate() {
+            (*left, *right) = (cast(load(0, i, at)), cast(load(1, i, at)));
+        }
+        // The even words and then the odd. The compiler would not unroll a loop this long.
+        macro_rules! add_diagonals {
+            ($shift:literal: $($k:literal)*) => {$({
+                let mut sum = u64x8::ZERO;
+                for i in usize::saturating_sub($k + 1, HALF)..HALF.min($k + 1) {
+                    let (a, b) = (left[i] >> $shift & modulus, right[$k - i] >> $shift & modulus);
+                    if cfg!(target_feature = "avx512ifma") {
+                        (low[$k], high[$k]) = (low[$k].add_mul_lo::<52>(a, b), high[$k].add_mul_hi::<52>(a, b));
+                    } else {
+                        // Four products fit in 64 bits.
+                        sum += a * b;
+                    }
+                }
+                low[$k] += fold(sum);
+            })*};
+        }
+        add_diagonals!(0u32: 0 1 2 3 4 5 6);
+        add_diagonals!(32u32: 0 1 2 3 4 5 6);
+    }
+    // 2^52 is 2^21 in the field.
+    array::from_fn(|k| Word::from_u64(fold(low[k]).reduce_add() + (high[k].reduce_add() << 21)))
 }
 
 /// One round, once its challenge is drawn.
@@ -196,7 +230,7 @@ mod tests {
     #[test]
     fn cross_terms_are_the_tiles_inner_products_however_ragged_or_large_they_are() {
         let random: Vector = expand(&Default::default(), STRIPE + 50).into_iter().collect();
-        let largest = [1 << 30, (1 << 30) - 1].map(|word| vec![Word::new(word); STRIPE + 50]);
+        let largest = [MODULUS - 1, MODULUS].map(|word| vec![Word::new(word); STRIPE + 50]);
         let tile = |i: usize| match i % 5 {
             0 => random.view().slice(i..usize::MAX),
             1 => View::from(&random.0[1][..i * 100]),

@@ -8,6 +8,8 @@ use std::array;
 use std::ops::Range;
 
 use p3_field::{BasedVectorSpace, Field, PackedField, PackedValue, PrimeCharacteristicRing};
+use qm_circuit::kernel::add_scaled;
+use qm_circuit::lanes::{Weight, vector_at, weight, weighted_sums};
 use qm_primitives::{Word, Words};
 use rayon::prelude::*;
 
@@ -22,6 +24,9 @@ pub const DEGREE: usize = 4;
 
 /// Work is cut into stripes of this many entries, so that its operands stay in the cache.
 pub const STRIPE: usize = 2048;
+
+/// This many planes are read side by side, and summed before they are reduced.
+const GROUP: usize = 16;
 
 /// A borrowed vector.
 #[derive(Clone, Copy, Default)]
@@ -238,60 +243,88 @@ pub fn dot(a: &[Word], b: &[Word]) -> Word {
 
 /// `out += sum(weight * vector)`. No vector may be longer than `out`.
 pub fn add_combination<'a>(mut out: ViewMut, terms: impl IntoIterator<Item = (Ext, View<'a>)>) {
-    let len = out[0].len();
-    let (mut group, mut waiting) = ([(Ext::ZERO, &[][..]); 8], 0);
-    for (weight, vector) in terms {
-        for (c, plane) in vector.0.into_iter().enumerate().filter(|(_, plane)| !plane.is_empty()) {
-            let term = (if c == 0 { weight } else { weight * basis(c) }, plane);
-            if plane.len() < len {
-                add_planes(&mut out, [term]);
-                continue;
-            }
-            group[waiting] = term;
-            waiting = (waiting + 1) % group.len();
-            if waiting == 0 {
-                add_planes(&mut out, group);
+    let (len, mut whole) = (out[0].len(), Terms::new());
+    for (factor, vector) in terms {
+        for (plane, multiple) in vector.0.into_iter().zip(multiples(factor)).filter(|(plane, _)| !plane.is_empty()) {
+            if plane.len() == len {
+                whole.push(&mut out, plane, multiple);
+            } else {
+                out.iter_mut().zip(multiple).for_each(|(out, word)| add_scaled(word, plane, &mut out[..plane.len()]));
             }
         }
     }
-    let (fours, rest) = group[..waiting].as_chunks::<4>();
-    fours.iter().for_each(|&four| add_planes(&mut out, four));
-    rest.iter().for_each(|&term| add_planes(&mut out, [term]));
+    whole.add_to(&mut out);
 }
 
-/// `out += sum(weight * plane)`, for planes of one length.
-fn add_planes<const N: usize>(out: &mut ViewMut, terms: [(Ext, &[Word]); N]) {
-    fn add<P: PackedField<Scalar = Word>, const N: usize>(
-        out: [&mut [P]; DEGREE],
-        weights: [Ext; N],
-        planes: [&[P]; N],
-    ) {
-        let len = planes[0].len();
-        if len == 0 {
+/// Terms of a sum of vectors, whose planes are all of one length.
+pub struct Terms<'a> {
+    weights: [[Weight; GROUP]; DEGREE],
+    planes: [&'a [Word]; GROUP],
+    count: usize,
+}
+
+impl<'a> Terms<'a> {
+    /// None yet.
+    pub fn new() -> Self {
+        Self { weights: [[Weight::default(); GROUP]; DEGREE], planes: [&[]; GROUP], count: 0 }
+    }
+
+    /// Takes one plane, and the coordinates of what it is multiplied by. If there is no room, `out` takes the others.
+    #[inline(always)]
+    pub fn push(&mut self, out: &mut ViewMut, plane: &'a [Word], multiple: [Word; DEGREE]) {
+        if self.count == GROUP {
+            self.add_to(out);
+        }
+        self.weights.iter_mut().zip(multiple).for_each(|(weights, word)| weights[self.count] = weight(word));
+        (self.planes[self.count], self.count) = (plane, self.count + 1);
+    }
+
+    /// Adds the terms to `out`, which is as long as they are, and forgets them.
+    pub fn add_to(&mut self, out: &mut ViewMut) {
+        let (len, planes) = (out[0].len(), &self.planes[..std::mem::take(&mut self.count)]);
+        if planes.is_empty() {
             return;
         }
-        let (mut out, planes) = (out.map(|plane| &mut plane[..len]), planes.map(|plane| &plane[..len]));
-        let weights: [[Word; N]; DEGREE] = array::from_fn(|c| weights.map(|weight| coordinates(weight)[c]));
-        for at in 0..len {
-            let words: [P; N] = array::from_fn(|n| planes[n][at]);
-            for (out, weights) in out.iter_mut().zip(&weights) {
-                out[at] += if N == 1 { words[0] * weights[0] } else { P::mixed_dot_product(&words, weights) };
-            }
+        let (whole, weights) =
+            (len - len % Lanes::WIDTH, array::from_fn::<_, DEGREE, _>(|c| &self.weights[c][..planes.len()]));
+        let [p, q, r, s] = &mut *out;
+        let [p, q, r, s] = [p, q, r, s].map(|plane| Lanes::pack_slice_mut(&mut plane[..whole]));
+        for (at, (((p, q), r), s)) in p.iter_mut().zip(q).zip(r).zip(s).enumerate() {
+            let sums = weighted_sums(weights, |n| vector_at(planes[n], at * Lanes::WIDTH));
+            // All four are loaded before any is stored, as a load waits for a store to the same place in another page.
+            (*p, *q, *r, *s) = (*p + sums[0], *q + sums[1], *r + sums[2], *s + sums[3]);
+        }
+        if whole == len {
+            return;
+        }
+        // The last vector overlaps the one before it, if there is one.
+        let (start, mut short) = (len.saturating_sub(Lanes::WIDTH), [Lanes::ZERO; GROUP]);
+        let sums = if whole > 0 {
+            weighted_sums(weights, |n| vector_at(planes[n], start))
+        } else {
+            short.iter_mut().zip(planes).for_each(|(short, plane)| short.as_slice_mut()[..len].copy_from_slice(plane));
+            weighted_sums(weights, |n| short[n])
+        };
+        for (out, sum) in out.iter_mut().zip(sums) {
+            out[whole..].iter_mut().zip(&sum.as_slice()[whole - start..]).for_each(|(out, &sum)| *out += sum);
         }
     }
-    let (weights, planes) =
-        (terms.map(|(weight, _)| weight), terms.map(|(_, plane)| Lanes::pack_slice_with_suffix(plane)));
-    let [p, q, r, s] = out.each_mut().map(|out| Lanes::pack_slice_with_suffix_mut(&mut out[..terms[0].1.len()]));
-    add([p.0, q.0, r.0, s.0], weights, planes.map(|plane| plane.0));
-    add([p.1, q.1, r.1, s.1], weights, planes.map(|plane| plane.1));
+}
+
+/// The coordinates of `x` times each element of the basis: 1, i, u and iu, where i^2 = -1 and u^2 = 2 + i.
+#[inline(always)]
+pub fn multiples(x: Ext) -> [[Word; DEGREE]; DEGREE] {
+    let [a, b, c, d] = coordinates(x);
+    let (re, im) = (c.double() - d, c + d.double());
+    [[a, b, c, d], [-b, a, -d, c], [re, im, a, b], [-im, re, -b, a]]
 }
 
 /// `out[i] += a[i] * b[i]`. All twelve planes are equally long.
 pub fn add_products(out: ViewMut, a: View, b: View) {
     fn add<P: PackedField<Scalar = Word>>(out: [&mut [P]; DEGREE], a: [&[P]; DEGREE], b: [&[P]; DEGREE]) {
-        // The basis is 1, i, u, iu, where i^2 = -1 and u^2 = 2 + i.
+        // These are the `multiples` of `b`.
         for at in 0..out[0].len() {
-            let (a, [b0, b1, b2, b3]) = (a.map(|plane| plane[at]), b.map(|plane| plane[at]));
+            let (a, [b0, b1, b2, b3]) = (array::from_fn(|c| a[c][at]), array::from_fn(|c| b[c][at]));
             let (re, im) = (b2.double() - b3, b2 + b3.double());
             out[0][at] += P::dot_product(&a, &[b0, -b1, re, -im]);
             out[1][at] += P::dot_product(&a, &[b1, b0, im, re]);

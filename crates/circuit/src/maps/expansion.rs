@@ -1,6 +1,7 @@
 //! Maps whose coefficients are polynomials in an opened word.
 
 use std::borrow::Cow;
+use std::ops::Range;
 
 use p3_field::PrimeCharacteristicRing;
 use qm_primitives::Word;
@@ -29,8 +30,11 @@ pub(crate) struct Expansion {
 }
 
 impl Expansion {
-    fn row<'a>(&self, words: &'a [Word], row: usize) -> &'a [Word] {
-        &words[row * self.columns..][..self.columns]
+    /// Shows `visit` the coefficients of each term of a row, some columns at a time, after its row of the source.
+    fn coefficients(&self, points: &[Word], row: &Row, mut visit: impl FnMut(usize, Range<usize>, &[Word])) {
+        let points = &points[row.opened * self.columns..][..self.columns];
+        let polynomials = Vec::from_iter(row.terms.iter().map(|(_, polynomial)| &polynomial[..]));
+        kernel::evaluate_each(&polynomials, points, |term, at, values| visit(row.terms[term].0, at, values));
     }
 
     fn points<'a>(&self, known: &'a dyn Known) -> Cow<'a, [Word]> {
@@ -51,9 +55,10 @@ impl Map for Expansion {
 
     fn add_image(&self, known: &dyn Known, x: &[Word], out: &mut [Word]) {
         let points = self.points(known);
-        let add_row = |(out, Row { opened, terms }): (&mut [Word], &Row)| {
-            let points = self.row(&points, *opened);
-            terms.iter().for_each(|(row, factor)| kernel::add_evaluated(factor, points, self.row(x, *row), out));
+        let add_row = |(out, row): (&mut [Word], &Row)| {
+            self.coefficients(&points, row, |source, at, values| {
+                kernel::add_entrywise(values, &x[source * self.columns..][at.clone()], &mut out[at]);
+            });
         };
         let steps: usize = self.rows.iter().flat_map(|row| &row.terms).map(|(_, factor)| factor.len()).sum();
         if steps * self.columns > 4 * PARALLEL_WORDS {
@@ -64,12 +69,18 @@ impl Map for Expansion {
     }
 
     fn add_transposed(&self, known: &dyn Known, weights: &[Word], out: &mut [Word]) {
+        self.add_each_transposed(known, &mut [(weights, out)], 1);
+    }
+
+    fn add_each_transposed(&self, known: &dyn Known, lists: &mut [(&[Word], &mut [Word])], _: usize) {
         let points = self.points(known);
-        for (weights, Row { opened, terms }) in weights.chunks_exact(self.columns).zip(&self.rows) {
-            let points = self.row(&points, *opened);
-            for (row, factor) in terms {
-                kernel::add_evaluated(factor, points, weights, &mut out[row * self.columns..][..self.columns]);
-            }
+        for (index, row) in self.rows.iter().enumerate() {
+            self.coefficients(&points, row, |source, at, values| {
+                for (weights, out) in &mut *lists {
+                    let weights = &weights[index * self.columns..][at.clone()];
+                    kernel::add_entrywise(values, weights, &mut out[source * self.columns..][at.clone()]);
+                }
+            });
         }
     }
 }

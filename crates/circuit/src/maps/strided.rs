@@ -2,13 +2,17 @@
 
 use std::cmp::Reverse;
 
+use p3_field::{PackedValue, PrimeCharacteristicRing};
 use qm_primitives::Word;
 
 use super::PARALLEL_WORDS;
+use crate::lanes::{Packed, WIDTH, at_least, columns_at, vector_at};
 use crate::{Constant, Known, Map, kernel};
 
 /// An innermost loop that is shorter than this is not worth setting up.
 const SHORT_LOOP: usize = 8;
+/// A transposition finishes this many rows of its source before it goes on, so that they stay in the cache.
+const BAND: usize = 128;
 
 /// One loop: how often it runs, and how far it moves in the source and in the target each time.
 #[derive(Clone, Copy, Debug)]
@@ -47,6 +51,12 @@ impl Block {
         {
             steps[long..].rotate_left(1);
         }
+        // In a transposition, the loop that reads on goes next to the one that writes on.
+        if let [outer @ .., Step { to: 1, from: 2.., .. }] = &mut steps[..]
+            && let Some(reading) = outer.iter().position(|step| step.from == 1 && step.count >= SHORT_LOOP)
+        {
+            outer[reading..].rotate_left(1);
+        }
         Self { coefficient, from, to, steps }
     }
 
@@ -64,6 +74,8 @@ fn add_parallel(coefficient: Word, steps: &[Step], x: &[Word], out: &mut [Word])
     if let [outer, inner @ ..] = steps
         && steps.iter().map(|step| step.count).product::<usize>() > PARALLEL_WORDS
         && inner.iter().map(|step| (step.count - 1) * step.to).sum::<usize>() < outer.to
+        // Each part of a transposition reads a strip of the source, which must not be too narrow.
+        && (outer.from != 1 || outer.count >= 2 * BAND)
     {
         let half = outer.count / 2;
         let part = |count: usize| -> Vec<Step> {
@@ -83,6 +95,10 @@ fn add_serial(coefficient: Word, steps: &[Step], x: &[Word], out: &mut [Word]) {
     match steps {
         [] => out[0] += coefficient * x[0],
         [step] => add_line(coefficient, *step, x, out),
+        [outer @ Step { from: 1, count: 4.., .. }, step @ Step { from: 2.., to: 1, count: SHORT_LOOP.. }] => {
+            add_transposition(coefficient, *outer, *step, x, out);
+        }
+        [outer, Step { from: 1, to: 1, count }] => add_rows(coefficient, *outer, *count, x, out),
         [outer, step] => {
             (0..outer.count).for_each(|i| add_line(coefficient, *step, &x[i * outer.from..], &mut out[i * outer.to..]));
         }
@@ -90,6 +106,48 @@ fn add_serial(coefficient: Word, steps: &[Step], x: &[Word], out: &mut [Word]) {
             (0..outer.count)
                 .for_each(|i| add_serial(coefficient, inner, &x[i * outer.from..], &mut out[i * outer.to..]));
         }
+    }
+}
+
+/// `out[i * outer.to + j] += coefficient * x[i + j * step.from]`, a square at a time.
+fn add_transposition(coefficient: Word, outer: Step, step: Step, x: &[Word], out: &mut [Word]) {
+    for band in (0..step.count).step_by(BAND) {
+        for i in (0..outer.count).step_by(WIDTH) {
+            for j in (band..step.count.min(band + BAND)).step_by(WIDTH) {
+                let (mut square, len) = (columns_at(x, i + j * step.from, step.from), WIDTH.min(step.count - j));
+                if (coefficient, len) != (Word::ONE, WIDTH) {
+                    square.iter_mut().for_each(|words| *words *= first_lanes(coefficient, len));
+                }
+                (i..outer.count).zip(&square).for_each(|(i, words)| add_vector(words, &mut out[i * outer.to + j..]));
+            }
+        }
+    }
+}
+
+/// `out[i * outer.to + j] += coefficient * x[i * outer.from + j]`, for `j` below `len`.
+fn add_rows(coefficient: Word, outer: Step, len: usize, x: &[Word], out: &mut [Word]) {
+    let (whole, cut) = (len - len % WIDTH, first_lanes(coefficient, len % WIDTH));
+    for i in 0..outer.count {
+        let (x, out) = (&x[i * outer.from..], &mut out[i * outer.to..]);
+        kernel::add_scaled(coefficient, &x[..whole], &mut out[..whole]);
+        if whole < len {
+            add_vector(&(vector_at(&at_least(&x[whole..], WIDTH), 0) * cut), &mut out[whole..]);
+        }
+    }
+}
+
+/// `word` in the first `len` lanes, and zero in the others. It makes the end of a row a whole vector.
+#[inline(always)]
+fn first_lanes(word: Word, len: usize) -> Packed {
+    Packed::from_fn(|lane| if lane < len { word } else { Word::ZERO })
+}
+
+/// Adds to the first words of `out`. Lanes that it has no room for must be zero.
+#[inline(always)]
+fn add_vector(words: &Packed, out: &mut [Word]) {
+    match out.get_mut(..WIDTH) {
+        Some(out) => *Packed::from_slice_mut(out) += *words,
+        None => out.iter_mut().zip(words.as_slice()).for_each(|(out, &word)| *out += word),
     }
 }
 
@@ -102,7 +160,8 @@ fn add_line(coefficient: Word, Step { count, from, to }: Step, x: &[Word], out: 
             out[..count].iter_mut().for_each(|out| *out += word);
         }
         (1, 0) => out[0] += coefficient * kernel::reduce(x[..count].iter().map(|&x| kernel::wide(x)).sum()),
-        _ if coefficient == Word::new(1) => (0..count).for_each(|i| out[i * to] += x[i * from]),
+        _ if coefficient == Word::ONE => (0..count).for_each(|i| out[i * to] += x[i * from]),
+        _ if coefficient == Word::NEG_ONE => (0..count).for_each(|i| out[i * to] -= x[i * from]),
         _ => (0..count).for_each(|i| out[i * to] += coefficient * x[i * from]),
     }
 }
@@ -137,5 +196,36 @@ impl Map for Strided {
 impl Constant for Strided {
     fn add_to(&self, known: &dyn Known, out: &mut [Word]) {
         self.add_image(known, &[Word::new(1)], out);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn transpositions_and_ragged_rows_move_each_word_and_touch_no_other() {
+        let step = |count, from, to| Step { count, from, to };
+        for (rows, cols) in [(4, 8), (16, 16), (5, 37), (33, 9), (300, 270)] {
+            let transposition = [step(2, rows * cols, rows * cols), step(rows, 1, cols), step(cols, rows, 1)];
+            let ragged = [step(2, 0, 1), step(rows, cols + 3, cols + 2), step(cols, 1, 1)];
+            for (steps, coefficient) in
+                [(transposition, Word::ONE), (transposition, Word::TWO), (ragged, Word::NEG_ONE)]
+            {
+                let reach =
+                    |stride: fn(&Step) -> usize| steps.iter().map(|it| (it.count - 1) * stride(it)).sum::<usize>();
+                let list = |len: usize| Vec::from_iter((0..len).map(|at| Word::from_usize(at).exp_u64(5)));
+                let (x, mut out) = (list(2 + reach(|it| it.from)), list(3 + reach(|it| it.to)));
+                let (mut expected, [a, b, c]) = (out.clone(), steps);
+                for (i, j) in (0..a.count).flat_map(|i| (0..b.count).map(move |j| (i, j))) {
+                    for k in 0..c.count {
+                        let word = x[1 + i * a.from + j * b.from + k * c.from];
+                        expected[2 + i * a.to + j * b.to + k * c.to] += coefficient * word;
+                    }
+                }
+                Block::new(coefficient, 1, 2, steps.to_vec()).add(&x, &mut out);
+                assert!(out == expected, "{steps:?}");
+            }
+        }
     }
 }

@@ -1,5 +1,5 @@
 use p3_field::PrimeCharacteristicRing;
-use qm_circuit::kernel::{Dims, add_matmul, quadratic_characters};
+use qm_circuit::kernel::{Dims, add_matmul, evaluate_each, quadratic_characters};
 use qm_primitives::{MODULUS, Word};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -41,6 +41,23 @@ fn the_largest_words_do_not_overflow() {
     for word in [Word::NEG_ONE, Word::new_checked(MODULUS).unwrap()] {
         for cols in [1, 19] {
             check(Dims { batch: 1, rows: 5, inner: 5_000, cols }, |len| vec![word; len]);
+        }
+    }
+}
+
+#[test]
+fn polynomials_of_any_lengths_have_their_values_at_every_point() {
+    let mut rng = ChaCha8Rng::seed_from_u64(3);
+    let polynomials = [0, 1, 2, 40, 3, 1_100, 17].map(|len| random_words(len, &mut rng));
+    for points in [0, 1, 17, 150].map(|len| random_words(len, &mut rng)) {
+        let mut values = vec![Vec::new(); polynomials.len()];
+        evaluate_each(&polynomials.each_ref().map(Vec::as_slice), &points, |index, at, more| {
+            assert_eq!(at, values[index].len()..values[index].len() + more.len());
+            values[index].extend_from_slice(more);
+        });
+        for (polynomial, values) in polynomials.iter().zip(values) {
+            let value = |&point: &Word| polynomial.iter().rev().fold(Word::ZERO, |sum, &word| sum * point + word);
+            assert_eq!(values, Vec::from_iter(points.iter().map(value)));
         }
     }
 }

@@ -8,7 +8,7 @@ use super::{Hook, Seat, Stream};
 use crate::{JobId, PAIRS, Pair, PairSet, Point};
 
 /// Enough for all of a trader's words. Only the few makers have more.
-type Short = Scratch<2>;
+type Short = Scratch<1>;
 
 pub(crate) type PartyKey = Zeroizing<[u8; 32]>;
 
@@ -51,7 +51,7 @@ pub(crate) fn party_words(
     // A key schedule is one long chain of steps. One after another, with nothing that waits for them, they overlap.
     let sources =
         Vec::from_iter(seat.weights.iter().zip(keys).map(|(&weight, key)| purpose.source(party, weight, key)));
-    if out.len() <= 4 * Short::WORDS {
+    if out.len() <= 2 * Short::WORDS {
         Short::new().mix(&sources, hook, 0, out);
     } else {
         Long::new().mix(&sources, hook, 0, out);

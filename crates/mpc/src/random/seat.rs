@@ -3,6 +3,7 @@
 //! The weights are small integers over one denominator. So a share is summed in 64 bits, and reduced once.
 
 use qm_primitives::{MODULUS, NodeId, NodeSet, Word};
+use wide::{i64x8, u64x8};
 
 use crate::{Pair, PairSet};
 
@@ -42,29 +43,25 @@ impl Seat {
     }
 }
 
-/// Adds `weight` times the low 31 bits of each four bytes of `draws`, by turns to `even` and `odd`.
+/// Adds `weight` times the low 31 bits of each draw, by turns to `even` and `odd`.
 #[inline(always)]
-pub(super) fn accumulate(even: &mut [i64], odd: &mut [i64], weight: i32, draws: &[u8]) {
-    let weigh = |bits: u64| i64::from(weight) * (bits & u64::from(MODULUS)) as i64;
-    for ((even, odd), &two) in even.iter_mut().zip(odd).zip(draws.as_chunks().0) {
-        let two = u64::from_le_bytes(two);
-        (*even, *odd) = (even.wrapping_add(weigh(two)), odd.wrapping_add(weigh(two >> 32)));
-    }
+pub(super) fn accumulate([even, odd]: &mut [i64x8; 2], weight: i32, draws: u64x8) {
+    let weigh = |bits: u64x8| i64x8::splat(weight.into()) * (bits & u64x8::splat(MODULUS.into())).cast_signed();
+    (*even, *odd) = (*even + weigh(draws), *odd + weigh(draws >> 32));
 }
 
 /// Divides sums, each below 2^60 in size, by the denominator.
 #[inline(always)]
-pub(super) fn reduce(even: &[i64], odd: &[i64], out: &mut [Word]) {
-    let fold = |x: u64| (x & u64::from(MODULUS)) + (x >> 31);
-    let divide = |sum: i64| {
-        let positive = (sum + (i64::from(MODULUS) << 30)) as u64;
-        let scaled = u64::from(fold(fold(positive)) as u32) * OVER_DENOMINATOR;
-        // The mask changes nothing. It shows the compiler that the check cannot fail.
-        Word::new_checked(fold(fold(scaled)) as u32 & MODULUS).unwrap_or_default()
+pub(super) fn reduce(sums: [i64x8; 2]) -> [Word; 16] {
+    let modulus = u64x8::splat(MODULUS.into());
+    let fold = |x: u64x8| (x & modulus) + (x >> 31);
+    let divide = |sum: i64x8| {
+        let positive = sum.cast_unsigned() + (modulus << 30);
+        fold(fold((fold(fold(positive)) & u64x8::splat(u32::MAX.into())) * u64x8::splat(OVER_DENOMINATOR)))
     };
-    for ((out, &even), &odd) in out.as_chunks_mut().0.iter_mut().zip(even).zip(odd) {
-        *out = [divide(even), divide(odd)];
-    }
+    let words = wide::bytemuck::cast::<u64x8, [u32; 16]>(divide(sums[0]) | divide(sums[1]) << 32);
+    // The mask changes nothing. It shows the compiler that the check cannot fail.
+    std::array::from_fn(|i| Word::new_checked(words[i] & MODULUS).unwrap_or_default())
 }
 
 #[cfg(test)]
@@ -77,9 +74,8 @@ mod tests {
     fn the_largest_sums_reduce_exactly() {
         let sums = [0, 1, -1, 2520, i64::from(MODULUS), (1 << 60) - 1, 1 - (1 << 60)];
         for sum in sums {
-            let mut out = [Word::ZERO; 2];
-            reduce(&[sum], &[-sum], &mut out);
-            assert_eq!(out.map(|word| word * Word::from_i64(DENOMINATOR)), [sum, -sum].map(Word::from_i64));
+            let words = reduce([sum, -sum].map(i64x8::splat)).map(|word| word * Word::from_i64(DENOMINATOR));
+            assert_eq!(words, [[sum, -sum].map(Word::from_i64); 8].as_flattened());
         }
     }
 }

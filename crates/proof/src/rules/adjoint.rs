@@ -4,8 +4,8 @@
 //! the words, so each pass over them that is saved counts.
 
 use qm_circuit::{Circuit, Known, Sum, TensorId};
-use rayon::prelude::*;
 
+use super::matrix::{Spread, add_spreads};
 use crate::vector::{Vector, View, ViewMut, add, planes_a_task};
 
 /// Where the weights on one tensor are kept.
@@ -24,6 +24,8 @@ pub struct Adjoint<'a> {
     circuit: &'a Circuit,
     homes: Vec<Home>,
     apart: Vec<Option<Vector>>,
+    /// A large factor often serves many gates. Their weights on it wait here, to be added in one pass.
+    waiting: Vec<Vec<Spread>>,
     pub blocks: Vec<Vector>,
 }
 
@@ -31,7 +33,31 @@ impl<'a> Adjoint<'a> {
     /// `blocks` has each block's length.
     pub fn new(circuit: &'a Circuit, blocks: &[usize], homes: Vec<Home>) -> Self {
         let blocks = blocks.iter().map(|&len| Vector::zero(len)).collect();
-        Self { circuit, homes, apart: vec![None; circuit.tensors.len()], blocks }
+        let waiting = circuit.tensors.iter().map(|_| Vec::new()).collect();
+        Self { circuit, homes, apart: vec![None; circuit.tensors.len()], waiting, blocks }
+    }
+
+    /// Whether the weights on `tensor` are worked out.
+    pub fn matters(&self, tensor: TensorId) -> bool {
+        self.homes[tensor.0] != Home::Nowhere
+    }
+
+    /// Adds to the weights on `tensor`, by the time that it is [complete](Self::complete).
+    pub fn spread(&mut self, tensor: TensorId, spread: Spread) {
+        if spread.is_compact() {
+            self.waiting[tensor.0].push(spread);
+        } else if let Some(out) = self.on(tensor) {
+            add_spreads(out, &[spread]);
+        }
+    }
+
+    /// Adds the weights that wait for `tensor`. The pass calls this for every tensor, when it reaches it.
+    pub fn complete(&mut self, tensor: TensorId) {
+        let mut waiting = std::mem::take(&mut self.waiting[tensor.0]);
+        waiting.sort_by_key(Spread::shape);
+        for spreads in waiting.chunk_by(|a, b| a.shape() == b.shape()) {
+            self.on(tensor).into_iter().for_each(|out| add_spreads(out, spreads));
+        }
     }
 
     /// The weights on `tensor`, to add to, if they matter.
@@ -72,8 +98,8 @@ impl<'a> Adjoint<'a> {
         for (term, map) in &sum.terms {
             let Some(out) = self.on(*term) else { continue };
             let least = planes_a_task(weights.view().len().max(out[0].len()));
-            let planes = out.into_par_iter().zip(&weights.0).with_min_len(least);
-            planes.for_each(|(out, weights)| map.add_transposed(known, weights, out));
+            let mut planes = Vec::from_iter(weights.view().0.into_iter().zip(out));
+            map.add_each_transposed(known, &mut planes, least);
         }
     }
 }

@@ -1,13 +1,19 @@
 //! The sums over a gate's rows and columns, and their transposes.
 
+use std::ops::Range;
+use std::sync::Arc;
+
+use p3_field::PackedValue;
 use qm_circuit::kernel::{Dims, add_matmul};
 use qm_circuit::{Gate, Product, TensorId};
+use qm_mpc::Shares;
 use qm_primitives::Word;
 use rayon::prelude::*;
 
 use super::RuleWeights;
-use crate::vector::{DEGREE, Ext, STRIPE, Vector, View, ViewMut};
-use crate::vector::{add_combination, add_products, par_chunks, subtract, update_plane};
+use super::adjoint::Adjoint;
+use crate::vector::{DEGREE, Ext, Lanes, STRIPE, Terms, Vector, View, ViewMut};
+use crate::vector::{add_combination, add_products, element, multiples, par_chunks, subtract, update_plane};
 
 /// The `len` weights `tiles[t] * within_tile[c]`, not yet written out.
 pub struct Outer<'a> {
@@ -16,16 +22,24 @@ pub struct Outer<'a> {
     pub len: usize,
 }
 
+/// The weights `a[b, i] * c[b, k]` on `[b, i, k]`, for `i` below `rows` and `k` below `cols`, not yet written out.
+pub struct Spread {
+    a: Arc<Vector>,
+    rows: usize,
+    c: Vector,
+    cols: usize,
+}
+
 /// The weights `u[b, i] * v[j]` on one gate's outputs.
 pub struct GateWeights<'a> {
     gate: &'a Gate,
-    u: Vector,
+    u: Arc<Vector>,
     v: Vector,
 }
 
 impl<'a> GateWeights<'a> {
     pub fn new(weights: &RuleWeights, id: TensorId, gate: &'a Gate) -> Self {
-        Self { gate, u: weights.rows(id, gate.batch * gate.rows).write_out(), v: weights.columns(id, gate.cols) }
+        Self { gate, u: weights.rows(id, gate.batch * gate.rows).write_out().into(), v: weights.columns(id, gate.cols) }
     }
 
     /// `out[b, i, j] -= u[b, i] * v[j]`.
@@ -35,16 +49,22 @@ impl<'a> GateWeights<'a> {
             return subtract(out, u);
         }
         let minus_v: Vector = (0..cols).map(|j| -self.v.view().get(j)).collect();
-        add_outer_products(out, u, u.len(), minus_v.view(), cols);
+        add_spreads(out, &[Spread { a: self.u.clone(), rows: u.len(), c: minus_v, cols }]);
     }
 
     /// `out[b, k] = sum(u[b, i] * left[b, i, k])`.
     pub fn sum_left(&self, product: &Product, left: &[Word]) -> Vector {
         let dims = Dims { batch: self.gate.batch, rows: 1, inner: self.gate.rows, cols: product.inner };
         if (dims.inner, dims.cols) == (1, 1) {
-            return scale(self.u.clone(), left);
+            return scale(Vector::clone(&self.u), left);
         }
-        each_plane(&self.u, dims.batch * dims.cols, |u, sums| add_matmul(dims, u, left, sums))
+        if dims.inner < DEGREE {
+            return each_plane(&self.u, dims.batch * dims.cols, |u, sums| add_matmul(dims, u, left, sums));
+        }
+        // The planes are the rows of one product, so that the factor is read once.
+        let mut sums = Shares::zeros(dims.batch * DEGREE * dims.cols);
+        add_matmul(Dims { rows: DEGREE, ..dims }, &interleave(&self.u, dims.inner), left, &mut sums);
+        deinterleave(&sums, dims.cols)
     }
 
     /// `out[b, k] = sum(right[b, k, j] * v[j])`.
@@ -52,24 +72,28 @@ impl<'a> GateWeights<'a> {
         if self.gate.cols == 1 {
             return right.to_vec().into();
         }
-        let dims = Dims { batch: 1, rows: right.len() / self.gate.cols, inner: self.gate.cols, cols: 1 };
-        each_plane(&self.v, dims.rows, |v, sums| add_matmul(dims, right, v, sums))
+        let dims = Dims { batch: 1, rows: right.len() / self.gate.cols, inner: self.gate.cols, cols: DEGREE };
+        let mut sums = Shares::zeros(dims.rows * DEGREE);
+        add_matmul(dims, right, &interleave(&self.v, 1), &mut sums);
+        deinterleave(&sums, 1)
     }
 
-    /// `out[b, i, k] += u[b, i] * sum(weights[b, k])`.
-    pub fn spread_left(&self, product: &Product, weights: &[&Outer], out: Option<ViewMut>) {
-        let Some(out) = out else { return };
-        let mut sum = Vector::zero(self.gate.batch * product.inner);
-        add_outers(sum.view_mut(), weights);
-        add_outer_products(out, self.u.view(), self.gate.rows, sum.view(), product.inner);
+    /// Adds `u[b, i] * sum(weights[b, k])` to the weights on `left[b, i, k]`.
+    pub fn spread_left(&self, product: &Product, weights: &[&Outer], adjoint: &mut Adjoint) {
+        if adjoint.matters(product.left) {
+            let mut c = Vector::zero(self.gate.batch * product.inner);
+            add_outers(c.view_mut(), weights);
+            adjoint.spread(product.left, Spread { a: self.u.clone(), rows: self.gate.rows, c, cols: product.inner });
+        }
     }
 
-    /// `out[b, k, j] += weights[b, k] * v[j]`.
-    pub fn spread_right(&self, weights: &Outer, out: Option<ViewMut>) {
-        match (out, self.gate.cols) {
-            (None, _) => {}
-            (Some(out), 1) => add_outers(out, &[weights]),
-            (Some(out), cols) => add_outer_products(out, weights.write_out().view(), weights.len, self.v.view(), cols),
+    /// Adds `weights[b, k] * v[j]` to the weights on `right[b, k, j]`.
+    pub fn spread_right(&self, product: &Product, weights: &Outer, adjoint: &mut Adjoint) {
+        if self.gate.cols == 1 {
+            adjoint.on(product.right).into_iter().for_each(|out| add_outers(out, &[weights]));
+        } else if adjoint.matters(product.right) {
+            let (a, c) = (weights.write_out().into(), self.v.clone());
+            adjoint.spread(product.right, Spread { a, rows: weights.len, c, cols: self.gate.cols });
         }
     }
 }
@@ -128,26 +152,76 @@ pub fn add_pointwise(out: ViewMut, a: View, b: View) {
     });
 }
 
-/// `out[b, i, k] += a[b, i] * c[b, k]`, for `i` below `rows` and `k` below `cols`.
-fn add_outer_products(out: ViewMut, a: View, rows: usize, c: View, cols: usize) {
-    if (rows, cols) == (1, 1) {
-        return add_pointwise(out, a, c);
+impl Spread {
+    /// Whether it is so much smaller than what it stands for that it is worth keeping.
+    pub fn is_compact(&self) -> bool {
+        self.rows.min(self.cols) >= Lanes::WIDTH
+    }
+
+    pub fn shape(&self) -> (usize, usize) {
+        (self.rows, self.cols)
+    }
+}
+
+/// `out += sum(spreads)`, in one pass. They are all of one shape.
+pub fn add_spreads(out: ViewMut, spreads: &[Spread]) {
+    let Some(&Spread { rows, cols, .. }) = spreads.first() else { return };
+    if cols < Lanes::WIDTH {
+        let mut out = out;
+        let add = |it: &Spread| add_short_rows(out.each_mut().map(|plane| &mut **plane), it);
+        return spreads.iter().for_each(add);
+    }
+    par_chunks(out, STRIPE).enumerate().for_each(|(stripe, [p, q, r, s])| {
+        let mut terms = Terms::new();
+        for (at, row, from) in runs(stripe * STRIPE, p.len(), rows, cols) {
+            let mut out = [&mut p[at.clone()], &mut q[at.clone()], &mut r[at.clone()], &mut s[at]];
+            for Spread { a, c, .. } in spreads {
+                for (plane, multiple) in c.0.iter().zip(multiples(element(|plane| a.0[plane][row]))) {
+                    terms.push(&mut out, &plane[from.clone()], multiple);
+                }
+            }
+            terms.add_to(&mut out);
+        }
+    });
+}
+
+/// Rows that fill no vector have both factors written out in full, and are multiplied entry by entry.
+fn add_short_rows(out: ViewMut, Spread { a, rows, c, cols }: &Spread) {
+    if (*rows, *cols) == (1, 1) {
+        return add_pointwise(out, a.view(), c.view());
     }
     let room = || [Vector::zero(STRIPE), Vector::zero(STRIPE)];
     par_chunks(out, STRIPE).enumerate().for_each_init(room, |[left, right], (stripe, out)| {
-        // Both factors are written out in full, a row at a time, so that they can be multiplied entry by entry.
-        let (len, mut at) = (out[0].len(), 0);
-        let (mut row, mut col) = (stripe * STRIPE / cols, stripe * STRIPE % cols);
-        while at < len {
-            let (run, from) = ((cols - col).min(len - at), row / rows * cols + col);
+        let len = out[0].len();
+        for (at, row, from) in runs(stripe * STRIPE, len, *rows, *cols) {
             for plane in 0..DEGREE {
-                left.0[plane][at..][..run].fill(a.0[plane][row]);
-                right.0[plane][at..][..run].copy_from_slice(&c.0[plane][from..][..run]);
+                left.0[plane][at.clone()].fill(a.0[plane][row]);
+                right.0[plane][at.clone()].copy_from_slice(&c.0[plane][from.clone()]);
             }
-            (at, row, col) = (at + run, row + 1, 0);
         }
         add_products(out, left.view().slice(0..len), right.view().slice(0..len));
     });
+}
+
+/// Cuts `len` entries of a spread, from `start` on, at the ends of rows. Each piece comes with its row, and its place
+/// in `c`.
+fn runs(
+    start: usize,
+    len: usize,
+    rows: usize,
+    cols: usize,
+) -> impl Iterator<Item = (Range<usize>, usize, Range<usize>)> {
+    let (mut at, mut row, mut col) = (0, start / cols, start % cols);
+    let (mut within, mut from) = (row % rows, row / rows * cols);
+    std::iter::from_fn(move || {
+        let run = (cols - col).min(len - at);
+        let next = (run > 0).then_some((at..at + run, row, from + col..from + col + run));
+        (at, row, col, within) = (at + run, row + 1, 0, within + 1);
+        if within == rows {
+            (within, from) = (0, from + cols);
+        }
+        next
+    })
 }
 
 /// Applies a map with word coefficients, and `len` outputs, to each plane of `vector`.
@@ -155,4 +229,48 @@ fn each_plane(vector: &Vector, len: usize, add_image: impl Fn(&[Word], &mut [Wor
     let mut image = Vector::zero(len);
     image.par_planes(len.max(vector.view().len())).zip(&vector.0).for_each(|(image, plane)| add_image(plane, image));
     image
+}
+
+/// The planes' words by turns, `run` at a time.
+fn interleave(vector: &Vector, run: usize) -> Vec<Word> {
+    let mut words = Vec::with_capacity(DEGREE * vector.view().len());
+    for start in (0..vector.view().len()).step_by(run) {
+        vector.0.iter().for_each(|plane| words.extend_from_slice(&plane[start..][..run]));
+    }
+    words
+}
+
+/// The reverse of [`interleave`].
+fn deinterleave(words: &[Word], run: usize) -> Vector {
+    Vector(std::array::from_fn(|c| {
+        if run == 1 {
+            return words.as_chunks::<DEGREE>().0.iter().map(|entry| entry[c]).collect();
+        }
+        let mut plane = Vec::with_capacity(words.len() / DEGREE);
+        words.chunks_exact(run.max(1)).skip(c).step_by(DEGREE).for_each(|words| plane.extend_from_slice(words));
+        plane
+    }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::transcript::Transcript;
+
+    #[test]
+    fn any_number_of_spreads_add_up_entry_by_entry() {
+        let mut coins = Transcript::new(&Default::default(), Default::default(), &Default::default());
+        let mut vector = |len| Vector::from_iter(coins.challenges(len));
+        for (count, rows, cols) in [(1, 1, 1), (2, 900, 3), (1, 50, 16), (5, 17, 93), (9, 2, STRIPE + 5)] {
+            let spread = |_| Spread { a: vector(2 * rows).into(), rows, c: vector(2 * cols), cols };
+            let (spreads, before) = (Vec::from_iter((0..count).map(spread)), vector(2 * rows * cols));
+            let mut out = before.clone();
+            add_spreads(out.view_mut(), &spreads);
+            for at in 0..2 * rows * cols {
+                let term =
+                    |it: &Spread| it.a.view().get(at / cols) * it.c.view().get(at / (rows * cols) * cols + at % cols);
+                assert_eq!(out.view().get(at), before.view().get(at) + spreads.iter().map(term).sum::<Ext>());
+            }
+        }
+    }
 }

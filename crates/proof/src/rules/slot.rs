@@ -234,10 +234,10 @@ impl BackwardPass<'_> {
             let (first, second) = (self.segment, self.segment + 1);
             // A weight on a mask is that weight on `m - w`, and the same again on the word.
             let on_mask = point.right(second).negated();
-            on.spread_left(product, &[&point.left(first), &on_mask], self.words.on(product.left));
-            on.spread_left(product, &[&on_mask], self.masks.on(product.left));
-            on.spread_right(&point.left(second), self.words.on(product.right));
-            on.spread_right(&point.right(first).negated(), self.masks.on(product.right));
+            on.spread_left(product, &[&point.left(first), &on_mask], &mut self.words);
+            on.spread_left(product, &[&on_mask], &mut self.masks);
+            on.spread_right(product, &point.left(second), &mut self.words);
+            on.spread_right(product, &point.right(first).negated(), &mut self.masks);
         }
         let mut minus_outputs = Vector::zero(self.rules.circuit[id].len);
         on.subtract_outputs(minus_outputs.view_mut());
@@ -253,6 +253,8 @@ impl BackwardPass<'_> {
     /// Moves the weights on a tensor, which are now complete, to what it is made of.
     fn settle(&mut self, id: TensorId) {
         let (rules, tensor) = (self.rules, &self.rules.circuit[id]);
+        self.masks.complete(id);
+        self.words.complete(id);
         if let Source::Sum(sum) = &tensor.source {
             if !sum.constants.is_empty() {
                 let mut addends = Word::zero_vec(tensor.len);

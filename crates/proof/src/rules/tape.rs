@@ -101,6 +101,7 @@ impl Rules for TapeRules<'_> {
         let (mut constant, mut segment) = (Ext::ZERO, point.segments.len());
         for (id, tensor) in self.circuit.tensors.iter().enumerate().rev() {
             let (at, id) = (&self.layout.places[id], TensorId(id));
+            adjoint.complete(id);
             if let Some([a, b]) = pointwise_factors(id, &tensor.source) {
                 segment -= 1;
                 let (rows, on_b) = (weights.rows(id, tensor.len), point.right(segment));
@@ -123,14 +124,16 @@ impl Rules for TapeRules<'_> {
                 on.subtract_outputs(adjoint.blocks[MASKS].slice_mut(products.clone()));
                 for product in gate.products.iter().rev() {
                     segment -= 1;
-                    on.spread_left(product, &[&point.left(segment)], adjoint.on(product.left));
-                    on.spread_right(&point.right(segment), adjoint.on(product.right));
+                    on.spread_left(product, &[&point.left(segment)], &mut adjoint);
+                    on.spread_right(product, &point.right(segment), &mut adjoint);
                 }
             }
             if let Source::Sum(sum) = &tensor.source {
                 adjoint.push_back(id, sum, &Facts::default());
             }
         }
+        // A product that is left for the next run has a factor that comes after it, which the pass had already reached.
+        (0..self.circuit.tensors.len()).for_each(|id| adjoint.complete(TensorId(id)));
         Functional { blocks: adjoint.blocks, constant }
     }
 }
