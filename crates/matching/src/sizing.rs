@@ -39,11 +39,10 @@ impl Shape {
                 let seats = room(block, f64::from(peak) / f64::from(places), blocks * groups).min(peak);
                 let group_lanes = room(peak, 1.0 / f64::from(groups), groups);
                 if group_lanes <= MAX_GROUP_LANES && groups * group_lanes <= MAX_LANES {
-                    let (admits, coins, key_bits, stretch) = (peak, true, KEY_BITS, STRETCH);
+                    let (admits, key_bits, stretch) = (peak, KEY_BITS, STRETCH);
                     #[rustfmt::skip]
                     shapes.push(Self {
-                        traders, makers, transfers, block, seats, blocks, groups, group_lanes, admits, coins, key_bits,
-                        stretch, benches,
+                        traders, makers, transfers, block, seats, blocks, groups, group_lanes, admits, key_bits, stretch, benches,
                     });
                 }
             }
