@@ -2,6 +2,12 @@
 //!
 //! The weights on a committed tensor are summed where they will stay, in its block's. They are four times the size of
 //! the words, so each pass over them that is saved counts.
+//!
+//! A weight that is lost makes a proof unsound, and honest proofs need not show it. So none can be: whatever reads a
+//! tensor's weights first adds those that wait, and to add one after that, or to leave one behind, is a panic. Which
+//! tensors get weights depends on the circuit alone, so no proof can cause either.
+
+use std::ops::Range;
 
 use qm_circuit::{Circuit, Known, Sum, TensorId};
 
@@ -24,16 +30,17 @@ pub struct Adjoint<'a> {
     circuit: &'a Circuit,
     homes: Vec<Home>,
     apart: Vec<Option<Vector>>,
-    /// A large factor often serves many gates. Their weights on it wait here, to be added in one pass.
-    waiting: Vec<Vec<Spread>>,
-    pub blocks: Vec<Vector>,
+    /// A large factor often serves many gates. Their weights on it wait here, to be added in one pass. A tensor that has
+    /// been read has `None`.
+    waiting: Vec<Option<Vec<Spread>>>,
+    blocks: Vec<Vector>,
 }
 
 impl<'a> Adjoint<'a> {
     /// `blocks` has each block's length.
     pub fn new(circuit: &'a Circuit, blocks: &[usize], homes: Vec<Home>) -> Self {
         let blocks = blocks.iter().map(|&len| Vector::zero(len)).collect();
-        let waiting = circuit.tensors.iter().map(|_| Vec::new()).collect();
+        let waiting = circuit.tensors.iter().map(|_| Some(Vec::new())).collect();
         Self { circuit, homes, apart: vec![None; circuit.tensors.len()], waiting, blocks }
     }
 
@@ -42,44 +49,18 @@ impl<'a> Adjoint<'a> {
         self.homes[tensor.0] != Home::Nowhere
     }
 
-    /// Adds to the weights on `tensor`, by the time that it is [complete](Self::complete).
+    /// Adds to the weights on `tensor`.
     pub fn spread(&mut self, tensor: TensorId, spread: Spread) {
         if spread.is_compact() {
-            self.waiting[tensor.0].push(spread);
+            self.unread(tensor).push(spread);
         } else if let Some(out) = self.on(tensor) {
             add_spreads(out, &[spread]);
         }
     }
 
-    /// Adds the weights that wait for `tensor`. The pass calls this for every tensor, when it reaches it.
-    pub fn complete(&mut self, tensor: TensorId) {
-        let mut waiting = std::mem::take(&mut self.waiting[tensor.0]);
-        waiting.sort_by_key(Spread::shape);
-        for spreads in waiting.chunk_by(|a, b| a.shape() == b.shape()) {
-            self.on(tensor).into_iter().for_each(|out| add_spreads(out, spreads));
-        }
-    }
-
-    /// The weights on `tensor`, to add to, if they matter.
-    pub fn on(&mut self, tensor: TensorId) -> Option<ViewMut<'_>> {
-        let len = self.circuit[tensor].len;
-        match self.homes[tensor.0] {
-            Home::Block(block, start) => Some(self.blocks[block].slice_mut(start..start + len)),
-            Home::Apart => Some(self.apart[tensor.0].get_or_insert_with(|| Vector::zero(len)).view_mut()),
-            Home::Nowhere => None,
-        }
-    }
-
-    /// The weights on `tensor`.
-    pub fn get(&self, tensor: TensorId) -> View<'_> {
-        match self.homes[tensor.0] {
-            Home::Block(block, start) => self.blocks[block].view().slice(start..start + self.circuit[tensor].len),
-            _ => self.apart[tensor.0].as_ref().map(Vector::view).unwrap_or_default(),
-        }
-    }
-
     /// Adds to the weights on `tensor`.
     pub fn add(&mut self, tensor: TensorId, more: Vector) {
+        self.unread(tensor);
         if self.homes[tensor.0] == Home::Apart && self.apart[tensor.0].is_none() {
             self.apart[tensor.0] = Some(more);
         } else if let Some(out) = self.on(tensor) {
@@ -87,9 +68,38 @@ impl<'a> Adjoint<'a> {
         }
     }
 
-    /// Takes away the weights on a tensor that is kept apart, unless they are all zero.
+    /// Somewhere to add to the weights on `tensor`, if they matter.
+    pub fn on(&mut self, tensor: TensorId) -> Option<ViewMut<'_>> {
+        self.unread(tensor);
+        self.room(tensor)
+    }
+
+    /// Somewhere to add to the weights on a part of a block that is no tensor's.
+    pub fn on_block(&mut self, block: usize, part: Range<usize>) -> ViewMut<'_> {
+        self.blocks[block].slice_mut(part)
+    }
+
+    /// All the weights on `tensor`.
+    pub fn read(&mut self, tensor: TensorId) -> View<'_> {
+        self.complete(tensor);
+        match self.homes[tensor.0] {
+            Home::Block(block, start) => self.blocks[block].view().slice(start..start + self.circuit[tensor].len),
+            _ => self.apart[tensor.0].as_ref().map(Vector::view).unwrap_or_default(),
+        }
+    }
+
+    /// Takes away all the weights on a tensor that is kept apart, unless they are zero.
     pub fn take(&mut self, tensor: TensorId) -> Option<Vector> {
+        self.complete(tensor);
         self.apart[tensor.0].take()
+    }
+
+    /// All the weights on each block.
+    pub fn into_blocks(mut self) -> Vec<Vector> {
+        for id in 0..self.circuit.tensors.len() {
+            assert!(self.take(TensorId(id)).is_none(), "the weights on tensor {id} were not carried back");
+        }
+        self.blocks
     }
 
     /// Moves the weights on `id`, which is this `sum`, to its terms.
@@ -101,5 +111,57 @@ impl<'a> Adjoint<'a> {
             let mut planes = Vec::from_iter(weights.view().0.into_iter().zip(out));
             map.add_each_transposed(known, &mut planes, least);
         }
+    }
+
+    fn unread(&mut self, tensor: TensorId) -> &mut Vec<Spread> {
+        self.waiting[tensor.0].as_mut().expect("a tensor gets no weight once it has been read")
+    }
+
+    fn complete(&mut self, tensor: TensorId) {
+        let mut waiting = self.waiting[tensor.0].take().unwrap_or_default();
+        waiting.sort_by_key(Spread::shape);
+        for spreads in waiting.chunk_by(|a, b| a.shape() == b.shape()) {
+            self.room(tensor).into_iter().for_each(|out| add_spreads(out, spreads));
+        }
+    }
+
+    fn room(&mut self, tensor: TensorId) -> Option<ViewMut<'_>> {
+        let len = self.circuit[tensor].len;
+        match self.homes[tensor.0] {
+            Home::Block(block, start) => Some(self.blocks[block].slice_mut(start..start + len)),
+            Home::Apart => Some(self.apart[tensor.0].get_or_insert_with(|| Vector::zero(len)).view_mut()),
+            Home::Nowhere => None,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qm_circuit::toy;
+
+    use super::*;
+
+    const FIRST: TensorId = TensorId(0);
+
+    fn all_apart(circuit: &Circuit) -> Adjoint<'_> {
+        Adjoint::new(circuit, &[], vec![Home::Apart; circuit.tensors.len()])
+    }
+
+    #[test]
+    #[should_panic = "gets no weight once it has been read"]
+    fn a_weight_that_comes_too_late_is_not_dropped() {
+        let circuit = toy::circuit(1);
+        let mut adjoint = all_apart(&circuit);
+        adjoint.read(FIRST);
+        adjoint.on(FIRST);
+    }
+
+    #[test]
+    #[should_panic = "were not carried back"]
+    fn a_weight_that_reaches_no_block_is_not_dropped() {
+        let circuit = toy::circuit(1);
+        let mut adjoint = all_apart(&circuit);
+        adjoint.on(FIRST);
+        adjoint.into_blocks();
     }
 }

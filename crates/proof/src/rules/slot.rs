@@ -143,6 +143,19 @@ impl SlotRules<'_> {
         [masks, words]
     }
 
+    /// Adds the fingerprints' rules to the weights on the blocks of masks. Gives the published ones, under their weights.
+    fn weigh_fingerprints(&self, weights: &RuleWeights, masks: &mut [Vector]) -> Ext {
+        let parties = weights.parties(self.circuit.parties);
+        fingerprint::for_each_term(self.circuit, self.layout, &self.commitments.weights, |party, weight, secret| {
+            let (block, at) = match secret {
+                Secret::Mask(at) => (&mut masks[WIRES], at),
+                Secret::Pad(at) => (&mut masks[PADS], at),
+            };
+            block.0.iter_mut().zip(coordinates(weight * parties[party])).for_each(|(plane, word)| plane[at] += word);
+        });
+        elements(self.fingerprints).zip(&parties).map(|(print, &weight)| print * weight).sum()
+    }
+
     /// The words of a tensor that the statement or the proof gives in the clear.
     fn published(&self, id: TensorId) -> Option<&[Word]> {
         let at = &self.layout.places[id.0];
@@ -186,9 +199,9 @@ impl Rules for SlotRules<'_> {
             }
             pass.settle(TensorId(id));
         }
+        let (mut masks, mut words) = (pass.masks.into_blocks(), pass.words.into_blocks());
         // These weigh masks and not values, so they wait until all is settled.
-        pass.fingerprints(weights);
-        let (masks, words) = (&mut pass.masks.blocks, &mut pass.words.blocks);
+        let constant = pass.constant - self.weigh_fingerprints(weights, &mut masks);
         let blocks = SlotBlocks {
             masks: take(&mut masks[WIRES]),
             state_masks: take(&mut masks[STATE]),
@@ -197,7 +210,7 @@ impl Rules for SlotRules<'_> {
             state_words: take(&mut words[STATE]),
             parent: has_parent.then(|| (take(&mut masks[PARENT]), take(&mut words[PARENT]))),
         };
-        Functional { blocks: blocks.into_list(), constant: pass.constant }
+        Functional { blocks: blocks.into_list(), constant }
     }
 }
 
@@ -213,19 +226,6 @@ struct BackwardPass<'a> {
 }
 
 impl BackwardPass<'_> {
-    fn fingerprints(&mut self, weights: &RuleWeights) {
-        let SlotRules { circuit, layout, commitments, fingerprints, .. } = self.rules;
-        let parties = weights.parties(circuit.parties);
-        self.constant -= elements(fingerprints).zip(&parties).map(|(print, &weight)| print * weight).sum::<Ext>();
-        fingerprint::for_each_term(circuit, layout, &commitments.weights, |party, weight, secret| {
-            let (block, at) = match secret {
-                Secret::Mask(at) => (&mut self.masks.blocks[WIRES], at),
-                Secret::Pad(at) => (&mut self.masks.blocks[PADS], at),
-            };
-            block.0.iter_mut().zip(coordinates(weight * parties[party])).for_each(|(plane, word)| plane[at] += word);
-        });
-    }
-
     /// Adds a gate's rule.
     fn gate(&mut self, id: TensorId, gate: &Gate, weights: &RuleWeights, point: &Point) {
         let on = GateWeights::new(weights, id, gate);
@@ -243,7 +243,7 @@ impl BackwardPass<'_> {
         on.subtract_outputs(minus_outputs.view_mut());
         self.masks.on(id).into_iter().for_each(|out| subtract(out, minus_outputs.view()));
         if let Some(at) = &self.rules.layout.places[id.0].product {
-            subtract(self.masks.blocks[WIRES].slice_mut(at.clone()), minus_outputs.view());
+            subtract(self.masks.on_block(WIRES, at.clone()), minus_outputs.view());
         }
         if let Some(linear) = gate.linear {
             self.masks.add(linear, minus_outputs);
@@ -253,8 +253,6 @@ impl BackwardPass<'_> {
     /// Moves the weights on a tensor, which are now complete, to what it is made of.
     fn settle(&mut self, id: TensorId) {
         let (rules, tensor) = (self.rules, &self.rules.circuit[id]);
-        self.masks.complete(id);
-        self.words.complete(id);
         if let Source::Sum(sum) = &tensor.source {
             if !sum.constants.is_empty() {
                 let mut addends = Word::zero_vec(tensor.len);
@@ -266,12 +264,12 @@ impl BackwardPass<'_> {
             self.add_known(id, words);
             drop((self.masks.take(id), self.words.take(id)));
         } else if let Some(out) = self.words.on(id) {
-            subtract(out, self.masks.get(id));
+            subtract(out, self.masks.read(id));
         }
     }
 
     /// Adds a part of a tensor's words that everybody knows, under their weights.
     fn add_known(&mut self, id: TensorId, words: &[Word]) {
-        self.constant += self.words.get(id).par_dot(words.into()) - self.masks.get(id).par_dot(words.into());
+        self.constant += self.words.read(id).par_dot(words.into()) - self.masks.read(id).par_dot(words.into());
     }
 }

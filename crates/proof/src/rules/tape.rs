@@ -101,7 +101,6 @@ impl Rules for TapeRules<'_> {
         let (mut constant, mut segment) = (Ext::ZERO, point.segments.len());
         for (id, tensor) in self.circuit.tensors.iter().enumerate().rev() {
             let (at, id) = (&self.layout.places[id], TensorId(id));
-            adjoint.complete(id);
             if let Some([a, b]) = pointwise_factors(id, &tensor.source) {
                 segment -= 1;
                 let (rows, on_b) = (weights.rows(id, tensor.len), point.right(segment));
@@ -121,7 +120,7 @@ impl Rules for TapeRules<'_> {
                 (matrix_factors(&tensor.source), at.product.as_ref().or(at.mask.as_ref()))
             {
                 let on = GateWeights::new(weights, id, gate);
-                on.subtract_outputs(adjoint.blocks[MASKS].slice_mut(products.clone()));
+                on.subtract_outputs(adjoint.on_block(MASKS, products.clone()));
                 for product in gate.products.iter().rev() {
                     segment -= 1;
                     on.spread_left(product, &[&point.left(segment)], &mut adjoint);
@@ -132,8 +131,6 @@ impl Rules for TapeRules<'_> {
                 adjoint.push_back(id, sum, &Facts::default());
             }
         }
-        // A product that is left for the next run has a factor that comes after it, which the pass had already reached.
-        (0..self.circuit.tensors.len()).for_each(|id| adjoint.complete(TensorId(id)));
-        Functional { blocks: adjoint.blocks, constant }
+        Functional { blocks: adjoint.into_blocks(), constant }
     }
 }
