@@ -25,7 +25,7 @@ pub fn second_slot() -> (World, Play, RunWords) {
         let play = play.expect("the makers are honest");
         (world.run(nodes(0..3), &play).expect("the crew is honest"), play)
     };
-    let (run, first) = slot(0, State { words: words(&[100, 200, 300]).into(), tape: None });
+    let (run, first) = slot(0, State { words: qm_circuit::toy::opening(&words(&[100, 200, 300])).into(), tape: None });
     let (run, second) = slot(1, first.state_after(&run));
     (world, second, run)
 }

@@ -191,7 +191,7 @@ fn a_response_that_its_own_column_contradicts() {
         let params = stage.venue.genesis.proof;
         let mut world = World::new(Dealer::new(1, 4), Arc::new(qm_circuit::toy::circuit(3)), params);
         let words = |count| vec![Word::new(1); count];
-        let opening = State { words: words(3).into(), tape: None };
+        let opening = State { words: qm_circuit::toy::opening(&words(3)).into(), tape: None };
         let slot = world.play(nodes(0..5), 0, opening, &words(6), vec![words(3).into()]).unwrap();
         let run = world.run(nodes(0..3), &slot).unwrap();
         // Only the response is as long as a row.

@@ -191,7 +191,7 @@ fn only_a_tapes_own_seeds_unmask_its_state() {
         let prss: Vec<_> =
             NodeId::all().map(|node| Prss::from_seeds(node, &world.dealer.keys, &revealed)).collect::<Option<_>>()?;
         let masks = world.dealer.reconstruct(|node| state_masks(&world.circuit, &prss[node.index()]).into_vec());
-        Some(state.iter().zip(masks).map(|(&word, mask)| word - mask).collect())
+        Some(world.circuit.state_values(&state, &masks))
     };
     let balances = qm_circuit::toy::expected(&world.weights, &world.inputs, &world.balances).0;
     assert_eq!(unmask(Purpose::Seed(TAPE)), Some(balances.clone()));

@@ -51,7 +51,7 @@ impl World {
 
     pub fn with(dealer: Dealer, senders: usize) -> Self {
         let circuit = Arc::new(toy::circuit(senders));
-        let balances = Vec::from_iter((0..senders).map(|i| Word::from_usize(10 + i % 7)));
+        let balances = toy::opening(&Vec::from_iter((0..senders).map(|i| Word::from_usize(10 + i % 7))));
         let inputs =
             (0..senders).flat_map(|i| [if i % 3 == 2 { 4 } else { -9 }, 3 + i as i32 % 4 * 4]).map(Word::from_i32);
         Self {

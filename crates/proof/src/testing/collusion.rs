@@ -50,8 +50,9 @@ pub(super) fn forge(
     let words = values(|source| matches!(source, Source::Words));
     let mut run = evaluate(circuit, public, input, carry, &mut TapeDice { bits, words, units, tamper });
     let state = || circuit.gates().filter(|(_, gate)| gate.role == Role::State).map(|(id, _)| id);
-    let mut excess = circuit.state_excess(&Vec::from_iter(state().flat_map(&masks))).into_iter();
-    state().for_each(|id| run.values[id.0].iter_mut().zip(&mut excess).for_each(|(value, excess)| *value += excess));
+    let excess = circuit.state_excess(&Vec::from_iter(state().flat_map(&masks)));
+    let mut left = run.state.iter().zip(excess).map(|(&value, excess)| value + excess);
+    state().for_each(|id| run.values[id.0] = left.by_ref().take(circuit[id].len).collect());
     let words = |id: TensorId| run.values[id.0].iter().zip(masks(id)).map(|(&value, mask)| value + mask);
     let rounds = circuit.gates_by_round().into_iter().map(|gates| Words::from_iter(gates.into_iter().flat_map(words)));
     RunWords::new(circuit, rounds.collect()).expect("the circuit's own lengths")

@@ -54,7 +54,7 @@ fn gates_of_every_shape_verify_and_an_error_in_one_entry_does_not() {
         let state = Quadratic::from(input + state).state();
         state.times(&state).wire();
         let world = World::new(Dealer::new(1, SENDERS + 1), Arc::new(builder.finish(SENDERS + 1)), Params::toy());
-        let (play, crew) = (play(&world, nodes(&[0, 1, 2, 4, 6]), 0, opening()), nodes(&[0, 1, 2]));
+        let (play, crew) = (play(&world, nodes(&[0, 1, 2, 4, 6]), 0, bare_opening()), nodes(&[0, 1, 2]));
         verify_stock(&world, &play);
         let forged = world.forge(&play, &mut |id, values| values[values.len() / 2] += Word::from_bool(id == product));
         for (run, verdict) in [(honest_run(&world, &play), Ok(())), (forged, Err(Rejected::Response))] {

@@ -54,7 +54,8 @@ fn a_run_of_another_slot_cannot_be_passed_off_as_the_sealed_one() {
 fn the_first_slot_must_start_from_the_opening_balances() {
     let world = world(SMALL);
     let sealed = play(&world, NodeSet::ALL, 0, opening());
-    let richer = Play { parent: State { words: words(&[100, 201, 300]).into(), tape: None }, ..sealed.clone() };
+    let richer =
+        Play { parent: State { words: toy::opening(&words(&[100, 201, 300])).into(), tape: None }, ..sealed.clone() };
     cannot_be_proved(&world, &sealed, &honest_run(&world, &richer));
 }
 
@@ -110,8 +111,8 @@ fn colluders_cannot_choose_a_non_bit_a_zero_unit_a_wrong_monomial_or_a_wrong_pro
     let those = |wanted: fn(&Source) -> bool| {
         (0..circuit.tensors.len()).map(TensorId).filter(|&id| wanted(&circuit[id].source)).collect::<Vec<_>>()
     };
-    let random = those(|source| matches!(source, Source::Bits | Source::Units));
-    let products = those(|source| matches!(source, Source::Gate(gate) if !gate.products.is_empty()));
+    let random = those(|source| matches!(source, Source::Bits | Source::Units | Source::MaskProducts(_)));
+    let products = those(|source| matches!(source, Source::Gate(gate) if gate.multiplies_masks()));
     let stages = [vec![random], circuit.monomial_layers(), vec![products]].concat();
     assert!(stages.len() == honest.0.len() && stages.len() > 2);
     for (stage, tensors) in stages.iter().enumerate() {

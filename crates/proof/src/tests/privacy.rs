@@ -25,7 +25,7 @@ use crate::verifier::{Proof, SlotProof};
 use crate::{Setting, Stock};
 
 /// The state's masks are opened three times: with their tape, with their slot, and with the next slot.
-const TINY: Params = Params { log_row: 5, log_blowup: 2, log_tile: 1, queries: 1, openings: 3 };
+const TINY: Params = Params { log_row: 6, log_blowup: 2, log_tile: 1, queries: 1, openings: 3 };
 
 const ORDERS: [[i32; 2]; 2] = [[4, 6], [9, 2]];
 const OTHER_ORDERS: [[i32; 2]; 2] = [[70, 0], [1, 33]];
@@ -37,11 +37,15 @@ type Shifts = BTreeMap<Knob, Word>;
 /// One of everything. Gives the gate that is opened, and the unit that hides it.
 fn circuit() -> (Circuit, TensorId, TensorId) {
     let builder = Builder::default();
-    let (orders, old) = (builder.input(2, 1).wire(), builder.carry(1).wire());
+    let (orders, carry) = (builder.input(2, 1).wire(), builder.carry(3).reshape(&[3, 1]));
+    let old = (carry.at(0, 1).times(&carry.at(0, 2)).carried() + carry.at(0, 0)).wire();
     let (x, y, coin, blind) = (orders.at(0, 0), orders.at(0, 1), builder.bits(&[1]), builder.units(&[1]).0);
     let trade = (x.times(&y) + old.times(&coin.monomials(&blind))).wire();
     let shown = (x.times(&x) + &blind).wire();
-    let new = (trade.times(&y) + &old).state();
+    let for_next = builder.mask_products([1; 4], [1, 2]).reshape(&[1]);
+    let new = (trade.times(&y) + &old + &for_next).state() - for_next;
+    Quadratic::from(x).state();
+    Quadratic::from(y).state();
     Quadratic::from(Secret::stack(0, &[trade, new])).outcome(0);
     let (shown, blind) = (shown.tensor(), blind.tensor());
     let mut circuit = builder.finish(3);
@@ -67,7 +71,7 @@ impl Seen {
         let of_tape = |tape: &MadeTape| {
             // The messages end with the folded `X`, one round over the rows, and the round that takes in the pads.
             let messages = borsh::from_slice::<Proof>(&tape.proved.proof).unwrap().messages;
-            [messages[messages.len() - 3].to_vec(), batch_multiplicative_inverse(&tape.words.0[0])].concat()
+            [messages[messages.len() - 3].to_vec(), batch_multiplicative_inverse(&tape.words.0[0][..2])].concat()
         };
         self.slots.iter().flat_map(|(play, _)| of_tape(&play.tape)).collect()
     }
@@ -103,7 +107,7 @@ impl Laboratory {
         let log = sent.clone();
         world.wire = Arc::new(move |_, _, shares| log.lock().unwrap().extend_from_slice(shares));
         world.venue = FROZEN_VENUE;
-        let (mut seen, mut state) = (Seen::default(), State { words: words(&[5]).into(), tape: None });
+        let (mut seen, mut state) = (Seen::default(), State { words: words(&[5, 2, 3]).into(), tape: None });
         let mut record = |job, proof: Proof| {
             let columns =
                 proof.openings.iter().flat_map(|block| &block.first).flat_map(|opening| opening.columns.iter());
@@ -139,12 +143,15 @@ impl Laboratory {
                 for party in 0..2 {
                     close((Stream::Pad { party, slot }, 0), wanted_play.packets[party] - play.packets[party]);
                 }
+                let mut in_state = 0..;
                 for (id, gate) in circuit.gates() {
                     let mask = |id: TensorId| Stream::Random(tape, Label("mask", id.0 as u64));
                     for (at, gap) in wanted.of(id).iter().zip(run.of(id)).map(|(&a, &b)| a - b).enumerate() {
                         match gate.role {
                             Role::Open if id == shown => close((mask(blind), at), -gap),
-                            Role::State => close((Stream::Random(tape, Label("state mask", 0)), at), gap),
+                            Role::State => {
+                                close((Stream::Random(tape, Label("state mask", 0)), in_state.next().unwrap()), gap);
+                            }
                             Role::Outcome { .. } => close((Stream::Outcome { party: at, tape }, BLINDER_WORDS), gap),
                             _ => close((mask(id), at), gap),
                         }
@@ -169,7 +176,10 @@ impl Laboratory {
             Stream::Random(_, Label("product", _)) => "product mask",
             Stream::Random(_, Label("inverse", _)) => "inverse mask",
             Stream::Random(_, Label("mask", id))
-                if matches!(self.circuit[TensorId(id as usize)].source, Source::Monomials(..)) =>
+                if matches!(
+                    self.circuit[TensorId(id as usize)].source,
+                    Source::Monomials(..) | Source::MaskProducts(_)
+                ) =>
             {
                 "product mask"
             }
