@@ -59,59 +59,112 @@ fn cut_square(words: &[Word], start: usize, stride: usize) -> [Packed; WIDTH] {
     array::from_fn(|row| Packed::from_fn(|lane| words.get(start + row * stride + lane).copied().unwrap_or_default()))
 }
 
-/// With IFMA one instruction adds the low 52 bits of eight products to their sums, and another adds the rest.
-#[cfg(target_feature = "avx512ifma")]
+/// The even words and the odd ones are multiplied in 64-bit lanes.
+#[cfg(target_feature = "avx2")]
 mod sums {
     use p3_field::PrimeField32;
     use qm_primitives::MODULUS;
+    use qm_primitives::vectors::{U32s, U64s};
     use wide::bytemuck::cast;
-    use wide::{u32x16, u64x8};
 
     use super::*;
 
     /// A word, in the form in which it multiplies vectors.
+    #[cfg(target_feature = "avx512ifma")]
     pub type Weight = u64;
+    /// A word, in the form in which it multiplies vectors.
+    #[cfg(not(target_feature = "avx512ifma"))]
+    pub type Weight = u32;
 
     /// Makes a weight.
     #[inline(always)]
     pub fn weight(word: Word) -> Weight {
-        word.as_canonical_u32().into()
+        word.as_canonical_u32() as Weight
     }
 
     /// For each list of weights, `sum(weights[k] * vector(k))`. The lists are equally long.
     #[inline(always)]
     pub fn weighted_sums<const N: usize>(weights: [&[Weight]; N], vector: impl Fn(usize) -> Packed) -> [Packed; N] {
-        let (terms, modulus) = (weights[0].len(), u64x8::splat(MODULUS.into()));
+        let terms = weights[0].len();
         assert!(terms <= MAX_TERMS && weights.iter().all(|weights| weights.len() == terms));
-        let mut sums = [[[u64x8::ZERO; 2]; 2]; N];
-        for k in 0..terms {
+        let halves = |k: usize| {
             let words = vector(k);
-            let pairs: u64x8 = cast::<[u32; WIDTH], _>(array::from_fn(|i| words.0[i].as_canonical_u32()));
-            for (sums, weights) in sums.iter_mut().zip(weights) {
-                let weight = u64x8::splat(weights[k]);
-                for ([low, high], words) in sums.iter_mut().zip([pairs & modulus, pairs >> 32]) {
-                    (*low, *high) = (low.add_mul_lo::<52>(words, weight), high.add_mul_hi::<52>(words, weight));
-                }
-            }
-        }
+            let pairs: U64s = cast::<[u32; WIDTH], _>(array::from_fn(|i| words.0[i].as_canonical_u32()));
+            [low_half(pairs), pairs >> 32]
+        };
         let mut out = [Packed::ZERO; N];
-        for (out, [even, odd]) in out.iter_mut().zip(sums) {
-            // 2^52 is 2^21 in the field. The sum is below 2^62, so one fold takes it below twice the modulus.
-            let fold = |[low, high]: [u64x8; 2]| {
-                let sum: u64x8 = low + (high << 21);
-                (sum & modulus) + (sum >> 31)
-            };
-            let folded: u32x16 = cast::<u64x8, _>(fold(even) | fold(odd) << 32);
-            let words = folded.min(folded - u32x16::splat(MODULUS)).to_array();
+        for (out, [even, odd]) in out.iter_mut().zip(short_sums(weights, halves)) {
+            // One fold takes each below twice the modulus.
+            let folded: U32s = cast::<U64s, _>(fold(even) | fold(odd) << 32);
+            let words = folded.min(folded - U32s::splat(MODULUS)).to_array();
             // The mask changes nothing. It shows the compiler that the check cannot fail.
             *out = Packed::from_fn(|i| Word::new_checked(words[i] & MODULUS).unwrap_or_default());
         }
         out
     }
+
+    /// Numbers below 2^62 that are congruent to the sums. One instruction adds the low 52 bits of eight products to their
+    /// sums, and another adds the rest.
+    #[cfg(target_feature = "avx512ifma")]
+    #[inline(always)]
+    fn short_sums<const N: usize>(weights: [&[Weight]; N], halves: impl Fn(usize) -> [U64s; 2]) -> [[U64s; 2]; N] {
+        let [mut low, mut high] = [[[U64s::ZERO; 2]; N]; 2];
+        for k in 0..weights[0].len() {
+            let halves = halves(k);
+            for ((low, high), weights) in low.iter_mut().zip(&mut high).zip(weights) {
+                let weight = U64s::splat(weights[k]);
+                for ((low, high), words) in low.iter_mut().zip(high).zip(halves) {
+                    (*low, *high) = (low.add_mul_lo::<52>(words, weight), high.add_mul_hi::<52>(words, weight));
+                }
+            }
+        }
+        // 2^52 is 2^21 in the field.
+        low.as_flattened_mut().iter_mut().zip(high.as_flattened()).for_each(|(low, &high)| *low += high << 21);
+        low
+    }
+
+    /// Numbers below 2^34 that are congruent to the sums. Four products are at most 2^64 - 2^35 + 16, so such a number
+    /// has room for them.
+    #[cfg(not(target_feature = "avx512ifma"))]
+    #[inline(always)]
+    fn short_sums<const N: usize>(weights: [&[Weight]; N], halves: impl Fn(usize) -> [U64s; 2]) -> [[U64s; 2]; N] {
+        let (mut sums, terms) = ([[U64s::ZERO; 2]; N], weights[0].len());
+        // A closure would not be inlined so often.
+        macro_rules! add {
+            ($($k:expr),*) => {{
+                $(let [even, odd] = halves($k);
+                for (sums, weights) in sums.iter_mut().zip(weights) {
+                    let weight = low_half(cast(U32s::splat(weights[$k])));
+                    *sums = [sums[0] + even * weight, sums[1] + odd * weight];
+                })*
+                sums.as_flattened_mut().iter_mut().for_each(|sum| *sum = fold(*sum));
+            }};
+        }
+        let mut k = 0;
+        while k + 3 < terms {
+            add!(k, k + 1, k + 2, k + 3);
+            k += 4;
+        }
+        for k in k..terms {
+            add!(k);
+        }
+        sums
+    }
+
+    #[inline(always)]
+    fn low_half(numbers: U64s) -> U64s {
+        numbers & U64s::splat(u32::MAX.into())
+    }
+
+    /// 2^31 is one in the field.
+    #[inline(always)]
+    fn fold(sum: U64s) -> U64s {
+        (sum & U64s::splat(MODULUS.into())) + (sum >> 31)
+    }
 }
 
 /// Otherwise the field library adds up a few products at a time.
-#[cfg(not(target_feature = "avx512ifma"))]
+#[cfg(not(target_feature = "avx2"))]
 mod sums {
     use p3_field::Algebra;
 

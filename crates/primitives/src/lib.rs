@@ -10,6 +10,7 @@ mod nodes;
 mod pages;
 mod signed;
 mod time;
+pub mod vectors;
 pub mod wide_hash;
 mod words;
 

@@ -5,9 +5,8 @@
 
 use std::array;
 
-use wide::u32x16;
-
 use crate::Digest;
+use crate::vectors::U32s;
 
 /// The words in one block of input.
 pub const BLOCK_WORDS: usize = 16;
@@ -28,14 +27,14 @@ const PERMUTATION: [usize; BLOCK_WORDS] = [2, 6, 3, 10, 7, 0, 4, 13, 1, 11, 12, 
 const BLOCK_BYTES: usize = 4 * BLOCK_WORDS;
 
 /// The inputs that are hashed at once.
-pub const LANES: usize = 16;
+pub const LANES: usize = crate::vectors::LANES;
 
 /// The state between two blocks.
-pub type Chaining = [u32x16; 8];
+pub type Chaining = [U32s; 8];
 
 /// The state before a chunk's first block.
 pub fn start(key: &[u8; 32]) -> Chaining {
-    array::from_fn(|i| u32x16::splat(u32::from_le_bytes(key.as_chunks().0[i])))
+    array::from_fn(|i| U32s::splat(u32::from_le_bytes(key.as_chunks().0[i])))
 }
 
 /// One lane's hash, from the state after the last block.
@@ -81,8 +80,8 @@ pub fn compress(
     flags: u32,
 ) -> Chaining {
     let rest = [IV[0], IV[1], IV[2], IV[3], counter, 0, bytes as u32, flags | KEYED];
-    let mut state = array::from_fn(|i| if i < 8 { chaining[i] } else { u32x16::splat(rest[i - 8]) });
-    let mut message = array::from_fn(|i| u32x16::from(block[i]));
+    let mut state = array::from_fn(|i| if i < 8 { chaining[i] } else { U32s::splat(rest[i - 8]) });
+    let mut message = array::from_fn(|i| U32s::from(block[i]));
     // Seven rounds. The compiler would not unroll a loop this long.
     round(&mut state, &mut message);
     round(&mut state, &mut message);
@@ -95,7 +94,7 @@ pub fn compress(
 }
 
 #[inline(always)]
-fn round(state: &mut [u32x16; 16], message: &mut [u32x16; BLOCK_WORDS]) {
+fn round(state: &mut [U32s; 16], message: &mut [U32s; BLOCK_WORDS]) {
     mix(state, [0, 4, 8, 12], [message[0], message[1]]);
     mix(state, [1, 5, 9, 13], [message[2], message[3]]);
     mix(state, [2, 6, 10, 14], [message[4], message[5]]);
@@ -108,8 +107,8 @@ fn round(state: &mut [u32x16; 16], message: &mut [u32x16; BLOCK_WORDS]) {
 }
 
 #[inline(always)]
-fn mix(state: &mut [u32x16; 16], [a, b, c, d]: [usize; 4], words: [u32x16; 2]) {
-    let rotate = |word: u32x16, bits: u32| word >> bits | word << (32 - bits);
+fn mix(state: &mut [U32s; 16], [a, b, c, d]: [usize; 4], words: [U32s; 2]) {
+    let rotate = |word: U32s, bits: u32| word >> bits | word << (32 - bits);
     for (word, [first, second]) in [(words[0], [16, 12]), (words[1], [8, 7])] {
         state[a] += state[b] + word;
         state[d] = rotate(state[d] ^ state[a], first);

@@ -13,10 +13,10 @@ use std::ops::Range;
 
 use p3_field::{Field, PrimeCharacteristicRing, PrimeField32};
 use qm_mpc::Shares;
+use qm_primitives::vectors::{LANES, U32s, U64s};
 use qm_primitives::{MODULUS, Word};
 use rayon::prelude::*;
 use wide::bytemuck::cast;
-use wide::{u32x16, u64x8};
 
 use crate::vector::{DEGREE, Ext, STRIPE, Vector, View, add_combination, basis, par_chunks};
 
@@ -29,9 +29,6 @@ pub const MAX_PADS: usize = 2 * 9 * (2 * MAX_ARITY - 2);
 /// This many tiles of each side are crossed at once.
 const CROSSED: usize = 8;
 const HALF: usize = CROSSED / 2;
-
-/// The words in one vector.
-const WIDE: usize = 16;
 
 static ZEROS: [Word; STRIPE] = [Word::ZERO; STRIPE];
 
@@ -59,7 +56,7 @@ pub fn cross_terms(arity: usize, left: &[View], right: &[View]) -> Vec<Ext> {
     let work = (0..left.len().div_ceil(arity) * stripes).into_par_iter().with_min_len(STRIPE.div_ceil(width.max(1)));
     let sums = work.fold(zero, |mut terms, task| {
         let (group, start) = (task / stripes * arity, task % stripes * STRIPE);
-        let len = STRIPE.min(width - start).next_multiple_of(WIDE);
+        let len = STRIPE.min(width - start).next_multiple_of(LANES);
         let [left, right] =
             [left, right].map(|tiles| Planes::of(tiles.iter().skip(group).take(arity), start..start + len));
         for (left, right) in left.iter().flat_map(|left| right.iter().map(move |right| (left, right))) {
@@ -121,15 +118,15 @@ impl<'a> Planes<'a> {
 /// That is a product of two polynomials, and by Karatsuba's rule it takes three of half the length.
 fn convolve(left: [&[Word]; CROSSED], mut right: [&[Word]; CROSSED]) -> [Word; 2 * CROSSED - 1] {
     right.reverse();
-    let (len, lists) = (left[0].len() / WIDE, [left, right]);
-    let lists = lists.map(|lists| lists.map(|list| &list.as_chunks::<WIDE>().0[..len]));
+    let (len, lists) = (left[0].len() / LANES, [left, right]);
+    let lists = lists.map(|lists| lists.map(|list| &list.as_chunks::<LANES>().0[..len]));
     let load = |side: usize, i: usize, at: usize| {
-        u32x16::from(array::from_fn(|lane| lists[side][i][at][lane].as_canonical_u32()))
+        U32s::from(array::from_fn(|lane| lists[side][i][at][lane].as_canonical_u32()))
     };
     let [low, high] = [0, HALF].map(|first| convolve_halves(len, |side, i, at| load(side, first + i, at)));
     let both = convolve_halves(len, |side, i, at| {
         let sum = load(side, i, at) + load(side, HALF + i, at);
-        sum.min(sum - u32x16::splat(MODULUS))
+        sum.min(sum - U32s::splat(MODULUS))
     });
     let mut out = [Word::ZERO; 2 * CROSSED - 1];
     for k in 0..2 * HALF - 1 {
@@ -140,37 +137,41 @@ fn convolve(left: [&[Word]; CROSSED], mut right: [&[Word]; CROSSED]) -> [Word; 2
     out
 }
 
-/// `out[i + j] = sum(<load(0, i, at), load(1, j, at)>)`, over the first `len` vectors of words.
+/// `out[i + j] = sum(<load(0, i, at), load(1, j, at)>)`, over the first `len` vectors of words, all below the modulus.
 #[inline(never)]
-fn convolve_halves(len: usize, load: impl Fn(usize, usize, usize) -> u32x16) -> [Word; 2 * HALF - 1] {
-    let modulus = u64x8::splat(MODULUS.into());
-    let fold = |sum: u64x8| (sum & modulus) + (sum >> 31u32);
+fn convolve_halves(len: usize, load: impl Fn(usize, usize, usize) -> U32s) -> [Word; 2 * HALF - 1] {
+    let [modulus, half] = [MODULUS, u32::MAX].map(|bits| U64s::splat(bits.into()));
+    let fold = |sum: U64s| (sum & modulus) + (sum >> 31u32);
     // IFMA keeps the products' low 52 bits apart from the rest, and has room for 4,096 of them.
-    const { assert!(2 * HALF * STRIPE / WIDE <= 4096) };
-    let [mut low, mut high] = [[u64x8::ZERO; 2 * HALF - 1]; 2];
+    const { assert!(2 * HALF * STRIPE / LANES <= 4096) };
+    let [mut low, mut high] = [[U64s::ZERO; 2 * HALF - 1]; 2];
     for at in 0..len {
-        let [mut left, mut right] = [[u64x8::ZERO; HALF]; 2];
+        let [mut left, mut right] = [[U64s::ZERO; HALF]; 2];
         for (i, (left, right)) in left.iter_mut().zip(&mut right).enumerate() {
             (*left, *right) = (cast(load(0, i, at)), cast(load(1, i, at)));
         }
-        // The even words and then the odd. The compiler would not unroll a loop this long.
+        // The compiler would not unroll a loop this long.
         macro_rules! add_diagonals {
-            ($shift:literal: $($k:literal)*) => {$({
-                let mut sum = u64x8::ZERO;
-                for i in usize::saturating_sub($k + 1, HALF)..HALF.min($k + 1) {
-                    let (a, b) = (left[i] >> $shift & modulus, right[$k - i] >> $shift & modulus);
-                    if cfg!(target_feature = "avx512ifma") {
-                        (low[$k], high[$k]) = (low[$k].add_mul_lo::<52>(a, b), high[$k].add_mul_hi::<52>(a, b));
-                    } else {
-                        // Four products fit in 64 bits.
-                        sum += a * b;
+            ($($k:literal)*) => {$({
+                let pairs = usize::saturating_sub($k + 1, HALF)..HALF.min($k + 1);
+                // The even words and then the odd.
+                for shift in [0u32, 32] {
+                    for i in pairs.clone() {
+                        let (a, b) = (left[i] >> shift & half, right[$k - i] >> shift & half);
+                        if cfg!(target_feature = "avx512ifma") {
+                            (low[$k], high[$k]) = (low[$k].add_mul_lo::<52>(a, b), high[$k].add_mul_hi::<52>(a, b));
+                        } else {
+                            low[$k] += a * b;
+                        }
+                    }
+                    // A folded sum has room for four products.
+                    if !cfg!(target_feature = "avx512ifma") && (shift > 0 || pairs.len() > 2) {
+                        low[$k] = fold(low[$k]);
                     }
                 }
-                low[$k] += fold(sum);
             })*};
         }
-        add_diagonals!(0u32: 0 1 2 3 4 5 6);
-        add_diagonals!(32u32: 0 1 2 3 4 5 6);
+        add_diagonals!(0 1 2 3 4 5 6);
     }
     // 2^52 is 2^21 in the field.
     array::from_fn(|k| Word::from_u64(fold(low[k]).reduce_add() + (high[k].reduce_add() << 21)))
