@@ -109,8 +109,21 @@ impl Tape {
         }
         let mut draft = Draft::new(circuit, prss);
         stages.iter().zip(&words.0).for_each(|(stage, corrections)| draft.correct(stage, corrections));
-        let shares = Self::new(prss, draft, words, outcomes).shares;
-        Ok(Self { offsets: Some(shares.offsets(circuit)), shares })
+        Ok(Self::new(prss, draft, words, outcomes).prepared(circuit))
+    }
+
+    /// Does all of a run's work that need not wait for its slot. A tape that was expanded has had that done.
+    #[must_use]
+    pub fn prepared(self, circuit: &Circuit) -> Self {
+        let (shares, offsets) = self.spend(circuit);
+        Self { shares, offsets: Some(offsets) }
+    }
+
+    /// About how much memory its shares take.
+    pub fn bytes(&self) -> usize {
+        let Expanded { words, masks, products, .. } = &*self.shares.0;
+        let shares = masks.iter().chain(products).chain(self.offsets.iter().flatten()).map(|shares| shares.len());
+        size_of::<Word>() * shares.chain(words.0.iter().map(|words| words.len())).sum::<usize>()
     }
 
     fn new(prss: &Prss, draft: Draft, words: TapeWords, outcomes: OutcomeShares) -> Self {

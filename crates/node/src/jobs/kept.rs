@@ -1,14 +1,17 @@
 //! What a making leaves in memory for the run and the proofs that will use its tape or sheet.
 //!
-//! All of it can be worked out again from the keys, and is after a restart. It is the part that costs the most for its
-//! size: about 10 MB a slot at 40,000 traders, where a whole tape's shares would be over 40.
+//! All of it can be worked out again from the keys, and is after a restart. Most is small, and costs much for its
+//! size: about 10 MB a slot at 40,000 traders. A tape's own shares are over ten times that, so only some are kept.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use qm_ledger::Ledger;
-use qm_mpc::{JobId, OutcomeShares, Shares};
+use qm_mpc::{JobId, OutcomeShares, Shares, Tape};
 use qm_proof::Leaves;
+
+/// The most memory for tapes' shares. Those that do not fit are expanded again before their runs.
+const TAPES_BYTES: usize = 2 << 30;
 
 /// What is kept of one tape or sheet.
 #[derive(Default)]
@@ -16,6 +19,7 @@ pub(crate) struct Keepsake {
     pub leaves: Vec<Leaves>,
     pub outcomes: Option<Arc<OutcomeShares>>,
     pub pads: Option<Arc<Shares>>,
+    pub tape: Option<Tape>,
 }
 
 /// By the job that made the tape or sheet. The ledger's stock bounds it.
@@ -40,8 +44,18 @@ impl Kept {
         self.0.get(&sheet)?.pads.clone()
     }
 
-    /// Gives up what the ledger has no more use for.
+    pub fn take_tape(&mut self, tape: JobId) -> Option<Tape> {
+        self.0.get_mut(&tape)?.tape.take()
+    }
+
+    /// Gives up what the ledger has no more use for, and the newest tapes that there is no room for.
     pub fn sweep(&mut self, ledger: &Ledger) -> Vec<(JobId, Keepsake)> {
-        self.0.extract_if(.., |&id, _| ledger.stock_item(id).is_none() && ledger.job(id).is_none()).collect()
+        let is_spent = |&id: &JobId, _: &mut Keepsake| ledger.stock_item(id).is_none() && ledger.job(id).is_none();
+        let mut spare = Vec::from_iter(self.0.extract_if(.., is_spent));
+        // All tapes are of one size.
+        let room = self.0.values().find_map(|it| it.tape.as_ref()).map_or(0, |tape| TAPES_BYTES / tape.bytes().max(1));
+        let excess = self.0.iter_mut().filter(|(_, it)| it.tape.is_some()).skip(room);
+        spare.extend(excess.map(|(&id, it)| (id, Keepsake { tape: it.tape.take(), ..Keepsake::default() })));
+        spare
     }
 }

@@ -106,8 +106,8 @@ impl Bench {
             Plan::MakeTape(accounts, roster) => {
                 let outcomes = accounts.outcome_shares(circuit, job, &parties(&self.venue, roster)).map_err(no_keys)?;
                 let (tape, proved) = prover.make_tape(outcomes.clone()).await?;
-                let keepsake = Keepsake { leaves: prover.leaves, outcomes: Some(Arc::new(outcomes)), pads: None };
-                let words = tape.shares().words().clone();
+                let (words, outcomes) = (tape.shares().words().clone(), Some(Arc::new(outcomes)));
+                let keepsake = Keepsake { leaves: prover.leaves, outcomes, pads: None, tape: Some(tape) };
                 let label = Label { kind: Kind::Tape, number: job.0, digest: words.digest() };
                 let mut made = self.stock(label.digest, proved, (job, keepsake));
                 made.goods.push((label, Goods::Tape(words)));
@@ -116,7 +116,7 @@ impl Bench {
             Plan::MakeSheet(accounts, roster, slot) => {
                 let pads = accounts.pad_shares(circuit, slot.0, &parties(&self.venue, roster)).map_err(no_keys)?;
                 let proved = prover.make_sheet(slot.0, &pads).await?;
-                let keepsake = Keepsake { leaves: prover.leaves, outcomes: None, pads: Some(Arc::new(pads)) };
+                let keepsake = Keepsake { leaves: prover.leaves, pads: Some(Arc::new(pads)), ..Keepsake::default() };
                 Ok(self.stock(Digest::default(), proved, (job, keepsake)))
             }
             Plan::Join(item, keys, joined) => {

@@ -1,6 +1,7 @@
 //! This node's shares of tapes, pads and states, worked out before a trader is waiting for them.
 //!
-//! They are the only bulky secrets that a node has. They stay in memory, and only while each pass asks for them.
+//! They are the only bulky secrets that a node has. They stay in memory, and only while each pass asks for them, or
+//! the ledger's stock has their tape or sheet.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
@@ -82,12 +83,18 @@ impl Prepared {
             let (accounts, kept) = (keys.of_accounts(item.epoch, item.roster)?.clone(), self.kept.outcomes(item.id));
             let Goods::Tape(words) = store.need(cx, Label::of_tape(item))? else { return None };
             let (venue, id, covered) = (cx.own.venue.clone(), item.id, parties(&cx.own.venue, item.roster));
+            let made = self.kept.take_tape(id);
             Some(cx.vital_chore("tape", urgency, move || {
-                let outcomes = match kept {
-                    Some(outcomes) => Arc::unwrap_or_clone(outcomes),
-                    None => accounts.outcome_shares(venue.circuit(), id, &covered).map_err(unfit)?,
+                // The store has checked the words against the ledger, and this node's own making may have gone otherwise.
+                let tape = if let Some(made) = made.filter(|made| *made.shares().words() == words) {
+                    made.prepared(venue.circuit())
+                } else {
+                    let outcomes = match kept {
+                        Some(outcomes) => Arc::unwrap_or_clone(outcomes),
+                        None => accounts.outcome_shares(venue.circuit(), id, &covered).map_err(unfit)?,
+                    };
+                    Tape::expand(venue.circuit(), &accounts.keys().prss(id), words, outcomes).map_err(unfit)?
                 };
-                let tape = Tape::expand(venue.circuit(), &accounts.keys().prss(id), words, outcomes).map_err(unfit)?;
                 Ok(Arc::new(Expanded { shares: tape.shares().clone(), unused: Mutex::new(Some(tape)) }))
             }))
         })
