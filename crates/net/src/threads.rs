@@ -12,6 +12,8 @@ use tokio::runtime::{Builder, Runtime};
 
 /// The most threads that one background worker has.
 const WORKER_THREADS: usize = 4;
+/// About so many background jobs are under way at once. More threads than cores would add nothing but waits.
+const BACKGROUND_JOBS: usize = 4;
 /// The most that an urgent one has.
 const URGENT_THREADS: usize = 16;
 /// On a core that both want, a normal thread gets nine times as much as one this nice. In the idle class it would be
@@ -77,7 +79,7 @@ fn runtime(name: &str, most_threads: usize) -> io::Result<Runtime> {
 pub(crate) fn spawn_in_pool(name: String, urgency: Urgency, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
     let threads = match (urgency, rayon::current_num_threads()) {
         (Urgency::Now, cores) => cores.min(URGENT_THREADS),
-        (Urgency::Background, cores) => cores.div_ceil(2).min(WORKER_THREADS),
+        (Urgency::Background, cores) => cores.div_ceil(BACKGROUND_JOBS).min(WORKER_THREADS),
     };
     let pool = ThreadPoolBuilder::new()
         .num_threads(threads)
