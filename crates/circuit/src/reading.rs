@@ -45,6 +45,12 @@ impl Circuit {
         self.senders.iter().map(|class| class.count * class.words).sum()
     }
 
+    /// The number of words that a run starts from. It is [`Self::state_len`], unless another circuit has left them.
+    pub fn carry_len(&self) -> usize {
+        let carry = self.tensors.iter().find(|tensor| matches!(tensor.source, Source::Carry));
+        carry.map_or_else(|| self.state_len(), |tensor| tensor.len)
+    }
+
     /// The number of words that one run leaves for the next.
     pub fn state_len(&self) -> usize {
         self.gates().filter(|(_, gate)| gate.role == Role::State).map(|(id, _)| self[id].len).sum()

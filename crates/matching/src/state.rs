@@ -23,7 +23,7 @@ use qm_market::plain::Accounts;
 use qm_market::{Account, Asset, Balances, Holding};
 use qm_primitives::{MODULUS, Word};
 
-use crate::{Garbled, Matching, Seating};
+use crate::{Garbled, Matching, Seating, Shape};
 
 /// The weights of the limbs of cash, as powers of two.
 pub(crate) const MIDDLE_BITS: usize = 13;
@@ -52,6 +52,22 @@ pub(crate) struct Half {
 }
 
 impl Layout {
+    pub fn new(shape: &Shape, assets: usize) -> Self {
+        let (account, seats) = (assets + 2, shape.seats as usize);
+        let table = shape.places() * seats;
+        let moves = table + shape.places() * account;
+        let changes = moves + 2 * shape.transfers as usize;
+        let makers = changes + shape.all_blocks() * seats * account;
+        let len = makers + usize::from(shape.makers) * (account + 1);
+        let half = |first: usize, width: usize| Half {
+            width,
+            table: table + shape.places() * first,
+            changes: changes + shape.all_blocks() * seats * first,
+        };
+        let halves = [half(0, assets), half(assets, 2)];
+        Self { account, low: account - 2, high: account - 1, halves, moves, makers, len }
+    }
+
     /// The half that has a column, and that column's word in a row of it.
     pub fn locate(self, row: usize, column: usize) -> (usize, usize) {
         let half = usize::from(column >= self.low);
@@ -107,19 +123,7 @@ pub(crate) fn limbs(cash: u64) -> [i64; 2] {
 
 impl Matching {
     pub(crate) fn layout(&self) -> Layout {
-        let (account, seats) = (self.assets() + 2, self.shape.seats as usize);
-        let table = self.shape.places() * seats;
-        let moves = table + self.shape.places() * account;
-        let changes = moves + 2 * self.shape.transfers as usize;
-        let makers = changes + self.shape.all_blocks() * seats * account;
-        let len = makers + self.makers() * (account + 1);
-        let half = |first: usize, width: usize| Half {
-            width,
-            table: table + self.shape.places() * first,
-            changes: changes + self.shape.all_blocks() * seats * first,
-        };
-        let halves = [half(0, self.assets()), half(self.assets(), 2)];
-        Layout { account, low: account - 2, high: account - 1, halves, moves, makers, len }
+        Layout::new(&self.shape, self.assets())
     }
 
     /// The number of words in a state.

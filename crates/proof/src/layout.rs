@@ -43,6 +43,8 @@ pub struct Layout {
     pub masks: usize,
     pub words: usize,
     pub state: usize,
+    /// The words of the state that a run starts from.
+    pub carry: usize,
     pub pads: usize,
     pub opened: usize,
     pub outcomes: usize,
@@ -50,7 +52,7 @@ pub struct Layout {
 
 impl Layout {
     pub fn of(circuit: &Circuit) -> Self {
-        let mut all = Self { pads: circuit.input_len(), ..Self::default() };
+        let mut all = Self { pads: circuit.input_len(), carry: circuit.carry_len(), ..Self::default() };
         all.places.reserve_exact(circuit.tensors.len());
         for tensor in &circuit.tensors {
             let take = |list: &mut usize| {

@@ -158,12 +158,13 @@ impl Setting<'_> {
         let tape = |roots| <[Held; 2]>::try_from(self.held(Stock::Tape, crew, roots)?).map_err(|_| Rejected::Roots);
         let (parent, parent_name) = match (statement.parent, commitments.parent_state) {
             (Parent::Opening(balances), None) => {
-                need(balances.len() == layout.state, Rejected::Statement)?;
+                need(balances.len() == layout.carry, Rejected::Statement)?;
                 (None, hash_words(balances))
             }
             (Parent::Run(roots), Some(state)) => {
                 let [_, masks] = tape(roots)?;
-                (Some((masks, public(layout.state, state))), roots.origin)
+                let masks = Held { shape: Shape::secret(&self.params, layout.carry), ..masks };
+                (Some((masks, public(layout.carry, state))), roots.origin)
             }
             _ => return Err(Rejected::Commitments),
         };

@@ -102,7 +102,7 @@ impl Builder {
         let circuit = Circuit { tensors, parties, senders: self.senders.into_inner(), rounds };
         assert!(circuit.packet_lens().count() <= parties, "every sender must be a party");
         for carry in circuit.tensors.iter().filter(|tensor| matches!(tensor.source, Source::Carry)) {
-            assert_eq!(carry.len, circuit.state_len(), "the carry must be as long as the state");
+            assert_eq!(carry.len, circuit.carry_len(), "a circuit starts from one state");
         }
         circuit
     }

@@ -11,8 +11,8 @@
 //! The table reads nothing but the previous state and the deal, so its shares can travel while the orders are
 //! being read. Its lots are a gate of their own, as they are needed some rounds later than its cash.
 
-use qm_circuit::Secret;
 use qm_circuit::gadgets::Split;
+use qm_circuit::{Quadratic, Secret};
 
 use super::cash::Amount;
 use crate::lottery::Deal;
@@ -23,8 +23,23 @@ use crate::{Matching, Sealed};
 /// By half of the table.
 const OLD_MOVES: [Input; 2] = [Input::OldLotsMoves, Input::OldCashMoves];
 
+/// The state that a run starts from, in this market's layout.
+pub struct Carry<'b> {
+    pub words: Secret<'b>,
+    /// An inherited state has none, as its last trades are already in its table.
+    pub has_trades: bool,
+}
+
+impl<'b> Carry<'b> {
+    /// Adds a product of this state's seats and changes to the words of its table that it belongs to.
+    pub fn with_trades(&self, table: Secret<'b>, product: impl FnOnce() -> Quadratic<'b>) -> Quadratic<'b> {
+        if self.has_trades { product().carried() + table } else { table.into() }
+    }
+}
+
 /// Writes the state's table, and gives its halves as `[place, column]`: the accounts as the previous slot left them.
-pub fn traders<'b>(matching: &Matching, carry: &Secret<'b>) -> [Secret<'b>; 2] {
+pub fn traders<'b>(matching: &Matching, old: &Carry<'b>) -> [Secret<'b>; 2] {
+    let carry = &old.words;
     carry.builder().stage("accounts");
     let (shape, layout) = (&matching.shape, matching.layout());
     let (blocks, block, seats) = (shape.all_blocks(), shape.block as usize, shape.seats as usize);
@@ -37,7 +52,7 @@ pub fn traders<'b>(matching: &Matching, carry: &Secret<'b>) -> [Secret<'b>; 2] {
         let for_next = carry.builder().mask_products([blocks, block, seats, width], [0, changes]).reshape(&places);
         let changes = carry.map(&[blocks, seats, width], Input::OldBlocks.rows(changes, seats * width));
         let before = carry.map(&rows, Input::OldRows.rows(table, width)) + carry.map(&rows, OLD_MOVES[half].entries());
-        let table = (took.matmul(&changes).carried().reshape(&rows) + before + for_next.permute(&turn)).state();
+        let table = old.with_trades(before + for_next.permute(&turn), || took.matmul(&changes).reshape(&rows)).state();
         (table.permute(&turn) - for_next).shared().reshape(&[shape.places(), width])
     })
 }

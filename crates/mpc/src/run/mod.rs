@@ -36,7 +36,7 @@ use crate::{Fault, Link, Tape, TapeShares, hash_words};
 pub struct Inputs<'a> {
     /// The masked words of the parent state.
     pub state: &'a [Word],
-    /// This node's [`state_masks`](crate::state_masks) on the parent's tape. For the opening balances they are zeros.
+    /// This node's [`carry_masks`](crate::carry_masks) on the parent's tape. For the opening balances they are zeros.
     pub state_masks: &'a [Word],
     /// Every sender's packet, in order.
     pub packets: &'a [Word],

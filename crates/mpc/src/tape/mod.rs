@@ -92,6 +92,11 @@ pub fn state_masks(circuit: &Circuit, prss: &Prss) -> Shares {
     prss.random(STATE, circuit.state_len())
 }
 
+/// The same for the state that a run of `circuit` starts from. `prss` is that of the parent's tape.
+pub fn carry_masks(circuit: &Circuit, prss: &Prss) -> Shares {
+    prss.random(STATE, circuit.carry_len())
+}
+
 /// The values of a state, for whoever holds three different nodes' keys: an acceptance test, and never a node.
 pub fn unmask_state(circuit: &Circuit, keys: [&NodeKeys; SMALL_CREW], tape: JobId, words: &[Word]) -> Shares {
     let shares = keys.map(|keys| (keys.node(), state_masks(circuit, &keys.prss(tape))));

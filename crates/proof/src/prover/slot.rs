@@ -78,7 +78,7 @@ impl SlotWitness<'_> {
         for (id, places) in layout.places.iter().enumerate() {
             places.word.iter().for_each(|at| words[at.clone()].copy_from_slice(self.words.of(TensorId(id))));
         }
-        let fits = |parent: ParentState| (parent.masks.len(), parent.words.len()) == (layout.state, layout.state);
+        let fits = |parent: ParentState| (parent.masks.len(), parent.words.len()) == (layout.carry, layout.carry);
         if self.sheet.0.len() != layout.pads || !self.parent.is_none_or(fits) {
             return None;
         }
@@ -152,7 +152,7 @@ impl Prover<'_> {
             fingerprints: &fingerprints,
         };
         let claim = Claim::new(&instance, &rules, &kits)?;
-        let no_masks = Shares::zeros(if witness.parent.is_none() { layout.state } else { 0 });
+        let no_masks = Shares::zeros(if witness.parent.is_none() { layout.carry } else { 0 });
         let carry = match (witness.parent, statement.parent) {
             (Some(parent), _) => [parent.words, parent.masks],
             (None, Parent::Opening(balances)) => [balances, &no_masks],

@@ -185,7 +185,7 @@ impl Rules for SlotRules<'_> {
 
     fn functional(&self, weights: &RuleWeights, point: &Point) -> Functional {
         let (layout, has_parent) = (self.layout, matches!(self.statement.parent, Parent::Run(_)));
-        let ([masks, words], parent) = (self.homes(has_parent), if has_parent { layout.state } else { 0 });
+        let ([masks, words], parent) = (self.homes(has_parent), if has_parent { layout.carry } else { 0 });
         let mut pass = BackwardPass {
             rules: self,
             masks: Adjoint::new(self.circuit, &[layout.masks, layout.state, parent, layout.pads], masks),
