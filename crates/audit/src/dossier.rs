@@ -110,7 +110,9 @@ impl Dossier {
             return Err(DossierError::OtherEvidence);
         }
         // The first committee is in the genesis file, so not even the validators can misname it.
-        let bench = self.bench().filter(|it| it.epoch == epoch && (epoch.0 > 0 || it.nodes == venue.genesis.nodes));
+        let bench = self
+            .bench()
+            .filter(|it| it.epoch == epoch && (epoch > venue.first_epoch() || it.nodes == venue.genesis.nodes));
         Ok(bench.ok_or(DossierError::OtherEvidence)?.verify(venue, evidence)?)
     }
 

@@ -28,6 +28,7 @@ impl Ledger {
         let keys_of = |is_wanted: fn(&Account) -> bool| {
             self.accounts().filter(|(account, _)| is_wanted(account)).map(|(_, keys)| keys.clone()).collect()
         };
+        let earlier = self.venue.predecessor().into_iter().flat_map(|estate| estate.penalties.clone());
         let bonds = self.state.accountability.bonds();
         Ok(Estate {
             format: FORMAT,
@@ -40,7 +41,7 @@ impl Ledger {
             bonds: bonds
                 .map(|(&operator, bond)| Stake { operator, left: bond.left, released: bond.released })
                 .collect(),
-            penalties: self.slashings().iter().map(penalty).collect(),
+            penalties: earlier.chain(self.slashings().iter().map(penalty)).collect(),
             traders: keys_of(|account| matches!(account, Account::Trader(_))),
             makers: keys_of(|account| matches!(account, Account::Maker(_))),
         })
@@ -72,7 +73,7 @@ impl Ledger {
             return Ok(LastBalances::Opening { traders, makers });
         };
         let item = self.stock_item(tape).filter(|_| self.epoch(epoch).is_some()).ok_or(ForgottenState)?;
-        Ok(LastBalances::Masked(Box::new(MaskedState {
+        let state = MaskedState {
             slot,
             digest: hidden.digest,
             state_root: item.state_root,
@@ -81,7 +82,13 @@ impl Ledger {
             roots: item.roots.clone(),
             openings: item.openings,
             seating: hidden.seating.clone(),
-        })))
+        };
+        let Some(estate) = self.venue.predecessor().filter(|_| self.venue.has_inherited(tape)) else {
+            return Ok(LastBalances::Masked(Box::new(state)));
+        };
+        let mut inherited = estate.inherited_state().ok_or(ForgottenState)?;
+        inherited.state = MaskedState { seating: inherited.state.seating, ..state };
+        Ok(LastBalances::Inherited(Box::new(inherited)))
     }
 }
 

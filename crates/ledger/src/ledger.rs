@@ -75,16 +75,15 @@ pub enum RestoreError {
 impl Ledger {
     /// The ledger before its first block.
     pub fn new(venue: Arc<Venue>) -> Self {
-        let genesis = &venue.genesis;
         let state = State {
             height: 0,
             time: Time::default(),
             set_back: SetBack::default(),
-            checkpoint: (0, Slot(0)),
+            checkpoint: (0, venue.first_slot()),
             lineage: Lineage::default(),
-            registry: Registry::new(genesis),
+            registry: Registry::new(&venue),
             safety: Safety::new(&venue),
-            accountability: Accountability::new(genesis),
+            accountability: Accountability::new(&venue),
             scheduler: Scheduler::default(),
         };
         Self { head: venue.id, venue, state, effects: Vec::new(), bulletins: Vec::new() }

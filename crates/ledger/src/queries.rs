@@ -9,7 +9,6 @@ use qm_mpc::{JobId, Mode, Point, Revealed, Scope};
 use qm_primitives::{Digest, NodeId, NodeSet, Signed, VerifyingKey};
 use qm_protocol::{AccountKeys, Epoch, Receipt, Roster, Schedule, Slashing, SlotResult};
 
-use crate::registry::scope;
 use crate::{
     Attempt, Bond, Demandable, EpochRecord, FailedJob, HiddenState, Instructed, Ledger, LeftKeys, OpenAccusation,
     OpenJob, Rejection, SettledTransfer, SlotRecord, StockItem, StockLevel,
@@ -142,7 +141,7 @@ impl Ledger {
 
     /// What an epoch's keys are bound to.
     pub fn scope(&self, epoch: Epoch) -> Scope {
-        scope(&self.venue, epoch)
+        self.state.registry.scope(&self.venue, epoch)
     }
 }
 

@@ -297,8 +297,9 @@ fn state_bytes(venue: &Venue, parties: usize, slot_bytes: usize) -> usize {
 }
 
 fn job_bytes(venue: &Venue) -> usize {
-    let (circuit, cost) = (venue.circuit(), venue.circuit().cost());
-    2 * size_of::<Word>() * (circuit.state_len() + cost.tape_words + cost.run_words)
+    let circuits = [venue.circuit()].into_iter().chain(venue.first_circuit());
+    let words = circuits.map(|circuit| circuit.state_len() + circuit.cost().tape_words + circuit.cost().run_words);
+    2 * size_of::<Word>() * words.fold(0, usize::max)
 }
 
 impl Admission {

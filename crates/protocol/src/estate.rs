@@ -5,7 +5,7 @@
 //! commitments to it, so that a successor's first proof can open them.
 //!
 //! Every later program must read every estate, so each type here is a stored format. `docs/succession.md` describes the
-//! file, and `crates/ledger/tests/specimen` pins one of format 1.
+//! file, and `crates/selftest/specimen` pins one of format 1.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::{Balances, Holding, Ladder, Limits, Slot};
@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::{AccountKeys, Endpoint, Instructed, Operator, SettledTransfer, json};
 
 /// The format of this program's venues. It says what the words of a masked state mean, and what is in each folder.
-pub const FORMAT: u32 = 1;
+pub const FORMAT: u32 = 2;
 
 /// A stopped venue, as its last block left it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -124,6 +124,22 @@ pub enum LastBalances {
     },
     /// They are in the state that the last result left.
     Masked(Box<MaskedState>),
+    /// No result stands, so they are still in the state that the venue took over.
+    Inherited(Box<InheritedState>),
+}
+
+/// A masked state that an earlier venue left.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct InheritedState {
+    /// That venue's format.
+    pub format: u32,
+    /// Its shape.
+    pub shape: Shape,
+    /// How many assets it listed.
+    pub assets: u8,
+    /// The state, with the openings of every venue since.
+    pub state: MaskedState,
 }
 
 /// Names a masked state, and commits to it and to its masks.

@@ -138,8 +138,9 @@ impl Evidence {
                     return Err(Unproven::Seeds);
                 }
                 // Only a replay needs the circuit, so only a replay builds it.
-                let making =
-                    |link, prss| qm_proof::replay_tape(venue.genesis.proof, venue.circuit().clone())(link, prss);
+                let making = |link: qm_mpc::Link, prss| {
+                    qm_proof::replay_tape(venue.genesis.proof, venue.circuit_of(link.job()).clone())(link, prss)
+                };
                 evidence.verify(&signers, &making).map(drop)
             }
             Self::Proof(evidence) => evidence.verify(&venue.genesis.proof, &signers).map(drop),

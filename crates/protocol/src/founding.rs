@@ -9,6 +9,7 @@ use qm_primitives::NODES;
 use qm_proof::Params;
 use rayon::prelude::*;
 
+use crate::estate::FORMAT;
 use crate::secrets::derive;
 use crate::{AccountKeys, Build, Endpoint, Genesis, Secrets, Terms};
 
@@ -68,6 +69,7 @@ impl Blueprint {
             balances.into_par_iter().enumerate().map(|(i, held)| (keyring.of(role, i).account_keys(), held)).collect()
         };
         Genesis {
+            format: FORMAT,
             name: "Quillmark".to_owned(),
             symbols: (0..self.limits.assets.into()).map(symbol).collect(),
             cash_decimals: 2,
@@ -83,6 +85,7 @@ impl Blueprint {
             price_source: keyring.price_source().identity.public(),
             traders: accounts("trader", self.traders),
             makers: accounts("maker", self.makers),
+            predecessor: None,
             build: Build::default(),
         }
     }

@@ -11,12 +11,15 @@ use qm_primitives::{NODES, Time, VerifyingKey};
 use qm_proof::Params;
 use serde::{Deserialize, Serialize};
 
+use crate::estate::Estate;
 use crate::json;
 
 /// Everything that is fixed when a venue is set up.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Genesis {
+    /// The [format](crate::estate::FORMAT) of the program that made it. A file of format 1 names none.
+    pub format: u32,
     /// The venue's name.
     pub name: String,
     /// What each asset is called.
@@ -51,6 +54,9 @@ pub struct Genesis {
     /// The first makers, and their opening balances.
     #[serde(with = "json::accounts")]
     pub makers: Vec<(AccountKeys, Balances)>,
+    /// The stopped venue that this one [takes over](Self::succeeding). Its accounts are the ones above.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub predecessor: Option<Box<Estate>>,
     /// What every program that joins the venue must compute.
     pub build: Build,
 }

@@ -72,12 +72,23 @@ impl Task {
     /// The id of the job for this task that is opened after `serial` others. Its last bit says whether it commits to
     /// stock, so that evidence shows by itself which offence it proves.
     pub fn job_id(&self, serial: u64) -> JobId {
-        JobId(2 * serial + u64::from(matches!(self, Self::MakeTape(_) | Self::MakeSheet(..) | Self::Join(_))))
+        JobId(4 * serial + u64::from(matches!(self, Self::MakeTape(_) | Self::MakeSheet(..) | Self::Join(_))))
+    }
+
+    /// The id of the making of a **first tape**: one for the circuit that starts from a predecessor's state. Its last two
+    /// bits are set, so that evidence, and a file's name, show by themselves which circuit they are about.
+    pub fn first_tape_id(serial: u64) -> JobId {
+        JobId(4 * serial + 3)
+    }
+
+    /// Whether a job of this venue makes a first tape.
+    pub fn is_first_tape(job: JobId) -> bool {
+        job.0 % 4 == 3
     }
 
     /// How many jobs were opened before this one.
     pub fn serial(job: JobId) -> u64 {
-        job.0 / 2
+        job.0 / 4
     }
 
     /// Whether a job makes or joins a tape or sheet.

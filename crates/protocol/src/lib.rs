@@ -27,6 +27,7 @@ mod result;
 mod seal;
 mod secrets;
 mod service;
+mod succession;
 mod table;
 mod transaction;
 mod transfers;

@@ -6,11 +6,13 @@ use std::sync::{Arc, OnceLock};
 use qm_circuit::Circuit;
 use qm_market::{Account, Holding, LimitsError, MakerId, TraderId};
 use qm_matching::{Matching, QUOTE_WORDS, ShapeError};
+use qm_mpc::JobId;
 use qm_primitives::{Digest, Word};
 use qm_proof::Setting;
 use rayon::prelude::*;
 
-use crate::{AccountKeys, Endpoint, Genesis, TableLayout, Terms};
+use crate::estate::FORMAT;
+use crate::{AccountKeys, Endpoint, Genesis, TableLayout, Task, Terms};
 
 /// A checked genesis file, and what follows from it.
 #[derive(Debug)]
@@ -22,6 +24,7 @@ pub struct Venue {
     /// The meaning of the circuit's words.
     pub matching: Matching,
     circuit: OnceLock<Arc<Circuit>>,
+    first_circuit: OnceLock<Arc<Circuit>>,
 }
 
 /// What must be changed in a genesis file.
@@ -32,6 +35,8 @@ pub enum GenesisError {
     Shape(#[from] ShapeError),
     #[error("it is not a genesis file, which `quillmark genesis` makes from a description")]
     Json(#[from] serde_json::Error),
+    #[error("it is a venue of format {0}, and this program runs format {FORMAT}. Use the release that founded it")]
+    Format(u32),
     #[error("limits: {0}")]
     Limits(#[from] LimitsError),
     #[error("{0}")]
@@ -51,7 +56,17 @@ pub enum GenesisError {
 impl Genesis {
     /// Reads the file's text.
     pub fn from_json(text: &str) -> Result<Self, GenesisError> {
-        Ok(serde_json::from_str(text)?)
+        #[derive(serde::Deserialize)]
+        struct Named {
+            format: Option<u32>,
+            #[serde(rename = "build")]
+            _build: serde::de::IgnoredAny,
+        }
+        // The format is looked for only in a file that fails, as a long one takes time to read.
+        serde_json::from_str(text).map_err(|error| match serde_json::from_str(text) {
+            Ok(Named { format, .. }) if format != Some(FORMAT) => GenesisError::Format(format.unwrap_or(1)),
+            _ => error.into(),
+        })
     }
 
     /// The file's text.
@@ -65,8 +80,12 @@ impl Genesis {
         traders.chain(self.makers.iter().zip(0..).map(|(it, id)| (Account::Maker(MakerId(id)), it)))
     }
 
-    /// The sum of the opening balances of one holding.
+    /// The sum of the opening balances of one holding. A successor's books go on from its predecessor's, so it gives that
+    /// one's.
     pub fn total(&self, holding: Holding) -> u64 {
+        if let Some(estate) = &self.predecessor {
+            return estate.money.totals.iter().find(|total| total.holding == holding).map_or(0, |total| total.opening);
+        }
         self.accounts().map(|(_, (_, balances))| balances.get(holding)).fold(0, u64::saturating_add)
     }
 
@@ -75,6 +94,9 @@ impl Genesis {
     }
 
     fn check(&self) -> Result<(), GenesisError> {
+        if self.format != FORMAT {
+            return Err(GenesisError::Format(self.format));
+        }
         self.limits.validate()?;
         self.terms.check()?;
         let assets = usize::from(self.limits.assets);
@@ -130,7 +152,7 @@ impl Terms {
     }
 }
 
-fn need(holds: bool, otherwise: &'static str) -> Result<(), GenesisError> {
+pub(crate) fn need(holds: bool, otherwise: &'static str) -> Result<(), GenesisError> {
     if holds { Ok(()) } else { Err(GenesisError::Field(otherwise)) }
 }
 
@@ -139,7 +161,9 @@ impl Venue {
     pub fn new(genesis: Genesis) -> Result<Self, GenesisError> {
         genesis.check()?;
         let matching = Matching::new(genesis.shape, genesis.limits, genesis.ladder.clone())?;
-        Ok(Self { id: Digest::of("quillmark genesis", &genesis), genesis, matching, circuit: OnceLock::new() })
+        genesis.check_predecessor(&matching)?;
+        let (circuit, first_circuit) = Default::default();
+        Ok(Self { id: Digest::of("quillmark genesis", &genesis), genesis, matching, circuit, first_circuit })
     }
 
     /// Reads a genesis file for a real process, which refuses weak proofs.
@@ -183,9 +207,30 @@ impl Venue {
         self.matching.opening_state(self.genesis.accounts().map(|(account, (_, balances))| (account, balances)))
     }
 
-    /// What all its proofs share.
+    /// What all its proofs share, but for those about a first tape.
     pub fn setting(&self) -> Setting<'_> {
         Setting { venue: self.id, params: self.genesis.proof, circuit: self.circuit() }
+    }
+
+    /// The setting of the proofs about a tape or sheet, and of the slot that is run on a tape.
+    pub fn setting_of(&self, item: JobId) -> Setting<'_> {
+        Setting { circuit: self.circuit_of(item), ..self.setting() }
+    }
+
+    /// The circuit that a tape or sheet is made for.
+    pub fn circuit_of(&self, item: JobId) -> &Arc<Circuit> {
+        Task::is_first_tape(item).then(|| self.first_circuit()).flatten().unwrap_or_else(|| self.circuit())
+    }
+
+    /// The circuit that starts from the state under a tape's masks.
+    pub fn circuit_after(&self, tape: JobId) -> &Arc<Circuit> {
+        self.has_inherited(tape).then(|| self.first_circuit()).flatten().unwrap_or_else(|| self.circuit())
+    }
+
+    /// The circuit that starts from a predecessor's masked state, if there is one.
+    pub fn first_circuit(&self) -> Option<&Arc<Circuit>> {
+        let inheritance = self.predecessor()?.inheritance()?;
+        Some(self.first_circuit.get_or_init(|| Arc::new(self.matching.first_circuit(&inheritance))))
     }
 
     /// The same venue with a circuit that is not its own, which is what a node whose program was tampered with has.
@@ -194,7 +239,7 @@ impl Venue {
         Self { circuit: Arc::new(circuit).into(), ..self }
     }
 
-    /// The circuit that every slot runs. It is built on first use, as clients and relays never need it.
+    /// The circuit that slots run. It is built on first use, as clients and relays never need it.
     pub fn circuit(&self) -> &Arc<Circuit> {
         self.circuit.get_or_init(|| Arc::new(self.matching.circuit()))
     }

@@ -6,8 +6,8 @@
 
 use std::sync::Arc;
 
-use qm_circuit::TensorId;
 use qm_circuit::clear::{Dice, evaluate};
+use qm_circuit::{Circuit, TensorId};
 use qm_ledger::{Attempt, Ledger};
 use qm_mpc::hash_words;
 use qm_primitives::{Digest, MODULUS, Word};
@@ -49,7 +49,10 @@ impl Dice for Scrambler {
 }
 
 pub(crate) fn answer(sample: &Sample, answers: &mut Answers) {
-    answers.add("circuit", &fingerprint(&sample.venue, &sample.attempt, sample.result.claim.lottery));
+    answers.add(
+        "circuit",
+        &fingerprint(&sample.venue, sample.venue.circuit(), &sample.attempt, sample.result.claim.lottery),
+    );
 }
 
 /// The sample's makers and transfers may name assets that `venue` lacks, so they are left out.
@@ -61,14 +64,16 @@ pub(crate) fn answer_at_full_size(venue: &Arc<Venue>, sample: &Sample, answers: 
         transfers: Vec::new(),
         ..Attempt::clone(&sample.attempt)
     };
-    answers.add(FULL_SIZE, &fingerprint(venue, &attempt, sample.result.claim.lottery));
+    for circuit in [venue.circuit()].into_iter().chain(venue.first_circuit()) {
+        answers.add(FULL_SIZE, &fingerprint(venue, circuit, &attempt, sample.result.claim.lottery));
+    }
     answers.add(FULL_SIZE, &hash_words(&venue.opening_state()));
 }
 
-fn fingerprint(venue: &Venue, attempt: &Attempt, lottery: Digest) -> Option<Vec<Digest>> {
-    let (circuit, inputs) = (venue.circuit(), attempt.inputs(venue, lottery).ok()?);
+fn fingerprint(venue: &Venue, circuit: &Circuit, attempt: &Attempt, lottery: Digest) -> Option<Vec<Digest>> {
+    let inputs = attempt.inputs(venue, lottery).ok()?;
     let mut dice = Scrambler { stream: ChaCha8Rng::from_seed([0; 32]), gates: Vec::new() };
-    let (input, carry) = (dice.words(inputs.packets.len()), dice.words(circuit.state_len()));
+    let (input, carry) = (dice.words(inputs.packets.len()), dice.words(circuit.carry_len()));
     evaluate(circuit, inputs.public, &input, &carry, &mut dice);
     Some(dice.gates)
 }

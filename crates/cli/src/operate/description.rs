@@ -181,6 +181,7 @@ impl Description {
         let nodes = each(&self.nodes, |it| card!(folder.join(it), Node))?;
         let Ok(nodes) = nodes.try_into() else { bail!("nodes: list exactly {NODES}") };
         Ok(Genesis {
+            format: qm_protocol::estate::FORMAT,
             nodes,
             validators: each(&self.validators, |it| card!(folder.join(it), Validator))?,
             relays: each(&self.relays, |it| card!(folder.join(it), Relay))?,
@@ -196,6 +197,7 @@ impl Description {
             limits,
             ladder: listing.ladder,
             shape,
+            predecessor: None,
             build: Default::default(),
         })
     }

@@ -65,6 +65,7 @@ fn describe(estate: &Estate) {
     let balances = match &estate.balances {
         LastBalances::Opening { .. } => "the opening ones".into(),
         LastBalances::Masked(state) => format!("those after slot {}", state.slot),
+        LastBalances::Inherited(from) => format!("those that it took over, after slot {}", from.state.slot),
     };
     remark!("The estate is of format {format}, and ends at block {}. Its balances are {balances}.", end.height);
     let (traders, makers, waiting) = (estate.traders.len(), estate.makers.len(), estate.money.queued.len());

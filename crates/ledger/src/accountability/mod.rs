@@ -22,7 +22,7 @@ pub use charge::Charge;
 use qm_market::Slot;
 use qm_mpc::{JobId, Mode};
 use qm_primitives::{NodeSet, VerifyingKey};
-use qm_protocol::{Genesis, Slashing, Task, ValidatorId};
+use qm_protocol::{Slashing, Task, ValidatorId, Venue};
 pub use silence::AwayMark;
 
 use crate::context::{Context, Effect};
@@ -46,14 +46,18 @@ pub(crate) struct Accountability {
 }
 
 impl Accountability {
-    pub fn new(genesis: &Genesis) -> Self {
+    /// A predecessor's operators keep what is left of their bonds, and a lock that had not run out starts again.
+    pub fn new(venue: &Venue) -> Self {
+        let genesis = &venue.genesis;
+        let posted = genesis.nodes.iter().map(|node| (node.endpoint.key, Bond::new(genesis.terms.bond)));
+        let inherited = venue.predecessor().into_iter().flat_map(|estate| &estate.bonds);
         Self {
-            bonds: genesis.nodes.iter().map(|node| (node.endpoint.key, Bond::new(genesis.terms.bond))).collect(),
+            bonds: posted.chain(inherited.map(|stake| (stake.operator, Bond::inherited(stake)))).collect(),
             slashings: Vec::new(),
             metronome: Metronome::default(),
             in_touch: NodeSet::EMPTY,
             demandable: BTreeMap::new(),
-            nonces_called_before: Slot(0),
+            nonces_called_before: venue.first_slot(),
             accusations: Vec::new(),
             discredited: BTreeSet::new(),
         }

@@ -54,7 +54,7 @@ impl Accountability {
     ) {
         let node = notice.body.node;
         let (epoch, has_opened) = (cx.registry.latest_epoch().epoch, cx.registry.schedule().is_some());
-        let first_slot = if has_opened { safety.next_seal().next() } else { Slot(0) };
+        let first_slot = if has_opened { safety.next_seal().next() } else { safety.next_seal() };
         self.spare(node.into());
         let bond = self.seated(cx, epoch, node);
         bond.notices.insert(date_and_nonce, notice.clone());

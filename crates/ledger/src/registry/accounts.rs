@@ -44,7 +44,7 @@ pub(super) struct Accounts {
 
 impl Accounts {
     pub fn new(genesis: &Genesis) -> Self {
-        Self {
+        let mut accounts = Self {
             traders: Arc::default(),
             makers: Arc::default(),
             next_instruction: 0,
@@ -54,7 +54,15 @@ impl Accounts {
             forgotten: 0,
             booked: 0,
             unpaid: Arc::default(),
+        };
+        if let Some(estate::Estate { money, end, .. }) = genesis.predecessor.as_deref() {
+            accounts.totals.extend(money.totals.iter().map(|total| (total.holding, total.now)));
+            (accounts.next_instruction, accounts.queued) = (end.next_instruction, money.queued.clone());
+            accounts.settled = Arc::new(money.settled.iter().copied().collect());
+            (accounts.forgotten, accounts.booked) = (money.forgotten, money.booked);
+            accounts.unpaid = Arc::new(money.unpaid.iter().copied().collect());
         }
+        accounts
     }
 }
 

@@ -20,6 +20,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_mpc::{Complaint, Dealing, DealingPlace, PAIRS, Pair, Point, Scope};
 use qm_primitives::{Digest, FULL_CREW, NODES, NodeId, NodeSet, SMALL_CREW, Time};
+use qm_protocol::estate;
 
 use crate::Rejection;
 use crate::rejection::{Checked, early_if, obsolete_if, valid_if};
@@ -57,6 +58,15 @@ pub struct PairKey {
 }
 
 impl Ceremony {
+    /// A predecessor's, which is over. Nobody is ever ready to make preprocessing under its keys.
+    pub(super) fn inherited(keys: &estate::Keys) -> Self {
+        let settled = |(dealer, dealing): &(NodeId, Option<Dealing>)| {
+            let (accepted, known, since) = Default::default();
+            PairKey { dealer: *dealer, dealing: dealing.clone(), accepted, known, since }
+        };
+        Self { exchange: keys.exchange, pairs: keys.dealings.iter().map(settled).collect(), ..Self::default() }
+    }
+
     /// The nodes that have posted a key for this epoch.
     pub fn posted(&self) -> NodeSet {
         NodeId::all().filter(|node| self.exchange[node.index()].is_some()).collect()

@@ -21,7 +21,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::Slot;
 use qm_mpc::{DealingPlace, PairKeys, Point, Scope};
 use qm_primitives::{NODES, NodeId, NodeSet, SMALL_CREW, Time, VerifyingKey};
-use qm_protocol::{Bulletin, Committee, Epoch, Genesis, Operator, Says, Schedule, Venue};
+use qm_protocol::{Bulletin, Committee, Epoch, Operator, Says, Schedule, Venue};
 
 use super::Registry;
 use crate::context::Effect;
@@ -59,8 +59,17 @@ pub struct EpochRecord {
 }
 
 impl EpochRecord {
-    pub(crate) fn first(genesis: &Genesis) -> Self {
-        Self::new(Epoch(0), genesis.nodes.clone(), NodeSet::EMPTY)
+    pub(crate) fn first(venue: &Venue) -> Self {
+        Self::new(venue.first_epoch(), venue.genesis.nodes.clone(), NodeSet::EMPTY)
+    }
+
+    /// The predecessor's epoch whose keys the balances are under. It serves no slot and makes nothing. Keys belong to
+    /// seats, so its holders are the successor's operators, and a newcomer asks the others for its seat's.
+    pub(crate) fn inherited(venue: &Venue) -> Option<Self> {
+        let estate = venue.predecessor()?;
+        let keys = estate.epoch(estate.masked()?.epoch)?;
+        let record = Self::new(Epoch(keys.epoch), venue.genesis.nodes.clone(), NodeSet::EMPTY);
+        Some(Self { ceremony: Ceremony::inherited(keys), keys: keys.public.clone(), ..record })
     }
 
     fn new(epoch: Epoch, nodes: [Operator; NODES], out: NodeSet) -> Self {
@@ -100,7 +109,7 @@ pub(super) struct Departure {
 }
 
 impl Departure {
-    fn after(epoch: Epoch) -> Self {
+    pub fn after(epoch: Epoch) -> Self {
         Self { epoch, handovers_owed: 2 }
     }
 }
@@ -130,6 +139,12 @@ impl Registry {
     /// The epoch that opened the venue, or is about to.
     fn first_epoch(&self) -> &EpochRecord {
         self.epochs.iter().find(|record| record.committee.is_some()).unwrap_or(self.latest_epoch())
+    }
+
+    /// What an epoch's keys are bound to. An inherited epoch's stay bound to the venue that made them.
+    pub fn scope(&self, venue: &Venue, epoch: Epoch) -> Scope {
+        let made = self.epoch(epoch).and_then(|record| record.keys.as_ref());
+        made.map_or_else(|| scope(venue, epoch), |keys| keys.scope)
     }
 
     /// What it takes to check the signatures of an epoch's nodes.
@@ -331,7 +346,11 @@ impl Registry {
                 let noticed = schedule.open_slot(ready + terms.span(terms.tolerance_slots) / 2);
                 (schedule, noticed.max(unstocked).max(earlier.next()))
             }
-            _ => (Schedule::new(whole_millisecond(ready), terms.slot_ms), Slot(0)),
+            // A successor's schedule has slot 0 where it would have been, so that its own first slot closes when it is ready.
+            _ => {
+                let earlier = Duration::from_millis(venue.first_slot().0 * u64::from(terms.slot_ms));
+                (Schedule::new(whole_millisecond(ready - earlier), terms.slot_ms), venue.first_slot())
+            }
         };
         let Some(record) = self.epochs.last_mut() else { return };
         let Some(keys) = record.keys.clone() else { return };
@@ -344,7 +363,7 @@ impl Registry {
 }
 
 /// What an epoch's keys are bound to.
-pub(crate) fn scope(venue: &Venue, epoch: Epoch) -> Scope {
+fn scope(venue: &Venue, epoch: Epoch) -> Scope {
     Scope { venue: venue.id, epoch: epoch.0 }
 }
 

@@ -39,7 +39,7 @@ impl Registry {
 
     /// It takes the place of a change that is still to come.
     pub(super) fn record_floor(&mut self, venue: &Venue, now: Time, traders: u32, out: &mut Vec<Effect>) {
-        let open = self.schedule.map_or(Slot(0), |schedule| schedule.open_slot(now));
+        let open = self.schedule.map_or(venue.first_slot(), |schedule| schedule.open_slot(now));
         let noticed = Slot(open.0 + u64::from(venue.genesis.terms.floor_notice_slots));
         // Clients tell one notice from the next by its slot.
         let floor =

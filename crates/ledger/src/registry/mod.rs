@@ -19,10 +19,9 @@ pub use ceremony::{Ceremony, PairKey};
 pub use consents::Consenters;
 use epochs::Departure;
 pub use epochs::EpochRecord;
-pub(crate) use epochs::scope;
 use qm_market::Slot;
 use qm_primitives::VerifyingKey;
-use qm_protocol::{Epoch, Floor, Genesis, Schedule};
+use qm_protocol::{Epoch, Floor, Schedule, Venue};
 use references::ReferenceBook;
 pub use spares::LeftKeys;
 use spares::Spares;
@@ -47,14 +46,16 @@ pub(crate) struct Registry {
 }
 
 impl Registry {
-    pub fn new(genesis: &Genesis) -> Self {
+    pub fn new(venue: &Venue) -> Self {
+        let (genesis, inherited) = (&venue.genesis, EpochRecord::inherited(venue));
+        let earlier = venue.predecessor().into_iter().flat_map(|estate| &estate.bonds).map(|bond| bond.operator);
         Self {
             schedule: None,
-            epochs: vec![EpochRecord::first(genesis)],
-            holding: Epoch(0),
-            departure: Departure::default(),
+            holding: inherited.as_ref().map_or(venue.first_epoch(), |record| record.epoch),
+            departure: inherited.as_ref().map_or_else(Departure::default, |record| Departure::after(record.epoch)),
+            epochs: inherited.into_iter().chain([EpochRecord::first(venue)]).collect(),
             floors: vec![Floor { from: Slot(0), traders: genesis.terms.floor_traders }],
-            operators: genesis.nodes.iter().map(|node| node.endpoint.key).collect(),
+            operators: genesis.nodes.iter().map(|node| node.endpoint.key).chain(earlier).collect(),
             accounts: Accounts::new(genesis),
             references: ReferenceBook::default(),
             spares: Spares::default(),

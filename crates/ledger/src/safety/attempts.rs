@@ -13,6 +13,7 @@ use qm_market::{ReferencePrices, Slot};
 use qm_matching::Seating;
 use qm_mpc::{Crew, JobId, Mode};
 use qm_primitives::{Digest, FULL_CREW, NodeSet, SMALL_CREW, Time};
+use qm_protocol::estate::Estate;
 use qm_protocol::{Claim, Epoch, PacketTable, Roster, Task, Venue};
 
 use super::Safety;
@@ -37,8 +38,15 @@ pub struct HiddenState {
 }
 
 impl HiddenState {
+    /// A predecessor's state has the opening seating too, as that is how the first circuit lays it out.
     pub(super) fn opening(venue: &Venue) -> Self {
-        Self { slot: None, digest: venue.id, tape: None, seating: Seating::opening(&venue.genesis.shape) }
+        let seating = Seating::opening(&venue.genesis.shape);
+        match venue.predecessor().and_then(Estate::masked) {
+            Some(old) => {
+                Self { slot: Some(old.slot), digest: old.digest, tape: Some((Epoch(old.epoch), old.tape)), seating }
+            }
+            None => Self { slot: None, digest: venue.id, tape: None, seating },
+        }
     }
 }
 
@@ -154,7 +162,7 @@ impl Safety {
     pub(super) fn start_attempt(&mut self, cx: Context, slot: Slot, crew: Crew, tape: JobId) -> Checked {
         let record = self.first_waiting(slot)?;
         let (epoch, packets, references) = (record.epoch, record.packets.clone(), record.references.clone());
-        let unused = self.tapes(epoch).find(|item| item.id == tape);
+        let unused = self.next_tapes(cx, epoch).find(|item| item.id == tape);
         let unused = unused.ok_or_else(|| Rejection::invalid("a tape serves one attempt, in its own epoch"))?;
         let sheet = self.sheet_of(cx, slot).ok_or_else(|| Rejection::invalid("the slot has no sheet"))?;
         let check_seed =

@@ -89,7 +89,10 @@ impl Safety {
     }
 
     pub fn open_job(&mut self, cx: Context, epoch: Epoch, task: Task, crew: Crew) -> &mut OpenJob {
-        let id = task.job_id(self.jobs_opened);
+        self.open_job_as(task.job_id(self.jobs_opened), cx, epoch, task, crew)
+    }
+
+    pub(super) fn open_job_as(&mut self, id: JobId, cx: Context, epoch: Epoch, task: Task, crew: Crew) -> &mut OpenJob {
         self.jobs_opened += 1;
         let slot = match task {
             Task::Run(slot) | Task::Rerun(slot) | Task::Prove(slot) => slot,

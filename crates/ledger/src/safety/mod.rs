@@ -15,6 +15,7 @@
 mod attempts;
 mod failures;
 mod halt;
+mod inheritance;
 mod inputs;
 mod inquiries;
 mod jobs;
@@ -74,6 +75,8 @@ pub enum Proposal {
     Refuse(Slot, Refusal),
     /// These nodes make a tape.
     MakeTape(Epoch, NodeSet),
+    /// These nodes make a tape for the run that starts from a predecessor's balances.
+    MakeFirstTape(Epoch, NodeSet),
     /// These nodes make the slot's sheet.
     MakeSheet(Slot, NodeSet),
     /// These nodes all commit to a tape or sheet that some of them made.
@@ -90,17 +93,18 @@ pub enum Proposal {
 
 impl Safety {
     pub fn new(venue: &Venue) -> Self {
+        let (seals, jobs_opened) = venue.predecessor().map_or((0, 0), |estate| (estate.end.seals, estate.end.jobs));
         Self {
-            next_seal: Slot(0),
-            next_verdict: Slot(0),
+            next_seal: venue.first_slot(),
+            next_verdict: venue.first_slot(),
             slots: BTreeMap::new(),
             hidden: HiddenState::opening(venue),
             established: Roster { traders: 0, makers: 0 },
-            stock: BTreeMap::new(),
+            stock: StockItem::inherited(venue).map(|tape| (tape.id, tape)).into_iter().collect(),
             past: VecDeque::new(),
-            seals: 0,
+            seals,
             halt: None,
-            jobs_opened: 0,
+            jobs_opened,
             jobs: BTreeMap::new(),
             failed: BTreeMap::new(),
         }
@@ -113,6 +117,7 @@ impl Safety {
             Proposal::Attempt(slot, crew, tape) => self.start_attempt(cx, slot, crew, tape),
             Proposal::Refuse(slot, refusal) => self.refuse(cx, slot, refusal, out),
             Proposal::MakeTape(epoch, crew) => self.start_making(cx, epoch, None, crew),
+            Proposal::MakeFirstTape(epoch, crew) => self.start_first_tape(cx, epoch, crew),
             Proposal::MakeSheet(slot, crew) => {
                 self.start_making(cx, cx.registry.epoch_of(slot).epoch, Some(slot), crew)
             }

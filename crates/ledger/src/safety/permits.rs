@@ -65,7 +65,7 @@ impl Safety {
 
     /// How many it can.
     pub fn slack(&self, cx: Context, item: JobId) -> usize {
-        let outsiders = |it: &StockItem| cx.members(self.working_epoch(cx, it.epoch)) - it.makers();
+        let outsiders = |it: &StockItem| self.outsiders(it, cx.members(self.working_epoch(cx, it.epoch)));
         let may_join = self.stock_item(item).map_or(0, |it| outsiders(it).len());
         self.openings_left(cx, item).saturating_sub(self.proofs_to_serve(item) + may_join + MAX_CORRUPT)
     }

@@ -41,6 +41,7 @@ pub struct ProvedResult {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct StockProof {
+    item: JobId,
     sheet_of: Option<Slot>,
     making: Making,
     /// For a join, the commitments before it.
@@ -70,7 +71,7 @@ impl Safety {
             let (item, mut earlier) = (self.stock_item(id)?, None);
             for making in item.makings.iter().take_while(|making| used.extends(&making.roots)) {
                 let earlier = earlier.replace(making.roots.clone());
-                stock.push(StockProof { sheet_of: item.sheet_of, making: making.clone(), earlier });
+                stock.push(StockProof { item: id, sheet_of: item.sheet_of, making: making.clone(), earlier });
             }
         }
         let keys = cx.registry.epoch(attempt.epoch).and_then(|record| record.keys.clone());
@@ -133,9 +134,10 @@ impl ProvedResult {
         nonces: Option<&Revealed>,
         bytes: &[u8],
     ) -> Result<(), ProofError> {
-        let (setting, commitments) = (venue.setting(), &self.proof.commitments);
+        let (setting, commitments) = (venue.setting_of(self.attempt.tape), &self.proof.commitments);
         let (subject, outcome) = match (self.stock.iter().find(|stock| stock.making.job == job), nonces) {
-            (Some(StockProof { sheet_of, making, earlier }), _) => {
+            (Some(StockProof { item, sheet_of, making, earlier }), _) => {
+                let setting = venue.setting_of(*item);
                 let (name, stock) = sheet_of.map_or(("tape", Stock::Tape), |slot| ("sheet", Stock::Sheet(slot.0)));
                 let outcome = match earlier {
                     None => setting.verify_making(stock, job, &making.roots, bytes),

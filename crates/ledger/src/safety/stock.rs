@@ -35,7 +35,7 @@ pub struct StockItem {
     pub words: Digest,
     /// Every maker's commitment.
     pub roots: Roots,
-    /// Its making, and then each join.
+    /// Its making, and then each join. A predecessor's tape has none.
     pub makings: Vec<Making>,
     /// How many times its columns have been opened, or permitted to be.
     pub openings: u8,
@@ -98,10 +98,16 @@ impl Safety {
         self.stock.get(&id)
     }
 
-    /// An epoch's unused tapes, oldest first.
+    /// An epoch's unused tapes for the usual circuit, oldest first.
     pub fn tapes(&self, epoch: Epoch) -> impl Iterator<Item = &StockItem> + Clone {
+        self.unused_tapes(epoch, false)
+    }
+
+    /// The same, or else its first tapes.
+    pub(super) fn unused_tapes(&self, epoch: Epoch, first: bool) -> impl Iterator<Item = &StockItem> + Clone + use<'_> {
         let unused = self.stock().filter(|item| item.sheet_of.is_none() && item.assigned.is_none());
-        unused.filter(move |tape| tape.epoch == epoch && !self.is_outgrown(tape))
+        unused
+            .filter(move |tape| tape.epoch == epoch && Task::is_first_tape(tape.id) == first && !self.is_outgrown(tape))
     }
 
     /// Whether it is a tape that would leave out an account which has taken part.
@@ -170,7 +176,9 @@ impl Safety {
     /// Whether the venue can open with this epoch.
     pub fn has_opening_stock(&self, cx: Context, epoch: Epoch) -> bool {
         let level = cx.terms().opening_stock_slots;
-        self.tapes(epoch).count() >= level as usize && (0..level.into()).all(|it| self.sheet_of(cx, Slot(it)).is_some())
+        self.tapes(epoch).count() >= level as usize
+            && self.first_tapes_lacking(cx, epoch) == 0
+            && (self.next_seal.0..).take(level as usize).all(|slot| self.sheet_of(cx, Slot(slot)).is_some())
     }
 
     /// The first slot that is not sealed, and from which on no sheet is made or being made.
@@ -182,7 +190,7 @@ impl Safety {
     /// Whether what a job would make is still of any use.
     pub fn is_wanted(&self, cx: Context, job: &Job) -> bool {
         match job.task {
-            Task::MakeTape(_) | Task::MakeSheet(..) => self.may_yet_serve(cx, job.epoch, job.task.sheet_slot()),
+            Task::MakeTape(_) | Task::MakeSheet(..) => self.may_yet_serve(cx, job.id, job.epoch, job.task.sheet_slot()),
             Task::Join(item) => self.stock_item(item).is_some(),
             Task::Inquire(failed) => self.failed_job(failed).is_some_and(|failed| failed.inquiries_left > 0),
             Task::Run(_) | Task::Rerun(_) | Task::Prove(_) => true,
@@ -198,8 +206,9 @@ impl Safety {
     }
 
     /// Whether an epoch's unused tape, or its sheet for a slot, can still be given to an attempt.
-    fn may_yet_serve(&self, cx: Context, epoch: Epoch, sheet_of: Option<Slot>) -> bool {
+    fn may_yet_serve(&self, cx: Context, item: JobId, epoch: Epoch, sheet_of: Option<Slot>) -> bool {
         match sheet_of {
+            None if Task::is_first_tape(item) && !self.is_inheriting(cx) => false,
             Some(slot) => slot >= self.next_verdict && cx.registry.epoch_of(slot).epoch == epoch,
             None => cx.registry.slots_of(epoch).end > self.next_verdict.0,
         }
@@ -207,18 +216,23 @@ impl Safety {
 
     /// Opens the making of a tape, or of the sheet for a slot, for every account admitted so far.
     pub(super) fn start_making(&mut self, cx: Context, epoch: Epoch, sheet_of: Option<Slot>, crew: NodeSet) -> Checked {
-        valid_if(cx.registry.known_epoch(epoch)?.ceremony.is_complete, "that epoch's keys are not ready")?;
-        check_preprocessing_crew(cx, epoch, crew)?;
+        check_makers(cx, epoch, crew)?;
         let roster = cx.registry.roster(cx.venue);
         let task = sheet_of.map_or(Task::MakeTape(roster), |slot| Task::MakeSheet(slot, roster));
         self.open_job(cx, epoch, task, Crew::whole(crew));
         Ok(())
     }
 
+    /// Those of `nodes` that may come to join a tape or sheet. Nobody can join a predecessor's tape, which was made for
+    /// another circuit.
+    pub(super) fn outsiders(&self, item: &StockItem, nodes: NodeSet) -> NodeSet {
+        if item.makings.is_empty() { NodeSet::EMPTY } else { nodes - item.makers() }
+    }
+
     /// Whether `crew` can add its members' commitments to a tape or sheet. Any five include three of its five or more
     /// makers, so an honest one ties the new commitments to the old.
     pub fn may_join(&self, cx: Context, item: &StockItem, crew: NodeSet) -> bool {
-        !item.makers().covers(crew)
+        !self.outsiders(item, crew).is_empty()
             && self.can_be_opened(cx, item.id)
             && self.openings_left(cx, item.id) > self.proofs_to_serve(item.id)
             && self.jobs().all(|work| work.job.task != Task::Join(item.id))
@@ -287,7 +301,7 @@ impl Safety {
         let mut in_use: BTreeSet<_> = of_slots.chain(of_failures).flat_map(|attempt| attempt.stock()).collect();
         in_use.extend(self.hidden.tape.map(|(_, tape)| tape));
         let has_future = |it: &StockItem| {
-            it.assigned.is_none() && !self.is_outgrown(it) && self.may_yet_serve(cx, it.epoch, it.sheet_of)
+            it.assigned.is_none() && !self.is_outgrown(it) && self.may_yet_serve(cx, it.id, it.epoch, it.sheet_of)
         };
         let spent: Vec<_> =
             self.stock().filter(|it| !in_use.contains(&it.id) && !has_future(it)).map(|it| it.id).collect();
@@ -312,6 +326,11 @@ impl Safety {
     pub(super) fn past(&self) -> impl Iterator<Item = &StockItem> {
         self.past.iter().map(|(_, tape)| tape)
     }
+}
+
+pub(super) fn check_makers(cx: Context, epoch: Epoch, crew: NodeSet) -> Checked {
+    valid_if(cx.registry.known_epoch(epoch)?.ceremony.is_complete, "that epoch's keys are not ready")?;
+    check_preprocessing_crew(cx, epoch, crew)
 }
 
 /// A product of two sharings has degree four, so it takes five nodes to open.

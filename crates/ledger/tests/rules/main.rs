@@ -24,6 +24,7 @@ mod silence;
 mod spares;
 mod statements;
 mod stock;
+mod succession;
 mod trials;
 
 use qm_ledger::testing::Stage;

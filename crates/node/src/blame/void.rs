@@ -125,8 +125,9 @@ impl Case {
         let keys = keys.of_node(job.epoch)?.public().clone();
         let (tape, venue) =
             (VoidTape { crew: job.crew, keys, seeds: self.seeds.reveals().to_vec() }, cx.own.venue.clone());
+        let id = job.id;
         Some(cx.chore(Urgency::Background, move || {
-            let making = replay_tape(venue.genesis.proof, venue.circuit().clone());
+            let making = replay_tape(venue.genesis.proof, venue.circuit_of(id).clone());
             tape.find_liars(&signers, &record, &making).unwrap_or_default()
         }))
     }

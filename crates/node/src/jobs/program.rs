@@ -27,6 +27,18 @@ pub(super) enum Plan {
     Prove(Box<ProvePlan>),
 }
 
+impl Plan {
+    /// The tape or sheet that `job` makes, joins, runs on or proves a run on.
+    fn item(&self, job: JobId) -> JobId {
+        match self {
+            Self::MakeTape(..) | Self::MakeSheet(..) => job,
+            Self::Join(item, ..) => item.id,
+            Self::Run(plan) => plan.attempt.tape,
+            Self::Prove(plan) => plan.attempt.tape,
+        }
+    }
+}
+
 pub(super) enum Joined {
     Tape(TapeShares),
     Sheet(Slot, Arc<Shares>),
@@ -97,9 +109,10 @@ pub(super) struct Bench {
 impl Bench {
     pub async fn play(self, mut link: Link, plan: Plan) -> Result<Made, Fault> {
         // In an inquiry the link's job is the one that failed, so the randomness is that job's too.
-        let (job, circuit) = (link.job(), self.venue.circuit());
+        let job = link.job();
         let (prss, accuse) = (self.keys.prss(job), |evidence| drop(self.accusations.send(evidence)));
-        let setting = self.venue.setting();
+        let setting = self.venue.setting_of(plan.item(job));
+        let circuit = setting.circuit;
         let mut prover = Prover { setting, link: &mut link, prss: &prss, accuse: &accuse, leaves: Vec::new() };
         let no_keys = |_| Fault::Unfit("keys have not been agreed with every account");
         match plan {
@@ -155,7 +168,7 @@ impl Bench {
             let is_midway = |_: &mut _| 2 * words.state_so_far().map(<[_]>::len).sum::<usize>() > state.len();
             midway.take_if(is_midway).into_iter().for_each(|midway| drop(midway.send(words.clone())));
         };
-        let run = qm_mpc::run_watched(link, self.venue.circuit(), tape, inputs, watch).await?;
+        let run = qm_mpc::run_watched(link, self.venue.circuit_of(attempt.tape), tape, inputs, watch).await?;
 
         let (state, outcomes) = (run.words.state(), run.words.outcomes());
         let (state_digest, outcomes_root) = rayon::join(|| hash_words(&state), || outcome_pages(&outcomes).root());

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 
 use qm_ledger::StockItem;
 use qm_market::Slot;
-use qm_mpc::{JobId, Shares, Tape, TapeShares, state_masks};
+use qm_mpc::{JobId, Shares, Tape, TapeShares, carry_masks};
 use qm_protocol::{Epoch, Urgency};
 
 use super::kept::Kept;
@@ -85,15 +85,16 @@ impl Prepared {
             let (venue, id, covered) = (cx.own.venue.clone(), item.id, parties(&cx.own.venue, item.roster));
             let made = self.kept.take_tape(id);
             Some(cx.vital_chore("tape", urgency, move || {
+                let circuit = venue.circuit_of(id);
                 // The store has checked the words against the ledger, and this node's own making may have gone otherwise.
                 let tape = if let Some(made) = made.filter(|made| *made.shares().words() == words) {
-                    made.prepared(venue.circuit())
+                    made.prepared(circuit)
                 } else {
                     let outcomes = match kept {
                         Some(outcomes) => Arc::unwrap_or_clone(outcomes),
-                        None => accounts.outcome_shares(venue.circuit(), id, &covered).map_err(unfit)?,
+                        None => accounts.outcome_shares(circuit, id, &covered).map_err(unfit)?,
                     };
-                    Tape::expand(venue.circuit(), &accounts.keys().prss(id), words, outcomes).map_err(unfit)?
+                    Tape::expand(circuit, &accounts.keys().prss(id), words, outcomes).map_err(unfit)?
                 };
                 Ok(Arc::new(Expanded { shares: tape.shares().clone(), unused: Mutex::new(Some(tape)) }))
             }))
@@ -131,7 +132,7 @@ impl Prepared {
     ) -> Option<Arc<Shares>> {
         self.state_masks.get(tape, urgency, || {
             let (keys, venue) = (keys.of_node(epoch)?.clone(), cx.own.venue.clone());
-            Some(cx.chore(urgency, move || Arc::new(state_masks(venue.circuit(), &keys.prss(tape)))))
+            Some(cx.chore(urgency, move || Arc::new(carry_masks(venue.circuit_after(tape), &keys.prss(tape)))))
         })
     }
 

@@ -200,6 +200,10 @@ impl EpochKeys {
             self.filing = Some(cx.disk_chore(Urgency::Now, move || KeyFile::keep(&*disk, &filed, &seed)));
             (self.node, self.asking) = (Some(given), None);
         }
+        // A predecessor's keys only open its last state.
+        if record.epoch < cx.own.venue.first_epoch() {
+            return;
+        }
         self.agree_with_accounts(cx, record);
         // Five that are ready let the balances pass to this epoch, and by then the absent must have been left their keys.
         if let Some(keys) = self.node.as_ref().filter(|_| cx.serves(record))

@@ -108,7 +108,10 @@ impl Label {
         let goods = match self.kind {
             Kind::State => Goods::State(borsh::from_slice(&bytes).ok()?),
             Kind::Tape => Goods::Tape(borsh::from_slice(&bytes).ok()?),
-            Kind::Words => Goods::Words(Arc::new(RunWords::new(venue.circuit(), borsh::from_slice(&bytes).ok()?)?)),
+            Kind::Words => Goods::Words(Arc::new(RunWords::new(
+                venue.circuit_of(JobId(self.number)),
+                borsh::from_slice(&bytes).ok()?,
+            )?)),
             Kind::Proof => Goods::Proof(bytes),
             Kind::Record => Goods::Record(Arc::new(borsh::from_slice(&bytes).ok()?)),
         };

@@ -1,0 +1,65 @@
+//! Starting from a predecessor's balances.
+//!
+//! The predecessor's last tape enters the stock as a used one, with the openings that it has had, so the usual rules
+//! count the rest and link the first proof to its state. An attempt takes a first tape exactly when its parent is that
+//! state: the usual circuit would misread it, and the first circuit any other.
+
+use qm_mpc::Crew;
+use qm_primitives::{Digest, NodeSet};
+use qm_protocol::{Epoch, Roster, Task, Venue};
+
+use super::Safety;
+use super::stock::check_makers;
+use crate::StockItem;
+use crate::context::Context;
+use crate::rejection::{Checked, valid_if};
+
+/// How many first tapes are kept until a result stands. An attempt that fails uses one up, and three nodes can make no more.
+const FIRST_TAPES: usize = 4;
+
+impl StockItem {
+    pub(super) fn inherited(venue: &Venue) -> Option<Self> {
+        let state = venue.predecessor()?.masked()?;
+        Some(Self {
+            id: state.tape,
+            epoch: Epoch(state.epoch),
+            sheet_of: None,
+            roster: Roster { traders: 0, makers: 0 },
+            words: Digest::default(),
+            roots: state.roots.clone(),
+            makings: Vec::new(),
+            openings: state.openings,
+            // Its own slot's proof was the predecessor's to make.
+            served: 1,
+            assigned: Some(state.tape),
+            used_in: Some(state.slot),
+            state_root: state.state_root,
+        })
+    }
+}
+
+impl Safety {
+    /// Whether the last final balances are still the predecessor's.
+    pub fn is_inheriting(&self, cx: Context) -> bool {
+        self.hidden.tape.is_some_and(|(_, tape)| cx.venue.has_inherited(tape))
+    }
+
+    /// The tapes that the next attempt could take in an epoch, oldest first.
+    pub fn next_tapes(&self, cx: Context, epoch: Epoch) -> impl Iterator<Item = &StockItem> + Clone + use<'_> {
+        self.unused_tapes(epoch, self.next_parent().is_some_and(|(_, tape)| cx.venue.has_inherited(tape)))
+    }
+
+    /// How many more first tapes an epoch should have.
+    pub fn first_tapes_lacking(&self, cx: Context, epoch: Epoch) -> usize {
+        let may_need_one = self.is_inheriting(cx) && cx.registry.slots_of(epoch).end > self.next_verdict.0;
+        if may_need_one { FIRST_TAPES.saturating_sub(self.unused_tapes(epoch, true).count()) } else { 0 }
+    }
+
+    pub(super) fn start_first_tape(&mut self, cx: Context, epoch: Epoch, crew: NodeSet) -> Checked {
+        valid_if(self.is_inheriting(cx), "no run will start from a predecessor's balances")?;
+        check_makers(cx, epoch, crew)?;
+        let task = Task::MakeTape(cx.registry.roster(cx.venue));
+        self.open_job_as(Task::first_tape_id(self.jobs_opened), cx, epoch, task, Crew::whole(crew));
+        Ok(())
+    }
+}

@@ -1,0 +1,144 @@
+//! A genesis file that names a predecessor.
+//!
+//! The successor is a new ledger that starts from an [`Estate`]. Slots, epochs, jobs and instructions are numbered on
+//! from there. Its first result starts from the predecessor's last masked state, as the first of a new epoch does from
+//! the old one's, but on a tape for the [first circuit](qm_matching::Matching::first_circuit).
+
+use qm_market::{Balances, Slot};
+use qm_matching::{Inheritance, Matching};
+use qm_mpc::JobId;
+use qm_primitives::{NodeId, SMALL_CREW};
+
+use crate::estate::{Estate, InheritedState, Keys, LastBalances, MaskedState};
+use crate::venue::need;
+use crate::{AccountKeys, Epoch, Genesis, GenesisError, Venue};
+
+impl Genesis {
+    /// The same venue as the successor of another, with that one's accounts in place of its own.
+    #[must_use]
+    pub fn succeeding(self, mut estate: Estate) -> Self {
+        let [traders, makers] = [&mut estate.traders, &mut estate.makers].map(std::mem::take);
+        let [of_traders, of_makers] = public_balances(&estate);
+        let with = |keys: Vec<AccountKeys>, held: &[Balances]| {
+            keys.into_iter().zip(held.iter().cloned().chain(std::iter::repeat(Balances::default()))).collect()
+        };
+        let (traders, makers) = (with(traders, of_traders), with(makers, of_makers));
+        Self { traders, makers, predecessor: Some(Box::new(estate)), ..self }
+    }
+
+    /// The estate that it starts from, as its predecessor wrote it.
+    pub fn estate(&self) -> Option<Estate> {
+        let [traders, makers] =
+            [&self.traders, &self.makers].map(|list| list.iter().map(|(keys, _)| keys.clone()).collect());
+        self.predecessor.as_deref().map(|estate| Estate { traders, makers, ..estate.clone() })
+    }
+
+    pub(crate) fn check_predecessor(&self, matching: &Matching) -> Result<(), GenesisError> {
+        let Some(estate) = self.predecessor.as_deref() else { return Ok(()) };
+        need((1..=self.format).contains(&estate.format), "predecessor: its format is not one that this one follows")?;
+        need(self.symbols.starts_with(&estate.venue.symbols), "symbols: the predecessor's come first, in its order")?;
+        need(self.cash_decimals == estate.venue.cash_decimals, "cash_decimals: keep the predecessor's")?;
+        let has_its_balances = |(accounts, held): (&Vec<(AccountKeys, Balances)>, &[Balances])| {
+            let Some((first, later)) = accounts.split_at_checked(held.len()) else { return false };
+            first.iter().map(|(_, own)| own).eq(held) && later.iter().all(|(_, own)| *own == Balances::default())
+        };
+        need(
+            [&self.traders, &self.makers].into_iter().zip(public_balances(estate)).all(has_its_balances)
+                && estate.traders.is_empty()
+                && estate.makers.is_empty(),
+            "balances: a successor has just its predecessor's accounts and balances",
+        )?;
+        need(
+            estate.unfinished.iter().all(|result| result.unreleased.is_none()),
+            "predecessor: one of its results was never released, so its owners do not know their balances. Start it \
+             again with three nodes or more, and take another estate",
+        )?;
+        let since_slot_0 = estate.end.next_seal.0.checked_mul(u64::from(self.terms.slot_ms) * 1000);
+        need(since_slot_0.is_some_and(|span| span <= estate.end.time_us), "terms.slot_ms: too long for so many slots")?;
+        let latest = estate.epochs.last().ok_or(GenesisError::Field("predecessor: it has no epoch"))?;
+        let staying = self.staying(estate, latest)?;
+
+        let Some((state, inheritance)) = estate.masked().zip(estate.inheritance()) else { return Ok(()) };
+        need(
+            staying >= SMALL_CREW,
+            "nodes: three of the predecessor's operators must stay, to carry the balances over",
+        )?;
+        need(inheritance.fits(matching), "capacity: keep room for as many traders and makers as the predecessor had")?;
+        need(
+            self.proof == estate.venue.proof,
+            "proof: keep the predecessor's, whose commitments the first proof opens",
+        )?;
+        need(estate.epoch(state.epoch).is_some_and(|keys| keys.public.is_some()), "predecessor: it lacks its keys")?;
+        need(state.openings < self.proof.openings, "predecessor: the commitment to its balances has no opening left")
+    }
+
+    /// How many of the predecessor's last operators keep their seats. One on another seat would get a second seat's keys.
+    fn staying(&self, estate: &Estate, latest: &Keys) -> Result<usize, GenesisError> {
+        let key_of = |seat: NodeId| self.nodes[seat.index()].endpoint.key;
+        let known = NodeId::all().filter(|&seat| estate.bonds.iter().any(|bond| bond.operator == key_of(seat)));
+        let sat_there =
+            |seat: NodeId| latest.nodes[seat.index()].endpoint.key == key_of(seat) && !latest.out.contains(seat);
+        let known = Vec::from_iter(known);
+        need(
+            known.iter().copied().all(sat_there),
+            "nodes: an operator of the predecessor keeps its own seat, and one that was ejected or replaced has none",
+        )?;
+        Ok(known.len())
+    }
+}
+
+/// The traders' and the makers', if they were never masked.
+fn public_balances(estate: &Estate) -> [&[Balances]; 2] {
+    match &estate.balances {
+        LastBalances::Opening { traders, makers } => [traders, makers],
+        LastBalances::Masked(_) | LastBalances::Inherited(_) => [&[], &[]],
+    }
+}
+
+impl Estate {
+    /// Its last state, unless the balances are still the opening ones.
+    pub fn masked(&self) -> Option<&MaskedState> {
+        match &self.balances {
+            LastBalances::Opening { .. } => None,
+            LastBalances::Masked(state) => Some(state),
+            LastBalances::Inherited(inherited) => Some(&inherited.state),
+        }
+    }
+
+    /// The same, with the format and the shape of the venue that left it.
+    pub fn inherited_state(&self) -> Option<InheritedState> {
+        if let LastBalances::Inherited(inherited) = &self.balances {
+            return Some(InheritedState::clone(inherited));
+        }
+        let (shape, assets) = (self.venue.shape, self.venue.limits.assets);
+        Some(InheritedState { format: self.format, shape, assets, state: self.masked()?.clone() })
+    }
+
+    /// What that state's words mean.
+    pub fn inheritance(&self) -> Option<Inheritance> {
+        let InheritedState { format, shape, assets, state } = self.inherited_state()?;
+        Some(Inheritance { shape, assets, seating: state.seating, has_mask_products: format > 1 })
+    }
+}
+
+impl Venue {
+    /// What it starts from, but for the accounts, which are the genesis file's.
+    pub fn predecessor(&self) -> Option<&Estate> {
+        self.genesis.predecessor.as_deref()
+    }
+
+    /// The slot that it opens with. Earlier ones are its predecessor's.
+    pub fn first_slot(&self) -> Slot {
+        self.predecessor().map_or(Slot(0), |estate| estate.end.next_seal)
+    }
+
+    /// The first epoch whose keys it makes.
+    pub fn first_epoch(&self) -> Epoch {
+        Epoch(self.predecessor().and_then(|estate| estate.epochs.last()).map_or(0, |latest| latest.epoch + 1))
+    }
+
+    /// Whether a tape is the predecessor's, so that the state under its masks is the inherited one.
+    pub fn has_inherited(&self, tape: JobId) -> bool {
+        self.predecessor().and_then(Estate::masked).is_some_and(|state| state.tape == tape)
+    }
+}
