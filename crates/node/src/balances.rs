@@ -12,11 +12,14 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use qm_circuit::Circuit;
 use qm_ledger::{Attempt, Ledger, SettledTransfer, SlotRecord};
 use qm_market::{Account, Balances, Slot};
+use qm_matching::{Matching, Seating};
 use qm_mpc::{Collector, NodeKeys, PairSet, Purpose, Reveal};
 use qm_primitives::{NodeId, NodeSet, SMALL_CREW, Word, Words};
-use qm_proof::MaskShare;
+use qm_proof::{MaskShare, Setting};
+use qm_protocol::estate::Estate;
 use qm_protocol::{Disk, Epoch, Secrets};
 
 use crate::context::seat_of;
@@ -88,7 +91,7 @@ impl BalanceShare {
         let mut share = Self { seat, masks: None, last_result, state: None, releases: BTreeMap::new() };
         let hidden = ledger.hidden_state();
         if let Some(((epoch, tape), label)) = hidden.tape.zip(Label::of_state(hidden)) {
-            share.masks = Some(MaskShare::new(&venue.setting(), &keys(epoch)?.prss(tape)));
+            share.masks = Some(MaskShare::new(&Meaning::of(ledger)?.setting(ledger), &keys(epoch)?.prss(tape)));
             let on_disk = disk.read(&label.file_name())?.and_then(|bytes| label.check(venue, Arc::new(bytes)));
             if let Some(Goods::State(words)) = on_disk {
                 share.state = Some(words);
@@ -107,9 +110,13 @@ impl FinalBalances {
     /// Puts together the shares of different seats. It needs three that are right, among any number that are not.
     /// `copy` is the masked state from elsewhere, which is checked as theirs are.
     pub fn from_shares(ledger: &Ledger, shares: &[BalanceShare], copy: Option<&Words>) -> Result<Self, BalancesError> {
-        let (values, wrong) = unmask(ledger, shares, copy)?;
-        let held = ledger.venue().matching.balances(&values, &ledger.hidden_state().seating);
-        let mut held = held.map_err(|_| BalancesError::Garbled)?;
+        let meaning = Meaning::of(ledger)?;
+        let (values, wrong) = unmask(ledger, &meaning, shares, copy)?;
+        let mut held = meaning.matching.balances(&values, &meaning.seating).map_err(|_| BalancesError::Garbled)?;
+        // A successor may have admitted accounts for which its predecessor had no room.
+        let shape = &ledger.venue().genesis.shape;
+        held.traders.resize(shape.traders as usize, Balances::default());
+        held.makers.resize(shape.makers.into(), Balances::default());
         let balances = ledger.accounts().map(|(account, _)| (account, held.of(account).clone())).collect();
         let mut late_verdicts = Vec::new();
         for (record, attempt) in awaiting_verdicts(ledger) {
@@ -121,9 +128,43 @@ impl FinalBalances {
     }
 }
 
+/// How the words of the last state are to be read. Until a successor has a result, that is as its predecessor's were.
+struct Meaning {
+    matching: Matching,
+    circuit: Arc<Circuit>,
+    seating: Seating,
+    has_mask_products: bool,
+}
+
+impl Meaning {
+    fn of(ledger: &Ledger) -> Result<Self, BalancesError> {
+        let (venue, hidden) = (ledger.venue(), ledger.hidden_state());
+        let is_inherited = hidden.tape.is_some_and(|(_, tape)| venue.has_inherited(tape));
+        let Some(old) = venue.predecessor().filter(|_| is_inherited).and_then(Estate::inheritance) else {
+            let (matching, circuit) = (venue.matching.clone(), venue.circuit().clone());
+            return Ok(Self { matching, circuit, seating: hidden.seating.clone(), has_mask_products: true });
+        };
+        let matching = old.market().map_err(|_| BalancesError::Garbled)?;
+        let circuit = Arc::new(matching.circuit());
+        Ok(Self { matching, circuit, seating: old.seating, has_mask_products: old.has_mask_products })
+    }
+
+    fn setting<'a>(&'a self, ledger: &'a Ledger) -> Setting<'a> {
+        Setting { circuit: &self.circuit, ..ledger.venue().setting() }
+    }
+
+    fn values(&self, words: &[Word], masks: &[Word]) -> Vec<Word> {
+        if self.has_mask_products {
+            return self.circuit.state_values(words, masks);
+        }
+        words.iter().zip(masks).map(|(&word, &mask)| word - mask).collect()
+    }
+}
+
 /// The values of the last state, and the seats whose shares were wrong.
 fn unmask(
     ledger: &Ledger,
+    meaning: &Meaning,
     shares: &[BalanceShare],
     copy: Option<&Words>,
 ) -> Result<(Vec<Word>, NodeSet), BalancesError> {
@@ -133,7 +174,7 @@ fn unmask(
     if masks.len() < SMALL_CREW {
         return Err(BalancesError::TooFewShares);
     }
-    let (tape, setting) = (ledger.stock_item(tape).ok_or(BalancesError::Forgotten)?, venue.setting());
+    let (tape, setting) = (ledger.stock_item(tape).ok_or(BalancesError::Forgotten)?, meaning.setting(ledger));
     let opened = setting.open_masks(&tape.roots, &Vec::from_iter(masks));
     let opened = opened.map_err(|error| BalancesError::WrongShares(error.wrong))?;
     let mut states = shares.iter().filter_map(|share| share.state.as_ref()).chain(copy);
@@ -143,7 +184,7 @@ fn unmask(
         None => qm_mpc::hash_words(words) == hidden.digest,
     };
     let state = states.find(is_true).ok_or(BalancesError::NoState)?;
-    Ok((venue.circuit().state_values(state, &opened.masks), opened.wrong))
+    Ok((meaning.values(state, &opened.masks), opened.wrong))
 }
 
 /// The final results that applied transfers, and whose release keys are not all on the ledger.

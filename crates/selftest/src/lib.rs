@@ -24,8 +24,11 @@
 mod circuit;
 mod engine;
 mod ledger;
+mod lockstep;
 mod node;
 mod script;
+#[cfg(test)]
+mod specimen;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -5,46 +5,30 @@
 //! first proof is said to be spoilt and its words lost, so it is looked into and its run is done again. And only three nodes
 //! are in the last seal. The custodian asks for a new epoch as soon as the venue has opened, and it serves from the third slot.
 //!
-//! The answer takes only what they tell the ledger that they have made. A block comes when all are idle, and has its
-//! transactions in a fixed order. So builds need not agree on the order, the pieces or the exact moments of what they send.
+//! The answer takes only what they tell the ledger that they have made.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
-use qm_ledger::Ledger;
 use qm_ledger::testing::Stage;
-use qm_market::{MakerId, Slot, TraderId};
-use qm_node::{Config, KEYS_PREFIX, Node, Note};
-use qm_primitives::{Digest, NODES, NodeId, NodeSet, SMALL_CREW, Time, encode};
+use qm_market::Slot;
+use qm_node::KEYS_PREFIX;
+use qm_primitives::{NODES, NodeId, NodeSet, SMALL_CREW, encode};
 use qm_protocol::*;
 
 use crate::Answers;
 use crate::ledger::LedgerRun;
+use crate::lockstep::Lockstep;
 
 pub(crate) const NAME: &str = "node";
-const VALIDATOR: Peer = Peer::Validator(ValidatorId(0));
-const BLOCK_TIME: Duration = Duration::from_millis(100);
 /// How many nodes are in the seal of each slot. It goes on until the last is proved.
 const SEALED: [usize; 4] = [NODES - 1, NODES - 1, NODES - 1, SMALL_CREW];
 const LAST: Slot = Slot(SEALED.len() as u64 - 1);
 const LAST_EPOCH: Epoch = Epoch(1);
-/// Far more blocks than that takes, and far more events than one block brings.
+/// Far more blocks than that takes.
 const MOST_BLOCKS: usize = 200;
-const MOST_EVENTS: usize = 1_000_000;
-
-/// A node's main core, or one of its workers.
-type Address = (NodeId, Option<WorkerId>);
 
 struct Rehearsal {
-    /// It is only the validators here, and acts for no node.
-    stage: Stage,
-    cores: BTreeMap<Address, Box<dyn Core<Note = Note>>>,
-    events: VecDeque<(Address, Event<Note>)>,
-    /// For the next block, by their authors and their bytes.
-    notices: BTreeMap<(NodeId, Vec<u8>), Transaction>,
-    receipts: BTreeMap<NodeId, FullReceipt>,
-    votes: BTreeMap<NodeId, SlotResult>,
+    nodes: Lockstep,
     has_spoilt_a_proof: bool,
 }
 
@@ -53,9 +37,7 @@ pub(crate) fn answer(run: &LedgerRun, answers: &mut Answers) -> Option<()> {
     let mut rehearsal = Rehearsal::new(run)?;
     let mut made = Vec::new();
     for _ in 0..MOST_BLOCKS {
-        rehearsal.send_packets()?;
-        rehearsal.settle()?;
-        for transaction in &rehearsal.next_block().transactions {
+        for transaction in &rehearsal.next_block()?.transactions {
             match transaction {
                 Transaction::Notice(it) if matches!(it.body.says, Says::Done(..) | Says::Failed(..)) => {
                     made.push(encode(&it.body))
@@ -64,10 +46,10 @@ pub(crate) fn answer(run: &LedgerRun, answers: &mut Answers) -> Option<()> {
                 _ => {}
             }
         }
-        if rehearsal.stage.ledger.proved(LAST).is_some() {
+        if rehearsal.nodes.stage.ledger.proved(LAST).is_some() {
             made.sort_unstable();
             made.dedup();
-            answers.add(NAME, &(made, rehearsal.stage.ledger.slashings()));
+            answers.add(NAME, &(made, rehearsal.nodes.stage.ledger.slashings()));
             return Some(());
         }
     }
@@ -80,173 +62,55 @@ impl Rehearsal {
         let mut genesis = run.genesis.clone();
         let terms = &mut genesis.terms;
         (terms.opening_stock_slots, terms.stock_slots, terms.tolerance_slots) = (2, 2, 2);
-        let (mut stage, venue) = (Stage::new(|_| {}), Arc::new(Venue::new(genesis).ok()?));
-        (stage.ledger, stage.venue) = (Ledger::new(venue.clone()), venue.clone());
-
-        let (mut cores, mut events) = (BTreeMap::<_, Box<dyn Core<Note = Note>>>::new(), VecDeque::new());
+        let (keyring, mut nodes) = (Stage::new(|_| {}).keyring, Vec::new());
         for seat in NodeId::all() {
             let disk = MemoryDisk::default();
             for epoch in (0..=LAST_EPOCH.0).map(Epoch) {
                 disk.write(&format!("{KEYS_PREFIX}{}", epoch.0), &Stage::epoch_seed(epoch, seat)).ok()?;
             }
-            // Nothing that a node draws by itself is in what a crew makes.
-            let (secrets, entropy) = (stage.keyring.node(seat.index()), Box::new(|seed: &mut [u8; 32]| seed.fill(1)));
-            let node = Node::new(venue.clone(), secrets, Arc::new(disk), Config::default(), entropy).ok()?;
-            cores.insert((seat, None), Box::new(node));
-            let peers = NodeId::all().filter(|&peer| peer != seat);
-            let peers = peers.map(|peer| (Peer::Node(peer), venue.genesis.nodes[peer.index()].endpoint.key));
-            let links = peers.chain([(VALIDATOR, venue.genesis.validators.first()?.key)]);
-            let links = links.map(|(peer, key)| Event::Connected { peer, key });
-            events.extend([Event::Start].into_iter().chain(links).map(|event| ((seat, None), event)));
+            nodes.push((seat, keyring.node(seat.index()), disk));
         }
-        let (notices, receipts, votes) = Default::default();
-        Some(Self { stage, cores, events, notices, receipts, votes, has_spoilt_a_proof: false })
-    }
-
-    /// Every trader and maker sends something for the open slot. Any words will do, as they are under a pad.
-    fn send_packets(&mut self) -> Option<()> {
-        let Stage { venue, keyring, ledger, now, .. } = &self.stage;
-        let Some(schedule) = ledger.schedule() else { return Some(()) };
-        let slot = schedule.open_slot(*now);
-        if schedule.close(slot) > *now + BLOCK_TIME * 2 {
-            return Some(());
-        }
-        let epoch = ledger.epoch_of(slot).epoch;
-        for (seat, operator) in NodeId::all().zip(&venue.genesis.nodes) {
-            let packet = |index: usize| {
-                let (trader, words) = (TraderId(index as u32), [index as u32 + 1; _]);
-                let key = keyring.trader(index as _).exchange.mac_key(&venue.id, &operator.exchange).ok()?;
-                Some((trader, words, key.tag(&Packet::tagged(epoch, slot, trader, words))))
-            };
-            let packets = (0..venue.genesis.traders.len()).map(packet).collect::<Option<_>>()?;
-            let quote = |index: usize| {
-                let (maker, rows) = (MakerId(index as u16), venue.table_layout().maker_rows);
-                let words = QuoteWords::from(vec![[index as u32 + 1; _]; rows.into()]);
-                let key = keyring.maker(index as _).exchange.mac_key(&venue.id, &operator.exchange).ok()?;
-                let tag = key.tag(&QuotePacket::tagged(epoch, slot, maker, &words));
-                Some((maker, words, tag))
-            };
-            let quotes = (0..venue.genesis.makers.len()).map(quote).collect::<Option<_>>()?;
-            let batch = Message::Packets(PacketBatch { slot, packets, quotes });
-            self.events.push_back(((seat, None), Event::Message(Peer::Relay(RelayId(0)), batch)));
-        }
-        Some(())
-    }
-
-    /// Hands out events until no core has anything to do at this moment.
-    fn settle(&mut self) -> Option<()> {
-        let (now, mut actions) = (self.stage.now, Vec::new());
-        for _ in 0..MOST_EVENTS {
-            if self.events.is_empty() {
-                let due = self.cores.iter().filter(|(_, core)| core.wake_at().is_some_and(|at| at <= now));
-                self.events.extend(due.map(|(&address, _)| (address, Event::Tick)));
-            }
-            let Some((address, event)) = self.events.pop_front() else { return Some(()) };
-            if let Some(core) = self.cores.get_mut(&address) {
-                core.handle(now, event, &mut actions);
-            }
-            actions.drain(..).for_each(|action| self.act(address, action));
-        }
-        None
-    }
-
-    fn act(&mut self, (seat, worker): Address, action: Action<Note>) {
-        match action {
-            Action::Send(peers, message) => {
-                for peer in peers {
-                    match peer {
-                        Peer::Node(to) => {
-                            self.events.push_back(((to, None), Event::Message(Peer::Node(seat), message.clone())));
-                        }
-                        VALIDATOR => self.take(seat, message.clone()),
-                        _ => {}
-                    }
-                }
-            }
-            Action::Spawn(id, _, core) => {
-                self.cores.insert((seat, Some(id)), core);
-                self.events.push_back(((seat, Some(id)), Event::Start));
-            }
-            Action::Tell(id, note) => self.events.push_back(((seat, Some(id)), Event::Note(note))),
-            Action::Stop(id) => drop(self.cores.remove(&(seat, Some(id)))),
-            Action::Report(note) if worker.is_some() => self.events.push_back(((seat, None), Event::Note(note))),
-            _ => {}
-        }
-    }
-
-    /// What a validator would do with it, if every node were honest.
-    fn take(&mut self, seat: NodeId, message: Message) {
-        let mut ask_for = |root: Digest| {
-            self.events.push_back(((seat, None), Event::Message(VALIDATOR, Message::Wanted(root))));
-        };
-        match message {
-            // With those nodes back there would be more stock to make, which takes time and shows nothing new.
-            Message::Ledger(LedgerMessage::Submit(Transaction::LateReceipt(it))) if it.body.slot == LAST => {}
-            // Nor would the second half of the rotation.
-            Message::Ledger(LedgerMessage::Submit(Transaction::Notice(it))) if it.body.epoch > LAST_EPOCH => {}
-            Message::Ledger(LedgerMessage::Submit(notice)) => {
-                drop(self.notices.insert((seat, encode(&notice)), notice))
-            }
-            Message::BareReceipt(receipt) => ask_for(receipt.body.root),
-            Message::Receipt(full) => drop(self.receipts.insert(seat, full)),
-            Message::Vote(vote) if vote.outcomes.is_empty() => ask_for(vote.claim.outcomes),
-            Message::Vote(vote) => {
-                let validators = (0..self.stage.venue.quorum()).map(|id| Peer::Validator(ValidatorId(id as u8)));
-                let kept = |validator| ((seat, None), Event::Message(validator, Message::Kept(vote.claim.state)));
-                self.events.extend(validators.map(kept));
-                self.votes.insert(seat, vote);
-            }
-            _ => {}
-        }
+        Some(Self { nodes: Lockstep::new(Arc::new(Venue::new(genesis).ok()?), nodes)?, has_spoilt_a_proof: false })
     }
 
     /// Puts two complaints in place of what the first proof's makers say of it.
     fn spoil_a_proof(&mut self) {
-        let proof = self.stage.ledger.jobs().map(|work| &work.job).find(|job| matches!(job.task, Task::Prove(_)));
+        let Lockstep { stage, notices, .. } = &mut self.nodes;
+        let proof = stage.ledger.jobs().map(|work| &work.job).find(|job| matches!(job.task, Task::Prove(_)));
         let Some(job) = proof.filter(|_| !self.has_spoilt_a_proof) else { return };
         let is_its_end = |it: &Transaction| matches!(it, Transaction::Notice(it) if matches!(it.body.says, Says::Done(id, _) if id == job.id));
-        if self.notices.extract_if(.., |_, notice| is_its_end(notice)).count() > 0 {
+        if notices.extract_if(.., |_, notice| is_its_end(notice)).count() > 0 {
             self.has_spoilt_a_proof = true;
             for (seat, failure) in job.crew.members.iter().zip([Failure::Spoilt(NodeSet::EMPTY), Failure::WordsLost]) {
-                let notice = self.stage.says(job.epoch, seat, Says::Failed(job.id, failure));
-                self.notices.insert((seat, encode(&notice)), notice);
+                let notice = stage.says(job.epoch, seat, Says::Failed(job.id, failure));
+                notices.insert((seat, encode(&notice)), notice);
             }
         }
     }
 
-    fn next_block(&mut self) -> Arc<Block> {
+    /// `None` if the nodes never come to rest.
+    fn next_block(&mut self) -> Option<Arc<Block>> {
+        self.nodes.send_packets()?;
+        self.nodes.settle()?;
+        self.nodes.notices.retain(|_, transaction| match transaction {
+            // With those nodes back there would be more stock to make, which takes time and shows nothing new.
+            Transaction::LateReceipt(receipt) => receipt.body.slot != LAST,
+            // Nor would the second half of the rotation.
+            Transaction::Notice(notice) => notice.body.epoch <= LAST_EPOCH,
+            _ => true,
+        });
         self.spoil_a_proof();
-        let mut transactions = Vec::from_iter(std::mem::take(&mut self.notices).into_values());
-        if self.stage.ledger.schedule().is_some() && self.stage.ledger.latest_epoch().epoch < LAST_EPOCH {
-            transactions.push(self.stage.instruct(Command::NewEpoch(Vec::new()), &[]));
-        }
-        let votes = Vec::from_iter(std::mem::take(&mut self.votes).into_values());
-        if let Some(first) = votes.first() {
-            let signatures = votes.iter().flat_map(|vote| vote.signatures.clone()).collect();
-            transactions.push(Transaction::Result(SlotResult { signatures, ..first.clone() }));
-        }
-        let receipts = Vec::from_iter(std::mem::take(&mut self.receipts).into_values());
-        if let Some(first) = receipts.first() {
-            let slot = first.receipt.body.slot;
-            let sealed = SEALED.get(slot.0 as usize).copied().unwrap_or(NODES);
-            let seal = Seal::new(slot, self.stage.venue.table_layout(), receipts.iter().take(sealed));
-            transactions.push(Transaction::Seal(seal));
-        }
-        let time: Time = self.stage.now;
-        self.stage.block(transactions);
-        self.stage.now = time + BLOCK_TIME;
-        let block = self.stage.blocks.last().expect("one has just been made");
-        self.events.extend(NodeId::all().map(|seat| ((seat, None), from_validator(block))));
-        block.block.clone()
+        let stage = &self.nodes.stage;
+        let is_due = stage.ledger.schedule().is_some() && stage.ledger.latest_epoch().epoch < LAST_EPOCH;
+        let rotation = Vec::from_iter(is_due.then(|| stage.instruct(Command::NewEpoch(Vec::new()), &[])));
+        Some(self.nodes.next_block(rotation, |slot| SEALED.get(slot.0 as usize).copied()))
     }
-}
-
-fn from_validator(block: &FinalBlock) -> Event<Note> {
-    Event::Message(VALIDATOR, Message::Ledger(LedgerMessage::Block(block.clone())))
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use qm_mpc::Mode;
 
     use super::*;
@@ -256,8 +120,7 @@ mod tests {
         let mut rehearsal = Rehearsal::new(&crate::script::act()).expect("it has keys");
         let (mut opened, mut finished) = (BTreeMap::new(), Vec::new());
         for _ in 0..MOST_BLOCKS {
-            rehearsal.send_packets().and_then(|()| rehearsal.settle()).expect("they come to rest");
-            for transaction in &rehearsal.next_block().transactions {
+            for transaction in &rehearsal.next_block().expect("they come to rest").transactions {
                 finished.extend(match transaction {
                     Transaction::Notice(it) => {
                         if let Says::Done(id, _) = it.body.says {
@@ -270,9 +133,9 @@ mod tests {
                     _ => None,
                 });
             }
-            opened.extend(rehearsal.stage.ledger.jobs().map(|work| (work.job.id, work.job.clone())));
-            if rehearsal.stage.ledger.proved(LAST).is_some() {
-                assert_eq!(rehearsal.stage.ledger.slashings(), []);
+            opened.extend(rehearsal.nodes.stage.ledger.jobs().map(|work| (work.job.id, work.job.clone())));
+            if rehearsal.nodes.stage.ledger.proved(LAST).is_some() {
+                assert_eq!(rehearsal.nodes.stage.ledger.slashings(), []);
                 return finished;
             }
         }

@@ -5,10 +5,11 @@
 //! of epoch. The slot's proof covers it like any other stage, and opens the old state's commitments as its parent's.
 
 use qm_circuit::{Builder, Known, Map, Secret};
+use qm_market::{Ladder, Limits};
 use qm_primitives::Word;
 
 use crate::state::Layout;
-use crate::{Matching, Seating, Shape};
+use crate::{Matching, Seating, Shape, ShapeError};
 
 /// What the words of a predecessor's last state mean.
 #[derive(Clone, Debug)]
@@ -37,6 +38,12 @@ impl Inheritance {
             && old.traders <= new.traders
             && old.makers <= new.makers
             && self.assets <= successor.limits.assets
+    }
+
+    /// A market whose states are laid out as this one is. Its prices are not the predecessor's.
+    pub fn market(&self) -> Result<Matching, ShapeError> {
+        let limits = Limits { assets: self.assets, ..Limits::default() };
+        Matching::new(Shape { stretch: 4, ..self.shape }, limits, Ladder::usual(self.assets))
     }
 
     fn layout(&self) -> Layout {
