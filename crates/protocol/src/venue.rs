@@ -35,7 +35,9 @@ pub enum GenesisError {
     Shape(#[from] ShapeError),
     #[error("it is not a genesis file, which `quillmark genesis` makes from a description")]
     Json(#[from] serde_json::Error),
-    #[error("it is a venue of format {0}, and this program runs format {FORMAT}. Use the release that founded it")]
+    #[error(
+        "it is a venue of format {0}, and this program runs format {FORMAT}. Use a program of its format: see docs/succession.md"
+    )]
     Format(u32),
     #[error("limits: {0}")]
     Limits(#[from] LimitsError),

@@ -42,3 +42,13 @@ fn each_mistake_is_named() {
     assert!(complaint(|it| it.traders.iter_mut().for_each(|it| it.1.lots[1] = Lots(1 << 27))).contains("asset 1"));
     assert!(complaint(|it| it.traders[1].0.possession = it.traders[0].0.possession).starts_with("trader 1"));
 }
+
+#[test]
+fn a_genesis_file_of_another_format_is_refused_by_its_number() {
+    let (text, own) = (genesis().to_json(), format!("\"format\": {},", genesis().format));
+    let read = |named: &str| Venue::from_json(&text.replace(&own, named));
+    assert!(matches!(read(""), Err(GenesisError::Format(1))));
+    assert!(matches!(read("\"format\": 1000,"), Err(GenesisError::Format(1000))));
+    assert!(matches!(read("\"format\": 1000, \"new\": true,"), Err(GenesisError::Format(1000))));
+    assert!(matches!(Genesis::from_json("{}"), Err(GenesisError::Json(_))));
+}
