@@ -86,3 +86,9 @@ subtracting a slot's masks after they are summed, and reading a run's negated te
 - **Proving a sheet along with a tape.** A sheet is 81 ms, and about half of that is deriving its pads.
 - **Not clearing a list before it is written, and after.** The second is zeroising. The first needs `unsafe`, or every list built in order.
 - **One proof for several tapes**, which would share the backward pass and the second sumcheck. It is the largest step left.
+
+Side by side, the mean node went from 4,873 to 3,780 ms, and with AVX2 from 6,600 to 5,970. By the rates of one core, the floor for these algorithms is about 1,720 ms, or 2,300 with AVX2, so kernels cannot halve a node.
+Our first kernel for IFMA was slower than none, as a call in its loop spilled the sums.
+
+**Short corrections** were tried again, and left out. They saved 17 MB a slot and 4% of the time. But four of the simulator's tests failed, two with needless refusals, and seven makers no longer saw a wrong share at once.
+[What came next](one-full-machine.md) has the whole venue's figures, and what is left to try.

@@ -29,6 +29,12 @@ With `examples/on_shares.rs`, a node sends 50.7 MB in a run, against 54.6, and 6
 | 2,000 | 2,664 | 41 to 45 | 81.9 | 35.9 |
 | 4,096 | 5,467 | 41 to 45 | 255.2 | 63.8 |
 
+With [the traders' side](the-traders-side.md) the whole is 5,235,649 words in a run and 8,766,216 on the tape, in 34 rounds. We had aimed at 8.7 million together, and 26. The makers' tables are a second chain, so 32 is the floor
+however fast the traders' side gets. A peak of 4,096 is then 59.9 million words and 39 rounds, or about 470 MB a node, which is too much for a second. `Shape::highest_peak` is as it was, since no higher peak has been timed on nodes.
+
+Eight benches at a peak of 500 save 300,000 words for three rounds, and chunks of 128 save 130,000 for one. Weighing the maker loses 224,000 words with 480 makers. With 256 assets as well the market's side would be
+124 million words by reckoning, so such a venue needs sparse packets, or a circuit for each group of assets.
+
 ## What changed
 - **The keys are sorted a digit at a time.** A digit is a one-hot on the tape, so a lane's place by it is one product with some running sums. The order is just the one that the keys gave before.
 - **Words go into the queue in two rounds, and come back in two.** A full permutation matrix would take one each way, but is the square again.

@@ -1,0 +1,61 @@
+# The main job on one full machine
+
+**The problem.** One 32-core machine should hold 40,000 traders and 250 orders a slot for 100 slots, with none refused and the slowest 1% under 1,000 ms. At 5c40f285 it refused up to 11 slots of 30.
+
+**That target is still missed.** With the default settings none was refused, and the proofs kept up. But the median was 1,009 ms and the slowest 1% 1,556, in the one run of 100 slots.
+
+    scripts/workload.py --out W --traders 40000 --rate 250 --reprice 1 --slots 100 --seed $RANDOM
+    quillmark replay W --record /dev/shm/R --dir /dev/shm/D --stock 12 && scripts/check.py W /dev/shm/R
+
+## Runs
+Each line is on new seeds, on a virtual machine that ran nothing else. Those from the third line on were AMD EPYC of family 25, with AVX2 only. Each group had its own machine, and its runs were in that order.
+"Kept waiting" is how long the host withheld its processors. Waits are in milliseconds.
+
+| build | slots | median | slowest 1% | refused | slowest 1% of proofs | kept waiting |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| 5c40f285, in turn with the next | 30 | 3,888, 3,328, 2,242 | for ever | 9, 11, 6 | 24, 17, 13 s | |
+| the [smaller](the-queue.md) [circuit](the-traders-side.md), and [the kernels](processor-time.md) | 30 | 1,127, 1,138, 1,039 | 3,293, 1,810, 1,711 | 0 | 16, 11, 9 s | |
+| | | | | | | |
+| the same | 40 | 1,114 | 2,756 | 0 | 16 s | 63 s |
+| the same, with `--threads 2` | 40 | 746 | 950 | 0 | 7.6 s | 14 s |
+| the same as the first of these | 40 | 1,148 | 2,883 | 0 | 13 s | 18 s |
+| | | | | | | |
+| **with the three changes below** | 100 | 1,009 | **1,556** | 0 | 7.9 s | 2 s |
+| those, with `--threads 2` | 100 | 931 | for ever | 5 | 17 s | 71 s |
+| **those,** under `perf` | 40 | 978 | **1,242** | 0 | 8.7 s | 7 s |
+| | | | | | | |
+| those, with background jobs in the idle class | 60 | 4,286 | for ever | 27 | 24 s | 146 s |
+| those, with background jobs in the batch class, and time slices of 5 ms | 60 | 998 | 2,126 | 0 | 7.7 s | 20 s |
+
+`check.py` fails on the two of these that refused slots, for that reason, and passes on the other six. `audit` was run on one of them, under `perf`, and passes.
+
+The first slot takes 330 ms. The wait then climbs for twenty slots, as makings and proofs fill the machine: the seven nodes use 28 cores. So a run is slowed threefold by work that has a ninth of its priority.
+We guessed that it waits for the scheduler, at each of its many wakings. Neither scheduling class bore that out, though the host spoilt the idle class's run too much to tell. What is left is that the jobs share memory, caches and cores' other threads. We did not measure that.
+
+## What each change gains
+| change | by itself |
+| --- | --- |
+| a background job gets a quarter of the cores, and not half: here one thread, and not two | not timed alone. `--threads 2` has that effect, and halves a run's threads too: see the second group. We hoped that its 950 ms would hold, and over 100 slots it did not |
+| a tape's shares are kept from its making, up to 2 GB | the threads that prepare tapes had 6.5% as many samples as the jobs' workers, and then 2.8%. That is from two profiles on two machines, and the first had the venue's start in it |
+| vectors that fill one register with AVX2, and weighted sums that are reduced once | side by side, twice, in ms for a node on one thread. A slot's proof: 1,263 and 1,230, then 1,170 and 1,100. Verifying it: 560 and 620, then 520 and 450. **A tape and its proof: nothing,** 1,210 and 1,397, then 1,283 and 1,284. A tape alone was 9% slower, and we did not find why |
+
+The last row was on a busy Zen 5, where a build for AVX2 takes 2,580 ms for the mean node's slot, and a native one 1,360. So a machine with AVX-512 should have far more room, but we had none for a full-size run. The proofs' bytes are equal in both builds.
+Narrower vectors did almost nothing for the columns' hashes, though we had expected most there. The cost of keeping tapes is memory, and a job on fewer threads takes longer when the machine is idle.
+
+## Where the time goes
+Of all samples in steady state: folds and weights 10%, clearing memory 8.5%, linear maps 7.3%, copies 5.9%, cross terms 5.8%, matrix products 5.7%, encoding and columns 6.5%, hashing 9%, AES and its sums 5.2%.
+Jobs' workers have three quarters of them. In a short run, with the venue's start, the kernel's clearing of fresh pages was 13%.
+
+## Not built
+These are reckoned, for a node of 5,100 ms and 130 MB at 500 orders.
+
+| change | would give | its price |
+| --- | --- | --- |
+| one proof for four tapes | 700 ms | the ledger's counting of openings, and one liar voids four |
+| gates that read a factor transposed or sliced, so that there are fewer early sums | 400 to 600 ms | the circuit's language. Early sums are 26 million words, and `costs` does not count them |
+| not writing out the weights of bits, and not clearing what is then filled | 200 ms | every map needs a second form |
+| all seven prove in turn | a fifth of the busiest node's time, but nothing of the total | the ledger's scheduling |
+| key schedules side by side, and IFMA in the streams' sums | 170 ms | our own AES schedule |
+| opening in two hops what is sent ahead | 8.5 MB | a node could no longer check the headers' hashes |
+| a code of rate one half | about 3% | proofs half as long again |
+| the next run's first rounds beside this one's last | a run could outlast its slot with no queue | not designed |
