@@ -211,7 +211,7 @@ impl Capacity {
         ensure!(
             peak.min(traders) <= highest,
             "capacity.peak: nodes cannot keep up with {peak} orders in slots of {slot_ms} ms, as a slot's work grows \
-             with the square of the peak. At most {highest} would work, and at most {ever} with longer slots"
+             with the peak. At most {highest} would work, and at most {ever} with longer slots"
         );
         Ok(Shape::for_peak(traders, makers, assets, peak)?)
     }
