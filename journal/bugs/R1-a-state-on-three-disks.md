@@ -32,14 +32,18 @@ A quorum is asked for, where two of four would leave one honest copy. The last r
 ## Tests
 - `the_balances_outlast_the_disks_of_a_triple_that_has_traded_alone` was expected to fail, and passes unchanged.
 - `the_venue_trades_again_after_a_triple_loses_its_disks_at_its_verdict` wipes the three and a validator a millisecond after a verdict.
-- `a_triple_has_no_final_result_while_only_half_of_the_validators_keep_its_state` is the one that needs the wait itself. Its first version counted results over the whole run, and found five: they became final, rightly, once the validators behaved again.
+- `a_triple_has_no_final_result_while_only_half_of_the_validators_keep_its_state` is the one that needs the wait itself, and fails with only that taken out. Its first version counted results over the whole run, and found five: they became final, rightly, once the validators behaved again.
 - `a_dead_validator_and_members_that_withhold_the_state_cost_a_triple_no_slot`, and `the_traffic_is_the_same_with_orders_and_without_when_a_triple_loses_its_disks`.
 - `validator/src/tests/states.rs` has false and damaged copies, the limit on answers, and the bound on the disk.
 - On real processes, `scripts/money/state_of_a_triple.py` gets the balances and then trades again. With 5c40f285 it fails. CI does not run it.
 
+Four of the simulator's tests of handovers then failed: a replaced operator is a guest of the validators, and asked them for a state, which their shells did not read. They now read it, and give no answer.
+Two more, each tied to one draw of delays, changed their outcome. They did so with the wait taken out too, so it was the new draw. Of 84 schedules from new seeds (48 plain, 24 at the main job's costs, 12 sieges), none broke a promise.
+
 ## Cost
 Nothing while full crews trade. While a triple does, each validator takes a state a slot: 70 Mbit/s at full size, and 280 from one member if all four have settled on it. A validator keeps up to about 1 GB of them.
-Those are reckoned. It has not been run at 40,000 traders.
+Those are reckoned. It was run once with room for 40,000 traders, on four cores and with slots of 7 s. One validator was dead, the other three each kept states of 8,710,980 bytes, and the venue traded again
+after the triple's disks were wiped. What the wait adds to a triple's slot at that size has not been timed.
 
 ## What is left
 - Each member must reach a quorum of validators, where one was enough. With one validator dead and a member's link to another down, that triple finishes nothing. Signed words, passed on by validators, would mend it.
