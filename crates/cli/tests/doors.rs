@@ -117,6 +117,17 @@ fn a_pull_needs_no_other_call() {
 }
 
 #[test]
+fn a_rule_that_stops_an_asset_needs_no_other_call() {
+    let taken = json!({ "rules": [], "not_live": [] });
+    let (folder, _pass) =
+        stand_in(move |line| if line.starts_with("POST /v1/rules") { (200, taken.clone()) } else { too_many() });
+    let file = folder.path().join("stop.toml");
+    std::fs::write(&file, "[[rule]]\nsymbol = 'ACME'\nspread_bps = 1\nfills = [0, 0, 0, 0]\n").unwrap();
+    let output = run(folder.path(), &format!("rule send {}", file.display()));
+    assert!(output.status.success(), "{output:?}");
+}
+
+#[test]
 fn working_orders_are_listed_with_no_other_call() {
     let (folder, _pass) =
         stand_in(move |line| if line.starts_with("GET /v1/working") { (200, json!([])) } else { too_many() });

@@ -12,7 +12,13 @@ use crate::pass::Pass;
 /// Longer than the daemon's longest wait.
 const PATIENCE: Duration = Duration::from_secs(30);
 const NOT_A_TRADER: &str = "that is a maker's daemon: name a trader's folder with --daemon";
-pub const NOT_A_MAKER: &str = "that is a trader's daemon: name a maker's folder with --daemon";
+const NOT_A_MAKER: &str = "that is a trader's daemon: name a maker's folder with --daemon";
+
+/// Whose daemon a call is for.
+pub enum Owner {
+    Trader,
+    Maker,
+}
 
 #[derive(clap::Args)]
 pub struct Target {
@@ -54,12 +60,13 @@ impl Target {
         Ok(remote)
     }
 
-    /// Makes one of a trader's calls that are never turned away. It asks for nothing else first, as any other call may be.
-    pub fn brake<T>(&self, call: impl FnOnce(&Remote) -> Result<T>) -> Result<T> {
+    /// Makes a call that must not be turned away. It asks for nothing else first, as any other call may be.
+    pub fn brake<T>(&self, whose: Owner, call: impl FnOnce(&Remote) -> Result<T>) -> Result<T> {
         let remote = self.connect()?;
-        call(&remote).map_err(|error| {
-            let is_maker = error.is::<Problem>() && remote.is_maker().unwrap_or(false);
-            if is_maker { anyhow!(NOT_A_TRADER) } else { error }
+        call(&remote).map_err(|error| match (whose, error.is::<Problem>().then(|| remote.is_maker())) {
+            (Owner::Trader, Some(Ok(true))) => anyhow!(NOT_A_TRADER),
+            (Owner::Maker, Some(Ok(false))) => anyhow!(NOT_A_MAKER),
+            _ => error,
         })
     }
 

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, ensure};
-use qm_gateway::{Code, Holdings, Listing, Offer, Problem, Quotes, RuleSet};
+use anyhow::{Context, Result, ensure};
+use qm_gateway::{Holdings, Listing, Offer, Quotes, RuleSet};
 use qm_market::{Asset, Holding, Price};
 use serde::Serialize;
 
-use super::remote::{NOT_A_MAKER, Target};
+use super::remote::{Owner, Target};
 use super::show;
 use crate::daemon::read_rules;
 use crate::folder::{Folder, read_text, read_venue};
@@ -73,16 +73,11 @@ impl Rule {
                 let rules =
                     RuleSet::from_toml(&read_text(&file)?).with_context(|| format!("{} is wrong", file.display()))?;
                 check_not_empty(&rules, &file)?;
-                target.print_done(&target.maker()?.post("/v1/rules", &rules)?, show::quoting)
+                target.print_done(&target.brake(Owner::Maker, |remote| remote.post("/v1/rules", &rules))?, show::quoting)
             }
             Self::Show(target) => target.print(&target.maker()?.get("/v1/rules")?, show::quoting),
             Self::Pull(target) => {
-                // It asks for nothing else first, as any other call may be turned away.
-                let pulled = target.connect()?.post("/v1/pull", &()).map_err(|error| {
-                    let is_trader = error.downcast_ref::<Problem>().is_some_and(|it| it.code == Code::UnknownPath);
-                    if is_trader { anyhow!(NOT_A_MAKER) } else { error }
-                });
-                target.print_done(&pulled?, show::quoting)
+                target.print_done(&target.brake(Owner::Maker, |remote| remote.post("/v1/pull", &()))?, show::quoting)
             }
             Self::Reset { symbol, target } => {
                 let escaped = |symbol: String| String::from_iter(symbol.bytes().map(|byte| format!("%{byte:02x}")));

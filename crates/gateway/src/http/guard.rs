@@ -16,7 +16,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 use zeroize::Zeroizing;
 
-use crate::{Code, Problem};
+use super::extract::{LARGEST_BODY, parse};
+use crate::{Code, Problem, RuleSet};
 
 pub(super) const CALLS_A_SECOND: u32 = 200;
 const MAX_STREAMS: usize = 64;
@@ -105,13 +106,24 @@ impl Guard {
     }
 }
 
-/// Whether it is a pull, a stop, or a look at what there is to stop. Those are needed when the owner's own program has run
-/// away, so no bound that such a program can reach applies to them.
-pub(super) fn is_brake(request: &Request) -> bool {
-    matches!(
-        (request.method(), &Vec::from_iter(request.uri().path().split('/'))[..]),
-        (&Method::POST, ["", "v1", "pull"] | ["", "v1", "orders", _, "stop"]) | (&Method::GET, ["", "v1", "working"])
-    )
+/// Lets a pull, a stop, or a look at what there is to stop past a `bound`. Those are needed when the owner's own program has
+/// run away, so no bound that such a program can reach applies to them.
+pub(super) async fn spare_brakes(request: Request, bound: Result<(), Problem>) -> Result<Request, Problem> {
+    let Err(refusal) = bound else { return Ok(request) };
+    let (head, body) = request.into_parts();
+    let Ok(body) = axum::body::to_bytes(body, LARGEST_BODY).await else { return Err(refusal) };
+    let is_brake = match (&head.method, &Vec::from_iter(head.uri.path().split('/'))[..]) {
+        (&Method::POST, ["", "v1", "pull"] | ["", "v1", "orders", _, "stop"]) => true,
+        (&Method::GET, ["", "v1", "working"]) => true,
+        (&Method::POST, ["", "v1", "rules"]) => only_stops(&body),
+        _ => false,
+    };
+    if is_brake { Ok(Request::from_parts(head, body.into())) } else { Err(refusal) }
+}
+
+/// Whether a body, or a message on a stream, stops some of a maker's assets and does nothing else.
+pub(super) fn only_stops(message: &[u8]) -> bool {
+    parse(message).is_ok_and(|rules: RuleSet| rules.only_stops())
 }
 
 fn text(headers: &HeaderMap, name: HeaderName) -> Option<&str> {
@@ -147,7 +159,7 @@ pub(super) async fn check_site(
 /// Calls without the token do not count against the rate, so they cannot use it up.
 pub(super) async fn check_token(
     State(guard): State<Arc<Guard>>,
-    mut request: Request,
+    request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
     let bearer = text(request.headers(), header::AUTHORIZATION).and_then(|it| it.split_once(' '));
@@ -161,9 +173,7 @@ pub(super) async fn check_token(
     if !bool::from(is(&guard.access.token) | is(&guard.access.pass)) {
         return Err(Code::Unauthorized.because(format!("the token is wrong: {advice}")));
     }
-    if !is_brake(&request) {
-        guard.pace()?;
-    }
+    let mut request = spare_brakes(request, guard.pace()).await?;
     request.extensions_mut().insert(guard);
     Ok(next.run(request).await)
 }

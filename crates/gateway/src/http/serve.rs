@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 use tracing::warn;
 
 use super::extract::read_first;
-use super::guard::is_brake;
+use super::guard::spare_brakes;
 use crate::{Code, Problem};
 
 const MAX_CONNECTIONS: usize = 512;
@@ -84,10 +84,8 @@ pub(super) async fn serve_up_to(connections: usize, listener: TcpListener, route
 }
 
 async fn only_brakes(request: Request, next: Next) -> Result<Response, Problem> {
-    if !is_brake(&request) {
-        return Err(Code::TooMany.because(format!("{MAX_CONNECTIONS} connections are open: close some")));
-    }
-    Ok(next.run(request).await)
+    let crowded = Code::TooMany.because(format!("{MAX_CONNECTIONS} connections are open: close some"));
+    Ok(next.run(spare_brakes(request, Err(crowded)).await?).await)
 }
 
 /// A connection that breaks harms only its caller, so how it ended is not looked at.

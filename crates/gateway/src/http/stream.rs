@@ -12,7 +12,7 @@ use tokio::sync::broadcast::{Receiver, error::RecvError};
 use tokio::time::timeout;
 
 use super::extract::{LARGEST_BODY, parse};
-use super::guard::Guard;
+use super::guard::{Guard, only_stops};
 use super::serve::PATIENCE;
 use crate::{Blotter, Code, Event, Keeper, Office, Problem, Quoter};
 
@@ -66,7 +66,8 @@ async fn converse<K: Streamed>(
             message = socket.recv() => match message? {
                 Ok(message @ (Message::Text(_) | Message::Binary(_))) => {
                     let bytes = message.into_data();
-                    match async { guard.pace()?; K::obey(&office, &bytes).await }.await {
+                    let paced = guard.pace().or_else(|refusal| only_stops(&bytes).then_some(()).ok_or(refusal));
+                    match async { paced?; K::obey(&office, &bytes).await }.await {
                         Ok(Some(answer)) => answer,
                         Ok(None) => continue,
                         Err(problem) => Event::Error { id: parse(&bytes).ok().map(|Named { id }| id), problem },

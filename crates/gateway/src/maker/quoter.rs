@@ -193,7 +193,7 @@ impl Quoter {
     pub(crate) fn stream(&mut self, line: &mut Line, now: Time, rules: &RuleSet) -> Result<Quoting, Problem> {
         let checked = rules.checked(&line.listing)?;
         // A stop is taken however the daemon stands.
-        if checked.is_empty() || checked.values().any(Rule::has_fills) {
+        if !rules.only_stops() {
             line.next_to_send(now)?;
         }
         let slot = line.next_to_quote(now).unwrap_or_default();

@@ -195,6 +195,11 @@ pub(crate) struct Rule {
 }
 
 impl RuleSet {
+    /// Whether it has rules, and none of them has fills.
+    pub(crate) fn only_stops(&self) -> bool {
+        !self.rule.is_empty() && self.rule.iter().flat_map(|rule| &rule.fills).all(|&fills| fills == 0)
+    }
+
     /// Reads a rule file.
     pub fn from_toml(text: &str) -> Result<Self, Problem> {
         toml::from_str(text).map_err(|error| Code::Malformed.because(error.to_string().trim_end()))
