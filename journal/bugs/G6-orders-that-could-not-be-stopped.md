@@ -10,9 +10,17 @@ in case the line moves. A stop that gets no answer is sent again. A page that is
 
 We did not stop at the press's beginning, which a finger that scrolls would do too.
 
-**Cost.** A press cannot be given up by sliding off the button. A stop's answer waits for the client's thread. A daemon whose disk has failed answers `stopped`, and gives the client no more tries, but does not call back those that it has given.
+**Cost.** A press cannot be given up by sliding off the button. A stop's answer waits for the client's thread.
 
 **Tests.** `working_orders_are_listed_and_stopped_though_the_rate_is_used_up`, `a_stop_reaches_the_desk_though_every_connection_is_taken` and `checkStops` in `gateway/src/http`; `a_stop_needs_no_other_call` in `cli/tests/doors.rs`;
 and `scripts/browser.mjs`, whose press lasts over two tries, at a phone's width, after 55 newer orders.
 
 **In Chromium at 390 px,** none of 25 presses of 100 ms at random moments was lost. That is too few to show much against 7 in 124: the long press is the better test. An `unknown` order was stopped while two validators were paused, and another while eight callers used up the rate.
+
+## A second look, by a tester who wrote none of it
+**The failed disk was a fault, and not a cost.** A daemon took nine orders, and its records then failed, by a limit on file size. A stop was refused with `stopped`, nothing could be listed, and all nine filled over the next nine slots.
+The office now calls back every try as it gives up. In the same run one order filled, in the first slot, and eight were `unfilled` after the restart. Their packets go as cover, so the traffic is the same.
+Serving stops with no records would have kept the other orders alive, but nobody could have been told of their fills. Test: `a_desk_whose_records_fail_calls_back_every_try`, and the drawn schedules' failed disks do the same.
+
+A disk that hangs still holds a stop up, as the office waits for its write.
+`a_stop_needs_no_other_call` and `working_orders_are_listed_with_no_other_call` fail with the program of 5c40f285.

@@ -42,3 +42,22 @@ A daemon that had fallen silent counted no slots, and so showed its last referen
 
 **On real processes,** 5c40f285 against the fix: 1 try against 6; `queued` and then `missed` against `cancelled` in the stop's own answer; and, 15 s after the feed was paused, four references against none.
 A daemon of 5c40f285 was killed with an order resting, and the new one opened its records and ended that order. 28 venues of the desk's drawn schedules pass.
+
+## A second look, by a tester who wrote none of it
+Two faults came in with the window.
+
+**A backup called a filled order unfilled.** The first served try starts the window anew, and lets go of the turns before it. A daemon that had missed such a turn, and got it from an archive after that try, counted it.
+So it had one slot more than a backup that heard all in order, and a fill in that slot was `unfilled` there. We found it by reading, and showed it on virtual time only. The window now has a start, before which no turn counts.
+Test: `a_turn_that_is_heard_of_late_gives_an_order_no_slot_that_its_backup_lacks`.
+
+**A stall gave an order more slots.** Its retries were counted from its first try that had a verdict, however late. With two validators paused and no other order, one with 20 retries and a first slot of 28 was tried in slot 59, where 49 was promised.
+That rule was meant for an order that waits behind its own terms. That wait is known when the order is taken, so it is allowed for then, and only others' turns put the end off. The same run now ends in slot 49.
+Test: `a_stall_before_an_orders_first_try_gives_it_no_more_slots`.
+
+**The drawn schedules had hidden the second,** as their bounds went by `last_slot`, which had grown by 128. They now work out each order's last slot from its terms and from the turns that the nodes really served.
+That failed for 4 traders in the 8 usual venues without the fix, and for none with it. The other changed tests are as strict as they were: each keeps its assertions, over the same slots.
+
+**We kept the 128 slots.** Each is a slot that the account's own other order had, `last_slot` says so at once, the limit still holds, and an order with no retries gets none unless it waits behind its own terms.
+
+**On real processes,** four traders sent 285 orders in two runs, one before these fixes and one after, most with the terms of another, with 0, 2 or 5 retries and random stops. There were 19 restores from backups, 11 kills, 10 pauses, and a ledger that stalled for 15 s in each run.
+No id had two endings, none was left working, and the traders' fills were the maker's, slot by slot. No slot went missing in those runs.

@@ -6,7 +6,7 @@
 //! So an order is on disk before the client hears of it, and one that gets there after its slot is frozen takes its spare
 //! slot. The client never waits for the office or for the disk. They do share processors, so the office starts nothing
 //! around the send point, in any slot.
-//! If its own disk fails it tells its subscribers and refuses all calls, and the client goes on sending cover.
+//! If its own disk fails it calls back every order, tells its subscribers and refuses all calls, and the client goes on sending cover.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -79,6 +79,9 @@ pub trait Keeper: Send + 'static {
     fn tick(&mut self, _: &mut Line, _: Time) -> Result<(), StoreError> {
         Ok(())
     }
+
+    /// Calls back what the client has been given, since the records have failed and nobody can stop it after this.
+    fn give_up(&mut self, _: &mut Line) {}
 }
 
 /// A handle on the thread. It stops, with its client, when the last clone is dropped.
@@ -250,10 +253,7 @@ impl<K: Keeper> Clerk<K> {
             let mut answer = call.map(|call| call(&mut self));
             for _ in 0..ROUNDS {
                 let ticked = self.keeper.tick(&mut self.line, Time::now());
-                for command in std::mem::take(&mut self.line.prompt_commands) {
-                    // A client that has stopped says so in its next report.
-                    _ = shell.notes().send(Note::Command(command)).await;
-                }
+                self.command(&shell).await;
                 match ticked.and_then(|()| self.line.commit()) {
                     Ok(told) => told.into_iter().for_each(|event| _ = events.send(event)),
                     Err(failure) => break 'turns failure,
@@ -262,12 +262,21 @@ impl<K: Keeper> Clerk<K> {
                 self.line.uptime = started.elapsed();
             }
         };
+        self.keeper.give_up(&mut self.line);
+        self.command(&shell).await;
         error!(%failure, "refusing all calls until restarted");
         self.sequel = None;
         _ = events.send(Event::Error { id: None, problem: stopped() });
         tokio::select! {
             _ = shell.halted() => {}
             () = async { while calls.recv().await.is_some() {} } => {}
+        }
+    }
+
+    async fn command(&mut self, shell: &Shell<Note>) {
+        for command in std::mem::take(&mut self.line.prompt_commands) {
+            // A client that has stopped says so in its next report.
+            _ = shell.notes().send(Note::Command(command)).await;
         }
     }
 

@@ -69,12 +69,14 @@ impl Trading {
             Self::Order(order) => order.run(),
             Self::StopTrying { id, target } => {
                 OrderRequest::check_id(&id)?;
-                let ticket: Ticket = target.brake(remote::Owner::Trader, |remote| remote.post(&format!("/v1/orders/{id}/stop"), &()))?;
+                let ticket: Ticket =
+                    target.brake(remote::Owner::Trader, |remote| remote.post(&format!("/v1/orders/{id}/stop"), &()))?;
                 target.print_done(&ticket, |it| show::orders(std::slice::from_ref(it)))
             }
-            Self::Working(target) => {
-                target.print(&target.brake(remote::Owner::Trader, |remote| remote.get::<Vec<Ticket>>("/v1/working"))?, |it| show::orders(it))
-            }
+            Self::Working(target) => target.print(
+                &target.brake(remote::Owner::Trader, |remote| remote.get::<Vec<Ticket>>("/v1/working"))?,
+                |it| show::orders(it),
+            ),
             Self::Resume(target) => {
                 let status: Status = target.trader()?.post("/v1/resume", &())?;
                 target.print_done(&status, |it| {

@@ -73,7 +73,8 @@ impl Rule {
                 let rules =
                     RuleSet::from_toml(&read_text(&file)?).with_context(|| format!("{} is wrong", file.display()))?;
                 check_not_empty(&rules, &file)?;
-                target.print_done(&target.brake(Owner::Maker, |remote| remote.post("/v1/rules", &rules))?, show::quoting)
+                target
+                    .print_done(&target.brake(Owner::Maker, |remote| remote.post("/v1/rules", &rules))?, show::quoting)
             }
             Self::Show(target) => target.print(&target.maker()?.get("/v1/rules")?, show::quoting),
             Self::Pull(target) => {

@@ -110,6 +110,8 @@ impl Fact {
 /// makes it a slot longer. Once all its slots have been heard of, the claim ends with it.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Window {
+    /// The first slot that counts. An archive may supply an earlier one at any time, and another copy would have let that go.
+    start: Slot,
     end: Slot,
     /// Such slots, until they are counted.
     yielded: BTreeSet<Slot>,
@@ -158,7 +160,7 @@ impl Claim {
 
     /// Makes the slots of a new claim its window, and claims those up to `end` for the window to grow into.
     pub fn with_room_until(self, end: Slot) -> Self {
-        let window = (end > self.end).then(|| Window { end: self.end, yielded: BTreeSet::new() });
+        let window = (end > self.end).then(|| Window { start: self.taken, end: self.end, yielded: BTreeSet::new() });
         Self { end: end.max(self.end), window, ..self }
     }
 
@@ -186,7 +188,7 @@ impl Claim {
     /// Notes a slot that was another order's turn.
     pub fn note_turn(&mut self, fact: &Fact) {
         let is_anothers = fact.is_served() && fact.order.is_some_and(|held| held != self.order);
-        if let Some(window) = self.window.as_mut().filter(|_| (self.taken..self.end).contains(&fact.slot)) {
+        if let Some(window) = self.window.as_mut().filter(|window| (window.start..self.end).contains(&fact.slot)) {
             window.yielded.extend(is_anothers.then_some(fact.slot));
         }
     }
@@ -247,7 +249,9 @@ impl Claim {
             let end = if may_pass { self.tries_end(fact.slot) } else { fact.slot.next() };
             match self.window.as_mut().filter(|_| end > fact.slot.next()) {
                 Some(_) if self.ending.is_served() => {}
-                Some(window) => *window = Window { end, yielded: window.yielded.split_off(&fact.slot) },
+                Some(window) => {
+                    *window = Window { start: fact.slot, end, yielded: window.yielded.split_off(&fact.slot) }
+                }
                 None => (self.end, self.window) = (self.end.min(end), None),
             }
             (self.ending, self.lapse) = (fact, Slot(fact.slot.0 + LAPSE_SLOTS));

@@ -14,6 +14,7 @@ use crate::Setup;
 use crate::testing::first_trader;
 
 const ORDER: &str = r#"{"id": "a", "side": "buy", "size": 250, "symbol": "ACME", "limit": "101.25"}"#;
+const STOP: &str = r#"{"rule": [{"symbol": "ACME", "spread_bps": 1, "fills": [0, 0, 0, 0]}]}"#;
 /// A test can use these up within the usual limit on open files.
 const CONNECTIONS: usize = 64;
 
@@ -258,6 +259,31 @@ async fn a_pull_is_taken_though_the_rate_is_used_up() {
         let request = axum::http::Request::post(path).header("authorization", format!("Bearer {shown}"));
         assert_eq!(service.call(request.body(axum::body::Body::empty()).unwrap()).await.unwrap().status(), status);
     }
+}
+
+/// On a clock that stands still, so that the rate stays used up.
+#[tokio::test(start_paused = true)]
+async fn an_asset_is_stopped_though_the_rate_is_used_up() {
+    use hyper::service::Service;
+    let token = Token::random();
+    let guard = guard::Guard::new(Access { token: token.clone(), pass: Token::random(), names: vec![] });
+    while guard.pace().is_ok() {}
+    let routes = Router::new().fallback(async |body: String| assert_eq!(body, STOP));
+    let routes = routes.layer(middleware::from_fn_with_state(guard, guard::check_token));
+    let service = hyper_util::service::TowerToHyperService::new(routes);
+    for (body, status) in [(STOP.into(), 200), (STOP.replace("0]", "1]"), 429), ("{}".into(), 429)] {
+        let request = axum::http::Request::post("/v1/rules");
+        let request = request.header("authorization", format!("Bearer {}", token.expose()));
+        assert_eq!(service.call(request.body(axum::body::Body::from(body)).unwrap()).await.unwrap().status(), status);
+    }
+}
+
+#[test]
+fn an_asset_is_stopped_though_every_connection_is_taken() {
+    let daemon = Daemon::start_maker();
+    let leak = |_| TcpStream::connect(daemon.address).unwrap();
+    let _leaked = Vec::from_iter((0..CONNECTIONS + serve::TURNING_AWAY).map(leak));
+    daemon.expect(&daemon.request("POST /v1/rules", STOP), 200, r#""stopped":true"#);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Holds every word that a caller was given against what the ledger settled.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use qm_market::{Holding, Outcome, Slot, Status};
@@ -61,9 +61,16 @@ pub fn check(rig: &Rig, schedule: Schedule, daemon: &Daemon) -> Result<(), Strin
     }
     for (id, told) in by_id {
         let (taken, first) = told[0];
-        require!(slots(tries_of(id)).iter().all(|&slot| slot <= first.last_slot), "{id} went after its last slot");
+        let is_alike = |it: &Ticket| (it.size, &it.limit) == (first.size, &first.limit);
+        let follows_its_like = words.tickets.iter().any(|(at, it)| *at <= taken && it.id != id && is_alike(it));
+        let unheard = words.unheard.get(id).copied().unwrap_or_default();
+        let turns =
+            served.iter().filter(|(other, _)| words.tickets.iter().any(|(_, it)| it.id == **other && !is_alike(it)));
+        let turns = turns.flat_map(|(_, tries)| slots(tries)).filter(|&slot| slot >= unheard.0);
+        let last_slot = last_slot(first, follows_its_like, turns.collect());
+        require!(slots(tries_of(id)).iter().all(|&slot| slot <= last_slot), "{id} went after slot {last_slot}");
         // The slot that was next when it was taken is not shown, so allow for its whole wait in the queue.
-        let left = first.last_slot.saturating_sub(schedule.open_slot(taken).0).min(super::LONGEST_SPAN);
+        let left = last_slot.saturating_sub(schedule.open_slot(taken).0).min(super::LONGEST_SPAN);
         let limit = taken + line.span(left + 2 * line.reach_slots + 2) + Duration::from_millis(100);
         require!(tries_of(id).iter().all(|&(slot, _)| schedule.close(slot) <= limit), "{id} went after its time");
         let was_held_up = daemon.held_up.iter().any(|&at| taken < at && at <= limit);
@@ -85,6 +92,13 @@ pub fn check(rig: &Rig, schedule: Schedule, daemon: &Daemon) -> Result<(), Strin
     let cash = backstage.nodes.balances().traders[daemon.trader.0 as usize].cash;
     require!(line.tally.get(Holding::Cash) == Some(cash), "its cash is not the ledger's");
     Ok(())
+}
+
+/// The last that an order may be sent in: after its first come its retries, a spare one, four more if it may have to wait for a
+/// verdict on an order with its terms, and one for each of those that was the turn of an order with other terms.
+fn last_slot(first: &Ticket, follows_its_like: bool, turns: BTreeSet<u64>) -> u64 {
+    let own = first.try_slot + u64::from(first.retry_slots) + 1 + 4 * u64::from(follows_its_like);
+    turns.into_iter().fold(own, |last, turn| last + u64::from(turn <= last)).min(first.last_slot)
 }
 
 /// An order ends as its last try did that was served, and no try comes after that.

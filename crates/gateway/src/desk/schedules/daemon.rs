@@ -41,6 +41,8 @@ pub struct Words {
     pub retaken: Vec<String>,
     /// Those of which it said that there was no such order, though they had.
     pub denied: Vec<String>,
+    /// By id, the first slot that it had not heard of when it took the order.
+    pub unheard: BTreeMap<String, Slot>,
     pub given: Vec<(Slot, Order, String)>,
     /// The endings that came after one of a later slot, and not from an archive, each with that slot.
     pub out_of_order: Vec<(Ticket, u64)>,
@@ -203,7 +205,11 @@ impl Daemon {
                 rig.tell(self.machine, command);
             }
             let delay = if office.line.has_rows_to_write() { self.write_time } else { Some(Duration::ZERO) };
-            // An office whose disk has failed does no more, and its client goes on.
+            // An office whose disk has failed calls its orders back and does no more, and its client goes on.
+            if delay.is_none() {
+                office.blotter.give_up(&mut office.line);
+                office.line.prompt_commands.drain(..).for_each(|command| rig.tell(self.machine, command));
+            }
             office.writing = Some((delay.map_or(Time(u64::MAX), |delay| now + delay), rounds - 1));
         }
     }
@@ -226,6 +232,7 @@ impl Office {
             Some(Input::Report(report)) => line.take_in(blotter, clock, &report),
             Some(Input::Submit(request)) => {
                 let id = request.id.clone();
+                words.unheard.insert(id.clone(), line.mark.next.unwrap_or_default());
                 words.refused.extend(blotter.submit(line, clock, request).is_err().then_some(id));
             }
             Some(Input::Repeat(_)) if resumes && line.mark.gaps.count() > 0 => {}
