@@ -37,7 +37,7 @@ But an engine resends old ids by itself, and the stale resend was rejected unrea
   and the fill that the backup lacked under the ExecID that it had had.
 
 ## What was run
-- Twelve drawn venues, of 40 traders each, kept every promise: 1,382 reports of fills, of which 225 were found and 69 void, and 10,606 rejections. A venue takes about 43 s of one core.
+- Twelve drawn venues, of 40 traders each, kept every promise: 1,382 reports of fills, of which 228 were found and 69 void, and 10,606 rejections. A venue takes about 43 s of one core.
   Most orders are rejected there, as the daemons are so often starting. The halt is told to the daemons, and the ledger does not make it.
 - The race of F8 on real processes: 3,720 orders, 64 fills, and none of them told Rejected.
 - A folder that format 1's program wrote, with a fill lost in flight, was moved in a test, under another owner's name. The fill came again under its number and ExecID, and a halt undid both of its fills by their old names.
