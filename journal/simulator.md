@@ -23,7 +23,7 @@ just as long as the other's stall took. An excuse now counts only if it names so
 four times as long as its job took.
 
 ## What 20,000 schedules added
-The first 1,500 had all passed. Of 20,000, at `5d623ba`, 11 did not. Two causes were in the venue, and `docs/testing.md` lists them all.
+The first 1,500 had all passed. Of 20,000, at `5d623ba`, 11 did not. Two causes were in the venue, and [the table below](#the-large-sweeps) lists them all.
 
 **Every honest node was slashed for a silence that was the validators'** (seed 13482). Two validators restarted in the very microsecond
 in which the simulated network dials, before they had named their peers, and took the other two for guests. That part was the
@@ -90,4 +90,97 @@ The second 20,000 found nothing. But the same plans with time charged for work f
 
 **A second offender could hide behind the first** (seed 2994). To save replays, a void tape counted as solved once any of its makers had lost its bond. When work took no time, the replay was always done
 before anybody else was slashed. With costs, an accomplice's equivocation landed first, and the liar on tapes went free. Every void tape is now replayed, one at a time, which after a bad tape costs each
-node about two core-seconds for each. An inquiry had the same short cut, and now ends early only on a conviction for a wrong share. `docs/testing.md` has the other four.
+node about two core-seconds for each. An inquiry had the same short cut, and now ends early only on a conviction for a wrong share. [The table below](#the-large-sweeps) has the other four.
+
+## Speed again: a quarter off, and no more
+CI was to fall to 20 minutes, and 2,000 schedules are its largest part. We hoped to make one several times cheaper, as seven nodes, four validators and every follower seemed to do the same work. They mostly do not.
+A plain schedule took 3.5 s at 5c40f285. Half of it is jobs, in which each node works on its own shares of a circuit of 1,369 tensors and 58,000 words. All the ledgers together were 6%, so applying a block once for everybody was not built.
+
+The machine was shared, and one seed's time swung by 30%. So each gain is a share of the profile of seeds 0 to 3, before and after, with the signing of headers as the yardstick.
+
+| change | per cent of the old time, before | after |
+| --- | ---: | ---: |
+| a key's multiple of a point, which its five holders each need several times; a dealing's check | 19 | 6 |
+| the functional, which every member of a crew works out from the same transcript | 9 | 3 |
+| a tape's random words, which a node draws to make it and again to run it | 9 | 6 |
+| mimalloc, told to keep its pages | 19 | about 5 |
+| mimalloc as it comes: it gives pages back after each run, and the kernel clears them again | 19 | 11 |
+| the hash of a statement, which holds the circuit's outline | 1 | not measured |
+
+Run side by side with the old program, on one seed of each kind, the six took 5.1, 1.7, 2.7, 3.8, 2.3 and 10.4 s against 5.5, 2.4, 3.5, 5.3, 3.5 and 13.9. So a schedule costs about 0.75 of what it did, which is less than the table adds up to, and takes half as much memory again.
+All six timelines were the same to the byte.
+
+A memo is keyed by every byte of its input, and by the very circuit, so a tampered or lying node works out its own. Memos hold secrets, so they exist only under `qm-mpc`'s `testing` feature.
+
+Tried or weighed, and left:
+- Longer rows and other tiles in the toy proofs (rows of 2^10 and 2^11, tiles of 2^5 to 2^8): the same time or more. The cost is per tensor, and not per word.
+- Signing is 7% of what is left. False signatures would end that, but then the real program could not check a run's evidence files.
+- The plain, `--tampered` and `--forging` runs of a seed are the same until the first fault. To share that needs a copy of a running venue, for an estimated sixth of the sweeps' time.
+- Keying the 15 ciphers of each random stream is about 8%. That is the product's own cost, and matters only in a market this small.
+
+The named tests take 44 core-minutes in all, and the longest 92 s. The listed seeds ran a second time, in series, after their sweep, and now run once.
+
+## A change of timing should not fail CI
+One stream drew every delay, so one more message anywhere gave every run other delays from then on. Each link now has a stream for each kind of message, and each machine one for its workers. They start afresh each second, or one more round in a run would shift its link's draws for good.
+That makes redraws rarer and smaller. It cannot end them, as a job that ends a millisecond sooner may win another race. The redraw that this change caused showed how much had hung on the draw. Of 233 tests, four failed:
+
+| test | why | now |
+| --- | --- | --- |
+| the one sound triple among five | it had passed by luck: [H2d](bugs/H2d-a-saboteur-named-again.md) | an expected failure |
+| a saboteur on the slowest machines (H2), and slow runs after the stock ran out (P56) | expected failures that showed at one moment, or one price | each tries several, until one shows |
+| three nodes use all the stock that is shown | it looked for an empty stock at seal 30, and that came at 31 | it looks at five seals |
+
+Writing the seeds' plans out showed one more: seed 164 had [lost its situation](bugs/H2f-an-ejection-takes-a-chain.md) before 5c40f285, and passed while testing nothing.
+The custodian's instructions leave at the very moment of a close, so a plan that replaces operators has two shapes, by which of them reaches the ledger first. Siege 719's saboteur is in the triple in only one of them, so that test tries each of the four as the saboteur.
+
+The list of schedules that refuse slots is written by the test that checks it, under `QUILLMARK_BLESS`. A command of its own would have repeated the rule for what may be listed, and cost a sweep more.
+
+**The usual shape** admitted all nine traders to one block of four seats. Once a block that overflows served nobody, a flood traded nothing, and only three tests noticed. It now has three blocks with a seat for each place, so that only the lanes overflow, and every flood must fill something.
+
+**Clients with secrets.** Every client ran with `has_no_secrets`, which skips the wait that keeps two lives from one pad. A tenth as many schedules now run without it, with their faults six slots later, as no order goes before then.
+An order that is held back must be reported as such. The first eight broke no promise. The pads themselves are checked in the client's own tests.
+
+## The large sweeps
+This is what the manual said of them at 5c40f285. They take 4 to 20 core-seconds each, so they are split over machines. **The present scheduler has not been through all of them.** None of the failures below is a wrong answer or a wrong fine.
+
+| commit | `simulate` | schedules | fail |
+| --- | --- | ---: | --- |
+| 0e4de4e | all kinds, with every refusal under faults excused in `--costs` | 20,016 | 30, all since mended |
+| 8699b8a | plain, `--sieges` and `--main-job` | 18,700 | 17, all since mended |
+| 8699b8a | `--costs`; with `--sieges` | 1,300; 312 | 40; 14 |
+| 06b0b69 | `--sieges` and `--main-job` | 6,700 | `--main-job` 27, [since mended](bugs/H4-no-stock-with-a-full-stock.md) |
+| 279313f | plain, `--sieges`, `--tampered`, `--forging`, `--cornered` and `--main-job`, seeds 210000 to 210139 | 840 | none |
+
+**`--costs` still has refusals that the check does not excuse.** A run is then priced at three or four times what it costs in the main job, and with its hops can take longer than a slot. CI runs the first 500 seeds, and holds the 12 among them
+to just the findings that they give today. There were seven at 9c7e94b. A run has more rounds since, and the check excuses less.
+
+| seeds | why |
+| --- | --- |
+| 129, 134, 169, 259, 314, 364, 374, 379, 424, 449, 463 | a run is priced at 700 or 800 ms and the network loses single messages, so runs take some 1.2 s and fall behind. All passed without the losses. In 463 a run that misses its deadline takes the next two slots with it |
+| 194 | exactly five nodes are a second behind, and one dies too near the deadline for another try. The two that have just come back are not yet present |
+
+Each change to the rules draws other runs from the same seeds. Seeds 14, 89, 128, 193, 229, 439 and 469 have refused slots on earlier draws, and nothing is known to have mended them.
+
+None of the first 500 plain, `--tampered` and `--forging` schedules is pinned.
+
+On that network such runs fall behind with no fault at all, so a seed is listed if its schedule lasts until the first refusal. That came at about slot 17, and comes at 16 since nodes write their mark of the ledger and
+every slot's proof, which makes a run half a per cent slower (six seeds, each with and without those writes). Under the present rules it mostly comes at 15.
+
+[The journal](scheduling.md#the-refusals-that-were-left) has the causes that were mended, and [the tree that is held back](held-back.md) does better.
+
+Earlier runs found the faults below. A later commit may draw another run from the same seed.
+
+| seeds | what was wrong | where | test |
+| --- | --- | --- | --- |
+| 13482 | validators that ordered blocks and could not certify them slashed every honest node for silence | validator | `nobody_is_slashed_while_blocks_are_ordered_and_not_certified` |
+| | what kept them from certifying: a peer that called too early stayed a guest | simulated network | `a_peer_that_calls_before_it_is_known_does_not_stay_a_guest` |
+| 5812, 5945, 8633 | a deserved slashing named the wrong epoch, so its evidence file did not verify | ledger | `an_unanswered_demand_is_charged_to_its_own_epoch_though_a_new_one_has_begun` |
+| 2890, 7125, 15906 | a `liar` signed two headers, which it was not meant to, and was slashed for that | adversary | `a_liar_keeps_to_the_truth_that_it_told_in_a_run_when_that_run_is_inquired_into` |
+| 2668, 10378 | a `shirker` stopped before a demand could be overdue | ledger: it is now called to account sooner | `so_it_is_among_three_where_it_is_called_to_account` |
+| 10305 | a `double_voter` had to be slashed, though no run took place in its slots | check | `a_second_vote_a_wrong_tape_or_shirking_that_goes_unpunished` |
+| 15707 | a `liar` on tapes was not slashed, as every making that it could lie in stalled | ledger: such makings are now replayed | `a_liar_on_tapes_is_caught_though_its_accomplice_stalls_every_making_that_it_lies_in` |
+| 2994, with costs | a `liar` on tapes kept its bond, as the search ended when another maker lost its own for something else | node, ledger | `a_liar_on_tapes_is_caught_though_its_accomplice_gives_up_its_own_bond_first` |
+| 104506, 111544, with costs | a new epoch did not take over in time: a wiped node let its turn to deal run out, on machines with no slack for a second stock | node: it now deals. A rotation has since stopped making a second stock | those seeds |
+| sieges 640, 1262, 2654 | an old receipt that came late split one outage in two, and each half was fined | ledger | `old_receipts_that_trickle_in_do_not_have_one_outage_fined_again` |
+| sieges 727, 2559, 2695 | a full crew of five that one member stalled was tried again and again | ledger | `a_full_crew_that_stalls_is_not_tried_again_at_the_cost_of_the_slots_that_it_held_up` |
+| 516, 1650, with costs | a full disk halted a node just after the fault's end, so nobody restarted it, and it was slashed for a real silence | simulator | those seeds |

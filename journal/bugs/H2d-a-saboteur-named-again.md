@@ -19,4 +19,8 @@ Its plan and check are unchanged, in `the_one_sound_triple_among_five_is_found_w
 At first either end was suspected. Two saboteurs that are late towards the same member then had that one suspected, and on the staged ledger five triples failed in place of four. Two that lie about whom they waited for can still do that.
 Of the ten pairs of such saboteurs, two now cost a triple less, and none costs more. So this orders the search better, and bounds nothing: `the_one_sound_triple_among_five_is_found_in_time_whichever_two_hold_up_the_others` is expected to fail.
 
+**The siege passed only by its draw.** When the simulator's random streams were split, the same plan lost 4 to 6 slots in three draws of ten, and on a later commit one draw lost nine.
+The honest member that waits for the saboteur may not have spoken when the other two have, and is then the one suspected. Attempts that a deadline cuts short leave no suspicion at all. And a triple that is dragged out to 1.8 s a run has not failed, so it keeps the venue and loses every other slot.
+No further rule was tried, as two had each mended one draw and bounded nothing. `the_one_sound_triple_among_five_is_found_within_two_slots` now tries up to 25 draws, and is expected to fail. It fails in earnest if any other promise breaks, or a slot is refused after the attack.
+
 **Tests.** `a_full_crew_that_stalls_is_not_tried_again_at_the_cost_of_the_slots_that_it_held_up`, unchanged, and `the_next_triple_leaves_out_a_member_that_blames_the_two_who_blame_it`.

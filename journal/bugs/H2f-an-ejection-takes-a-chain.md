@@ -14,4 +14,5 @@ In the seed the full crew is back before the liar is ejected, and slots 3 and 11
 
 **What it does not change.** A triple's chain needs all three members. One that is ejected on other evidence, or later, takes it down as its death would.
 
-**Tests.** `a_triples_slots_outlast_the_ejection_of_a_member_for_an_earlier_lie` is the seed, which is no longer pinned. `the_search_for_a_liar_waits_for_a_late_triples_chain` depends on no draw.
+**Tests.** By 5c40f285 the seed drew another run, in which both liars were ejected before a triple took over, so its test showed nothing of this. It is still among the sweep's 500.
+`the_ejection_of_a_triples_member_for_an_earlier_lie_costs_no_more_than_it_may` has a plan in which the triple does hold the liar. There the triple had time to spare, so the search began, and the ejection cost one more slot, which is within the two. `the_search_for_a_liar_waits_for_a_late_triples_chain` depends on no draw.

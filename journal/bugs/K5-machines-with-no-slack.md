@@ -25,4 +25,4 @@ The gap may be in the bound: it takes every worker to be evenly busy, and a roun
 
 A cure for A would be in the engine, so that any four peers finish a round. That is [speed work, and held back](../held-back.md). A real link is TCP, and loses no single message.
 
-**Tests.** `five_nodes_on_the_slowest_machines_lose_no_more_slots_than_they_must` is expected to fail, and [the pinned seeds](../../docs/testing.md#twenty-thousand-schedules) are held to what they refuse.
+**Tests.** `five_nodes_on_the_slowest_machines_lose_no_more_slots_than_they_must` is expected to fail, and [the pinned seeds](../../docs/testing.md#schedules-that-refuse-slots) are held to what they refuse.

@@ -10,7 +10,7 @@ use crate::{NEEDLESS, assert_none_broken, schedules};
 const REFUSALS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/venue/refusals.txt");
 const HEADING: &str = "\
 # The seeds of `simulate --costs` that refuse slots needlessly, and how many findings each has. To write it again:
-#     QUILLMARK_BLESS=1 QUILLMARK_SCHEDULES=500 cargo test --release -p qm-sim --test venue sweeps::schedules_of_mixed_faults_keep_every_promise_when_slots_overlap
+#     QUILLMARK_BLESS=1 QUILLMARK_SCHEDULES=500 scripts/test all keep_every_promise_when_slots_overlap
 ";
 /// Only machines whose runs take this long are known to fall behind.
 const SLOW_RUN_MS: u64 = 700;
