@@ -86,7 +86,8 @@ fn a_slashing_without_an_offence_and_an_offence_without_a_slashing() {
 fn a_second_vote_a_wrong_tape_or_shirking_that_goes_unpunished() {
     use Misbehaviour::{LieOnTape, Shirk, VoteTwice};
     for (how, ms) in [(VoteTwice, 0..3000), (LieOnTape, 0..3000), (Shirk, 0..16_000)] {
-        let plan = plan().with(ms, Role::nodes([2]), Harm::Misbehave(how));
+        // With this tolerance, a call is overdue after twelve beats.
+        let plan = Plan { tolerance_slots: Some(2), ..plan() }.with(ms, Role::nodes([2]), Harm::Misbehave(how));
         is_caught_by("an offender loses its bond", &plan, |record| record.slashings.clear());
     }
 }
