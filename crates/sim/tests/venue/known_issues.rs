@@ -46,7 +46,7 @@ fn three_nodes_can_use_the_whole_stock_soon_after_two_of_them_were_away() {
 #[test]
 #[should_panic(expected = "though three nodes could finish")]
 fn a_saboteur_among_three_costs_two_slots_at_most_on_the_slowest_machines_too() {
-    for at_ms in [2781, 2700, 2850].into_iter().chain((2025..3000).step_by(50)) {
+    for at_ms in [2781, 2700, 2850, 2875].into_iter().chain((2650..3000).step_by(10)) {
         let plan = Plan { costs: Some(Costs::FULL_SIZE), stock_slots: 20, ..Plan::calm(13, 10) }
             .with(at_ms..9500, Role::nodes(4..7), Harm::Pause)
             .with(1000..9000, Role::nodes([1]), Harm::Misbehave(Squander));
