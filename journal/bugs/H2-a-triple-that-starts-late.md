@@ -30,3 +30,6 @@ Four broke the promise before, and one does now. Three refuse fewer slots, and n
 Nor does anything bound the loss at two if several triples in a row hold a saboteur, as each uses up two of a slot's five seconds.
 
 **Tests.** `a_triple_that_starts_late_does_not_lose_its_whole_chain` has both seeds. `a_saboteur_among_three_costs_two_slots_at_most_on_the_slowest_machines_too` is expected to fail.
+
+**Seen again,** once a triple's permit waited for the validators to keep its state, and the circuit had changed. Plan 740046 loses slots 4 to 6 in four draws of five. The triple takes slot 4 with 2.64 s left, and its run takes 1.11 s.
+Slot 5 then has too little time to wait, so its run and proof and slot 6's run go beside slot 4's proof, which is not done in the 1.53 s that are left. Which change tipped it was not isolated.
