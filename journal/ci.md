@@ -28,7 +28,7 @@ where `loopback.rs` took 11. It orders blocks now. Only the example `block_laten
 `.ci/check-dist` looks at the dependencies and features, and for four strings in each program. It also requires each string in the tests' build, so that a rename cannot make it pass for nothing.
 Still compiled for operators, and not reachable from a command: `net`'s cable, and the client's `has_no_secrets` and `send_invalid_orders`.
 
-`scripts/dist` names its target, since otherwise build scripts are compiled for v4 too, and die on a processor without AVX-512.
+`scripts/dist` names its target, since otherwise build scripts are compiled for v4 too, and die on a processor without AVX-512. Each program takes 25 minutes of processor time to build, and is 51 MB.
 It strips with `install`. The profile's `strip = true` left the symbols in, which the check noticed. The likely cause is an override for the package in a local Cargo configuration.
 
 ## Groups
