@@ -8,3 +8,6 @@ The command line, JSON, rule files and feeds already refused such numbers.
 **Cost.** No arrows in the two fields. A phone whose decimal key is a comma cannot type a limit with decimals: it is refused, and not misread.
 
 **Tests.** `checkNumbers` in `gateway/src/http/page_test.js`, and `scripts/browser.mjs`, which types it.
+
+## A second look, by a tester who wrote none of it
+`scripts/browser.mjs` passed in Chromium against a real venue: "1,5" was refused, and an order behind 55 newer ones was stopped at a phone's width. We read the ticket's code, and found no other way to misread a number.

@@ -61,3 +61,4 @@ That failed for 4 traders in the 8 usual venues without the fix, and for none wi
 
 **On real processes,** four traders sent 285 orders in two runs, one before these fixes and one after, most with the terms of another, with 0, 2 or 5 retries and random stops. There were 19 restores from backups, 11 kills, 10 pauses, and a ledger that stalled for 15 s in each run.
 No id had two endings, none was left working, and the traders' fills were the maker's, slot by slot. No slot went missing in those runs.
+The client's test fails once it is made to report no old references.
