@@ -117,9 +117,13 @@ impl Tape {
         Ok(Self::new(prss, draft, words, outcomes).prepared(circuit))
     }
 
-    /// Does all of a run's work that need not wait for its slot. A tape that was expanded has had that done.
-    #[must_use]
-    pub fn prepared(self, circuit: &Circuit) -> Self {
+    /// What [`Self::expand`] would give for the ledger's words, unless the making that left this tape had others.
+    pub fn confirmed(self, circuit: &Circuit, words: &TapeWords) -> Option<Self> {
+        (self.shares.words() == words).then(|| self.prepared(circuit))
+    }
+
+    /// Does all of a run's work that need not wait for its slot.
+    fn prepared(self, circuit: &Circuit) -> Self {
         let (shares, offsets) = self.spend(circuit);
         Self { shares, offsets: Some(offsets) }
     }

@@ -38,6 +38,32 @@ fn four_cannot_make_a_tape_and_words_of_another_shape_are_refused() {
     assert!(Tape::expand(&world.circuit, &prss, World::new(4).tape.1, outcomes).is_err());
 }
 
+#[test]
+fn a_makers_own_tape_stands_in_for_an_expanded_one_only_if_it_has_the_ledgers_words() {
+    let World { dealer, circuit, tape: (_, words), .. } = World::new(3);
+    let made = || {
+        let mut network = dealer.start(TAPE, Crew::whole(NodeSet::ALL), |mut link| {
+            let (circuit, prss) = (circuit.clone(), dealer.node(link.me()).prss(TAPE));
+            let outcomes = dealer.outcome_shares(link.me(), &circuit, TAPE);
+            async move { make_tape(&mut link, &circuit, &prss, outcomes).await }
+        });
+        network.settle();
+        network.results().remove(&node(0)).unwrap().unwrap()
+    };
+    let contents = |tape: Tape| {
+        let (shares, ids) = (tape.shares(), (0..circuit.tensors.len()).map(TensorId));
+        let lists = ids.flat_map(|id| [shares.mask(id), shares.product(id)]).chain([shares.blinders()]);
+        (shares.name(), tape.bytes(), Vec::from_iter(lists.map(<[_]>::to_vec)))
+    };
+    let expanded = dealer.expand(node(0), &circuit, TAPE, &words);
+    assert!(contents(made().confirmed(&circuit, &words).unwrap()) == contents(expanded));
+
+    let mut other = words;
+    let last = other.0.last_mut().unwrap();
+    *last = Vec::from_iter(last.iter().enumerate().map(|(at, &word)| word + Word::from_bool(at == 0))).into();
+    assert!(made().confirmed(&circuit, &other).is_none());
+}
+
 /// Keys with which the secrets of every stream of this label are all `secret`.
 fn forcing(name: &'static str, secret: Word, tensors: Vec<u64>) -> Dealer {
     let tweak =

@@ -52,10 +52,46 @@ impl Kept {
     pub fn sweep(&mut self, ledger: &Ledger) -> Vec<(JobId, Keepsake)> {
         let is_spent = |&id: &JobId, _: &mut Keepsake| ledger.stock_item(id).is_none() && ledger.job(id).is_none();
         let mut spare = Vec::from_iter(self.0.extract_if(.., is_spent));
-        // All tapes are of one size.
-        let room = self.0.values().find_map(|it| it.tape.as_ref()).map_or(0, |tape| TAPES_BYTES / tape.bytes().max(1));
-        let excess = self.0.iter_mut().filter(|(_, it)| it.tape.is_some()).skip(room);
-        spare.extend(excess.map(|(&id, it)| (id, Keepsake { tape: it.tape.take(), ..Keepsake::default() })));
+        spare.extend(self.shed_tapes(TAPES_BYTES));
         spare
+    }
+
+    /// Keeps the oldest tapes that fit in `room` bytes. A first tape is larger than the others.
+    fn shed_tapes(&mut self, room: usize) -> impl Iterator<Item = (JobId, Keepsake)> {
+        let mut bytes = 0;
+        self.0.iter_mut().filter_map(move |(&id, it)| {
+            bytes += it.tape.as_ref()?.bytes();
+            (bytes > room).then(|| (id, Keepsake { tape: it.tape.take(), ..Keepsake::default() }))
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qm_circuit::toy;
+    use qm_mpc::testing::Dealer;
+    use qm_primitives::{NodeId, NodeSet};
+    use qm_proof::Params;
+    use qm_proof::testing::World;
+
+    use super::*;
+
+    fn tape(senders: usize) -> Tape {
+        let circuit = Arc::new(toy::circuit(senders));
+        let world = World::new(Dealer::new(0, circuit.parties), circuit, Params::toy());
+        world.expand(NodeId::new(0).unwrap(), &world.make_tape(NodeSet::ALL).unwrap())
+    }
+
+    #[test]
+    fn the_oldest_tapes_that_fit_are_kept_whatever_their_sizes_and_each_is_given_once() {
+        let (mut kept, tapes) = (Kept::default(), [1, 1, 20, 1].map(tape));
+        let room = tapes[..3].iter().map(Tape::bytes).sum::<usize>() - 1;
+        for (id, tape) in (0..).zip(tapes) {
+            kept.insert(JobId(id), Keepsake { tape: Some(tape), pads: Some(Arc::default()), ..Keepsake::default() });
+        }
+        let shed = Vec::from_iter(kept.shed_tapes(room).map(|(id, it)| (id.0, it.tape.is_some())));
+        assert_eq!(shed, [(2, true), (3, true)]);
+        assert!(kept.pads(JobId(2)).is_some(), "only the tape's shares go");
+        assert_eq!([0, 0, 1, 2, 3].map(|id| kept.take_tape(JobId(id)).is_some()), [true, false, true, false, false]);
     }
 }

@@ -87,8 +87,8 @@ impl Prepared {
             Some(cx.vital_chore("tape", urgency, move || {
                 let circuit = venue.circuit_of(id);
                 // The store has checked the words against the ledger, and this node's own making may have gone otherwise.
-                let tape = if let Some(made) = made.filter(|made| *made.shares().words() == words) {
-                    made.prepared(circuit)
+                let tape = if let Some(made) = made.and_then(|made| made.confirmed(circuit, &words)) {
+                    made
                 } else {
                     let outcomes = match kept {
                         Some(outcomes) => Arc::unwrap_or_clone(outcomes),
