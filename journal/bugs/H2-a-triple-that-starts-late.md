@@ -33,3 +33,14 @@ Nor does anything bound the loss at two if several triples in a row hold a sabot
 
 **Seen again,** once a triple's permit waited for the validators to keep its state, and the circuit had changed. Plan 740046 loses slots 4 to 6 in four draws of five. The triple takes slot 4 with 2.64 s left, and its run takes 1.11 s.
 Slot 5 then has too little time to wait, so its run and proof and slot 6's run go beside slot 4's proof, which is not done in the 1.53 s that are left. Which change tipped it was not isolated.
+
+**The second fix.** In a rescue, the slots behind also wait if the first candidate's proof was opened with less than four thirds of the quickest recent proof's time left (`is_proof_tight`). That is judged once, by when the proof was opened. The test is unchanged.
+
+| wait also if | 740046, slots lost in each draw | 730039 | `--sieges --costs 750139`, three draws | other tests of takeovers |
+| --- | --- | --- | --- | --- |
+| never | 3 in four draws of five | 0 | 6, 6, 6 | pass |
+| the first slot has under 7/8 of a triple's usual time left | 1 or 2 | 0 or 1 | 7, 9, 7 | the saboteur's loses a third slot |
+| it has under 3/2 of the quickest proof's time left | 1 or 2 | 1 | 6, 6, 6 | the saboteur's loses a third, and a split loses two |
+| **its proof was opened with under 4/3 of that** | 0 to 2, in five draws | 0 | 6, 6, 6 | pass |
+
+The first two grow true as time passes, so in the end they hold back every rescue's next slot. The cost of the third is that slot, when the proof would have been in time after all.
