@@ -299,7 +299,7 @@ mod tests {
             assert!(is_too_large || format!("{complaint:#}").contains("/nowhere"), "{complaint:#}");
             is_too_large
         };
-        assert!(is_too_large(160_000, 1_000, 1_556) && is_too_large(700_000, 120, 500));
-        assert!(!is_too_large(40_000, 120, 1_556) && !is_too_large(160_000, 480, 500));
+        assert!(is_too_large(240_000, 1_000, 1_556) && is_too_large(800_000, 120, 500));
+        assert!(!is_too_large(160_000, 1_000, 1_556) && !is_too_large(700_000, 120, 500));
     }
 }
