@@ -13,7 +13,7 @@ use qm_protocol::{
     Action, ArchiveId, Core, Endpoint, Event, FromArchive, Message, Peer, Progress, Recipient, ToArchive, Venue,
 };
 use qm_record::Record;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
 use tracing::{info, warn};
 
@@ -65,16 +65,14 @@ pub async fn run_archive(folder: Folder) -> Result<()> {
 
     let (jumped, via) = (Notify::new(), settings.via.clone());
     let mut shell = Shell::start(archive, settings)?;
+    let (reported, latest) = watch::channel(None);
     let tend = async {
-        // A store that hangs holds the core up, and its lag must grow all the same.
-        let mut last = None;
         loop {
-            match tokio::time::timeout(SHOW_EVERY, shell.report()).await.ok().transpose()? {
-                Some(Note::Status(status)) => last = Some(status),
-                Some(Note::Jumped) => jumped.notify_one(),
-                Some(Note::Finished | Note::Internal(_)) | None => {}
+            match shell.report().await? {
+                Note::Status(status) => _ = reported.send(Some(status)),
+                Note::Jumped => jumped.notify_one(),
+                Note::Finished | Note::Internal(_) => {}
             }
-            last.into_iter().for_each(|status| show(&gauges, status));
         }
     };
     let guest = || Settings {
@@ -103,6 +101,19 @@ pub async fn run_archive(folder: Folder) -> Result<()> {
     tokio::select! {
         failed = tend => failed,
         failed = fill => failed,
+        failed = keep_showing(&gauges, latest, Time::now) => failed,
+    }
+}
+
+/// Shows what the core reports. A store that hangs holds the core up, and its lag must grow all the same.
+async fn keep_showing(
+    gauges: &Gauges,
+    mut latest: watch::Receiver<Option<Status>>,
+    now: impl Fn() -> Time,
+) -> Result<()> {
+    loop {
+        tokio::time::timeout(SHOW_EVERY, latest.changed()).await.ok().transpose()?;
+        latest.borrow().iter().for_each(|&status| show(gauges, status, now()));
     }
 }
 
@@ -117,8 +128,8 @@ async fn holes(record: &Record, whole_through: &mut u64, gauges: &Gauges) -> Res
     Ok(holes)
 }
 
-fn show(gauges: &Gauges, status: Status) {
-    let [blocks, proofs] = [status.progress.blocks, status.progress.proofs].map(|time| Time::now().since(time));
+fn show(gauges: &Gauges, status: Status, now: Time) {
+    let [blocks, proofs] = [status.progress.blocks, status.progress.proofs].map(|time| now.since(time));
     let readings = [
         ("blocks_behind_seconds", "The age of the last block that is stored", blocks.as_secs()),
         ("proofs_behind_seconds", "The age of the oldest proof that is awaited", proofs.as_secs()),
@@ -243,6 +254,24 @@ mod tests {
     use qm_ledger::testing::Stage;
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn the_lag_grows_while_a_store_that_hangs_keeps_the_core_from_reporting() {
+        let venue = Stage::new(|_| ()).venue;
+        let (gauges, (reported, latest)) =
+            (Gauges::serve(&venue, &Default::default(), None).unwrap(), watch::channel(None));
+        let (stored, began) = (Time(1 << 50), tokio::time::Instant::now());
+        let progress = Progress { blocks: stored, proofs: stored };
+        reported.send(Some(Status { height: 1, progress, proofs_wanted: 0, proofs_missing: 0 })).unwrap();
+        let mut showing = std::pin::pin!(keep_showing(&gauges, latest, || stored + began.elapsed()));
+        let mut health_after = async |wait| {
+            assert!(tokio::time::timeout(wait, &mut showing).await.is_err());
+            gauges.health()
+        };
+        assert_eq!(health_after(MOST_LAG - SHOW_EVERY).await, Ok(()));
+        let trouble = health_after(3 * SHOW_EVERY).await.expect_err("the lag has stood still");
+        assert!(trouble.contains("more than a minute behind"), "{trouble}");
+    }
 
     #[tokio::test]
     async fn a_restart_does_not_clear_the_alarm_for_a_moment() {

@@ -302,7 +302,9 @@ impl Session {
         let mut report = self.audit.report(&self.venue)?;
         // An auditor cannot catch up with a ledger that it cannot reach, and nothing would be paid on its word.
         if !self.reader.is_stalled && matches!(self.review(&report).may_pay(Some(slot)), Err(Hold::Unverified(_))) {
-            let verified = self.audit.verify_through(&self.reader.ledger, slot, self.archive.as_deref()).await;
+            let ledger = self.reader.ledger.clone();
+            let verified = self.audit.verify_through(&ledger, slot, self.archive.as_deref());
+            let verified = self.reader.while_awaiting(verified).await?;
             report = verified.with_context(|| format!("NOT VERIFIED: pay nothing. {}", self.debited(number, slot)))?;
         }
         let doubt = self.book_payment(number, slot, &report).await;
@@ -332,8 +334,11 @@ impl Session {
         // Another command may have added to the books since this one read them.
         let _turn = take_turn(&self.folder, &mut self.reader).await?;
         self.books = books::open(&self.folder.0, &self.venue)?;
-        self.review(report).may_pay(Some(slot)).map_err(|hold| wording::refusal(&hold))?;
+        let may_pay = |it: &Self| it.review(report).may_pay(Some(slot)).map_err(|hold| wording::refusal(&hold));
+        may_pay(self)?;
         let is_first = self.post_payment(number).await.context(wording::refusal(&Hold::Stalled))?;
+        // The blocks up to the payment may have brought a deposit.
+        may_pay(self)?;
         if self.books.has_paid(number) {
             return Ok(Some("You have been told this before. If you paid then, do not pay again.".into()));
         }
@@ -495,3 +500,6 @@ pub(super) fn handover(ledger: &Ledger) -> Result<(), String> {
         _ => Ok(()),
     }
 }
+
+#[cfg(test)]
+mod tests;

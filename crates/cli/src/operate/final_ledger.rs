@@ -11,7 +11,7 @@ use qm_market::Slot;
 use qm_protocol::Venue;
 
 use crate::folder::Via;
-use crate::reader::{Disks, Reader};
+use crate::reader::{Disks, Reader, most_behind};
 
 pub const LATER_COPY: &str = "Start again, with --ledger for every validator's data folder and archive that is left";
 
@@ -55,10 +55,9 @@ impl Copies {
             Ledger::new(venue.clone())
         };
         let (ledger, whole_copies) = disks.read(start)?;
-        // A result is on the disks of the quorum that signed for it. So many may not have signed, and as many again may
-        // have signed and hand in an older copy. What running validators send counts for nothing: one of them can make a
-        // dead ledger seem to move, by playing its blocks again at their own pace.
-        let needed = 2 * (venue.genesis.validators.len() - venue.quorum()) + 1;
+        // What running validators send counts for nothing: one of them can make a dead ledger seem to move, by playing
+        // its blocks again at their own pace.
+        let needed = most_behind(venue) + 1;
         ensure!(
             whole_copies >= needed || self.no_other_copy,
             "this ledger may be too old: it takes the data of {needed} validators, all of it, to be sure of its last \

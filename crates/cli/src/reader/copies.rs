@@ -3,6 +3,7 @@
 //! Both hold certified blocks and checkpoints, so neither is trusted. Only a validator's folder can also show that
 //! nothing came later, as it says how far its validator has signed.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
@@ -66,6 +67,7 @@ impl Disks {
         for data in &self.folders {
             let (read, tip) = qm_validator_process::read_copy(&venue, data).with_context(|| unreadable(data))?;
             ensure!(read.height() > 0, "{} holds no block of this venue's ledger", data.display());
+            let tip = tip.map(|tip| tip.max(read.height()));
             tips.extend(qm_validator_process::read_owner(data).map(|owner| (owner, tip)));
             ledger = std::cmp::max_by_key(ledger, read, Ledger::height);
         }
@@ -83,7 +85,7 @@ impl Disks {
             ledger.height() + 1
         );
         ensure!(ledger.height() > 0, "no archive holds a block of this venue's ledger");
-        let whole_copies = count_whole(&tips, ledger.height());
+        let whole_copies = count_whole(&tips, ledger.height(), most_behind(&venue));
         Ok((ledger, whole_copies))
     }
 
@@ -105,14 +107,23 @@ fn unreadable(data: &Path) -> String {
     format!("cannot read {} as a validator's data", data.display())
 }
 
+/// How many validators' copies may lack a certified block. It is on the disks of the quorum that signed for it, so some
+/// may not have signed, and as many again may have signed and hand in an older copy.
+pub fn most_behind(venue: &Venue) -> usize {
+    2 * (venue.genesis.validators.len() - venue.quorum())
+}
+
 /// Takes each copy's validator, and how far that may have signed. A validator counts once, and only if all its copies
 /// are whole: one that is whole beside one that is not may be a backup.
-fn count_whole(tips: &[(ValidatorId, Option<u64>)], height: u64) -> usize {
-    let mut are_whole = BTreeMap::new();
+/// If more than `most_behind` end before this height, the rest of those are backups for certain.
+fn count_whole(tips: &[(ValidatorId, Option<u64>)], height: u64, most_behind: usize) -> usize {
+    let mut ends = BTreeMap::new();
     for &(owner, tip) in tips {
-        *are_whole.entry(owner).or_insert(true) &= tip.is_some_and(|tip| tip <= height);
+        let end = ends.entry(owner).or_insert(0);
+        *end = tip.unwrap_or(u64::MAX).max(*end);
     }
-    are_whole.into_values().filter(|&is_whole| is_whole).count()
+    let count = |order| ends.values().filter(|&end| end.cmp(&height) == order).count();
+    count(Ordering::Equal) + count(Ordering::Less).min(most_behind)
 }
 
 #[cfg(test)]
@@ -179,10 +190,16 @@ mod tests {
 
     #[test]
     fn copies_of_one_validator_count_as_one() {
-        let count = |tips: [(u8, Option<u64>); 3]| count_whole(&tips.map(|(id, tip)| (ValidatorId(id), tip)), 9);
+        let count = |tips: [(u8, Option<u64>); 3]| count_whole(&tips.map(|(id, tip)| (ValidatorId(id), tip)), 9, 2);
         assert_eq!(count([(0, Some(7)), (1, Some(8)), (3, Some(9))]), 3);
         assert_eq!(count([(3, Some(7)), (3, Some(8)), (3, Some(9))]), 1);
         assert_eq!(count([(0, Some(9)), (3, Some(10)), (3, Some(7))]), 1);
         assert_eq!(count([(0, Some(9)), (3, None), (3, Some(7))]), 1);
+    }
+
+    #[test]
+    fn three_copies_that_all_end_before_an_archive_do_not_show_that_nothing_came_later() {
+        let (stage, tips) = (Stage::new(|_| {}), [0, 1, 2].map(|id| (ValidatorId(id), Some(7))));
+        assert_eq!([7, 9].map(|height| count_whole(&tips, height, most_behind(&stage.venue))), [3, 2]);
     }
 }

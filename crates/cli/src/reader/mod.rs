@@ -15,9 +15,8 @@ use qm_primitives::{Digest, VerifyingKey};
 use qm_protocol::{Transaction, Venue};
 use tokio::time::Instant;
 
-pub use self::copies::Disks;
-use self::search::End;
-pub use self::search::Search;
+pub use self::copies::{Disks, most_behind};
+pub use self::search::{End, Search};
 use crate::folder::Via;
 use crate::observer::{Note, start_observer_after};
 use crate::status_line::StatusLine;
@@ -111,6 +110,21 @@ impl Reader {
     /// Takes in what comes for a moment.
     pub async fn idle(&mut self) -> Result<()> {
         tokio::time::timeout(SHOW_EVERY, self.step()).await.map_or(Ok(()), |stepped| stepped.map(drop))
+    }
+
+    /// Goes on reading until `work` is done, so that what is decided after it rests on the ledger as it is then.
+    pub async fn while_awaiting<T>(&mut self, work: impl Future<Output = T>) -> Result<T> {
+        let (mut work, mut heard) = (std::pin::pin!(work), Instant::now());
+        loop {
+            tokio::select! {
+                biased;
+                stepped = self.step() => heard = stepped.map(|_| Instant::now())?,
+                done = &mut work => {
+                    self.is_stalled |= heard.elapsed() > STALL;
+                    return Ok(done);
+                }
+            }
+        }
     }
 
     /// Sees a transaction applied in the last block that it reads, or gives the ledger's rejection.
