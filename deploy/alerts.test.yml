@@ -1,0 +1,16 @@
+# promtool test rules deploy/alerts.test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - name: Slashed fires for ten minutes after a fine, also if the node was down, and for no node that was not fined
+    interval: 1m
+    input_series:
+      - { series: 'quillmark_bond{instance="up"}', values: 1000x20 900x40 }
+      - { series: 'quillmark_bond{instance="down"}', values: 1000x1 stale _x18 800x40 }
+      - { series: 'quillmark_bond{instance="spared"}', values: 1000x1 stale _x18 1000x40 }
+    alert_rule_test:
+      - { alertname: Slashed, eval_time: 20m, exp_alerts: [] }
+      - alertname: Slashed
+        eval_time: 29m
+        exp_alerts: [exp_labels: { instance: up }, exp_labels: { instance: down }]
+      - { alertname: Slashed, eval_time: 32m, exp_alerts: [] }
