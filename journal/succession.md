@@ -47,6 +47,7 @@ A high bit would have kept the old ids, but first tapes would then sort last in 
 - Clients, relays, archives and auditors still take history to begin at slot 0. `Venue::first_slot` is there for them. The auditor must link the first proof to the estate's `state_root`, which today only the ledger does.
 - A daemon's records name their venue (`Mark.owner`, and the alias in FIX's ExecIDs), and so do the custodian's books and its auditor's report.
 - An estate does not carry the keys that were left for a node that was down over the last rotation. `Keys` is hashed as format 1 has it, so they need a field that only later formats encode.
-- A result that was never released is refused. The estate has what three seats need to open it.
+- A result that was never proved or never released is refused, which shuts out most venues that have died. The estate has what three seats need to release one. An unproved last result has no `state_root`, so the first proof would link to any state: that was accepted until [the review](review-of-the-smaller-circuit.md) showed it, and should take a person's word.
+- Open accusations and demands do not carry over, so a liar in the predecessor's last slots keeps its bond.
 - The instructions that cannot wait for a succession: new keys for the price source, relays, the custodian and accounts, and halting an asset.
 - No successor has run in the simulator, on real processes, with a liar in its first slot, or at full size.

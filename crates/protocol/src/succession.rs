@@ -49,9 +49,9 @@ impl Genesis {
             "balances: a successor has just its predecessor's accounts and balances",
         )?;
         need(
-            estate.unfinished.iter().all(|result| result.unreleased.is_none()),
-            "predecessor: one of its results was never released, so its owners do not know their balances. Start it \
-             again with three nodes or more, and take another estate",
+            estate.unfinished.is_empty(),
+            "predecessor: one of its results was never proved or never released, so nothing vouches for its balances. \
+             Start it again with three nodes or more, let it finish, and take another estate",
         )?;
         let since_slot_0 = estate.end.next_seal.0.checked_mul(u64::from(self.terms.slot_ms) * 1000);
         need(since_slot_0.is_some_and(|span| span <= estate.end.time_us), "terms.slot_ms: too long for so many slots")?;

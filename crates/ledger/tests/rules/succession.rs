@@ -194,7 +194,7 @@ fn a_halted_venue_goes_on_from_its_last_good_state_without_those_who_were_ejecte
 
 #[test]
 fn a_genesis_file_that_could_lose_or_change_an_inherited_balance_is_refused() {
-    let mut old = predecessor();
+    let old = predecessor();
     let good = genesis(old.ledger.estate().unwrap());
     let refuses = |change: &dyn Fn(&mut Genesis), why: &str| {
         let mut genesis = good.clone();
@@ -212,9 +212,20 @@ fn a_genesis_file_that_could_lose_or_change_an_inherited_balance_is_refused() {
         (0..5).for_each(|seat| genesis.nodes[node(seat).index()] = old.keyring.node(20 + seat).operator("newcomer:1"));
     };
     refuses(&five_newcomers, "three of the predecessor's operators");
+}
 
-    old.keeps_back = |says| matches!(says, Says::Release(..));
-    old.slots(2);
-    let refusal = Venue::new(genesis(old.ledger.estate().unwrap())).unwrap_err().to_string();
-    assert!(refusal.contains("never released"), "{refusal}");
+/// With no proof there is no commitment to the state, and the first proof would link to any.
+#[test]
+fn a_predecessor_with_a_result_that_is_unproved_or_unreleased_is_refused() {
+    let leave_unfinished: [fn(&mut Stage); 2] = [
+        |old| old.hold = |job| matches!(job.task, Task::Prove(_)),
+        |old| old.keeps_back = |says| matches!(says, Says::Release(..)),
+    ];
+    for leave in leave_unfinished {
+        let mut old = predecessor();
+        leave(&mut old);
+        old.slots(2);
+        let refusal = Venue::new(genesis(old.ledger.estate().unwrap())).unwrap_err().to_string();
+        assert!(refusal.contains("never proved or never released"), "{refusal}");
+    }
 }
