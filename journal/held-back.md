@@ -13,7 +13,7 @@ Its fixes of bugs have since been taken, the makers' secret order among them, an
 | a secret order of makers, so that ties no longer name one. [This is now in the tree](the-makers-order.md) | `the-makers-order.md` |
 | later fixes to the scheduler that rest on these, and two more outside scenarios | `scheduling.md` |
 
-At full size on separate machines, in single runs of 50 to 100 slots, the slowest 1% waited as follows. Both columns are from before [the circuit grew](../README.md#what-the-bug-fixes-cost).
+At full size on separate machines, in single runs of 50 to 100 slots, the slowest 1% waited as follows. Both columns are from before [the circuit grew](the-cost-of-the-first-fixes.md).
 
 | | ceeace4 | with that work | target |
 | --- | ---: | ---: | ---: |

@@ -2,7 +2,7 @@
 
 **Open.** No fix was tried: it would be a smaller circuit, and the leak was the worse bug.
 
-**How it showed.** With 40,000 traders and 250 orders a slot, and every process on one 32-core machine, 5 to 11 of 30 slots were refused at 33379b3, 4 to 6 at 60905de, and none at f2952bd. [The README](../../README.md#what-the-bug-fixes-cost) has the runs.
+**How it showed.** With 40,000 traders and 250 orders a slot, and every process on one 32-core machine, 5 to 11 of 30 slots were refused at 33379b3, 4 to 6 at 60905de, and none at f2952bd. [The README](../the-cost-of-the-first-fixes.md) has the runs.
 
 **Cause.** The cures for [C1](C1-ties-name-a-trader.md), [C2](C2-busy-names-a-trader.md) and [C4](C4-ties-name-a-maker.md) take a run from 32 rounds to 41, and from 4.1 million words to 6.8. That machine had no time to spare.
 
