@@ -26,3 +26,13 @@ Operators who can be talked into two false seats can be talked into a third, and
 
 **Tests.** `the_custodians_key_takes_no_seat_without_three_operators_who_stay`, `two_seats_that_a_thief_has_won_cannot_consent_to_a_third`, `an_ejected_operator_cannot_consent_to_a_change_of_seats` and
 `operators_consents_serve_no_other_newcomer_seat_or_number` fail without the check. `three_operators_who_are_left_can_fill_the_other_four_seats_and_the_venue_trades_again` keeps the repair, and the runbook's test does it with the commands.
+
+## A second reading, and trials on real processes
+By a tester who wrote none of it, on one venue under load, with every order and answer recorded and checked. No fault was found.
+
+A copy of the custodian's folder got no seat with: the newcomers' consents alone, or given twice; two operators, one of them twice; consents for one seat used for three, for another seat, for another newcomer
+or for another address; or consents whose number had gone to another instruction. An operator that was to leave, a trader, and a newcomer whose epoch had not taken over could not consent.
+It was the commands that refused these. The ledger's own refusals are in the tests above.
+
+Four nodes then lost their whole folders, and the stock ran out. By the runbook, the three that were left filled all four seats in one instruction, and `SeatChanging` was raised for each. The same consents were refused a second time.
+Three of the newcomers at once consented to a fifth change, which took over too. The last balances, from three newcomers, matched the 138 fills, and the archive verified. Ejected nodes were not tried on real processes.

@@ -50,3 +50,29 @@ after the triple's disks were wiped. What the wait adds to a triple's slot at th
 - A triple's *proofs* are on its disks, in the relays' memory, and in an archive once that has fetched them. If all are lost, auditors report a gap, which a person must accept.
 - If the three nodes and three validators all lose their disks, the state is gone. An archive's copy would have survived that.
 - A state of over 256 MB fits in no message, and a triple then finishes nothing. A tape of that venue would not fit either.
+
+## A second reading, and trials on real processes
+By a tester who wrote none of it. Two small venues ran under load on four cores, once each, with every order and answer recorded and checked. In both, the last balances matched the fills, nobody was fined, and the archive verified.
+
+| while a triple traded | orders |
+| --- | --- |
+| a validator killed, back with an empty disk, or frozen; a member cut from one validator | a fill in every second |
+| the triple's disks and a validator's wiped just after a fill, and all validators killed | fills again within 3 s |
+| four nodes left, and one of them cut from two validators | 4 of 30 refused |
+| three nodes left, and one of them cut from two validators | **no fill until the cut healed** |
+| one validator's `fsync` takes 1 s | none of 21 refused |
+| every validator's takes 20 ms | 2 of 22 refused |
+| every validator's takes 60 ms, and the triple's disks are then wiped | 2 of 15 filled, and fills again within 3 s of the restart |
+
+The fourth row is the first limit above, seen. It takes four nodes down and two validators out of one member's reach, and it costs slots and no answer. No cure was tried.
+
+**Slow disks at the validators cost a triple more than they did.** On the same plan 5c40f285 refused none of 23 at 20 ms, and filled 11 of 16 at 60 ms. That is one run of each, and many other commits lie between them.
+Our guess, not traced, is the writing of the state, which starts only after the candidate's block and comes before the permit's. Fetching from the first vote on would hide it, and was not tried.
+
+Read, and not run: a corrupt validator can ask a node for a state without pause, four at a time, as a corrupt node already could. A false `Kept` counts once, and a quorum then still has two honest copies.
+
+The tests that replaced the archive's had lost four things, which are back:
+- A copy that outlasts a restart when nobody else has one: `validators_that_all_restart_still_serve_the_last_state_and_ask_nobody_for_it`.
+- Deleting what was fetched in the same life: `a_validator_that_never_restarts_deletes_the_states_that_it_has_fetched`.
+- Reading an archive's copy, which nothing writes any more: `a_triples_state_in_an_archive_of_format_1_is_read`.
+- Refusing a changed copy in the last resort, in `scripts/money/state_of_a_triple.py`. It also passes over one validator's changed copy for another's.

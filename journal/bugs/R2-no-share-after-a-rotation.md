@@ -43,4 +43,18 @@ A short notice and a 32-byte file for each start and each epoch. With two nodes 
 
 ## What is left
 - A node that has never run has no spare key, and a successor is left nothing of the epochs before its own. Each counts as a lost disk until it has been healthy.
-- `runbook/erasure.rs` does not search a node's memory for an erased spare key.
+
+## A second reading, and trials on real processes
+By a tester who wrote none of it. No fault was found.
+
+One venue ran under load, with every order and answer recorded and checked (`tolerance_slots = 4`, `stock_slots = 6`, four cores):
+1. Node 0 was killed a quarter of a second into a ceremony. The epoch took over without it.
+2. Node 1 was killed too, and node 5 was replaced while both were down. The balances passed to epoch 4.
+3. Node 0 was started and killed three times, 0, 50 and 300 ms after it had written a new spare file. It kept the old file until it had filed epochs 3 and 4.
+4. The four other founders lost their disks. Node 0, node 1, which had never been back, and the newcomer gave the balances.
+5. All were started, and orders filled again within 5 s. The last balances matched the 234 fills, the archive verified, and only the two that had been down were fined.
+
+Read, and not run: a corrupt node can post spare keys without end. The state keeps only the last, its queue is its own, and it could already do the same with away notices.
+
+**Memory.** A node's memory has its `key`, so a spare file's bytes that stayed there would open an erased epoch. Nothing searched for them, nor for keys that came by a handover.
+`a_node_that_missed_an_epoch_forgets_its_keys_and_the_spare_key_that_opened_them` searches for both, and finds nothing. It does find the 15 secrets while they are in use. It has not been tried on a node that leaks the spare key on purpose.

@@ -4,8 +4,18 @@ from venue import *
 
 FOUR, THREE = [f"node{i}" for i in range(4)], [f"node{i}" for i in range(4, 7)]
 LEDGER = " ".join(f"--ledger validator{i}/data" for i in range(4))
-BUY = "order buy 1 ACME --limit 101.00 --retry-slots 60 --daemon alice"
+BUY = "order buy 1 ACME --limit 101.00 --retry-slots 20 --daemon alice"
 states = lambda: [f"validator{i}/data/ledger/{name}" for i in range(4) for name in os.listdir(f"validator{i}/data/ledger") if name.startswith("state-")]
+
+
+def flip_a_bit(paths: list[str]) -> None:
+    for path in paths:
+        with open(path, "r+b") as state:
+            state.seek(8)
+            word = state.read(1)[0]
+            state.seek(8)
+            state.write(bytes([word ^ 1]))
+
 
 with Venue(edit=lambda text: text.replace("stock_slots = 8", "stock_slots = 24")) as venue:
     venue.open(auditor=False)
@@ -32,11 +42,15 @@ with Venue(edit=lambda text: text.replace("stock_slots = 8", "stock_slots = 24")
     assert "last state" in venue.run(balances).stderr
     for path in kept:
         os.rename(path.replace("state-", "aside-"), path)
-    say("the validators' state gave the balances, and nothing else had it")
+    flip_a_bit(kept)
+    assert "last state" in venue.run(balances).stderr
+    flip_a_bit([path for path in kept if not path.startswith("validator0")])
+    assert "trader0,ACME,2\n" in venue.run(balances, check=True).stdout
+    say("the validators' state gave the balances, nothing else had it, and a changed one was refused")
 
     venue.open(auditor=False)
     venue.feed()
-    venue.run(BUY, check=True)
+    venue.run(BUY.replace("slots 20", "slots 60"), check=True)
     venue.kill(*venue.running)
     assert "trader0,ACME,3\n" in venue.last_resort(LEDGER).stdout
     say("the venue has traded again, from the triple's balances")

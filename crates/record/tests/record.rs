@@ -5,6 +5,7 @@
 use qm_ledger::Ledger;
 use qm_ledger::testing::{Stage, node};
 use qm_market::Slot;
+use qm_primitives::Word;
 use qm_protocol::{Bulletin, Epoch, Ground, Header, Offence, Slashing};
 use qm_record::{Record, Segment, Writer};
 
@@ -98,4 +99,15 @@ fn a_record_is_of_one_venue() {
     let create = |stage: Stage| Record::create(folder.path().to_str().unwrap(), &stage.venue);
     create(Stage::new(|_| {})).unwrap();
     assert!(create(Stage::new(|it| it.terms.bond += 1)).unwrap_err().to_string().contains("another venue"));
+}
+
+/// The name and the bytes are as format 1 wrote them.
+#[test]
+fn a_triples_state_in_an_archive_of_format_1_is_read() {
+    let (stage, folder) = (Stage::opened(), tempfile::tempdir().unwrap());
+    let record = Record::create(folder.path().to_str().unwrap(), &stage.venue).unwrap();
+    std::fs::create_dir_all(folder.path().join("states")).unwrap();
+    std::fs::write(folder.path().join("states/000000000007-41"), [2, 0, 0, 0, 5, 0, 0, 0, 0, 1, 0, 0]).unwrap();
+    assert_eq!(record.state(Slot(7), 41).unwrap(), Some(vec![Word::new(5), Word::new(256)].into()));
+    assert_eq!(record.state(Slot(7), 42).unwrap(), None);
 }

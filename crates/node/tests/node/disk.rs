@@ -6,7 +6,7 @@ use qm_node::{KEYS_PREFIX, STATE_PREFIX};
 use qm_primitives::{Digest, encode};
 use qm_protocol::{Disk, Event, MemoryDisk, Message, Peer, RelayId};
 
-use crate::bench::{Bench, VALIDATOR};
+use crate::bench::{Bench, VALIDATOR, seat};
 
 #[test]
 fn a_full_disk_halts_the_node_with_a_clear_error() {
@@ -47,15 +47,10 @@ fn a_guest_is_served_proofs_and_a_state_that_nobody_needs_is_withheld_and_pruned
         .filter_map(|(_, it)| if let Message::Fetched(_, it) = it { Some(it.as_deref().cloned()) } else { None });
     assert_eq!(Vec::from_iter(answers), [None, Some(b"proof".to_vec())]);
     bench.run(500);
-    let files = Vec::from_iter(
-        bench
-            .disk
-            .list("")
-            .unwrap()
-            .into_iter()
-            .filter(|name| !name.starts_with("seen-") && !name.starts_with("spare-")),
-    );
-    assert_eq!(files, [format!("{KEYS_PREFIX}0"), format!("proof-000000000000-{}", digests[1])]);
+    let files = Vec::from_iter(bench.disk.list("").unwrap().into_iter().filter(|name| !name.starts_with("seen-")));
+    let operator = bench.stage.keyring.node(seat().index()).identity.public();
+    let spare = format!("spare-{}", hex::encode(bench.stage.ledger.spare_key(&operator).unwrap().1.0));
+    assert_eq!(files, [format!("{KEYS_PREFIX}0"), format!("proof-000000000000-{}", digests[1]), spare]);
 }
 
 #[test]

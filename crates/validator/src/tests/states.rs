@@ -3,14 +3,15 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use qm_ledger::ScarceState;
 use qm_ledger::testing::{Stage, node, nodes};
+use qm_ledger::{Ledger, ScarceState};
 use qm_mpc::{JobId, hash_words};
 use qm_primitives::{Word, Words, encode};
-use qm_protocol::{Disk, MemoryDisk, Message, Peer, Task};
+use qm_protocol::{Action, Disk, Event, MemoryDisk, Message, Peer, Task, ValidatorId};
 
 use super::bench::{Bench, MS};
-use crate::{Config, kept_state};
+use crate::states::States;
+use crate::{Config, Note, kept_state};
 
 fn state_under(tape: JobId) -> Words {
     vec![Word::new(tape.0 as u32); 3].into()
@@ -85,6 +86,52 @@ fn a_validator_whose_copy_of_a_state_is_lost_or_damaged_gets_it_from_a_colleague
     (0..2).for_each(|validator| bench.start(validator));
     answer_fetches(&mut bench, &[], 2000);
     assert!(has_last_state(&bench, &stage, 0) && has_last_state(&bench, &stage, 1));
+}
+
+#[test]
+fn validators_that_all_restart_still_serve_the_last_state_and_ask_nobody_for_it() {
+    let (stage, mut bench) = with_the_last_state();
+    (0..4).for_each(|validator| bench.kill(validator));
+    bench.about_states.clear();
+    (0..4).for_each(|validator| bench.start(validator));
+    bench.run(1000 * MS);
+    assert_eq!(bench.about_states, []);
+
+    let hidden = stage.ledger.hidden_state();
+    bench.send(Peer::Node(node(3)), 0..4, Message::Fetch(hidden.digest));
+    let whole = Message::Fetched(hidden.digest, hidden.tape.map(|(_, tape)| Arc::new(encode(&state_under(tape)))));
+    assert_eq!(bench.about_states.iter().filter(|it| it.2 == whole).count(), 4);
+}
+
+#[test]
+fn a_validator_that_never_restarts_deletes_the_states_that_it_has_fetched() {
+    let (mut stage, disk, mut out) = (stage_of_a_triple(), Arc::new(MemoryDisk::default()), Vec::new());
+    stage.up = nodes(0..7);
+    stage.slots(30);
+    let mut states = States::open(disk.clone(), ValidatorId(0)).unwrap();
+    states.start(&mut out);
+    let Some(Action::Spawn(_, _, mut keeper)) = out.pop() else { panic!("it has no worker") };
+    let (mut ledger, holder, mut seen) = (Ledger::new(stage.venue.clone()), Peer::Node(node(6)), BTreeSet::new());
+    for block in &stage.blocks {
+        ledger.apply(&block.block);
+        let now = ledger.time();
+        states.advance(now, &ledger, [holder].into_iter(), &mut out);
+        while let Some(action) = out.pop() {
+            match action {
+                Action::Send(_, Message::Fetch(digest)) => {
+                    let state = ledger.scarce_states().find(|it| it.digest == digest).unwrap();
+                    assert_eq!(state.holders.len(), 3, "it fetches a full crew's state");
+                    states.on_fetched(now, holder, digest, Some(Arc::new(encode(&state_under(state.tape)))), &mut out);
+                }
+                Action::Tell(_, note) => keeper.handle(now, Event::Note(note), &mut out),
+                Action::Report(Note::State(note)) => states.errand_done(note),
+                _ => {}
+            }
+        }
+        seen.extend(disk.list("state-").unwrap());
+    }
+    assert!(seen.len() >= 2, "{seen:?}");
+    assert_eq!(disk.list("state-").unwrap(), [""; 0]);
 }
 
 #[test]
