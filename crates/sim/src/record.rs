@@ -102,6 +102,10 @@ pub struct Record {
     pub unstocked: BTreeSet<Slot>,
     /// Each slot from which the ledger counted a node absent.
     pub absences: BTreeSet<(NodeId, Slot)>,
+    /// The most beats in a row for which the ledger lacked each seat's receipts, by epoch.
+    pub longest_gaps: BTreeMap<(Epoch, NodeId), u64>,
+    /// For each slot after whose seal a seat was called, the last seal at which it had yet to answer.
+    pub unanswered: BTreeMap<(Epoch, NodeId, Slot), Slot>,
     /// How many demands the ledger took.
     pub demands: usize,
     /// How many accusations it took that need the making of a tape replayed.
@@ -148,6 +152,8 @@ impl Record {
             usable: Vec::new(),
             unstocked: BTreeSet::new(),
             absences: BTreeSet::new(),
+            longest_gaps: BTreeMap::new(),
+            unanswered: BTreeMap::new(),
             demands: 0,
             replays: 0,
             invalid: 0,
@@ -199,7 +205,8 @@ impl Record {
                         self.finished_in.insert(slot, self.last_closed());
                     }
                 }
-                Bulletin::Sealed { .. } => {
+                Bulletin::Sealed { slot, .. } => {
+                    self.note_debts(slot);
                     let tapes = self.ledger.epochs_in_use().map(|it| self.ledger.tapes(it.epoch).count()).sum();
                     self.levels.push((tapes, self.ledger.backlog()));
                     self.usable.push(self.ledger.usable_stock().slots());
@@ -265,6 +272,16 @@ impl Record {
         let waiting = Vec::from_iter(ledger.waiting().map(|record| record.slot));
         if waiting.first().is_some_and(lacks_stock) {
             self.unstocked.extend(waiting);
+        }
+    }
+
+    fn note_debts(&mut self, sealed: Slot) {
+        let epoch = self.ledger.epoch_of(sealed).epoch;
+        for seat in NodeId::all() {
+            let Some(bond) = self.ledger.bond_of(epoch, seat) else { continue };
+            let longest = self.longest_gaps.entry((epoch, seat)).or_default();
+            *longest = (*longest).max(bond.missed_beats() as u64);
+            self.unanswered.extend(bond.calls().iter().map(|open| ((open.epoch, seat, open.slot), sealed)));
         }
     }
 

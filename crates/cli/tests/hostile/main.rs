@@ -188,8 +188,9 @@ fn one_false_certificate_from_a_validator_does_not_hang_a_node_or_cost_it_its_bo
     sleep(30 * SECOND);
     let seals = ["node0", "node1"].map(|node| site.gauge(node, "next_seal"));
     println!("30 s after one frame of {} bytes, in slot {stuck_at}, nodes 0 and 1 are at {seals:?}", frame.len());
-    assert_eq!(site.status()["slashings"], serde_json::json!([]));
     assert!(seals[0] > stuck_at + 10);
+    sleep(40 * SECOND);
+    assert_eq!(site.status()["slashings"], serde_json::json!([]));
 }
 
 #[test]

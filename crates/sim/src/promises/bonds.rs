@@ -23,10 +23,13 @@ const ANSWERED_SLOTS: u64 = 4;
 /// A node that is still running has a debt this soon after it has left work undone.
 const OWED_WITHIN_SLOTS: u64 = 3;
 
+fn holder(record: &Record, epoch: Epoch, seat: NodeId) -> Role {
+    let is_new = epoch > Epoch(0) && record.plan.new_epoch.is_some_and(|(_, seats)| seats.contains(seat));
+    if is_new { Role::Newcomer(seat) } else { Role::Node(seat) }
+}
+
 fn offender(record: &Record, slashing: &Slashing) -> Role {
-    let is_new =
-        slashing.epoch > Epoch(0) && record.plan.new_epoch.is_some_and(|(_, seats)| seats.contains(slashing.node));
-    if is_new { Role::Newcomer(slashing.node) } else { Role::Node(slashing.node) }
+    holder(record, slashing.epoch, slashing.node)
 }
 
 fn longest_gap_slots(record: &Record, role: Role) -> u64 {
@@ -61,6 +64,18 @@ fn between_outages(record: &Record, slots: Range<u64>) -> Vec<Range<u64>> {
     bounds.windows(2).map(|pair| pair[0]..pair[1]).collect()
 }
 
+/// The greatest age, in beats, of any debt that the ledger held against it. A call counts only until it misses a seal.
+fn oldest_debt(record: &Record, role: Role) -> u64 {
+    let gaps = record.longest_gaps.iter().filter(|&(&(epoch, seat), _)| holder(record, epoch, seat) == role);
+    let calls = record.unanswered.iter().filter(|&(&(epoch, seat, _), _)| holder(record, epoch, seat) == role);
+    let ages = calls.map(|(&(_, seat, called), &last)| {
+        let mut seals = record.slots.range(called.next()..).take_while(|&(&slot, _)| slot <= last);
+        let missed = seals.find(|(_, it)| it.receipts.len() >= SMALL_CREW && !it.receipts.contains(seat));
+        beats(record, called.0 + 1..missed.map_or(last.0 + 1, |(slot, _)| slot.0)).len() as u64
+    });
+    gaps.map(|(_, &beats)| beats).chain(ages).max().unwrap_or(0)
+}
+
 /// The slots in which full crews finished runs without this member, which had quit and was still at it when asked why.
 fn runs_quit(record: &Record, fault: &Fault) -> BTreeSet<u64> {
     let (Harm::Misbehave(Misbehaviour::Quit), Role::Node(seat)) = (fault.harm, fault.role) else {
@@ -75,18 +90,19 @@ fn runs_quit(record: &Record, fault: &Fault) -> BTreeSet<u64> {
 /// A node that gives its receipts is silent from the end of the first job that it has left to others: one that failed
 /// for want of it, or a run that was finished without it, if it is in every seal until the call is due. One that also
 /// answers every call is only absent, and pays once that is so of more than half of a window's slots, and it has not rested.
-fn is_plain_silence(record: &Record, fault: &Fault) -> bool {
+/// A debt counts once it is two beats older than `free_slots`.
+fn is_plain_silence(record: &Record, fault: &Fault, free_slots: u64) -> bool {
     let (first, end) = (fault.ms.start / SLOT_MS, fault.ms.end / SLOT_MS);
     let is_overdue = |owed_from: u64| {
         between_outages(record, owed_from..end).into_iter().any(|slots| {
-            beats(record, slots).into_iter().filter(|ms| *ms < fault.ms.end).count() as u64 >= free_slots(record) + 2
+            beats(record, slots).into_iter().filter(|ms| *ms < fault.ms.end).count() as u64 >= free_slots + 2
         })
     };
     let is_long = |from: u64| is_overdue(from + OWED_WITHIN_SLOTS);
     match (fault.harm, fault.role) {
         (Harm::Misbehave(Misbehaviour::Shirk), Role::Node(seat)) => {
             let is_long = |from: u64| {
-                let due = beats(record, from + OWED_WITHIN_SLOTS..end).get(free_slots(record) as usize + 1).copied();
+                let due = beats(record, from + OWED_WITHIN_SLOTS..end).get(free_slots as usize + 1).copied();
                 let heard = record.slots.range(Slot(from)..).filter(|(_, it)| it.receipts.len() >= SMALL_CREW);
                 let mut meanwhile = heard.filter(|(_, it)| Some(record.ms(it.sealed)) <= due);
                 is_long(from) && meanwhile.all(|(_, it)| it.receipts.contains(seat))
@@ -210,6 +226,25 @@ pub fn only_offenders_are_slashed(record: &Record, broken: &mut Vec<Broken>) {
     }
 }
 
+/// Four of the five tolerances are for handshakes, back-offs and slow disks, and the simulator has none of those. So a
+/// debt outlasts one tolerance just if its node's gap does, which shows also in a run that is too short for a fine.
+pub fn debts_are_as_old_as_gaps(record: &Record, broken: &mut Vec<Broken>) {
+    let tolerance = tolerance(record);
+    for role in NodeId::all().flat_map(|seat| [Role::Node(seat), Role::Newcomer(seat)]) {
+        let (age, mut faults) = (oldest_debt(record, role), record.plan.faults_of(role));
+        if age >= tolerance + 2 {
+            let was_away = longest_gap_slots(record, role) >= tolerance;
+            promise!(broken, "an honest node is heard in time", was_away, "{role:?} had a debt for {age} beats");
+        } else {
+            let quits = |fault: &Fault| fault.harm == Harm::Misbehave(Misbehaviour::Quit);
+            let is_silent = faults.any(|fault| !quits(fault) && is_plain_silence(record, fault, tolerance));
+            let has_lied =
+                record.slashings.iter().any(|it| offender(record, it) == role && it.offence != Offence::Silence);
+            promise!(broken, "silence is counted", !is_silent || has_lied, "{role:?} had a debt for only {age} beats");
+        }
+    }
+}
+
 pub fn silence_never_ends_the_venue(record: &Record, broken: &mut Vec<Broken>) {
     const LIMITED: &str = "silence costs only so much";
     let (plan, bond) = (&record.plan, record.ledger.venue().genesis.terms.bond);
@@ -284,7 +319,7 @@ pub fn offenders_are_slashed(record: &Record, broken: &mut Vec<Broken>) {
                 || !ledger_stalls && has_misled_validators(record, fault)
         }) {
             promise!(broken, CAUGHT, lost == record.ledger.venue().genesis.terms.bond, "{role:?} lost {lost}");
-        } else if record.plan.faults_of(role).any(|fault| is_plain_silence(record, fault)) {
+        } else if record.plan.faults_of(role).any(|fault| is_plain_silence(record, fault, free_slots(record))) {
             promise!(broken, CAUGHT, lost > 0, "{role:?} was silent, and lost nothing");
         }
     }

@@ -44,12 +44,23 @@ impl Record {
         service::one_result_in_order(self, &mut broken);
         market::answers_follow_the_rules(self, &mut broken);
         bonds::only_offenders_are_slashed(self, &mut broken);
+        // A shorter tolerance may be there only to reach a fine, among delays that were drawn for the usual one.
+        if self.plan.tolerance_slots.is_none() {
+            broken.extend(self.debts_unlike_gaps());
+        }
         bonds::silence_never_ends_the_venue(self, &mut broken);
         service::answers_come_in_time(self, &mut broken);
         service::nothing_is_amiss(self, &mut broken);
         liveness::no_slot_is_refused_needlessly(self, &mut broken);
         market::a_flood_trades(self, &mut broken);
         self.unfinished(&mut broken);
+        broken
+    }
+
+    /// The nodes that had a debt for over a tolerance without such a gap, or such a gap without the debt.
+    pub fn debts_unlike_gaps(&self) -> Vec<Broken> {
+        let mut broken = Vec::new();
+        bonds::debts_are_as_old_as_gaps(self, &mut broken);
         broken
     }
 

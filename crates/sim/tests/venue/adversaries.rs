@@ -84,11 +84,11 @@ fn nodes_that_give_only_receipts_are_slashed_for_unanswered_demands_and_cost_no_
     assert!(record.slashings.iter().all(|slashing| matches!(slashing.ground, Ground::Unanswered(_))));
 }
 
-/// The stock puts the second rotation off until the call is due. A shirker gets no keys in that, and so leaves the seals.
+/// It shirks the rotations too. Were that to leave it without keys, it would leave the seals, and its calls would lapse.
 #[test]
 fn a_shirker_that_is_slashed_after_a_change_of_epoch_has_an_evidence_file_too() {
-    let plan = Plan { new_epoch: Some((2, NodeSet::EMPTY)), ..impatient(stocked(8633, 12)) };
-    let record = keeps_its_promises(&plan.with(5587..22_327, Role::nodes([0]), Harm::Misbehave(Misbehaviour::Shirk)));
+    let plan = Plan { new_epoch: Some((2, NodeSet::EMPTY)), ..Plan::calm(8633, 12) };
+    let record = keeps_its_promises(&plan.with(5587..62_327, Role::nodes([0]), Harm::Misbehave(Misbehaviour::Shirk)));
     let slashing = &record.slashings[0];
     assert!(slashing.epoch < record.ledger.epoch_of(slashing.slot).epoch, "{slashing:?}");
 }

@@ -4,7 +4,7 @@ use qm_client::Report;
 use qm_protocol::Verdict;
 use qm_sim::{Harm, Plan, Role, simulate};
 
-use crate::{KILL, costs_no_slot, keeps_its_promises};
+use crate::{KILL, assert_is_heard_in_time, costs_no_slot, keeps_its_promises};
 
 const HOUR_MS: i64 = 3_600_000;
 
@@ -57,7 +57,8 @@ fn a_validator_that_starts_an_hour_fast_takes_the_time_from_blocks_and_makes_up_
 fn a_year_on_the_clocks_of_all_the_servers_for_some_seconds_is_over_ten_slots_later() {
     let servers = (0..4).map(Role::Validator).chain(Role::nodes(0..7)).chain((0..2).map(Role::Relay));
     let record = simulate(&Plan::calm(67, 24).with(1200..7200, servers, Harm::Skew(365 * 24 * HOUR_MS)));
-    assert!(record.slashings.is_empty() && record.refused().iter().all(|slot| slot.0 < 18), "{:?}", record.refused());
+    assert_is_heard_in_time(&record);
+    assert!(record.refused().iter().all(|slot| slot.0 < 18), "{:?}", record.refused());
     let is_last = |report: &Report| matches!(report, Report::Settled(settled) if settled.slot.0 == 23);
     assert!(record.reports[&Role::Traders(0)].iter().any(|(_, report)| is_last(report)));
 }
@@ -68,11 +69,8 @@ fn trading_goes_on_after_all_the_validators_or_all_the_nodes_had_wrong_clocks() 
     let nodes = Vec::from_iter(Role::nodes(0..7));
     for (wrong, error) in [(&validators, -HOUR_MS), (&nodes, -HOUR_MS), (&nodes, HOUR_MS)] {
         let record = simulate(&Plan::calm(66, 24).with(1200..5200, wrong.clone(), Harm::Skew(error)));
-        assert!(
-            record.slashings.is_empty() && record.refused().iter().all(|slot| slot.0 < 18),
-            "{:?}",
-            record.refused()
-        );
+        assert_is_heard_in_time(&record);
+        assert!(record.refused().iter().all(|slot| slot.0 < 18), "{:?}", record.refused());
     }
 }
 
@@ -84,7 +82,8 @@ fn an_hour_that_stays_on_the_clocks_of_all_the_servers_is_over_twenty_seconds_af
     // The run ends soon after its last fault.
     let record = simulate(&plan.with(48_000..48_001, [Role::Feed], Harm::Skew(1)));
     let schedule = record.ledger.schedule().unwrap();
-    assert!(schedule.set_back.0 > 0 && record.slashings.is_empty() && record.halts.is_empty());
+    assert_is_heard_in_time(&record);
+    assert!(schedule.set_back.0 > 0 && record.halts.is_empty());
     let soon = schedule.open_slot(schedule.first_close + std::time::Duration::from_millis(46_200));
     let is_served = |report: &Report| matches!(report, Report::Settled(it) if it.slot == soon && matches!(it.verdict, Verdict::Result { .. }));
     for traders in [Role::Traders(0), Role::Traders(1)] {

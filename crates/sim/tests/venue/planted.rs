@@ -174,6 +174,29 @@ fn refusals_for_want_of_nodes_that_started_late_and_could_have_had_their_keys() 
 }
 
 #[test]
+fn a_debt_of_twelve_beats_is_caught_in_a_node_that_was_away_for_less_than_the_tolerance() {
+    let gap = Plan { stock_slots: 12, ..Plan::calm(1, 16) }.with(500..9500, Role::nodes([2]), Harm::Pause);
+    let (epoch, seat) = (qm_protocol::Epoch(0), |seat| NodeId::new(seat).expect("a seat"));
+    is_caught_by("an honest node is heard in time", &gap, |record| {
+        assert_eq!(record.longest_gaps.insert((epoch, seat(2)), 12), Some(9));
+    });
+    is_caught_by("an honest node is heard in time", &gap, |record| {
+        record.unanswered.insert((epoch, seat(3), Slot(1)), Slot(13));
+    });
+}
+
+#[test]
+fn a_silence_that_is_not_counted_is_caught_in_a_run_too_short_for_its_fine() {
+    for harm in [Harm::Pause, Harm::Misbehave(Misbehaviour::Shirk)] {
+        let silence = Plan { stock_slots: 20, ..Plan::calm(1, 20) }.with(500..19_500, Role::nodes([2]), harm);
+        is_caught_by("silence is counted", &silence, |record| {
+            record.longest_gaps.clear();
+            record.unanswered.clear();
+        });
+    }
+}
+
+#[test]
 fn a_gap_that_costs_more_than_a_tenth() {
     let gap =
         Plan { stock_slots: 12, tolerance_slots: Some(2), ..plan() }.with(500..16_500, Role::nodes([2]), crate::KILL);
