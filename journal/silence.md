@@ -74,3 +74,20 @@ overdue already, or a dead operator that is replaced within a minute of one woul
 
 **Tests that would have become empty.** The node's bench asked only for no fine, and its runs are shorter than 52 beats. It now also asks that no debt is twelve slots old. Drawn schedules with a long silence take a tolerance of
 two, so they are fined at the twelfth beat as before and run no longer. The model of silence keeps its four beats, as seven would be too many states: the rules now take the number of beats, and not the terms.
+
+### A second reading of the changed tests
+Every test that demanded a fine at 12 beats demands one at 52, or at 12 with a tolerance of two, and is as exact. What had become weaker was elsewhere:
+
+| weaker | mended by |
+| --- | --- |
+| Simulated runs of under 52 beats could not show a wrong fine. That is nearly all of them, the sweeps too | A promise that no debt is two beats older than the tolerance, unless the node's gap was that long. It holds at the usual tolerance, and the tests of flickering, late and split nodes ask for it at theirs |
+| Sieges last some 30 s, so their shirkers and dead nodes were not asked to pay | The converse: such a silence must show as a debt of twelve beats. Each has a planted test |
+| The test of a node that is 7 s late ended after 26 slots | 66 slots |
+| Three of the ledger's tests of epochs, and one flood, ended before a fine could come | 40 slots more |
+| `check.py` allowed a fine for any gap of ten slots | 42, as `scripts/outside` has it |
+| The shirker across a rotation had a stock of 14, and not 4 | 4 again, and the usual tolerance |
+
+**Can a shirker escape across a rotation?** Not by shirking it. With a stock of 4 it shirked two rotations, stayed in every seal, and was fined at slot 19 with a tolerance of two and at slot 59 with ten. So the failure that led to the larger stock
+is gone. We suppose that [the keys left on the ledger](bugs/R2-no-share-after-a-rotation.md) cured it, and did not bisect. A shirker that leaves one seal in 52 on purpose does have its calls lapse, as it did with one in 12.
+
+**Still weaker.** The short scenarios of `scripts/outside` cannot show a node that is unheard for between 12 and 52 beats. And a slow node is [no longer spared](bugs/K2-a-slow-link-after-an-outage.md) however often the validators restart.

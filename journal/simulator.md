@@ -184,3 +184,11 @@ Earlier runs found the faults below. A later commit may draw another run from th
 | sieges 640, 1262, 2654 | an old receipt that came late split one outage in two, and each half was fined | ledger | `old_receipts_that_trickle_in_do_not_have_one_outage_fined_again` |
 | sieges 727, 2559, 2695 | a full crew of five that one member stalled was tried again and again | ledger | `a_full_crew_that_stalls_is_not_tried_again_at_the_cost_of_the_slots_that_it_held_up` |
 | 516, 1650, with costs | a full disk halted a node just after the fault's end, so nobody restarted it, and it was slashed for a real silence | simulator | those seeds |
+
+## A second reading of the tests that changed with the streams of delays
+No sweep draws fewer seeds, the list of schedules that refuse slots is as exact, and the expected failures accept less than they did. One seed's plan (`--costs 164`) gave way to a new one, and stays in the sweep. Three things ask less:
+- `the_one_sound_triple_among_five_is_found_within_two_slots` passed, and is expected to fail. It tries 25 draws where it tried one.
+- `three_nodes_can_use_all_the_stock_that_is_shown_and_that_soon_is_half` takes an empty stock at any of five seals as its situation. What it demands is the same.
+- The usual shape has a seat for every place, so no simulated slot overflows its seats.
+
+The written-out plans were read, and not compared with their seeds' draws. Of the smaller circuit's tests, one bound is looser: the table has two rounds in which to travel, and had three.

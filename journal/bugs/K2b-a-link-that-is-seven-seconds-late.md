@@ -20,3 +20,5 @@ Its receipt then takes another. So the gap is twice the delay. The simulator's l
 **Fix.** Silence is fined after [five tolerances and two beats](../silence.md#five-tolerances-always), which has the options and the cost.
 
 **Test.** `a_node_that_is_seven_seconds_late_loses_nothing_though_its_links_back_off`, which was expected to fail until then. A pause of one delay stands in for the back-off.
+
+**On real processes,** a delay of 9.5 s that set in on links which were up drew no fine in three runs, in the 22 s before the validators were restarted. [A new link with that delay does](K2c-a-new-link-that-is-very-late.md).

@@ -11,3 +11,6 @@ keep it out of crews for longer. That touches the timing of every restart.
 **Fix.** The ledger allows [four more tolerances](../silence.md#five-tolerances-always), whatever they are spent on. The node is still unheard while it waits for its disk, so a start of over 40 s can cost a tenth.
 
 **Test.** `a_node_that_restarts_on_a_slow_disk_or_a_slow_link_is_not_fined`. It replaces `a_node_that_restarts_is_heard_while_it_waits_for_its_disk`, which was expected to fail, and asked for the herald.
+
+**On real processes,** under load, two nodes were down for 9.5 s and started with syncs of 4 s. The one with its own `data/` was unheard for 18 slots, and the one with none for 26. Neither was fined, then or in the next 40 slots on those disks.
+A third was then killed. It paid a tenth at its 52nd missed seal, 50.8 s after the first, and `verify` accepted the evidence. One run.
