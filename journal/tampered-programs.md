@@ -21,3 +21,8 @@ fail several attempts in each slot, so no bound on replays would find every such
 
 In a proof or a making its transcript starts from its own circuit, so it is out of step before it sends a share. That is [the same as giving up](../docs/security.md#what-costs-no-bond-and-why),
 and it is left out of crews. It is caught in the first run that names it, which is every full crew's.
+
+## A node that recants
+`--tampered 357` and `390` broke "no honest node is slashed" after a redraw. In each, a node sent wrong shares in a run of five that then failed, was restarted with its own program, and signed the true shares for the same round in the inquiry.
+It lost its bond for two headers, where the check knew only of wrong shares and results. The node did sign both, and the first was false, so the ledger is right and the check was not.
+The check now allows that offence only if the evidence is two headers for a round that the node had sent while tampered with, at or after the first that its program gets wrong. To allow any equivocation by such a node would have hidden a bug in an honest restart.

@@ -7,7 +7,7 @@ use std::ops::Range;
 use qm_market::Slot;
 use qm_mpc::{Crew, JobId, Mode};
 use qm_primitives::{FULL_CREW, NodeId, NodeSet, SMALL_CREW};
-use qm_protocol::{Bulletin, Epoch, Offence, Slashing, WrongResult};
+use qm_protocol::{Bulletin, Epoch, Evidence, Ground, Offence, Slashing, Transaction, WrongResult};
 
 use super::promise;
 use crate::adversary::Misbehaviour;
@@ -213,6 +213,23 @@ fn has_misled_validators(record: &Record, fault: &Fault) -> bool {
     }
 }
 
+/// Whether the evidence is two headers for a round of a run in which the node had sent shares from a tampered program,
+/// from the first round that it gets wrong on. With its own program back, it signs the true ones in an inquiry.
+fn has_recanted(record: &Record, fault: &Fault, slashing: &Slashing) -> bool {
+    let Harm::Tamper(how) = fault.harm else { return false };
+    let (_, first_wrong) = how.circuit(record.ledger.venue());
+    record.blocks.iter().flat_map(|(block, _)| &block.transactions).any(|transaction| {
+        if let Transaction::Evidence(epoch, evidence @ Evidence::Engine(engine)) = transaction
+            && let qm_mpc::Evidence::TwoHeaders(both) = &**engine
+            && slashing.ground == Ground::Evidence(evidence.id(*epoch))
+            && let Some(rounds) = record.shared.get(&(fault.role, both[0].body.job))
+        {
+            return rounds.iter().skip(first_wrong).any(|&round| round == both[0].body.round);
+        }
+        false
+    })
+}
+
 pub fn only_offenders_are_slashed(record: &Record, broken: &mut Vec<Broken>) {
     for slashing in &record.slashings {
         let role = offender(record, slashing);
@@ -220,8 +237,9 @@ pub fn only_offenders_are_slashed(record: &Record, broken: &mut Vec<Broken>) {
             Harm::Misbehave(how) => how.offences().contains(&slashing.offence),
             harm => matches!((harm, slashing.offence), (Harm::Tamper(_), Offence::WrongShare | Offence::WrongResult)),
         };
-        let is_guilty = record.plan.faults_of(role).any(|fault| did_it(fault.harm))
-            || slashing.offence == Offence::Silence && longest_gap_slots(record, role) >= free_slots(record);
+        let is_guilty =
+            record.plan.faults_of(role).any(|fault| did_it(fault.harm) || has_recanted(record, fault, slashing))
+                || slashing.offence == Offence::Silence && longest_gap_slots(record, role) >= free_slots(record);
         promise!(broken, "no honest node is slashed", is_guilty, "{slashing:?}");
     }
 }
