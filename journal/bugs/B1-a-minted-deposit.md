@@ -31,3 +31,22 @@ and the runbook's `all_that_was_credited_is_in_a_balance_or_owed_or_paid`. `book
 **Cost.** A new kind of entry in the books, which the first release cannot read. After a restore of the books, or with two folders, a person must accept the deposits that were given elsewhere.
 
 **What it does not do.** The key still cannot be revoked, and minted money still trades: its counterparties end with balances that the custodian does not hold. A thief who can write the books is the custodian.
+
+## A second look, on real processes
+**A deposit that came while `withdraw` waited was missed.** We froze the auditor, started a withdrawal, and had a copy of the key mint 999.00. Once the auditor went on, the command said "Pay" and exited with 0. Its repeat was refused.
+The command did not read the ledger while it waited, which after a long absence is minutes, and `may_pay` was given the ledger from before.
+
+| option | why, or why not |
+| --- | --- |
+| ask `may_pay` again once the payment is in a block | exact, but alone it posts a payment for each withdrawal that it then holds, and the last resort lists those as paid |
+| connect anew after the wait | a second search of the validators for nearly every withdrawal, and a gap is left before the payment |
+| a payment names the next instruction, and the ledger refuses a stale one | exact, but a change of the ledger's rules |
+| **read on while waiting, and ask again after the payment** | chosen |
+
+The same steps then gave `UNKNOWN DEPOSIT`, and after `accept` a first "Pay". `an_unknown_deposit_is_seen_while_a_withdrawal_waits_for_its_auditor` and `an_unknown_deposit_that_comes_just_before_a_payment_holds_it` both failed without the fix.
+It costs this: a deposit in the block or two before a payment leaves that posted and not made, so a repeat or the last resort says to check with the bank.
+
+**What held.** A deposit that was minted with every node stopped was `HELD`, and the last resort failed after its table. With 1,032 transfers, 8 of them forgotten, and the books lost, nothing was paid until `accept`.
+With no archive a forgotten withdrawal was refused, and the last resort failed as its list was not whole. With one, both said that it had been paid.
+
+**Not tried.** A minted deposit on a ledger that a false proof has halted. `estate` says nothing of an unknown deposit.

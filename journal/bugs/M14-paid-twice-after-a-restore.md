@@ -33,3 +33,11 @@ They take the place of `nor_one_that_was_paid_while_the_ledger_was_stalled`, whi
 
 **Its cost.** A withdrawal waits out a stall. If the ledger stalls just as a payment is sent, and takes it later, the repeat says to check with the bank.
 Books of format 1 may hold a payment that was made on a stalled ledger. They still count it as paid, so `THESE BOOKS MAY BE BEHIND` stays, for that and for a last resort on too few copies.
+
+## A second look, on real processes
+Two validators were frozen just as a payment was posted, in two runs. The command said `LEDGER STALLED` and failed. The ledger took the payment when it went on, and the repeat said "Pay", with the advice to check with the bank.
+A second repeat said that it had been told before, and the last resort counted it once.
+
+The runbook's test had stopped checking that `withdraw` itself says `THESE BOOKS MAY BE BEHIND`, as it did that on a dead ledger. `a_payment_from_books_that_lack_its_withdrawal_says_that_they_may_be_behind` does it on a moving one.
+
+`scripts/money/old_withdrawal_never_payable.py` stopped at its own `accept 2-1031`, as its clerk had counted from a block before the withdrawal and sent 1,029. It takes the range from the ledger, demands over 1,024, and passes.

@@ -30,3 +30,14 @@ and `the_ledger_is_read_from_the_last_sound_checkpoint_and_never_from_a_forged_b
 
 **Cost.** An archive that is ahead of the other copies is executed from its last checkpoint, which is at most 300 slots. One that is behind costs a few listings.
 An `--archive` that cannot be read fails the command, where it once mattered only if it was needed.
+
+## A second look, on real processes
+Both first runs pass. `the_ledger_is_no_older_than_an_archive_that_was_given_by_either_flag` fails if `--archive` is left unread.
+
+We gave the last resort and `estate` 25 sets of copies of one venue: whole, 34 slots stale, mixed, and with a middle or last file of an archive or a validator deleted, cut or changed by a bit.
+Each gave the last result or refused, unless every copy was stale. Then the last resort refused, and so did `estate` with a node's or the custodian's folder. With the genesis file or a trader's folder it has nothing to go by, and wrote the old estate.
+An archive whose last segment is deleted passes for one that stopped sooner. An estate from an archive has the same balances as one from the validators, and another hash, as it ends at an earlier block.
+
+**Three backups and an archive passed for enough.** The validators' copies ended at block 410 and the archive at 876, and no `--no-other-copy` was asked for. But the balances then rested on the archive alone, which may lack the last two seconds.
+One of any three validators is honest and has signed the last block, so at most two copies that end before it now count. To count none of them would refuse a validator that had only stopped early.
+The same copies are refused since, and `three_copies_that_all_end_before_an_archive_do_not_show_that_nothing_came_later` checks the count.

@@ -31,3 +31,7 @@ The tests had no relay. With a slow one they show the same: `proofs_that_have_ex
 
 **What is left.** An archive that is still catching up shows nothing certified beyond its last block. An audit of it counts age from there, and so can ask for proofs that the real ledger has let expire.
 To go by the auditor's own clock would let a fast clock pass an archive that has no proofs.
+
+## A second look, on real processes
+The first run passes, while the archive runs and after its restart. With proofs kept for 12 slots, 34 audits in 45 s of the five slots round a running archive's line of expiry all passed.
+With that archive stopped and every proof deleted, the audit excused slots 0 to 45, where the manifest gave up 0 to 44, and failed from slot 46 on.

@@ -11,3 +11,6 @@ We number only the second and later of a node's fines for one offence: `node5-si
 **Test.** `two_fines_of_one_node_in_one_block_have_a_file_each`, on a header that is made up for it.
 
 **Cost.** None.
+
+## A second look
+It was not provoked on real processes, so the test above is all that shows the fix.
