@@ -64,3 +64,7 @@ The breaks, the bit in receipts and `reach.rs` are gone, with their tests: [sile
 
 It gives up one thing. Its peers' word used to renew a slow node's 40 beats for as long as validators kept restarting with no slot skipped. Now it has 52 in all: three restarts 14 s apart cost it nothing, and four in a row cost a tenth, if its link
 takes 3.5 s a trip and no call gets through between them. Those are the blocks of a dead node. `a_node_on_a_slow_link_is_not_fined_however_often_restarts_of_the_validators_cut_its_calls_short` is expected to fail.
+
+**A simple rule was tried for it,** of two lines: the count of a gap also starts again at a seal in which three receipts hear the node. On the staged ledger, with peers that hear it, a node that was in no seal for 84 slots then lost nothing, where it had paid
+at the 52nd. But so did one that was in none for 400. A node could send heartbeats and never a receipt, and silence would not always be fined. Any bound on that word is the old grace again. So it was taken out.
+It should also spare [a very late node](K2c-a-new-link-that-is-very-late.md), if its peers hear it. That was not run.
