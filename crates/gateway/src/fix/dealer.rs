@@ -13,7 +13,7 @@ use qm_primitives::Time;
 use super::reports::{self, Refusal, Subject, Told};
 use super::request::Request;
 use super::session::{Logon, Session};
-use super::tables::{FILLS, Fill, Owed};
+use super::tables::{FILLS, Fill, Owed, PUT_OFF, PutOff};
 use super::tag;
 use super::wire::Message;
 use crate::desk::unlisted::{self, REJECTIONS, Rejection};
@@ -21,8 +21,8 @@ use crate::line::Line;
 use crate::store::Change;
 use crate::{Blotter, Code, OrderRequest, OrderState, Problem, StoreError, Ticket};
 
-/// For any more the client must ask again.
-const MAX_PUT_OFF: usize = 64;
+/// An engine resends every order that a backup lacks, which may be thousands. A turn looks at so many of them.
+const PUT_OFF_AT_ONCE: usize = 64;
 /// An engine sends again what it could not send while the daemon was down. By this age the trader has moved on.
 const OLDEST_ORDER: Duration = Duration::from_secs(120);
 /// An engine may give its times in whole seconds.
@@ -72,6 +72,16 @@ impl<'a> Turn<'a> {
         self.fills.insert(slot, fill);
     }
 
+    /// The id gets its answer now, and not later.
+    fn stop_waiting(&mut self, id: &str) {
+        let key = PutOff::key(id);
+        self.changes.push(PUT_OFF.clear(self.session.client(), key..key + 1));
+    }
+
+    fn is_waiting(&self, id: &str) -> Result<bool, StoreError> {
+        Ok(PUT_OFF.get(&self.line.store, self.session.client(), PutOff::key(id))?.is_some())
+    }
+
     /// Keeps the fill of an order that the session is told of, or sends its Trade Cancel if it is void and has had none.
     /// The records may be a backup, so the client may have had the fill whatever they say.
     fn follow_fill(&mut self, subject: &Subject) -> Result<(), StoreError> {
@@ -100,6 +110,8 @@ impl<'a> Turn<'a> {
 /// See the module.
 pub struct Dealer {
     owed: Owed,
+    /// Where in [`PUT_OFF`] the next turn goes on.
+    put_off_from: u64,
     /// The first void slot that this connection has been told of, and the first order that may yet turn out void.
     halt: Option<(Slot, u64)>,
     /// An order that is sent again within this long of its first sending was first sent in this life of the daemon. It is
@@ -111,7 +123,7 @@ pub struct Dealer {
 
 impl Dealer {
     pub fn new(logon: &Logon, uptime: Duration, owed: Owed) -> Self {
-        Self { owed, halt: None, lived: uptime.saturating_sub(COARSEST_TIME), logged_on: logon.sent }
+        Self { owed, put_off_from: 0, halt: None, lived: uptime.saturating_sub(COARSEST_TIME), logged_on: logon.sent }
     }
 
     pub fn owed(&self) -> &Owed {
@@ -133,21 +145,29 @@ impl Dealer {
             self.tell(turn, &Subject::of(turn.line, ticket)?)?;
         }
         self.tell_of_a_halt(turn)?;
-        for (id, (terms, rejection)) in std::mem::take(&mut self.owed.put_off) {
+        self.answer_put_off(turn)
+    }
+
+    fn answer_put_off(&mut self, turn: &mut Turn) -> Result<(), Problem> {
+        let keys = self.put_off_from..=u64::MAX;
+        let mut rows = PUT_OFF.range(&turn.line.store, turn.session.client(), keys, PUT_OFF_AT_ONCE + 1)?;
+        self.put_off_from = rows.get(PUT_OFF_AT_ONCE).map_or(0, |&(key, _)| key);
+        rows.truncate(PUT_OFF_AT_ONCE);
+        rows.sort_by(|(_, one), (_, other)| one.id.cmp(&other.id));
+        for (_, PutOff { id, terms, rejection }) in rows {
             match turn.line.store.named(&id)? {
                 Some(ticket) => self.show(turn, &ticket, &rejection)?,
-                None => {
-                    let answer = self.deny(turn, &id, terms, rejection)?;
-                    if !self.owed.put_off.contains_key(&id) {
-                        turn.send(answer);
-                    }
-                }
+                None => match deny(turn, &id, terms, rejection)? {
+                    Denial::Final(answer) => turn.send(answer),
+                    Denial::Pending(_) => continue,
+                },
             }
+            turn.stop_waiting(&id);
         }
         Ok(())
     }
 
-    /// Call it only when nothing is due, and the turn has written nothing.
+    /// Call it only after [`Self::catch_up`], and if the turn has written nothing.
     pub fn answer(&mut self, turn: &mut Turn, message: &Message) -> Result<(), Problem> {
         let now = turn.now;
         match Request::read(message, &turn.line.listing) {
@@ -156,13 +176,13 @@ impl Dealer {
             Ok(Request::Order { request, first_sent }) => self.order(turn, message, request, first_sent)?,
             Ok(Request::BadOrder { id, why, advice }) => match turn.line.store.named(&id)? {
                 Some(other) => turn.send(reports::duplicate(message, &other, now)),
-                None => self.refuse(turn, &id, None, reports::rejection(message, why, &advice, now))?,
+                None => refuse(turn, &id, None, reports::rejection(message, why, &advice, now))?,
             },
             Ok(Request::Status(id)) => {
                 let unknown = reports::rejection(message, Refusal::UnknownOrder, "no order has that ClOrdID", now);
                 match turn.line.store.named(&id)? {
                     Some(ticket) => self.show(turn, &ticket, message)?,
-                    None => self.refuse(turn, &id, None, reports::echo(unknown, message, &[tag::ORD_STATUS_REQ_ID]))?,
+                    None => refuse(turn, &id, None, reports::echo(unknown, message, &[tag::ORD_STATUS_REQ_ID]))?,
                 }
             }
             Ok(Request::Quote { symbol, side, size }) => {
@@ -183,9 +203,11 @@ impl Dealer {
         let (id, terms, now) = (request.id.clone(), request.order(&turn.line.listing).ok(), turn.now);
         let known = turn.line.store.named::<Ticket>(&id)?;
         // This message gets an answer in its place.
-        self.owed.put_off.remove(&id);
+        if turn.is_waiting(&id)? {
+            turn.stop_waiting(&id);
+        }
         if let (None, Some(why)) = (&known, self.staleness(message, first_sent, now)) {
-            return self.refuse(turn, &id, terms, reports::rejection(message, Refusal::Stale, &why, now));
+            return refuse(turn, &id, terms, reports::rejection(message, Refusal::Stale, &why, now));
         }
         match (turn.blotter.submit(turn.line, now, request), known) {
             // The order is on the line, so nothing after this may fail.
@@ -198,7 +220,7 @@ impl Dealer {
             // The client must not think the other order rejected.
             (Err(_), Some(other)) => turn.send(reports::duplicate(message, &other, now)),
             (Err(Problem { code, message: advice }), None) => {
-                self.refuse(turn, &id, terms, reports::rejection(message, code.into(), &advice, now))?;
+                refuse(turn, &id, terms, reports::rejection(message, code.into(), &advice, now))?;
             }
         }
         Ok(())
@@ -226,56 +248,6 @@ impl Dealer {
         turn.follow_fill(&subject)?;
         turn.send(reports::echo(reports::status(&subject, turn.now), asked, &[tag::ORD_STATUS_REQ_ID]));
         Ok(())
-    }
-
-    fn refuse(&mut self, turn: &mut Turn, id: &str, terms: Option<Order>, rejection: Message) -> Result<(), Problem> {
-        let answer = self.deny(turn, id, terms, rejection)?;
-        turn.send(answer);
-        Ok(())
-    }
-
-    /// The answer for an id that the records lack. It is the `rejection` only if no such order can have traded, and that of
-    /// an order is then the ending of its id. If the desk cannot tell yet, it is put off.
-    fn deny(
-        &mut self,
-        turn: &mut Turn,
-        id: &str,
-        terms: Option<Order>,
-        rejection: Message,
-    ) -> Result<Message, Problem> {
-        let is_order = !reports::is_about_status(&rejection);
-        if let Some(Rejection { reason, advice }) = REJECTIONS.get(&turn.line.store, id, 0)? {
-            return Ok(reports::final_rejection(rejection, reason, &advice));
-        }
-        let suspects = unlisted::suspects(turn.line, id, terms)?;
-        // Whoever resumes a daemon vouches for the ids that are sent afresh. An engine resends old ones by itself.
-        let reason = rejection.number(tag::ORD_REJ_REASON).map_or(Refusal::Other as u8, |reason| reason as u8);
-        let is_fresh = is_order && reason != Refusal::Stale as u8;
-        let problem = match Blotter::look_for(turn.line, id, terms, is_fresh) {
-            Err(problem) if problem.code == Code::Stopped => return Err(problem),
-            Err(problem) if problem.code == Code::NotReady || suspects.may_have_filled() => problem,
-            _ if is_order && OrderRequest::check_id(id).is_ok() => {
-                let advice = rejection.get(tag::TEXT).unwrap_or_default().to_owned();
-                let answer = reports::final_rejection(rejection, reason, &advice);
-                turn.changes.push(REJECTIONS.put(id, 0, &Rejection { reason, advice }));
-                return Ok(answer);
-            }
-            _ => return Ok(rejection),
-        };
-        // A packet holds only a label of its ClOrdID. So a fill that may be this order's is told under the id it was found by.
-        for ticket in suspects.tickets {
-            if ticket.state == OrderState::Filled && turn.fill(ticket.slot)?.is_none() {
-                let report = reports::fill(&Subject::of(turn.line, &ticket)?, ticket.slot);
-                turn.send(reports::perhaps_again(report.clone()));
-                turn.note(ticket.slot, Fill::Stands(report));
-            }
-        }
-        let doubt = reports::doubt(&rejection, terms.map(|order| order.size.0), &problem);
-        let may_find_more = turn.line.may_lack_an_order(OrderRequest::earliest_slot(id), &turn.line.mark.gaps);
-        if (problem.code == Code::NotReady || may_find_more) && self.owed.put_off.len() < MAX_PUT_OFF {
-            self.owed.put_off.entry(id.into()).or_insert((terms, rejection));
-        }
-        Ok(doubt)
     }
 
     /// Sends whatever reports are due on a watched order.
@@ -329,6 +301,60 @@ impl Dealer {
         }
         Ok(())
     }
+}
+
+/// What is said of an id that the records lack.
+enum Denial {
+    Final(Message),
+    /// The desk cannot tell yet.
+    Pending(Message),
+}
+
+fn refuse(turn: &mut Turn, id: &str, terms: Option<Order>, rejection: Message) -> Result<(), Problem> {
+    let denial = deny(turn, id, terms, rejection.clone())?;
+    // A request for the status does not take the place of an order.
+    if matches!(denial, Denial::Pending(_)) && !(reports::is_about_status(&rejection) && turn.is_waiting(id)?) {
+        let row = PutOff { id: id.into(), terms, rejection };
+        turn.changes.push(PUT_OFF.put(turn.session.client(), PutOff::key(id), &row));
+    }
+    let (Denial::Final(answer) | Denial::Pending(answer)) = denial;
+    turn.send(answer);
+    Ok(())
+}
+
+/// The answer for an id that the records lack. It is the `rejection` only if no such order can have traded, and that of
+/// an order is then the ending of its id.
+fn deny(turn: &mut Turn, id: &str, terms: Option<Order>, rejection: Message) -> Result<Denial, Problem> {
+    let is_order = !reports::is_about_status(&rejection);
+    if let Some(Rejection { reason, advice }) = REJECTIONS.get(&turn.line.store, id, 0)? {
+        return Ok(Denial::Final(reports::final_rejection(rejection, reason, &advice)));
+    }
+    let suspects = unlisted::suspects(turn.line, id, terms)?;
+    // Whoever resumes a daemon vouches for the ids that are sent afresh. An engine resends old ones by itself.
+    let reason = rejection.number(tag::ORD_REJ_REASON).map_or(Refusal::Other as u8, |reason| reason as u8);
+    let is_fresh = is_order && reason != Refusal::Stale as u8;
+    let problem = match Blotter::look_for(turn.line, id, terms, is_fresh) {
+        Err(problem) if problem.code == Code::Stopped => return Err(problem),
+        Err(problem) if problem.code == Code::NotReady || suspects.may_have_filled() => problem,
+        _ if is_order && OrderRequest::check_id(id).is_ok() => {
+            let advice = rejection.get(tag::TEXT).unwrap_or_default().to_owned();
+            let answer = reports::final_rejection(rejection, reason, &advice);
+            turn.changes.push(REJECTIONS.put(id, 0, &Rejection { reason, advice }));
+            return Ok(Denial::Final(answer));
+        }
+        _ => return Ok(Denial::Final(rejection)),
+    };
+    // A packet holds only a label of its ClOrdID. So a fill that may be this order's is told under the id it was found by.
+    for ticket in suspects.tickets {
+        if ticket.state == OrderState::Filled && turn.fill(ticket.slot)?.is_none() {
+            let report = reports::fill(&Subject::of(turn.line, &ticket)?, ticket.slot);
+            turn.send(reports::perhaps_again(report.clone()));
+            turn.note(ticket.slot, Fill::Stands(report));
+        }
+    }
+    let doubt = reports::doubt(&rejection, terms.map(|order| order.size.0), &problem);
+    let may_find_more = turn.line.may_lack_an_order(OrderRequest::earliest_slot(id), &turn.line.mark.gaps);
+    Ok(if problem.code == Code::NotReady || may_find_more { Denial::Pending(doubt) } else { Denial::Final(doubt) })
 }
 
 /// It asks nothing of the desk, as a fill's being void follows from its slot.

@@ -12,7 +12,7 @@ use serde::Deserialize;
 
 use super::reports::{self, Refusal, Subject, Told};
 use super::session::{Numbers, Sent};
-use super::tables::{FILLS, FORMAT_1_ORDERS, Fill, Owed, Progress, SENT, SESSIONS};
+use super::tables::{FILLS, FORMAT_1_ORDERS, Fill, Owed, PUT_OFF, Progress, PutOff, SENT, SESSIONS};
 use super::tag;
 use super::wire::Message;
 use crate::desk::unlisted::{REJECTIONS, Rejection};
@@ -103,7 +103,10 @@ fn move_session(line: &Line, journal: &Database, client: &str, mark: OldMark) ->
             None => {}
         }
     }
-    let progress = Progress { numbers, unread_from: numbers.next_out, owed: Owed { watched, put_off }, was_slow };
+    for (id, (terms, rejection)) in put_off {
+        changes.push(PUT_OFF.put(client, PutOff::key(&id), &PutOff { id, terms, rejection }));
+    }
+    let progress = Progress { numbers, unread_from: numbers.next_out, owed: Owed { watched }, was_slow };
     changes.push(SESSIONS.put(client, 0, &progress));
     line.store.commit(&line.mark, &[], &changes)
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use qm_market::Order;
+use qm_primitives::Digest;
 use serde::{Deserialize, Serialize};
 
 use super::reports::Told;
@@ -16,6 +17,8 @@ pub const SESSIONS: Shelf<Progress> = Shelf::new("fix sessions");
 pub const SENT: Shelf<Sent> = Shelf::new("fix sent");
 /// By slot, as an account has one order in each.
 pub const FILLS: Shelf<Fill> = Shelf::new("fix fills");
+/// By the [key](PutOff::key) of a ClOrdID.
+pub const PUT_OFF: Shelf<PutOff> = Shelf::new("fix put off");
 /// With no name, and under the number 0: how many orders format 1 took. Their fills keep the ExecIDs that it gave.
 pub const FORMAT_1_ORDERS: Shelf<u64> = Shelf::new("fix format 1");
 
@@ -39,8 +42,21 @@ pub struct Progress {
 pub struct Owed {
     /// The orders that may yet need a report, by ClOrdID.
     pub watched: BTreeMap<String, Told>,
-    /// By ClOrdID, the rejections that wait until the desk knows that no such order has traded, each with the terms asked for.
-    pub put_off: BTreeMap<String, (Option<Order>, Message)>,
+}
+
+/// A rejection that waits until the desk knows that no such order has traded.
+#[derive(Serialize, Deserialize)]
+pub struct PutOff {
+    pub id: String,
+    /// Those that were asked for, if they are valid.
+    pub terms: Option<Order>,
+    pub rejection: Message,
+}
+
+impl PutOff {
+    pub fn key(id: &str) -> u64 {
+        u64::from_le_bytes(Digest::of("quillmark put off", id).0.as_chunks().0[0]) >> 1
+    }
 }
 
 /// A fill that a session knows of.

@@ -302,7 +302,12 @@ fn a_void_fill_that_was_never_reported_gets_a_trade_cancel_and_then_canceled() {
     caller.ask(&mut desk, &[&order("a", 1)]);
     settle(&mut desk, 10, Some(("a", 1)));
     halt(&mut desk, 10);
-    assert_eq!(brief(&caller.hear(&mut desk), &[150, 39, 14]), ["8|150=H|39=4|14=0", "8|150=4|39=4|14=0", "B"]);
+    let (ticket, slot) = (Blotter::find(&desk.line, "a").unwrap(), format!("{}-10", desk.line.alias));
+    let undone = format!("8|17={slot}-void|19={slot}-end|150=H|39=4|14=0|32=1");
+    let canceled = format!("8|17=1-{}-canceled|150=4|39=4|14=0", ticket.taken_ms);
+    assert_eq!(brief(&caller.hear(&mut desk), &[17, 19, 150, 39, 14, 32]), [&undone, &canceled, "B"]);
+    assert_eq!(brief(&caller.log_on(&mut desk), &[]), ["B"]);
+    assert_eq!(brief(&Caller::new("FUN", Habit::Asks).log_on(&mut desk), &[]), ["B"]);
 }
 
 /// The engine has had the fill of "a" in slot 10, whose ExecID this gives. The records are a backup from before it.
@@ -375,6 +380,18 @@ fn an_earlier_lifes_order_that_a_halt_has_ended_unread_gets_a_trade_cancel() {
     assert_eq!(std::collections::BTreeSet::from_iter(brief(&endings, &[17])).len(), endings.len());
 }
 
+#[test]
+fn an_earlier_lifes_order_gets_a_trade_cancel_if_only_its_spare_slot_is_void() {
+    let mut desk = desk();
+    let mut caller = Caller::logged_on(&mut desk, "FUND", Habit::Asks);
+    caller.ask(&mut desk, &[&order("a", 1)]);
+    let mut desk = desk.crash(14);
+    settle(&mut desk, 10, None);
+    halt(&mut desk, 11);
+    let undone = format!("8|11=a|150=H|19={}-11-end", desk.line.alias);
+    assert_eq!(brief(&caller.log_on(&mut desk), &[11, 150, 19]), [&undone, "8|11=a|150=4", "B"]);
+}
+
 /// The desk has run for ten seconds, and its records are a backup that has only the order "kept".
 #[test]
 fn an_order_that_an_earlier_life_may_have_called_canceled_is_not_taken_when_it_is_resent() {
@@ -427,6 +444,27 @@ fn no_order_is_called_rejected_or_unknown_until_the_desk_knows_that_it_has_not_t
     let mistyped = |id: &str| resent(id, 1).replace("ACME", "ACNE");
     assert_eq!(exchange(&mut desk, &[&mistyped("a"), &mistyped("e")]), [known[0], "8|11=e|150=8|39=8|103=1"]);
     assert_eq!(exchange(&mut desk, &[&resent("a", 100)]), [known[0]]);
+}
+
+#[test]
+fn every_order_that_a_backup_lacks_gets_its_answer_however_many_there_are() {
+    let mut desk = desk();
+    let (mut caller, backup) = (Caller::logged_on(&mut desk, "FUND", Habit::Asks), desk.backup());
+    // The daemon's answers are lost, and only the last order has filled.
+    let ids = Vec::from_iter((0..150).map(|nth| format!("o{nth}")));
+    (1..).zip(&ids).for_each(|(size, id)| caller.engine.send(&order(id, size), desk.now));
+    let mut desk = desk.restore(&backup, 20);
+    desk.hear(Report::Bounded(Slot(20)));
+    assert_eq!(brief(&caller.log_on(&mut desk), &[150, 39]), ["8|150=I|39=A"; 150]);
+
+    let mut desk = desk.crash(20);
+    (10..21).for_each(|slot| settle(&mut desk, slot, (slot == 10).then_some(("o149", 150))));
+    let mut told = brief(&caller.log_on(&mut desk), &[11, 150, 39]);
+    let mut due = Vec::from_iter(ids[..149].iter().map(|id| format!("8|11={id}|150=8|39=8")));
+    due.extend(["8|11=found:10:07070707|150=F|39=2", "8|11=o149|150=I|39=9"].map(str::to_owned));
+    [&mut told, &mut due].into_iter().for_each(|reports| reports.sort());
+    assert_eq!(told, due);
+    assert!(caller.log_on(&mut desk).is_empty());
 }
 
 #[test]

@@ -26,7 +26,8 @@ fn old_folder() -> (Desk, Caller, Vec<u8>) {
     {
         let mut marks = transaction.open_table(TableDefinition::<&str, &[u8]>::new("marks")).unwrap();
         let numbers = json!({"next_in": 5, "next_out": 9});
-        let mark = json!({"numbers": numbers, "watched": {"c": "Taken"}, "put_off": {}, "was_slow": false});
+        let put_off = json!({"waits": [null, {"kind": "8", "fields": [[11, "waits"], [150, "8"]]}]});
+        let mark = json!({"numbers": numbers, "watched": {"c": "Taken"}, "put_off": put_off, "was_slow": false});
         ["FUND", "OTHER"].into_iter().for_each(|name| _ = marks.insert(name, mark.to_string().as_bytes()).unwrap());
         let mut sent = transaction.open_table(TableDefinition::<(&str, u64), &[u8]>::new("sent")).unwrap();
         for (number, id, name, slot) in [(7, "b", "2-5-end", 11), (8, "d", "4-6-end", 13)] {
@@ -60,6 +61,7 @@ fn assert_goes_on_where_it_was(mut desk: Desk, mut caller: Caller) {
     halt(&mut desk, 10);
     let undone = [&a, "2-5-end", &c, "4-6-end"].map(|name| format!("8|19={name}"));
     assert_eq!(brief(&of_type(&caller.hear(&mut desk), "H"), &[19]), undone);
+    assert_eq!(brief(&of_type(&caller.engine.told, "8"), &[11]), ["8|11=no", "8|11=waits"]);
     assert_eq!(SESSIONS.count(&desk.line.store).unwrap(), 2);
 }
 
