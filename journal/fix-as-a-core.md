@@ -45,3 +45,22 @@ But an engine resends old ids by itself, and the stale resend was rejected unrea
 - With eight of the fixes taken out together, eleven of the tests on virtual time failed.
 
 The cost of a write for each rejection was not measured.
+
+## A second look, on real processes
+Four QuickFIX sessions, two with ResetOnLogon, traded at two daemons of a small venue. What they booked by ExecID was held against the daemons' listings, and not against the ledger.
+
+| what was done | what was seen |
+| --- | --- |
+| 171 orders through 10 `kill -9`, and lines that went deaf or were cut, in two runs | all 82 fills were booked once. Each TransactTime was its slot's close, by one schedule |
+| a backup that lacked 101 orders | 36 stayed pending: [F13](bugs/F13-the-sixty-fifth-lost-order.md). With its fix none did, and the fill that was lost in flight came |
+| 3,000 orders, nearly all bad, from two sessions | answered in 7.9 s. The daemon sent 292 bytes in each slot before, during and after. The moments of sending were not measured |
+| a halt by `collude` after 16 fills, with the Trade Cancels lost in flight, and then a restore of each daemon | every session had one Trade Cancel for each void fill of its account |
+| 40 `kill -9` across the 12 ms in which a real journal of format 1 is moved into empty records, 37 of them before it was deleted | each next start gave the same numbers and reports |
+
+**What does not hold to the letter.** A backup cannot know what was said after it was made.
+- An id that was told Canceled, or whose fill a halt has undone, is told Rejected if the backup lacks it and the engine resends it. Both say that nothing traded.
+- An engine that resets its numbers resends nothing. Six of its orders that the backups lacked stayed pending, as it never asked for their status. A fill among them would have stayed untold.
+  Sending found fills to every session would have two engines book one fill.
+- A rejected id that the backup lacks, and that comes again with no flag, cannot be told from a new order.
+
+Two tests had lost checks in their move to virtual time, and have them back: the ExecIDs of a void fill's two reports, with no Trade Cancel for another session, and an order of which only the spare slot is void.
