@@ -96,7 +96,7 @@ pub async fn run_watched(
     if !inputs.fit(circuit) {
         return Err(Fault::Unfit("the inputs are for another circuit"));
     }
-    let (tape, offsets) = tape.spend(circuit);
+    let (tape, offsets) = tape.spend();
     link.absorb(&("run", tape.name(), inputs.digests()));
     let (mut evaluation, mut digests) = (Evaluation::new(circuit, &tape, offsets, inputs), Vec::new());
     for round in 0..circuit.rounds {

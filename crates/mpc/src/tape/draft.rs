@@ -1,7 +1,7 @@
 //! A node's shares of a tape, on their way from pseudorandom to corrected. Making and expanding both go through here.
 
 use p3_field::{PrimeCharacteristicRing, batch_multiplicative_inverse};
-use qm_circuit::{Circuit, Facts, Role, Source, TensorId};
+use qm_circuit::{Circuit, Facts, Gate, Role, Source, TensorId};
 use qm_primitives::{Word, Words};
 use rayon::prelude::*;
 
@@ -26,6 +26,8 @@ pub(super) struct Draft<'a> {
     settled: Vec<bool>,
     /// For a gate, its products. For units, the random words that become their inverses.
     extras: Vec<Shares>,
+    /// For a gate, the product of this node's own shares of the masks, once a message has needed it.
+    own: Vec<Shares>,
 }
 
 impl Stage {
@@ -95,14 +97,14 @@ impl<'a> Draft<'a> {
         let (masks, extras) = prss.inputs().map_or_else(draw_all, |inputs| DRAWN.on(circuit, &inputs, draw_all));
         let settled =
             circuit.tensors.iter().map(|tensor| matches!(tensor.source, Source::Words | Source::Gate(_))).collect();
-        let mut draft = Self { circuit, masks, settled, extras };
+        let mut draft = Self { circuit, masks, settled, extras, own: vec![Shares::default(); circuit.tensors.len()] };
         draft.derive();
         draft
     }
 
     /// Adds this node's degree-4 shares for a stage to some sharings of zero.
-    pub fn message(&self, stage: &Stage, mut zeros: Shares) -> Vec<Word> {
-        split(&mut zeros, stage.lens(self.circuit)).into_par_iter().zip(&stage.tensors).for_each(|(out, tensor)| {
+    pub fn message(&mut self, stage: &Stage, mut zeros: Shares) -> Vec<Word> {
+        let add = |(out, tensor): (&mut [Word], &TensorId)| {
             let (mask, extra) = (&self.masks[tensor.0], &self.extras[tensor.0]);
             match &self.circuit.tensors[tensor.0].source {
                 Source::Bits => update!(out, mask, mask, |zero, r, _| zero + r * r),
@@ -111,17 +113,31 @@ impl<'a> Draft<'a> {
                     update!(out, &self.masks[a.0], &self.masks[b.0], |zero, a, b| zero - a * b);
                     update!(out, mask, mask, |sum, r, _| sum + r);
                 }
-                source @ (Source::Gate(gate) | Source::MaskProducts(gate)) => {
-                    for product in &gate.products {
-                        gate.add_product(product, &self.masks[product.left.0], &self.masks[product.right.0], out);
-                    }
-                    let random = if matches!(source, Source::Gate(_)) { extra } else { mask };
-                    update!(out, random, random, |sum, r, _| sum + r);
+                Source::MaskProducts(gate) => {
+                    let own = self.own_product(gate, out.len());
+                    update!(out, &own, mask, |zero, own, r| zero + own + r);
+                }
+                Source::Gate(gate) => {
+                    let own = self.own_product(gate, out.len());
+                    update!(out, &own, extra, |zero, own, r| zero + own + r);
+                    return own;
                 }
                 _ => {}
             }
-        });
+            Shares::default()
+        };
+        let outs = split(&mut zeros, stage.lens(self.circuit));
+        let own = Vec::from_par_iter(outs.into_par_iter().zip(&stage.tensors).map(add));
+        stage.tensors.iter().zip(own).for_each(|(tensor, own)| self.own[tensor.0] = own);
         zeros.into_vec()
+    }
+
+    fn own_product(&self, gate: &Gate, len: usize) -> Shares {
+        let mut own = Shares::zeros(len);
+        for product in &gate.products {
+            gate.add_product(product, &self.masks[product.left.0], &self.masks[product.right.0], &mut own);
+        }
+        own
     }
 
     pub fn correct(&mut self, stage: &Stage, mut corrections: &[Word]) {
@@ -167,13 +183,20 @@ impl<'a> Draft<'a> {
         }
     }
 
-    /// The masks and the products, by tensor.
-    pub fn finish(mut self) -> (Vec<Shares>, Vec<Shares>) {
+    /// By tensor: the masks, the products, and the products of this node's own shares.
+    pub fn finish(mut self) -> [Vec<Shares>; 3] {
+        let mut own = std::mem::take(&mut self.own);
+        own.par_iter_mut().zip(&self.circuit.tensors).for_each(|(own, tensor)| match &tensor.source {
+            Source::Gate(gate) if gate.multiplies_masks() && own.is_empty() => {
+                *own = self.own_product(gate, tensor.len)
+            }
+            _ => {}
+        });
         for (extra, tensor) in self.extras.iter_mut().zip(&self.circuit.tensors) {
             if matches!(tensor.source, Source::Units) {
                 *extra = Shares::default();
             }
         }
-        (self.masks, self.extras)
+        [self.masks, self.extras, own]
     }
 }

@@ -6,18 +6,25 @@ use rayon::prelude::*;
 
 use crate::shares::{GRAIN_WORDS, Packed};
 
+/// Each product waits for the one before, so this many vectors are taken side by side.
+const VECTORS: usize = 4;
+
 /// Raises each word to the power `(p - 3) / 4`, which takes a square to the inverse of one of its roots.
 pub(super) fn inverse_roots(squares: &mut [Word]) {
     squares.par_chunks_mut(GRAIN_WORDS).for_each(|squares| {
-        let (packed, rest) = Packed::pack_slice_with_suffix_mut(squares);
-        packed.iter_mut().for_each(|square| *square = inverse_root(*square));
-        rest.iter_mut().for_each(|square| *square = inverse_root(*square));
+        let (whole, rest) = squares.split_at_mut(squares.len() - squares.len() % (VECTORS * Packed::WIDTH));
+        Packed::pack_slice_mut(whole).as_chunks_mut::<VECTORS>().0.iter_mut().for_each(|it| *it = inverse_root(*it));
+        rest.iter_mut().for_each(|square| [*square] = inverse_root([*square]));
     });
 }
 
 /// The exponent is 29 ones, and `onesN` is the power with N of them.
-fn inverse_root<R: PrimeCharacteristicRing + Copy>(x: R) -> R {
-    let append = |high: R, bits: usize, low: R| high.exp_power_of_2(bits) * low;
+fn inverse_root<R: PrimeCharacteristicRing + Copy, const N: usize>(x: [R; N]) -> [R; N] {
+    let append = |mut high: [R; N], bits: usize, low: [R; N]| {
+        (0..bits).for_each(|_| high.iter_mut().for_each(|high| *high = high.square()));
+        high.iter_mut().zip(low).for_each(|(high, low)| *high *= low);
+        high
+    };
     let ones3 = append(append(x, 1, x), 1, x);
     let ones7 = append(append(ones3, 3, ones3), 1, x);
     let ones14 = append(ones7, 7, ones7);

@@ -21,7 +21,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use draft::{Draft, Stage};
 use p3_field::PrimeCharacteristicRing;
-use qm_circuit::{Circuit, Source, Tensor, TensorId};
+use qm_circuit::{Circuit, TensorId};
 use qm_primitives::{Digest, SMALL_CREW, Word, Words};
 use rayon::prelude::*;
 
@@ -39,8 +39,8 @@ pub struct TapeWords(pub Vec<Words>);
 #[derive(Debug)]
 pub struct Tape {
     shares: TapeShares,
-    /// Left out by a making, whose tape is usually stored and not run.
-    offsets: Option<Vec<Shares>>,
+    /// By tensor, for gates with products: all of a share in a run that is known beforehand.
+    offsets: Vec<Shares>,
 }
 
 /// A node's shares of a tape, to commit to and prove with. A clone shares them.
@@ -114,35 +114,32 @@ impl Tape {
         }
         let mut draft = Draft::new(circuit, prss);
         stages.iter().zip(&words.0).for_each(|(stage, corrections)| draft.correct(stage, corrections));
-        Ok(Self::new(prss, draft, words, outcomes).prepared(circuit))
+        Ok(Self::new(prss, draft, words, outcomes))
     }
 
     /// What [`Self::expand`] would give for the ledger's words, unless the making that left this tape had others.
-    pub fn confirmed(self, circuit: &Circuit, words: &TapeWords) -> Option<Self> {
-        (self.shares.words() == words).then(|| self.prepared(circuit))
-    }
-
-    /// Does all of a run's work that need not wait for its slot.
-    fn prepared(self, circuit: &Circuit) -> Self {
-        let (shares, offsets) = self.spend(circuit);
-        Self { shares, offsets: Some(offsets) }
+    pub fn confirmed(self, words: &TapeWords) -> Option<Self> {
+        (self.shares.words() == words).then_some(self)
     }
 
     /// About how much memory its shares take.
     pub fn bytes(&self) -> usize {
         let Expanded { words, masks, products, .. } = &*self.shares.0;
-        let shares = masks.iter().chain(products).chain(self.offsets.iter().flatten()).map(|shares| shares.len());
+        let shares = masks.iter().chain(products).chain(&self.offsets).map(|shares| shares.len());
         size_of::<Word>() * shares.chain(words.0.iter().map(|words| words.len())).sum::<usize>()
     }
 
     fn new(prss: &Prss, draft: Draft, words: TapeWords, outcomes: OutcomeShares) -> Self {
-        let (mut masks, products) = draft.finish();
+        let [mut masks, products, mut offsets] = draft.finish();
         for (mask, outcome) in masks.iter_mut().zip(outcomes.masks).filter(|(_, outcome)| !outcome.is_empty()) {
             *mask = outcome;
         }
+        offsets.par_iter_mut().zip(&masks).zip(&products).for_each(|((offset, mask), product)| {
+            update!(offset, mask, product, |own, mask, product| mask + product - own);
+        });
         let name = Digest::of("quillmark tape", &(prss.name(), words.digest()));
         let expanded = Expanded { job: prss.job(), name, words, masks, products, blinders: outcomes.blinders };
-        Self { shares: TapeShares(Arc::new(expanded)), offsets: None }
+        Self { shares: TapeShares(Arc::new(expanded)), offsets }
     }
 
     /// The shares, to prove with.
@@ -155,29 +152,12 @@ impl Tape {
         self.shares
     }
 
-    pub(crate) fn spend(self, circuit: &Circuit) -> (TapeShares, Vec<Shares>) {
-        let offsets = self.offsets.unwrap_or_else(|| self.shares.offsets(circuit));
-        (self.shares, offsets)
+    pub(crate) fn spend(self) -> (TapeShares, Vec<Shares>) {
+        (self.shares, self.offsets)
     }
 }
 
 impl TapeShares {
-    /// By tensor, for gates with products: all of a share in a run that is known beforehand.
-    fn offsets(&self, circuit: &Circuit) -> Vec<Shares> {
-        let offset = |(id, tensor): (usize, &Tensor)| match &tensor.source {
-            Source::Gate(gate) if gate.multiplies_masks() => {
-                let (id, mut offset) = (TensorId(id), Shares::zeros(tensor.len));
-                for product in &gate.products {
-                    gate.add_product(product, self.mask(product.left), self.mask(product.right), &mut offset);
-                }
-                update!(&mut offset, self.mask(id), self.product(id), |own, mask, product| mask + product - own);
-                offset
-            }
-            _ => Shares::default(),
-        };
-        circuit.tensors.par_iter().enumerate().map(offset).collect()
-    }
-
     /// The job that made the tape.
     pub fn job(&self) -> JobId {
         self.0.job

@@ -56,12 +56,12 @@ fn a_makers_own_tape_stands_in_for_an_expanded_one_only_if_it_has_the_ledgers_wo
         (shares.name(), tape.bytes(), Vec::from_iter(lists.map(<[_]>::to_vec)))
     };
     let expanded = dealer.expand(node(0), &circuit, TAPE, &words);
-    assert!(contents(made().confirmed(&circuit, &words).unwrap()) == contents(expanded));
+    assert!(contents(made().confirmed(&words).unwrap()) == contents(expanded));
 
     let mut other = words;
     let last = other.0.last_mut().unwrap();
     *last = Vec::from_iter(last.iter().enumerate().map(|(at, &word)| word + Word::from_bool(at == 0))).into();
-    assert!(made().confirmed(&circuit, &other).is_none());
+    assert!(made().confirmed(&other).is_none());
 }
 
 /// Keys with which the secrets of every stream of this label are all `secret`.

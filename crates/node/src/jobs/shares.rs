@@ -87,7 +87,7 @@ impl Prepared {
             Some(cx.vital_chore("tape", urgency, move || {
                 let circuit = venue.circuit_of(id);
                 // The store has checked the words against the ledger, and this node's own making may have gone otherwise.
-                let tape = if let Some(made) = made.and_then(|made| made.confirmed(circuit, &words)) {
+                let tape = if let Some(made) = made.and_then(|made| made.confirmed(&words)) {
                     made
                 } else {
                     let outcomes = match kept {
