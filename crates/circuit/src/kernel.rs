@@ -4,6 +4,7 @@ use std::array;
 use std::ops::Range;
 
 use p3_field::{PackedValue, PrimeCharacteristicRing, PrimeField32};
+use qm_primitives::vectors::{LINE_WORDS, prefetch};
 use qm_primitives::{MODULUS, Word};
 
 use crate::lanes::{MAX_TERMS, Packed, WIDTH, Weight, at_least, columns_at, vector_at, weight, weighted_sums};
@@ -88,6 +89,9 @@ pub fn add_scaled(coefficient: Word, x: &[Word], out: &mut [Word]) {
     if coefficient == Word::ONE {
         out.iter_mut().zip(x).for_each(|(out, &x)| *out += x);
         out_rest.iter_mut().zip(x_rest).for_each(|(out, &x)| *out += x);
+    } else if coefficient == Word::NEG_ONE {
+        out.iter_mut().zip(x).for_each(|(out, &x)| *out -= x);
+        out_rest.iter_mut().zip(x_rest).for_each(|(out, &x)| *out -= x);
     } else {
         out.iter_mut().zip(x).for_each(|(out, &x)| *out += x * coefficient);
         out_rest.iter_mut().zip(x_rest).for_each(|(out, &x)| *out += x * coefficient);
@@ -207,11 +211,12 @@ fn add_wide(Dims { rows, inner, cols, .. }: Dims, left: &[Word], right: &[Word],
     let (vectors, mut weights) = (cols.div_ceil(WIDTH), [[Weight::default(); TILE_TERMS]; TILE_ROWS]);
     let mut sums = Packed::zero_vec(TILE_ROWS.min(rows) * vectors);
     for (matrix, (out, left)) in out.chunks_exact_mut(rows * cols).zip(left.chunks_exact(rows * inner)).enumerate() {
-        for (out, left) in out.chunks_mut(TILE_ROWS * cols).zip(left.chunks(TILE_ROWS * inner)) {
+        for (tile, (out, left)) in out.chunks_mut(TILE_ROWS * cols).zip(left.chunks(TILE_ROWS * inner)).enumerate() {
             let sums = &mut sums[..out.len() / cols * vectors];
             for first in (0..inner).step_by(TILE_TERMS) {
                 let terms = TILE_TERMS.min(inner - first);
-                let right = at_least(&right[(matrix * inner + first) * cols..], (terms - 1) * cols + vectors * WIDTH);
+                let rest = &right[(matrix * inner + first) * cols..];
+                let right = at_least(rest, (terms - 1) * cols + vectors * WIDTH);
                 for (weights, left) in weights.iter_mut().zip(left.chunks(inner)) {
                     match left[first..].first_chunk::<TILE_TERMS>() {
                         Some(words) => *weights = array::from_fn(|k| weight(words[k])),
@@ -219,6 +224,12 @@ fn add_wide(Dims { rows, inner, cols, .. }: Dims, left: &[Word], right: &[Word],
                     }
                 }
                 for vector in 0..vectors {
+                    if tile == 0 && (vector * WIDTH).is_multiple_of(LINE_WORDS) {
+                        // Past the end of these rows come the next.
+                        let col = vector * WIDTH + (4 * LINE_WORDS).min(cols);
+                        let ahead = if col < cols { col } else { col + (terms - 1) * cols };
+                        (0..terms).for_each(|k| prefetch(rest, ahead + k * cols));
+                    }
                     let right = |k: usize| vector_at(&right, k * cols + vector * WIDTH);
                     add_sums(&mut sums[vector..], vectors, |row| &weights[row][..terms], right);
                 }

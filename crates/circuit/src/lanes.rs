@@ -30,6 +30,25 @@ pub fn vector_at(words: &[Word], start: usize) -> Packed {
     *Packed::from_slice(&words[start..start + WIDTH])
 }
 
+/// The first vector of `words`. Zeros follow the last, if there are too few.
+#[inline(always)]
+pub fn padded_vector(words: &[Word]) -> Packed {
+    if words.len() >= WIDTH {
+        vector_at(words, 0)
+    } else {
+        Packed::from_fn(|i| words.get(i).copied().unwrap_or_default())
+    }
+}
+
+/// Adds to the first words of `out`. Lanes that it has no room for must be zero.
+#[inline(always)]
+pub fn add_vector(words: &Packed, out: &mut [Word]) {
+    match out.get_mut(..WIDTH) {
+        Some(out) => *Packed::from_slice_mut(out) += *words,
+        None => out.iter_mut().zip(words.as_slice()).for_each(|(out, &word)| *out += word),
+    }
+}
+
 /// Reads a square of words whose rows are `stride` apart, and gives its columns. Zeros follow the last word.
 #[inline(always)]
 pub(crate) fn columns_at(words: &[Word], start: usize, stride: usize) -> [Packed; WIDTH] {

@@ -2,9 +2,10 @@
 
 use p3_field::{PrimeCharacteristicRing, PrimeField32};
 use qm_primitives::Word;
+use qm_primitives::vectors::{LINE_WORDS, prefetch};
 use rayon::prelude::*;
 
-use super::PARALLEL_WORDS;
+use super::{PARALLEL_WORDS, ROWS_AHEAD};
 use crate::kernel::{self, Dims};
 use crate::{Constant, Known, Map};
 
@@ -45,6 +46,14 @@ impl Pick {
         let start = self.offset + index(pick) * self.stride;
         (pick != Self::NONE).then_some(start..start + self.width)
     }
+
+    /// Fetches the start of the row that is picked a little after the one at `place`. Picks are public.
+    #[inline(always)]
+    fn prefetch(&self, picks: &[Word], place: usize, source: &[Word]) {
+        if let Some(row) = picks.get(place + ROWS_AHEAD).and_then(|&pick| self.row(pick)) {
+            row.step_by(LINE_WORDS).take(2).for_each(|at| prefetch(source, at));
+        }
+    }
 }
 
 impl Map for Pick {
@@ -54,7 +63,8 @@ impl Map for Pick {
 
     fn add_image(&self, known: &dyn Known, x: &[Word], out: &mut [Word]) {
         let add_rows = |(out, picks): (&mut [Word], &[Word])| {
-            for (out, &pick) in out.chunks_exact_mut(self.width).zip(picks) {
+            for (place, (out, &pick)) in out.chunks_exact_mut(self.width).zip(picks).enumerate() {
+                self.prefetch(picks, place, x);
                 self.row(pick).into_iter().for_each(|row| kernel::add_scaled(Word::ONE, &x[row], out));
             }
         };
@@ -67,7 +77,9 @@ impl Map for Pick {
     }
 
     fn add_transposed(&self, known: &dyn Known, weights: &[Word], out: &mut [Word]) {
-        for (weights, &pick) in weights.chunks_exact(self.width).zip(known.public(self.picks)) {
+        let picks = known.public(self.picks);
+        for (place, (weights, &pick)) in weights.chunks_exact(self.width).zip(picks).enumerate() {
+            self.prefetch(picks, place, out);
             self.row(pick).into_iter().for_each(|row| kernel::add_scaled(Word::ONE, weights, &mut out[row]));
         }
     }

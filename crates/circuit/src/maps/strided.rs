@@ -4,18 +4,21 @@ use std::cmp::Reverse;
 
 use p3_field::{PackedValue, PrimeCharacteristicRing};
 use qm_primitives::Word;
+use qm_primitives::vectors::{LINE_WORDS, prefetch};
 
-use super::PARALLEL_WORDS;
-use crate::lanes::{Packed, WIDTH, at_least, columns_at, vector_at};
+use super::{PARALLEL_WORDS, ROWS_AHEAD};
+use crate::lanes::{Packed, WIDTH, add_vector, columns_at, padded_vector, vector_at};
 use crate::{Constant, Known, Map, kernel};
 
 /// An innermost loop that is shorter than this is not worth setting up.
 const SHORT_LOOP: usize = 8;
 /// A transposition finishes this many rows of its source before it goes on, so that they stay in the cache.
 const BAND: usize = 128;
+/// About so many words of a matrix stay in the first-level cache while its columns are visited.
+const BAND_WORDS: usize = 4096;
 
 /// One loop: how often it runs, and how far it moves in the source and in the target each time.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Step {
     pub count: usize,
     pub from: usize,
@@ -63,6 +66,12 @@ impl Block {
     fn transposed(&self) -> Self {
         let steps = self.steps.iter().map(|step| Step { count: step.count, from: step.to, to: step.from });
         Self::new(self.coefficient, self.to, self.from, steps.collect())
+    }
+
+    /// The innermost loop, if it skips words and the block is too small for several threads.
+    fn column(&self) -> Option<Step> {
+        let is_small = self.steps.iter().map(|step| step.count).product::<usize>() <= PARALLEL_WORDS;
+        self.steps.last().copied().filter(|last| is_small && last.from.max(last.to) > 1)
     }
 
     fn add(&self, x: &[Word], out: &mut [Word]) {
@@ -114,6 +123,12 @@ fn add_transposition(coefficient: Word, outer: Step, step: Step, x: &[Word], out
     for band in (0..step.count).step_by(BAND) {
         for i in (0..outer.count).step_by(WIDTH) {
             for j in (band..step.count.min(band + BAND)).step_by(WIDTH) {
+                if i.is_multiple_of(LINE_WORDS) {
+                    (j..j + WIDTH).for_each(|j| prefetch(x, i + 2 * LINE_WORDS + j * step.from));
+                }
+                if j.is_multiple_of(LINE_WORDS) {
+                    (i + WIDTH..i + 2 * WIDTH).for_each(|i| prefetch(out, i * outer.to + j + LINE_WORDS - 1));
+                }
                 let (mut square, len) = (columns_at(x, i + j * step.from, step.from), WIDTH.min(step.count - j));
                 if (coefficient, len) != (Word::ONE, WIDTH) {
                     square.iter_mut().for_each(|words| *words *= first_lanes(coefficient, len));
@@ -129,9 +144,13 @@ fn add_rows(coefficient: Word, outer: Step, len: usize, x: &[Word], out: &mut [W
     let (whole, cut) = (len - len % WIDTH, first_lanes(coefficient, len % WIDTH));
     for i in 0..outer.count {
         let (x, out) = (&x[i * outer.from..], &mut out[i * outer.to..]);
+        for at in (0..len.min(4 * LINE_WORDS)).step_by(LINE_WORDS) {
+            prefetch(x, ROWS_AHEAD * outer.from + at);
+            prefetch(out, ROWS_AHEAD * outer.to + at);
+        }
         kernel::add_scaled(coefficient, &x[..whole], &mut out[..whole]);
         if whole < len {
-            add_vector(&(vector_at(&at_least(&x[whole..], WIDTH), 0) * cut), &mut out[whole..]);
+            add_vector(&(padded_vector(&x[whole..]) * cut), &mut out[whole..]);
         }
     }
 }
@@ -140,15 +159,6 @@ fn add_rows(coefficient: Word, outer: Step, len: usize, x: &[Word], out: &mut [W
 #[inline(always)]
 fn first_lanes(word: Word, len: usize) -> Packed {
     Packed::from_fn(|lane| if lane < len { word } else { Word::ZERO })
-}
-
-/// Adds to the first words of `out`. Lanes that it has no room for must be zero.
-#[inline(always)]
-fn add_vector(words: &Packed, out: &mut [Word]) {
-    match out.get_mut(..WIDTH) {
-        Some(out) => *Packed::from_slice_mut(out) += *words,
-        None => out.iter_mut().zip(words.as_slice()).for_each(|(out, &word)| *out += word),
-    }
 }
 
 #[inline(always)]
@@ -160,9 +170,58 @@ fn add_line(coefficient: Word, Step { count, from, to }: Step, x: &[Word], out: 
             out[..count].iter_mut().for_each(|out| *out += word);
         }
         (1, 0) => out[0] += coefficient * kernel::reduce(x[..count].iter().map(|&x| kernel::wide(x)).sum()),
-        _ if coefficient == Word::ONE => (0..count).for_each(|i| out[i * to] += x[i * from]),
-        _ if coefficient == Word::NEG_ONE => (0..count).for_each(|i| out[i * to] -= x[i * from]),
-        _ => (0..count).for_each(|i| out[i * to] += coefficient * x[i * from]),
+        (_, 0) => out[0] += coefficient * kernel::reduce((0..count).map(|i| kernel::wide(x[i * from])).sum()),
+        _ if coefficient == Word::ONE => add_gathered(Step { count, from, to }, x, out, |x| x),
+        _ if coefficient == Word::NEG_ONE => add_gathered(Step { count, from, to }, x, out, |x| -x),
+        _ => add_gathered(Step { count, from, to }, x, out, |x| x * coefficient),
+    }
+}
+
+/// `out[i * to] += scale(x[i * from])`, where `to` is not zero. The words are moved singly, but summed as vectors.
+#[inline(never)]
+fn add_gathered(Step { count, from, to }: Step, x: &[Word], out: &mut [Word], scale: impl Fn(Packed) -> Packed) {
+    let whole = count - count % WIDTH;
+    #[inline(always)]
+    fn gather(words: &[Word], stride: usize) -> Packed {
+        let mut vector = Packed::ZERO;
+        vector.as_slice_mut().iter_mut().enumerate().for_each(|(lane, word)| *word = words[lane * stride]);
+        vector
+    }
+    // Every vector's words span the same length, so the bounds within a span are checked once.
+    let (source, target) = ((WIDTH - 1) * from + 1, (WIDTH - 1) * to + 1);
+    if to == 1 {
+        for (i, out) in Packed::pack_slice_mut(&mut out[..whole]).iter_mut().enumerate() {
+            *out += scale(gather(&x[i * WIDTH * from..][..source], from));
+        }
+    } else {
+        for at in (0..whole).step_by(WIDTH) {
+            let (x, out) = (&x[at * from..][..source], &mut out[at * to..][..target]);
+            let sums = gather(out, to) + scale(if from == 1 { vector_at(x, 0) } else { gather(x, from) });
+            sums.as_slice().iter().enumerate().for_each(|(lane, &sum)| out[lane * to] = sum);
+        }
+    }
+    if whole < count {
+        let rest = scale(Packed::from_fn(|lane| x[(whole + lane).min(count - 1) * from]));
+        (whole..count).zip(rest.as_slice()).for_each(|(i, &word)| out[i * to] += word);
+    }
+}
+
+/// Adds each block's image. Neighbours that each go down a column of one matrix take a band of its rows at a time.
+fn add_blocks(blocks: &[Block], x: &[Word], out: &mut [Word]) {
+    for blocks in blocks.chunk_by(|a, b| a.column().is_some() && a.column() == b.column()) {
+        let Some(Step { count, from, to }) = blocks[0].column() else {
+            blocks[0].add(x, out);
+            continue;
+        };
+        let (band, mut steps) = ((BAND_WORDS / from.max(to)).max(BAND).next_multiple_of(WIDTH), Vec::new());
+        for start in (0..count).step_by(band) {
+            for block in blocks {
+                steps.clone_from(&block.steps);
+                steps.last_mut().into_iter().for_each(|last| last.count = band.min(count - start));
+                let (x, out) = (&x[block.from + start * from..], &mut out[block.to + start * to..]);
+                add_serial(block.coefficient, &steps, x, out);
+            }
+        }
     }
 }
 
@@ -185,11 +244,11 @@ impl Map for Strided {
     }
 
     fn add_image(&self, _: &dyn Known, x: &[Word], out: &mut [Word]) {
-        self.forward.iter().for_each(|block| block.add(x, out));
+        add_blocks(&self.forward, x, out);
     }
 
     fn add_transposed(&self, _: &dyn Known, weights: &[Word], out: &mut [Word]) {
-        self.backward.iter().for_each(|block| block.add(weights, out));
+        add_blocks(&self.backward, weights, out);
     }
 }
 
@@ -202,6 +261,24 @@ impl Constant for Strided {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn columns_of_any_height_are_added_whole_under_any_coefficient() {
+        let list = |len: usize| Vec::from_iter((1..=len).map(|at| Word::from_usize(at).exp_u64(5)));
+        let coefficients = [Word::ONE, Word::NEG_ONE, Word::TWO];
+        for count in [2, 16, 37, 3000] {
+            for (from, to) in [(1, 14), (14, 1), (3, 56), (0, 5), (5, 0)] {
+                let block = |i: usize| Block::new(coefficients[i], i, 2 - i, vec![Step { count, from, to }]);
+                let (x, mut out) = (list((count - 1) * from + 3), list((count - 1) * to + 3));
+                let mut expected = out.clone();
+                for (i, row) in (0..3).flat_map(|i| (0..count).map(move |row| (i, row))) {
+                    expected[2 - i + row * to] += coefficients[i] * x[i + row * from];
+                }
+                add_blocks(&[0, 1, 2].map(block), &x, &mut out);
+                assert!(out == expected, "{count} rows, from {from} to {to}");
+            }
+        }
+    }
 
     #[test]
     fn transpositions_and_ragged_rows_move_each_word_and_touch_no_other() {
