@@ -114,8 +114,7 @@ impl Code {
             let twiddle = Lanes::from(self.functions[bit as usize][wanted[0].column >> (bit + 1)]);
             let out = first.iter_mut().zip(second.iter_mut());
             for ((first, second), (&low, &high)) in out.zip(low.iter().zip(high)) {
-                let product = high * twiddle;
-                (*first, *second) = (low + product, low - product);
+                (*first, *second) = butterfly(low, high, twiddle);
             }
             let (below, above) = wanted.split_at(wanted.partition_point(|query| query.column >> bit & 1 == 0));
             self.descend(Lanes::unpack_slice(first), below, room, columns);
@@ -126,8 +125,12 @@ impl Code {
     /// Sums out the high bits, which leaves each lane the coefficients of the row on its own run.
     fn spread(&self, row: &[Word], values: &mut [Lanes]) {
         let (run, high) = (self.run(), &self.high);
+        // The usual cases take one pass: four runs with sixteen lanes, and two with eight.
+        if row.len() == 2 * run {
+            let (parts, high) = (row[..run].iter().zip(&row[run..]), high[1]);
+            return values.iter_mut().zip(parts).for_each(|(value, (&first, &second))| *value = high * second + first);
+        }
         if row.len() == 4 * run {
-            // The usual case, in one pass.
             let (parts, high) =
                 (array::from_fn::<_, 3, _>(|i| &row[(i + 1) * run..][..run]), array::from_fn(|i| high[i + 1]));
             for (at, (value, &first)) in values.iter_mut().zip(&row[..run]).enumerate() {
@@ -176,9 +179,14 @@ struct Query {
 fn butterflies(values: &mut [Lanes], twiddle: Lanes) {
     let (low, high) = values.split_at_mut(values.len() / 2);
     for (a, b) in low.iter_mut().zip(high) {
-        let product = *b * twiddle;
-        (*a, *b) = (*a + product, *a - product);
+        (*a, *b) = butterfly(*a, *b, twiddle);
     }
+}
+
+#[inline(always)]
+fn butterfly(low: Lanes, high: Lanes, twiddle: Lanes) -> (Lanes, Lanes) {
+    let product = twiddle * high;
+    (low + product, low - product)
 }
 
 /// The points of columns 0, 2, 4 and so on. Each odd column is at the mirror image of the point before it.

@@ -17,6 +17,7 @@ use p3_field::integers::QuotientMap;
 use p3_field::{PackedValue, PrimeCharacteristicRing, PrimeField32};
 use qm_mpc::Shares;
 use qm_primitives::merkle::{self, Path, Tree};
+use qm_primitives::vectors::{LINE_WORDS, prefetch};
 use qm_primitives::wide_hash::{BLOCK_WORDS, LANES};
 use qm_primitives::{Digest, Word, Words};
 use rayon::prelude::*;
@@ -171,7 +172,10 @@ impl Block {
             });
             let rows = Vec::from_iter(rooms.iter().map(|room| Lanes::unpack_slice(&room.values).as_chunks().0));
             let hashers = hashers.par_iter_mut().enumerate().with_min_len(256);
-            hashers.for_each(|(at, hasher)| hasher.absorb(rows.iter().map(|row| &row[at])));
+            hashers.for_each(|(at, hasher)| {
+                rows.iter().for_each(|row| prefetch(row, at + 2 * LINE_WORDS.div_ceil(LANES)));
+                hasher.absorb(rows.iter().map(|row| &row[at]));
+            });
         }
         let leaf = |column: usize| {
             let at = column % code.run() * Lanes::WIDTH + column / code.run();

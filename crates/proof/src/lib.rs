@@ -16,6 +16,7 @@
 mod claim;
 mod code;
 mod commitment;
+mod convolution;
 mod evidence;
 mod fingerprint;
 mod layout;

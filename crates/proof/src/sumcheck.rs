@@ -11,13 +11,12 @@
 use std::array;
 use std::ops::Range;
 
-use p3_field::{Field, PrimeCharacteristicRing, PrimeField32};
+use p3_field::{Field, PrimeCharacteristicRing};
 use qm_mpc::Shares;
-use qm_primitives::vectors::{LANES, U32s, U64s};
-use qm_primitives::{MODULUS, Word};
+use qm_primitives::Word;
 use rayon::prelude::*;
-use wide::bytemuck::cast;
 
+use crate::convolution::{CROSSED, STEP, convolve};
 use crate::vector::{DEGREE, Ext, STRIPE, Vector, View, add_combination, basis, par_chunks};
 
 /// The most tiles that one round folds into one.
@@ -25,10 +24,6 @@ pub const MAX_ARITY: usize = 16;
 
 /// The most cross terms that two sumchecks send, if each starts from at most 2^32 tiles.
 pub const MAX_PADS: usize = 2 * 9 * (2 * MAX_ARITY - 2);
-
-/// This many tiles of each side are crossed at once.
-const CROSSED: usize = 8;
-const HALF: usize = CROSSED / 2;
 
 static ZEROS: [Word; STRIPE] = [Word::ZERO; STRIPE];
 
@@ -56,13 +51,15 @@ pub fn cross_terms(arity: usize, left: &[View], right: &[View]) -> Vec<Ext> {
     let work = (0..left.len().div_ceil(arity) * stripes).into_par_iter().with_min_len(STRIPE.div_ceil(width.max(1)));
     let sums = work.fold(zero, |mut terms, task| {
         let (group, start) = (task / stripes * arity, task % stripes * STRIPE);
-        let len = STRIPE.min(width - start).next_multiple_of(LANES);
+        let len = STRIPE.min(width - start).next_multiple_of(STEP);
         let [left, right] =
             [left, right].map(|tiles| Planes::of(tiles.iter().skip(group).take(arity), start..start + len));
-        for (left, right) in left.iter().flat_map(|left| right.iter().map(move |right| (left, right))) {
+        let lists = [&left, &right].map(|planes| Vec::from_iter(planes.iter().map(|planes| planes.lists(len))));
+        let pairs = right.iter().flat_map(|right| left.iter().map(move |left| (left, right)));
+        for ((left, right), sums) in pairs.zip(convolve(&lists[0], &lists[1])) {
             let weight = basis(left.coordinate) * basis(right.coordinate);
             // Entry `k` has the products of tile `i` of the left and `j` of the right, where `i - j = k + 1 - CROSSED`.
-            for (k, sum) in convolve(left.lists(len), right.lists(len)).into_iter().enumerate() {
+            for (k, sum) in sums.into_iter().enumerate() {
                 let (i, j) = (left.first + k, right.first + CROSSED - 1);
                 if i != j && i.abs_diff(j) < arity {
                     terms[arity - 1 + i - j - usize::from(i > j)] += weight * sum;
@@ -113,70 +110,6 @@ impl<'a> Planes<'a> {
     }
 }
 
-/// `out[i + CROSSED - 1 - j] = sum(<left[i], right[j]>)`, for lists of whole vectors, at most a stripe long.
-///
-/// That is a product of two polynomials, and by Karatsuba's rule it takes three of half the length.
-fn convolve(left: [&[Word]; CROSSED], mut right: [&[Word]; CROSSED]) -> [Word; 2 * CROSSED - 1] {
-    right.reverse();
-    let (len, lists) = (left[0].len() / LANES, [left, right]);
-    let lists = lists.map(|lists| lists.map(|list| &list.as_chunks::<LANES>().0[..len]));
-    let load = |side: usize, i: usize, at: usize| {
-        U32s::from(array::from_fn(|lane| lists[side][i][at][lane].as_canonical_u32()))
-    };
-    let [low, high] = [0, HALF].map(|first| convolve_halves(len, |side, i, at| load(side, first + i, at)));
-    let both = convolve_halves(len, |side, i, at| {
-        let sum = load(side, i, at) + load(side, HALF + i, at);
-        sum.min(sum - U32s::splat(MODULUS))
-    });
-    let mut out = [Word::ZERO; 2 * CROSSED - 1];
-    for k in 0..2 * HALF - 1 {
-        out[k] += low[k];
-        out[k + HALF] += both[k] - low[k] - high[k];
-        out[k + CROSSED] += high[k];
-    }
-    out
-}
-
-/// `out[i + j] = sum(<load(0, i, at), load(1, j, at)>)`, over the first `len` vectors of words, all below the modulus.
-#[inline(never)]
-fn convolve_halves(len: usize, load: impl Fn(usize, usize, usize) -> U32s) -> [Word; 2 * HALF - 1] {
-    let [modulus, half] = [MODULUS, u32::MAX].map(|bits| U64s::splat(bits.into()));
-    let fold = |sum: U64s| (sum & modulus) + (sum >> 31u32);
-    // IFMA keeps the products' low 52 bits apart from the rest, and has room for 4,096 of them.
-    const { assert!(2 * HALF * STRIPE / LANES <= 4096) };
-    let [mut low, mut high] = [[U64s::ZERO; 2 * HALF - 1]; 2];
-    for at in 0..len {
-        let [mut left, mut right] = [[U64s::ZERO; HALF]; 2];
-        for (i, (left, right)) in left.iter_mut().zip(&mut right).enumerate() {
-            (*left, *right) = (cast(load(0, i, at)), cast(load(1, i, at)));
-        }
-        // The compiler would not unroll a loop this long.
-        macro_rules! add_diagonals {
-            ($($k:literal)*) => {$({
-                let pairs = usize::saturating_sub($k + 1, HALF)..HALF.min($k + 1);
-                // The even words and then the odd.
-                for shift in [0u32, 32] {
-                    for i in pairs.clone() {
-                        let (a, b) = (left[i] >> shift & half, right[$k - i] >> shift & half);
-                        if cfg!(target_feature = "avx512ifma") {
-                            (low[$k], high[$k]) = (low[$k].add_mul_lo::<52>(a, b), high[$k].add_mul_hi::<52>(a, b));
-                        } else {
-                            low[$k] += a * b;
-                        }
-                    }
-                    // A folded sum has room for four products.
-                    if !cfg!(target_feature = "avx512ifma") && (shift > 0 || pairs.len() > 2) {
-                        low[$k] = fold(low[$k]);
-                    }
-                }
-            })*};
-        }
-        add_diagonals!(0 1 2 3 4 5 6);
-    }
-    // 2^52 is 2^21 in the field.
-    array::from_fn(|k| Word::from_u64(fold(low[k]).reduce_add() + (high[k].reduce_add() << 21)))
-}
-
 /// One round, once its challenge is drawn.
 #[derive(Clone)]
 pub struct Round {
@@ -203,14 +136,12 @@ impl Round {
 
 /// Folds each `weights.len()` tiles into one, and gives the new tiles one after another.
 pub fn fold(width: usize, weights: &[Ext], tiles: &[View]) -> Vector {
-    let mut folded = Vector::zero(tiles.len().div_ceil(weights.len()) * width);
-    par_chunks(folded.view_mut(), width).zip(tiles.par_chunks(weights.len())).for_each(|(out, group)| {
+    Vector::by_chunks(tiles.len().div_ceil(weights.len()) * width, width, |group, out| {
         par_chunks(out, STRIPE).enumerate().for_each(|(i, out)| {
-            let stripes = group.iter().map(|tile| tile.slice(i * STRIPE..(i + 1) * STRIPE));
+            let stripes = tiles[group * weights.len()..].iter().map(|tile| tile.slice(i * STRIPE..(i + 1) * STRIPE));
             add_combination(out, weights.iter().copied().zip(stripes));
         });
-    });
-    folded
+    })
 }
 
 /// The weight that each of the first `tiles` tiles has in the result of several folds.
@@ -225,6 +156,8 @@ pub fn tile_weights<'a>(tiles: usize, folds: impl DoubleEndedIterator<Item = &'a
 
 #[cfg(test)]
 mod tests {
+    use qm_primitives::MODULUS;
+
     use super::*;
     use crate::transcript::expand;
 

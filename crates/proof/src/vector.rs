@@ -10,6 +10,7 @@ use std::ops::Range;
 use p3_field::{BasedVectorSpace, Field, PackedField, PackedValue, PrimeCharacteristicRing};
 use qm_circuit::kernel::add_scaled;
 use qm_circuit::lanes::{Weight, vector_at, weight, weighted_sums};
+use qm_primitives::vectors::{LINE_WORDS, prefetch};
 use qm_primitives::{Word, Words};
 use rayon::prelude::*;
 
@@ -27,6 +28,8 @@ pub const STRIPE: usize = 2048;
 
 /// This many planes are read side by side, and summed before they are reduced.
 const GROUP: usize = 16;
+/// They are fetched this many vectors ahead.
+const AHEAD: usize = 4 * LINE_WORDS / Lanes::WIDTH;
 
 /// A borrowed vector.
 #[derive(Clone, Copy, Default)]
@@ -131,6 +134,23 @@ impl Vector {
     pub fn zero(len: usize) -> Self {
         let mut vector = Self::default();
         vector.par_planes(len).for_each(|plane| *plane = Word::zero_vec(len));
+        vector
+    }
+
+    /// `len` entries, of which `add` is given each chunk of `size`, with its number, as zeros.
+    pub fn by_chunks(len: usize, size: usize, add: impl Fn(usize, ViewMut) + Sync) -> Self {
+        if rayon::current_num_threads() > 1 {
+            let mut vector = Self::zero(len);
+            par_chunks(vector.view_mut(), size).enumerate().for_each(|(i, out)| add(i, out));
+            return vector;
+        }
+        // One thread can clear each chunk when it comes to it, which saves a pass over memory.
+        let mut vector = Self(array::from_fn(|_| Vec::with_capacity(len)));
+        for (i, start) in (0..len).step_by(size).enumerate() {
+            let end = len.min(start + size);
+            vector.0.iter_mut().for_each(|plane| plane.resize(end, Word::ZERO));
+            add(i, vector.slice_mut(start..end));
+        }
         vector
     }
 
@@ -287,12 +307,12 @@ impl<'a> Terms<'a> {
         }
         let (whole, weights) =
             (len - len % Lanes::WIDTH, array::from_fn::<_, DEGREE, _>(|c| &self.weights[c][..planes.len()]));
-        let [p, q, r, s] = &mut *out;
-        let [p, q, r, s] = [p, q, r, s].map(|plane| Lanes::pack_slice_mut(&mut plane[..whole]));
-        for (at, (((p, q), r), s)) in p.iter_mut().zip(q).zip(r).zip(s).enumerate() {
-            let sums = weighted_sums(weights, |n| vector_at(planes[n], at * Lanes::WIDTH));
-            // All four are loaded before any is stored, as a load waits for a store to the same place in another page.
-            (*p, *q, *r, *s) = (*p + sums[0], *q + sums[1], *r + sums[2], *s + sums[3]);
+        match planes.len() {
+            4 => self.add_vectors::<4>(out),
+            8 => self.add_vectors::<8>(out),
+            12 => self.add_vectors::<12>(out),
+            GROUP => self.add_vectors::<GROUP>(out),
+            _ => add_sums(out, |at| weighted_sums(weights, |n| vector_at(planes[n], at * Lanes::WIDTH))),
         }
         if whole == len {
             return;
@@ -309,6 +329,40 @@ impl<'a> Terms<'a> {
             out[whole..].iter_mut().zip(&sum.as_slice()[whole - start..]).for_each(|(out, &sum)| *out += sum);
         }
     }
+
+    /// Adds the whole vectors of the first `N` terms. With that number known, no bound is checked in the loop.
+    #[inline(never)]
+    fn add_vectors<const N: usize>(&self, out: &mut ViewMut) {
+        let (len, mut planes) = (out[0].len() / Lanes::WIDTH, [&[][..]; N]);
+        planes.iter_mut().zip(self.planes).for_each(|(out, it)| *out = &Lanes::pack_slice_with_suffix(it).0[..len]);
+        let [p, q, r, s] = &self.weights;
+        add_sums(
+            out,
+            #[inline(always)]
+            |at| {
+                if (at * Lanes::WIDTH).is_multiple_of(LINE_WORDS) {
+                    planes.iter().for_each(|plane| prefetch(plane, at + AHEAD));
+                }
+                weighted_sums([&p[..N], &q[..N], &r[..N], &s[..N]], |n| planes[n][at])
+            },
+        );
+    }
+}
+
+/// Adds `sums(at)` to each whole vector of `out`.
+#[inline(always)]
+fn add_sums(out: &mut ViewMut, sums: impl Fn(usize) -> [Lanes; DEGREE]) {
+    let (len, [p, q, r, s]) = (out[0].len() / Lanes::WIDTH, out);
+    let (p, q) =
+        (&mut Lanes::pack_slice_with_suffix_mut(p).0[..len], &mut Lanes::pack_slice_with_suffix_mut(q).0[..len]);
+    let (r, s) =
+        (&mut Lanes::pack_slice_with_suffix_mut(r).0[..len], &mut Lanes::pack_slice_with_suffix_mut(s).0[..len]);
+    for at in 0..len {
+        [&*p, q, r, s].into_iter().for_each(|plane| prefetch(plane, at + 2 * AHEAD));
+        let sums = sums(at);
+        // All four are loaded before any is stored, as a load waits for a store to the same place in another page.
+        (p[at], q[at], r[at], s[at]) = (p[at] + sums[0], q[at] + sums[1], r[at] + sums[2], s[at] + sums[3]);
+    }
 }
 
 /// The coordinates of `x` times each element of the basis: 1, i, u and iu, where i^2 = -1 and u^2 = 2 + i.
@@ -319,17 +373,25 @@ pub fn multiples(x: Ext) -> [[Word; DEGREE]; DEGREE] {
     [[a, b, c, d], [-b, a, -d, c], [re, im, a, b], [-im, re, -b, a]]
 }
 
+/// The matrix that multiplies by the elements with these coordinates. Its columns are their [`multiples`].
+#[inline(always)]
+pub fn multiplier<P: PackedField>([a, b, c, d]: [P; DEGREE]) -> [[P; DEGREE]; DEGREE] {
+    let (re, im) = (c.double() - d, c + d.double());
+    [[a, -b, re, -im], [b, a, im, re], [c, -d, a, -b], [d, c, b, a]]
+}
+
+/// The coordinates of the products of `x` with the elements that have this [`multiplier`].
+#[inline(always)]
+pub fn times<P: PackedField>(x: &[P; DEGREE], [p, q, r, s]: &[[P; DEGREE]; DEGREE]) -> [P; DEGREE] {
+    [P::dot_product(x, p), P::dot_product(x, q), P::dot_product(x, r), P::dot_product(x, s)]
+}
+
 /// `out[i] += a[i] * b[i]`. All twelve planes are equally long.
 pub fn add_products(out: ViewMut, a: View, b: View) {
-    fn add<P: PackedField<Scalar = Word>>(out: [&mut [P]; DEGREE], a: [&[P]; DEGREE], b: [&[P]; DEGREE]) {
-        // These are the `multiples` of `b`.
+    fn add<P: PackedField<Scalar = Word>>(mut out: [&mut [P]; DEGREE], a: [&[P]; DEGREE], b: [&[P]; DEGREE]) {
         for at in 0..out[0].len() {
-            let (a, [b0, b1, b2, b3]) = (array::from_fn(|c| a[c][at]), array::from_fn(|c| b[c][at]));
-            let (re, im) = (b2.double() - b3, b2 + b3.double());
-            out[0][at] += P::dot_product(&a, &[b0, -b1, re, -im]);
-            out[1][at] += P::dot_product(&a, &[b1, b0, im, re]);
-            out[2][at] += P::dot_product(&a, &[b2, -b3, b0, -b1]);
-            out[3][at] += P::dot_product(&a, &[b3, b2, b1, b0]);
+            let product = times(&array::from_fn(|c| a[c][at]), &multiplier(array::from_fn(|c| b[c][at])));
+            out.iter_mut().zip(product).for_each(|(out, product)| out[at] += product);
         }
     }
     let (a, b) = (a.0.map(Lanes::pack_slice_with_suffix), b.0.map(Lanes::pack_slice_with_suffix));
@@ -352,6 +414,16 @@ mod tests {
         assert!((0..first.len()).all(|at| sum.view().get(at) == first[at] + second[at]));
         subtract(sum.view_mut(), other.view());
         assert!((0..first.len()).all(|at| sum.view().get(at) == first[at]));
+    }
+
+    #[test]
+    fn a_vector_is_filled_alike_on_one_thread_and_on_several() {
+        let number = |i: usize, out: ViewMut| out.into_iter().flatten().for_each(|word| *word += Word::from_usize(i));
+        for threads in [1, 2] {
+            let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
+            let Vector(planes) = pool.install(|| Vector::by_chunks(250, 100, number));
+            assert!(planes.iter().all(|plane| plane.iter().copied().eq((0..250).map(|at| Word::from_usize(at / 100)))));
+        }
     }
 
     #[test]

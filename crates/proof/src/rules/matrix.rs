@@ -5,15 +5,22 @@ use std::sync::Arc;
 
 use p3_field::PackedValue;
 use qm_circuit::kernel::{Dims, add_matmul};
+use qm_circuit::lanes::{add_vector, padded_vector};
 use qm_circuit::{Gate, Product, TensorId};
 use qm_mpc::Shares;
 use qm_primitives::Word;
+use qm_primitives::vectors::prefetch;
 use rayon::prelude::*;
 
 use super::RuleWeights;
 use super::adjoint::Adjoint;
 use crate::vector::{DEGREE, Ext, Lanes, STRIPE, Terms, Vector, View, ViewMut};
-use crate::vector::{add_combination, add_products, element, multiples, par_chunks, subtract, update_plane};
+use crate::vector::{
+    add_combination, add_products, element, multiples, multiplier, par_chunks, subtract, times, update_plane,
+};
+
+/// The longest rows that [`add_narrow_rows`] takes.
+const NARROW: usize = 4 * Lanes::WIDTH;
 
 /// The `len` weights `tiles[t] * within_tile[c]`, not yet written out.
 pub struct Outer<'a> {
@@ -81,8 +88,7 @@ impl<'a> GateWeights<'a> {
     /// Adds `u[b, i] * sum(weights[b, k])` to the weights on `left[b, i, k]`.
     pub fn spread_left(&self, product: &Product, weights: &[&Outer], adjoint: &mut Adjoint) {
         if adjoint.matters(product.left) {
-            let mut c = Vector::zero(self.gate.batch * product.inner);
-            add_outers(c.view_mut(), weights);
+            let c = written_out(weights);
             adjoint.spread(product.left, Spread { a: self.u.clone(), rows: self.gate.rows, c, cols: product.inner });
         }
     }
@@ -100,23 +106,16 @@ impl<'a> GateWeights<'a> {
 
 impl Outer<'_> {
     pub fn write_out(&self) -> Vector {
-        let mut weights = Vector::zero(self.len);
-        add_outers(weights.view_mut(), &[self]);
-        weights
+        written_out(&[self])
     }
 
     /// Each weight, times its word.
     pub fn times(&self, words: &[Word]) -> Vector {
-        let (mut product, tile) = (Vector::zero(self.len), self.within_tile.len());
-        let tiles = par_chunks(product.view_mut(), tile).zip(&self.tiles).zip(words.par_chunks(tile));
-        tiles.for_each(|((mut out, &weight), words)| {
-            add_combination(
-                out.each_mut().map(|plane| &mut **plane),
-                [(weight, self.within_tile.slice(0..words.len()))],
-            );
-            multiply(out, words);
-        });
-        product
+        let size = self.within_tile.len();
+        Vector::by_chunks(self.len, size, |tile, mut out| {
+            add_tile(out.each_mut().map(|plane| &mut **plane), tile, &[self]);
+            multiply(out, &words[tile * size..]);
+        })
     }
 
     #[must_use]
@@ -128,10 +127,17 @@ impl Outer<'_> {
 /// `out += sum(outers)`, in one pass. Their tiles are equally long.
 pub fn add_outers(out: ViewMut, outers: &[&Outer]) {
     let Some(first) = outers.first() else { return };
-    par_chunks(out, first.within_tile.len()).enumerate().for_each(|(tile, out)| {
-        let len = out[0].len();
-        add_combination(out, outers.iter().map(|outer| (outer.tiles[tile], outer.within_tile.slice(0..len))));
-    });
+    par_chunks(out, first.within_tile.len()).enumerate().for_each(|(tile, out)| add_tile(out, tile, outers));
+}
+
+/// The sum of one or more that are equally long.
+fn written_out(outers: &[&Outer]) -> Vector {
+    Vector::by_chunks(outers[0].len, outers[0].within_tile.len(), |tile, out| add_tile(out, tile, outers))
+}
+
+fn add_tile(out: ViewMut, tile: usize, outers: &[&Outer]) {
+    let len = out[0].len();
+    add_combination(out, outers.iter().map(|outer| (outer.tiles[tile], outer.within_tile.slice(0..len))));
 }
 
 /// `out[i] = weights[i] * words[i]`.
@@ -166,6 +172,9 @@ impl Spread {
 /// `out += sum(spreads)`, in one pass. They are all of one shape.
 pub fn add_spreads(out: ViewMut, spreads: &[Spread]) {
     let Some(&Spread { rows, cols, .. }) = spreads.first() else { return };
+    if (Lanes::WIDTH.div_ceil(3)..=NARROW).contains(&cols) && rows > 1 {
+        return add_narrow_rows(out, spreads);
+    }
     if cols < Lanes::WIDTH {
         let mut out = out;
         let add = |it: &Spread| add_short_rows(out.each_mut().map(|plane| &mut **plane), it);
@@ -185,7 +194,33 @@ pub fn add_spreads(out: ViewMut, spreads: &[Spread]) {
     });
 }
 
-/// Rows that fill no vector have both factors written out in full, and are multiplied entry by entry.
+/// Rows of a few vectors are too short to be worth a multiplier each, so `c` is the multiplier, and serves many rows.
+fn add_narrow_rows(out: ViewMut, spreads: &[Spread]) {
+    let (rows, cols) = spreads[0].shape();
+    let each = STRIPE / cols;
+    par_chunks(out, each * cols).enumerate().for_each(|(chunk, mut out)| {
+        let (first, end) = (chunk * each, chunk * each + out[0].len() / cols);
+        for (batch, Spread { a, c, .. }) in
+            (first / rows..end.div_ceil(rows)).flat_map(|batch| spreads.iter().map(move |it| (batch, it)))
+        {
+            for col in (0..cols).step_by(Lanes::WIDTH) {
+                // Lanes past the end of the row add zero to the next.
+                let words = |plane: usize| padded_vector(&c.0[plane][batch * cols + col..(batch + 1) * cols]);
+                let multiplier = multiplier([words(0), words(1), words(2), words(3)]);
+                for row in first.max(batch * rows)..end.min((batch + 1) * rows) {
+                    let word = |plane: usize| Lanes::from(a.0[plane][row]);
+                    let product = times(&[word(0), word(1), word(2), word(3)], &multiplier);
+                    for (out, words) in out.iter_mut().zip(&product) {
+                        prefetch(out, (row - first + 8) * cols + col);
+                        add_vector(words, &mut out[(row - first) * cols + col..]);
+                    }
+                }
+            }
+        }
+    });
+}
+
+/// Rows that fill little of a vector have both factors written out in full, and are multiplied entry by entry.
 fn add_short_rows(out: ViewMut, Spread { a, rows, c, cols }: &Spread) {
     if (*rows, *cols) == (1, 1) {
         return add_pointwise(out, a.view(), c.view());
@@ -261,7 +296,17 @@ mod tests {
     fn any_number_of_spreads_add_up_entry_by_entry() {
         let mut coins = Transcript::new(&Default::default(), Default::default(), &Default::default());
         let mut vector = |len| Vector::from_iter(coins.challenges(len));
-        for (count, rows, cols) in [(1, 1, 1), (2, 900, 3), (1, 50, 16), (5, 17, 93), (9, 2, STRIPE + 5)] {
+        for (count, rows, cols) in [
+            (1, 1, 1),
+            (2, 900, 2),
+            (2, 900, 3),
+            (3, 7, 8),
+            (2, 333, 14),
+            (2, 1, 22),
+            (1, 50, 16),
+            (5, 17, 93),
+            (9, 2, STRIPE + 5),
+        ] {
             let spread = |_| Spread { a: vector(2 * rows).into(), rows, c: vector(2 * cols), cols };
             let (spreads, before) = (Vec::from_iter((0..count).map(spread)), vector(2 * rows * cols));
             let mut out = before.clone();
