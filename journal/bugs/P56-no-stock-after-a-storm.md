@@ -2,7 +2,7 @@
 
 **Mended in part.** Two fixes were tried in the simulator, and the second is in.
 
-**How it showed.** In [r76](../../docs/promises.md#the-runs), at 60905de, with keys rotated every 20 slots, the stock ran out during the faults and was still empty 66 s after the last. Slots were served as their tapes were made,
+**How it showed.** In [r76](../outside-checks.md#the-runs), at 60905de, with keys rotated every 20 slots, the stock ran out during the faults and was still empty 66 s after the last. Slots were served as their tapes were made,
 and two were refused after the 30 s that are allowed. No answer was wrong.
 
     BLACKBOX_TRADERS=12 scripts/blackbox.py target/release/quillmark --scenario storm --seed 80101 --seconds 150 --heavy

@@ -3,7 +3,7 @@
 **No cause was found, and nothing was changed,** in the venue or in the check.
 
 ## How it showed
-The check from outside found it: [r68](../../docs/promises.md#the-runs), `restart-loops` with seed 80102, failed with "node2 exited by itself with 0". The check takes any status but SIGKILL's for a crash. No other run has shown it. CI's last step uses the same check.
+The check from outside found it: [r68](../outside-checks.md#the-runs), `restart-loops` with seed 80102, failed with "node2 exited by itself with 0". The check takes any status but SIGKILL's for a crash. No other run has shown it. CI's last step uses the same check.
 
 ## What was ruled out
 - **The node did not stop early.** Its peers saw it go 18 times, and each time it was starting again within 0.32 s, which is the scenario's pause after a kill. They saw nothing of its last life's end, so that came with theirs.

@@ -3,7 +3,7 @@
 **No leak was found, and nothing was changed,** in the venue or in the check.
 
 ## How it showed
-In [r65](../../docs/promises.md#the-runs), two nodes had short gaps for 450 s. In the second half of the time that `servers_stay_flat` judges, the fullest validator's disk reached 12.0 MB against 10.2 in the first,
+In [r65](../outside-checks.md#the-runs), two nodes had short gaps for 450 s. In the second half of the time that `servers_stay_flat` judges, the fullest validator's disk reached 12.0 MB against 10.2 in the first,
 and a node's memory 850 MB against 768. A tenth is allowed. With the same seed r64 had passed.
 
 ## The cause
