@@ -2,7 +2,8 @@
 
 **The problem.** One 32-core machine should hold 40,000 traders and 250 orders a slot for 100 slots, with none refused and the slowest 1% under 1,000 ms. At 5c40f285 it refused up to 11 slots of 30.
 
-**That target is still missed.** With the default settings none was refused, and the proofs kept up. But the median was 1,009 ms and the slowest 1% 1,556, in the one run of 100 slots.
+**The one run of 100 slots with the default settings missed that.** None was refused, and the proofs kept up, but the median was 1,009 ms and the slowest 1% 1,556.
+A later build had 588 and 876 in one run of 40 slots, on a machine whose memory had been touched beforehand: see [below](#after-the-third-pass).
 
     scripts/workload.py --out W --traders 40000 --rate 250 --reprice 1 --slots 100 --seed $RANDOM
     quillmark replay W --record /dev/shm/R --dir /dev/shm/D --stock 12 && scripts/check.py W /dev/shm/R
@@ -41,6 +42,28 @@ We guessed that it waits for the scheduler, at each of its many wakings. Neither
 
 The last row was on a busy Zen 5, where a build for AVX2 takes 2,580 ms for the mean node's slot, and a native one 1,360. So a machine with AVX-512 should have far more room, but we had none for a full-size run. The proofs' bytes are equal in both builds.
 Narrower vectors did almost nothing for the columns' hashes, though we had expected most there. The cost of keeping tapes is memory, and a job on fewer threads takes longer when the machine is idle.
+
+## After the third pass
+[That pass](processor-time.md#a-third-pass-for-avx2) took about an eighth off the jobs' time. Each group is one machine, and the second was of family 25 with AVX2 only.
+
+| build | slots | median | slowest 1% | refused | slowest 1% of proofs | kept waiting |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| before it (d9d34043), under `perf` | 36 | 2,542 | for ever | 6 | 15 s | 171 s |
+| the same, with no yielding, and without `perf` | 36 | 2,198 | 4,025 | 0 | 16 s | 63 s |
+| | | | | | | |
+| after it, with no yielding | 40 | 584 | 701 | 0 | 4.2 s | 9 s |
+| **after it, as it is** | 40 | 588 | **876** | 0 | 3.6 s | 5 s |
+| after it, with no yielding | 40 | 681 | 820 | 0 | 6.0 s | 11 s |
+
+`check.py` passes on all but the first. `audit` was not run. **The groups cannot be compared.** The first had a far busier host. And before the second we wrote to 72 GB and freed it,
+so that its first run would not be at a disadvantage. The nodes grow to 7 GB each, and we guess that a virtual machine pays dearly for its first touch of a page. So we do not know how much of the gain is the code's.
+The nodes still used 25 cores, and in the run with 876 ms the proofs' waits rose from 3.0 s to 3.6 over the last twenty slots.
+
+**Yielding.** A rayon thread that waits for the other half of a step calls `sched_yield`, which can hand its core to a background thread for a whole time slice, whatever their priorities.
+In a test of 272 short parallel steps on four busy cores beside four niced loops, two threads took 199 to 282 ms, and 104 to 110 with a preloaded `sched_yield` that does nothing. Four took 229 to 287, and 182 to 195. One took about 150.
+In the venue that cut the slowest waits a little, but not the median, and the proofs fell behind. It would also mean replacing a function of the C library. So it is left out.
+
+**Overload feeds itself.** In the first run the threads for chores had 4.7 cores, and their symbols were those of making a tape. We take that for the replay of makings that had been voided. Validators, relays, clients and the recorder together used about 2.5 cores.
 
 ## Where the time goes
 Of all samples in steady state: folds and weights 10%, clearing memory 8.5%, linear maps 7.3%, copies 5.9%, cross terms 5.8%, matrix products 5.7%, encoding and columns 6.5%, hashing 9%, AES and its sums 5.2%.

@@ -79,6 +79,35 @@ Together they save about a fifth, and a tenth in a build for AVX2. What is left 
 Five things gained nothing that we could measure: turning off the compiler's preference for 256-bit vectors, starting large blocks at different places in their pages, encoding two layers at a time,
 subtracting a slot's masks after they are summed, and reading a run's negated terms straight from the tape. The field library does not unroll an inner product of sixteen terms, so that gave only two thirds of what IFMA did.
 
+## A third pass, for AVX2
+The aim was another quarter. **It gave about an eighth.** No word of any proof changed: at full size the run and all three proofs have the same hashes as at d9d34043, with AVX2 and with IFMA.
+These are milliseconds a slot for the mean node, at 40,000 traders and 250 orders, with each node on one thread of a very busy Zen 5. Each pair is two builds side by side.
+
+| | before, after |
+| --- | --- |
+| a build for AVX2 | 2,047, 1,714; 2,220, 1,924; and under `perf`, with many page faults, 2,267, 2,215 |
+| a native build | 1,312, 1,332; 1,434, 1,377; 1,476, 1,339 |
+
+The changes were built together, so each one's gain is read from its own symbols in that one profile. Symbols that did not change moved by up to a fifth.
+
+| | what it touches, before and after |
+| --- | --- |
+| cross terms in 27 products and not 48, with each side's sums shared among the other's planes, and read ahead | 161, 133 |
+| sums of vectors: loops for 4, 8, 12 and 16 terms that read ahead, and one multiplier for a spread's narrow rows | about 318, about 289 |
+| reading ahead in transpositions; in the columns' hashes | 30, 19; 29, 19 |
+| the encoding's first step in one pass with eight lanes | 33, 15 |
+| inverse roots four vectors at a time | 20, under 10 |
+| columns of a matrix added as vectors, a band of rows at a time | 102, about 89 |
+| reading ahead in matrix products | 125, 130: nothing that we could see |
+| clearing a new vector a chunk at a time, on one thread | nothing that we could see. All clearing was 111, 115 in one pair, and 107, 166 in this one |
+| a run's offsets kept from the making, which had already multiplied the same shares | not in the figures above, which pay for it and do not gain. The threads that did it had 0.65 of a core in a whole venue. We have no profile after |
+
+A kept tape is now 138 MB, so 14 fit in the 2 GB. With a larger stock the others are expanded again, as before.
+
+**The loops wait for memory more than we thought.** Our first cross terms of 27 products took 306 ms, twice as long as the old, and 89% of the samples in their sums were on loads.
+The processor does not read ahead in forty lists of 4 KB. Asking it to took those sums from 242 ms to 53. That needs the `safe_arch` crate, and does nothing on ARM.
+Unrolling the encoding's last six layers, two at a time, gained nothing again (95, 102), and is left out. Clearing memory has no large caller: the largest is 6 ms of 107.
+
 ## Not built
 - **Five senders for each slice of degree four**, not seven. It saves a sixth of a making's bytes, but seven makers could no longer name a liar at once, and traffic is under its target without it.
 - **Running a tape without expanding it again**, about 150 ms a slot by our estimate. It needs over 40 MB for each tape in stock, or the newest tape to be used first, and then the reserve goes stale as accounts are admitted.
