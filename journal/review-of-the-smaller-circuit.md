@@ -78,6 +78,24 @@ With 40 traders and 3 assets [ran], that commit swaps tensors 99 and 100 of 1,38
 ### What we ran
 The above, the two new tests, and the tests of tapes in `qm-mpc` and of succession in `qm-ledger` and `qm-matching`. We ran no simulator, no real node and nothing at full size. That every opening of a first circuit has a fresh mask is argument, as the tests of structure and privacy build only the usual one.
 
+## The faster kernels
+A third model, which wrote none of them, read e614ee6f, 53834ed2 and bd035a16. It built nothing and ran no test. We found no wrong word and no leak.
+
+| claim | verdict | why |
+| --- | --- | --- |
+| 27 products give the cross terms | sound | A model in Python agreed with all 64 products on 500 inputs of zeros, `p - 1` and random words. Planes are paired in the order that `convolve` gives |
+| no overflow without IFMA | sound | Every point is reduced below `p`. A folded sum and four products stay 2^34 under 2^64. That is for each lane, so it holds for AVX-512, AVX2 and no vectors alike |
+| none with IFMA | sound | A stripe has 32 steps of eight products, which stay under 2^61 |
+| other processors | not compiled | Only x86-64 names `safe_arch`. Loading one word on needs little-endian order, which `qm-mpc` already asserts |
+| the same bytes | holds | `-x` and another order of sums may give `p` for zero, but words are made canonical where they are hashed or written |
+| kept offsets are the expanded ones | sound | Factors are early, so their masks are final before the last stage, which corrects only products. Nothing may read an outcome, and its own mask is in place before the offsets are formed |
+| they are used once, and wiped | sound | `Tape` cannot be cloned, and a run consumes it. They are `Shares` throughout, also in a making that is dropped |
+| the convolution's secrets are wiped | sound | Its points and sums are, unless it panics. Its result is a block of under 4 KB, which is left to the allocator |
+| no prefetch depends on a secret | sound | Addresses come from shapes and counters. `Pick` reads ahead by public inputs, in rows that it is about to read anyway |
+
+**Open, and met in no circuit that we know of.** `add_blocks` cuts its lists for each band even if a block is empty. Loops of `(count, from, to)` = `(0, 4800, 290), (290, 16, 1)` over empty lists would panic at the second band, where they did nothing before.
+It depends on a circuit's shape alone. Dropping empty blocks in `Strided::new` would close it.
+
 ## The prototypes
 [The traders' side](the-traders-side.md) has two of the first review's findings: the proof that two sound changes made unsound, and why a venue without coins was taken out. These are the rest.
 
