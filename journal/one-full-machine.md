@@ -2,8 +2,8 @@
 
 **The problem.** One 32-core machine should hold 40,000 traders and 250 orders a slot for 100 slots, with none refused and the slowest 1% under 1,000 ms. At 5c40f285 it refused up to 11 slots of 30.
 
-**The one run of 100 slots with the default settings missed that.** None was refused, and the proofs kept up, but the median was 1,009 ms and the slowest 1% 1,556.
-A later build had 588 and 876 in one run of 40 slots, on a machine whose memory had been touched beforehand: see [below](#after-the-third-pass).
+**That is still missed.** In [the last four runs of 100 slots](#four-runs-of-100-slots) none was refused, but the slowest 1% waited 1,052, 1,473, 1,051 and 2,001 ms.
+A build with the third pass had 876 in [one run of 40 slots](#after-the-third-pass), on a machine whose memory had been touched beforehand. Before that pass, one run of 100 slots had 1,556.
 
     scripts/workload.py --out W --traders 40000 --rate 250 --reprice 1 --slots 100 --seed $RANDOM
     quillmark replay W --record /dev/shm/R --dir /dev/shm/D --stock 12 && scripts/check.py W /dev/shm/R
@@ -64,6 +64,25 @@ In a test of 272 short parallel steps on four busy cores beside four niced loops
 In the venue that cut the slowest waits a little, but not the median, and the proofs fell behind. It would also mean replacing a function of the C library. So it is left out.
 
 **Overload feeds itself.** In the first run the threads for chores had 4.7 cores, and their symbols were those of making a tape. We take that for the replay of makings that had been voided. Validators, relays, clients and the recorder together used about 2.5 cores.
+
+## Four runs of 100 slots
+The target asks for three runs on new seeds, with none refused and the slowest 1% under 1,000 ms. **None of these four meets it.** They are of 90d73667, in their order and with none left out,
+with the commands at the top and then `quillmark audit`. The machine was a fresh virtual AMD EPYC of family 25, with 32 cores, 128 GiB and no AVX-512, and ran nothing else. The first run was on memory that it had never touched.
+
+| seed | refused | median | slowest 1% | longest | slowest 1% of proofs | `check.py` | `audit` | kept waiting | the most of any node: cores, MB/s out, GB |
+| ---: | ---: | ---: | ---: | ---: | ---: | --- | --- | ---: | --- |
+| 20162 | 0 | 749 | **1,052** | 1,102 | 5.6 s | passes | passes | 3.0 s | 4.0, 102, 7.6 |
+| 24160 | 0 | 857 | **1,473** | 1,555 | 7.6 s | passes | passes | 3.4 s | 4.1, 101, 8.8 |
+| 4968 | 0 | 758 | **1,051** | 1,063 | 6.0 s | passes | passes | 3.0 s | 4.0, 101, 7.2 |
+| 17172 | 0 | 940 | **2,001** | 2,037 | 8.8 s | passes | passes | 26.9 s | 4.2, 105, 11.0 |
+
+All 25,000 orders of each run were placed and answered. "Kept waiting" is over all processors, and over the whole 225 s or so of making the workload, the replay and both checks.
+
+- **The 876 ms of 40 slots did not hold over 100,** though that was another machine. The proofs also miss their target of 5 s in every run.
+- **Untouched memory does not explain the miss.** We had guessed that it costs dearly, but the first run had the lowest median, and its slowest 1% was within 2 ms of the best.
+- **The host explains the worst run at most.** It withheld nine times as much there. But the second run was 420 ms slower than the first and third with about the same waiting, and we did not find why.
+- The slower a run, the later its proofs and the larger its largest node, but for the two best, which are alike. That fits a backlog of jobs. We kept no figures for single slots, so we cannot say whether it was still growing.
+- All four medians are below the 1,009 ms from before the third pass, and three of the slowest 1% are below its 1,556. That was one run on another machine, so it does not measure the pass's gain.
 
 ## Where the time goes
 Of all samples in steady state: folds and weights 10%, clearing memory 8.5%, linear maps 7.3%, copies 5.9%, cross terms 5.8%, matrix products 5.7%, encoding and columns 6.5%, hashing 9%, AES and its sums 5.2%.
