@@ -2,6 +2,35 @@
 
 [The promises](../docs/promises.md) say where each stands. This file has the checks behind them: every run, what it found, and the second readings of tests that were changed. The latest check comes first.
 
+## The check at da3d0fd8
+Nine runs were begun on new seeds, each with eight traders. **Six ran to their end, and all six passed, with no wrong answer, loss or wrong fine. Three were cut short, and have no verdict.** None was run again.
+The program was the operators' build, and the scenarios and their limits were those of the check at 7036f8b6.
+
+Each run had ten cores of its own, three runs at a time, and **none was saturated.** r118 to r121 are the four scenarios that failed [at 7036f8b6](#the-check-at-7036f8b6), on four saturated cores each. The cores and the seeds changed as well as the program,
+and r121 left out `--fix`. So these passes do not show that anything was mended, and **those failures stand.**
+
+Idle is the median while trading, and refused counts the slots before its end. In the six, every planted breach was noticed, every daemon then recovered its history from an empty disk, and three operators gave every balance.
+
+| run | scenario | options | faults | orders | refused | idle | result |
+| --- | --- | --- | ---: | ---: | ---: | ---: | --- |
+| r118 | `storm` | `--seed 10901 --fix --heavy` | 7 | 639 | 6 | 40% | pass. Three slots were below the floor, while five nodes and three validators failed among others. In three more, fewer than three nodes answered, as six had been struck |
+| r119 | `rotation-split` | `--seed 10902 --heavy --fix --disks memory` | 3 | 836 | 0 | 42% | pass. Two splits and the loss of four nodes cost no slot, and the keys were rotated twice |
+| r120 | `power-cuts` | `--seed 10903 --heavy --fix --stock 30` | 6 | 660 | 0 | 46% | pass |
+| r121 | `daemon-disks` | `--seed 10904` | 5 | 469 | 0 | 55% | pass. A trader was given a backup from before a lost disk, and raised the known false alarm ([D5](bugs/D5-a-false-alarm.md)), which the check expects |
+| r122 | `two-away` | `--seed 10905 --heavy --disks memory` | 1 | 839 | 0 | 45% | pass. Two nodes were away for 64 s, and paid a tenth each after 51.5 s, with files that verify |
+| r123 | `nearly-ten` | `--seed 10906 --heavy --disks memory` | 4 | 834 | 0 | 43% | pass. Gaps of 8.5 to 9.4 s cost no fine |
+| r124 | `ledger-down` | `--seed 10907` | 2 | 418 | 50 | 57% | **no verdict.** Two validators were away for 18 s and for 29 s. It ran out of time after the audit |
+| r125 | `short-gaps` | `--seed 10908` | | | | | **no verdict.** Stopped after 9 s, before any fault, as its 450 s could not fit |
+| r126 | `restart-loops` | `--seed 10909` | 5 | 394 | 0 | 45% | **no verdict.** It ran out of time after the audit |
+
+**What r124 and r126 had recorded.** `--recheck` fails on both, as they lack the last resort's balances. So each of the 27 checks was called by itself, with no planted breaches. The last resort and the search for secrets had nothing to judge.
+The rest found nothing in r124. In r126 they found only that all 26 processes, the price feed among them, "exited by itself with 0". That is put down to the SIGTERM that ended the run, which went to its whole process group. No state in the list of promises rests on either run.
+
+**Not reached:** saturated cores, short gaps that add up, a stock that runs out, a validator with an empty disk, FIX across a restore, a stranger, a change of seats, the loss of a triple's disks, a stop of an order, the custodian's refusals, hostile servers, wrong clocks, and full size.
+Nor was a share from a node that was down over a rotation sought. In the runs that were judged the ledger was stopped for only a few seconds, in r118.
+
+In the list of promises, P64 and the old disks of P58 and P59 went from earlier to held. P38's token, P59's lost disk and P78 went from held to earlier.
+
 ## The check at 7036f8b6
 Seven runs on new seeds, each with eight traders. **None showed a wrong answer, a loss or a wrong fine. Three passed, and four failed:** three on availability alone, and one also by the check's fault. None was run again.
 The program was a test build. The later commits, among them changes to the custodian's payments, the last resort's copies, FIX after a restore, and the kernels of tapes and proofs, were not run.
