@@ -64,3 +64,14 @@ The 21 statistical tests of `matching` were first among the sweeps, which run th
 
 ## The commit in `--version`
 A build script would compile the whole of `cli` and its tests after each commit. The macro of `git-version` is in `main.rs`, which is all that is compiled again. Its look at the tree may write git's index, which it also depends on, so `.ci/run` refreshes that first.
+
+## What it came to
+All at da3d0fd8, from clean checkouts, on 32 virtual cores with AVX-512. The crates were downloaded, and nextest was installed.
+
+| | target | measured, once each |
+| --- | --- | --- |
+| `.ci/run` | 20 minutes | 19.5. The venues began at 12.6, after the sweeps. Another build had two of the cores throughout |
+| `scripts/test` on two cores | 30 minutes | **33.6:** 26.1 to build, 5.8 for `quick` and 1.6 for `sockets`. The other 30 cores were busy. Building nextest would add to it |
+
+An earlier try on two cores, which it shared with other work, took 28.5 minutes to build, and was stopped. The build is what is left to cut.
+`cargo install --git`, from a local clone with the README's flag, gave a program with 512-bit vectors.
