@@ -101,3 +101,5 @@ These are reckoned, for a node of 5,100 ms and 130 MB at 500 orders.
 | opening in two hops what is sent ahead | 8.5 MB | a node could no longer check the headers' hashes |
 | a code of rate one half | about 3% | proofs half as long again |
 | the next run's first rounds beside this one's last | a run could outlast its slot with no queue | not designed |
+
+The trial of the idle class and longer time slices is kept as [a patch](one-full-machine-scheduling.patch) to 6f9423be. It has unsafe code.

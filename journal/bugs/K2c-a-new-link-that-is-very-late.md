@@ -23,3 +23,5 @@ Bytes then come in bursts, the link is given up for silence, and all begins agai
 **Not tried.** Holding back the repeats while a node's ledger is a tolerance old, and its peers carrying its receipts. They keep their links when validators restart.
 
 **Test.** To the ledger these are the blocks of `a_node_on_a_slow_link_is_not_fined_however_often_restarts_of_the_validators_cut_its_calls_short`, which is expected to fail. No test has the links' part.
+
+[The attempt](K2c-attempt.patch) has the validator's half, and a half that holds back the repeats. That half compiled, and neither it nor the patch's test was ever run.
