@@ -75,3 +75,5 @@ All at da3d0fd8, from clean checkouts, on 32 virtual cores with AVX-512. The cra
 
 An earlier try on two cores, which it shared with other work, took 28.5 minutes to build, and was stopped. The build is what is left to cut.
 `cargo install --git`, from a local clone with the README's flag, gave a program with 512-bit vectors.
+
+The tests on the real clock passed five times running: in that run of CI, and four more. `sockets` ran beside two builds and the sweeps, at a load of about 100. `venues` ran three at a time, as in CI, in 400 to 426 s, and twice with builds for AVX2.
