@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use qm_market::Account;
 use qm_protocol::estate::{
-    Charter, End, Estate, FORMAT, Keys, LastBalances, MaskedState, Penalty, Stake, Unfinished, Unreleased,
+    Charter, End, Estate, FORMAT, Keys, LastBalances, MaskedState, Penalty, SinceFormat1, Stake, Unfinished, Unreleased,
 };
 use qm_protocol::{Slashing, Venue};
 
@@ -44,14 +44,21 @@ impl Ledger {
             penalties: earlier.chain(self.slashings().iter().map(penalty)).collect(),
             traders: keys_of(|account| matches!(account, Account::Trader(_))),
             makers: keys_of(|account| matches!(account, Account::Maker(_))),
+            since_format_1: self.since_format_1(),
         })
+    }
+
+    fn since_format_1(&self) -> SinceFormat1 {
+        let spares = &self.state.registry.spares;
+        SinceFormat1 { spare_keys: spares.keys.clone(), left_keys: spares.left.clone() }
     }
 
     fn end(&self) -> End {
         End {
             height: self.height(),
             head: self.head(),
-            time_us: self.time().0,
+            // A successor may end before its first block.
+            time_us: self.venue.predecessor().filter(|_| self.height() == 0).map_or(self.time().0, |it| it.end.time_us),
             set_back_us: self.set_back().0,
             first_close_us: self.schedule().map(|schedule| schedule.first_close.0),
             next_verdict: self.next_verdict(),

@@ -7,18 +7,21 @@
 //! Every later program must read every estate, so each type here is a stored format. `docs/succession.md` describes the
 //! file, and `crates/selftest/specimen` pins one of format 1.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_market::{Balances, Holding, Ladder, Limits, Slot};
 use qm_matching::{Seating, Shape};
-use qm_mpc::{Dealing, JobId, PairKeys, Point, Reveal};
+use qm_mpc::{Dealing, Handover, JobId, PairKeys, Point, Reveal};
 use qm_primitives::{Digest, NODES, NodeId, NodeSet, VerifyingKey, Words};
 use qm_proof::{Params, Roots};
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountKeys, Endpoint, Instructed, Operator, SettledTransfer, json};
+use crate::{AccountKeys, Endpoint, Epoch, Instructed, Operator, SettledTransfer, json};
 
 /// The format of this program's venues. It says what the words of a masked state mean, and what is in each folder.
 pub const FORMAT: u32 = 2;
+const DOMAIN: &str = "quillmark estate";
 
 /// A stopped venue, as its last block left it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -50,6 +53,37 @@ pub struct Estate {
     /// Every maker's keys, by its number.
     #[serde(serialize_with = "json::lines::serialize")]
     pub makers: Vec<AccountKeys>,
+    /// What format 1 did not have.
+    #[serde(default, skip_serializing_if = "SinceFormat1::is_empty")]
+    pub since_format_1: SinceFormat1,
+}
+
+/// The last part of an estate. Format 1's has the default, which is in neither its file nor its hash.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SinceFormat1 {
+    /// For each operator: how many spare keys it has posted, and the last.
+    #[serde(with = "json::hex")]
+    pub spare_keys: BTreeMap<VerifyingKey, (u64, Point)>,
+    /// The keys that were left for the seats that missed their making.
+    #[serde(with = "json::hex")]
+    pub left_keys: BTreeMap<(Epoch, NodeId), LeftKeys>,
+}
+
+impl SinceFormat1 {
+    /// Whether it is the default.
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+/// What the other members have left for one seat, in one epoch.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LeftKeys {
+    /// The seat's spare key when the epoch's keys were made.
+    pub spare: Point,
+    /// By giver, each encrypted to that.
+    pub handovers: BTreeMap<NodeId, Handover>,
 }
 
 /// The parts of a [genesis file](crate::Genesis) that a successor must know.
@@ -321,7 +355,22 @@ impl Estate {
 
     /// Its hash, which does not depend on how the file is spaced.
     pub fn id(&self) -> Digest {
-        Digest::of("quillmark estate", self)
+        let Self {
+            format,
+            venue,
+            end,
+            balances,
+            epochs,
+            unfinished,
+            money,
+            bonds,
+            penalties,
+            traders,
+            makers,
+            since_format_1,
+        } = self;
+        let of_format_1 = (format, venue, end, balances, epochs, unfinished, money, bonds, penalties, traders, makers);
+        if since_format_1.is_empty() { Digest::of(DOMAIN, &of_format_1) } else { Digest::of(DOMAIN, self) }
     }
 
     /// One of its epochs.

@@ -83,10 +83,20 @@ impl Record {
         Ok(Self { store, location: location.into() })
     }
 
-    /// The same, and fails unless it says that it is a record of `venue`.
+    /// The record of `venue` that is there. It fails if there is none.
     pub fn open_of(location: &str, venue: &Venue) -> io::Result<Self> {
-        let record = Self::open(location)?;
+        let record = Self::open(location)?.place_of(venue)?;
         record.manifest_of(venue).map(|_| record)
+    }
+
+    /// A store keeps its first venue's record where it is, and each successor's in a folder that is named after it.
+    fn place_of(self, venue: &Venue) -> io::Result<Self> {
+        if venue.predecessor().is_none() || !self.store.has(MANIFEST)? || self.manifest()?.venue == venue.id.to_string()
+        {
+            return Ok(self);
+        }
+        let folder = format!("venue-{}", venue.id);
+        Ok(Self { store: self.store.within(&folder), location: format!("{self}/{folder}").into() })
     }
 
     /// Whether this names a bucket, or a folder with a record in it.
@@ -100,7 +110,7 @@ impl Record {
         if !location.starts_with("s3://") {
             fs::create_dir_all(location)?;
         }
-        Self::open(location)?.dedicate(venue)
+        Self::open(location)?.place_of(venue)?.dedicate(venue)
     }
 
     /// A new record of `venue` that lasts as long as its clones.

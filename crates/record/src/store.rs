@@ -47,6 +47,11 @@ impl Store {
         Self(Arc::new(InMemory::new()))
     }
 
+    /// The objects in one of its folders.
+    pub fn within(&self, folder: &str) -> Self {
+        Self(Arc::new(PrefixStore::new(self.0.clone(), folder)))
+    }
+
     pub fn get(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
         if_found(self.run(name, |store, path| async move { Ok(store.get(&path).await?.bytes().await?.into()) }))
     }

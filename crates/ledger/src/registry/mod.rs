@@ -58,7 +58,7 @@ impl Registry {
             operators: genesis.nodes.iter().map(|node| node.endpoint.key).chain(earlier).collect(),
             accounts: Accounts::new(genesis),
             references: ReferenceBook::default(),
-            spares: Spares::default(),
+            spares: Spares::new(venue),
         }
     }
 

@@ -12,28 +12,26 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use qm_mpc::{Handover, Point};
 use qm_primitives::{NodeId, VerifyingKey};
-use qm_protocol::Epoch;
+pub use qm_protocol::estate::LeftKeys;
+use qm_protocol::{Epoch, Venue};
 
 use crate::rejection::{Checked, early_if, obsolete_if, valid_if};
 use crate::{EpochRecord, Rejection};
 
-/// What the other members have left for one seat, in one epoch.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct LeftKeys {
-    /// The seat's spare key when the epoch's keys were made.
-    pub spare: Point,
-    /// By giver, each encrypted to that.
-    pub handovers: BTreeMap<NodeId, Handover>,
-}
-
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Spares {
     /// For each operator: how many it has posted, and the last.
-    keys: BTreeMap<VerifyingKey, (u64, Point)>,
-    left: BTreeMap<(Epoch, NodeId), LeftKeys>,
+    pub keys: BTreeMap<VerifyingKey, (u64, Point)>,
+    pub left: BTreeMap<(Epoch, NodeId), LeftKeys>,
 }
 
 impl Spares {
+    /// A node that was down when its venue ended still opens its share of the balances, and is left the successor's keys.
+    pub fn new(venue: &Venue) -> Self {
+        let inherited = venue.predecessor().map(|estate| &estate.since_format_1);
+        inherited.map_or_else(Self::default, |it| Self { keys: it.spare_keys.clone(), left: it.left_keys.clone() })
+    }
+
     pub fn key_of(&self, operator: &VerifyingKey) -> Option<(u64, Point)> {
         self.keys.get(operator).copied()
     }
