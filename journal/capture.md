@@ -69,3 +69,53 @@ Those runs passed, and the daemon leaked: they had watched the bare client, with
 
 The first request probe delivered the opening and the request together, and saw nothing at 10 ms. Our guess is that the old client's sync then got into the queue first, with or without an order.
 Placing the order 3 ms before the slot settles puts the desk's sync ahead of it.
+
+## The long runs, in full
+One run of 2,000 slots, on an 8-core virtual machine, before makers' quotes were sealed. **No test fired, and both planted leaks were caught** (p = 6e-230 and 4e-288). The least p-value on the honest venue was 0.008, and all
+6,000 orders filled.
+
+![When the first byte left, with an order and without](capture/timing.svg)
+
+| daemon | median first byte, with an order | with cover | a delay that would have fired |
+| --- | --- | --- | --- |
+| trader over HTTP; 0, 10, 60 ms | 270, 270, 272 µs | 270, 270, 272 µs | 9, 10, 10 µs |
+| trader over FIX | 273, 274, 265 µs | 270, 275, 265 µs | 7, 8, 11 µs |
+| maker | 278, 272, 270 µs | 277, 270, 269 µs | 9, 9, 8 µs |
+
+[`capture/report.md`](capture/report.md) has each stream, and [`capture/tests.csv`](capture/tests.csv) every p-value.
+
+**With sealed quotes, and makers that reprice on every fill,** [a second run of 2,000 slots](capture/sealed-quotes.md) passed too. No test fired, both planted leaks were caught, and it would
+have seen 8 to 13 µs. The least of its 2,550 p-values was 7e-4. A shorter run on three busy cores had come within a factor of four of firing, two slots after an order, and this one did not repeat that.
+
+**A short run at 8b93b28,** of 400 slots on four cores of a busy machine, passed too. It would have seen only 32 to 73 µs.
+
+**The test catches the daemon that we had before** (caed1e9), given as `--daemons PROGRAM` to a build that speaks its protocol. In [2,000 slots](capture/old-daemon.md), 28 tests fired:
+
+| old daemon | 0 ms | 10 ms | 60 ms |
+| --- | --- | --- | --- |
+| trader over HTTP | none | p = 4e-51 | p = 2e-84 |
+| trader over FIX | none | p = 5e-53 | p = 1e-55 |
+| maker | none | none | none |
+
+The relay's own links gave those orders away too. [The journal](capture.md) lists every run.
+
+## Traffic with 4,000 traders
+    for rate in 0 50; do
+        scripts/workload.py --out W$rate --traders 4000 --rate $rate --slots 60
+        target/release/quillmark replay W$rate --record R$rate --peak 50
+    done
+    scripts/check.py W50 R50 --same-traffic R0
+
+This passed at commit 168fd01, the first time that it was run, on one shared machine at real-time priority. One run had no orders, and the
+other 3,000, of which 2,641 filled. Every node and relay had the same counts in both, to the byte, in every slot. After the first
+slot they did not change:
+
+| in each slot | messages in | bytes in | messages out | bytes out |
+| --- | ---: | ---: | ---: | ---: |
+| node0, which proves | 8,560 | 22,555,266 | 570 | 26,302,844 |
+| node3, which does not | 8,504 | 21,323,880 | 512 | 21,357,456 |
+| either relay | 4,017 | 6,456,048 | 40,280 | 7,043,512 |
+
+Those are that commit's counts: the circuit, and the way that tables are sent, have changed since. The ledger's own traffic is not in them. The simulator's traces and the capture test include it.
+
+The check now allows no slot to differ. It has [passed so with 400 traders](bugs/K28-loose-checks.md#the-same-traffic), and needs a machine with time to spare.

@@ -60,7 +60,7 @@ Its busiest node used 4.2 cores and sent 114 MB/s, where [the targets](../docs/p
 
 Run in turn with the build before, three times on one set of machines, the slowest 1% went from 544-597 ms to 812-1,030. In the slow slots most nodes took in 38 MB more, as they do when they give up on their peers' stripes.
 **We guessed that they gave up too soon, and were wrong.** With 500 ms of patience in place of 250, three medians were 3,938, 860 and 4,304 ms against 936, 807 and 583, and two of those runs refused slots.
-The hosts were busy throughout. [Performance](../docs/performance.md#with-sealed-quotes) has every run.
+The hosts were busy throughout. [The earlier figures](earlier-figures.md#with-sealed-quotes) has every run.
 
 The remedy for the bytes is known, and **not built**. A product's share is `opened - r`, but `opened * L(j) - r` is as good for any quadratic with `L(0) = 1`. Take the one that is zero at
 two nodes, by turns for each slice: those two need neither speak nor hear. In a prototype a making sent 26.7 MB in place of 38.2. But nodes then hold different

@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""Draw the plots of docs/performance.md from the tables in docs/performance/."""
+"""Draw the plots of journal/earlier-figures.md from the tables in journal/performance/."""
 import csv
 import math
 from collections import defaultdict
 from pathlib import Path
 
-FOLDER = Path(__file__).parent.parent / "docs" / "performance"
+FOLDER = Path(__file__).parent.parent / "journal" / "performance"
 WIDTH, HEIGHT, LEFT, TOP, RIGHT, BOTTOM = 300, 220, 44, 28, 16, 40
 COLOURS = {"node": "#1f6fb2", "relay": "#c8631b", "validator": "#3a8a4a"}
 
