@@ -88,8 +88,7 @@ def main():
     parser.add_argument("program", type=lambda path: Path(path).resolve())
     parser.add_argument("way", choices=SIGNALS)
     parser.add_argument("folder", type=lambda path: Path(path).resolve())
-    # Off by default, and only for `isolate` to give: blackbox.py says why. There is no gain to measure, and no journal
-    # entry covers it.
+    # Off by default, and only for `isolate` to give: blackbox.py says why.
     parser.add_argument("--isolated", action="store_true", help=argparse.SUPPRESS)
     args = parser.parse_args()
     if not args.isolated:

@@ -12,8 +12,8 @@ with Venue(slot_ms=2000) as venue:
     venue.kill("alice", "bob")
     left = status()["slots_decided"]
     say(f"the traders have left, in slot {left}")
-    # `control` shows whether a failure comes from the night. There is no gain to measure. Off by default, as the bug
-    # needs the night. Give it when the plain run fails. See journal/bugs/M1-proofs-pruned-after-a-night.md for the bug.
+    # `control` shows whether a failure comes from the night. Off by default, as the bug needs the night. Give it when
+    # the plain run fails. See journal/bugs/M1-proofs-pruned-after-a-night.md for the bug.
     night = 5 if sys.argv[4:] == ["control"] else 90
     venue.until("the night to pass", lambda: time.sleep(3) or venue.gauge("node0", "next_seal") > left + night, 600)
     venue.until("the auditor", lambda: venue.gauge("auditor", "first_unverified") > left + night - 3)

@@ -48,10 +48,10 @@ pub struct Scope {
     pub to: Option<Slot>,
     /// When it was asked, in the ledger's steady time. Without this, it follows the venue for good.
     pub as_of: Option<Time>,
-    // With it, no result counts as covered because its proof has expired. There is no gain to measure. Off by default,
-    // as archives may drop proofs after `keep_proofs_slots`, and an audit of old slots would then fail. Turn it on
-    // where money is paid on the result, as `--follow` and the custodian do. journal/what-an-auditor-vouches-for.md has
-    // the rule on expiry, and docs/audit.md this exception.
+    // With it, no result counts as covered because its proof has expired. Off by default, as archives may drop proofs
+    // after `keep_proofs_slots`, and an audit of old slots would then fail. Turn it on where money is paid on the
+    // result, as `--follow` and the custodian do. journal/what-an-auditor-vouches-for.md has the rule on expiry, and
+    // docs/audit.md this exception.
     /// Whether a proof is missing even after the time for which proofs are kept, as it is for one who pays on them.
     pub needs_every_proof: bool,
 }

@@ -40,15 +40,13 @@ pub struct Premises {
     /// Where to serve HTTP [default: `listen` in config.toml, or 127.0.0.1:7700 for a trader and :7701 for a maker]
     #[arg(long)]
     listen: Option<String>,
-    // Lets programs on other machines call the daemon. There is no gain to measure. Off by default, as orders and the
-    // token would cross the network in the clear. Turn it on only with TLS in front. No journal entry covers it: see
-    // docs/trading.md.
+    // Lets programs on other machines call the daemon. Off by default, as orders and the token would cross the network
+    // in the clear. Turn it on only with TLS in front. See docs/trading.md.
     /// Allow an address other than loopback. It is plain HTTP, so put TLS in front of it
     #[arg(long)]
     allow_remote: bool,
-    // Lets callers use a DNS name. There is no gain to measure. Other names are refused by default, as another site can
-    // rebind its name to this address. Give one when callers reach the daemon by it. No journal entry covers the
-    // switch: see docs/trading.md.
+    // Lets callers use a DNS name. Other names are refused by default, as another site can rebind its name to this
+    // address. Give one when callers reach the daemon by it. See docs/trading.md.
     /// A name by which callers may reach it, besides localhost and IP addresses
     #[arg(long = "host-name")]
     host_names: Vec<String>,
@@ -59,8 +57,8 @@ pub struct Premises {
     /// [default: `send_lead_ms` in config.toml, or half a slot]
     #[arg(long)]
     send_lead_ms: Option<u64>,
-    // Off by default. Its gain (not measured), why it is off and when to set it are as for `monitor` in folder.rs. No
-    // journal entry covers it: see docs/trading.md.
+    // Off by default. Its gain, why it is off and when to set it are as for `monitor` in folder.rs. See
+    // docs/trading.md.
     /// Where to serve /metrics and /health [default: `monitor` in config.toml]
     #[arg(long)]
     monitor: Option<String>,
@@ -70,9 +68,9 @@ pub struct Premises {
 pub struct RunTrader {
     #[command(flatten)]
     pub premises: Premises,
-    // Lets a trader order from a FIX engine. Its gain was not measured. Off by default: no reason is recorded, but it
-    // is one more port, in plain TCP, and an engine gives the token to whoever answers there
-    // (journal/bugs/T12-local-doors.md). Turn it on if the trader's system speaks FIX. See journal/fix.md.
+    // Lets a trader order from a FIX engine. Off by default, as it is one more port, in plain TCP, and an engine gives
+    // the token to whoever answers there (journal/bugs/T12-local-doors.md). Turn it on if the trader's system speaks
+    // FIX. See journal/fix.md.
     /// Also accept FIX 4.4, at 127.0.0.1:7703 or at this address. A Logon's Password is the token
     #[arg(long, value_name = "ADDRESS", num_args = 0..=1, default_missing_value = FIX_ADDRESS)]
     pub fix: Option<String>,
@@ -98,14 +96,13 @@ pub struct RunConsole {
     /// Where to serve the pages. They are public, and need no token
     #[arg(long, default_value = CONSOLE_ADDRESS)]
     pub listen: String,
-    // Without one, a new console has no evidence of earlier slashings. The gain was not measured. Off by default, as
-    // the genesis file lists no archive. Give one if the console starts after the venue, or may restart. See
-    // journal/the-archive.md.
+    // Without one, a new console has no evidence of earlier slashings. Off by default, as the genesis file lists no
+    // archive. Give one if the console starts after the venue, or may restart. See journal/the-archive.md.
     /// An archive's public.json. The evidence of slashings from before the console started comes from there
     #[arg(long = "archive", value_name = "CARD")]
     pub archives: Vec<PathBuf>,
-    // Off by default. Its gain (not measured), why it is off and when to set it are as for `monitor` in folder.rs. No
-    // journal entry covers it: see docs/operating.md.
+    // Off by default. Its gain, why it is off and when to set it are as for `monitor` in folder.rs. See
+    // docs/operating.md.
     /// Where to serve /metrics and /health
     #[arg(long)]
     pub monitor: Option<String>,

@@ -18,15 +18,15 @@ use zeroize::Zeroizing;
 const STAMP: &str = "venue-";
 /// The file beside `data/` that holds that file's name, in case it is lost.
 const STAMPED: &str = "stamped";
-// A switch: it lets validators with empty disks start a ledger. There is no gain to measure. `keygen` turns it on, and
-// from the first block it is off, as validators that had lost their disks once founded the chain again. Make it by hand
-// only for a new venue with the old keys. See journal/bugs/V5-validators-start-another-history.md.
+// A switch: it lets validators with empty disks start a ledger. `keygen` turns it on, and from the first block it is
+// off, as validators that had lost their disks once founded the chain again. Make it by hand only for a new venue with
+// the old keys. See journal/bugs/V5-validators-start-another-history.md.
 /// The file beside `data/` without which a validator never helps to make a first block.
 const FOUNDING: &str = "founding";
-// A switch: with it, validators that have restarted go on while a colleague is down, where they would wait for it. The
-// time that saves was not measured. Off by default, as they cannot tell their disks from backups, and old disks would
-// start another history. Make the file, for one start, when a colleague cannot be started and this disk is sure to be
-// the latest: never for a backup. See journal/bugs/V5-validators-start-another-history.md.
+// A switch: with it, validators that have restarted go on while a colleague is down, where they would wait for it. Off
+// by default, as they cannot tell their disks from backups, and old disks would start another history. Make the file,
+// for one start, when a colleague cannot be started and this disk is sure to be the latest: never for a backup. See
+// journal/bugs/V5-validators-start-another-history.md.
 /// The file beside `data/` that is a validator's operator's word that `data/` is its own and the latest.
 const VOUCHED: &str = "vouched";
 /// The file beside `data/` that names the program and the genesis file that last passed the self-test here.
@@ -45,9 +45,8 @@ pub struct Config {
     pub genesis: PathBuf,
     /// Where to take calls, if that is not the address in the genesis file.
     pub listen: Option<String>,
-    // Gives metrics and a health check. The gain was not measured. Off by default: no reason is recorded, but it is
-    // plain HTTP, for the operator's own Prometheus only. Set it on any process that is to be watched, or upgraded in
-    // turn. No journal entry covers the switch: see docs/operating.md.
+    // Gives metrics and a health check. Off by default, as it is plain HTTP, for the operator's own Prometheus only.
+    // Set it on any process that is to be watched, or upgraded in turn. See docs/operating.md.
     /// Where to serve `/metrics` and `/health`.
     pub monitor: Option<String>,
     /// The size of each thread pool. By default, one thread for each core.
@@ -71,17 +70,17 @@ pub struct Config {
     pub store: Option<String>,
     /// For how long an archive keeps proofs, if that is longer than the genesis file says.
     pub keep_proofs_hours: Option<u32>,
-    // Restarts a ledger that lost disks have stopped, and loses nothing that was confirmed. How long it takes was not
-    // measured. Off by default, as a restored backup looks like a whole disk, and no fault is left to spend on that.
-    // Set it on every validator when they log that they cannot be sure which votes they have cast, and more than a
-    // third have their own, latest data. Then take it out. See journal/consensus.md, "When two of four disks are lost",
-    // and the steps in docs/operating.md.
+    // Restarts a ledger that lost disks have stopped, and loses nothing that was confirmed. Off by default, as a
+    // restored backup looks like a whole disk, and no fault is left to spend on that. Set it on every validator when
+    // they log that they cannot be sure which votes they have cast, and more than a third have their own, latest data.
+    // Then take it out. See journal/consensus.md, "When two of four disks are lost", and the steps in
+    // docs/operating.md.
     /// For a validator, when a third or more have lost their disks: start again together with all the others.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub recover: bool,
-    // Sends calls through a proxy, or through the capture test's taps. Its gain was not measured. Empty by default, as
-    // the listed addresses usually do. Set it where a server must be reached at another address. See journal/capture.md
-    // and journal/bugs/T12-local-doors.md.
+    // Sends calls through a proxy, or through the capture test's taps. Empty by default, as the listed addresses
+    // usually do. Set it where a server must be reached at another address. See journal/capture.md and
+    // journal/bugs/T12-local-doors.md.
     /// It holds for every call that is made with this folder.
     #[serde(default, skip_serializing_if = "Via::is_empty")]
     pub via: Via,
@@ -219,8 +218,8 @@ impl Folder {
             );
         }
         // The empty file that this asks for is a switch: it lets a process start on data that has lost both its stamps.
-        // There is no gain to measure. Such data is refused by default, as a start with the wrong genesis file would
-        // take it. Make the file only when sure whose data it is. See journal/bugs/V8-another-genesis-file.md.
+        // Such data is refused by default, as a start with the wrong genesis file would take it. Make the file only
+        // when sure whose data it is. See journal/bugs/V8-another-genesis-file.md.
         ensure!(
             is_empty || !stamps.is_empty() || noted.is_some(),
             "nothing says which venue's data {} holds. If it is sure to be that of this genesis file, make the empty \

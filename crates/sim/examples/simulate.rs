@@ -49,9 +49,9 @@ struct Args {
     /// Has it sign a wrong result, wrong roots or a made-up header instead.
     #[arg(long)]
     forging: bool,
-    // Tests that such a liar is convicted later. How much more that finds was not measured. Off by default, as it
-    // replaces all other faults. Turn it on after a change to inquiries or to how jobs are played again. See
-    // journal/bugs/K9c-a-wrong-vote-among-three.md and journal/bugs/L6b-false-alarms.md.
+    // Tests that such a liar is convicted later. Off by default, as it replaces all other faults. Turn it on after a
+    // change to inquiries or to how jobs are played again. See journal/bugs/K9c-a-wrong-vote-among-three.md and
+    // journal/bugs/L6b-false-alarms.md.
     /// Draws a node that lies while too few are up to convict it, in place of any other faults.
     #[arg(long)]
     cornered: bool,

@@ -26,9 +26,8 @@ fn main() {
     }
     let lossless = Weather { loss: 0.0, doubling: 0.0, reordering: 0.0, ..plan.weather };
     let idle = |it| Costs { proof_ms: 0, tape_ms: 0, sheet_ms: 0, expansion_ms: 0, ..it };
-    // Each variant shows whether a refusal depends on one thing, and `--timeline` shows what happened in it. The gain
-    // was not measured. None runs unless it is named, as each is a whole run. Name those that you suspect. No journal
-    // entry or document covers them.
+    // Each variant shows whether a refusal depends on one thing, and `--timeline` shows what happened in it. None runs
+    // unless it is named, as each is a whole run. Name those that you suspect.
     let variants = [
         ("as-drawn", plan.clone()),
         ("lossless", Plan { weather: lossless, ..plan.clone() }),

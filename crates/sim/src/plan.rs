@@ -55,27 +55,24 @@ pub struct Plan {
     pub new_epoch: Option<(u64, NodeSet)>,
     /// How long an epoch serves, if not for a day.
     pub rotation_slots: Option<u32>,
-    // Lets a short run reach pruning, and show that disks stay flat. The gain was not measured. Off by default, so that
-    // servers keep what real ones do. Set it in tests of what is kept. No journal entry covers the switch: see
-    // docs/testing.md.
+    // Lets a short run reach pruning, and show that disks stay flat. Off by default, so that servers keep what real
+    // ones do. Set it in tests of what is kept. See docs/testing.md.
     /// How many slots' proofs and blocks are kept, if not as many as usual. Every disk is then weighed in every slot.
     pub history_slots: Option<u64>,
     // Lets a test compare traces with and without orders, which once showed that a node's choice of peer depended on
-    // them. Its cost was not measured. Off by default, as only such comparisons read the trace. Turn it on for those.
-    // See journal/simulator.md.
+    // them. Off by default, as only such comparisons read the trace. Turn it on for those. See journal/simulator.md.
     /// Whether to keep what an observer of every link sees.
     pub tapped: bool,
-    // A stricter check of bonds. How much more it finds was not measured. Off by default, as a plan that strikes three
-    // nodes or stalls the ledger may leave too few witnesses. Turn it on if the plan brings them back. See
-    // journal/bugs/K28-loose-checks.md, check 6.
+    // A stricter check of bonds. Off by default, as a plan that strikes three nodes or stalls the ledger may leave too
+    // few witnesses. Turn it on if the plan brings them back. See journal/bugs/K28-loose-checks.md, check 6.
     /// Whether every offender must be caught, even one that offends while many nodes are down.
     pub catch_all: bool,
     // Without it, a node that lies in a slice never gets to lie. Off by default, as it is slower. Neither the gain nor
     // the cost was measured. Turn it on to test how tapes are opened. See journal/attack-review.md, "The feigned zero".
     /// Whether tapes are long enough to be opened in slices, as they are in a real venue. That is slower.
     pub sliced_tapes: bool,
-    // Tests the real venue's choice of who is busy. Its gain was not measured. Off by default, which saves eight rounds
-    // in each run. Turn it on to test slots that are over their peak. See journal/bugs/C2-busy-names-a-trader.md.
+    // Tests the real venue's choice of who is busy. Off by default, which saves eight rounds in each run. Turn it on to
+    // test slots that are over their peak. See journal/bugs/C2-busy-names-a-trader.md.
     /// Whether secret coins choose the orders of a slot that has too many, as in a real venue. That is slower.
     pub coins: bool,
     /// Whether secret keys break ties, as in a real venue. Without them a slot has one right answer, which is demanded.
@@ -89,12 +86,11 @@ pub struct Plan {
     /// How many times a commitment may be opened. With few, proofs are soon guarded.
     pub openings: u8,
     // Its gain is that the real program can check a run's evidence. Off by default for its cost. Neither was measured.
-    // Turn it on in a test that runs `quillmark verify`. No journal entry covers it. docs/testing.md has that test.
+    // Turn it on in a test that runs `quillmark verify`. docs/testing.md has that test.
     /// Whether proofs are of full strength, so that the program will read the genesis file. That is much slower.
     pub secure_proofs: bool,
-    // Shows that the checks notice a node that signs twice for one place. There is no gain to measure. Off by default,
-    // as it is a bug. Turn it on only in that test, in tests/venue/planted.rs. No journal entry covers it: see
-    // docs/testing.md.
+    // Shows that the checks notice a node that signs twice for one place. Off by default, as it is a bug. Turn it on
+    // only in that test, in tests/venue/planted.rs. See docs/testing.md.
     /// A planted bug: a process that starts again draws the same random numbers as before, and a node has lost its mark
     /// of the ledger.
     pub stale_entropy: bool,

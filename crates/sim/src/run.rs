@@ -58,9 +58,8 @@ pub(crate) struct Run {
 /// Runs a plan, on one thread. `RUST_LOG` turns on every process's log, marked with its machine and the virtual time.
 /// `TIMELINE` prints [`Record::timeline`].
 pub fn simulate(plan: &Plan) -> Record {
-    // `RUST_LOG` and `TIMELINE` show why a run went as it did. Their gain and cost were not measured. They are off by
-    // default, as they print for every run, and tests make many. Set them for one seed or one test that fails. No
-    // journal entry covers them: see docs/testing.md.
+    // `RUST_LOG` and `TIMELINE` show why a run went as it did. They are off by default, as they print for every run,
+    // and tests make many. Set them for one seed or one test that fails. See docs/testing.md.
     if std::env::var_os("RUST_LOG").is_some() {
         let log = tracing_subscriber::fmt().without_time().with_ansi(false);
         // Another run may have done it already.

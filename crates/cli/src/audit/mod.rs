@@ -50,9 +50,8 @@ pub struct Audit {
     /// The last slot to check [default: the latest]
     #[arg(long, value_name = "SLOT", conflicts_with = "follow")]
     to: Option<u64>,
-    // Lets an audit cover slots that the servers have pruned, by default after an hour. The gain was not measured. Off
-    // by default, as the genesis file lists no archive. Give one for an older range, or after a long absence. See
-    // journal/the-archive.md.
+    // Lets an audit cover slots that the servers have pruned, by default after an hour. Off by default, as the genesis
+    // file lists no archive. Give one for an older range, or after a long absence. See journal/the-archive.md.
     /// For a running venue, an archive that has what its servers no longer keep
     #[arg(long)]
     archive: Option<String>,
@@ -63,15 +62,14 @@ pub struct Audit {
     /// Check the running venue until Ctrl-C
     #[arg(long, requires = "genesis")]
     pub follow: bool,
-    // Makes a finding fail /health, where an alert can see it. The gain was not measured. Off by default, like
-    // `monitor` in ../folder.rs. Set it when the auditor runs as a service. No journal entry covers the switch: see
-    // docs/audit.md.
+    // Makes a finding fail /health, where an alert can see it. Off by default, like `monitor` in ../folder.rs. Set it
+    // when the auditor runs as a service. See docs/audit.md.
     /// With --follow, where to serve /metrics and /health
     #[arg(long, requires = "follow", value_name = "HOST:PORT")]
     monitor: Option<String>,
-    // Adds one account's orders or quotes, checked against the proofs. The gain was not measured. Off by default, as it
-    // takes a secret that only the account's owner can make. Give it to audit that account. See
-    // journal/what-an-auditor-vouches-for.md, "Smaller choices", and docs/audit.md.
+    // Adds one account's orders or quotes, checked against the proofs. Off by default, as it takes a secret that only
+    // the account's owner can make. Give it to audit that account. See journal/what-an-auditor-vouches-for.md, "Smaller
+    // choices", and docs/audit.md.
     /// Also list the history of the account whose viewing key is in this file. Give as many as it takes
     #[arg(long = "viewing-key", value_name = "FILE", conflicts_with = "follow")]
     viewing_keys: Vec<PathBuf>,
@@ -85,10 +83,9 @@ pub struct Audit {
 
 #[derive(clap::Subcommand)]
 enum Task {
-    // An override: it clears the alarm, and lets withdrawals be paid past those slots. There is no gain to measure. It
-    // is never automatic, as to accept an unverified slot is to trust the nodes with it. Use it for slots that were
-    // proved late, or that `--archive` cannot supply either. See journal/what-an-auditor-vouches-for.md and
-    // docs/audit.md.
+    // An override: it clears the alarm, and lets withdrawals be paid past those slots. It is never automatic, as to
+    // accept an unverified slot is to trust the nodes with it. Use it for slots that were proved late, or that
+    // `--archive` cannot supply either. See journal/what-an-auditor-vouches-for.md and docs/audit.md.
     /// Accept that some slots were not verified, or were verified late, and clear the alarm. It is recorded for good
     Accept {
         /// The auditor's own folder. The custodian's is `audit`, in its folder

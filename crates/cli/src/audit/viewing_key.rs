@@ -28,14 +28,14 @@ pub struct MakeViewingKey {
     /// The trader's or maker's folder. Its daemon need not be running
     #[arg(long, env = "QUILLMARK_DAEMON", default_value = ".")]
     daemon: PathBuf,
-    // Also an override: only this gives a key for an epoch that has not ended. There is no gain to measure. That is off
-    // by default, as such a key reads orders still to come, and cannot be taken back. Name a running epoch only if the
-    // holder may read it to its end. See journal/what-an-auditor-vouches-for.md, "Smaller choices".
+    // Also an override: only this gives a key for an epoch that has not ended. That is off by default, as such a key
+    // reads orders still to come, and cannot be taken back. Name a running epoch only if the holder may read it to its
+    // end. See journal/what-an-auditor-vouches-for.md, "Smaller choices".
     /// One epoch, or the first and the last, such as 3-9 [default: all that have ended]
     #[arg(long, value_parser = parse_range)]
     epochs: Option<RangeInclusive<u64>>,
-    // Reaches older epochs. The gain was not measured. Off by default, as the genesis file lists no archive. Give one
-    // for epochs before the last 32. No journal entry covers the switch: see docs/audit.md.
+    // Reaches older epochs. Off by default, as the genesis file lists no archive. Give one for epochs before the last
+    // 32. See docs/audit.md.
     /// Read the ledger from this archive, in place of the validators, who know only the last 32 epochs
     #[arg(long)]
     archive: Option<String>,

@@ -42,9 +42,8 @@ pub struct Up {
     /// End the trial before it takes more disk than this. Its archive keeps every block, so it never stops growing
     #[arg(long, default_value_t = 10.0)]
     disk_gb: f64,
-    // Shows how the venue takes a fault. There is no gain to measure. None by default, as it really harms the process,
-    // and a lie costs a node its bond. Give one to see a slashing in the console (docs/trading.md). No journal entry
-    // covers the switch. journal/replay.md has how faults are staged.
+    // Shows how the venue takes a fault. None by default, as it really harms the process, and a lie costs a node its
+    // bond. Give one to see a slashing in the console (docs/trading.md). journal/replay.md has how faults are staged.
     /// Harm a process, as a row of a workload's faults.csv does: 30,lie,node3,2 makes node 3 lie in slots 30 and 31
     #[arg(long = "fault", value_name = "SLOT,HARM,PROCESS,SLOTS", value_parser = parse_fault)]
     faults: Vec<Fault>,

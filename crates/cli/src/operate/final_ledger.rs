@@ -23,14 +23,14 @@ pub struct Copies {
     /// is furthest on is used
     #[arg(long, global = true, value_name = "DATA")]
     ledger: Vec<PathBuf>,
-    // Lets a command that asks the validators read an archive too. The gain was not measured. Off by default, as the
-    // genesis file lists no archive. See journal/bugs/M16-the-last-resort-and-archives.md.
+    // Lets a command that asks the validators read an archive too. Off by default, as the genesis file lists no
+    // archive. See journal/bugs/M16-the-last-resort-and-archives.md.
     /// The same as --ledger for an archive, but with no --ledger the validators are still asked
     #[arg(long, global = true)]
     archive: Option<String>,
-    // Gives balances where the command would refuse. That gain was not measured. Off by default, as a result of the
-    // last moment can then be missed: one validator once gave balances without a fill, where with three disks or four,
-    // 51 kills just after a fill lost none. Use it only when fewer than three validators' disks are left. See
+    // Gives balances where the command would refuse. Off by default, as a result of the last moment can then be missed:
+    // one validator once gave balances without a fill, where with three disks or four, 51 kills just after a fill lost
+    // none. Use it only when fewer than three validators' disks are left. See
     // journal/bugs/M4-a-ledger-that-is-too-old.md.
     /// Go on with too few copies to be sure of the last result, as every other validator's data is lost. With no copy
     /// at all, ask the validators

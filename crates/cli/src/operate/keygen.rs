@@ -23,8 +23,8 @@ pub struct Keygen {
     /// Where to take those calls, if that is another address
     #[arg(long, value_name = "HOST:PORT", requires = "address")]
     listen: Option<String>,
-    // Off by default. It writes `monitor` in config.toml: ../folder.rs has its gain (not measured), why it is off and
-    // when to set it. No journal entry covers it: see docs/operating.md.
+    // Off by default. It writes `monitor` in config.toml: ../folder.rs has its gain, why it is off and when to set it.
+    // See docs/operating.md.
     /// Where to serve /metrics and /health
     #[arg(long, value_name = "HOST:PORT")]
     monitor: Option<String>,

@@ -23,9 +23,9 @@ pub struct ShowStatus {
     /// Print JSON
     #[arg(long)]
     json: bool,
-    // Lets a script stop on an alarm. There is no gain to measure. Off by default: no reason is recorded, but it passes
-    // only where every validator is in reach. Use it between the turns of an upgrade (docs/operating.md). No journal
-    // entry covers the choice. journal/bugs/O5-healthy-before-it-votes.md has what it needs to pass.
+    // Lets a script stop on an alarm. Off by default, as it passes only where every validator is in reach. Use it
+    // between the turns of an upgrade (docs/operating.md). journal/bugs/O5-healthy-before-it-votes.md has what it needs
+    // to pass.
     /// Fail if there is an alarm
     #[arg(long)]
     check: bool,

@@ -25,9 +25,9 @@ pub enum Trading {
     },
     /// Show every order whose outcome is still to come, however old
     Working(Target),
-    // An override: it gets a daemon taking undated ids again without an archive. The time that saves was not measured.
-    // It is never automatic, as an id that traded in the missing slots would trade twice. Use it when the archives are
-    // down or there are none, and send only new ids. See journal/bugs/X2-waiting-for-a-dead-archive.md.
+    // An override: it gets a daemon taking undated ids again without an archive. It is never automatic, as an id that
+    // traded in the missing slots would trade twice. Use it when the archives are down or there are none, and send only
+    // new ids. See journal/bugs/X2-waiting-for-a-dead-archive.md.
     /// Have a trader's daemon take any id though no archive has supplied the slots from before its start
     ///
     /// It cannot know the ids that traded in them. Until they have come, send no id that you have used before.

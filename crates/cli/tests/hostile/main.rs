@@ -172,10 +172,9 @@ fn limit_memory(site: &Site, name: &str, bytes: u64) {
     prlimit(Pid::from_raw(site.process_id(name) as i32), Resource::Data, limit).unwrap();
 }
 
-// `--ignored` runs the nine floods in this file, which hold the bounds on real processes. What they find beyond CI's
-// tests of the same fixes was not measured. They are off by default, as they take a quarter of an hour, and some need
-// an idle machine. Run them after a change to links, frames or the limits on guests. See
-// journal/bugs/K28-loose-checks.md, "Floods that are run by hand".
+// `--ignored` runs the nine floods in this file, which hold the bounds on real processes. They are off by default, as
+// they take a quarter of an hour, and some need an idle machine. Run them after a change to links, frames or the limits
+// on guests. See journal/bugs/K28-loose-checks.md, "Floods that are run by hand".
 #[test]
 #[ignore = "floods a whole venue"]
 fn one_false_certificate_from_a_validator_does_not_hang_a_node_or_cost_it_its_bond() {

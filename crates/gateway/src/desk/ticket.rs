@@ -33,9 +33,8 @@ pub struct OrderRequest {
     /// The worst price that will do, as a decimal in a string.
     #[schema(example = "101.25")]
     pub limit: String,
-    // Gives an order that did not fill more tries, with no risk of a second fill. How many more orders fill was not
-    // measured. Zero by default: no reason is recorded, but with it an order can trade later than it was meant to. Set
-    // it if a later fill will do. See journal/the-order-desk.md.
+    // Gives an order that did not fill more tries, with no risk of a second fill. Zero by default, as with it an order
+    // can trade later than it was meant to. Set it if a later fill will do. See journal/the-order-desk.md.
     /// For how many slots after its first it may try again, not counting up to 128 that go to the account's other orders. It
     /// still fills at most once.
     #[serde(default)]

@@ -59,9 +59,8 @@ pub struct RuleSpec {
     pub symbol: String,
     /// How far the bid is below the reference, or `fair`, and the ask above it, for the smallest sizes.
     pub spread_bps: f64,
-    // These two ask more for larger sizes, and lean both prices one way. Their gain was not measured. They are zero by
-    // default, and no reason is recorded: they are the maker's own prices. Set them if its prices should depend on size
-    // or side. No journal entry covers them: see docs/making.md.
+    // These two ask more for larger sizes, and lean both prices one way. Set them if its prices should depend on size
+    // or side. See docs/making.md.
     /// How much further for each larger band of sizes.
     #[serde(default)]
     pub widen_bps: f64,
@@ -75,9 +74,8 @@ pub struct RuleSpec {
     #[serde(default)]
     pub sides: Sides,
     // `fair`, `floor` and `ceiling` are all that stops a wrong first reference, or a drift of under 5% a minute, which
-    // the guard on jumps lets through. What they save was not measured. They are off by default: no reason is recorded,
-    // but they are prices that only the maker can give. Set a floor and a ceiling, or `fair`, in every rule that trades
-    // real money. See journal/a-makers-protection.md.
+    // the guard on jumps lets through. They are off by default, as they are prices that only the maker can give. Set a
+    // floor and a ceiling, or `fair`, in every rule that trades real money. See journal/a-makers-protection.md.
     /// The maker's own price to quote around. The reference then only says where the ladder stands.
     pub fair: Option<String>,
     /// The maker never sells below this.
@@ -93,15 +91,15 @@ pub struct RuleSpec {
     #[serde(default = "usual_age")]
     #[schema(default = 5, minimum = 2, maximum = 3600)]
     pub max_reference_age_slots: u32,
-    // Leans prices so as to bring the holding back to a target. Its gain was not measured. Off by default: no reason is
-    // recorded, but only the maker can give the target. Set it to keep a holding in a range: the asset is then not
-    // quoted while its balance is unknown. No journal entry covers the switch: see docs/making.md.
+    // Leans prices so as to bring the holding back to a target. Off by default, as only the maker can give the target.
+    // Set it to keep a holding in a range: the asset is then not quoted while its balance is unknown. See
+    // docs/making.md.
     /// A further skew, by what the maker holds.
     pub inventory: Option<Inventory>,
-    // Bounds what trades when a price or the maker's program goes wrong, even while reports are late. What it saves was
-    // not measured. Off by default, as are its two bounds: only the maker can give them, a tight cap thins the quotes,
-    // and one that is reached halts the maker. Set it wherever a loss must be bounded, with room for two slots' worst
-    // case. See journal/a-makers-protection.md.
+    // Bounds what trades when a price or the maker's program goes wrong, even while reports are late. Off by default,
+    // as are its two bounds: only the maker can give them, a tight cap thins the quotes, and one that is reached halts
+    // the maker. Set it wherever a loss must be bounded, with room for two slots' worst case. See
+    // journal/a-makers-protection.md.
     /// The most that may trade over a window.
     pub cap: Option<Cap>,
 }

@@ -55,9 +55,8 @@ pub struct Staging {
     /// Give each simulated trader a client and connections of its own
     #[arg(long)]
     pub own_connections: bool,
-    // Lets `demo`, which turns it on, compare an order's slot with idle ones. Its gain and cost were not measured. Off
-    // by default, as a recorded run counts anyway. Turn it on to read the counts of a run that is not recorded. No
-    // journal entry covers the switch. journal/operating.md has the demonstration.
+    // Lets `demo`, which turns it on, compare an order's slot with idle ones. Off by default, as a recorded run counts
+    // anyway. Turn it on to read the counts of a run that is not recorded. journal/operating.md has the demonstration.
     /// Has each process write down its traffic, even if the run is not recorded.
     #[arg(skip)]
     pub count_traffic: bool,
