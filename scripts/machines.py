@@ -34,7 +34,7 @@ FIRST_PORT = 7400
 MEETING_PORT_OFFSET = 60
 TRADERS_A_PROCESS = 2_500
 PATIENCE_TO_START, PATIENCE_TO_GATHER = 1800, 180  # seconds
-SMALL_TABLES = ("run.json", "slots.csv", "slashings.csv", "usage.csv", "traffic.csv", "outcomes.csv")
+SMALL_TABLES = ("run.json", "slots.csv", "slashings.csv", "usage.csv", "traffic.csv", "outcomes.csv", "trace.csv")
 
 
 def say(text):
@@ -214,6 +214,7 @@ class Run:
         report += f"FAILED: {', '.join(failed)}\n" if failed else "PASSED\n"
         for name in SMALL_TABLES:
             (self.out / f"{name}.gz").write_bytes(gzip.compress((self.record / name).read_bytes()))
+        (self.out / "trace.txt").write_bytes(subprocess.run([self.program, "trace", self.record], capture_output=True, check=False).stdout)
         (self.out / "verdict.txt").write_text(report)
         print(report, end="")
         return not failed

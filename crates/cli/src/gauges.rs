@@ -48,7 +48,8 @@ impl Gauges {
             let (mut registry, gauges) = (Registry::with_prefix("quillmark"), gauges.clone());
             meter.register(&mut registry);
             registry.register_collector(Box::new(gauges.clone()));
-            serve_monitor(address, registry, move || gauges.health()).context("check `monitor`")?;
+            serve_monitor(address, registry, meter.traces.clone(), move || gauges.health())
+                .context("check `monitor`")?;
         }
         Ok(gauges)
     }

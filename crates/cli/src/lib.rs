@@ -19,6 +19,7 @@ mod pass;
 mod reader;
 mod server;
 mod status_line;
+mod trace;
 mod trading;
 
 use std::io::IsTerminal;
@@ -70,6 +71,8 @@ enum Command {
     Genesis(operate::MakeGenesis),
     /// Show a venue's ledger, crews, stock, proof backlog, bonds and alarms
     Status(operate::ShowStatus),
+    /// Show where slots' time went and whom they waited for, at a running server or in a record
+    Trace(trace::ShowTrace),
     /// Admit accounts, move money in and out, rotate keys and replace nodes
     Custodian(operate::Custodian),
     /// Sign for a withdrawal from your own account, or for a seat as a node
@@ -186,6 +189,7 @@ impl Command {
             Self::Keygen(keygen) => keygen.run(),
             Self::Genesis(genesis) => genesis.run().await,
             Self::Status(status) => status.run().await,
+            Self::Trace(trace) => trace.run(),
             Self::Custodian(custodian) => custodian.run().await,
             Self::Consent(consent) => consent.run().await,
             Self::LastResort(last_resort) => last_resort.run().await,

@@ -79,6 +79,10 @@ fn hidden_orders_are_matched_settled_and_proved_while_a_node_is_killed() {
     assert_eq!(rows(&record, "slots", &[1]), ["result"; 4]);
     assert!(rows(&record, "slots", &[3]).iter().all(|proved_ms| !proved_ms.is_empty()));
     assert!(rows(&record, "slashings", &[1]).is_empty());
+    let trace = String::from_utf8(Command::new(PROGRAM).arg("trace").arg(&record).output().unwrap().stdout).unwrap();
+    for step in ["node waiting_for_node3", "validator seal_final", "relay clients_sent", "orders slowest"] {
+        assert!(trace.contains(step), "{trace}");
+    }
     audit::holds_the_record_to_its_proofs_and_reads_it_with_a_viewing_key(folder.path(), &record);
 }
 

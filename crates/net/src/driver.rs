@@ -206,6 +206,7 @@ impl<Note: Send + 'static> Seat<Note> {
             Action::Stop(id) => self.driver.with_workers(|workers| workers.remove(&id)),
             Action::Report(note) if self.role == Role::Main => drop(reports.blocking_send(note)),
             Action::Report(note) => main((Event::Note(note), ticket.cloned())),
+            Action::Trace(slot, step, timing) => links.meter.traces.record(self.clock.now(), slot, step, timing),
             Action::Halt(reason) => self.driver.halt(reason),
         }
     }

@@ -33,6 +33,7 @@ mod task;
 mod tests;
 mod threads;
 mod tls;
+mod traces;
 
 pub use cable::Cable;
 pub use disk::{FolderDisk, make_private_file, make_private_folder, write_atomically, write_privately};
@@ -41,3 +42,4 @@ pub use monitor::{Health, serve_monitor};
 pub use pass::{PASS_BYTES, Pass, PassKey};
 pub use ports::Ports;
 pub use shell::{Bounds, Halted, Notes, Settings, Shell};
+pub use traces::Traces;

@@ -9,6 +9,8 @@ use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use prometheus_client::registry::Registry;
 use qm_market::Slot;
 
+use crate::Traces;
+
 /// A peer may name any slot, so the table needs a bound.
 const MAX_SLOTS: usize = 4096;
 
@@ -34,6 +36,8 @@ impl AddAssign for SlotTraffic {
 /// Counters, shared by its clones. Bytes are those of frames, before TLS adds about 0.15%.
 #[derive(Clone, Debug, Default)]
 pub struct Meter {
+    /// Where the latest slots' time went.
+    pub traces: Traces,
     sent_bytes: Counter,
     received_bytes: Counter,
     pub(crate) peers: Gauge,

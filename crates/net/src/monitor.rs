@@ -1,4 +1,4 @@
-//! `/metrics` for Prometheus, and `/health` for a supervisor.
+//! `/metrics` for Prometheus, `/health` for a supervisor, and `/trace` for whoever asks why a slot was slow.
 
 use std::collections::VecDeque;
 use std::io;
@@ -11,10 +11,12 @@ use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use prometheus_client::registry::Registry;
+use qm_market::Slot;
 use tokio::net::TcpListener;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
+use crate::Traces;
 use crate::connect::bind;
 use crate::threads::Threads;
 
@@ -26,10 +28,11 @@ const MAX_CONNECTIONS: usize = 64;
 const PATIENCE: Duration = Duration::from_secs(10);
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-/// Serves both over plain HTTP for as long as the process lives.
+/// Serves them over plain HTTP for as long as the process lives.
 pub fn serve_monitor(
     address: &str,
     registry: Registry,
+    traces: Traces,
     health: impl Fn() -> Health + Clone + Send + Sync + 'static,
 ) -> io::Result<()> {
     let runtime = &Threads::shared()?.bulk;
@@ -43,7 +46,12 @@ pub fn serve_monitor(
     let health = move || async move {
         health().map(|()| "ok\n").map_err(|problem| (StatusCode::SERVICE_UNAVAILABLE, problem + "\n"))
     };
-    let routes = Router::new().route("/metrics", get(metrics)).route("/health", get(health));
+    let trace = move || async move {
+        let rows = traces.since(Slot(0)).into_iter().map(|(slot, step, ms)| format!("{},{step},{ms}\n", slot.0));
+        "slot,step,ms\n".to_owned() + &rows.collect::<String>()
+    };
+    let routes =
+        Router::new().route("/metrics", get(metrics)).route("/health", get(health)).route("/trace", get(trace));
     runtime.spawn(serve(listener, routes));
     Ok(())
 }
@@ -79,7 +87,7 @@ mod tests {
     #[tokio::test]
     async fn idle_callers_are_hung_up_on_and_keep_nobody_from_an_answer() {
         let address = crate::tests::free_address();
-        serve_monitor(&address, Registry::default(), || Ok(())).unwrap();
+        serve_monitor(&address, Registry::default(), Traces::default(), || Ok(())).unwrap();
         let mut callers = Vec::new();
         for _ in 0..=MAX_CONNECTIONS {
             callers.push(TcpStream::connect(&address).await.unwrap());

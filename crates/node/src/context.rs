@@ -10,7 +10,7 @@ use qm_ledger::{EpochRecord, Ledger, OpenCall};
 use qm_market::Slot;
 use qm_primitives::{Digest, NodeId, NodeSet, Time};
 use qm_protocol::{Action, Core, Disk, Epoch, Evidence, Message, Notice, Peer, RelayId, Says, Secrets, Transaction};
-use qm_protocol::{Body, Urgency, ValidatorId, Venue, WorkerId, bears, disk_trouble};
+use qm_protocol::{Body, Step, Urgency, ValidatorId, Venue, WorkerId, bears, disk_trouble};
 use zeroize::Zeroizing;
 
 use crate::chore::{Chore, Later};
@@ -82,6 +82,11 @@ impl<'a> Context<'a> {
     /// How long ago a slot closed, for the log of its phases.
     pub fn since_close_ms(&self, slot: Slot) -> u128 {
         self.ledger.schedule().map_or(0, |schedule| self.now.since(schedule.close(slot)).as_millis())
+    }
+
+    /// Adds a step to a slot's trace.
+    pub fn trace(&mut self, slot: Slot, step: Step) {
+        self.out.extend(step.of(slot, self.ledger.schedule()));
     }
 
     /// Asks for a pass at `time`. Each pass must ask again.

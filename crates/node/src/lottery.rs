@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use qm_market::Slot;
 use qm_mpc::{Collector, PairSet, Purpose, Reveal};
 use qm_primitives::{Digest, NodeId, NodeSet, Time};
-use qm_protocol::{Message, Task, Urgency};
+use qm_protocol::{Message, Step, Task, Urgency};
 
 use crate::chore::Later;
 use crate::context::Context;
@@ -85,12 +85,14 @@ impl Lottery {
             // An inquiry may be by a later committee, which has filled seats that this one lost.
             let members = record.members() | cx.ledger.epoch_of(cx.ledger.next_verdict()).members();
             cx.send_to_nodes(members, Message::Lottery(slot, reveal.clone()));
-            tracing::debug!(%slot, ms = cx.since_close_ms(slot), "sealed");
         }
         let collector = self.collector.get_or_insert_with(|| collector.clone());
         for reveal in self.unchecked.drain(..) {
+            let was_drawn = collector.revealed().is_some();
             if collector.add(&reveal).is_err() {
                 tracing::warn!(%slot, "a peer's lottery values are false");
+            } else if !was_drawn && collector.revealed().is_some() {
+                cx.trace(slot, Step::Lottery);
             }
         }
     }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use qm_ledger::{Attempt, SlotRecord};
 use qm_mpc::{JobId, PairSet, Purpose, Reveal};
-use qm_protocol::{Message, Says, Urgency};
+use qm_protocol::{Message, Says, Step, Urgency};
 
 use crate::chore::Later;
 use crate::context::Context;
@@ -47,7 +47,7 @@ impl Release {
         // Relays that miss this find the nonces on the ledger, a block later.
         if !std::mem::replace(&mut self.is_sent, true) {
             cx.send(cx.relays(), Message::Release(record.slot, nonces.clone()));
-            tracing::debug!(slot = %record.slot, ms = cx.since_close_ms(record.slot), "released");
+            cx.trace(record.slot, Step::ReleaseSent);
         }
         if !(record.missing_nonces() & nonces.pairs()).is_empty() {
             cx.say(record.epoch, Says::Release(record.slot, nonces.clone()));

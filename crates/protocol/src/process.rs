@@ -6,9 +6,10 @@
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use qm_market::Slot;
 use qm_primitives::{ClockStep, NodeId, Time, VerifyingKey};
 
-use crate::{Endpoint, Message};
+use crate::{Endpoint, Message, Step, Timing};
 
 /// A validator's place in the genesis file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -124,6 +125,8 @@ pub enum Action<Note> {
     Stop(WorkerId),
     /// Passes a note up: from a worker to the main core, or from the main core to whatever embeds it.
     Report(Note),
+    /// Adds a step to a slot's trace.
+    Trace(Slot, Step, Timing),
     /// The process cannot go on safely, for this reason.
     Halt(String),
 }

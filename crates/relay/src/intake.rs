@@ -5,7 +5,7 @@
 use qm_market::Slot;
 use qm_primitives::{MODULUS, NodeId, Time};
 use qm_protocol::{
-    Action, Grievance, Message, Packet, PacketBatch, PacketWords, Peer, QuotePacket, Schedule, TableLayout,
+    Action, Grievance, Message, Packet, PacketBatch, PacketWords, Peer, QuotePacket, Schedule, Step, TableLayout,
 };
 
 use crate::Out;
@@ -103,6 +103,7 @@ impl Intake {
             let batch = PacketBatch { slot: self.slot, packets: packets.collect(), quotes: quotes.collect() };
             out.push(Action::Send(vec![Peer::Node(node)], Message::Packets(batch)));
         }
+        out.extend(Step::PacketsSent.of(self.slot, (!waiting.is_empty()).then_some(self.schedule)));
         waiting.clear();
         waiting_quotes.clear();
     }

@@ -6,7 +6,7 @@ use qm_ledger::{Applied, Bond, Rejection};
 use qm_primitives::{NodeId, SMALL_CREW, Signed, Time, VerifyingKey};
 use qm_protocol::{
     Action, Block, Bulletin, Epoch, Evidence, FullReceipt, LedgerMessage, Message, Peer, Receipt, Says, SlotResult,
-    Transaction,
+    Step, Transaction,
 };
 
 use crate::conflicts::Heard;
@@ -82,8 +82,8 @@ impl Validator {
             Message::Ledger(LedgerMessage::Submit(transaction)) => {
                 self.take_transaction(peer, transaction, out).map(LedgerMessage::Submit).map(Message::Ledger)
             }
-            Message::Receipt(full) => self.take_receipt(now, peer, full).map(Message::Receipt),
-            Message::Vote(vote) => self.take_vote(peer, vote).map(Message::Vote),
+            Message::Receipt(full) => self.take_receipt(now, peer, full, out).map(Message::Receipt),
+            Message::Vote(vote) => self.take_vote(peer, vote, out).map(Message::Vote),
             _ => None,
         }
     }
@@ -122,7 +122,7 @@ impl Validator {
         bond.filter(|bond| date < bond.earliest_away())
     }
 
-    fn take_receipt(&mut self, now: Time, peer: Peer, mut full: FullReceipt) -> Option<FullReceipt> {
+    fn take_receipt(&mut self, now: Time, peer: Peer, mut full: FullReceipt, out: &mut Out) -> Option<FullReceipt> {
         let Receipt { epoch, slot, node, .. } = full.receipt.body;
         if !matches!(peer, Peer::Validator(_)) && !self.holds_seat(peer, epoch, node) {
             return None;
@@ -132,6 +132,9 @@ impl Validator {
             return (early && full.table.is_for(self.venue.table_layout())).then_some(full);
         }
         let is_news = self.hear_receipt(&full.receipt);
+        if is_news {
+            self.trace(slot, Step::ReceiptFrom(node), out);
+        }
         if slot < self.sealing.slot() {
             if is_news {
                 self.sealing.heard_late(now, slot, node);
@@ -164,16 +167,18 @@ impl Validator {
         self.has_room_for(vote).then_some(node)
     }
 
-    fn take_vote(&mut self, peer: Peer, vote: SlotResult) -> Option<SlotResult> {
+    fn take_vote(&mut self, peer: Peer, vote: SlotResult, out: &mut Out) -> Option<SlotResult> {
         let node = self.voter(peer, &vote)?;
         if self.ledger.is_early_for(vote.claim.attempt) {
             return Some(vote);
         }
         if self.hear_votes(&vote)
-            && self.ledger.job(vote.claim.attempt).is_some()
-            && let Err(reason) = self.tallies.add(&self.ledger, vote)
+            && let Some(work) = self.ledger.job(vote.claim.attempt)
         {
-            tracing::warn!(%node, %reason, "dropped a vote");
+            self.trace(work.job.slot, Step::VoteFrom(node), out);
+            if let Err(reason) = self.tallies.add(&self.ledger, vote) {
+                tracing::warn!(%node, %reason, "dropped a vote");
+            }
         }
         None
     }

@@ -16,7 +16,7 @@ use qm_ledger::Charge;
 use qm_market::Slot;
 use qm_mpc::JobId;
 use qm_primitives::{ClockStep, Digest, NODES, SMALL_CREW, Time};
-use qm_protocol::{Action, Block, Message, Seal, SlotResult, Transaction};
+use qm_protocol::{Action, Block, Message, Seal, SlotResult, Step, Transaction};
 
 use crate::intake::{pooled, pooled_ids};
 use crate::pool::{QUEUE_BYTES, weight};
@@ -77,6 +77,12 @@ impl Turn {
 }
 
 impl Validator {
+    /// Adds one step to the trace of the block's seal, and the other to that of its result.
+    pub(crate) fn trace_block(&self, block: &Block, [of_seal, of_result]: [Step; 2], out: &mut Out) {
+        seals(block).take(1).for_each(|seal| self.trace(seal.slot, of_seal, out));
+        results(block).take(1).for_each(|result| self.trace(result.claim.slot, of_result, out));
+    }
+
     /// When to propose, unless something comes first.
     pub(crate) fn propose_at(&self) -> Option<Time> {
         let turn = self.turn.as_ref().filter(|_| self.may_lead())?;
@@ -100,6 +106,7 @@ impl Validator {
         }
         let block = Arc::new(Block { time: now, transactions });
         self.last_life.note_proposed(&block);
+        self.trace_block(&block, [Step::SealProposed, Step::ResultProposed], out);
         out.push(Action::Report(Note::Reply(Reply::Proposed { ticket: turn.ticket, block })));
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use qm_ledger::{Attempt, OpenJob};
 use qm_mpc::JobId;
-use qm_protocol::{Failure, Task, Urgency};
+use qm_protocol::{Failure, Step, Task, Urgency};
 
 use super::Post;
 use super::program::{Joined, Parent, Plan, ProvePlan, RunPlan};
@@ -65,6 +65,10 @@ impl Supplies<'_, '_> {
     fn run(&mut self, work: &OpenJob) -> Option<RunPlan> {
         let attempt = self.attempt(work.attempt.as_ref()?)?;
         let (tape, pads, parent) = (self.tape(attempt.tape), self.pads(&attempt), self.parent(&attempt));
+        if let Task::Run(slot) = work.job.task {
+            let ready = [(Step::TapeReady, tape.is_some() && pads.is_some()), (Step::StateReady, parent.is_some())];
+            ready.into_iter().filter(|&(_, is_ready)| is_ready).for_each(|(step, _)| self.cx.trace(slot, step));
+        }
         let lottery = match &work.result {
             Some(result) => Drawn { digest: result.claim.lottery, reveals: result.lottery.clone() },
             None => self.lotteries.drawn(attempt.slot)?,

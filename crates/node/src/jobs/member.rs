@@ -6,9 +6,10 @@ use std::time::Duration;
 use qm_market::Slot;
 use qm_mpc::{Demand, Fault, Header, JobId, Lag, Message, Owed, Part, RunWords, Session};
 use qm_primitives::{Digest, NODES, NodeId, NodeSet, Signed, Time};
-use qm_protocol::{Action, Core, Event, Evidence, Job, Peer};
+use qm_protocol::{Action, Core, Event, Evidence, Job, Peer, Task, Timing};
 
 use super::Made;
+use super::stopwatch::Stopwatch;
 use super::waits::Waits;
 use crate::note::{Inner, Note, Private};
 
@@ -55,6 +56,8 @@ pub(crate) struct Member {
     midway: Receiver<RunWords>,
     asked_permit: Option<Digest>,
     waits: Waits,
+    /// While a slot's run goes on.
+    stopwatch: Option<Stopwatch>,
 }
 
 impl Member {
@@ -66,8 +69,9 @@ impl Member {
         midway: Receiver<RunWords>,
         patience: Duration,
     ) -> Self {
+        let stopwatch = matches!(job.task, Task::Run(_)).then(Stopwatch::default);
         let (job, slot, waits) = (job.id, job.slot, Waits::new(patience));
-        Self { job, slot, session, accusations, midway, asked_permit: None, waits }
+        Self { job, slot, session, accusations, midway, asked_permit: None, waits, stopwatch }
     }
 
     fn take_evidence(&mut self) -> impl Iterator<Item = Evidence> {
@@ -105,17 +109,24 @@ impl Core for Member {
 
     fn handle(&mut self, now: Time, event: Event<Note>, out: &mut Vec<Action<Note>>) {
         let stall = self.waits.end(now).map(Progress::Stalled);
-        let reply = match event {
-            Event::Note(Note::Private(Private(Inner::Order(order)))) => self.obey(*order),
+        let order = match event {
+            Event::Note(Note::Private(Private(Inner::Order(order)))) => Some(*order),
             _ => None,
         };
+        let from = if let Some(Order::Receive(from, _)) = order { Some(from) } else { None };
+        let reply = order.and_then(|order| self.obey(order));
         for (peers, message) in by_message(self.session.poll(now)) {
             let send = |piece| Action::Send(peers.clone(), qm_protocol::Message::Work(self.slot, piece));
             out.extend(super::in_pieces(message).into_iter().map(send));
         }
         // A poll that did any work has something to send, and so wants another at once.
-        if !self.session.is_finished() && self.session.wake_at().is_none_or(|at| at > now) {
+        let is_idle = !self.session.is_finished() && self.session.wake_at().is_none_or(|at| at > now);
+        if is_idle {
             self.waits.begin(now, self.session.waiting_for(), self.session.is_deadlocked());
+        }
+        self.stopwatch.iter_mut().for_each(|it| it.note(now, from, self.session.rounds(), is_idle));
+        if let Some(stopwatch) = self.stopwatch.take_if(|_| self.session.is_finished()) {
+            out.extend(stopwatch.stop(now).map(|(step, time)| Action::Trace(self.slot, step, Timing::Lasted(time))));
         }
         let midway = self.midway.try_recv().ok().map(Progress::Midway);
         let ended = self.session.take_result().map(Progress::Ended);

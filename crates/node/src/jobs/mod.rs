@@ -12,6 +12,7 @@ mod member;
 mod post;
 mod program;
 mod shares;
+mod stopwatch;
 mod waits;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,7 +29,7 @@ use program::{Bench, Made, Plan};
 use qm_ledger::{AwayMark, OpenJob};
 use qm_mpc::{Inquiry, JobId, Message, Mode, Patience, Session, Setup};
 use qm_primitives::{ClockStep, Digest, NodeId, NodeSet};
-use qm_protocol::{Body, Peer, Says, Task, Urgency};
+use qm_protocol::{Body, Peer, Says, Step, Task, Urgency};
 use shares::Prepared;
 
 use crate::context::Context;
@@ -216,6 +217,9 @@ impl Jobs {
                 cx.send_to_nodes(others, qm_protocol::Message::Work(work.job.slot, piece));
             }
             cx.tell(worker, Order::Receive(from, record));
+        }
+        if let Task::Run(slot) = work.job.task {
+            cx.trace(slot, Step::RunStarted);
         }
         tracing::debug!(job = work.job.id.0, task = ?work.job.task, crew = ?work.job.crew, ms = cx.since_close_ms(work.job.slot), "started");
         Some(())

@@ -54,6 +54,7 @@ impl<Note: Send + 'static> Hosted<Note> {
             Action::Hangup(peer) => Effect::Hangup(peer),
             // Simulated links are never full, so no message is in another's way.
             Action::Hush(_) => return None,
+            Action::Trace(..) => return None,
             Action::Spawn(worker, urgency, new) => {
                 self.urgencies.insert(worker, urgency);
                 self.cores.insert(Some(worker), new);

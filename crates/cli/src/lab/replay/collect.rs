@@ -15,6 +15,7 @@ use super::history::History;
 use crate::folder::read_venue;
 use crate::lab::stage::{Member, Part, Plan, Role, vault};
 use crate::output::remark;
+use crate::trace;
 
 /// Every process, and the part that it wrote in.
 type Authors<'a> = BTreeMap<Member, &'a Part>;
@@ -50,6 +51,8 @@ pub fn collect(parts: &[Part], record: &Path) -> Result<()> {
     concatenate(&authors, record, "views", "client,slot,digest")?;
     write_traffic(&authors, slots, record)?;
     write_usage(&authors, schedule, slots, record)?;
+    write_trace(&authors, slots, record)?;
+    remark!("{}", trace::summary(&trace::read(record)?).trim_end());
 
     // A machine may have been lost for good. Any three nodes will do.
     let vaults =
@@ -90,6 +93,29 @@ fn write_traffic(authors: &Authors, slots: u64, record: &Path) -> Result<()> {
         }
         for (slot, it) in totals.iter().enumerate() {
             table.serialize((slot, member, it.messages_in, it.bytes_in, it.messages_out, it.bytes_out))?;
+        }
+    }
+    Ok(table.flush()?)
+}
+
+/// The servers' traces, and then how long the quickest, the median and the slowest order of each slot waited.
+fn write_trace(authors: &Authors, slots: u64, record: &Path) -> Result<()> {
+    let mut table = table(record, "trace", "slot,process,step,ms")?;
+    let mut waits = BTreeMap::<u64, Vec<f64>>::new();
+    for (&member, part) in authors {
+        for (slot, step, ms) in part.rows::<(u64, String, f64)>("trace", member)? {
+            if slot < slots {
+                table.serialize((slot, member, step, ms))?;
+            }
+        }
+        for (slot, .., wait) in part.rows::<(u64, String, String, String, String, Option<f64>)>("outcomes", member)? {
+            wait.into_iter().for_each(|ms| waits.entry(slot).or_default().push(ms));
+        }
+    }
+    for (slot, mut waits) in waits {
+        waits.sort_by(f64::total_cmp);
+        for (step, rank) in [("quickest", 0), ("median", waits.len() / 2), ("slowest", waits.len() - 1)] {
+            table.serialize((slot, "orders", step, waits[rank]))?;
         }
     }
     Ok(table.flush()?)

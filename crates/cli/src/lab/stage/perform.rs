@@ -5,6 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
+use qm_market::Slot;
 use qm_net::{Cable, Meter};
 use qm_primitives::{NodeId, Time};
 use qm_protocol::Peer;
@@ -110,9 +111,9 @@ pub async fn collude(folder: Folder) -> Result<()> {
 }
 
 async fn save_counts(meter: &Meter, part: &Part, member: Member, every: Duration) -> Result<()> {
-    ["traffic", "sent"].into_iter().try_for_each(|table| part.retain(table, member, |_| true))?;
+    ["traffic", "sent", "trace"].into_iter().try_for_each(|table| part.retain(table, member, |_| true))?;
     let (mut traffic, mut sent) = (part.writer("traffic", member)?, part.writer("sent", member)?);
-    let mut saved_bytes = 0;
+    let (mut trace, mut saved_bytes, mut untraced) = (part.writer("trace", member)?, 0, Slot(0));
     loop {
         tokio::time::sleep(every).await;
         for (slot, it) in meter.take_traffic() {
@@ -120,6 +121,11 @@ async fn save_counts(meter: &Meter, part: &Part, member: Member, every: Duration
         }
         let before = std::mem::replace(&mut saved_bytes, meter.sent_bytes());
         sent.serialize((Time::now().0, saved_bytes - before))?;
+        for (slot, step, ms) in meter.traces.since(untraced) {
+            trace.serialize((slot, step.to_string(), ms))?;
+            untraced = slot.next();
+        }
+        trace.flush()?;
         traffic.flush()?;
         sent.flush()?;
     }

@@ -1,0 +1,90 @@
+//! The traces of the latest slots. One is complete once the next slot has its verdict, so that it includes what this
+//! server did too late to matter.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use qm_market::Slot;
+use qm_primitives::{ClockStep, Time};
+use qm_protocol::{Step, Timing};
+
+const KEPT_SLOTS: usize = 600;
+/// A slot that is run many times has its steps many times.
+const MAX_REPEATS: usize = 16;
+/// A server that is reading old blocks has nothing to say about their slots.
+const STALE_MS: f64 = 60_000.0;
+
+/// Shared by its clones.
+#[derive(Clone, Debug, Default)]
+pub struct Traces(Arc<Mutex<Kept>>);
+
+#[derive(Debug, Default)]
+struct Kept {
+    /// Times are in milliseconds.
+    slots: BTreeMap<Slot, BTreeMap<Step, Vec<f64>>>,
+    /// The traces before this slot are complete.
+    open_from: Slot,
+}
+
+fn flatten(steps: &BTreeMap<Step, Vec<f64>>) -> impl Iterator<Item = (Step, f64)> {
+    steps.iter().flat_map(|(&step, times)| times.iter().map(move |&ms| (step, ms)))
+}
+
+impl Traces {
+    /// The steps of every complete trace from `first` on, with their times in milliseconds.
+    pub fn since(&self, first: Slot) -> Vec<(Slot, Step, f64)> {
+        let kept = self.0.lock();
+        let complete = kept.slots.range(first.min(kept.open_from)..kept.open_from);
+        complete.flat_map(|(&slot, steps)| flatten(steps).map(move |(step, ms)| (slot, step, ms))).collect()
+    }
+
+    pub(crate) fn record(&self, now: Time, slot: Slot, step: Step, timing: Timing) {
+        let micros = match timing {
+            Timing::Since(close) => ClockStep::between(close, now).0,
+            Timing::Lasted(length) => length.as_micros() as i64,
+        };
+        let (ms, mut kept) = ((micros / 100) as f64 / 10.0, self.0.lock());
+        if ms.abs() > STALE_MS || slot < kept.open_from {
+            return;
+        }
+        let times = kept.slots.entry(slot).or_default().entry(step).or_default();
+        if times.len() < if step.is_condition() { 1 } else { MAX_REPEATS } {
+            times.push(ms);
+        }
+        if step == Step::Verdict {
+            let first = std::mem::replace(&mut kept.open_from, slot);
+            for (slot, steps) in kept.slots.range(first..slot) {
+                let steps = || Vec::from_iter(flatten(steps).map(|(step, ms)| format!("{step}={ms:.0}"))).join(" ");
+                tracing::debug!(target: "trace", %slot, ms = steps());
+            }
+        }
+        if kept.slots.len() > KEPT_SLOTS {
+            kept.slots.pop_first();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CLOSE: Time = Time(1_000_000);
+
+    fn record(traces: &Traces, slot: u64, step: Step, ms: i64) {
+        traces.record(Time(CLOSE.0.strict_add_signed(1000 * ms)), Slot(slot), step, Timing::Since(CLOSE));
+    }
+
+    #[test]
+    fn a_trace_is_complete_at_the_next_verdict_and_only_the_latest_are_kept() {
+        let traces = Traces::default();
+        let steps = [(Step::PacketsSent, -60), (Step::Verdict, 5), (Step::OnDisk, 9), (Step::OnDisk, 12)];
+        steps.into_iter().for_each(|(step, ms)| record(&traces, 0, step, ms));
+        assert!(traces.since(Slot(0)).is_empty());
+        record(&traces, 1, Step::Verdict, 5);
+        let wanted = [(Step::PacketsSent, -60.0), (Step::OnDisk, 9.0), (Step::Verdict, 5.0)];
+        assert_eq!(traces.since(Slot(0)), wanted.map(|(step, ms)| (Slot(0), step, ms)));
+        (2..2000).for_each(|slot| record(&traces, slot, Step::Verdict, 5));
+        assert_eq!(traces.since(Slot(0)).len(), KEPT_SLOTS - 1);
+    }
+}
