@@ -233,7 +233,8 @@ pub(crate) struct Strided {
 }
 
 impl Strided {
-    pub fn new(forward: Vec<Block>) -> Self {
+    pub fn new(mut forward: Vec<Block>) -> Self {
+        forward.retain(|block| block.steps.iter().all(|step| step.count > 0));
         Self { backward: forward.iter().map(Block::transposed).collect(), forward }
     }
 }
@@ -278,6 +279,17 @@ mod tests {
                 assert!(out == expected, "{count} rows, from {from} to {to}");
             }
         }
+    }
+
+    #[test]
+    fn a_block_with_an_empty_loop_touches_no_word() {
+        let steps = vec![Step { count: 0, from: 4800, to: 290 }, Step { count: 290, from: 16, to: 1 }];
+        let (map, known) = (Strided::new(vec![Block::new(Word::ONE, 0, 0, steps)]), crate::Facts::default());
+        map.add_image(&known, &[], &mut []);
+        map.add_transposed(&known, &[], &mut []);
+        let mut out = [Word::ZERO; 290];
+        map.add_image(&known, &[Word::ONE; 4800], &mut out);
+        assert_eq!(out, [Word::ZERO; 290]);
     }
 
     #[test]
