@@ -5,8 +5,10 @@
 //! The estimates here only guide the choice. The chosen shape goes into the genesis file, so nothing has to reproduce
 //! this floating-point arithmetic.
 
+use qm_market::{Ladder, Limits};
+
 use crate::shape::{MAX_BLOCK, MAX_GROUP_LANES, MAX_LANES, MAX_PLACES, TOO_MANY_PLACES};
-use crate::{Shape, ShapeError};
+use crate::{Matching, Shape, ShapeError};
 
 /// The chance, in one slot, that the orders that are admitted overflow some block. The same is allowed for the groups.
 const OVERFLOW: f64 = 1.0 / (1u64 << 31) as f64;
@@ -17,10 +19,19 @@ const KEY_BITS: u8 = 7;
 const STRETCH: u8 = 4;
 /// The peak times the root of the makers' turns, from which a step more in the search saves more than its rounds cost.
 const LARGE_SEARCH: f64 = 7_000.0;
-/// In a slot of a second, so many made a run as long as any that we have seen keep up, when every two were compared.
-const LANES_IN_A_SECOND: u64 = 1000;
-/// However long a slot is. A tape is then well within the longest message.
-const LANES_IN_ANY_SLOT: u64 = 2000;
+/// The most [work](qm_circuit::Cost::work), in microseconds, that a node of eight cores is given for each millisecond of
+/// a slot. `journal/what-a-word-costs.md` has the measurements.
+const WORK_PER_MS: u128 = 3_400;
+/// Slots' lengths are named in steps of so many milliseconds.
+const SLOT_STEP_MS: u128 = 50;
+
+impl Matching {
+    /// The shortest slot in which nodes of eight cores keep up with this market.
+    pub fn shortest_slot_ms(&self) -> u32 {
+        let ms = self.circuit().cost().work().as_micros().div_ceil(WORK_PER_MS);
+        ms.next_multiple_of(SLOT_STEP_MS).try_into().unwrap_or(u32::MAX)
+    }
+}
 
 impl Shape {
     /// The cheapest shape that serves every order when `peak` traders send one in the same slot.
@@ -53,13 +64,21 @@ impl Shape {
         shape.validate().map(|()| shape)
     }
 
-    /// The highest peak that nodes can keep up with, in slots of this length. It is a cautious bound.
-    pub fn highest_peak(traders: u32, makers: u16, assets: u8, slot_ms: u32) -> Result<u32, ShapeError> {
-        Self::for_peak(traders, makers, assets, 1)?;
-        let lanes = (LANES_IN_A_SECOND.pow(2) * u64::from(slot_ms) / 1000).isqrt().min(LANES_IN_ANY_SLOT);
-        let fits =
-            |&peak: &u32| Self::for_peak(traders, makers, assets, peak).is_ok_and(|it| it.lanes() as u64 <= lanes);
-        Ok((1..=traders).take_while(fits).last().unwrap_or(1))
+    /// The highest peak up to `most` whose [shortest slot](Matching::shortest_slot_ms) is within `slot_ms`, if any is.
+    /// Work does not rise quite evenly with the peak, so one that is a little higher may do too.
+    pub fn highest_peak(
+        (traders, makers): (u32, u16),
+        (limits, ladder): (Limits, &Ladder),
+        most: u32,
+        slot_ms: u32,
+    ) -> Option<u32> {
+        let fits = |&peak: &u32| {
+            Self::for_peak(traders, makers, limits.assets, peak)
+                .and_then(|shape| Matching::new(shape, limits, ladder.clone()))
+                .is_ok_and(|matching| matching.shortest_slot_ms() <= slot_ms)
+        };
+        let peaks = Vec::from_iter(1..=most.min(traders).min(MAX_LANES));
+        peaks[..peaks.partition_point(fits)].last().copied()
     }
 
     /// The part of the cost that depends on how orders reach lanes.

@@ -172,8 +172,8 @@ impl Description {
             |symbol: &String| symbol != "cash" && symbol.bytes().all(|it| it.is_ascii_graphic() && it != b',');
         ensure!(self.symbols.iter().all(is_plain), "symbols: use ASCII with no space or comma, and not \"cash\"");
         let terms = terms(self.terms, self.traders.len() as u32).context("in [terms]")?;
-        let shape = self.capacity.shape(limits.assets, terms.slot_ms)?;
         let ladder = self.ladder.ladder(&self.symbols)?;
+        let shape = self.capacity.shape(limits, &ladder, terms.slot_ms)?;
         let circuit = Matching::new(shape, limits, ladder.clone())?.circuit();
         check_longest_file(circuit.state_len().max(circuit.cost().tape_words).max(circuit.cost().run_words))?;
         let listing = Listing { symbols: self.symbols.clone(), decimals: self.cash_decimals, limits, ladder };
@@ -204,16 +204,19 @@ impl Description {
 }
 
 impl Capacity {
-    fn shape(&self, assets: u8, slot_ms: u32) -> Result<Shape> {
+    fn shape(&self, limits: Limits, ladder: &Ladder, slot_ms: u32) -> Result<Shape> {
         let Self { traders, makers, peak } = *self;
-        let highest = Shape::highest_peak(traders, makers, assets, slot_ms)?;
-        let ever = Shape::highest_peak(traders, makers, assets, u32::MAX)?;
-        ensure!(
-            peak.min(traders) <= highest,
-            "capacity.peak: nodes cannot keep up with {peak} orders in slots of {slot_ms} ms, as a slot's work grows \
-             with the peak. At most {highest} would work, and at most {ever} with longer slots"
-        );
-        Ok(Shape::for_peak(traders, makers, assets, peak)?)
+        let shape = Shape::for_peak(traders, makers, limits.assets, peak)?;
+        let needed_ms = Matching::new(shape, limits, ladder.clone())?.shortest_slot_ms();
+        if needed_ms > slot_ms {
+            let smaller = Shape::highest_peak((traders, makers), (limits, ladder), peak, slot_ms)
+                .map_or("make room for fewer traders or makers".into(), |it| format!("lower capacity.peak to {it}"));
+            bail!(
+                "capacity: nodes of eight cores cannot keep up with {traders} traders, {makers} makers and {peak} \
+                 orders in slots of {slot_ms} ms. Raise terms.slot_ms to {needed_ms}, or {smaller}"
+            );
+        }
+        Ok(shape)
     }
 }
 
@@ -276,14 +279,20 @@ mod tests {
 
     #[test]
     fn a_peak_that_nodes_cannot_keep_up_with_is_turned_down_and_one_that_would_work_is_named() {
-        let shape = |traders, peak, slot_ms| Capacity { traders, makers: 120, peak }.shape(32, slot_ms);
-        for peak in [823, 2_000, 20_000] {
-            let complaint = shape(40_000, peak, 1000).unwrap_err().to_string();
-            assert!(complaint.contains("At most 822 would work, and at most 1556 with longer slots"), "{complaint}");
-        }
-        assert_eq!(shape(40_000, 822, 1000).unwrap().admits, 822);
-        assert!(shape(40_000, 1_556, 4000).is_ok() && shape(40_000, 600, 250).is_err());
-        assert_eq!(shape(8, 2_000, 100).unwrap().admits, 8, "nobody sends two orders");
+        let (limits, ladder) = (Limits::default(), Ladder::usual(32));
+        let shape = |traders, peak, slot_ms| Capacity { traders, makers: 120, peak }.shape(limits, &ladder, slot_ms);
+        let complaint = shape(40_000, 4_096, 1000).unwrap_err().to_string();
+        let named = |before: &str| -> u32 {
+            let (_, rest) = complaint.split_once(before).expect(&complaint);
+            rest.split(',').next().unwrap().parse().unwrap()
+        };
+        let (slot_ms, peak) = (named("terms.slot_ms to "), named("capacity.peak to "));
+        assert_eq!(shape(40_000, 4_096, slot_ms).unwrap().admits, 4_096);
+        assert_eq!(shape(40_000, peak, 1000).unwrap().admits, peak);
+        assert!(shape(40_000, 4_096, slot_ms - 1).is_err() && shape(40_000, peak + 1, 1000).is_err());
+        assert!(shape(40_000, 1_500, 1000).is_ok() && shape(100_000, 500, 1000).is_ok());
+        assert!(shape(100_000, 8, 100).unwrap_err().to_string().ends_with("fewer traders or makers"));
+        assert_eq!(shape(8, 2_000, 250).unwrap().admits, 8, "nobody sends two orders");
     }
 
     /// No card is there, so a capacity that will do is turned down for that.
@@ -293,7 +302,7 @@ mod tests {
             let mut description: Description = toml::from_str(include_str!("../../../../deploy/venue.toml")).unwrap();
             description.symbols = Vec::from_iter((0..32).map(|asset| format!("A{asset}")));
             (description.capacity, description.ladder) = (Capacity { traders, makers, peak }, LadderTable::default());
-            description.terms.insert("slot_ms".into(), 4000.into());
+            description.terms.insert("slot_ms".into(), 10_000.into());
             let complaint = description.genesis(Path::new("/nowhere")).err().unwrap();
             let is_too_large = complaint.to_string().contains("cannot send more than 255");
             assert!(is_too_large || format!("{complaint:#}").contains("/nowhere"), "{complaint:#}");
