@@ -57,7 +57,7 @@ Four QuickFIX sessions, two with ResetOnLogon, traded at two daemons of a small 
 | a halt by `collude` after 16 fills, with the Trade Cancels lost in flight, and then a restore of each daemon | every session had one Trade Cancel for each void fill of its account |
 | 40 `kill -9` across the 12 ms in which a real journal of format 1 is moved into empty records, 37 of them before it was deleted | each next start gave the same numbers and reports |
 
-**What does not hold to the letter.** A backup cannot know what was said after it was made.
+**What does not hold to the letter.** A backup cannot know what was said after it was made. [F13](bugs/F13-the-sixty-fifth-lost-order.md#what-a-restore-still-got-wrong) has what was later done about these.
 - An id that was told Canceled, or whose fill a halt has undone, is told Rejected if the backup lacks it and the engine resends it. Both say that nothing traded.
 - An engine that resets its numbers resends nothing. Six of its orders that the backups lacked stayed pending, as it never asked for their status. A fill among them would have stayed untold.
   Sending found fills to every session would have two engines book one fill.

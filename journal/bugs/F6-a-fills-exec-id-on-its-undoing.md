@@ -33,3 +33,15 @@ FIX's tables are now in the records' own file, so no backup has two ages. See [F
 That also mends a folder of format 1 whose journal is the newer: `a_journal_of_format_1_keeps_its_numbers_its_reports_its_rejections_and_its_exec_ids` has such a fill, and replaces the test that was expected to fail.
 
 A fill is now named by its slot. So an order that a halt ends unread gets a Trade Cancel for each void slot from its planned one to its last, which is usually two. The desk still calls it `unfilled`.
+
+## The desk's own word
+**Cause.** A halt made every void slot count as heard. That is right for an order of this life, which knows what it has told. An earlier life may have told of a fill there.
+
+**Fix.** An earlier life's order reads its void slots as any others, and is `unknown` meanwhile, with a `why` that says that it has not traded. It then ends `void` or `unfilled`, as it did before the restore, and nothing is listed as found.
+If the slots have not come after 60, as when a result was never released, it ends `void` with no price. That claims only that any fill is undone. FIX still sends its Trade Cancels at once, as they are the same either way.
+
+**Passed over.** Turning `unfilled` into `void` when the fill is read passes the old test, but says the wrong word first. Saying `void` at once gives an order that found no quote another ending than it had.
+
+**Tests.** `a_backup_that_hears_of_a_halt_before_its_orders_fill_calls_that_order_void` and `an_earlier_lifes_order_whose_void_slots_never_come_ends_void_with_no_price`. Both failed without the fix.
+
+**What it cost.** Up to 60 slots of `unknown` on a venue that has halted for good.

@@ -54,6 +54,8 @@ pub struct Line {
     pub(crate) uptime: Duration,
     /// See [`Self::reach`]. Every life must have the same.
     pub(crate) reach_slots: u64,
+    /// The first slot that the records lacked at this life's start.
+    pub(crate) began_from: Slot,
     /// The slot after the latest whose verdict this life has heard.
     heard: Slot,
     account: Account,
@@ -129,6 +131,7 @@ impl Line {
             spreads: Spreads::default(),
             events: Vec::new(),
             is_behind: false,
+            began_from: mark.next.unwrap_or_default(),
             uptime: Duration::ZERO,
             reach_slots: 2 * u64::from(venue.genesis.terms.deadline_slots) + 2,
             heard: Slot(0),
@@ -399,7 +402,12 @@ impl Line {
 
     /// Whether a slot has yet to be entered, and anything can have happened in it.
     pub(crate) fn awaits(&self, slot: Slot) -> bool {
-        !self.is_void(slot) && (self.mark.next <= Some(slot) || self.mark.gaps.contains(slot))
+        !self.is_void(slot) && self.lacks(slot)
+    }
+
+    /// Whether a slot has yet to be entered.
+    pub(crate) fn lacks(&self, slot: Slot) -> bool {
+        self.mark.next <= Some(slot) || self.mark.gaps.contains(slot)
     }
 
     /// Whether a halt has undone all that a slot did.

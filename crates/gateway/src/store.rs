@@ -165,6 +165,12 @@ impl<T: Serialize + DeserializeOwned> Shelf<T> {
         read.collect()
     }
 
+    /// Whether so many rows have this name.
+    pub fn has_at_least(&self, store: &Store, name: &str, count: usize) -> Result<bool, StoreError> {
+        let Some(table) = read_table(&store.0, rows(self.0))? else { return Ok(count == 0) };
+        Ok(table.range((name, 0)..=(name, u64::MAX)).map_err(disk)?.take(count).count() == count)
+    }
+
     pub fn count(&self, store: &Store) -> Result<u64, StoreError> {
         read_table(&store.0, rows(self.0))?.map_or(Ok(0), |table| table.len().map_err(disk))
     }

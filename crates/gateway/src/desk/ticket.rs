@@ -142,7 +142,8 @@ pub enum OrderState {
     Unfilled,
     /// Its outcome is not one that the market can give, so three or more nodes are corrupt. The alarm is raised.
     Lost,
-    /// It filled, and the venue has since been halted at the balances from before that. So it did not trade.
+    /// It filled, and the venue has since been halted at the balances from before that. So it did not trade. With no
+    /// `price`, its slots could not be read after a restart, and it may never have filled.
     Void,
 }
 

@@ -12,6 +12,9 @@ use crate::{Code, OrderState, Problem, StoreError, Ticket};
 /// How the id of an order that was found begins.
 pub const FOUND: &str = "found:";
 
+/// With no name, and by its number, when each order was found, in milliseconds since 1970.
+pub const FINDS: Shelf<u64> = Shelf::new("finds");
+
 /// By id, under the number 0.
 pub const REJECTIONS: Shelf<Rejection> = Shelf::new("rejections");
 
@@ -21,6 +24,9 @@ pub struct Rejection {
     /// The door's own code for it.
     pub reason: u8,
     pub advice: String,
+    /// A found order with its label and terms was killed in the market, or undone.
+    #[serde(default)]
+    pub was_canceled: bool,
 }
 
 /// How the names begin under which the records keep the found orders with this label and terms. No id has a space in it.

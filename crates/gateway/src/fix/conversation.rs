@@ -91,7 +91,10 @@ impl Conversation {
             let advice = format!("the daemon keeps {MAX_SESSIONS} sessions: use a SenderCompID (49) that it knows");
             return Err(Code::TooMany.because(advice));
         }
-        let stored = stored.unwrap_or_default();
+        let stored = match stored {
+            Some(stored) => stored,
+            None => Progress { owed: Dealer::owed_at_first(line, now)?, ..Progress::default() },
+        };
         let mut conversation = Self {
             dealer: Dealer::new(&logon, line.uptime, stored.owed.clone()),
             session: Session::open(logon, stored.numbers, now),
@@ -245,7 +248,7 @@ impl Conversation {
 
     fn record(&mut self, line: &mut Line) {
         self.unread_from = self.unread_from.max(self.session.read_before());
-        let (numbers, owed) = (self.session.numbers(), self.dealer.owed().clone());
+        let (numbers, owed) = (self.session.numbers(), self.dealer.owed(&self.session).clone());
         let progress = Progress { numbers, unread_from: self.unread_from, owed, was_slow: self.was_slow };
         if progress != self.stored {
             self.changes.push(SENT.clear(&self.client, 0..numbers.next_out.saturating_sub(KEPT_NUMBERS)));

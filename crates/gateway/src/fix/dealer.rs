@@ -7,22 +7,28 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use qm_market::{Order, Slot};
+use qm_market::Slot;
 use qm_primitives::Time;
 
 use super::reports::{self, Refusal, Subject, Told};
 use super::request::Request;
-use super::session::{Logon, Session};
+use super::session::{CLOCK_TOLERANCE, Logon, Session};
 use super::tables::{FILLS, Fill, Owed, PUT_OFF, PutOff};
 use super::tag;
 use super::wire::Message;
-use crate::desk::unlisted::{self, REJECTIONS, Rejection};
+use crate::desk::unlisted::{self, FINDS, REJECTIONS, Rejection};
 use crate::line::Line;
 use crate::store::Change;
 use crate::{Blotter, Code, OrderRequest, OrderState, Problem, StoreError, Ticket};
 
 /// An engine resends every order that a backup lacks, which may be thousands. A turn looks at so many of them.
 const PUT_OFF_AT_ONCE: usize = 64;
+/// A request for a status waits only while its session has fewer ids waiting.
+const MAX_PUT_OFF: usize = 1024;
+/// A daemon with an empty folder finds its whole history.
+const FINDS_AT_ONCE: usize = 256;
+/// A session that the records lack may be one that a backup has lost. It hears of what was found this recently.
+const RECENT_FINDS: Duration = Duration::from_secs(7 * 86_400);
 /// An engine sends again what it could not send while the daemon was down. By this age the trader has moved on.
 const OLDEST_ORDER: Duration = Duration::from_secs(120);
 /// An engine may give its times in whole seconds.
@@ -100,6 +106,17 @@ impl<'a> Turn<'a> {
         Ok(())
     }
 
+    /// A packet holds only a label of its ClOrdID, and nothing of its session. So the fill of an order that was found is
+    /// told under the id it was found by.
+    fn tell_find(&mut self, ticket: &Ticket) -> Result<(), StoreError> {
+        if ticket.state == OrderState::Filled && self.fill(ticket.slot)?.is_none() {
+            let report = reports::fill(&Subject::of(self.line, ticket)?, ticket.slot);
+            self.send(reports::perhaps_again(report.clone()));
+            self.note(ticket.slot, Fill::Stands(report));
+        }
+        Ok(())
+    }
+
     fn undo(&mut self, slot: u64, fill: &Message) {
         let cancel = reports::trade_cancel(fill, slot, self.now);
         self.send(if self.line.precedes_this_life(Slot(slot)) { reports::perhaps_again(cancel) } else { cancel });
@@ -119,14 +136,32 @@ pub struct Dealer {
     lived: Duration,
     /// So was one that was first sent from this time on, by the client's clock.
     logged_on: Time,
+    /// The client has reset its numbers, and has yet to be told if that has lost it anything.
+    must_ask: bool,
 }
 
 impl Dealer {
     pub fn new(logon: &Logon, uptime: Duration, owed: Owed) -> Self {
-        Self { owed, put_off_from: 0, halt: None, lived: uptime.saturating_sub(COARSEST_TIME), logged_on: logon.sent }
+        Self {
+            owed,
+            put_off_from: 0,
+            halt: None,
+            lived: uptime.saturating_sub(COARSEST_TIME),
+            logged_on: logon.sent,
+            must_ask: logon.resets,
+        }
     }
 
-    pub fn owed(&self) -> &Owed {
+    /// What a session is owed that the records do not have.
+    pub fn owed_at_first(line: &Line, now: Time) -> Result<Owed, StoreError> {
+        let finds = FINDS.range(&line.store, "", 0..=u64::MAX, usize::MAX)?;
+        let old = finds.iter().take_while(|&&(_, found_ms)| now.since(Time(1000 * found_ms)) > RECENT_FINDS);
+        Ok(Owed { finds_from: old.last().map_or(0, |(number, _)| number + 1), ..Owed::default() })
+    }
+
+    pub fn owed(&mut self, session: &Session) -> &Owed {
+        let until = &mut self.owed.forgotten_until_us;
+        *until = session.forgotten_until().map_or(*until, |time| time.0);
         &self.owed
     }
 
@@ -139,10 +174,26 @@ impl Dealer {
         for id in self.owed.watched.keys() {
             tickets.extend(turn.line.store.named::<Ticket>(id)?);
         }
-        tickets.sort_by_key(|ticket| (ticket.slot, ticket.number));
         self.owed.watched.retain(|id, _| tickets.iter().any(|ticket| ticket.id == *id));
+        let finds = FINDS.range(&turn.line.store, "", self.owed.finds_from..=u64::MAX, FINDS_AT_ONCE)?;
+        for &(number, _) in &finds {
+            tickets.push(turn.line.store.entry(number)?);
+            self.owed.finds_from = number + 1;
+        }
+        // A halt rules on slots that have not come.
+        let latest = turn.line.mark.next.unwrap_or_default().0.saturating_sub(1);
+        tickets.sort_by_key(|ticket| (ticket.slot.min(latest), ticket.number));
         for ticket in &tickets {
-            self.tell(turn, &Subject::of(turn.line, ticket)?)?;
+            if self.owed.watched.contains_key(&ticket.id) {
+                self.tell(turn, &Subject::of(turn.line, ticket)?)?;
+            } else {
+                turn.tell_find(ticket)?;
+            }
+        }
+        // An engine that keeps its numbers is asked for its orders again.
+        if !finds.is_empty() && std::mem::take(&mut self.must_ask) {
+            let news = "the daemon's records had lost orders: ask for the status of each that you have open";
+            turn.session.notify(news, turn.now);
         }
         self.tell_of_a_halt(turn)?;
         self.answer_put_off(turn)
@@ -154,15 +205,15 @@ impl Dealer {
         self.put_off_from = rows.get(PUT_OFF_AT_ONCE).map_or(0, |&(key, _)| key);
         rows.truncate(PUT_OFF_AT_ONCE);
         rows.sort_by(|(_, one), (_, other)| one.id.cmp(&other.id));
-        for (_, PutOff { id, terms, rejection }) in rows {
-            match turn.line.store.named(&id)? {
-                Some(ticket) => self.show(turn, &ticket, &rejection)?,
-                None => match deny(turn, &id, terms, rejection)? {
+        for (_, row) in rows {
+            match turn.line.store.named(&row.id)? {
+                Some(ticket) => self.show(turn, &ticket, &row.rejection)?,
+                None => match deny(turn, &row)? {
                     Denial::Final(answer) => turn.send(answer),
                     Denial::Pending(_) => continue,
                 },
             }
-            turn.stop_waiting(&id);
+            turn.stop_waiting(&row.id);
         }
         Ok(())
     }
@@ -176,13 +227,14 @@ impl Dealer {
             Ok(Request::Order { request, first_sent }) => self.order(turn, message, request, first_sent)?,
             Ok(Request::BadOrder { id, why, advice }) => match turn.line.store.named(&id)? {
                 Some(other) => turn.send(reports::duplicate(message, &other, now)),
-                None => refuse(turn, &id, None, reports::rejection(message, why, &advice, now))?,
+                None => refuse(turn, PutOff::new(&id, None, reports::rejection(message, why, &advice, now)))?,
             },
             Ok(Request::Status(id)) => {
                 let unknown = reports::rejection(message, Refusal::UnknownOrder, "no order has that ClOrdID", now);
+                let unknown = reports::echo(unknown, message, &[tag::ORD_STATUS_REQ_ID]);
                 match turn.line.store.named(&id)? {
                     Some(ticket) => self.show(turn, &ticket, message)?,
-                    None => refuse(turn, &id, None, reports::echo(unknown, message, &[tag::ORD_STATUS_REQ_ID]))?,
+                    None => refuse(turn, PutOff::new(&id, None, unknown))?,
                 }
             }
             Ok(Request::Quote { symbol, side, size }) => {
@@ -206,8 +258,13 @@ impl Dealer {
         if turn.is_waiting(&id)? {
             turn.stop_waiting(&id);
         }
-        if let (None, Some(why)) = (&known, self.staleness(message, first_sent, now)) {
-            return refuse(turn, &id, terms, reports::rejection(message, Refusal::Stale, &why, now));
+        if let (None, Some(why)) = (&known, self.staleness(turn, message, first_sent)) {
+            let row = PutOff::new(&id, terms, reports::rejection(message, Refusal::Stale, &why, now));
+            let opened = turn.line.close(Slot(0)).unwrap_or(Time(0));
+            let may_have_ended = first_sent.0 < self.owed(turn.session).forgotten_until_us
+                && self.may_precede_this_life(message, first_sent)
+                && opened.since(first_sent) <= CLOCK_TOLERANCE;
+            return refuse(turn, PutOff { may_have_ended, ..row });
         }
         match (turn.blotter.submit(turn.line, now, request), known) {
             // The order is on the line, so nothing after this may fail.
@@ -220,7 +277,7 @@ impl Dealer {
             // The client must not think the other order rejected.
             (Err(_), Some(other)) => turn.send(reports::duplicate(message, &other, now)),
             (Err(Problem { code, message: advice }), None) => {
-                refuse(turn, &id, terms, reports::rejection(message, code.into(), &advice, now))?;
+                refuse(turn, PutOff::new(&id, terms, reports::rejection(message, code.into(), &advice, now)))?;
             }
         }
         Ok(())
@@ -228,14 +285,26 @@ impl Dealer {
 
     /// Why an order that the records lack must not be taken. They may be a backup, which lacks one that an earlier life
     /// called canceled or rejected. The client's clock need not agree with the daemon's, so only spans are compared.
-    fn staleness(&self, message: &Message, first_sent: Time, now: Time) -> Option<String> {
-        let waited = message.time(tag::SENDING_TIME).map_or(Duration::MAX, |sent| sent.since(first_sent));
-        let age = now.since(first_sent);
+    fn staleness(&mut self, turn: &Turn, message: &Message, first_sent: Time) -> Option<String> {
+        let age = turn.now.since(first_sent);
         if age > OLDEST_ORDER {
             return Some(format!("it was first sent {} s ago", age.as_secs()));
         }
-        let may_be_earlier = first_sent < self.logged_on && waited > self.lived;
-        may_be_earlier.then(|| "it was first sent before the daemon started, or may have been".into())
+        let forgotten_until = Time(self.owed(turn.session).forgotten_until_us);
+        if self.may_precede_this_life(message, first_sent) {
+            return Some("it was first sent before the daemon started, or may have been".into());
+        }
+        // With no flag, an order is old only if it was made in the very time that the records may lack.
+        let recorded_until = turn.line.close(Slot(turn.line.began_from.0.saturating_sub(1))).unwrap_or(Time(0));
+        let made = message.time(tag::TRANSACT_TIME).ok()?;
+        let is_unrecorded = waited(message, made) <= turn.now.since(recorded_until) + COARSEST_TIME;
+        (made < forgotten_until && self.may_precede_this_life(message, made) && is_unrecorded).then(|| {
+            "its TransactTime (60) is from just before the daemon started, so it may have been rejected then".into()
+        })
+    }
+
+    fn may_precede_this_life(&self, message: &Message, time: Time) -> bool {
+        time < self.logged_on && waited(message, time) > self.lived
     }
 
     /// Gives an order's status. From then on the session hears what becomes of it, whoever sent it.
@@ -259,11 +328,16 @@ impl Dealer {
         }
         turn.follow_fill(subject)?;
         let is_old = turn.line.precedes_this_life(Slot(ticket.try_slot));
-        // A halt ends an order without reading its void slots, and an earlier life may have seen it fill in one.
-        let is_unread = ticket.reason.is_some_and(|reason| !reason.is_served())
-            && !ticket.state.is_working()
-            && told < Told::Outcome;
-        let due = if is_old && is_unread && turn.line.is_void(Slot(ticket.last_slot)) {
+        // An earlier life may have seen the order fill in a void slot that has not been read.
+        let is_unread = match ticket.state {
+            OrderState::Unknown => ticket.retry_slots == 0 && turn.blotter.is_undone(turn.line, ticket.number),
+            OrderState::Void => ticket.price.is_none(),
+            // Format 1 ended such an order so.
+            OrderState::Unfilled => subject.account.is_none() && ticket.reason.is_some_and(|it| !it.is_served()),
+            _ => false,
+        };
+        let due = if is_unread && told < Told::Outcome && turn.line.is_void(Slot(ticket.last_slot)) {
+            self.owed.watched.remove(&ticket.id);
             let slots = Vec::from_iter((ticket.try_slot..=ticket.last_slot).filter(|&it| turn.line.is_void(Slot(it))));
             slots.iter().for_each(|&slot| turn.note(slot, Fill::Undone));
             reports::cancels_of_any_fill(subject, &slots, turn.now)
@@ -303,6 +377,11 @@ impl Dealer {
     }
 }
 
+/// How long after a time, by the client's clock, a message was sent.
+fn waited(message: &Message, since: Time) -> Duration {
+    message.time(tag::SENDING_TIME).map_or(Duration::MAX, |sent| sent.since(since))
+}
+
 /// What is said of an id that the records lack.
 enum Denial {
     Final(Message),
@@ -310,24 +389,41 @@ enum Denial {
     Pending(Message),
 }
 
-fn refuse(turn: &mut Turn, id: &str, terms: Option<Order>, rejection: Message) -> Result<(), Problem> {
-    let denial = deny(turn, id, terms, rejection.clone())?;
-    // A request for the status does not take the place of an order.
-    if matches!(denial, Denial::Pending(_)) && !(reports::is_about_status(&rejection) && turn.is_waiting(id)?) {
-        let row = PutOff { id: id.into(), terms, rejection };
-        turn.changes.push(PUT_OFF.put(turn.session.client(), PutOff::key(id), &row));
-    }
-    let (Denial::Final(answer) | Denial::Pending(answer)) = denial;
+fn refuse(turn: &mut Turn, row: PutOff) -> Result<(), Problem> {
+    let is_status = reports::is_about_status(&row.rejection);
+    let answer = match deny(turn, &row)? {
+        Denial::Final(answer) => answer,
+        // A request for the status does not take the place of an order.
+        Denial::Pending(answer) if is_status && turn.is_waiting(&row.id)? => answer,
+        Denial::Pending(answer)
+            if is_status && PUT_OFF.has_at_least(&turn.line.store, turn.session.client(), MAX_PUT_OFF)? =>
+        {
+            let doubt = answer.get(tag::TEXT).unwrap_or_default();
+            let text = format!("{doubt}. {MAX_PUT_OFF} ids are waiting, so no answer will follow by itself");
+            answer.set(tag::TEXT, text)
+        }
+        Denial::Pending(answer) => {
+            turn.changes.push(PUT_OFF.put(turn.session.client(), PutOff::key(&row.id), &row));
+            answer
+        }
+    };
     turn.send(answer);
     Ok(())
 }
 
 /// The answer for an id that the records lack. It is the `rejection` only if no such order can have traded, and that of
 /// an order is then the ending of its id.
-fn deny(turn: &mut Turn, id: &str, terms: Option<Order>, rejection: Message) -> Result<Denial, Problem> {
-    let is_order = !reports::is_about_status(&rejection);
-    if let Some(Rejection { reason, advice }) = REJECTIONS.get(&turn.line.store, id, 0)? {
-        return Ok(Denial::Final(reports::final_rejection(rejection, reason, &advice)));
+fn deny(turn: &mut Turn, &PutOff { ref id, terms, ref rejection, may_have_ended }: &PutOff) -> Result<Denial, Problem> {
+    if OrderRequest::check_id(id).is_err() {
+        return Ok(Denial::Final(rejection.clone()));
+    }
+    let is_order = !reports::is_about_status(rejection);
+    let end = |ending: &Rejection| {
+        let answer = reports::final_rejection(rejection.clone(), ending);
+        Ok(Denial::Final(if may_have_ended { reports::restate(answer) } else { answer }))
+    };
+    if let Some(ending) = REJECTIONS.get(&turn.line.store, id, 0)? {
+        return end(&ending);
     }
     let suspects = unlisted::suspects(turn.line, id, terms)?;
     // Whoever resumes a daemon vouches for the ids that are sent afresh. An engine resends old ones by itself.
@@ -336,23 +432,20 @@ fn deny(turn: &mut Turn, id: &str, terms: Option<Order>, rejection: Message) -> 
     let problem = match Blotter::look_for(turn.line, id, terms, is_fresh) {
         Err(problem) if problem.code == Code::Stopped => return Err(problem),
         Err(problem) if problem.code == Code::NotReady || suspects.may_have_filled() => problem,
-        _ if is_order && OrderRequest::check_id(id).is_ok() => {
-            let advice = rejection.get(tag::TEXT).unwrap_or_default().to_owned();
-            let answer = reports::final_rejection(rejection, reason, &advice);
-            turn.changes.push(REJECTIONS.put(id, 0, &Rejection { reason, advice }));
-            return Ok(Denial::Final(answer));
+        _ if is_order => {
+            let canceled = suspects.tickets.last().filter(|found| terms.is_some() && reports::is_canceled(found));
+            let advice = match (canceled, suspects.check()) {
+                (Some(_), Err(found)) => found.message,
+                _ => rejection.get(tag::TEXT).unwrap_or_default().to_owned(),
+            };
+            let ending = Rejection { reason, advice, was_canceled: canceled.is_some() };
+            turn.changes.push(REJECTIONS.put(id, 0, &ending));
+            return end(&ending);
         }
-        _ => return Ok(Denial::Final(rejection)),
+        _ => return Ok(Denial::Final(rejection.clone())),
     };
-    // A packet holds only a label of its ClOrdID. So a fill that may be this order's is told under the id it was found by.
-    for ticket in suspects.tickets {
-        if ticket.state == OrderState::Filled && turn.fill(ticket.slot)?.is_none() {
-            let report = reports::fill(&Subject::of(turn.line, &ticket)?, ticket.slot);
-            turn.send(reports::perhaps_again(report.clone()));
-            turn.note(ticket.slot, Fill::Stands(report));
-        }
-    }
-    let doubt = reports::doubt(&rejection, terms.map(|order| order.size.0), &problem);
+    suspects.tickets.iter().try_for_each(|ticket| turn.tell_find(ticket))?;
+    let doubt = reports::doubt(rejection, terms.map(|order| order.size.0), &problem);
     let may_find_more = turn.line.may_lack_an_order(OrderRequest::earliest_slot(id), &turn.line.mark.gaps);
     Ok(if problem.code == Code::NotReady || may_find_more { Denial::Pending(doubt) } else { Denial::Final(doubt) })
 }

@@ -65,7 +65,8 @@ fn move_all(line: &Line, file: &Path) -> Result<(), StoreError> {
 /// Format 1 let a rejected id be taken after all. Such an id is its order's, which is always looked for first.
 fn move_rejections(line: &Line, journal: &Database) -> Result<(), StoreError> {
     let Some(rejected) = read_table(journal, OLD_REJECTED)? else { return Ok(()) };
-    let rejection = Rejection { reason: Refusal::Stale as u8, advice: "it has been rejected already".into() };
+    let rejection =
+        Rejection { reason: Refusal::Stale as u8, advice: "it has been rejected already".into(), was_canceled: false };
     let mut changes = Vec::new();
     for row in rejected.iter().map_err(disk)? {
         let (id, _) = row.map_err(disk)?;
@@ -104,9 +105,10 @@ fn move_session(line: &Line, journal: &Database, client: &str, mark: OldMark) ->
         }
     }
     for (id, (terms, rejection)) in put_off {
-        changes.push(PUT_OFF.put(client, PutOff::key(&id), &PutOff { id, terms, rejection }));
+        changes.push(PUT_OFF.put(client, PutOff::key(&id), &PutOff::new(&id, terms, rejection)));
     }
-    let progress = Progress { numbers, unread_from: numbers.next_out, owed: Owed { watched }, was_slow };
+    let progress =
+        Progress { numbers, unread_from: numbers.next_out, owed: Owed { watched, ..Owed::default() }, was_slow };
     changes.push(SESSIONS.put(client, 0, &progress));
     line.store.commit(&line.mark, &[], &changes)
 }

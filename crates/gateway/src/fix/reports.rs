@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::tables::FORMAT_1_ORDERS;
 use super::tag::{self, kind};
 use super::wire::{Message, timestamp};
-use crate::desk::unlisted::FOUND;
+use crate::desk::unlisted::{FOUND, Rejection};
 use crate::line::Line;
 use crate::{Code, OrderState, Problem, Proof, Quotes, Reason, StoreError, Ticket};
 
@@ -269,9 +269,23 @@ pub fn rejection(message: &Message, why: Refusal, advice: &str, now: Time) -> Me
 }
 
 /// A rejection as the ending of its ClOrdID, which every later message with that id gets too.
-pub fn final_rejection(rejection: Message, reason: u8, advice: &str) -> Message {
+pub fn final_rejection(rejection: Message, Rejection { reason, advice, was_canceled }: &Rejection) -> Message {
+    if *was_canceled {
+        let what = if is_about_status(&rejection) { ORDER_STATUS } else { CANCELED };
+        let report = rejection.set(tag::EXEC_TYPE, what).set(tag::ORD_STATUS, CANCELED);
+        return report.without(tag::ORD_REJ_REASON).set(tag::TEXT, advice);
+    }
     let text = format!("{advice}. This ClOrdID is rejected for good: a new try takes a new one");
     rejection.set(tag::ORD_REJ_REASON, reason).set(tag::TEXT, text)
+}
+
+/// The same as a status, which is no event, for an order that may have had its ending.
+pub fn restate(rejection: Message) -> Message {
+    rejection.set(tag::EXEC_ID, 0).set(tag::EXEC_TYPE, ORDER_STATUS)
+}
+
+pub fn is_canceled(ticket: &Ticket) -> bool {
+    standing(ticket) == CANCELED
 }
 
 /// Whether a message asks for an order's status or gives it, and so is neither an order nor its rejection.

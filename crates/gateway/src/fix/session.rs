@@ -13,7 +13,7 @@ use super::tag::{self, kind};
 use super::wire::{Flaw, Garbled, Message, Why, digits, timestamp};
 
 /// How far a client's clock may be from the daemon's.
-const CLOCK_TOLERANCE: Duration = Duration::from_secs(120);
+pub(super) const CLOCK_TOLERANCE: Duration = Duration::from_secs(120);
 const HEARTBEAT_SECONDS: RangeInclusive<u64> = 1..=600;
 const LONGEST_NAME: usize = 64;
 const MAX_GARBLED_IN_A_ROW: u32 = 3;
@@ -123,6 +123,8 @@ pub struct Session {
     asked: Option<u64>,
     /// That of the last one that was answered.
     read_before: u64,
+    /// See [`Self::forgotten_until`].
+    has_skipped: bool,
     garbled: u32,
     is_confirmed: bool,
     is_over: bool,
@@ -146,6 +148,7 @@ impl Session {
             gap: None,
             asked: None,
             read_before: 0,
+            has_skipped: false,
             garbled: 0,
             is_confirmed: false,
             is_over: false,
@@ -196,7 +199,13 @@ impl Session {
 
     /// Records that were put back are behind the client's count. It has had the numbers between, so they are left out.
     fn skip_to(&mut self, expected: u64) {
+        self.has_skipped |= self.numbers.next_out < expected;
         self.numbers.next_out = self.numbers.next_out.max(expected);
+    }
+
+    /// The time of the Logon, unless the numbers show that the client has had no message that the records lack.
+    pub(super) fn forgotten_until(&self) -> Option<Time> {
+        (self.has_skipped || self.logon.resets).then_some(self.logon.sent)
     }
 
     /// Takes note of a message that is about to be heard.
@@ -340,7 +349,10 @@ impl Session {
                 (self.numbers.next_in, self.asked) = (next, None);
             }
             kind::LOGOUT => {
-                expected_in(message).into_iter().for_each(|expected| self.skip_to(expected));
+                if let Some(expected) = expected_in(message) {
+                    self.skip_to(expected);
+                    self.has_skipped = true;
+                }
                 self.log_out("goodbye", now);
             }
             kind::LOGON => self.log_out("this connection has logged on already: open a new one to do so again", now),

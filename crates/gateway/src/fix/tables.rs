@@ -42,6 +42,12 @@ pub struct Progress {
 pub struct Owed {
     /// The orders that may yet need a report, by ClOrdID.
     pub watched: BTreeMap<String, Told>,
+    /// It has heard of the found orders with lower numbers.
+    #[serde(default)]
+    pub finds_from: u64,
+    /// Until this time by its own clock, in microseconds, it may have been told what the records lack.
+    #[serde(default)]
+    pub forgotten_until_us: u64,
 }
 
 /// A rejection that waits until the desk knows that no such order has traded.
@@ -51,9 +57,16 @@ pub struct PutOff {
     /// Those that were asked for, if they are valid.
     pub terms: Option<Order>,
     pub rejection: Message,
+    /// The order was resent, and may have had an ending that the records lack.
+    #[serde(default)]
+    pub may_have_ended: bool,
 }
 
 impl PutOff {
+    pub fn new(id: &str, terms: Option<Order>, rejection: Message) -> Self {
+        Self { id: id.into(), terms, rejection, may_have_ended: false }
+    }
+
     pub fn key(id: &str) -> u64 {
         u64::from_le_bytes(Digest::of("quillmark put off", id).0.as_chunks().0[0]) >> 1
     }

@@ -64,9 +64,13 @@ impl Message {
     }
 
     /// Gives a field another value, or adds it.
-    pub(super) fn set(mut self, tag: u32, value: impl Display) -> Self {
+    pub(super) fn set(self, tag: u32, value: impl Display) -> Self {
+        self.without(tag).with(tag, value)
+    }
+
+    pub(super) fn without(mut self, tag: u32) -> Self {
         self.fields.retain(|field| field.0 != tag);
-        self.with(tag, value)
+        self
     }
 
     pub(super) fn with_any(self, tag: u32, value: Option<impl Display>) -> Self {

@@ -140,6 +140,8 @@ impl Firm {
         let told = Vec::from_iter(self.callers.iter().flat_map(|caller| &caller.engine.told));
         let is_open = |id: &&String| !told.iter().any(|it| it.get(11) == Some(id) && ending(it).is_some());
         let is_wanted = self.callers[0].is_new && self.callers[0].engine.is_on;
+        // Half of the engines never ask, as a stock one does not.
+        let is_wanted = is_wanted && daemon.trader.0.is_multiple_of(2);
         let open = if is_wanted { Vec::from_iter(self.sent.iter().filter(is_open)) } else { Vec::new() };
         self.callers[0].is_new &= !is_wanted;
         open.into_iter().for_each(|id| self.callers[0].engine.send(&format!("H|11={id}|55={symbol}|54=1"), now));

@@ -479,6 +479,115 @@ fn a_daemon_that_was_resumed_rejects_no_resend_that_may_have_filled_in_the_slots
     assert_eq!(brief(&told, &[11, 150, 39]), ["8|11=a|150=I|39=A", "8|11=b|150=A|39=A"]);
 }
 
+const HABITS: [Habit; 3] = [Habit::Asks, Habit::Expects, Habit::Resets];
+
+#[test]
+fn an_engine_that_resets_gets_a_fill_that_a_backup_lacks_without_asking() {
+    for has_the_session in [true, false] {
+        let mut desk = desk();
+        let older = desk.backup();
+        let mut caller = Caller::logged_on(&mut desk, "FUND", Habit::Resets);
+        let backup = if has_the_session { desk.backup() } else { older };
+        caller.ask(&mut desk, &[&order("a", 1)]);
+        let mut desk = desk.restore(&backup, 13);
+        (10..14).for_each(|slot| settle(&mut desk, slot, (slot == 10).then_some(("a", 1))));
+        let mut desk = desk.crash(14);
+        let fill = format!("8|11=found:10:07070707|150=F|17={}-10-end|97=Y", desk.line.alias);
+        assert_eq!(brief(&caller.log_on(&mut desk), &[11, 150, 17, 97]), [&fill, "B"]);
+        assert!(caller.log_on(&mut desk).is_empty());
+        let mut desk = desk.crash(8 * 86_400);
+        assert!(Caller::new("NEW", Habit::Resets).log_on(&mut desk).is_empty());
+    }
+}
+
+/// What an engine is told of "a" when it resends that to a backup which lacks it, and what it had been told.
+fn resend_to_a_backup(habit: Habit, status: Status) -> [Message; 2] {
+    let end = |desk: &mut Desk, is_remembered: bool| {
+        let order =
+            request("a", 1).order(&desk.line.listing).ok().filter(|_| is_remembered || status != Status::Missed);
+        let (label, outcome) = (Some(Label::of("a")), Outcome::unfilled(status));
+        let own = TraderOutcome { trader: ME, order, label, outcome, receipts: 0, statement: None };
+        desk.settle(10, |it| it.traders.push(own));
+    };
+    let mut desk = desk();
+    let (mut caller, backup) = (Caller::logged_on(&mut desk, "FUND", habit), desk.backup());
+    let resend = format!("{}|97=Y|60={}", order("a", 1), timestamp(desk.now));
+    caller.ask(&mut desk, &[&order("a", 1)]);
+    end(&mut desk, true);
+    let before = caller.hear(&mut desk).pop().unwrap();
+    let mut desk = desk.restore(&backup, 13);
+    end(&mut desk, false);
+    (11..14).for_each(|slot| settle(&mut desk, slot, None));
+    let mut told = [caller.log_on(&mut desk), caller.ask(&mut desk, &[&resend, &self::status("a")])].concat();
+    told.retain(|it| it.get(11) == Some("a"));
+    assert!(reports::is_ending(&before) && !told.iter().any(reports::is_ending), "it has a second ending");
+    assert!(told.iter().all(|it| it.get(39) == told[0].get(39)));
+    [told.remove(0), before]
+}
+
+#[test]
+fn an_order_that_a_backup_lacks_gets_its_status_and_no_second_ending_when_it_is_resent() {
+    for habit in HABITS {
+        for status in [Status::NoQuote, Status::Busy, Status::Unfunded] {
+            let [after, before] = resend_to_a_backup(habit, status);
+            assert_eq!(after.get(39), before.get(39), "{habit:?}, {status:?}");
+        }
+        assert_eq!(show(&resend_to_a_backup(habit, Status::Missed)[0], &[150, 14, 151]), "8|150=I|14=0|151=0");
+    }
+}
+
+/// The backup, the ledger and the resend are the same as for an order that was told Rejected.
+#[test]
+#[should_panic(expected = "its status has changed")]
+fn an_order_that_a_backup_lacks_and_no_slot_held_keeps_its_status() {
+    let [after, before] = resend_to_a_backup(Habit::Asks, Status::Missed);
+    assert_eq!(after.get(39), before.get(39), "its status has changed");
+}
+
+/// The answer to a rejected order that comes again with no flag, at a backup that lacks the rejection.
+fn repeat_a_rejected_order(keeps_its_time: bool) -> Vec<String> {
+    let mut desk = desk();
+    let (mut caller, backup) = (Caller::logged_on(&mut desk, "FUND", Habit::Resets), desk.backup());
+    let (dated, made) = (|id, size, time| format!("{}|60={}", order(id, size), timestamp(time)), desk.now);
+    desk.hear(Report::Link(RelayId(0), false));
+    assert_eq!(brief(&caller.ask(&mut desk, &[&dated("a", 1, made)]), &[39]), ["8|39=8"]);
+    let mut desk = desk.restore(&backup, 30);
+    (10..31).for_each(|slot| settle(&mut desk, slot, None));
+    caller.log_on(&mut desk);
+    let others = [dated("fresh", 2, desk.now), dated("staged", 3, made - 600 * SECOND)];
+    assert_eq!(brief(&caller.ask(&mut desk, &[&others[0], &others[1]]), &[39]), ["8|39=A"; 2]);
+    let again = dated("a", 1, if keeps_its_time { made } else { desk.now });
+    brief(&caller.ask(&mut desk, &[&again]), &[150, 39])
+}
+
+#[test]
+fn a_rejected_order_that_a_backup_lacks_is_known_by_its_time_when_it_comes_with_no_flag() {
+    assert_eq!(repeat_a_rejected_order(true), ["8|150=8|39=8"]);
+}
+
+/// It is byte for byte a new order.
+#[test]
+#[should_panic(expected = "it is taken")]
+fn a_rejected_id_that_a_backup_lacks_is_rejected_with_no_flag_and_a_new_time() {
+    assert_eq!(repeat_a_rejected_order(false), ["8|150=8|39=8"], "it is taken");
+}
+
+#[test]
+fn requests_for_the_status_of_unknown_ids_leave_a_bounded_number_of_rows() {
+    let mut desk = desk().crash(20);
+    [Report::Bounded(Slot(20)), Report::Missing(Slot(10)..Slot(20))].into_iter().for_each(|report| desk.hear(report));
+    let mut caller = Caller::logged_on(&mut desk, "FUND", Habit::Asks);
+    let rows = |desk: &Desk| crate::fix::tables::PUT_OFF.count(&desk.line.store).unwrap();
+    let told = caller.ask(&mut desk, &[&status(&"x".repeat(4000))]);
+    assert_eq!((brief(&told, &[39, 103]), rows(&desk)), (vec!["8|39=8|103=5".into()], 0));
+    for nth in 0..1100 {
+        desk.line.uptime += SECOND;
+        assert_eq!(brief(&caller.ask(&mut desk, &[&status(&nth.to_string())]), &[150, 39]), ["8|150=I|39=A"]);
+    }
+    assert_eq!(rows(&desk), 1024);
+    assert!(caller.engine.told.last().unwrap().get(58).unwrap().contains("no answer will follow"));
+}
+
 /// The only test here with a socket, as it is of the acceptor itself. The desk has no relays.
 #[tokio::test]
 async fn the_acceptor_sends_nothing_to_a_logon_that_it_refuses_nor_once_the_records_have_failed() {
