@@ -77,3 +77,12 @@ An earlier try on two cores, which it shared with other work, took 28.5 minutes 
 `cargo install --git`, from a local clone with the README's flag, gave a program with 512-bit vectors.
 
 The tests on the real clock passed five times running: in that run of CI, and four more. `sockets` ran beside two builds and the sweeps, at a load of about 100. `venues` ran three at a time, as in CI, in 400 to 426 s, and twice with builds for AVX2.
+
+## A cheaper build on few cores
+Processor time of every call of the compiler in `scripts/test build`, from nothing, at cdf23398, once each. Dependencies were a quarter of the first row, and consensus with its tests 15%.
+
+| build | seconds | |
+| --- | ---: | --- |
+| as it was, in 16 units for each crate | 2,938 | |
+| level 1 for consensus, the gateway, `cli` and three small crates, and level 0 for seven dependencies | 2,559 | we had guessed at twice that gain. It would also test a slower program than the one that ships |
+| **one unit for each crate** | 2,240 | chosen, for four cores or fewer. Consensus takes half as long. On 32 cores, of which others used some, the build took 4.6 minutes and not 3.2 |
