@@ -15,9 +15,11 @@ use crate::expiry::Expiry;
 use crate::proofs::{Proofs, WRITERS};
 use crate::recall::Cache;
 use crate::serving::{Reader, SERVERS, Serving};
+use crate::stocktaking::Stocktaking;
 use crate::{Config, Note, Out, Status};
 
 const EXPIRY: WorkerId = WorkerId(0);
+const STOCKTAKING: WorkerId = WorkerId(9);
 const STATUS_EVERY: Duration = Duration::from_secs(2);
 
 /// What passes between the core and its workers.
@@ -75,6 +77,8 @@ impl Archive {
         }
         let expiry = Expiry::new(self.record.clone(), self.config.keep_proofs, self.venue.genesis.terms.span(1));
         out.push(Action::Spawn(EXPIRY, Urgency::Now, Box::new(expiry)));
+        let (venue, record, last) = (self.venue.clone(), self.record.clone(), self.copier.stored.0);
+        out.push(Action::Spawn(STOCKTAKING, Urgency::Background, Box::new(Stocktaking { venue, record, last })));
         out.extend(WRITERS.map(|id| Action::Spawn(id, Urgency::Now, Box::new(ProofWriter(self.record.clone())))));
         let cache = Cache::default();
         for id in SERVERS {

@@ -8,6 +8,7 @@
 //! | `copier` | follows the ledger, and writes blocks, checkpoints and evidence |
 //! | [`Filler`] | a second copier, with links of its own, for a hole that the first had to jump |
 //! | `proofs` | fetches the proofs that stored blocks name, and `expiry` deletes them again |
+//! | `stocktaking` | looks, at each start, for promised proofs that the store lacks |
 //! | `serving` | answers guests, and `recall` works out what a relay would have sent a client |
 //!
 //! **It may be killed at any moment.** It keeps nothing but the record, and writes each thing before whatever would stop
@@ -24,6 +25,7 @@ mod filler;
 mod proofs;
 mod recall;
 mod serving;
+mod stocktaking;
 
 use std::time::Duration;
 

@@ -53,8 +53,8 @@ pub(crate) struct Proofs {
     active: Vec<Fetch>,
     /// Those that are linked, and until when each is left out.
     sources: BTreeMap<Peer, Time>,
-    /// How many proofs it has given up, by the seals of their list.
-    missing: BTreeMap<u64, u64>,
+    /// The proofs that it has given up, by the seals of their list.
+    missing: BTreeMap<u64, BTreeSet<Digest>>,
 }
 
 struct Fetch {
@@ -88,7 +88,7 @@ impl Proofs {
 
     /// How many proofs it awaits, and how many it has given up that are still to be kept.
     pub fn counts(&self) -> (usize, u64) {
-        (self.waiting.len() + self.active.len(), self.missing.values().sum())
+        (self.waiting.len() + self.active.len(), BTreeSet::from_iter(self.missing.values().flatten()).len() as u64)
     }
 
     /// The height up to which no proof is awaited, in a record that ends at `tip`.
@@ -260,7 +260,7 @@ impl Proofs {
         if !is_stored && !self.expired.has(list.seals) {
             tracing::warn!(proof = %fetch.digest, height = fetch.height, "nobody supplies this proof");
             missing.push(fetch.digest);
-            *self.missing.entry(list.seals).or_default() += 1;
+            self.missing.entry(list.seals).or_default().insert(fetch.digest);
         }
         if list.proofs.is_empty() {
             self.record.close_wanted(&Wanted { proofs: std::mem::take(missing), ..*list })?;

@@ -237,9 +237,8 @@ fn an_archive_that_starts_with_its_clock_a_year_fast_drops_no_proof() {
     scene.assert_whole(&record);
 }
 
-/// Q7. Its `proofs/` was copied before a result was proved, and the rest afterwards.
+/// Its `proofs/` was copied before a result was proved, and the rest afterwards.
 #[test]
-#[should_panic(expected = "the proof is not asked for")]
 fn an_archive_whose_store_was_copied_in_the_wrong_order_fetches_the_proofs_that_it_lacks() {
     let mut scene = Scene::new();
     let ((machine, _), record) = (scene.machine(), scene.record());
@@ -247,11 +246,18 @@ fn an_archive_whose_store_was_copied_in_the_wrong_order_fetches_the_proofs_that_
     scene.run_past_the_end();
     scene.assert_whole(&record);
     scene.world.kill(machine);
-    let proof = scene.results[&Slot(50)].1[0];
-    record.remove_proof(&proof).unwrap();
+    let last = *scene.results.keys().next_back().unwrap();
+    for proof in [Slot(0), Slot(50), last].iter().flat_map(|slot| &scene.results[slot].1) {
+        record.remove_proof(proof).unwrap();
+    }
+    // So that it has several stretches to go through.
+    for checkpoint in &scene.stage.snapshots {
+        let next_seal = Ledger::restore(scene.stage.venue.clone(), checkpoint).unwrap().next_seal();
+        record.put_snapshot(next_seal, checkpoint).unwrap();
+    }
     scene.start(machine, &record, &scene.config());
     scene.run_past_the_end();
-    assert!(record.has_proof(&proof).unwrap(), "the proof is not asked for");
+    scene.assert_whole(&record);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::io;
 
 use qm_ledger::Ledger;
+use qm_protocol::Header;
 
 use crate::Record;
 
@@ -16,8 +17,13 @@ impl Record {
     /// Takes a ledger to the last sound checkpoint, if that is later, and then through the certified blocks that follow.
     /// It stops before one that is missing, damaged or forged.
     pub fn advance(&self, ledger: &mut Ledger) -> io::Result<()> {
+        self.jump(ledger, u64::MAX)?;
+        self.execute(ledger, u64::MAX, |_, _| Ok(()))
+    }
+
+    /// Takes a ledger to the last sound checkpoint below a height, if that is later.
+    pub fn jump(&self, ledger: &mut Ledger, mut below: u64) -> io::Result<()> {
         let venue = ledger.venue().clone();
-        let mut below = u64::MAX;
         while let Some(entry) = self.snapshots().last_where(|it| it.first < below)?
             && entry.first > ledger.height()
         {
@@ -28,21 +34,34 @@ impl Record {
                 *ledger = restored;
             }
         }
+        Ok(())
+    }
+
+    /// Takes a ledger through the certified blocks that follow, up to `last` at most, and shows it after each.
+    pub fn execute(
+        &self,
+        ledger: &mut Ledger,
+        last: u64,
+        mut show: impl FnMut(&Ledger, &Header) -> io::Result<()>,
+    ) -> io::Result<()> {
         // Segments may overlap, so a later one can have what is damaged in this one.
         for entry in self.segments_from(ledger.height() + 1)? {
             let entry = entry?;
-            if entry.first > ledger.height() + 1 {
+            if entry.first > last.min(ledger.height() + 1) {
                 break;
             }
             for block in unless_damaged(self.segment(entry))?.unwrap_or_default().blocks {
                 let header = &block.certificate.header;
-                let is_next = header.parent == ledger.head() && block.verify(&venue).is_ok();
-                if is_next && ledger.apply(&block.block).header != *header {
+                if header.height > last || header.parent != ledger.head() || block.verify(ledger.venue()).is_err() {
+                    continue;
+                }
+                if ledger.apply(&block.block).header != *header {
                     return Err(io::Error::other(format!(
                         "a quorum certified another header for block {} than this program makes: check its version",
                         header.height
                     )));
                 }
+                show(ledger, header)?;
             }
         }
         Ok(())
