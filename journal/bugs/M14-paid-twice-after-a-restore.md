@@ -41,3 +41,24 @@ A second repeat said that it had been told before, and the last resort counted i
 The runbook's test had stopped checking that `withdraw` itself says `THESE BOOKS MAY BE BEHIND`, as it did that on a dead ledger. `a_payment_from_books_that_lack_its_withdrawal_says_that_they_may_be_behind` does it on a moving one.
 
 `scripts/money/old_withdrawal_never_payable.py` stopped at its own `accept 2-1031`, as its clerk had counted from a block before the withdrawal and sent 1,029. It takes the range from the ledger, demands over 1,024, and passes.
+
+## Listed as paid, though nobody was told to pay
+**How it showed.** A stall, an unknown deposit or Ctrl-C just after the payment was sent ended the command with "pay nothing". The ledger took the payment all the same, so `transfers` and the last resort counted the withdrawal as paid.
+
+**Cause.** A payment could not be taken back, and neither the books nor the ledger knew whose it was.
+
+| option | verdict |
+| --- | --- |
+| note the payment in the books before sending it, and call it unpaid if no `pay` follows | wrong. A backup from between the two entries would have it paid twice |
+| a payment that is good only if no instruction has come since, and only for a time | mends the deposit and not the stall: its block can be proposed before the stall and be final after |
+| two transactions, a claim and then a confirmation | moves the same window to the second |
+| note it when the command gives up, and retract it on the ledger | chosen. "That command never said Pay" stays true in any backup |
+
+**Fix.** `Posting` (`cli/src/operate/books.rs`) writes `gave_up` when it is dropped, so every way out but "Pay" is covered at once. The ledger keeps its last 256 payments' references, and `Review` does not count one that was given up.
+The same command, or else the next `withdraw`, retracts it. "Pay" still needs a payment of the command's own, with a new reference, which an older copy of the books then sees as paid.
+
+**Tests.** `a_payment_that_the_ledger_takes_after_its_command_gave_up_is_owed_and_then_paid_once` and `an_unknown_deposit_that_comes_just_before_a_payment_holds_it` both fail if `gave_up` is not written.
+`a_retraction_undoes_only_its_own_payment_and_neither_can_be_played_again` has the ledger's part.
+
+**Cost.** 4 KB in a checkpoint. A thief with the custodian's key can retract a true payment, which matters only if the books are lost too.
+After SIGKILL or a power cut the books are byte for byte those of a backup from just before "Pay", so that case stays in doubt.

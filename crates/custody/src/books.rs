@@ -9,12 +9,14 @@
 //! | `verdict` | an instruction lets the ledger forget it | every verdict is on the ledger or here |
 //! | `accepted` | anything is paid beside a deposit that has no `signed` | a person answers for that deposit |
 //! | `pay` | a command says to pay | a repeat knows that it was said here |
+//! | `gave_up` | a command that has sent a payment ends without saying to pay | that one counts for nothing, whenever the ledger takes it |
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use qm_ledger::{Instructed, Ledger, SettledTransfer};
 use qm_market::{Direction, Slot};
 use qm_primitives::Digest;
+use qm_protocol::Payment;
 use rangemap::RangeInclusiveSet;
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +34,8 @@ pub struct Books {
     verdicts: BTreeMap<u64, SettledTransfer>,
     accepted: Vec<Acceptance>,
     paid: BTreeSet<u64>,
+    /// Payments, each by its withdrawal's number and its own reference.
+    given_up: BTreeSet<(u64, u64)>,
     unwritten: Vec<Entry>,
 }
 
@@ -44,6 +48,7 @@ enum Entry {
     Verdict(SettledTransfer),
     Accepted(Acceptance),
     Pay(u64),
+    GaveUp { number: u64, reference: u64 },
 }
 
 /// A person's word that the custodian holds the money for each deposit among some instructions.
@@ -121,6 +126,7 @@ impl Books {
             Entry::Verdict(settled) => _ = self.verdicts.insert(settled.instructed.sequence, settled),
             Entry::Accepted(acceptance) => self.accepted.push(acceptance),
             Entry::Pay(number) => _ = self.paid.insert(number),
+            Entry::GaveUp { number, reference } => _ = self.given_up.insert((number, reference)),
         }
     }
 
@@ -142,6 +148,11 @@ impl Books {
     /// Before a command says to pay.
     pub fn note_paid(&mut self, number: u64) {
         self.add(Entry::Pay(number));
+    }
+
+    /// Once it is sure that the command which sent this payment will not say to pay. That stays true in any backup.
+    pub fn note_given_up(&mut self, payment: Payment) {
+        self.add(Entry::GaveUp { number: payment.sequence, reference: payment.reference });
     }
 
     /// Records a person's decision, and gives the instructions that it frees. It refuses one that frees none, or that
@@ -206,6 +217,12 @@ impl Books {
     /// Whether a command in this folder has said to pay it.
     pub fn has_paid(&self, number: u64) -> bool {
         self.paid.contains(&number)
+    }
+
+    /// The payments that stand on the ledger, though nobody was told to pay.
+    pub fn given_up(&self, ledger: &Ledger) -> impl Iterator<Item = Payment> {
+        let standing = |&(number, reference)| ledger.payment(number).filter(|it| it.reference == reference);
+        self.given_up.iter().filter_map(standing)
     }
 
     /// The acceptance that covers an instruction.

@@ -18,6 +18,7 @@ pub struct Review<'a> {
     course: Course,
     unaccepted: Numbers,
     last_given_elsewhere: Option<u64>,
+    given_up: Vec<u64>,
 }
 
 /// Whether a ledger is going on.
@@ -50,7 +51,7 @@ pub enum Told {
     Nobody,
     /// A command that had these books.
     Here,
-    /// One that had other books, or was cut short, has told the ledger that it was about to.
+    /// One that had other books, or was killed outright, has told the ledger that it was about to.
     Elsewhere,
 }
 
@@ -71,7 +72,8 @@ impl<'a> Review<'a> {
     /// Goes through every instruction once.
     pub fn new(ledger: &'a Ledger, books: &'a Books, report: &'a Report, course: Course) -> Self {
         let (unaccepted, last_given_elsewhere) = (books.unaccepted(ledger), books.last_given_elsewhere(ledger));
-        Self { ledger, books, report, course, unaccepted, last_given_elsewhere }
+        let given_up = books.given_up(ledger).map(|payment| payment.sequence).collect();
+        Self { ledger, books, report, course, unaccepted, last_given_elsewhere, given_up }
     }
 
     /// Whether money may go out on the balances after this slot's result, or with `None` on what no result has touched.
@@ -100,7 +102,9 @@ impl<'a> Review<'a> {
 
     fn judge(&self, instructed: Instructed, fate: Fate) -> Item {
         let number = instructed.sequence;
-        let is_posted = number < self.ledger.next_instruction() && !self.ledger.is_unpaid(number);
+        let is_posted = number < self.ledger.next_instruction()
+            && !self.ledger.is_unpaid(number)
+            && !self.given_up.contains(&number);
         let told = match instructed.transfer.direction {
             Direction::Withdrawal if self.books.has_paid(number) => Told::Here,
             Direction::Withdrawal if is_posted => Told::Elsewhere,

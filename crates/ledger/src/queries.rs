@@ -139,6 +139,11 @@ impl Ledger {
         self.state.registry.is_unpaid(sequence)
     }
 
+    /// The payment that stands for a withdrawal, if it is among the latest.
+    pub fn payment(&self, sequence: u64) -> Option<qm_protocol::Payment> {
+        self.state.registry.payment(sequence)
+    }
+
     /// What an epoch's keys are bound to.
     pub fn scope(&self, epoch: Epoch) -> Scope {
         self.state.registry.scope(&self.venue, epoch)

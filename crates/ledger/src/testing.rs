@@ -269,7 +269,7 @@ impl Stage {
 
     /// The custodian's word that it pays this instruction.
     pub fn payment(&self, sequence: u64) -> Transaction {
-        let payment = qm_protocol::Payment { sequence, reference: self.ledger.height() };
+        let payment = qm_protocol::Payment { sequence, reference: self.ledger.height(), is_retraction: false };
         Transaction::Payment(self.keyring.custodian().identity.sign(&self.venue.id, payment))
     }
 

@@ -139,13 +139,15 @@ impl Instruction {
     }
 }
 
-/// The custodian's word that it is about to pay a withdrawal. The ledger takes one for each.
+/// The custodian's word that it is about to pay a withdrawal. At most one stands for each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Payment {
     /// The number of the withdrawal's instruction.
     pub sequence: u64,
     /// Drawn at random, so that two commands can tell whose was applied.
     pub reference: u64,
+    /// It takes back the one with this reference, for which nobody was told to pay.
+    pub is_retraction: bool,
 }
 
 /// What the custodian can do.

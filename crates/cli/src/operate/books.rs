@@ -8,9 +8,10 @@ use anyhow::{Context, Result, ensure};
 use qm_audit::{Next, RecordSource, Source};
 use qm_custody::Books;
 use qm_ledger::Ledger;
-use qm_protocol::Venue;
+use qm_protocol::{Payment, Venue};
 use qm_record::Record;
 
+use crate::output::remark;
 use crate::status_line::with_progress;
 
 const BOOKS: &str = "books.jsonl";
@@ -29,6 +30,33 @@ impl Turn {
             Ok(()) => Ok(Some(Self { _lock: lock })),
             Err(TryLockError::WouldBlock) => Ok(None),
             Err(TryLockError::Error(error)) => Err(error.into()),
+        }
+    }
+}
+
+/// A payment that is being sent. Unless it is [kept](Self::keep), the books have it as given up, whether an error or a
+/// signal ends the command.
+pub struct Posting<'a> {
+    pub folder: &'a Path,
+    pub venue: &'a Venue,
+    pub payment: Payment,
+}
+
+impl Posting<'_> {
+    /// The command is about to say to pay.
+    pub fn keep(self) {
+        std::mem::forget(self);
+    }
+}
+
+impl Drop for Posting<'_> {
+    fn drop(&mut self) {
+        let noted = open(self.folder, self.venue).and_then(|mut books| {
+            books.note_given_up(self.payment);
+            write(self.folder, &mut books)
+        });
+        if let Err(error) = noted {
+            remark!("WARNING: this may be listed as paid, though you were not told to pay it: {error:#}");
         }
     }
 }

@@ -15,13 +15,13 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use qm_audit::{Report, list_slots};
 use qm_custody::{Acceptance, Books, Course, Fate, Hold, Item, Review, Told};
-use qm_ledger::{Instructed, Ledger};
+use qm_ledger::{Instructed, Ledger, Rejection};
 use qm_market::{Account, Direction, MakerId, Slot, TraderId, Transfer};
 use qm_primitives::{NodeId, SigningKey, Time};
 use qm_protocol::{Command, Epoch, Floor, Instruction, Memo, Operator, Payment, Transaction, Venue};
 use qm_record::Record;
 
-use super::books::{self, Turn};
+use super::books::{self, Posting, Turn};
 use super::card::Card;
 use super::consent::{Amount, Consent, Seats, describe, describe_transfer, gather};
 use super::wording::{self, MAY_BE_BEHIND, PAID_AND_VOID, PAID_ELSEWHERE, how_to_repeat};
@@ -333,12 +333,12 @@ impl Session {
     async fn book_payment(&mut self, number: u64, slot: Slot, report: &Report) -> Result<Option<String>> {
         // Another command may have added to the books since this one read them.
         let _turn = take_turn(&self.folder, &mut self.reader).await?;
-        self.books = books::open(&self.folder.0, &self.venue)?;
-        let may_pay = |it: &Self| it.review(report).may_pay(Some(slot)).map_err(|hold| wording::refusal(&hold));
-        may_pay(self)?;
-        let is_first = self.post_payment(number).await.context(wording::refusal(&Hold::Stalled))?;
-        // The blocks up to the payment may have brought a deposit.
-        may_pay(self)?;
+        self.retract_given_up().await?;
+        let is_first = self.post_payment(number, slot, report).await;
+        if is_first.is_err() {
+            self.retract_given_up().await?;
+        }
+        let is_first = is_first?;
         if self.books.has_paid(number) {
             return Ok(Some("You have been told this before. If you paid then, do not pay again.".into()));
         }
@@ -352,15 +352,47 @@ impl Session {
         Ok(self.item(number).filter(|item| item.books_may_be_behind).map(|_| format!("{MAY_BE_BEHIND}.")))
     }
 
-    /// Returns once the ledger has a payment of this withdrawal, and says whether that is this command's.
-    async fn post_payment(&mut self, sequence: u64) -> Result<bool> {
-        if !self.reader.ledger.is_unpaid(sequence) {
-            return Ok(false);
+    /// Returns once this withdrawal may be paid and the ledger has a payment of it, and says whether that is this
+    /// command's.
+    async fn post_payment(&mut self, sequence: u64, slot: Slot, report: &Report) -> Result<bool> {
+        let may_pay = |it: &Self| it.review(report).may_pay(Some(slot)).map_err(|hold| wording::refusal(&hold));
+        let (folder, venue) = (self.folder.0.clone(), self.venue.clone());
+        may_pay(self)?;
+        while self.reader.ledger.is_unpaid(sequence) {
+            let payment = Payment { sequence, reference: rand::random(), is_retraction: false };
+            let posting = Posting { folder: &folder, venue: &venue, payment };
+            self.post(payment, |ledger| !ledger.is_unpaid(sequence)).await?;
+            // One that was given up in a stall may have got there first.
+            self.retract_given_up().await?;
+            // The blocks up to here may have brought a deposit.
+            may_pay(self)?;
+            if self.reader.ledger.payment(sequence) == Some(payment) {
+                posting.keep();
+                return Ok(true);
+            }
         }
-        let payment = self.key.sign(&self.venue.id, Payment { sequence, reference: rand::random() });
-        let rejection = self.reader.submit(Transaction::Payment(payment)).await?;
-        let is_posted = |it: &Ledger| (!it.is_unpaid(sequence)).then_some(()).ok_or("reading up to the payment".into());
-        self.reader.until(is_posted).await.map(|()| rejection.is_none())
+        Ok(false)
+    }
+
+    /// Reads the books again, and takes the payments that they have as given up off a ledger that moves.
+    async fn retract_given_up(&mut self) -> Result<()> {
+        self.books = books::open(&self.folder.0, &self.venue)?;
+        for payment in Vec::from_iter(self.books.given_up(&self.reader.ledger).filter(|_| !self.reader.is_stalled)) {
+            let is_retracted = |ledger: &Ledger| ledger.payment(payment.sequence) != Some(payment);
+            self.post(Payment { is_retraction: true, ..payment }, is_retracted).await?;
+        }
+        Ok(())
+    }
+
+    /// Sends a payment, and reads on until it or a rival has had its effect.
+    async fn post(&mut self, payment: Payment, has_effect: impl Fn(&Ledger) -> bool) -> Result<()> {
+        let transaction = Transaction::Payment(self.key.sign(&self.venue.id, payment));
+        let stalled = || wording::refusal(&Hold::Stalled);
+        if let Some(rejection @ Rejection::Invalid(_)) = self.reader.submit(transaction).await.with_context(stalled)? {
+            return Err(rejection).context("pay nothing, as the ledger did not take the payment");
+        }
+        let is_read = |it: &Ledger| has_effect(it).then_some(()).ok_or("reading up to the payment".into());
+        self.reader.until(is_read).await.with_context(stalled)
     }
 
     fn list_transfers(&self) -> Result<()> {

@@ -12,7 +12,7 @@ use super::consent::describe_transfer;
 pub const MAY_BE_BEHIND: &str = "THESE BOOKS MAY BE BEHIND, as the ledger has an instruction that was not given from \
                                  them. Make sure that this was not paid from other ones";
 pub const PAID_ELSEWHERE: &str = "The ledger has its payment, and these books do not: they are behind, or that command \
-                                  was cut short. Check with your bank whether it was paid";
+                                  was killed. Check with your bank whether it was paid";
 pub const PAID_AND_VOID: &str =
     "you were told to pay it, and a halt has since voided it. The last resort takes it off the final balances";
 

@@ -24,6 +24,8 @@ use crate::rejection::{Checked, early_if, obsolete_if, valid_if};
 const MAX_QUEUED_TRANSFERS: usize = 4096;
 /// So many are kept even when they are booked, for books that are put back from a recent backup.
 const KEPT_SETTLED_TRANSFERS: usize = 1024;
+/// A command retracts what was given up before it posts another, so that is always among the latest.
+const KEPT_PAYMENTS: usize = 256;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(super) struct Accounts {
@@ -38,8 +40,10 @@ pub(super) struct Accounts {
     forgotten: u64,
     /// How many verdicts, from the first, the custodian has in its own books.
     booked: u64,
-    /// The numbers of the withdrawals, covered or not, for which there has been no [`Payment`].
+    /// The numbers of the withdrawals, covered or not, for which no [`Payment`] stands.
     unpaid: Arc<BTreeSet<u64>>,
+    /// The latest payments and retractions, oldest first.
+    payments: Arc<VecDeque<Payment>>,
 }
 
 impl Accounts {
@@ -54,6 +58,7 @@ impl Accounts {
             forgotten: 0,
             booked: 0,
             unpaid: Arc::default(),
+            payments: Arc::default(),
         };
         if let Some(estate::Estate { money, end, .. }) = genesis.predecessor.as_deref() {
             accounts.totals.extend(money.totals.iter().map(|total| (total.holding, total.now)));
@@ -137,17 +142,36 @@ impl Registry {
         }
     }
 
+    /// The payment that stands for a withdrawal, if it is among the latest.
+    pub fn payment(&self, sequence: u64) -> Option<Payment> {
+        self.accounts.payments.iter().copied().rfind(|it| it.sequence == sequence).filter(|it| !it.is_retraction)
+    }
+
     pub fn check_payment(&self, venue: &Venue, signed: &Signed<Payment>) -> Checked {
-        let sequence = signed.body.sequence;
+        let Payment { sequence, reference, is_retraction } = signed.body;
         let has_passed = sequence < self.next_instruction();
-        obsolete_if(has_passed && !self.is_unpaid(sequence), "that instruction has been paid, or is no withdrawal")?;
+        if is_retraction {
+            let stands = self.payment(sequence).is_some_and(|it| it.reference == reference);
+            obsolete_if(!stands, "no such payment stands")?;
+        } else {
+            let is_paid = has_passed && !self.is_unpaid(sequence);
+            obsolete_if(is_paid, "that instruction has been paid, or is no withdrawal")?;
+            obsolete_if(self.accounts.payments.contains(&signed.body), "that payment has been retracted")?;
+        }
         let by_custodian = signed.verify(&venue.id, &venue.genesis.custodian).is_ok();
         valid_if(by_custodian, "the payment is not signed by the custodian")?;
         early_if(!has_passed, "no instruction has that number yet")
     }
 
     pub fn record_payment(&mut self, payment: &Payment) {
-        Arc::make_mut(&mut self.accounts.unpaid).remove(&payment.sequence);
+        let (unpaid, payments) = (Arc::make_mut(&mut self.accounts.unpaid), Arc::make_mut(&mut self.accounts.payments));
+        if payment.is_retraction {
+            unpaid.insert(payment.sequence);
+        } else {
+            unpaid.remove(&payment.sequence);
+        }
+        payments.push_back(*payment);
+        payments.drain(..payments.len().saturating_sub(KEPT_PAYMENTS));
     }
 
     /// Forgets old verdicts that the custodian has booked. A halt can still undo the results from `undoable_from` on.

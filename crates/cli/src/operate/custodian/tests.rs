@@ -1,6 +1,7 @@
 //! Payments, against one validator whose blocks are staged.
 
 use std::net::TcpListener;
+use std::sync::Mutex;
 use std::time::Duration;
 
 use qm_ledger::testing::Stage;
@@ -20,6 +21,8 @@ struct Validator {
     rival: Option<Transaction>,
     /// How many blocks its follower has, once that has called.
     sent: Option<usize>,
+    /// It stalls while this is held.
+    gate: Arc<Mutex<()>>,
 }
 
 impl Core for Validator {
@@ -27,9 +30,10 @@ impl Core for Validator {
 
     fn handle(&mut self, _: Time, event: Event<()>, out: &mut Vec<Action<()>>) {
         let Event::Message(peer, Message::Ledger(message)) = event else { return };
+        drop(self.gate.lock());
         match message {
             LedgerMessage::Follow(height) => self.sent = Some(height as usize - 1),
-            LedgerMessage::Submit(payment) if self.stage.ledger.is_unpaid(0) => {
+            LedgerMessage::Submit(payment) if self.stage.ledger.check(&payment).is_ok() => {
                 self.stage.block(self.rival.take().into_iter().chain([payment]).collect());
             }
             _ => {}
@@ -54,6 +58,7 @@ fn transfer(direction: Direction) -> Command {
 struct Scene {
     session: Session,
     slot: Slot,
+    gate: Arc<Mutex<()>>,
     _kept: (Shell<()>, TempDir),
 }
 
@@ -69,14 +74,15 @@ impl Scene {
         let address = TcpListener::bind("127.0.77.9:0").unwrap().local_addr().unwrap().to_string();
         let settings = Settings::taking_everything(stage.keyring.validator(0).identity, venue.id).listen(&address);
         let (key, rival) = (stage.keyring.custodian().identity, later(&mut stage));
-        let validator = Shell::start(Validator { stage, rival, sent: None }, settings).unwrap();
+        let gate = Arc::new(Mutex::new(()));
+        let validator = Shell::start(Validator { stage, rival, sent: None, gate: gate.clone() }, settings).unwrap();
         let servers = venue.genesis.validators.iter().chain(&venue.genesis.relays);
         let via = servers.map(|server| (server.address.clone(), address.clone())).collect();
         let reader = Reader::after(End { ledger, is_stalled: false }, via, &Meter::default()).unwrap();
 
         let (books, audit) = (Books::default(), AuditFolder::of_custodian(&folder));
         let session = Session { folder, venue, key, reader, books, turn: None, waits: true, audit, archive: None };
-        Self { session, slot, _kept: (validator, home) }
+        Self { session, slot, gate, _kept: (validator, home) }
     }
 
     async fn book_payment(&mut self) -> Result<Option<String>> {
@@ -95,6 +101,31 @@ async fn an_unknown_deposit_that_comes_just_before_a_payment_holds_it() {
     let mut scene = Scene::new(|stage| Some(stage.instruct(transfer(Direction::Deposit), &[])));
     let refusal = scene.book_payment().await.expect_err("it says to pay beside an unknown deposit").to_string();
     assert!(refusal.contains("UNKNOWN DEPOSIT: pay nothing") && !scene.session.books.has_paid(0), "{refusal}");
+    assert!(scene.session.reader.ledger.is_unpaid(0), "any copy of the books would list it as paid");
+}
+
+/// As in a stall, or at Ctrl-C, the command ends before it has read the block that takes its payment.
+#[tokio::test]
+async fn a_payment_that_the_ledger_takes_after_its_command_gave_up_is_owed_and_then_paid_once() {
+    let mut scene = Scene::new(|_| None);
+    scene.session.books.note_taken(0);
+    books::write(&scene.session.folder.0, &mut scene.session.books).unwrap();
+    let gate = scene.gate.clone();
+    {
+        let _stall = gate.lock().unwrap();
+        let mut context = std::task::Context::from_waker(std::task::Waker::noop());
+        assert!(std::pin::pin!(scene.book_payment()).poll(&mut context).is_pending());
+    }
+    let session = &mut scene.session;
+    session.reader.until(|it| (!it.is_unpaid(0)).then_some(()).ok_or(String::new())).await.unwrap();
+    let backup = books::open(&session.folder.0, &session.venue).unwrap();
+    session.books = backup.clone();
+    assert_eq!(session.item(0).unwrap().told, Told::Nobody);
+
+    assert_eq!(scene.book_payment().await.unwrap(), None, "there is no doubt");
+    assert!(scene.book_payment().await.unwrap().unwrap().starts_with("You have been told this before"));
+    scene.session.books = backup;
+    assert_eq!(scene.session.item(0).unwrap().told, Told::Elsewhere, "a backup would have it paid twice");
 }
 
 #[tokio::test]
